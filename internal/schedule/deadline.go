@@ -130,7 +130,7 @@ func (s *Scheduler) endRounds(now time.Time) {
 			}
 			r.deadline = earlier(latest, now.Add(time.Second))
 		}
-		if trails := r.open <= r.asked/stragglers && now.Sub(j.arrived) < j.budget; trails != r.trails {
+		if trails := r.open <= r.asked/stragglers && now.After(r.due) && now.Sub(j.arrived) < j.budget; trails != r.trails {
 			r.trails, s.reordered = trails, true
 		}
 		review := later(s.graceEnd(r), r.reviewed.Add(reviewEvery))
@@ -199,6 +199,7 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, lapsed []*b
 		case s.isSilent(now, c) || mostAnswered && s.isFailing(now, c):
 			incomplete = true
 		case !mostAnswered:
+			r.waitedFor = c.branch
 			return true, nil
 		default:
 			doubtful = append(doubtful, c)
@@ -208,6 +209,7 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, lapsed []*b
 		return false, nil
 	}
 	if !j.isUnwanted() && (!incomplete || j.priority == Exempt || r.paged) {
+		r.waitedFor = doubtful[0].branch
 		return true, nil
 	}
 	done, lapsed := s.mayGoWithout(now, r, doubtful)

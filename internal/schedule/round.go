@@ -37,8 +37,10 @@ type round struct {
 	// heard is when the last reply came, not counting those of the last few branches.
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
-	// trails means that it is waiting only for its last few branches, and its job is within its budget.
+	// trails means that it is overdue only for its last few branches, and its job is within its budget.
 	trails bool
+	// waitedFor is the last branch to have answered, or to have been worth waiting for.
+	waitedFor *branch
 	// merging is when its lists last went on without a lagging one, or else its start.
 	merging time.Time
 
@@ -215,6 +217,9 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	r.reads[member] = nil
 	r.calls[member] = nil
 	r.open--
+	if absence != tooLate || r.waitedFor == nil || !j.waitUntil.IsZero() {
+		r.waitedFor = j.members[member]
+	}
 	if absence != nil {
 		j.lose(member, absence)
 	} else {
@@ -225,7 +230,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	}
 	s.resume(r)
 	if r.open == 0 {
-		r.describe().WaitedFor = j.members[member].Name
+		r.describe().WaitedFor = r.waitedFor.Name
 		s.endRound(now, r)
 	}
 }

@@ -46,25 +46,25 @@ func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool
 			return false, nil
 		}
 	}
+	hurried := 0
 	for _, c := range lagging {
-		work, patience := usualWork, leastGrace
+		b := c.branch
+		r.waitedFor = b
 		switch {
 		case r.job.isUnwanted():
-			work = 0
-		case c.branch.pace.isSpared(now):
+			if s.lagOf(now, c, 0) < leastGrace {
+				return false, nil
+			}
+			continue
+		case b.pace.isSpared(now) || s.lagOf(now, c, usualWork) < leastGrace:
 			return false, nil
-		case len(lagging) > r.asked/expendable:
-			// So many may not be missing for one lost packet each.
-			work, patience = time.Hour, leastGrace+seconds(c.branch.Link.RTT)
+		case s.lagOf(now, c, defaultBudget) < leastGrace+seconds(b.Link.RTT):
+			// It may be busy, or have lost a single packet.
+			hurried++
 		}
-		if s.lagOf(now, c, work) < patience {
-			return false, nil
-		}
-		if !r.job.isUnwanted() {
-			lapsed = append(lapsed, c.branch)
-		}
+		lapsed = append(lapsed, b)
 	}
-	return true, lapsed
+	return hurried <= r.asked/expendable, lapsed
 }
 
 // lagOf returns a call's lag, with any work beyond what is allowed. If the coordinator has stood still, it counts from when that ran again.
