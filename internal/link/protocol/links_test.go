@@ -154,6 +154,50 @@ func TestALinkThatWasBadAtItsFirstTestIsTestedAgain(t *testing.T) {
 	}
 }
 
+// The link has less than its roster says, so it is due for another long test after an hour.
+func TestALongTestWaitsForAPauseInTheQuestionsButNotForEver(t *testing.T) {
+	t.Parallel()
+	for pauses, testedAfter := range map[bool]time.Duration{true: retestAfter * 3 / 2, false: 2 * retestAfter} {
+		r := newRig(t, netmodel.Shape{Kbps: 300, RTT: 400 * time.Millisecond}, 2000, 1)
+		r.run(5 * time.Minute)
+		drops := r.link.Up.Flow.Drops
+		for r.link.Up.Flow.Drops == drops && r.now < 3*retestAfter {
+			if !pauses || r.now < testedAfter {
+				r.call(r.callers[0], Urgent, 80, 200)
+			}
+			r.run(5 * time.Second)
+		}
+		if (r.now - testedAfter).Abs() > time.Minute {
+			t.Errorf("the test came after %v, and not after %v", r.now, testedAfter)
+		}
+	}
+}
+
+// A reply waits behind others, and behind twelve it also waits for the share.
+func TestOnlyALinkThatHasSlowedLags(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		kbps, replies int
+		lags          bool
+	}{{128, 3, false}, {128, 12, false}, {8, 1, true}} {
+		r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 1)
+		r.run(time.Minute)
+		r.shape.Kbps = test.kbps
+		var last *Call
+		for range test.replies {
+			last = r.call(r.callers[0], Ordinary, 80, 10_000)
+		}
+		var lag time.Duration
+		for range 40 * test.replies {
+			r.run(50 * time.Millisecond)
+			lag = max(lag, last.Progress(r.now).Lag)
+		}
+		if lag > 200*time.Millisecond != test.lags {
+			t.Errorf("%+v: the lag reached %v", test, lag)
+		}
+	}
+}
+
 func TestALinkWithARightRosterDropsNothingOnceTested(t *testing.T) {
 	t.Parallel()
 	eachLink(t, false, func(t *testing.T, shape netmodel.Shape, roster int) {

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A test sends faster than the link is believed to go, for about half a second. Messages that are ready go in it, and
 // padding fills the rest. It is judged when all of it has arrived or been lost, and the share then pays for what has arrived.
@@ -181,6 +184,12 @@ func (w *way) booked() float64 {
 	return retestRoom * float64(bit(w.books && (!w.tested || w.rate >= w.usual)))
 }
 
+// isQuiet reports whether a long test that is due would hold up no question, or has waited retestAfter for such a time.
+// It can take over a third of a window, and every question on the whole fleet waits for this link.
+func (w *way) isQuiet(now time.Duration) bool {
+	return now-w.longTestAt >= retestAfter || !slices.ContainsFunc(w.ends, func(e *End) bool { return now-e.askedAt < askingLasts })
+}
+
 // startTest begins a test if one is due. All that are not first or booked wait for room in the share, a short one for at most half a window.
 func (e *End) startTest(now time.Duration) {
 	w := e.way
@@ -194,7 +203,7 @@ func (e *End) startTest(now time.Duration) {
 	}
 	t := test{began: now, rtt: e.path.rtt()}
 	switch {
-	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom) && w.rate >= w.usual):
+	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
 		t.long, t.size = true, longTestSize(w.ceiling())
 		t.pace = float64(t.size) / testTime.Seconds()
 	case now < w.shortTestAt:
