@@ -4,8 +4,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/fernway/treetop/internal/wire"
 	"github.com/fernway/treetop/internal/prefetch"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // All links meet at the coordinator's port. A round that left at once would overflow
@@ -123,6 +123,8 @@ func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	for _, p := range c.parts {
 		p.round.port += pause / float64(len(c.parts))
 	}
-	s.portFree = later(s.portFree, now).Add(seconds(pause * s.stretch))
+	// Busy cores wake the scheduler late. That time counts towards the pauses, up to a burst that the port can take.
+	since := now.Add(-seconds(portBurst.Seconds() * (s.stretch - 1)))
+	s.portFree = later(s.portFree, since).Add(seconds(pause * s.stretch))
 	s.repliesDue[s.slotOf(now, c.branch)] += pause
 }
