@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/compare"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -28,15 +29,29 @@ var comparedTraffic = workload.Spec{Shape: "mixed", Counters: 101_000, Rate: 100
 
 func newCompareClickHouseCommand() *cobra.Command {
 	contest := compare.Contest{Fleet: launch.Spec{Branches: 24, Seed: 1, Links: launch.FixedLinks, Loss: launch.ReferenceLoss}, Traffic: comparedTraffic}
+	contest.Load = operators.Reference
+	contest.Load.Operators, contest.Load.Dashboards, contest.Load.Rushes, contest.Load.FirstRush = 400, 0, 2*time.Minute, 45*time.Second
+	contest.Patience = time.Minute
 	cmd := &cobra.Command{
 		Use:   "clickhouse",
 		Short: "Ask Treetop and a real ClickHouse the same question over the same links",
 		Long: `Loads a fleet and a ClickHouse cluster, with a shard for each branch, with the same counts. Asks each for
-the top k, and fails unless the answers agree. It needs Debian's clickhouse-server, but not its service.
+the top k, and fails unless the exact answers agree. It needs Debian's clickhouse-server, but not its service.
 
-Bytes are counted on the wire, both ways. "floor" is the longest that any one link needs for its bytes at its rate.
+ClickHouse is asked in these ways, all but the first with zstd. The last two can be wrong.
+    plain    GROUP BY key, with the default compression
+    zstd     the same
+    hashes   GROUP BY a 64-bit hash, and a second query for the winners' keys
+    recount  each shard's top 10k as hashes, and a second query for the true totals of the best 1.5k + 10
+    leaders  each shard's top 1.5k + 10, added up
+
+"link KB" is on a mean link's wire, both ways. "floor" is the longest that any one link needs for its bytes at its rate.
+"missed" counts the true winners that a list lacks, and "short" those whose totals it has too low.
 ClickHouse's links have the same rates and delays as Treetop's, but no loss, slow start or acknowledgements.
---uplink, --cross-traffic and --coordinator-port apply to Treetop alone.`,
+--uplink, --cross-traffic and --coordinator-port apply to Treetop alone.
+
+--load puts to ClickHouse the questions that 'lab bench' puts to Treetop, with the same seed, in the phase
+load,operators=400,dashboards=0,rushes=2m,rush-at=45s. A question is given up if its turn has not come in a minute.`,
 		Example: `  treetop lab compare clickhouse --branches 24 --counters 10000
 
   # The bytes of branches at full size, without the hours of waiting.
@@ -59,7 +74,9 @@ ClickHouse's links have the same rates and delays as Treetop's, but no loss, slo
 	cmd.Flags().BoolVar(&contest.Fleet.Unshaped, "unshaped", false, "do not slow the links, and so measure only bytes")
 	cmd.Flags().StringVar(&contest.By, "by", "bytes_saved", "the counter to rank by")
 	cmd.Flags().IntVarP(&contest.K, "k", "k", 100, "how many items to ask for")
-	cmd.Flags().IntVar(&contest.Times, "times", 3, "how often to ask Treetop")
+	cmd.Flags().IntVar(&contest.Times, "times", 3, "how often to ask each, in turn")
+	cmd.Flags().StringSliceVar(&contest.Ways, "ways", compare.Ways(), "the ways to ask ClickHouse")
+	cmd.Flags().DurationVar(&contest.Load.Duration, "load", 0, "then have operators ask ClickHouse for so long, in the last of the ways")
 	return cmd
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -23,8 +24,14 @@ type Contest struct {
 	Traffic workload.Spec
 	By      string
 	K       int
-	// Times is how often Treetop is asked. ClickHouse's wait is its bytes over the rate, so once is enough.
+	// Ways names how ClickHouse is asked: see [Ways].
+	Ways []string
+	// Times is how often Treetop and each way are asked, in turn.
 	Times int
+	// Load, if it has a Duration, is then put to ClickHouse in the last of the Ways. It must have no windows or analysts.
+	// A question that has not had its turn within Patience is given up.
+	Load     operators.Mix
+	Patience time.Duration
 }
 
 // An entry is a line of a top list.
@@ -35,8 +42,9 @@ type entry struct {
 
 // A contestant is one way to get the list.
 type contestant struct {
-	name string
-	ask  func(context.Context) ([]entry, error)
+	name  string
+	exact bool
+	ask   func(context.Context, client.Question) ([]entry, error)
 	// bytes is what a branch's link has carried so far, up and down.
 	bytes func(branch int) [2]int64
 }
@@ -49,6 +57,10 @@ const lastAcks = 700 * time.Millisecond
 func ClickHouse(ctx context.Context, contest Contest, out io.Writer) error {
 	if !slices.Contains(workload.CounterNames[:], contest.By) {
 		return fmt.Errorf("the counters are %s, not %q", strings.Join(workload.CounterNames[:], ", "), contest.By)
+	}
+	ways, err := findWays(contest.Ways)
+	if err != nil {
+		return err
 	}
 	program, err := findClickHouse()
 	if err != nil {
@@ -71,9 +83,17 @@ func ClickHouse(ctx context.Context, contest Contest, out io.Writer) error {
 	}
 	feed := workload.NewFeed(w, targets)
 	defer feed.Close()
-	var c cluster
+	c := cluster{sites: fleet.Sites}
 	defer c.close()
-	if err := c.start(ctx, program, fleet, contest.Fleet.Unshaped); err != nil {
+	var asks []operators.Ask
+	if contest.Load.Duration > 0 {
+		var regions []string
+		for _, site := range fleet.Sites {
+			regions = append(regions, site.Region)
+		}
+		asks = operators.NewTeam(contest.Fleet.Seed, w.Prefixes(), regions).Schedule(contest.Load)
+	}
+	if err := c.start(ctx, program, fleet, asks, contest.Fleet.Unshaped); err != nil {
 		return err
 	}
 	if err := errors.Join(feed.Load(ctx), c.load(ctx, w)); err != nil {
@@ -95,28 +115,36 @@ func ClickHouse(ctx context.Context, contest Contest, out io.Writer) error {
 	defer treetop.Close()
 
 	lateness := fleet.Emulator.Lateness()
-	r := race{sites: fleet.Sites, out: out}
-	fmt.Fprintf(out, raceRow, "", "wait s", "floor s", "mean link KB", "all links MB")
-	for range contest.Times {
-		if err := r.run(ctx, contest.treetop(treetop, fleet)); err != nil {
+	contestants := []contestant{coldTreetop(treetop, fleet)}
+	for _, w := range ways {
+		contestants = append(contestants, contestant{
+			"ClickHouse, " + w.name, w.exact,
+			func(ctx context.Context, q client.Question) ([]entry, error) { return w.ask(ctx, c.tableFor(q), q) },
+			func(branch int) [2]int64 { return c.relays[branch].bytes() },
+		})
+	}
+	r := race{question: client.Question{By: contest.By, K: contest.K}, sites: fleet.Sites, out: out}
+	fmt.Fprintf(out, raceRow, "", "wait s", "floor s", "link KB", "missed", "short")
+	for _, next := range slices.Repeat(contestants, contest.Times) {
+		if err := r.run(ctx, next); err != nil {
 			return err
 		}
 	}
-	lateness = fleet.Emulator.Lateness().Since(lateness)
-	for _, way := range contest.clickHouse(&c) {
-		if err := r.run(ctx, way); err != nil {
+	fmt.Fprintf(out, "The exact answers agree.\nTreetop's emulator: %v.\n", fleet.Emulator.Lateness().Since(lateness))
+	if len(asks) > 0 && len(ways) > 0 {
+		if err := (crowd{&c, asks, contest.Patience, contestants[0].ask}).run(ctx, ways[len(ways)-1], out); err != nil {
 			return err
 		}
 	}
-	fmt.Fprintf(out, "All answers agree.\nTreetop's emulator: %v.\n", lateness)
 	return fleet.Err()
 }
 
-// treetop asks a first-time question. With no updates, a familiar one would be unfairly cheap.
-func (t Contest) treetop(c *client.Client, fleet *launch.Fleet) contestant {
-	return contestant{"Treetop, first-time", func(ctx context.Context) (list []entry, err error) {
+// coldTreetop asks first-time questions. With no updates, a familiar one would be unfairly cheap.
+func coldTreetop(c *client.Client, fleet *launch.Fleet) contestant {
+	return contestant{"Treetop, first-time", true, func(ctx context.Context, q client.Question) (list []entry, err error) {
 		// Like ClickHouse, it is to wait for every branch.
-		answer, err := c.Top(ctx, client.Question{By: t.By, K: t.K, Cold: true, Wait: time.Hour})
+		q.Cold, q.Wait = true, time.Hour
+		answer, err := c.Top(ctx, q)
 		if err != nil {
 			return nil, err
 		}
@@ -133,59 +161,15 @@ func (t Contest) treetop(c *client.Client, fleet *launch.Fleet) contestant {
 	}}
 }
 
-// clickHouse returns the query as one would first write it, and two ways to make it cheaper.
-func (t Contest) clickHouse(c *cluster) []contestant {
-	const zstd = " SETTINGS network_compression_method = 'zstd'"
-	top := func(ctx context.Context, group, settings string) ([]entry, error) {
-		return c.centre.entries(ctx, fmt.Sprintf(
-			"SELECT %s AS item, sum(%s) AS total FROM everywhere GROUP BY item ORDER BY total DESC LIMIT %d%s", group, t.By, t.K, settings))
-	}
-	bytes := func(branch int) [2]int64 { return c.relays[branch].bytes() }
-	return []contestant{
-		{"ClickHouse, LZ4", func(ctx context.Context) ([]entry, error) { return top(ctx, "key", "") }, bytes},
-		{"ClickHouse, zstd", func(ctx context.Context) ([]entry, error) { return top(ctx, "key", zstd) }, bytes},
-		// Hashes travel in place of keys, and a second query names the winners.
-		{"ClickHouse, hashes, zstd", func(ctx context.Context) ([]entry, error) {
-			list, err := top(ctx, "cityHash64(key)", zstd)
-			if err != nil {
-				return nil, err
-			}
-			var hashes []string
-			for _, e := range list {
-				hashes = append(hashes, e.key)
-			}
-			names, err := c.centre.entries(ctx, "SELECT DISTINCT key, cityHash64(key) AS hash FROM everywhere WHERE hash IN ("+strings.Join(hashes, ",")+")"+zstd)
-			for _, name := range names {
-				list[slices.Index(hashes, strconv.FormatUint(name.total, 10))].key = name.key
-			}
-			return list, err
-		}, bytes},
-	}
-}
-
-// entries runs a query for two columns, of which the second is a number.
-func (s server) entries(ctx context.Context, sql string) ([]entry, error) {
-	lines, err := s.query(ctx, sql+" FORMAT TabSeparatedRaw", nil)
-	list := make([]entry, len(lines))
-	for i, line := range lines {
-		key, number, _ := strings.Cut(line, "\t")
-		list[i].key = key
-		list[i].total, err = strconv.ParseUint(number, 10, 64)
-		if err != nil {
-			return nil, fmt.Errorf("ClickHouse's reply: %w", err)
-		}
-	}
-	return list, err
-}
-
 // A race times contestants one after another, and holds each answer against the first.
 type race struct {
-	sites []launch.Site
-	out   io.Writer
-	first []entry
+	question client.Question
+	sites    []launch.Site
+	out      io.Writer
+	first    []entry
 }
 
-const raceRow = "%-26s %9s %9s %13s %13s\n"
+const raceRow = "%-19s %8s %8s %9s %6v %5v\n"
 
 func (r *race) run(ctx context.Context, c contestant) error {
 	before := make([][2]int64, len(r.sites))
@@ -193,9 +177,9 @@ func (r *race) run(ctx context.Context, c contestant) error {
 		before[i] = c.bytes(i)
 	}
 	began := time.Now()
-	list, err := c.ask(ctx)
+	list, err := c.ask(ctx, r.question)
 	wait := time.Since(began)
-	if err == nil && r.first != nil {
+	if err == nil && r.first != nil && c.exact {
 		err = agree(r.first, list)
 	}
 	if err != nil {
@@ -213,10 +197,30 @@ func (r *race) run(ctx context.Context, c contestant) error {
 			all, floor = all+bytes, max(floor, timeToSend(bytes, site.Shape.Kbps))
 		}
 	}
-	figure := func(x float64) string { return strconv.FormatFloat(x, 'f', 1, 64) }
-	fmt.Fprintf(r.out, raceRow, c.name, figure(wait.Seconds()), figure(floor.Seconds()),
-		figure(float64(all)/1e3/float64(len(r.sites))), figure(float64(all)/1e6))
+	figure := func(x float64) string { return strconv.FormatFloat(x, 'f', 2, 64) }
+	m := countMistakes(r.first, list)
+	fmt.Fprintf(r.out, raceRow, c.name, figure(wait.Seconds()), figure(floor.Seconds()), figure(float64(all)/1e3/float64(len(r.sites))), m.missed, m.short)
 	return nil
+}
+
+// mistakes counts the true winners that a list has missed, and those whose totals it has too short.
+type mistakes struct{ missed, short int }
+
+// countMistakes forgives the absence of a key that may have lost a tie at the cut.
+func countMistakes(truth, list []entry) (m mistakes) {
+	totals := map[string]uint64{}
+	for _, e := range list {
+		totals[e.key] = e.total
+	}
+	for _, e := range truth {
+		switch total, listed := totals[e.key]; {
+		case listed && total != e.total:
+			m.short++
+		case !listed && e.total > truth[len(truth)-1].total:
+			m.missed++
+		}
+	}
+	return m
 }
 
 // agree says how two top lists differ, other than in how they break ties.

@@ -15,8 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -49,14 +51,17 @@ const shardConfig = `
       <host>%s</host> <port>%s</port> <default_database>shard%d</default_database> <compression>true</compression>
     </replica></shard>`
 
-const columns = "(key String, requests UInt64, bytes_saved UInt64, misses UInt64, bytes_missed UInt64)"
+const columns = "(key String, requests UInt64, bytes_saved UInt64, misses UInt64, bytes_missed UInt64, hash UInt64 MATERIALIZED cityHash64(key))"
 
 // A cluster is two ClickHouse servers. One holds every branch's counts, each in
-// a database of its own. The other has the Distributed table, and reaches each
+// a database of its own. The other has the Distributed tables, and reaches each
 // of those shards over that branch's link.
 type cluster struct {
 	centre, shards server
+	sites          []launch.Site
 	relays         []*relay
+	// tables names a Distributed table for each set of shards that is asked about, by that set's configuration.
+	tables map[string]string
 }
 
 // A server is a running ClickHouse, known by the HOST:PORT of each protocol.
@@ -74,12 +79,11 @@ func findClickHouse() (path string, err error) {
 }
 
 // start starts servers that end with the fleet. Call close even if it fails.
-func (c *cluster) start(ctx context.Context, program string, fleet *launch.Fleet, unshaped bool) (err error) {
+func (c *cluster) start(ctx context.Context, program string, fleet *launch.Fleet, asks []operators.Ask, unshaped bool) (err error) {
 	c.shards, err = startServer(ctx, program, fleet, "shards", "")
 	if err != nil {
 		return err
 	}
-	var shards strings.Builder
 	for _, site := range fleet.Sites {
 		addr, err := fleet.NewAddress()
 		if err != nil {
@@ -93,12 +97,32 @@ func (c *cluster) start(ctx context.Context, program string, fleet *launch.Fleet
 			return err
 		}
 		c.relays = append(c.relays, r)
-		host, port, _ := net.SplitHostPort(addr)
-		fmt.Fprintf(&shards, shardConfig, host, port, site.Index)
 	}
-	c.centre, err = startServer(ctx, program, fleet, "centre", "<fleet>"+shards.String()+"</fleet>")
+	var clusters strings.Builder
+	c.tables = map[string]string{}
+	for _, ask := range append([]operators.Ask{{}}, asks...) {
+		if shards := c.shardsOf(ask.Question); c.tables[shards] == "" {
+			c.tables[shards] = fmt.Sprint("branches", len(c.tables))
+			fmt.Fprintf(&clusters, "<%s>%s</%[1]s>", c.tables[shards], shards)
+		}
+	}
+	c.centre, err = startServer(ctx, program, fleet, "centre", clusters.String())
 	return err
 }
+
+// shardsOf returns the configuration of the shards that a question is about.
+func (c *cluster) shardsOf(q client.Question) string {
+	var shards strings.Builder
+	for i, site := range c.sites {
+		if operators.Covers(q, site.Region) {
+			host, port, _ := net.SplitHostPort(c.relays[i].listener.Addr().String())
+			fmt.Fprintf(&shards, shardConfig, host, port, site.Index)
+		}
+	}
+	return shards.String()
+}
+
+func (c *cluster) tableFor(q client.Question) table { return table{c.centre, c.tables[c.shardsOf(q)]} }
 
 func (c *cluster) close() {
 	for _, r := range c.relays {
@@ -141,7 +165,9 @@ func (c *cluster) load(ctx context.Context, w *workload.Workload) error {
 		group.Go(func() error {
 			database := fmt.Sprint("shard", i)
 			table := database + ".counts"
-			if err := c.shards.run(loading, "CREATE DATABASE "+database, "CREATE TABLE "+table+columns+" ENGINE = SummingMergeTree ORDER BY key"); err != nil {
+			// Small granules let a shard fetch a few scattered keys without reading most of the others.
+			const engine = " ENGINE = SummingMergeTree ORDER BY key SETTINGS index_granularity = 1024"
+			if err := c.shards.run(loading, "CREATE DATABASE "+database, "CREATE TABLE "+table+columns+engine); err != nil {
 				return err
 			}
 			// Few large parts, as ClickHouse likes them.
@@ -157,13 +183,27 @@ func (c *cluster) load(ctx context.Context, w *workload.Workload) error {
 				}
 				rows = rows[:0]
 			}
-			return nil
+			// One row for each key, as the ways that take a shard's largest rows need.
+			return c.shards.run(loading, "OPTIMIZE TABLE "+table+" PARTITION tuple() FINAL")
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return c.centre.run(ctx, "CREATE TABLE everywhere"+columns+" ENGINE = Distributed(fleet, '', counts)", "SELECT count() FROM everywhere")
+	// The asking server analyses a shard's subquery too, and so needs a table of that name.
+	if err := c.centre.run(ctx, "CREATE TABLE counts"+columns+" ENGINE = Null"); err != nil {
+		return err
+	}
+	group, opening := errgroup.WithContext(ctx)
+	for _, name := range c.tables {
+		if err := c.centre.run(ctx, "CREATE TABLE "+name+columns+" ENGINE = Distributed("+name+", '', counts)"); err != nil {
+			return err
+		}
+		for range inFlight {
+			group.Go(func() error { return c.centre.run(opening, "SELECT count() FROM "+name+" WHERE key = ''") })
+		}
+	}
+	return group.Wait()
 }
 
 func (s server) run(ctx context.Context, statements ...string) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/operators"
 	"github.com/fernway/treetop/internal/lab/workload"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
@@ -31,7 +32,8 @@ func TestRealClickHouse(t *testing.T) {
 	err := ClickHouse(t.Context(), Contest{
 		Fleet:   launch.Spec{Branches: 3, Seed: 7, Links: launch.NoLinks, Binary: launchtest.Binary(t)},
 		Traffic: workload.Spec{Shape: "lopsided", Counters: 15_000, Age: time.Hour, Rate: 100, Interval: time.Second},
-		By:      "requests", K: 50, Times: 1,
+		By:      "requests", K: 50, Times: 1, Ways: append(Ways(), "hashes"),
+		Load: operators.Mix{Operators: 400, Speed: 10, First: .5, Large: .1, Duration: 3 * time.Second}, Patience: time.Minute,
 	}, t.Output())
 	if err != nil {
 		t.Fatal(err)
@@ -54,6 +56,14 @@ func TestAgree(t *testing.T) {
 		if err := agree(list, c.other); (err == nil) != c.want {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestCountMistakes(t *testing.T) {
+	truth := []entry{{"a", 9}, {"b", 8}, {"c", 7}, {"d", 6}, {"e", 5}}
+	got := countMistakes(truth, []entry{{"a", 9}, {"b", 6}, {"f", 5}, {"g", 4}, {"h", 3}})
+	if want := (mistakes{missed: 2, short: 1}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 
