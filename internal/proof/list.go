@@ -128,8 +128,10 @@ type List struct {
 	behind int
 
 	open map[item.ID]*Subtotal
-	kept []*Subtotal
-	sift func([]*Subtotal) (keep []*Subtotal)
+	// kept has the final subtotals, of which the first sifted have been through sift.
+	kept   []*Subtotal
+	sifted int
+	sift   func([]*Subtotal) (keep []*Subtotal)
 	// dropped stands for all the subtotals that were not kept: none of them is a stronger rival.
 	dropped Row
 }
@@ -321,6 +323,10 @@ func (l *List) move(b int, to reader) {
 		return
 	}
 	l.settle(func(id item.ID) bool { return id.Hi < passed })
+	// Sifting looks at all that are kept, so doing it for every page would take quadratic time.
+	if len(l.kept) > l.sifted+l.sifted/8 {
+		l.siftKept()
+	}
 	l.horizon = saturate(passed, step)
 	for b, r := range l.readers {
 		l.readers[b].pending = 0
@@ -330,7 +336,7 @@ func (l *List) move(b int, to reader) {
 	}
 }
 
-// settle sifts the final subtotals together with those kept before.
+// settle moves the final subtotals to those that are kept.
 func (l *List) settle(final func(item.ID) bool) {
 	before := len(l.kept)
 	for id, t := range l.open {
@@ -341,6 +347,10 @@ func (l *List) settle(final func(item.ID) bool) {
 	}
 	// The map's order must not decide which of some ties are kept.
 	slices.SortFunc(l.kept[before:], func(a, b *Subtotal) int { return a.entry.ID.Compare(b.entry.ID) })
+}
+
+// siftKept exchanges the final subtotals that are not worth keeping for a bound.
+func (l *List) siftKept() {
 	if l.sift == nil {
 		return
 	}
@@ -356,6 +366,7 @@ func (l *List) settle(final func(item.ID) bool) {
 		}
 		return !wanted
 	})
+	l.sifted = len(l.kept)
 }
 
 // Subtotals ends a pass, abandoning any branch that has not finished it, and
@@ -365,11 +376,12 @@ func (l *List) Subtotals() []*Subtotal {
 		l.readers[b].active = false
 	}
 	l.settle(func(item.ID) bool { return true })
+	l.siftKept()
 	kept := l.kept
 	for _, t := range kept {
 		l.open[t.entry.ID] = t
 	}
-	l.kept = nil
+	l.kept, l.sifted = nil, 0
 	return kept
 }
 
