@@ -10,8 +10,8 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/bits"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/flate"
@@ -29,6 +29,16 @@ const (
 
 // hexDigits is by the byte that marks a run of them.
 var hexDigits = [...]string{"0123456789abcdef", "0123456789ABCDEF"}
+
+// hexMarks has, for each byte, a bit for each of hexDigits that it is among, and hexValues its value there.
+var hexMarks, hexValues = func() (marks, values [256]byte) {
+	for mark, digits := range hexDigits {
+		for value, digit := range digits {
+			marks[digit], values[digit] = marks[digit]|1<<mark, byte(value)
+		}
+	}
+	return marks, values
+}()
 
 // ErrSqueezed means that a page's keys do not inflate, or inflate too far.
 var ErrSqueezed = errors.New("malformed keys")
@@ -68,7 +78,7 @@ func (page *Tell) Squeeze() *Tell {
 	if plain < leastSqueezed {
 		return page
 	}
-	var s squeezer
+	s := squeezer{text: make([]byte, 0, plain+plain/8)}
 	for _, list := range keyLists(page) {
 		s.addList(*list)
 	}
@@ -110,23 +120,35 @@ func (s *squeezer) addList(keys [][]byte) {
 	}
 }
 
-// addStart adds a run of digits from the start of some text, or else one byte, and returns what is left.
+// addStart adds some text up to the end of its first run of digits, and returns what is left.
 func (s *squeezer) addStart(text []byte) []byte {
-	for mark, digits := range hexDigits {
-		n := 0
-		for n < min(len(text), math.MaxUint8) && strings.IndexByte(digits, text[n]) >= 0 {
-			n++
-		}
-		if n >= leastRun {
-			s.text = append(s.text, byte(mark), byte(n))
-			for _, digit := range text[:n] {
-				s.digits.write(uint64(strings.IndexByte(digits, digit)), 4)
-			}
-			return text[n:]
-		}
+	start, marks := firstRun(text)
+	s.text, text = append(s.text, text[:start]...), text[start:]
+	if len(text) == 0 {
+		return nil
 	}
-	s.text = append(s.text, text[0])
-	return text[1:]
+	mark, n := byte(bits.TrailingZeros8(marks)), 0
+	for ; n < min(len(text), math.MaxUint8) && hexMarks[text[n]]>>mark&1 != 0; n++ {
+		s.digits.write(uint64(hexValues[text[n]]), 4)
+	}
+	s.text = append(s.text, mark, byte(n))
+	return text[n:]
+}
+
+// firstRun returns where the first run of digits starts, or else the text's end, and the hexMarks that
+// its first leastRun share. It tries each place from the far end, so in plain text it skips most bytes.
+func firstRun(text []byte) (start int, marks byte) {
+	for start+leastRun <= len(text) {
+		i := start + leastRun - 1
+		for marks = hexMarks[text[i]]; marks != 0 && i > start; marks &= hexMarks[text[i]] {
+			i--
+		}
+		if marks != 0 {
+			return start, marks
+		}
+		start = i + 1
+	}
+	return len(text), 0
 }
 
 // Unsqueeze puts a page's keys back in their lists, if they are no more than most bytes.
@@ -143,8 +165,9 @@ func (page *Tell) Unsqueeze(most int) error {
 	_ = r.(flate.Resetter).Reset(bytes.NewReader(page.Squeezed[n:]), nil) // it reads nothing yet
 	most = min(most, mostInflation*len(page.Squeezed))
 	// The shortest key takes three bytes of text for its two.
-	text, err := io.ReadAll(io.LimitReader(r, 2*int64(most)))
-	u := unsqueezer{text: bytes.NewReader(text), digits: bitReader{in: digits}, bytes: most, keys: MaxFields, failed: err != nil}
+	text := bytes.NewBuffer(make([]byte, 0, max(0, most)+bytes.MinRead))
+	_, err := text.ReadFrom(io.LimitReader(r, 2*int64(most)))
+	u := unsqueezer{text: text, digits: bitReader{in: digits}, bytes: most, keys: MaxFields, failed: err != nil}
 	for _, list := range keyLists(page) {
 		*list = append(*list, u.list()...)
 	}
@@ -157,7 +180,7 @@ func (page *Tell) Unsqueeze(most int) error {
 
 // An unsqueezer reads what a squeezer has written.
 type unsqueezer struct {
-	text   *bytes.Reader
+	text   *bytes.Buffer
 	digits bitReader
 	// bytes and keys are how many more it may make.
 	bytes, keys int
@@ -179,13 +202,22 @@ func (u *unsqueezer) next() byte {
 	return c
 }
 
+// plain takes some of the text before the next mark or key's end. It looks only so far, or many marks would take quadratic time.
+func (u *unsqueezer) plain() []byte {
+	line, _, _ := bytes.Cut(u.text.Bytes()[:min(u.text.Len(), 256)], []byte{'\n'})
+	for mark := range hexDigits {
+		line, _, _ = bytes.Cut(line, []byte{byte(mark)})
+	}
+	return u.text.Next(len(line))
+}
+
 func (u *unsqueezer) list() (keys [][]byte) {
 	var key []byte
 	for n := u.number(u.keys); n > 0 && !u.failed; n-- {
 		key = key[:u.number(len(key))]
 		for c := u.next(); c != '\n' && !u.failed && len(key) < u.bytes; c = u.next() {
 			if int(c) >= len(hexDigits) {
-				key = append(key, c)
+				key = append(append(key, c), u.plain()...)
 				continue
 			}
 			for range u.next() {
