@@ -8,8 +8,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/fernway/treetop/internal/store/coding"
 )
 
 // Every file but the log is a list of checksummed blocks, then an index of
@@ -106,9 +104,16 @@ func (b *blockFile) readIndex(trailerAt int64) error {
 		return err
 	}
 	b.offsets = append(make([]int64, 0, 2+len(index)/2), headerBytes) // most lengths take two bytes
-	for d := (coding.Decoder{Rest: index}); len(d.Rest) > 0; {
-		b.offsets = append(b.offsets, b.offsets[b.blocks()]+int64(min(d.Uvarint(), uint64(indexAt)))+4)
+	offsets, at := b.offsets, int64(headerBytes)
+	for len(index) > 0 {
+		length, n := binary.Uvarint(index) // lengths are so alike that its branches are foreseen
+		if n <= 0 {
+			return b.folder.damage(b.name, indexAt, "the index does not fit the blocks")
+		}
+		at += int64(min(length, uint64(indexAt))) + 4
+		offsets, index = append(offsets, at), index[n:]
 	}
+	b.offsets = offsets
 	if b.offsets[b.blocks()] != indexAt {
 		return b.folder.damage(b.name, indexAt, "the index does not fit the blocks")
 	}
@@ -135,9 +140,10 @@ const aheadBytes = 128 << 10
 // A blockBuffer reads the blocks of one file, and keeps those that came with the last.
 type blockBuffer struct {
 	*blockFile
-	ahead      bool
-	first, end int // the blocks in buf
-	buf        []byte
+	// With ahead it reads many blocks at once, and with early it has the kernel fetch the next as many meanwhile.
+	ahead, early bool
+	first, end   int // the blocks in buf
+	buf          []byte
 }
 
 // spareBuffers has the memory of closed blockBuffers. One poll of a dashboard opens dozens.
@@ -171,6 +177,9 @@ func (b *blockBuffer) get(block int) ([]byte, error) {
 			return b.read(block, &b.buf) // the fault may lie in a later block
 		}
 		b.first, b.end = block, end
+		if b.early {
+			_ = b.file.Prefetch(b.offsets[end], aheadBytes) // only a hint
+		}
 	}
 	start := b.offsets[b.first]
 	return b.folder.unseal(b.name, b.offsets[block], b.buf[b.offsets[block]-start:b.offsets[block+1]-start])

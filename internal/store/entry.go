@@ -162,6 +162,7 @@ func (s *Store) apply(entry []byte) error {
 func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
 	generation := s.undo.beginChanges()
 	s.recapper.meter.Fit(s.rows.keys)
+	s.limitChanges()
 	var run [prefetchUpdates]loggedUpdate
 	for held := d.Rest; len(d.Rest) > 0; consume(&held, len(d.Rest)) {
 		n := 0
@@ -195,7 +196,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 	} else if slot >= r.slots() || r.home[slot] == 0 {
 		return fmt.Errorf("slot %d has no key", slot)
 	}
-	row := r.row(slot)
+	row, code := r.row(slot), s.tallies.prefixes.codeAt(slot)
 	s.undo.save(slot, row[2:])
 	r.changedIn[slot/chunkSlots] = generation
 	for c, increment := range u.increments[:r.counters] {
@@ -217,7 +218,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 		*word = generation<<valueBits | (old + increment)
 		r.largest = max(r.largest, old+increment)
 		r.sums.add(c, increment)
-		s.changes[c].add(change{slot, old, old + increment}, s.opts.limits.changes)
+		s.changes[c].add(slot, code, old, old+increment)
 		s.recapper.meter.Add(row[0], c, increment)
 	}
 	return nil
