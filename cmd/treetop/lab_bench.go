@@ -17,8 +17,9 @@ answers are checked against the traffic and its results are printed. The command
 
 The coordinators start knowing no views, and every question counts. A question is familiar if its view was answered
 in the last hour at its k or a larger one, and small up to k = 100. A wait runs from the moment that the question
-was due. A refusal counts as an infinite wait, and so does an incomplete answer with all branches up; the other
-answers are "useful". A p99 of under 1,000 questions is in brackets. In the table, "healthy in" is the share of healthy
+was due. A refusal counts as an infinite wait, and so does an answer that lacks over 0.1% of the healthy
+branches; the other answers are "useful". A p99 of under 1,000 questions is in brackets.
+In the table, "healthy in" is the share of healthy
 branches that answers took in (a branch has 30 s to reconnect after a fault), "gap" the median distance between
 the bounds, "own" the coordinator's own time, "messages" its count of bytes for a mean branch, and "slow link"
 the wire bytes, both ways, on one of the slowest links. Dashboards' panels, and all questions that are due during a

@@ -68,6 +68,19 @@ func TestOneHost(t *testing.T) {
 	}
 }
 
+func TestStandInsAnswerRightlyThroughAKill(t *testing.T) {
+	t.Parallel()
+	setup := smallSetup(t)
+	setup.Traffic.Models, setup.Traffic.Backdate, setup.Prelude = 2, 3*time.Hour, 10*time.Second
+	const load = "load,analysts=20,speed=100,questions=40,incidents=0s,rushes=0s,dashboards=0,windowed=0.5,wait=1m"
+	report := mustRun(t, Config{Setup: setup, Phases: mustParse(t, load, "familiar,by=requests,times=2,gap=0s,kill=r02", load)})
+	for i, want := range []float64{1, 0, 1} {
+		if r := report.Phases[i]; r.All.Exact != want {
+			t.Errorf("%s: %v of the answers were exact, want %v", r.Phase, r.All.Exact, want)
+		}
+	}
+}
+
 func TestStandingFaultsKeepTheirShareAndMend(t *testing.T) {
 	t.Parallel()
 	setup := smallSetup(t)

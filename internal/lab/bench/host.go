@@ -203,10 +203,7 @@ func (h *Host) startStandIns() error {
 	if err != nil {
 		return err
 	}
-	// With threads to spare, the kernel wakes the links on time while the models are busy.
-	workers := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(2 * workers)
-	h.standIns, err = sim.NewStandIns(h.workload, identity.Secret(), h.setup.Hour, h.setup.Prelude, workers)
+	h.standIns, err = sim.NewStandIns(h.workload, identity.Secret(), h.setup.Hour, h.setup.Prelude, standInWorkers())
 	if err != nil {
 		return err
 	}
@@ -215,6 +212,9 @@ func (h *Host) startStandIns() error {
 	}
 	return nil
 }
+
+// standInWorkers also gives the process as many threads again, so that the kernel wakes the links on time while the workers are busy.
+var standInWorkers = sync.OnceValue(func() int { return runtime.GOMAXPROCS(2 * runtime.GOMAXPROCS(0)) })
 
 func (h *Host) fed() workload.FeedCounts {
 	if h.standIns != nil {

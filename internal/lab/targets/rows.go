@@ -84,7 +84,9 @@ var fleets = []fleet{
 		{"full-faults", "the same with 1% of the branches away: half of those dead, and half failing in turn",
 			load(fullStaff+","+fullFaults+",faults=0.005,dead=0.005,rushes=%v,for=%v", 2*time.Minute, 3*time.Minute), judgeFullFaults},
 		{"full-crash", "1% failing; a region is cut off for a minute, and then a coordinator and etcd's leader are killed in a rush", crash, judgeFullCrash},
-		{"full-cores", "all branches up, and one rush, after the coordinators have started again with 8 cores",
+		{"full-restart", "the first minute after both coordinators have been killed, and have started again with 8 cores",
+			load(fullStaff+",cores=8,rushes=0s,for=%v", time.Minute), judgeFullRestart},
+		{"full-cores", "all branches up, and one rush, on coordinators of 8 cores; without full-restart it measures their restart too",
 			load(fullStaff+",cores=8,rushes=24h,rush-at=%v,for=%v", time.Minute, 2*time.Minute), judgeFull},
 	}},
 }
@@ -220,16 +222,25 @@ func judgeFullFaults(results []bench.Result) []figure {
 // judgeFullCrash has no targets but that the fault happened, and for the links and the memory.
 func judgeFullCrash(results []bench.Result) []figure {
 	r := results[0]
-	figures := append(allWaits(r), healthy(r),
+	figures := withoutTargets(append(allWaits(r), healthy(r),
 		worst(r, "around the kill", func(class string) bool { return strings.HasSuffix(class, bench.InRestart) }),
-		measure("from the coordinator's death to the last slow familiar question, s", *r.Recovery))
-	for i := range figures {
-		figures[i].is = ""
-	}
+		measure("from the coordinator's death to the last slow familiar question, s", *r.Recovery)))
 	if r.Simulated == nil {
 		figures = append(figures, measure("leaders of etcd killed", float64(r.LeadersKilled)).atLeast(1))
 	}
 	return append(figures, fullCosts(r)...)
+}
+
+// judgeFullRestart has no targets but for the links and the memory.
+func judgeFullRestart(results []bench.Result) []figure {
+	return append(withoutTargets(allWaits(results[0])), fullCosts(results[0])...)
+}
+
+func withoutTargets(figures []figure) []figure {
+	for i := range figures {
+		figures[i].is = ""
+	}
+	return figures
 }
 
 // judgeAnalysts holds a familiar question of any kind to the wait of a plain one.

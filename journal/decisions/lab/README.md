@@ -24,3 +24,5 @@
 | [413](413-simulating-full-size-branches.md) | Full-size branches in two minutes instead of thirty, and a seed that did not repeat. | |
 | [414](414-the-simulation-against-real-runs.md) | Read times, warm links, and how far the simulation agrees with real runs. Why the emulator ran late. | |
 | [690](690-the-question-for-many-hosts.md) | What only the whole fleet can show, and what the lab needed for it. | |
+| [780](780-stand-ins.md) | A real coordinator's cost at 2,400 branches, on eight cores. | |
+| [781](781-a-check-in-two-replays.md) | The whole fleet's answers, checked in a quarter of the time. | |
