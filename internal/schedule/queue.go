@@ -177,14 +177,14 @@ func (s *Scheduler) mayBeUrgent(now time.Time, a *asker) bool {
 	return a.load[Urgent].read(now) < urgentFraction && queued < startBacklog
 }
 
-// isAnyPassedOver reports whether an ordinary job is past its budget and still has work to do, while urgent ones take much of the coordinator.
-// New light jobs then queue behind it. Otherwise those of many askers together could keep the links from it for good.
+// isAnyPassedOver reports whether an ordinary job is past its budget and still has work to do, while urgent ones take much of the links, or the cores are pressed.
+// New light jobs then queue behind it. Otherwise those of many askers together could keep those from it for good.
 func (s *Scheduler) isAnyPassedOver(now time.Time) bool {
 	urgent := 0.0
 	for _, a := range s.askers {
 		urgent += a.load[Urgent].read(now)
 	}
-	return urgent >= urgentFraction && slices.ContainsFunc(s.jobs, func(j *job) bool {
+	return (urgent >= urgentFraction || s.usualStretch >= pressedStretch) && slices.ContainsFunc(s.jobs, func(j *job) bool {
 		return j.priority == Ordinary && !j.isUpkeep() && j.cost.seconds() > 0 && now.Sub(j.arrived) > max(j.budget, defaultBudget)
 	})
 }
@@ -253,7 +253,8 @@ type backlog struct {
 type delay struct{ short, long float64 }
 
 func (b *backlog) add(j *job) {
-	if j.priority > Ordinary || j.isUpkeep() || j.follows() {
+	// A cost leaves out the last few links, so one of those cannot hold up the queue.
+	if j.priority > Ordinary || j.isUpkeep() || j.follows() || j.round != nil && j.round.trails {
 		return
 	}
 	b.addCost(j.cost, j.costToShort(), j.slowest)
@@ -341,6 +342,8 @@ func (s *Scheduler) reorder(now time.Time) {
 		at := j.notBefore
 		if !near {
 			at = j.lastStart()
+		} else if !j.started && s.isViewBehind(now, j) {
+			at = later(at, j.arrived.Add(mostGathering))
 		}
 		switch {
 		case j.started || j.isHeld():
