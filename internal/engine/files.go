@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,7 +23,7 @@ import (
 // checksum also covers the format, the secret and the counters, so a file from
 // another version or fleet looks damaged, and is dropped.
 const (
-	savedFormat = "treetop view 9"
+	savedFormat = "treetop view 10"
 	saveEvery   = 250 * time.Millisecond
 )
 
@@ -61,9 +62,12 @@ func (e *Engine) save(f schedule.File) error {
 	return os.Rename(draft.Name(), path)
 }
 
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
 func (e *Engine) write(w io.Writer, f schedule.File) error {
-	checksum := e.newChecksum(e.config.Counters)
-	buffered := bufio.NewWriterSize(w, 64<<10)
+	checksum, buffered := e.newChecksum(e.config.Counters), writers.Get().(*bufio.Writer)
+	defer writers.Put(buffered)
+	buffered.Reset(w)
 	if err := f.Write(io.MultiWriter(buffered, checksum)); err != nil {
 		return err
 	}

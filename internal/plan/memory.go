@@ -1,6 +1,6 @@
 package plan
 
-import "slices"
+import "github.com/fernway/treetop/internal/report"
 
 // Where counts are flat, what a query makes of its replies is several times their size. Many
 // queries can be between two plans at once, so each keeps only what it must, and says how much that is.
@@ -21,8 +21,7 @@ const (
 // shed drops what the next assessment makes anew, once a round has been planned.
 func (q *Query) shed(round *Round) {
 	// The scheduler counts on each new report to take the memory of the old one.
-	renews := slices.ContainsFunc(round.Reads, func(r *Read) bool { return r != nil && r.Ask.Report != nil })
-	if renews || len(q.peaks) > keptPeaks {
+	if renews := round.shareSlab(); renews || len(q.peaks) > keptPeaks {
 		q.reports, q.whole, q.sum = nil, nil, nil
 	}
 	q.known = nil
@@ -30,6 +29,23 @@ func (q *Query) shed(round *Round) {
 	if !round.Trial {
 		q.peaks = nil
 	}
+}
+
+// shareSlab gives the round's reports their memory, and reports whether it asks for any.
+func (r *Round) shareSlab() bool {
+	reports := 0
+	for _, read := range r.Reads {
+		if read != nil && read.Ask.Report != nil {
+			reports++
+		}
+	}
+	slab := report.NewSlab(reports)
+	for _, read := range r.Reads {
+		if read != nil {
+			read.Slab = slab
+		}
+	}
+	return reports > 0
 }
 
 // stateBytes returns the State of the round that has just been planned.

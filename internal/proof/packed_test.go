@@ -23,7 +23,11 @@ func TestPackedValuesAgreeWithAPlainList(t *testing.T) {
 				plain[i] = min(most, r.Uint64N(2*most+1))
 			}
 		}
-		packed := PackValues(plain)
+		data := PackValues(plain).Packed()
+		packed, whole := PackedValues(len(plain), data)
+		if _, passes := PackedValues(len(plain), data[:int(seed)%max(len(data), 1)]); !whole || passes && len(plain) > 0 {
+			t.Fatalf("seed %d: the list is whole: %t; a part of it: %t", seed, whole, passes)
+		}
 		if got := packed.Unpack(); packed.Len() != len(plain) || !slices.Equal(got, plain) {
 			t.Fatalf("seed %d: %v became %v", seed, plain, got)
 		}

@@ -43,23 +43,22 @@ func inBlock[N any](list []N, i int) []N { return list[i*blockLen : min((i+1)*bl
 
 // PackValues copies some values, of which none is above item.MaxValue.
 func PackValues(values []uint64) Values {
-	packed, _ := new(Packer).Pack(values, nil)
-	return packed
+	return Values{len(values), appendValues(nil, values)}.Clone()
 }
 
 // A Packer has room that is reused from one list to the next. It is not safe for concurrent use.
 type Packer struct{ buffer []byte }
 
-// Pack is PackValues for some values and their other counters, which then share one allocation.
-func (p *Packer) Pack(values []uint64, others Columns) (_ Values, also []Values) {
+// Pack is PackValues for some values and their other counters, in some room.
+func (p *Packer) Pack(room Room, values []uint64, others Columns) (_ Values, also []Values) {
 	p.buffer = appendValues(p.buffer[:0], values)
 	ends := append(make([]int, 0, 16), len(p.buffer))
 	for _, column := range others {
 		p.buffer = appendValues(p.buffer, column)
 		ends = append(ends, len(p.buffer))
 	}
-	data := append([]byte(nil), p.buffer...)
-	also = make([]Values, len(others))
+	data, also := room.ForValues(len(p.buffer), len(others))
+	copy(data, p.buffer)
 	for counter, column := range others {
 		also[counter] = Values{len(column), data[ends[counter]:ends[counter+1]]}
 	}

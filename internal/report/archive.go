@@ -76,12 +76,21 @@ func WriteReports(to *gob.Encoder, reports []*Report) error {
 		head.Reports++
 	}
 	err := to.Encode(head)
+	var a archivedReport
+	var ceilings []proof.Ceiling
 	for i, r := range reports {
-		if err == nil && r != nil {
-			coarse := r.Coarsened(ArchivedCeilings)
-			cover := archivedCover{coarse.Threshold, littleEndian(coarse.Ceilings.Unpack()), coarse.Cells}
-			err = to.Encode(archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, littleEndian(r.Values.Unpack()), cover, r.Sampled})
+		if err != nil || r == nil {
+			continue
 		}
+		threshold := r.Threshold
+		ceilings = r.Ceilings.AppendTo(ceilings[:0])
+		if len(ceilings) > ArchivedCeilings {
+			var raised item.Level
+			ceilings, raised = keepHighest(ceilings, ArchivedCeilings, item.LevelOf(threshold))
+			threshold = raised.Ceiling()
+		}
+		a = archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Packed(), archivedCover{threshold, littleEndian(ceilings), r.Cells}, r.Sampled}
+		err = to.Encode(&a)
 	}
 	return err
 }
@@ -102,11 +111,15 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 		if err := from.Decode(&r); err != nil {
 			return nil, err
 		}
-		if r.Names >= len(names) || len(r.Values) != 8*names[r.Names].Len() {
+		if r.Names >= len(names) {
+			return nil, errArchive
+		}
+		values, whole := proof.PackedValues(names[r.Names].Len(), r.Values)
+		if !whole {
 			return nil, errArchive
 		}
 		reports[r.Index] = &Report{Total: r.Total, Sampled: r.Sampled, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
-			Source: r.Source, Names: names[r.Names], Values: proof.PackValues(fromRaw[uint64](r.Values)), Bits: r.Bits,
+			Source: r.Source, Names: names[r.Names], Values: values, Bits: r.Bits,
 			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(fromRaw[proof.Ceiling](r.Cover.Ceilings)), Cells: r.Cover.Cells},
 		}}
 		owned[r.Names] = true

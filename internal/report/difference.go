@@ -231,6 +231,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	made.slab = r.Slab
 	report := made.seal()
 	if !made.verify(d, report.digest) {
 		return nil, errDigest

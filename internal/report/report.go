@@ -48,6 +48,7 @@ type Report struct {
 	size item.Level
 	// ownsNames means that the memory of the Names counts for this report, since it shares them with no other or was the first to have them.
 	ownsNames bool
+	slab      *Slab
 }
 
 // IsBaseFor reports whether the branch's process of that epoch has probably kept the report.
@@ -186,6 +187,7 @@ type columns struct {
 // A draft is a report as its branch sees it. The branch makes one from its table, and the coordinator from a base and a difference.
 type draft struct {
 	*workspace
+	slab  *Slab
 	names *ShortNames
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns
@@ -213,7 +215,8 @@ func (d *draft) seal() *Report {
 	if d.packed.Len() == 0 {
 		d.packed, d.ceilingsDigest = proof.PackCeilings(d.ceilings), xxh3.Hash(littleEndian(d.ceilings))
 	}
-	r := &Report{names: d.names, size: d.size, ceilingsDigest: d.ceilingsDigest}
+	r := d.slab.newReport()
+	r.names, r.size, r.ceilingsDigest = d.names, d.size, d.ceilingsDigest
 	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
 	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
 	parts = append(parts, xxh3.Hash(littleEndian(d.values)))

@@ -188,7 +188,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledg
 	draft.attest(d, made.digest, min(room, mostStrangers))
 	made.digest = d.Digest
 	if ask.View != 0 {
-		made.Values, made.Also = draft.packer.Pack(draft.values, draft.also)
+		made.Values, made.Also = draft.packer.Pack(draft.slab, draft.values, draft.also)
 		bases.keep(ask.View, made)
 	}
 	return made, d, room <= mostStrangers && (base == nothing || ask.WiderBase || made.Total <= 2*base.Total), nil

@@ -24,6 +24,8 @@ type Request struct {
 	Earlier *Reply
 	// Values is how many values the ask is for.
 	Values int
+	// Slab, which may be nil, is where its report goes.
+	Slab *Slab
 
 	base      *Report
 	baseBytes int

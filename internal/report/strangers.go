@@ -286,7 +286,7 @@ func (d *draft) resolve(r *Report, twins []proof.Entry, twinsAlso proof.Columns)
 		}
 	}
 	r.Names = n.Names
-	r.Values, r.Also = d.packer.Pack(named.values, named.also)
+	r.Values, r.Also = d.packer.Pack(d.slab, named.values, named.also)
 	// A cell's ceiling may be for another item under a stranger's fingerprint.
 	inCell := slices.ContainsFunc(more, func(c proof.Ceiling) bool { return r.Excess(c.Fingerprint()) > 0 })
 	sent := r.Ceilings

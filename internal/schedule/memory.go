@@ -252,6 +252,18 @@ func (v *view) coarsenLargest() (freed int) {
 	return 0
 }
 
+// A view stays in a slab while at most one in slabWaste of the reports there is not its own any more.
+const slabWaste = 16
+
+// leave takes the view's reports out of a slab, whose other reports they would keep in memory.
+func (v *view) leave(slab *report.Slab) {
+	for number, r := range v.reports {
+		if r.Report != nil && r.Slab() == slab {
+			v.reports[number].Report = r.Apart()
+		}
+	}
+}
+
 // After mostHalvings a view's reports take about as much memory as its guess, and the rest go at once.
 const mostHalvings = 4
 

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/fernway/treetop/internal/wire"
 	"github.com/fernway/treetop/internal/prefetch"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // All links meet at the coordinator's port. A round that left at once would overflow

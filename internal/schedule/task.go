@@ -16,7 +16,7 @@ import (
 type Task struct {
 	start    time.Time
 	priority Priority
-	// haste is the priority, or Background if nobody waits for any of the jobs.
+	// haste is the priority, but is not Urgent if nobody waits.
 	haste  Priority
 	jobs   []*job
 	plans  []plan.Job
@@ -72,7 +72,10 @@ func (s *Scheduler) planRounds(now time.Time) {
 			if !quick && (s.computing[j.priority] >= s.width(j.priority) || j.plan == nil && !s.mayMakePlan(now, j)) {
 				continue
 			}
-			t = &Task{start: now, priority: j.priority, haste: Background}
+			t = &Task{start: now, priority: j.priority, haste: j.priority}
+			if j.isUpkeep() && j.priority == Urgent {
+				t.haste = Ordinary
+			}
 			s.out.Compute = append(s.out.Compute, t)
 			s.computing[j.priority]++
 		}
@@ -81,9 +84,6 @@ func (s *Scheduler) planRounds(now time.Time) {
 		}
 		if j.plan == nil {
 			j.plan = j.make()
-		}
-		if !j.isUpkeep() {
-			t.haste = j.priority
 		}
 		j.asker.planning++
 		j.planning = true

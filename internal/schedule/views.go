@@ -421,9 +421,16 @@ func (v *view) learn(j *job, from, guess *plan.Guess) {
 
 func (v *view) measure() {
 	v.bytes = 1<<10 + keptBytes*cap(v.reports) + v.key.bytes()
+	slabs := map[*report.Slab]int{}
 	for _, r := range v.reports {
 		if r.Report != nil {
 			v.bytes += r.Bytes()
+			slabs[r.Slab()]++
+		}
+	}
+	for slab, held := range slabs {
+		if slab != nil && held < slab.Len()-slab.Len()/slabWaste {
+			v.leave(slab)
 		}
 	}
 	if v.recent != nil {

@@ -1,0 +1,31 @@
+package proof
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A Room hands out zeroed memory for packed values: so many bytes, and so many lists that refer to them.
+type Room interface {
+	ForValues(bytes, lists int) ([]byte, []Values)
+}
+
+// Clone returns the same values in memory of their own.
+func (v Values) Clone() Values { return Values{v.n, append([]byte(nil), v.data...)} }
+
+// Packed returns the bytes of the values, to be read only.
+func (v Values) Packed() []byte { return v.data }
+
+// PackedValues takes over what Packed returned for n values. It reports whether every one of them can be read.
+func PackedValues(n int, data []byte) (_ Values, whole bool) {
+	for i := range blocksFor(n) {
+		if len(data) < (i+1)*headBytes {
+			return Values{}, false
+		}
+		head := int(binary.LittleEndian.Uint32(data[i*headBytes:]))
+		if head>>3+head%8*min(blockLen, n-i*blockLen)+padding > len(data) {
+			return Values{}, false
+		}
+	}
+	return Values{n, slices.Clip(data)}, true
+}
