@@ -76,7 +76,7 @@ var plantedBugs = []struct {
 	}},
 	{"bounds a branch by its neighbour's report", OneSnapshot, []Kind{kill, cutBoth}, []edit{
 		{"proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
-		{"schedule/views.go", "r := v.report(number)\n\t\tif r == nil || !s.stands(", "r := v.report(number ^ 1)\n\t\tif r == nil || !s.stands("},
+		{"schedule/views.go", "&j.selection, b.Number)", "&j.selection, b.Number^1)"},
 	}},
 	{"keeps a branch's first report", NewestReport, []Kind{cutBoth}, []edit{
 		{"schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
