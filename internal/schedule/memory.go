@@ -20,7 +20,7 @@ const (
 	programBytes = 32 << 20
 	// liveFraction is the part of the collector's limit that may be in use. Garbage fills the rest between collections.
 	liveFraction = 0.625
-	// Planning counts on usualCores, or on one for each coreBytes that views and jobs may hold. What it takes meanwhile comes out of the collector's room.
+	// Planning counts on at most one core for each coreBytes that views and jobs may hold. What it takes meanwhile comes out of the collector's room.
 	usualCores, coreBytes = 8, 16 << 20
 	// leastJobBytes is there for replies however low the limit.
 	leastJobBytes = 4 << 20
@@ -114,9 +114,32 @@ func (s *Scheduler) holdState(j *job, bytes int) {
 	s.stateBytes, j.state = s.stateBytes+bytes-j.state, bytes
 }
 
-// mayMakePlan reports whether a job that holds nothing yet may make its plan. Until its last turn it waits if the others fill the memory.
-// A small question waits only for other small ones, since a large job with a wait may keep its part for minutes.
-func (s *Scheduler) mayMakePlan(now time.Time, j *job) bool {
+// holdPlan charges a job for the round that it has just planned. From its last turn on it has waited for no memory.
+// If it has then outgrown what the others leave, it gives that back the only way it can: it ends without that round.
+func (s *Scheduler) holdPlan(now time.Time, j *job) {
+	grown := j.planned.State > j.state
+	s.holdState(j, j.planned.State)
+	if !grown || s.stateBytes <= s.jobLimit() || s.isYetToGrow(j) || j.state == s.stateBytes || now.Before(j.lastTurn()) {
+		return
+	}
+	for member, read := range j.planned.Reads {
+		if read != nil {
+			j.planned.Reads[member] = nil
+			j.planned.Overran(member)
+			j.lose(member, noMemory)
+		}
+	}
+}
+
+// isYetToGrow reports whether a job's plan holds far less than that of another, which is at work and so will give its memory back.
+func (s *Scheduler) isYetToGrow(j *job) bool {
+	return slices.ContainsFunc(s.jobs, func(other *job) bool { return other.state > 4*j.state && (other.round != nil || other.planning) })
+}
+
+// mayPlan reports whether a job may plan its next round, in which it may grow by any amount. Until its last turn it waits if the others
+// fill the memory, and it has no plan or one that is yet to grow. A small question waits only for other small ones, since a
+// large job with a wait may keep its part for minutes.
+func (s *Scheduler) mayPlan(now time.Time, j *job) bool {
 	held := s.jobBytes + s.stateBytes
 	if held > s.jobLimit() && j.isSmall() {
 		for _, other := range s.jobs {
@@ -125,7 +148,7 @@ func (s *Scheduler) mayMakePlan(now time.Time, j *job) bool {
 			}
 		}
 	}
-	if held <= s.jobLimit() || !now.Before(j.lastTurn()) {
+	if held <= s.jobLimit() || !now.Before(j.lastTurn()) || j.plan != nil && (j.priority == Urgent || j.isUpkeep() || !s.isYetToGrow(j)) {
 		return true
 	}
 	s.wakeBy(j.lastTurn())

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/plan"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -126,9 +125,6 @@ func TestASmallQuestionDoesNotWaitForTheStateOfALongJob(t *testing.T) {
 // Where all counts are equal, a plan is small until it opens every fingerprint. By then all the others have been made.
 func TestPlansThatGrowLateKeepToTheMemory(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 505, "jobs held up to") {
-		return
-	}
 	w, most := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), 0
 	for range 2 {
 		w.add(100*time.Millisecond, 100_000, "west", 100)
@@ -149,9 +145,41 @@ func TestPlansThatGrowLateKeepToTheMemory(t *testing.T) {
 	}
 }
 
+// At their last turn all the jobs that have waited are planned, whatever the memory.
+func TestPlansThatGrowAtTheirLastTurnKeepToTheMemory(t *testing.T) {
+	t.Parallel()
+	w, most := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), 0
+	for i := range 2 {
+		w.add(100*time.Millisecond, 100_000, "west", 100)
+		w.sites[i].working = true
+	}
+	all, each := w.record(), w.memory()/4
+	w.planned = func(r *plan.Round) {
+		if r.Purpose != "leaders" {
+			r.State, w.sites[0].delay, w.sites[1].delay = each, 8*time.Second, 8*time.Second
+		}
+	}
+	for i := range 40 {
+		w.put(Question{K: 100, Cold: true, Asker: fmt.Sprint(i)})
+	}
+	for range 700 {
+		w.run(100 * time.Millisecond)
+		most = max(most, w.Usage().JobBytes)
+	}
+	exact := 0
+	for _, g := range all {
+		if g.exact() {
+			exact++
+		}
+	}
+	if most > w.memory()+w.width(Ordinary)*each || len(all) != 40 || exact < 4 {
+		t.Errorf("jobs held up to %d MB, with %d MB of memory; %d of %d answers are exact", most>>20, w.memory()>>20, exact, len(all))
+	}
+}
+
 func TestManyCoresPlanFewJobsAtOnceInASmallMemory(t *testing.T) {
 	t.Parallel()
-	for memory, want := range map[int]int{LeastMemory: 4, 0: 16} {
+	for memory, want := range map[int]int{LeastMemory: 2, 0: 16} {
 		w := newWorld(Config{NoUpkeep: true, Memory: memory, Cores: 32})
 		w.add(10*time.Millisecond, 100_000, "west", 10)
 		w.planning = time.Second

@@ -47,7 +47,7 @@ func (t *Task) RunBy(run func(haste Priority, plan func()) time.Duration) {
 // has no priorities. So all but the urgent plans take turns on some of the cores, and the rest are free for the links.
 // A plan also needs memory to work in, so a coordinator with little does not use many cores.
 func (s *Scheduler) width(priority Priority) int {
-	cores := min(cmp.Or(s.config.Cores, usualCores), max(usualCores, s.memory()/coreBytes))
+	cores := min(cmp.Or(s.config.Cores, usualCores), s.memory()/coreBytes)
 	return [priorities]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[priority]
 }
 
@@ -69,7 +69,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 		quick := j.plan == nil && (j.isLight() || j.brief)
 		t := together[j.priority]
 		if t == nil || !quick {
-			if !quick && (s.computing[j.priority] >= s.width(j.priority) || j.plan == nil && !s.mayMakePlan(now, j)) {
+			if !quick && (s.computing[j.priority] >= s.width(j.priority) || !s.mayPlan(now, j)) {
 				continue
 			}
 			t = &Task{start: now, priority: j.priority, haste: j.priority}
@@ -120,7 +120,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 			continue
 		}
 		if j.planned != nil {
-			s.holdState(j, j.planned.State)
+			s.holdPlan(now, j)
 			s.measureRound(j)
 			s.priceRound(j)
 			continue
