@@ -60,8 +60,8 @@ func (q *Query) stateBytes() int {
 	for b := range q.members {
 		size += promiseBytes * len(q.members[b].promised)
 	}
-	// A list keeps its best subtotals, while its pages come and go.
-	subtotals := max(len(q.subtotals), min(q.opened, maxNames(q.depth)))
+	// A list keeps its best subtotals and any that tie with them, while its pages come and go.
+	subtotals := max(len(q.subtotals), min(q.opened, maxNames(q.depth)+tiedSubtotals))
 	if q.listedAll {
 		subtotals = max(subtotals, maxNames(q.depth))
 	}
