@@ -62,7 +62,7 @@ func (e *Engine) save(f schedule.File) error {
 	return os.Rename(draft.Name(), path)
 }
 
-var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
 
 func (e *Engine) write(w io.Writer, f schedule.File) error {
 	checksum, buffered := e.newChecksum(e.config.Counters), writers.Get().(*bufio.Writer)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"weak"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/prefetch"
@@ -109,21 +110,25 @@ type tables struct {
 	fine [tableLen]uint64
 }
 
-// spareTables are few and large, so a sync.Pool would keep making them anew.
-var spareTables = make(chan *tables, 8)
+// spareTables are few and large, and a sync.Pool would make one for each processor. They last until the next collection.
+var spareTables = make(chan weak.Pointer[tables], 8)
 
 func takeTables() *tables {
-	select {
-	case t := <-spareTables:
-		return t
-	default:
-		return new(tables)
+	for {
+		select {
+		case spare := <-spareTables:
+			if t := spare.Value(); t != nil {
+				return t
+			}
+		default:
+			return new(tables)
+		}
 	}
 }
 
 func (t *tables) release() {
 	select {
-	case spareTables <- t:
+	case spareTables <- weak.Make(t):
 	default:
 	}
 }
