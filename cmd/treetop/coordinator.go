@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -74,6 +75,12 @@ it over HTTP.`,
 			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
 			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
 			config.Memory, config.LimitMemory = memoryMiB<<20, func(bytes int) { debug.SetMemoryLimit(int64(bytes)) }
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			config.PrepareFor = func(branches int) {
+				useHugePages(branches, cmp.Or(config.Memory, schedule.DefaultMemory(branches)))
+				go collectEarly(ctx, coordinatorGCPercent)
+			}
 			hangups := make(chan os.Signal, 1)
 			signal.Notify(hangups, syscall.SIGHUP)
 			defer signal.Stop(hangups)
@@ -82,10 +89,7 @@ it over HTTP.`,
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithCancel(cmd.Context())
-			defer cancel()
 			go reloadOn(ctx, hangups, inTerminal, node, f.log)
-			go collectEarly(ctx, coordinatorGCPercent)
 			go cores.Oversubscribe(ctx)
 			return node.Run(ctx)
 		},

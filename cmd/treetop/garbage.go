@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/fernway/treetop/internal/offheap"
 )
 
 // Most of a coordinator's heap is numbers, which cost nothing to scan, so it collects sooner than usual.
@@ -59,7 +61,7 @@ func collectEarly(ctx context.Context, percent int) {
 		metrics.Read(samples)
 		used, live, goal, spent := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Float64()
 		// The limit on memory may have brought the goal near.
-		room := (max(goal, live) - live) * 2 / 3
+		room := (max(goal, live) - live) * 4 / 5
 		if time.Now().After(rested) {
 			room = min(room, live*uint64(percent)/100)
 		}
@@ -68,5 +70,15 @@ func collectEarly(ctx context.Context, percent int) {
 			metrics.Read(samples)
 			rested = time.Now().Add(time.Duration(rest * (samples[3].Value.Float64() - spent) * float64(time.Second)))
 		}
+	}
+}
+
+// useHugePages spares the coordinator of a large fleet most of its misses in the TLB. The kernel may fill up a huge page of which
+// the runtime has given some back. So the last quarter of the limit stays in small pages, and so does all of a small fleet's heap.
+func useHugePages(branches, limit int) {
+	// The runtime's own tables grow with the most.
+	const leastBranches, mostBytes int64 = 500, 16 << 30
+	if int64(branches) >= leastBranches {
+		offheap.GrowHeapInHugePages(int(min(int64(limit)/4*3, mostBytes)))
 	}
 }

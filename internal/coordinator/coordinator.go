@@ -61,6 +61,8 @@ type Config struct {
 	// Memory and LimitMemory are as in engine.Config.
 	Memory      int
 	LimitMemory func(bytes int)
+	// PrepareFor, if not nil, is told the size of the fleet before any view is loaded or branch greeted.
+	PrepareFor func(branches int)
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -284,6 +286,9 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		if err := n.catchUp(ctx); err != nil || ctx.Err() != nil {
 			return err
+		}
+		if n.config.PrepareFor != nil {
+			n.config.PrepareFor(len(n.ledger.Roster().Entries))
 		}
 		return n.work(working)
 	})
