@@ -199,6 +199,7 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 	row, code := r.row(slot), s.tallies.prefixes.codeAt(slot)
 	s.undo.save(slot, row[2:])
 	r.changedIn[slot/chunkSlots] = generation
+	r.touched.add(slot)
 	for c, increment := range u.increments[:r.counters] {
 		if increment == 0 {
 			continue
@@ -257,6 +258,7 @@ func (s *Store) applyEvent(e *event) error {
 	s.manifest.addEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {
 		s.recapper.meter.Cut(s.manifest.Seq)
+		s.rows.touched.cut(s.manifest.Seq)
 		// The rest of this group of entries must not change what is pinned.
 		s.unsaved[s.manifest.Seq] = s.pinLocked(s.opts.Now(), true)
 		s.manifest = s.manifest.clone()

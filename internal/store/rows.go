@@ -46,6 +46,7 @@ type rows struct {
 	sums    counterSums
 	// changedIn has for each chunk the generation in which a counter last changed.
 	changedIn []uint64
+	touched   touched
 
 	// index is a linear-probing table. A cell holds slot+1 and a few bits of
 	// the id, or 0. An id's first cell rises with the id, so a range of ids is
@@ -69,6 +70,7 @@ func (r *rows) free() {
 		free(&r.home)
 		free(&r.changedIn)
 		free(&r.index)
+		r.touched.free()
 		for _, c := range r.sparse {
 			c.Free()
 		}

@@ -85,8 +85,9 @@ func (r *chunkReader) read(chunk int) (err error) {
 	}
 	err = p.read(func() {
 		end, present := min(first+chunkSlots, p.slots), p.store.rows.present(chunk, t.counter)
+		touched := p.store.rows.touched.since(t.sinceSeq, chunk)
 		for i, at := 0, first; at < end; i, at = i+1, at+64 {
-			set[i] &= present[i] & t.sieve.word(at)
+			set[i] &= present[i] & touched[i] & t.sieve.word(at)
 		}
 		t.filter.keep(first, set[:blocksFor(int(end-first), 64)])
 		r.slots = set.append(r.slots[:0], first, end)

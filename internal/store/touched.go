@@ -1,0 +1,56 @@
+package store
+
+// A few minutes of traffic touch a small part of the slots, and all others are 0 in a window of those minutes.
+// So the rows keep a bit for each slot in each of the last steps, and the scan of a short window reads only those.
+
+import "slices"
+
+// touchedSteps serve the last quarter of an hour, for half a byte a slot.
+const touchedSteps = 4
+
+// touched has a stretch of batches for each of the last baselines that this process has made, the oldest first.
+type touched []touchedSince
+
+// touchedSince has a bit for each slot that has changed after a seq, and up to that of the next. It is outside the heap.
+type touchedSince struct {
+	seq   uint64
+	slots []uint64
+}
+
+// cut starts a stretch after a seq.
+func (t *touched) cut(seq uint64) {
+	if len(*t) == touchedSteps {
+		free(&(*t)[0].slots)
+		*t = slices.Delete(*t, 0, 1)
+	}
+	*t = append(*t, touchedSince{seq, allocate[uint64](blocksFor(maxSlots, chunkSlots) * len(slotSet{}))})
+}
+
+func (t touched) add(slot uint32) {
+	if len(t) > 0 {
+		t[len(t)-1].slots[slot/64] |= 1 << (slot % 64)
+	}
+}
+
+// since returns those of a chunk's slots that may have changed after a seq.
+func (t touched) since(seq uint64, chunk int) (set slotSet) {
+	if len(t) == 0 || seq < t[0].seq {
+		return allSlots
+	}
+	for _, stretch := range slices.Backward(t) {
+		for i, word := range (*slotSet)(stretch.slots[chunk*len(set):]) {
+			set[i] |= word
+		}
+		if stretch.seq <= seq {
+			break
+		}
+	}
+	return set
+}
+
+func (t *touched) free() {
+	for i := range *t {
+		free(&(*t)[i].slots)
+	}
+	*t = nil
+}
