@@ -140,7 +140,7 @@ const aheadBytes = 128 << 10
 // A blockBuffer reads the blocks of one file, and keeps those that came with the last.
 type blockBuffer struct {
 	*blockFile
-	// With ahead it reads many blocks at once, and with early it has the kernel fetch the next as many meanwhile.
+	// With ahead it reads many blocks at once, and with early it has the kernel fetch the next meanwhile.
 	ahead, early bool
 	first, end   int // the blocks in buf
 	buf          []byte
@@ -167,8 +167,11 @@ func (b *blockBuffer) get(block int) ([]byte, error) {
 		return b.read(block, &b.buf)
 	}
 	if block < b.first || block >= b.end {
-		end := block + 1
-		for end < b.blocks() && b.offsets[end+1]-b.offsets[block] <= aheadBytes {
+		end, most := block+1, int64(aheadBytes)
+		if b.early { // a move has dozens open
+			most /= 4
+		}
+		for end < b.blocks() && b.offsets[end+1]-b.offsets[block] <= most {
 			end++
 		}
 		size := int(b.offsets[end] - b.offsets[block])
@@ -177,8 +180,8 @@ func (b *blockBuffer) get(block int) ([]byte, error) {
 			return b.read(block, &b.buf) // the fault may lie in a later block
 		}
 		b.first, b.end = block, end
-		if b.early {
-			_ = b.file.Prefetch(b.offsets[end], aheadBytes) // only a hint
+		if part := b.offsets[end] / aheadBytes; b.early && (block == 0 || part != b.offsets[block]/aheadBytes) {
+			_ = b.file.Prefetch(part*aheadBytes, 2*aheadBytes) // only a hint
 		}
 	}
 	start := b.offsets[b.first]

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A tally's deep head has about one item in deepOneIn, and at least limits.deepSlots, whatever
-	// was asked. So the question's list, its next round and the next question need no further scan.
-	deepOneIn = 64
+	// A tally's deep head has about one item in deepOneIn, and at least one for each scannedPerSlot slots of the
+	// store, whatever was asked. So the question's list, its next round and the next question need no further scan.
+	deepOneIn, scannedPerSlot = 64, 2500
 	// A scan also makes shorter heads, each with one in headRatio of the slots of the one before, down to leastDepth.
 	headRatio, leastDepth = 8, 256
 	// shortHeads is how many other heads a tally keeps, for the thresholds that are in use.
@@ -33,8 +33,8 @@ type head struct {
 func (h *head) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
 
 // deepSlots returns how many items the deep head should have.
-func (t *tally) deepSlots(limits *limits) int {
-	return min(max(t.summary.levels.Above(0)/deepOneIn, 2*t.listed, limits.deepSlots), limits.headSlots)
+func (t *tally) deepSlots(p *Snapshot) int {
+	return min(max(t.summary.levels.Above(0)/deepOneIn, 2*t.listed, int(p.slots)/scannedPerSlot, leastDepth), p.store.opts.limits.headSlots)
 }
 
 // candidates returns in id order the slots whose values may be above threshold at a snapshot, and
@@ -97,7 +97,7 @@ func (t *tally) trimHeads(p *Snapshot) error {
 	}
 	err := deep.merge(p)
 	if err == nil {
-		deep, err = t.shorten(p, deep, t.deepSlots(&p.store.opts.limits))
+		deep, err = t.shorten(p, deep, t.deepSlots(p))
 	}
 	if err == nil {
 		t.heads[0] = deep

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"runtime/debug"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +45,9 @@ func (s *Store) move() error {
 	staying := keys - s.leaving()
 	s.mu.RUnlock()
 	want := min(max(staying-s.aim()+s.opts.MemoryKeys/4, 1), s.opts.limits.moveKeys)
+	if s.hurried() { // new keys, the undo log and a merge all want memory too
+		want = min(want, max(s.opts.limits.moveKeys*3/4, 1))
+	}
 	// The log must not run out of room for a move's sake.
 	if s.room() < int64(want)*(s.keyFileBytes.Load()/int64(keys+1)+64)+int64(slots)*16+s.opts.limits.maxLogBytes {
 		return errNoRoom
@@ -85,6 +89,9 @@ func (m *move) write(number uint64, want int) (run *tail.Run, moved movedInfo, e
 	}
 	if err != nil {
 		return nil, moved, err
+	}
+	if m.hurried() && isLarge[uint64](m.Taken()) { // memory peaks from here on, and a flood leaves the heap full of holes
+		debug.FreeOSMemory()
 	}
 	run, err = m.folder.writeRun(number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, m.chosenKeys()) })
 	return run, moved, err

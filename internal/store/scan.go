@@ -22,7 +22,7 @@ func (t *tally) scan(p *Snapshot) error {
 	defer r.close()
 
 	// No deep head can turn out deeper than this.
-	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, limits.deepSlots), limits.headSlots)}
+	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
 	room := scratch[slotValue](min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
@@ -36,7 +36,7 @@ func (t *tally) scan(p *Snapshot) error {
 
 	t.position, t.summary, t.heads = t.positionOf(p), sc.summary, nil
 	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
-	for sc.depth = t.deepSlots(limits); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
+	for sc.depth = t.deepSlots(p); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
 		t.heads = append(t.heads, sc.head())
 	}
 	return nil

@@ -114,7 +114,6 @@ type limits struct {
 	keptUndo        int // in the heap, once compacted, before they are spilled
 	checkpointUndo  int // since a checkpoint began, before batches wait for it
 	changes         int // of one counter that are kept for tallies to catch up with
-	deepSlots       int // that a scan lists at least
 	headSlots       int // a longer result is streamed from the index
 	gatherSlots     int // for which a long read of a window goes to the baselines at once
 	placedChunks    int // whose slots' directories a walk notes at once
@@ -135,7 +134,7 @@ var defaultLimits = limits{
 	denseCounters: 4, queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
-	deepSlots: 1 << 11, headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
+	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
 	moveKeys: 1_300_000, spareKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
