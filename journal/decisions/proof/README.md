@@ -13,3 +13,4 @@
 | [420](420-the-branches-that-answered.md) | An incomplete answer proves and lists the top k of the branches that answered. | |
 | [430](430-pieces-of-a-history.md) | Bounding a missing branch in any window and for groups: recaps, roofs and outlines, in place of remnants. | |
 | [691](691-why-rows-are-in-doubt.md) | Rows under narrow prefixes are in doubt because a missing branch is named at its newest report. Deeper outlines. | |
+| [771](771-edges-after-a-late-request.md) | A record keeps the edges that a late request leaves in doubt. | |

@@ -28,3 +28,4 @@
 | [670](670-sparse-counters.md) | Counters after the fourth are sparse, and errors are counted by default. | |
 | [671](671-a-bulk-load.md) | A flood is slowed by degrees. A bulk load of 100 million keys. | |
 | [672](672-outlines-and-sums.md) | Where a branch's CPU went: outlines, sums without a scan, and what is not won back. | |
+| [770](770-familiar-reads-first.md) | Where the whole fleet's branches spent their time: codes in the log of changes, ranks of work, and touched slots. | |
