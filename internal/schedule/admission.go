@@ -159,8 +159,7 @@ func (s *Scheduler) hasTimeFor(now time.Time, j *job, older precedence, hasClaim
 	drag := dragOn(j.members)
 	// Its own cost is the least certain part, and may reach into the time between its budget and its deadline.
 	leeway := min(seconds(j.cost.seconds()*drag), j.deadline.Sub(j.arrived)-j.budget)
-	saved := s.savedByCredit(j)
-	fits := func(work float64, budget time.Duration) bool { return seconds(work*drag-saved) <= budget+leeway }
+	fits := func(work float64, budget time.Duration) bool { return seconds(work*drag) <= budget+leeway }
 	if !fits(backlog+older.time.of(j)+j.cost.seconds(), j.budget) {
 		return false
 	}

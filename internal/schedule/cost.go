@@ -42,17 +42,6 @@ func linkSeconds(l plan.Link, down, up float64) float64 {
 	return max((down+headerBytes)/max(l.Down, 1), (up+headerBytes)/max(l.Up, 1)) / max(l.Share, 0.01)
 }
 
-// savedByCredit returns how many seconds sooner than its cost says a long queue will be through a job's slowest link.
-// Costs are at the link's share, but while it has credit it goes at its whole rate. That is no help if the cores are pressed.
-func (s *Scheduler) savedByCredit(j *job) float64 {
-	l := &j.slowest.Link
-	if s.usualStretch >= pressedStretch || j.slowest.byteSeconds == 0 {
-		return 0
-	}
-	credit := min(l.UpCredit/max(l.Up, 1), l.DownCredit/max(l.Down, 1))
-	return min(credit/max(l.Share, 0.01)-credit, mostSaved)
-}
-
 // slowest returns the 98th percentile of some links' figures, so that a few bad links do not decide. It sorts them.
 func slowest(figures []float64) float64 {
 	if len(figures) == 0 {
@@ -83,8 +72,6 @@ const (
 	priceJobs, guessJobs = 8, 2
 	// firstTimeBytes is the first guess for a row of a first-time question, or cataloguedBytes once there is a catalogue.
 	firstTimeBytes, cataloguedBytes = 25, 10
-	// An idle link's credit saves mostSaved seconds, and no branch is believed that claims more.
-	mostSaved = 8
 	// A large branch needs about simpleRead seconds for the simplest first-time question, and up to
 	// three times usualRead for the dearest. That is as much as admission's budget has to spare.
 	simpleRead, usualRead = 0.1, 0.3
