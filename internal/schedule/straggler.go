@@ -16,7 +16,8 @@ const (
 	// A lapse lasts until the branch is in time again, but for at most longestLapse. So a rush does not use them all up.
 	longestLapse = 2 * time.Second
 	// A branch is suspect for suspectFor after there was evidence against it.
-	suspectFor = 2 * time.Minute
+	// For the first recoveryTime of that it may owe whole reports, and gets only a grace beyond the others to send them.
+	suspectFor, recoveryTime = 2 * time.Minute, 20 * time.Second
 	// An expendable branch may work on a call for usualWork.
 	usualWork = 1500 * time.Millisecond
 )
@@ -55,6 +56,8 @@ func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool
 			if s.lagOf(now, c, 0) < leastGrace {
 				return false, nil
 			}
+			continue
+		case now.Sub(b.pace.failed).Abs() < recoveryTime && !now.Before(s.graceEnd(r)) && now.Sub(c.sent) > leastGrace+seconds(b.pace.usualTrip):
 			continue
 		case b.pace.isSpared(now) || s.lagOf(now, c, usualWork) < leastGrace:
 			return false, nil

@@ -101,7 +101,7 @@ func (s *Scheduler) gather(now time.Time, j *job) {
 	}
 	if q := j.questions[0]; j.familiar && q.learns() {
 		if v := s.all[s.keyOf(q)]; v != nil {
-			j.notBefore = later(j.notBefore, earlier(v.asked, now).Add(seconds(max(viewHeadways*s.headway(), s.headwayAt(j.slowest)))))
+			j.notBefore = later(j.notBefore, earlier(v.asked, now).Add(seconds(max(viewHeadways*s.headway()*j.reserved.breadth, s.headwayAt(j.slowest)))))
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (s *Scheduler) isViewBehind(now time.Time, j *job) bool {
 
 // isBehind reports whether a round's calls are late in leaving, or its replies in coming.
 func (r *round) isBehind(now time.Time) bool {
-	return len(r.unsent) > 0 && now.Sub(r.start) > r.holds[r.unsent[0]]+seconds(leastDetour) || now.Sub(r.due) > seconds(busyBacklog)
+	return len(r.unsent) > 0 && now.Sub(r.start) > r.holds[r.unsent[0]]+seconds(leastDetour) || now.Sub(r.due) > seconds(longCost)
 }
 
 // holdFor returns how long a new read waits for another's call before it makes its own. It could leave slack seconds later than its round's slowest.

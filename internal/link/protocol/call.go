@@ -158,10 +158,14 @@ func (call *Call) Progress(now time.Duration) Progress {
 func (call *Call) lag(now time.Duration) time.Duration {
 	c := call.caller
 	// The branch's own account is ahead of this one, so it may be waiting for room while some seems to be left.
-	if room, _ := c.upAccount.room(now, quotas[ordinaryQuota]); room < usualBurst/4 || !call.Sent() {
+	room, _ := c.upAccount.room(now, quotas[ordinaryQuota])
+	rate := c.peerRate
+	if rate < c.reported.usual/2 {
+		rate = c.reported.usual // so deep a fall is a fault, and explains nothing
+	} else if room < usualBurst/4 || !call.Sent() {
 		call.lagFrom, call.received = now, c.receivedBytes
 	}
-	carried := airtime(min(call.request.size, maxWire), c.way.rate) + airtime(int(c.receivedBytes-call.received), keptUp*c.peerRate)
+	carried := airtime(min(call.request.size, maxWire), c.way.rate) + airtime(int(c.receivedBytes-call.received), keptUp*rate)
 	return max(0, now-max(call.lagFrom, call.wantedAt, call.request.leftAt)-c.path.rtt()-call.worked-carried-2*c.backlog())
 }
 
