@@ -70,8 +70,8 @@ const (
 	baseRows = 50
 	// A price is the mean of about the last priceJobs on the whole fleet. The first guess counts as guessJobs.
 	priceJobs, guessJobs = 8, 2
-	// firstTimeBytes is the first guess for a row of a first-time question.
-	firstTimeBytes = 25
+	// firstTimeBytes is the first guess for a row of a first-time question, or cataloguedBytes once there is a catalogue.
+	firstTimeBytes, cataloguedBytes = 25, 10
 	// A large branch needs about simpleRead seconds for the simplest first-time question, and up to
 	// three times usualRead for the dearest. That is as much as admission's budget has to spare.
 	simpleRead, usualRead = 0.1, 0.3
@@ -82,6 +82,8 @@ func (s *Scheduler) price(k kind) price {
 	first := price{bytes: firstTimeBytes, port: s.Port.seconds(packetBytes, packetBytes)}
 	if k.familiar {
 		first = price{bytes: 4, port: s.Port.seconds(0, 0)}
+	} else if s.counters[0].catalogue != nil {
+		first.bytes = cataloguedBytes
 	}
 	return cmp.Or(s.prices[k], first)
 }
