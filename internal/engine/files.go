@@ -23,7 +23,7 @@ import (
 // checksum also covers the format, the secret and the counters, so a file from
 // another version or fleet looks damaged, and is dropped.
 const (
-	savedFormat = "treetop view 10"
+	savedFormat = "treetop view 11"
 	saveEvery   = 250 * time.Millisecond
 )
 

@@ -42,13 +42,20 @@ func linkSeconds(l plan.Link, down, up float64) float64 {
 	return max((down+headerBytes)/max(l.Down, 1), (up+headerBytes)/max(l.Up, 1)) / max(l.Share, 0.01)
 }
 
-// slowest returns the 98th percentile of some links' figures, so that a few bad links do not decide. It sorts them.
+// slowest returns the 98th percentile of some links' figures, so that a few bad links do not decide. It overwrites them.
 func slowest(figures []float64) float64 {
 	if len(figures) == 0 {
 		return 0
 	}
-	slices.Sort(figures)
-	return figures[len(figures)-1-len(figures)/stragglers]
+	highest := figures[:1+len(figures)/stragglers]
+	slices.Sort(highest)
+	for _, figure := range figures[len(highest):] {
+		if cmp.Less(highest[0], figure) {
+			at, _ := slices.BinarySearch(highest, figure)
+			highest[copy(highest, highest[1:at])] = figure
+		}
+	}
+	return highest[0]
 }
 
 // A kind has the questions that are expected to cost alike.

@@ -85,7 +85,7 @@ func readBytes(l plan.Link, read *plan.Read, paged bool) int {
 func (j *job) growth(b *branch, read *plan.Read, paged bool) int {
 	bytes := readBytes(b.Link, read, paged)
 	if j.replaces && j.view.report(b.number) != nil {
-		bytes -= min(read.BaseBytes(), j.view.report(b.number).Bytes())
+		bytes -= min(read.BaseBytes(), j.view.reports[b.number].bytes)
 	}
 	return bytes
 }
@@ -264,10 +264,10 @@ func (s *Scheduler) shrink(v *view, change func(*view)) int {
 // It does not measure the view again: a job may have added reports to it, and is still charged for those.
 func (v *view) coarsenLargest() (freed int) {
 	for number, r := range v.reports {
-		if r.Report != nil && 2*r.Ceilings.Bytes() > v.bytes && r.Bytes() <= v.bytes {
+		if 2*r.bytes > v.bytes && r.bytes <= v.bytes && 2*r.Ceilings.Bytes() > v.bytes {
 			coarse := r.Coarsened((v.bytes - r.Bytes()) / 4 / len(v.reports))
 			freed = r.Bytes() - coarse.Bytes()
-			v.reports[number].Report = coarse
+			v.reports[number].Report, v.reports[number].bytes = coarse, coarse.Bytes()
 			v.bytes -= freed
 			return freed
 		}
@@ -293,7 +293,7 @@ const mostHalvings = 4
 // halve drops the half of a view's reports that would be sent again soonest. Those of absent branches bound them, and stay to the last.
 // While files are loaded it is not known who is absent, so the oldest reports stay.
 func (s *Scheduler) halve(v *view) {
-	v.halved++
+	v.halved, v.recent = v.halved+1, nil
 	if v.halved > mostHalvings {
 		s.empty(v)
 	}

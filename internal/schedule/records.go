@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -32,9 +33,39 @@ type recorded struct {
 }
 
 type records struct {
-	// headsDue means that an answer has been made since the heads were saved. The records were saved at recordsSaved, and may have changed since.
+	// headsDue means that an answer rests on more than the heads had when they were saved. The records were saved at recordsSaved, and may have changed since.
 	headsDue, recordsChanged bool
 	recordsSaved             time.Time
+	// headsSaves counts those times.
+	headsSaves int
+	encoded    encodedHeads
+}
+
+// encodedHeads has the heads as they were last written, by the branch's number. Most are the same the next time.
+type encodedHeads struct {
+	mu      sync.Mutex
+	records []*outline.Record
+	heads   [][]byte
+}
+
+func (e *encodedHeads) write(w io.Writer, records []*outline.Record) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for number, r := range records {
+		if number == len(e.records) {
+			e.records, e.heads = append(e.records, nil), append(e.heads, nil)
+		}
+		if r == nil {
+			continue
+		}
+		if r != e.records[number] {
+			e.records[number], e.heads[number] = r, r.AppendHead(e.heads[number][:0])
+		}
+		if _, err := w.Write(e.heads[number]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // kindOf numbers the selections that share what is forgotten. None includes a selection of another kind.
@@ -79,39 +110,38 @@ func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
 	if !s.headsDue && !again {
 		return File{}, false
 	}
-	s.headsDue = false
-	const usualPoints = 24
-	known, points := make([]*outline.Record, 0, len(s.branches)), make([]byte, 4, 4+usualPoints*len(s.branches))
+	s.headsDue, s.headsSaves = false, s.headsSaves+1
+	const usualPoints = 32
+	records, points := s.allRecords(), make([]byte, 4, 4+usualPoints*len(s.branches))
 	for _, b := range s.branches {
 		if b.record != nil {
-			known, points = append(known, b.record), appendPoints(points, b.had[:4*len(s.counters)], b.record.Head.Snapshot.Epoch)
+			points = appendPoints(points, b.had[:4*len(s.counters)])
 		}
 	}
 	binary.LittleEndian.PutUint32(points, uint32(len(points)-4))
 	return File{HeadsFile, func(w io.Writer) error {
-		_, err := w.Write(points)
-		var head []byte
-		for i := 0; err == nil && i < len(known); i++ {
-			head = known[i].AppendHead(head[:0])
-			_, err = w.Write(head)
+		if _, err := w.Write(points); err != nil {
+			return err
 		}
-		return err
+		return s.encoded.write(w, records)
 	}}, true
 }
 
-// appendPoints appends those that are not zero, each after its kind plus one, and then a zero. Their epochs are XORed with the usual one.
-func appendPoints(b []byte, points []outline.Point, epoch uint64) []byte {
+// appendPoints appends those that are not zero, each after its kind plus one, and then a zero. Each epoch is XORed with the one before.
+func appendPoints(b []byte, points []outline.Point) []byte {
+	var epoch uint64
 	for kind, p := range points {
 		if p != (outline.Point{}) {
 			b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(kind+1)), p.Seq), p.Epoch^epoch)
+			epoch = p.Epoch
 		}
 	}
 	return append(b, 0)
 }
 
 // readPoints is the inverse of appendPoints.
-func readPoints(from io.ByteReader, points []outline.Point, epoch uint64) error {
-	for {
+func readPoints(from io.ByteReader, points []outline.Point) error {
+	for epoch := uint64(0); ; {
 		kind, err := from.ReadByte()
 		if kind == 0 {
 			return err
@@ -121,7 +151,8 @@ func readPoints(from io.ByteReader, points []outline.Point, epoch uint64) error 
 		if badSeq != nil || badEpoch != nil || int(kind) > len(points) {
 			return errHeads
 		}
-		points[kind-1] = outline.Point{Epoch: other ^ epoch, Seq: seq}
+		epoch ^= other
+		points[kind-1] = outline.Point{Epoch: epoch, Seq: seq}
 	}
 }
 
@@ -156,7 +187,7 @@ func (s *Scheduler) loadHeads(data []byte) error {
 		}
 		heads = rest
 		b := s.branchNamed(h.Source.Branch)
-		if err := readPoints(points, b.had[:], h.Source.Snapshot.Epoch); err != nil {
+		if err := readPoints(points, b.had[:]); err != nil {
 			return err
 		}
 		record, err := h.Restore(b.record, s.hour())

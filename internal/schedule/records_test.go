@@ -195,3 +195,24 @@ func TestABranchIsBoundedAtAReportThatWasForgottenBeforeARestart(t *testing.T) {
 		t.Errorf("it counts at seq %d, want %d", got, 1+away.batches)
 	}
 }
+
+// The answers of a dashboard come one after another, but from the same calls.
+func TestHeadsThatWereSavedAfterAJobsLastReplyServeItsAnswer(t *testing.T) {
+	t.Parallel()
+	for _, afterLastReply := range []bool{false, true} {
+		w := newWorld(Config{NoUpkeep: true})
+		w.add(100*time.Millisecond, 1000, "west", 10)
+		w.add(300*time.Millisecond, 1000, "west", 10)
+		w.askAll(1)
+		w.planning = time.Second
+		q := w.put(Question{K: 100, Selection: item.Selection{Prefix: "/1/"}})
+		for j := q.job; len(j.rounds) == 0 || j.rounds[0].Answered == 0 || afterLastReply && !j.planning; {
+			w.run(10 * time.Millisecond)
+		}
+		w.UnsavedHeads(true)
+		w.run(time.Minute)
+		if _, due := w.UnsavedHeads(false); due == afterLastReply || len(q.job.rounds) != 1 {
+			t.Errorf("saved after the last reply of %d rounds: %t; due again: %t", len(q.job.rounds), afterLastReply, due)
+		}
+	}
+}

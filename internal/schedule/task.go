@@ -21,6 +21,8 @@ type Task struct {
 	jobs   []*job
 	plans  []plan.Job
 	rounds []*plan.Round
+	// headsSaves is the Scheduler's as the task began. Any later save has all that its jobs have heard.
+	headsSaves int
 	// took is the processor time of them all, in nanoseconds.
 	took atomic.Int64
 }
@@ -72,7 +74,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 			if !quick && (s.computing[j.priority] >= s.width(j.priority) || !s.mayPlan(now, j)) {
 				continue
 			}
-			t = &Task{start: now, priority: j.priority, haste: j.priority}
+			t = &Task{start: now, priority: j.priority, haste: j.priority, headsSaves: s.headsSaves}
 			if j.isUpkeep() && j.priority == Urgent {
 				t.haste = Ordinary
 			}
@@ -126,6 +128,7 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 			continue
 		}
 		if len(j.questions) > 0 {
+			s.headsDue = s.headsDue || j.view != nil && t.headsSaves == s.headsSaves
 			s.learnPrice(j)
 		} else if j.warms {
 			s.learnFromWarming(j)

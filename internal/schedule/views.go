@@ -11,6 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/prefetch"
 	"github.com/fernway/treetop/internal/report"
 )
 
@@ -77,12 +78,13 @@ type view struct {
 type kept struct {
 	*report.Report
 	pin uint64
-	// at is the report's snapshot. With it many views can be searched for the newest, though none of their reports is in the processor's cache.
-	at outline.Point
+	// These are the report's snapshot and memory. To read them there would be a miss of the processor's cache.
+	at    outline.Point
+	bytes int
 }
 
 // keptBytes is about what a view takes for each branch, without the report.
-const keptBytes = 32
+const keptBytes = 40
 
 type views struct {
 	all map[viewKey]*view
@@ -297,6 +299,9 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		if b.Number < len(c.totals) {
 			b.Total = c.totals[b.Number]
 		}
+		for _, v := range bounding[:min(len(bounding), 2)] {
+			prefetch.Of(v.report(b.Number + 4))
+		}
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
 		b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
 		lacking = lacking || b.Last == nil
@@ -398,7 +403,7 @@ func (v *view) keep(number int, r *report.Report, pin uint64) (displaced *report
 		newer = r.Snapshot.Seq > old.Snapshot.Seq
 	}
 	if old.Report == nil || newer {
-		v.reports[number] = kept{r, pin, outline.Point{Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq}}
+		v.reports[number] = kept{r, pin, outline.Point{Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq}, r.Bytes()}
 		v.halved, v.unsaved, v.gained = 0, true, v.gained || old.Report == nil
 	}
 	switch {
@@ -424,7 +429,7 @@ func (v *view) measure() {
 	slabs := map[*report.Slab]int{}
 	for _, r := range v.reports {
 		if r.Report != nil {
-			v.bytes += r.Bytes()
+			v.bytes += r.bytes
 			slabs[r.Slab()]++
 		}
 	}
