@@ -163,7 +163,7 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 	lists, listOf := make([]list, 0, len(members)), make([]int32, len(c.listings))
 	for b := range members {
 		if l := c.listing(members[b].Number); l != nil {
-			lists = append(lists, list{l.Total, float64(l.Rest)})
+			lists = append(lists, list{l.Total, float64(l.Rest), members[b].Region})
 			listOf[members[b].Number] = int32(len(lists))
 		}
 	}
@@ -191,7 +191,7 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 		}
 		if o.holders > 0 && o.mayReach(best.floor) {
 			o.lower = uint64(min(o.seen, 1<<63))
-			best.add(o.candidate(c.ID(at)))
+			best.add(e.candidate(&o, c.ID(at)))
 		}
 	}
 	s := search{candidates: best.sorted(), parts: make([]float64, len(members)), sizes: make([]float64, len(members)), complete: len(lists) == len(members)}

@@ -14,8 +14,8 @@ const (
 	likelyReach, possibleReach = 0.85, 0.6
 	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
 	sharedReach = 0.6
-	// So do those that regionBranches or more hold, if it happens that those sent few leaders. They get the room that is left.
-	regionBranches = 3
+	// One that is on many lists is known far better, and needs no name if it stays below sureReach with twice its doubt.
+	sureReach = 0.95
 	// Thresholds are lowered by this factor, up to so many times.
 	lowering, lowerings = 0.75, 2
 	// To save a round, a query sends up to roundBytes of names.
@@ -112,7 +112,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 // survivor that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
 	ch, width, tied := choice{split: s}, q.nameBytes(2*q.depth), 0
-	var savingARound, regional []item.ID
+	var savingARound []item.ID
 	var doubtful []candidate
 	for i, c := range candidates {
 		if c.lower == proven {
@@ -123,6 +123,7 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 		// links have high thresholds, so about half of their sum counts even for an item that all hold.
 		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread/2))
 		switch {
+		case !needed && !c.lent && c.spread >= wideSpread && reach*float64(1+2*c.doubt) < sureReach:
 		case c.nameless && needed:
 			ch.nameless = append(ch.nameless, c)
 		case c.nameless:
@@ -135,13 +136,10 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 			ch.names = append(ch.names, c.id)
 		case reach >= likelyReach || reach >= sharedReach && c.spread*report.EntryBytes > width:
 			savingARound = append(savingARound, c.id)
-		case reach >= sharedReach && c.spread*float64(len(q.members)) >= regionBranches && q.count > 0:
-			regional = append(regional, c.id)
 		}
 	}
 	if float64(len(savingARound))*width <= roundBytes {
-		savingARound = append(savingARound, regional...)
-		ch.names = append(ch.names, savingARound[:min(len(savingARound), int(roundBytes/width))]...)
+		ch.names = append(ch.names, savingARound...)
 	} else {
 		ch.left = len(savingARound) / 2
 	}

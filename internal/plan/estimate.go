@@ -18,8 +18,11 @@ import (
 // listDepth returns how many leaders the i-th fastest branch lists, counting from 0.
 func listDepth(depth float64, i int) int { return int(depth / float64(i+1)) }
 
-// A list is how much traffic a branch has, and the largest value that it did not list.
-type list struct{ weight, rest float64 }
+// A list is how much traffic a branch has, the largest value that it did not list, and its region.
+type list struct {
+	weight, rest float64
+	region       string
+}
 
 // An estimator knows which fraction of the traffic is at branches whose lists show
 // a value of some size, relative to the branch's traffic.
@@ -27,15 +30,28 @@ type estimator struct {
 	// standsFor has 1 over that fraction, by sizeBin.
 	standsFor [sizeBins]float32
 	scales    []scale
+	// regions is by their numbers, of which 0 is for none.
+	regions []region
 }
 
-// A scale has 1 over a list's traffic, its share of all the lists' traffic, and 1 over that share.
-type scale struct{ perWeight, share, standsFor float32 }
+// A region has a share of the traffic, and its lists can hide at most rests of an item.
+type region struct {
+	share float32
+	rests float64
+}
+
+// A scale has 1 over a list's traffic, its share of all the lists' traffic, 1 over that share, and its region's number.
+type scale struct {
+	perWeight, share, standsFor float32
+	region                      int32
+}
 
 const (
 	sizeBins = 1 << 10
 	// leastShown bounds what one value can stand for.
 	leastShown = 1e-6
+	// An item is taken for a whole region's if it is large at regionSpread of that. Its total then grows by this power of the holders' traffic.
+	regionSpread, regionPower = 0.2, 0.75
 )
 
 // sizeBin puts a ratio on a scale of four steps to each doubling.
@@ -50,12 +66,19 @@ func newEstimator(lists []list) *estimator {
 	for _, l := range lists {
 		all += min(l.weight, most)
 	}
-	e := &estimator{scales: make([]scale, len(lists))}
+	e, numbers := &estimator{scales: make([]scale, len(lists)), regions: make([]region, 1)}, map[string]int32{}
 	var from [sizeBins]float32
 	for i, l := range lists {
 		weight := min(l.weight, most)
 		share := float32(weight / max(all, 1))
-		e.scales[i] = scale{float32(1 / max(weight, 1)), share, 1 / min(1, max(share, leastShown))}
+		number := numbers[l.region]
+		if number == 0 && l.region != "" {
+			number, e.regions = int32(len(e.regions)), append(e.regions, region{})
+			numbers[l.region] = number
+		}
+		e.regions[number].share += share
+		e.regions[number].rests += l.rest
+		e.scales[i] = scale{float32(1 / max(weight, 1)), share, 1 / min(1, max(share, leastShown)), number}
 		from[sizeBin(float32(l.rest)*e.scales[i].perWeight)] += share
 	}
 	var shown float32
@@ -75,6 +98,9 @@ type observed struct {
 	hidden, most float32
 	spread       float32
 	holders      int32
+	// share is the holders' share of the traffic, and region theirs if all are in one.
+	share  float32
+	region int32
 }
 
 // observe adds to o a value from one of the lists, but not to its lower bound.
@@ -84,17 +110,26 @@ func (e *estimator) observe(o *observed, value float32, list int) {
 	standsFor := math.Float32frombits(min(math.Float32bits(e.standsFor[sizeBin(value*s.perWeight)]), math.Float32bits(s.standsFor)))
 	hidden := value * (standsFor - 1)
 	o.hidden, o.most = o.hidden+hidden, math.Float32frombits(max(math.Float32bits(o.most), math.Float32bits(hidden)))
+	if o.holders == 0 {
+		o.region = s.region
+	} else if o.region != s.region {
+		o.region = 0
+	}
+	o.share += s.share
 	o.seen, o.spread, o.holders = o.seen+value, o.spread+s.share*standsFor, o.holders+1
 }
 
 // mayReach reports whether o's candidate could have so much as its high. It costs far less than making that.
 func (o *observed) mayReach(high float64) bool {
-	return float64(1.001*o.seen+2.5*(o.hidden-o.most)) >= high
+	return float64(1.001*o.seen+2.5*(o.hidden-o.most)) >= high || o.holders > 1 && o.region != 0
 }
 
 // with adds what the runners-up have under o's fingerprint. That may be of another item, so it leaves the lower bound.
 func (o observed) with(r observed) observed {
-	return observed{o.lower, o.seen + r.seen, o.hidden + r.hidden, max(o.most, r.most), o.spread + r.spread, o.holders + r.holders}
+	if r.region != o.region {
+		o.region = 0
+	}
+	return observed{o.lower, o.seen + r.seen, o.hidden + r.hidden, max(o.most, r.most), o.spread + r.spread, o.holders + r.holders, o.share + r.share, o.region}
 }
 
 // A candidate is an item that might be named.
@@ -105,6 +140,8 @@ type candidate struct {
 	low, high float64
 	// spread is the fraction of the branches at which it is large.
 	spread float64
+	// doubt falls from 1 with the root of the number of lists that have it. It is 0 if the total is known.
+	doubt float32
 	// lent means that another view has named it, and knows its total. Such an item is named if it only might survive.
 	lent bool
 	// nameless means that it is only a runner-up, so that its id has just the fingerprint, and lower is its value at one branch.
@@ -119,12 +156,17 @@ func (c candidate) proven() uint64 { return c.lower }
 
 // candidate leaves out what the largest value stands for, so that an item which
 // one branch holds alone is not taken for one that all do.
-func (o observed) candidate(id item.ID) candidate {
+func (e *estimator) candidate(o *observed, id item.ID) candidate {
 	hidden, doubt := float64(max(0, o.hidden-o.most)), 1/math.Sqrt(float64(o.holders))
 	seen := max(float64(o.lower), float64(o.seen))
-	c := candidate{id: id, lower: o.lower, low: seen + hidden*(1-doubt/2), high: seen + hidden*(1+1.5*doubt)}
+	c := candidate{id: id, doubt: float32(doubt), lower: o.lower, low: seen + hidden*(1-doubt/2), high: seen + hidden*(1+1.5*doubt)}
 	if o.holders > 1 {
 		c.spread = min(1, float64(o.spread))
+	}
+	// A region has few long lists, so what its short ones hide may be on none. The branches that do not show the item are taken to have less of it.
+	if r := e.regions[o.region]; o.holders > 1 && o.region != 0 && o.spread >= regionSpread*r.share {
+		whole := seen * math.Pow(float64(r.share/max(o.share, leastShown)), regionPower)
+		c.high = max(c.high, min(whole, seen+r.rests))
 	}
 	return c
 }
@@ -148,7 +190,7 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 	lists, rest, count := make([]list, 0, len(r.members)), make([]report.Leaders, 0, len(r.members)), 0
 	for _, b := range r.present() {
 		if l := r.members[b].leaders(); l != nil {
-			lists, rest = append(lists, list{r.members[b].said.Total, float64(l.Beyond)}), append(rest, *l)
+			lists, rest = append(lists, list{r.members[b].said.Total, float64(l.Beyond), r.members[b].Region}), append(rest, *l)
 			count += len(l.Entries) + len(l.Runners)
 		}
 	}
@@ -181,12 +223,12 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 				o, named[up] = o.with(runners.observed[up]), true
 			}
 			if o.mayReach(best.floor) {
-				best.add(o.candidate(id))
+				best.add(e.candidate(&o, id))
 			}
 		}
 		for number, id := range runners.ids {
 			if o := &runners.observed[number]; !named[number] && o.mayReach(best.floor) {
-				c := o.candidate(id)
+				c := e.candidate(o, id)
 				c.nameless = true
 				best.add(c)
 			}

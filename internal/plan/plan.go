@@ -94,6 +94,8 @@ type Branch struct {
 	Name string
 	// Number is the branch's own, the same in every job.
 	Number int
+	// Region, which may be empty, is shared by branches that are likely to have keys of their own in common.
+	Region string
 	// Absent branches are not asked.
 	Absent bool
 	Link   Link

@@ -227,13 +227,13 @@ func pack(at uint32, n uint64) []byte { return wire.Pack([]wire.Pair{{At: at, N:
 
 func TestAFalseTotalBarelyMovesTheEstimates(t *testing.T) {
 	estimate := func(total float64) float64 {
-		lists := slices.Repeat([]list{{1000, 1}}, 100)
-		lists[0] = list{total, total}
+		lists := slices.Repeat([]list{{weight: 1000, rest: 1}}, 100)
+		lists[0] = list{weight: total, rest: total}
 		e, o := newEstimator(lists), observed{}
 		for i := range 99 {
 			e.observe(&o, 10, 1+i)
 		}
-		return o.candidate(item.ID{}).high
+		return e.candidate(&o, item.ID{}).high
 	}
 	if got, want := estimate(math.MaxFloat32), estimate(1000); got > 1.1*want {
 		t.Errorf("an item is estimated at %.0f, and at %.0f without the lie", got, want)

@@ -116,7 +116,9 @@ func (q *Query) splitBeside(reserved uint64, curves []*curve, tau float64, limit
 	fastest := max(kth(rates, 1+len(rates)*cappedTenths/10), min(fleetRate/float64(len(rates)), q.replyRoom()))
 	sizes := relativeSizes(curves, q.depth)
 	within := func(seconds float64) (s split, low bool) {
-		s = newSplit(curves, func(b int) item.Level { return curves[b].leaving(q.ceilingsIn(seconds * min(spare[b], fastest*sizes[b]))) })
+		s = newSplit(curves, func(b int) item.Level {
+			return curves[b].leaving(q.ceilingsIn(seconds * min(spare[b], fastest*sizes[b])))
+		})
 		s.seconds, s.thresholdSum = seconds, s.thresholdSum+reserved
 		alpha := cmp.Or(q.Alpha, lowAlpha+(highAlpha-lowAlpha)*seconds/(seconds+midSeconds))
 		return s, s.thresholdSum < limit && float64(s.thresholdSum) < alpha*tau

@@ -63,7 +63,7 @@ func newRecorder(b *testing.B, shape string, branches, keys int) *recorder {
 	for i, site := range sites {
 		rate := float64(site.NominalKbps) * 1000 / 8
 		r.reporters = append(r.reporters, report.NewReporter(r.Secret, report.PageBytes))
-		r.branches = append(r.branches, plan.Branch{Number: i, Epoch: 1, Link: plan.Link{RTT: site.Shape.RTT.Seconds(), Up: rate, Down: rate, UpCredit: 5 * rate, DownCredit: 5 * rate, Share: 0.4}})
+		r.branches = append(r.branches, plan.Branch{Number: i, Region: site.Region, Epoch: 1, Link: plan.Link{RTT: site.Shape.RTT.Seconds(), Up: rate, Down: rate, UpCredit: 5 * rate, DownCredit: 5 * rate, Share: 0.4}})
 	}
 	library := newLibrary(w, r.Secret, dirs)
 	r.eachBranch(func(i int) { r.counts[i] = library.newCounts(i, 0) })
