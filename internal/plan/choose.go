@@ -124,6 +124,7 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread/2))
 		switch {
 		case !needed && !c.lent && c.spread >= wideSpread && reach*float64(1+2*c.doubt) < sureReach:
+			// Its ceilings will do.
 		case c.nameless && needed:
 			ch.nameless = append(ch.nameless, c)
 		case c.nameless:

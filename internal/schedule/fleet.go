@@ -49,6 +49,8 @@ type branch struct {
 	// Branch is as last observed, at place in the Fleet.
 	Branch
 	number, place int
+	// region is its label of that name, if the roster has one.
+	region string
 
 	// One byte takes byteSeconds of its link's share. That is 0 while it is absent or has slowed.
 	byteSeconds float64
@@ -118,8 +120,10 @@ func (s *Scheduler) Observe(f Fleet) {
 			b.Absence = offRoster
 		}
 		s.roster = make([]*branch, len(f.Branches))
+		region, _ := f.Roster.Label("region")
 		for place := range f.Branches {
 			s.roster[place] = s.branchNamed(f.Branches[place].Name)
+			s.roster[place].region = f.Roster.Entries[place].Labels[region]
 		}
 	}
 	s.Fleet = Fleet{Roster: f.Roster, Revoked: f.Revoked, Port: f.Port}

@@ -167,7 +167,7 @@ func (s *Scheduler) link(j *job, b *branch) plan.Link {
 func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	branches := make([]plan.Branch, len(j.members))
 	for i, b := range j.members {
-		branches[i] = plan.Branch{Name: b.Name, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
+		branches[i] = plan.Branch{Name: b.Name, Region: b.region, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
 	}
 	return branches
 }
