@@ -71,6 +71,9 @@ func notFedAdvice(feeds []client.Feed) string {
 
 // NotFed reports whether one of a branch's feeds had stopped, or was far behind, when the branch last told of them.
 func (f *Fleet) NotFed(name string) bool {
+	if _, once := f.onceNotFed.Load(name); !once {
+		return false
+	}
 	b := f.branch(name)
 	b.mu.Lock()
 	defer b.mu.Unlock()

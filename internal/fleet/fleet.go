@@ -58,6 +58,9 @@ type Config struct {
 
 // A Fleet accepts the connections of branches and keeps track of them.
 type Fleet struct {
+	// onceNotFed has the name of each branch that has ever been NotFed. Every answer asks that of all its branches.
+	onceNotFed sync.Map
+
 	config   Config
 	ledger   *roster.Ledger
 	log      *slog.Logger

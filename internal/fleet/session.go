@@ -372,6 +372,9 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	if told := standing.GetFeeds(); told != nil {
 		s.feeds = readFeeds(told)
+		if s.notFed() {
+			b.fleet.onceNotFed.Store(b.name, true)
+		}
 	}
 	if newest {
 		s.answered, s.troubles = before.at, standing.GetTroubles()

@@ -10,8 +10,24 @@ type Room interface {
 	ForValues(bytes, lists int) ([]byte, []Values)
 }
 
-// Clone returns the same values in memory of their own.
-func (v Values) Clone() Values { return Values{v.n, append([]byte(nil), v.data...)} }
+// MoveValues copies some values and their other counters into a room.
+func MoveValues(room Room, values Values, others []Values) (Values, []Values) {
+	size := len(values.data)
+	for _, v := range others {
+		size += len(v.data)
+	}
+	rest, also := room.ForValues(size, len(others))
+	move := func(v Values) Values {
+		n := copy(rest, v.data)
+		v.data, rest = rest[:n], rest[n:]
+		return v
+	}
+	values = move(values)
+	for counter, v := range others {
+		also[counter] = move(v)
+	}
+	return values, also
+}
 
 // Packed returns the bytes of the values, to be read only.
 func (v Values) Packed() []byte { return v.data }

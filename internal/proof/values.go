@@ -43,7 +43,7 @@ func inBlock[N any](list []N, i int) []N { return list[i*blockLen : min((i+1)*bl
 
 // PackValues copies some values, of which none is above item.MaxValue.
 func PackValues(values []uint64) Values {
-	return Values{len(values), appendValues(nil, values)}.Clone()
+	return Values{len(values), slices.Clone(appendValues(nil, values))}
 }
 
 // A Packer has room that is reused from one list to the next. It is not safe for concurrent use.

@@ -12,7 +12,7 @@ import (
 // objects would be the parts of reports. Those of a round live and die together, so they are cut from a few large pieces.
 // Ceilings are not, since a report often shares them with the next.
 //
-// One report keeps its neighbours in memory. So whoever keeps only some of a slab's for long must take them [Report.Apart].
+// One report keeps its neighbours in memory. So whoever keeps only some of a slab's for long must have them [Report.MovedTo] another.
 type Slab struct {
 	mu sync.Mutex
 	// expected is how many reports it is for, and made how many it has.
@@ -84,12 +84,11 @@ func (s *Slab) Len() int {
 // Slab returns the one that the report was cut from, or nil.
 func (r *Report) Slab() *Slab { return r.slab }
 
-// Apart returns the same report, in no slab.
-func (r *Report) Apart() *Report {
-	apart := *r
-	apart.slab, apart.Values, apart.Also = nil, r.Values.Clone(), make([]proof.Values, len(r.Also))
-	for counter, values := range r.Also {
-		apart.Also[counter] = values.Clone()
-	}
-	return &apart
+// MovedTo returns the same report in another slab.
+func (r *Report) MovedTo(s *Slab) *Report {
+	moved := s.newReport()
+	*moved = *r
+	moved.slab = s
+	moved.Values, moved.Also = proof.MoveValues(s, r.Values, r.Also)
+	return moved
 }

@@ -163,9 +163,10 @@ func (s *Scheduler) link(j *job, b *branch) plan.Link {
 	return s.usualLink(b)
 }
 
-// planBranches returns the job's members as package plan sees them.
+// planBranches returns the job's members as package plan sees them. A plan copies them, so they last only until the next call.
 func (s *Scheduler) planBranches(j *job) []plan.Branch {
-	branches := make([]plan.Branch, len(j.members))
+	s.forPlan = slices.Grow(s.forPlan[:0], len(j.members))[:len(j.members)]
+	branches := s.forPlan
 	for i, b := range j.members {
 		branches[i] = plan.Branch{Name: b.Name, Region: b.region, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
 	}

@@ -59,8 +59,8 @@ func (s *Scheduler) cacheBytes() (size int) {
 	return size + s.shelfBytes + s.census.bytes
 }
 
-// unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report stays packed, and takes less.
-const unpacked, unpackedReport = 4, 1.5
+// unpacked is how many times its size on the wire a reply takes in memory, with what is made of it. A report takes less.
+const unpacked, unpackedReport = 4, 2
 
 // These bound the window that package link grants to a list.
 const leastWindow, mostWindow = 64 << 10, 384 << 10
@@ -279,10 +279,10 @@ func (v *view) coarsenLargest() (freed int) {
 const slabWaste = 16
 
 // leave takes the view's reports out of a slab, whose other reports they would keep in memory.
-func (v *view) leave(slab *report.Slab) {
+func (v *view) leave(slab, next *report.Slab) {
 	for number, r := range v.reports {
 		if r.Report != nil && r.Slab() == slab {
-			v.reports[number].Report = r.Apart()
+			v.reports[number].Report = r.MovedTo(next)
 		}
 	}
 }

@@ -148,6 +148,8 @@ type Scheduler struct {
 	prices map[kind]price
 	// jobBytes is the memory that jobs hold for their replies, and stateBytes what their plans hold beside that.
 	jobBytes, stateBytes int
+	// forPlan is room for planBranches.
+	forPlan []plan.Branch
 	// computing counts the tasks under way for each priority.
 	computing [priorities]int
 	// portFree is when the pause after the last call ends.

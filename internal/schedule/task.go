@@ -86,6 +86,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 		}
 		if j.plan == nil {
 			j.plan = j.make()
+			clear(s.forPlan) // it would keep their reports in memory
 		}
 		j.asker.planning++
 		j.planning = true

@@ -435,7 +435,7 @@ func (v *view) measure() {
 	}
 	for slab, held := range slabs {
 		if slab != nil && held < slab.Len()-slab.Len()/slabWaste {
-			v.leave(slab)
+			v.leave(slab, report.NewSlab(held))
 		}
 	}
 	if v.recent != nil {
