@@ -1,4 +1,4 @@
-# Bug 505: a filtered question built its matcher once for each row (partly open)
+# Bug 505: a filtered question built its matcher once for each row
 
 **How it showed.** Sixteen askers put large questions with `exclude` to a coordinator with `--memory 256`. Its peak was over 500 MiB. No answer was wrong.
 
@@ -39,13 +39,13 @@ These runs had the same fleet and 48 askers, on a busy machine. The live heap is
 | From 48, with `wait=60s` | 218 | 144 | 280 | 244 | 2 of 48 | 17 of 48 |
 | From 48, all counts equal | 439 | 381 | 529 | 472 | none | none |
 
-**Still open.** Where all counts are equal, a plan is small until it opens every fingerprint, and by then all the others have been made. Holding back those later plans too was tried. At their deadline all went on together, and the peak was 438 MiB, so it was not kept.
+**What then stayed open.** Where all counts are equal, a plan is small until it opens every fingerprint, and by then all the others have been made. Holding back those later plans too was tried. At their deadline all went on together, and the peak was 438 MiB, so it was not kept.
 Listing a job's branches as `over_budget` once its plan overflows the memory was tried too (`ca636884`). That passes the open test, but not a real run: with six branches of 120,000 equal counts, 48 questions and `--memory 256`,
 the coordinator took 420 MB and not 505, and none of the answers was exact where 4 had been. That is one run each, on a very busy machine. So most of the excess is not charged at all, and the change was not kept.
 The subtotals that tie with the k-th, for one, are not charged before their list has ended.
 
 **Test.** `proof.TestAFilterCostsAVerdictNoMemoryForEachRow`, `coordinator.TestTheCollectorsLimitLeavesRoomForTheProgram`, `coordinator.TestASmallMemoryAllowsFewerHandshakes`,
-`link.TestHandshakesKeepToTheirPartOfASmallMemory` and `schedule.TestManyCoresPlanFewJobsAtOnceInASmallMemory`. Those of the state are in `schedule/plan_memory_test.go`, where `TestPlansThatGrowLateKeepToTheMemory` is marked as open.
+`link.TestHandshakesKeepToTheirPartOfASmallMemory` and `schedule.TestManyCoresPlanFewJobsAtOnceInASmallMemory`. Those of the state are in `schedule/memory_plans_test.go`.
 
 **Cost.** Views and jobs have 20 MiB less: 76 instead of 96 at the least `--memory`, where a large question is therefore sooner `over_budget`. There, at most four ordinary plans run at once.
 Under about 3 GiB of `--memory` there are fewer slots for handshakes, 344 at the least. So a large fleet reconnects more slowly, and fewer sources together can take them all. The default keeps all 4,096.
@@ -61,3 +61,26 @@ A small first-time question can wait out its deadline behind other small ones wi
 
 **To repeat it:** `go test -tags e2e ./test/e2e -v -run EqualCountsKeep -tied-rows 150`. With 48 addresses `fa30eee2` peaked at 656 MiB. After [630](../../decisions/scheduling/630-what-a-reply-costs.md) and cells it was 274 and 423, and 533 for 1,000 rows.
 From one address it stayed at 256 in three runs.
+
+## How it was closed
+
+We took a heap profile each second of that test. The excess had three parts, and none was the state that had been charged.
+
+| Part | Seen | Fix |
+| --- | --- | --- |
+| A search for peaks works in 15 MB where counts are flat. Four plans ran at once, each on up to 16 goroutines | 60 MB live, with one goroutine each | A plan has one goroutine, and the least memory has two plans |
+| Subtotals that tie without their keys, as they do once the branch that was to send those is lost | 26 to 46 MB | A list is charged for as many as it opens |
+| Jobs that were small when they were made, and all grew later | 194 MB charged, of 76 | One that is yet to grow waits, while a far larger one is at work. At its deadline it is planned, and ends at once if it does not fit |
+
+The last joins the two rules that had each failed alone. Waiting keeps the exact answers, and ending bounds the rush at the deadline: without it `TestPlansThatGrowAtTheirLastTurnKeepToTheMemory` holds 539 MB of 75.
+
+| 48 askers, `--memory 256`, a busy machine | Peak in MiB |
+| --- | --- |
+| `410c2c12`, 150 rows | 435 |
+| one goroutine for each plan | 360, 296 |
+| and two plans at once, with the last rule | 248 |
+| and ties charged: 150 and 1,000 rows | 246 and 247 |
+
+No run had more than one exact answer, before or after: one such list takes most of a budget of the links.
+
+**Cost.** At the least `--memory`, slow plans take longer to get through: the last of the transcript `planning` ends after 56 s, not 39.

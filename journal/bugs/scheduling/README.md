@@ -40,7 +40,7 @@
 | [285](285-tput-lists-every-branch.md) | With TPUT, one branch's tied keys get every branch listed |
 | [320](320-a-question-gave-up-too-soon.md) | A question gave up before the wait for witnesses was over |
 | [370](370-a-stand-in-in-the-wrong-remnant.md) | An evicted stand-in took a question back to an older snapshot |
-| [505](505-a-matcher-for-each-row.md) | A filtered question built its matcher once for each row (open) |
+| [505](505-a-matcher-for-each-row.md) | A filtered question built its matcher once for each row |
 | [520](520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other |
 | [540](540-a-rush-that-outlasts-two-minutes.md) | A rush of more than two minutes' work is refused for as long (open) |
 | [595](595-jobs-waited-for-each-other.md) | Jobs that waited for memory waited for each other |
