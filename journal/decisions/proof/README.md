@@ -14,3 +14,4 @@
 | [430](430-pieces-of-a-history.md) | Bounding a missing branch in any window and for groups: recaps, roofs and outlines, in place of remnants. | |
 | [691](691-why-rows-are-in-doubt.md) | Rows under narrow prefixes are in doubt because a missing branch is named at its newest report. Deeper outlines. | |
 | [771](771-edges-after-a-late-request.md) | A record keeps the edges that a late request leaves in doubt. | |
+| [720](720-what-a-poll-costs.md) | What a familiar question costs to read and sum: plain ceilings and tight loops, and why there is still no cache. | |

@@ -28,7 +28,7 @@
 | [250](250-a-poll-and-its-garbage.md) | A slow dashboard was the branches' processors after all, and half of that was garbage. | |
 | [189](189-what-views-keep.md) | Five rules for what views keep when memory is short, and a reservation that flushed them all. | |
 | [190](190-ten-thousand-branches.md) | 10,000 branches on real hosts: one lock for all marks, a buffer that overflowed, and a slow restart. | |
-| [215](215-packed-reports.md) | Reports are kept packed, to save the coordinator's memory. | |
+| [215](215-packed-reports.md) | Reports are kept packed, to save the coordinator's memory. | in part by [720](../proof/720-what-a-poll-costs.md) |
 | [471](471-calls-wait-for-the-cores.md) | A rush collapsed on two cores. Reads now wait where they can share a call. | |
 | [640](640-one-headway.md) | One headway spaces the calls to a branch and the reads of a view. Slow links needed it too. | |
 | [641](641-suspects-and-hopeless-replies.md) | Evidence against a branch is remembered, and a reply's size tells a question its wait. | |
