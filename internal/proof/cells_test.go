@@ -72,7 +72,7 @@ func TestCellsOfEverySizeLieAcrossTablesAndTurns(t *testing.T) {
 		if seed%10 == 0 {
 			bits, copies, n, shifts = 21, 250, 1200, []int{0, 6, 6 + r.IntN(3)}
 		} else if seed%10 == 1 {
-			copies, n, shifts = 250, 2400, []int{1, 18}
+			copies, n, shifts = 500, 2400, []int{1, 18}
 		}
 		want := make([]uint64, 1<<bits)
 		var branches []*proof.Bounds
@@ -99,7 +99,7 @@ func TestCellsOfEverySizeLieAcrossTablesAndTurns(t *testing.T) {
 			b.Ceilings = packed(ceilings...)
 			branches = append(branches, slices.Repeat([]*proof.Bounds{b}, copies)...)
 		}
-		cut := 1 + r.Uint64N(slices.Max(want))
+		cut := 1 + r.Uint64N(slices.Max(want))>>r.IntN(3)
 		peaks, below := add(proof.NoNames, branches, bits).Peaks(cut)
 		for _, peak := range peaks {
 			if peak.Excess != want[peak.Fingerprint] || peak.Excess < cut {
