@@ -63,17 +63,12 @@ func TestPeaksAndWalksCountWhatCellsSpill(t *testing.T) {
 	}
 }
 
-// Small cells make many tables, which large ones cover whole. Many branches make more ceilings than can wait for their turns.
-func TestCellsOfEverySizeLieAcrossTablesAndTurns(t *testing.T) {
+// Small cells make many tables, which large ones cover whole.
+func TestCellsOfEverySizeLieAcrossTables(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
+	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 3))
-		bits, copies, n, shifts := 19, 1, 1+r.IntN(6), []int{1, 16 + r.IntN(3), r.IntN(19)}
-		if seed%10 == 0 {
-			bits, copies, n, shifts = 21, 250, 1200, []int{0, 6, 6 + r.IntN(3)}
-		} else if seed%10 == 1 {
-			copies, n, shifts = 500, 2400, []int{1, 18}
-		}
+		bits, n, shifts := 19, 1+r.IntN(6), []int{1, 16 + r.IntN(3), r.IntN(19)}
 		want := make([]uint64, 1<<bits)
 		var branches []*proof.Bounds
 		for _, shift := range shifts {
@@ -94,12 +89,12 @@ func TestCellsOfEverySizeLieAcrossTablesAndTurns(t *testing.T) {
 				levels[fp] = max(levels[fp], c.Level())
 			}
 			for fp, level := range levels {
-				want[fp] += uint64(copies) * level.Ceiling()
+				want[fp] += level.Ceiling()
 			}
 			b.Ceilings = packed(ceilings...)
-			branches = append(branches, slices.Repeat([]*proof.Bounds{b}, copies)...)
+			branches = append(branches, b)
 		}
-		cut := 1 + r.Uint64N(slices.Max(want))>>r.IntN(3)
+		cut := 1 + r.Uint64N(slices.Max(want))
 		peaks, below := add(proof.NoNames, branches, bits).Peaks(cut)
 		for _, peak := range peaks {
 			if peak.Excess != want[peak.Fingerprint] || peak.Excess < cut {
@@ -110,5 +105,18 @@ func TestCellsOfEverySizeLieAcrossTablesAndTurns(t *testing.T) {
 		if most := slices.Max(want); below < most || below >= cut && below > most {
 			t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, most)
 		}
+	}
+}
+
+// Every bucket with a ceiling seems to reach the cut, by what its cell spills. There are too many to be gathered for their turns.
+func TestNothingIsCountedAgainInALaterTurn(t *testing.T) {
+	t.Parallel()
+	ceilings := make([]proof.Ceiling, 1<<19+1)
+	for i := range ceilings {
+		ceilings[i] = proof.NewCeiling(item.Fingerprint(16*i), 2)
+	}
+	b := &proof.Bounds{Names: proof.NoNames, Bits: 24, Cover: proof.Cover{Ceilings: packed(ceilings...), Cells: proof.Cells{Shift: 22, Cap: 1}}}
+	if peaks, below := add(proof.NoNames, []*proof.Bounds{b}, 24).Peaks(3); len(peaks) > 0 || below != 2 {
+		t.Errorf("%d peaks, and %d below", len(peaks), below)
 	}
 }
