@@ -89,13 +89,16 @@ func (e *End) dataWaits() bool {
 // quotaAt returns when a quota has room.
 func (e *End) quotaAt(now time.Duration, kind int) time.Duration {
 	q := quotas[kind]
-	_, at := e.account.room(now, q)
-	if kind == briefQuota {
-		_, slowly := e.account.room(now, quota{q.limit, quotas[ordinaryQuota].keep})
-		_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
-		at = min(slowly, sparing)
+	if kind != briefQuota {
+		_, at := e.account.room(now, q)
+		return at
 	}
-	return at
+	_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
+	if sparing == now {
+		return now
+	}
+	_, slowly := e.account.room(now, quota{q.limit, quotas[ordinaryQuota].keep})
+	return min(slowly, sparing)
 }
 
 // roomAt returns when a quota has room for a message's next packet, or that may go without any.
@@ -170,7 +173,9 @@ func (e *End) window(pace float64) float64 {
 // sendPieces sends a message's next piece, and those of the small messages that may ride with it.
 func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
 	s, wire := sentPacket{bulk: m.shards() > 1, pieces: e.cargo[len(e.cargo):]}, m.wire()
-	if cap(s.pieces) < 2 {
+	if len(e.path.flight) == 0 {
+		s.pieces, e.path.flight = e.few.pieces[:0], e.few.packets[:0]
+	} else if cap(s.pieces) < 2 {
 		s.pieces = make(cargo, 0, 32)
 	}
 	e.load(now, &s, m, wire, starved)
