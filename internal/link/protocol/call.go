@@ -55,6 +55,7 @@ func (m *inbound) memory() int { return m.incoming.memory() + len(m.message) }
 
 // Call starts a call. The request must have a Deliver.
 func (c *Caller) Call(now time.Duration, request Request) *Call {
+	c.prefetchOpen()
 	call := &Call{
 		caller: c, id: c.nextCall, maxReply: cmp.Or(request.MaxReply, MaxMessage), paged: request.Paged, deliver: request.Deliver,
 		moreReply: request.MoreReply, wantedAt: now, workSince: Never, received: c.receivedBytes,

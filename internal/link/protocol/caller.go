@@ -50,9 +50,10 @@ type Caller struct {
 	// grants has the paged calls whose branch must be told of pages that were taken.
 	grants []*Call
 
-	// These are as End.few.
-	fewCalls [4]*Call
-	oneEnd   [1]*End
+	// A few calls, messages and ends have their lists in here, which spares the processor a wait for each.
+	fewCalls    [4]*Call
+	fewMessages [4]*outgoing
+	oneEnd      [1]*End
 
 	// movedAt is when the branch's address last changed.
 	movedAt time.Duration
@@ -67,7 +68,7 @@ func NewCaller(now time.Duration, config Config, fleet *Fleet, branch string, kb
 	c.testAt = fleet.testTurn(now, longTestSize(c.down.roster))
 	c.down.ends = c.oneEnd[:0]
 	c.init(now, config, c, &c.down, fleet.share)
-	c.calls = c.fewCalls[:0]
+	c.calls, c.queue = c.fewCalls[:0], c.fewMessages[:0]
 	c.past, c.useful = fleet.past(branch), usefulPart(c.loss)
 	c.past.count(&c.past.open, 1, &fleet.links)
 	// A process that crashes may have had a round trip's worth on its way, which nobody has counted.
@@ -139,14 +140,22 @@ func (f Footprint) Prefetch() {
 	prefetch.Of(f.past)
 }
 
+// prefetchOpen asks for what a packet may acknowledge or answer.
+func (e *End) prefetchOpen() {
+	if c, ok := e.role.(*Caller); ok {
+		prefetch.Slice(c.path.flight[:min(len(c.path.flight)+1, cap(c.path.flight), ackEvery)])
+		prefetch.Slice(c.cargo)
+		for _, call := range c.calls[:min(len(c.calls), len(c.fewCalls))] {
+			prefetch.Of(call)
+		}
+	}
+}
+
 // OpenCalls returns how many calls are open.
 func (c *Caller) OpenCalls() int { return len(c.calls) }
 
 // find returns an open call, or nil.
 func (c *Caller) find(id uint64) *Call {
-	if len(c.calls) > 0 {
-		prefetch.Of(c.calls[0]) // the likeliest
-	}
 	if i, open := slices.BinarySearchFunc(c.calls, id, func(call *Call, id uint64) int { return cmp.Compare(call.id, id) }); open {
 		return c.calls[i]
 	}

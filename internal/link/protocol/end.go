@@ -78,12 +78,6 @@ type End struct {
 	queue []*outgoing
 	// cargo is that of the last packet of pieces. The next packet has what is left of its array.
 	cargo cargo
-	// Short lists are in few, which spares the processor a wait for each.
-	few struct {
-		messages [4]*outgoing
-		packets  [3]sentPacket
-		pieces   [6]sentPiece
-	}
 	// briefBytes is how much brief messages have sent since any other had a turn.
 	briefBytes int
 	// trackedUntil is when the link should have finished sending the last tracked packet.
@@ -133,7 +127,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
 		askedAt: longAgo, lastQueued: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
-	e.queue, w.ends = e.few.messages[:0], append(w.ends, e)
+	w.ends = append(w.ends, e)
 	e.weighLosses()
 }
 

@@ -173,9 +173,7 @@ func (e *End) window(pace float64) float64 {
 // sendPieces sends a message's next piece, and those of the small messages that may ride with it.
 func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
 	s, wire := sentPacket{bulk: m.shards() > 1, pieces: e.cargo[len(e.cargo):]}, m.wire()
-	if len(e.path.flight) == 0 {
-		s.pieces, e.path.flight = e.few.pieces[:0], e.few.packets[:0]
-	} else if cap(s.pieces) < 2 {
+	if cap(s.pieces) < 2 {
 		s.pieces = make(cargo, 0, 32)
 	}
 	e.load(now, &s, m, wire, starved)

@@ -15,6 +15,7 @@ const severalLosses = 3
 
 // Receive takes a packet from the other end, and reports whether it is new. It does not keep the body.
 func (e *End) Receive(now time.Duration, p Packet) bool {
+	e.prefetchOpen()
 	expected := e.received.newest + 1
 	switch {
 	case e.err != nil:
