@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -98,6 +100,7 @@ func TestShorthandGivesTheVeryMessagesInAnyHistory(t *testing.T) {
 		request, reply := &Request{}, &Reply{}
 		reads, parts := make([]Read, 6), make([]Part, 6)
 		var open []*testCall
+		var room Room
 		// A call that has been given up is heard of again at a later step, or never.
 		late := map[int]*testCall{}
 		for step := range 1000 {
@@ -156,8 +159,13 @@ func TestShorthandGivesTheVeryMessagesInAnyHistory(t *testing.T) {
 				}
 			default:
 				for n, page := range c.pages {
-					got := &Reply{}
-					if err := c.exchange.Read(page, got); err != nil || !proto.Equal(got, c.replies[n]) {
+					got, err := &Reply{}, error(nil)
+					if step%4 == 0 {
+						err = c.exchange.Read(page, got)
+					} else {
+						got, err = c.exchange.ReadInto(page, &room)
+					}
+					if err != nil || !proto.Equal(got, c.replies[n]) {
 						failf("the coordinator read %v, %v, not %v", got, err, c.replies[n])
 					}
 					c.exchange.Confirm()
@@ -259,6 +267,49 @@ func TestAFieldOfALaterBuildPassesThrough(t *testing.T) {
 		if !proto.Equal(got, request) {
 			t.Errorf("the branch heard %v", got)
 		}
+	}
+}
+
+func TestAReplysBytesOutliveItsRoomAndTemplates(t *testing.T) {
+	d, room := newDialogue(), new(Room)
+	var sent, kept [][]byte
+	for i := range 30 {
+		request, reply := d.next(1000, "/")
+		// These are by turns new, the same as the template's, and a patch.
+		text := []byte{1, 2, 3, 4, 5, byte(i / 2)}
+		reply.Parts[0].Tell.Unnamed, reply.Parts[0].Tell.Keys = text, [][]byte{text[5:], text[5:]}
+		body, exchange, _ := d.caller.Ask(request)
+		got := must(exchange.ReadInto(must(must(d.callee.Hear(body, &Request{})).Write(reply)), room)).Parts[0].Tell
+		exchange.Confirm()
+		sent, kept = append(sent, text, text[5:]), append(kept, got.Unnamed, got.Keys[1])
+	}
+	if !slices.EqualFunc(sent, kept, bytes.Equal) {
+		t.Errorf("they have become %v", kept)
+	}
+}
+
+func TestACallMayBeDroppedWhileItsReplyIsRead(t *testing.T) {
+	d := newDialogue()
+	d.caller = NewCaller(4)
+	for range 500 {
+		request, reply := d.next(1000, "/")
+		body, exchange, _ := d.caller.Ask(request)
+		page := must(must(d.callee.Hear(body, &Request{})).Write(reply))
+		var reading sync.WaitGroup
+		reading.Go(func() {
+			if got, err := exchange.ReadInto(page, new(Room)); err != nil || !proto.Equal(got, reply) {
+				t.Errorf("the coordinator read %v, %v, not %v", got, err, reply)
+			}
+			exchange.Confirm()
+		})
+		runtime.Gosched()
+		exchange.Drop()
+		d.carry(d.next(1000, "/a/"))
+		d.carry(d.next(1000, "/b/"))
+		reading.Wait()
+	}
+	if slices.ContainsFunc(d.caller.slots, func(s slot) bool { return s.held != 0 }) {
+		t.Error("a slot has leaked")
 	}
 }
 

@@ -164,7 +164,7 @@ func (c *Caller) release(i uint8) {
 }
 
 func (c *Caller) freeIfIdle(i uint8) {
-	if s := &c.slots[i]; s.held == 0 && c.tags[i] == 0 {
+	if c.slots[i].held == 0 && c.tags[i] == 0 {
 		c.free = append(c.free, i)
 	}
 }
