@@ -261,7 +261,7 @@ func (r *run) deliver(t failer, b int, read *Read, tell *wire.Tell, number int) 
 		Branch: r.sites[b].name, Read: &wire.Read{Selection: wire.NewSelection(r.selection), Ask: read.Ask},
 		Snapshot: report.Snapshot{Epoch: r.sites[b].epoch, Seq: uint64(r.pins[b]), TakenAtMillis: r.start.UnixMilli()}, Asked: r.start, Number: number, Tell: tell,
 	})
-	poison.Messages(tell.GetReport(), tell) // as a wire.Room does
+	poison.Messages(tell.GetReport(), tell.GetOutline(), tell) // as a wire.Room does
 	if err == nil {
 		err = r.job.Accept(b, reply)
 	}

@@ -20,13 +20,6 @@ func Slice[T any](s []T) {
 	At(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
 }
 
-// Cell asks for the i-th element of a slice, if it has one.
-func Cell[T any](s []T, i int) {
-	if i < len(s) {
-		Of(&s[i])
-	}
-}
-
 // At asks for so many bytes.
 func At(p unsafe.Pointer, bytes uintptr) {
 	if p != nil {

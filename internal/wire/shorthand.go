@@ -40,7 +40,7 @@ func init() {
 	requestLayout = newLayout(&Request{}, "reads.reads", "", "reads")
 	readLayout = newLayout(&Read{}, "", "ask", "selection", "ask", "ask.report", "ask.recap", "ask.list", "ask.keys")
 	replyLayout = newLayout(&Reply{}, "parts", "", "snapshot", "standing", "standing.coverage", "standing.tip")
-	partLayout = newLayout(&Part{}, "", "tell", "snapshot", "tell", "tell.report")
+	partLayout = newLayout(&Part{}, "", "tell", "snapshot", "tell", "tell.report", "tell.outline")
 
 	requestLayout.echoed, replyLayout.echoed = requestLayout.ids["known_seq"], replyLayout.ids["snapshot.seq"]
 	readLayout.echoed, partLayout.echoed = readLayout.ids["ask.report.base"], partLayout.ids["tell.report.digest"]

@@ -4,6 +4,7 @@ package wire
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -18,6 +19,8 @@ type Caller struct {
 	// slots grows to its capacity. It never moves, since open calls point to its templates.
 	slots []slot
 	free  []uint8
+	// arrays has those of templates that have ended: of reads, and of heads, which are twice as long.
+	arrays [2][][]byte
 	// lastRead is the subject of the last read that was answered.
 	lastRead uint64
 	// tags has the tagOf each slot that has its subject's newest template, and 0 for the others. Those are free unless a call holds them.
@@ -41,7 +44,7 @@ const headSubject = 0
 // SlotsFor returns how many templates are worth their memory on a link of some rate. A miss costs 20 or 30 bytes, which only a slow link feels.
 func SlotsFor(kbps int) int { return min(max(1<<15/max(kbps, 1), 32), MaxSlots) }
 
-// NewCaller returns one that keeps so many templates, from 0 to MaxSlots. Each takes about 150 bytes.
+// NewCaller returns one that keeps so many templates, from 0 to MaxSlots. Each takes about 300 bytes.
 func NewCaller(slots int) *Caller {
 	return &Caller{slots: make([]slot, 1, 1+min(slots, MaxSlots))}
 }
@@ -49,6 +52,7 @@ func NewCaller(slots int) *Caller {
 // choose gives slots to the pieces of a request.
 func (c *Caller) choose(pieces []piece, request *Request) {
 	reads, subjects := request.GetReads(), make([]uint64, 0, MaxReads)
+	c.prefetchLists()
 	c.prefetchSlot(headSubject)
 	for _, read := range reads.GetReads() {
 		subjects = append(subjects, subjectOf(read))
@@ -79,6 +83,12 @@ func (c *Caller) choose(pieces []piece, request *Request) {
 		}
 		p.prefetch()
 	}
+}
+
+func (c *Caller) prefetchLists() {
+	prefetch.Slice(c.free)
+	prefetch.Slice(c.arrays[0])
+	prefetch.Slice(c.arrays[1])
 }
 
 // prefetchSlot asks for the slot that a subject is likely to have.
@@ -149,10 +159,38 @@ func (c *Caller) claim(subject uint64) (i uint8) {
 			return 0
 		}
 		c.tags[i] = 0
+		c.empty(&c.slots[i])
 	}
-	s := &c.slots[i]
-	s.subject, s.filled, s.used, s.held = subject, c.serial, c.serial, 1
+	c.slots[i] = slot{template: template{fields: c.arrayFor(subject)}, subject: subject, filled: c.serial, used: c.serial, held: 1}
 	return i
+}
+
+// Nearly every read's template fits in readTemplate bytes. So many are allocated together, which leaves the collector fewer to visit.
+const readTemplate, templatesTogether = 240, 8
+
+func (c *Caller) arraysOf(subject uint64) *[][]byte {
+	if subject == headSubject {
+		return &c.arrays[1]
+	}
+	return &c.arrays[0]
+}
+
+// arrayFor returns an array for a subject's next template, or nil.
+func (c *Caller) arrayFor(subject uint64) (array []byte) {
+	arrays := c.arraysOf(subject)
+	if len(*arrays) == 0 && subject != headSubject {
+		*arrays = slices.AppendSeq(*arrays, slices.Chunk(make([]byte, templatesTogether*readTemplate), readTemplate))
+	}
+	if n := len(*arrays); n > 0 {
+		array, *arrays = (*arrays)[n-1][:0], (*arrays)[:n-1]
+	}
+	return array
+}
+
+// empty takes the array from a slot that nothing uses.
+func (c *Caller) empty(s *slot) {
+	arrays := c.arraysOf(s.subject)
+	*arrays, *s = append(*arrays, s.template.fields), slot{}
 }
 
 // release ends one hold on a slot.
@@ -165,6 +203,7 @@ func (c *Caller) release(i uint8) {
 
 func (c *Caller) freeIfIdle(i uint8) {
 	if c.slots[i].held == 0 && c.tags[i] == 0 {
+		c.empty(&c.slots[i])
 		c.free = append(c.free, i)
 	}
 }
@@ -192,7 +231,7 @@ func (x *Exchange) beginReading() {
 	x.caller.mu.Lock()
 	defer x.caller.mu.Unlock()
 	x.reading = true
-	prefetch.Slice(x.caller.free)
+	x.caller.prefetchLists()
 	for _, p := range x.pieces {
 		prefetch.Of(p.known)
 		prefetch.Of(p.next)

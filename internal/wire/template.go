@@ -93,7 +93,7 @@ type keeper struct {
 	echoed     fieldID
 }
 
-// start expects a template of about so many bytes. It keeps its array, so a slot that has been filled before needs no allocation.
+// start expects a template of about so many bytes. It writes in the array that the template has, if that has room.
 func (k *keeper) start(t *template, h half, l *layout, bytes int) {
 	*k = keeper{t, h, mostKept, l.bulk, l.echoed}
 	if t == nil {
