@@ -200,14 +200,13 @@ func (m *outgoing) data(index int) []byte {
 }
 
 // A message of up to mostReserved bytes has room for all its pieces once the first has come.
-// A longer one has room for at most headGrowth times those that have come in order.
-const mostReserved, headGrowth = 32 << 10, 8
+const mostReserved = 32 << 10
 
 // An incoming message gathers pieces. Beyond mostReserved its memory grows with
 // what has arrived, not with the size announced. The zero value is ready.
 type incoming struct {
 	layout
-	// head has the first pieces, as far as they have come in order. rest has all others, by index.
+	// head has the first pieces, as far as they have come in order and it has room. rest has all others, by index.
 	head []byte
 	rest map[int][]byte
 }
@@ -227,8 +226,7 @@ func (m *incoming) add(p piece) (message []byte, complete bool, err error) {
 	case l != m.layout || p.index >= n+parity:
 		return nil, false, errMalformed
 	case p.index < inHead:
-	case p.index == inHead:
-		m.grow()
+	case p.index == inHead && len(m.head) < cap(m.head):
 		m.head, inHead = append(m.head, p.data...), inHead+1
 		delete(m.rest, p.index)
 	case m.rest == nil:
@@ -244,18 +242,6 @@ func (m *incoming) add(p piece) (message []byte, complete bool, err error) {
 	}
 	message, err = m.assemble(parity)
 	return message, err == nil, err
-}
-
-// grow makes room for the head's next piece. Its last step is the largest, so little is copied.
-func (m *incoming) grow() {
-	if len(m.head) < cap(m.head) {
-		return
-	}
-	pieces := m.shards()
-	for pieces > headGrowth*(len(m.head)/m.shard+1) {
-		pieces = ceilDiv(pieces, headGrowth)
-	}
-	m.head = append(make([]byte, 0, pieces*m.shard), m.head...)
 }
 
 // assemble makes the message from enough of its pieces, of which so many may be parity.
