@@ -12,4 +12,4 @@
 A confirmed recap has no more bytes than before.
 
 The lab's rule no longer waives the bound after a cut, a pause, or a slow link or disk. One exception is left, which is the product's own limit: a reading that was itself late confirms no *new* edge, and so is no witness. Earlier ones stand.
-With the seed that had failed, 300548233, one run had 232 faults and 41 demands, and broke none. Faults run in real time, so that is no replay of the failure.
+With the seed that had failed, 300548233, one run had 232 faults and 41 demands, and broke none. Faults run in real time, so that is no replay of the failure. Two new seeds had 35 more, and broke none.

@@ -29,3 +29,4 @@
 | [671](671-a-bulk-load.md) | A flood is slowed by degrees. A bulk load of 100 million keys. | |
 | [672](672-outlines-and-sums.md) | Where a branch's CPU went: outlines, sums without a scan, and what is not won back. | |
 | [770](770-familiar-reads-first.md) | Where the whole fleet's branches spent their time: codes in the log of changes, ranks of work, and touched slots. | |
+| [772](772-a-bulk-load-again.md) | A bulk load again: the undo log, watches and smaller moves. | |
