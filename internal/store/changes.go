@@ -104,7 +104,7 @@ func (c *spanChanges) choose(p *Snapshot, t *tally, position uint64) error {
 	return c.eachPage(p, func(n int, page *changePage) {
 		at := start + uint64(n)*pageChanges
 		before := func(position uint64) uint64 { return ^(math.MaxUint64 << (max(position, at) - at)) }
-		kept[n] = t.kept(page, at, before(c.end)&^before(position))
+		kept[n] = t.kept(page, at, p.store.changes[t.counter].first, before(c.end)&^before(position))
 		if c.looked == nil {
 			return
 		}
@@ -119,11 +119,12 @@ func (c *spanChanges) choose(p *Snapshot, t *tally, position uint64) error {
 	})
 }
 
-// kept returns those of some changes that the tally keeps. Their page starts at a position. The caller holds Store.mu.
-func (t *tally) kept(page *changePage, position, some uint64) uint64 {
+// kept returns those of some changes that the tally keeps. Their page starts at a position, and the log now starts
+// at first. A page that it has dropped may have codes that have since passed to other prefixes. The caller holds Store.mu.
+func (t *tally) kept(page *changePage, position, first, some uint64) uint64 {
 	switch f := t.filter; {
 	case some == 0:
-	case f != nil && position >= f.loggedFrom[t.counter]:
+	case f != nil && position >= max(f.loggedFrom[t.counter], first):
 		return some & f.among(&page.codes)
 	case f != nil:
 		var codes [pageChanges]uint8

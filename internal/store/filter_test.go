@@ -102,3 +102,34 @@ func TestComparingCodesAgreesWithLookingThemUp(t *testing.T) {
 		}
 	}
 }
+
+// A reader keeps pages that the log has dropped, and nobody then replaces their codes.
+func TestChangesThatHaveLeftTheLogKeepTheirPrefix(t *testing.T) {
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	ask := func(prefix string) *Table {
+		table := must(s.Pin().Select(item.Selection{Prefix: prefix}))
+		table.Total()
+		return table
+	}
+	mustSend(t, s, "", 0, one("/a/b/1", 1))
+	ask("/a/b/").Close()
+	outer := ask("/a/").tally
+	from := outer.position
+	for range 3 * pageChanges {
+		mustSend(t, s, "", 0, one("/a/b/1", 1))
+	}
+
+	p := s.Pin()
+	changes := must(outer.span.changes(p, from, outer.positionOf(p)))
+	for n := 0; s.changes[0].first < changes.end; n++ {
+		mustSend(t, s, "", 0, one(fmt.Sprint("/other/", n), 1))
+	}
+	for n := range tinyLimits.codes - 1 {
+		ask(fmt.Sprint("/other/", n))
+	}
+	var risen uint64
+	wantError(t, errors.Join(changes.choose(p, outer, from), changes.each(p, outer, func(_ uint32, from, to uint64) { risen += to - from })), nil)
+	if risen != 3*pageChanges {
+		t.Errorf("/a/ has risen by %d, want %d", risen, 3*pageChanges)
+	}
+}
