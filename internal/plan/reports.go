@@ -164,32 +164,7 @@ func (q *Query) candidates() []candidate {
 	if q.mostHaveReported() {
 		known = q.known
 	}
-	return merged(q.recognised(q.leadingCandidates(maxNames(q.depth))), known, maxNames(q.depth))
-}
-
-// recognised gives a runner-up the id of a selected key that the catalogue has under its fingerprint. It can then be named, and neither its id
-// nor its key need travel. That may be another item, so it has no lower bound. If the thresholds would suffer for that, none is recognised.
-func (q *Query) recognised(candidates []candidate) []candidate {
-	if q.Catalogue == nil {
-		return candidates
-	}
-	named := slices.Clone(candidates)
-	for i := range named {
-		c := &named[i]
-		if !c.nameless {
-			continue
-		}
-		for at := range q.Catalogue.Sharing(c.id.Fingerprint(q.bits()), q.bits()) {
-			if q.mayHave(q.Catalogue.Key(at)) {
-				c.id, c.lower, c.nameless = q.Catalogue.ID(at), 0, false
-				break
-			}
-		}
-	}
-	if kthOf(named, q.depth, candidate.proven) < fractionOf(kthOf(candidates, q.depth, candidate.proven), 0.6) {
-		return candidates
-	}
-	return named
+	return merged(q.leadingCandidates(maxNames(q.depth)), known, maxNames(q.depth))
 }
 
 // askTheLacking asks only the branches that lack a report, if most have sent one. Their thresholds sum to what the guess gave

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"iter"
 	"math/bits"
 	"slices"
 	"sort"
@@ -90,20 +89,6 @@ func (d *Dictionary) slot(id item.ID) *int32 {
 func (d *Dictionary) Find(id item.ID) (at int32, found bool) {
 	at = *d.slot(id) - 1
 	return at, at >= 0
-}
-
-// Sharing yields the places of the items under a fingerprint of so many bits.
-func (d *Dictionary) Sharing(fp item.Fingerprint, bits int) iter.Seq[int32] {
-	first := uint64(fp) << (64 - bits)
-	from, last := d.home(item.ID{Hi: first}), d.home(item.ID{Hi: first + 1<<(64-bits) - 1})
-	return func(yield func(int32) bool) {
-		for i := from; i < from+uint64(len(d.slots)); i++ {
-			at := d.slots[i&uint64(len(d.slots)-1)] - 1
-			if at < 0 && i >= last || at >= 0 && d.ids[at].Fingerprint(bits) == fp && !yield(at) {
-				return
-			}
-		}
-	}
 }
 
 // Len returns how many keys there are.
