@@ -154,8 +154,8 @@ const (
 	severalLists, wideSpread = 4, 0.25
 )
 
-// search returns the n best candidates, by their counts of all time. The catalogue knows nothing of groups.
-func (c *Catalogue) search(selection item.Selection, members []member, n int) search {
+// search returns the candidates for the top k, by their counts of all time. The catalogue knows nothing of groups.
+func (c *Catalogue) search(selection item.Selection, members []member, k int) search {
 	if c == nil || selection.Depth != 0 {
 		return search{}
 	}
@@ -171,7 +171,7 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 		return search{}
 	}
 	first, end := c.Under(selection.Prefix)
-	e, best, found := newEstimator(lists), newShortlist(n, int(end-first)), make([]int32, len(lists))
+	e, best, found := newEstimator(lists), shortlist{n: maxNames(k), k: k}, make([]int32, len(lists))
 	matcher, filtered, selected := selection.Matcher(), !selection.PrefixOnly(), 0
 	var text []byte
 	for at := first; at < end; at++ {
@@ -189,7 +189,7 @@ func (c *Catalogue) search(selection item.Selection, members []member, n int) se
 				found[list]++
 			}
 		}
-		if o.holders > 0 && o.mayReach(best.floor) {
+		if o.holders > 0 && e.mayReach(&o, best.floor) {
 			o.lower = uint64(min(o.seen, 1<<63))
 			best.add(e.candidate(&o, c.ID(at)))
 		}

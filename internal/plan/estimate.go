@@ -120,8 +120,9 @@ func (e *estimator) observe(o *observed, value float32, list int) {
 }
 
 // mayReach reports whether o's candidate could have so much as its high. It costs far less than making that.
-func (o *observed) mayReach(high float64) bool {
-	return float64(1.001*o.seen+2.5*(o.hidden-o.most)) >= high || o.holders > 1 && o.region != 0
+func (e *estimator) mayReach(o *observed, high float64) bool {
+	most := 1.001*o.seen + 2.5*(o.hidden-o.most)
+	return float64(most) >= high || o.holders > 1 && o.region != 0 && float64(most*e.regions[o.region].share) >= high*float64(o.share)
 }
 
 // with adds what the runners-up have under o's fingerprint. That may be of another item, so it leaves the lower bound.
@@ -194,7 +195,7 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 			count += len(l.Entries) + len(l.Runners)
 		}
 	}
-	e, best, bits := newEstimator(lists), newShortlist(n, count), r.bits()
+	e, best, bits := newEstimator(lists), shortlist{n: n}, r.bits()
 	idOf := func(fp item.Fingerprint) item.ID { return item.ID{Hi: uint64(fp) << (64 - bits)} }
 	// The lists are in order of id, and are taken one range at a time.
 	var seen, runners tally
@@ -222,12 +223,12 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 			if up, found := runners.find(idOf(id.Fingerprint(bits))); found {
 				o, named[up] = o.with(runners.observed[up]), true
 			}
-			if o.mayReach(best.floor) {
+			if e.mayReach(&o, best.floor) {
 				best.add(e.candidate(&o, id))
 			}
 		}
 		for number, id := range runners.ids {
-			if o := &runners.observed[number]; !named[number] && o.mayReach(best.floor) {
+			if o := &runners.observed[number]; !named[number] && e.mayReach(o, best.floor) {
 				c := e.candidate(o, id)
 				c.nameless = true
 				best.add(c)

@@ -27,7 +27,7 @@ func TestARegionsItemIsEstimatedForTheWholeRegion(t *testing.T) {
 		for i := range c.holders {
 			e.observe(&o, c.value, i*c.step)
 		}
-		if high := e.candidate(&o, item.ID{}).high; high < c.least || high > 1.01*c.most || !o.mayReach(high) {
+		if high := e.candidate(&o, item.ID{}).high; high < c.least || high > 1.01*c.most || !e.mayReach(&o, high) {
 			t.Errorf("an item %s may have %.0f", name, high)
 		}
 	}

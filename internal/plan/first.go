@@ -47,7 +47,7 @@ func (q *Query) askFirst() *Round {
 	if familiar && !q.isTooDeep() {
 		return q.askForDifferences(spare)
 	}
-	found := q.Catalogue.search(q.Selection, q.members, maxNames(q.depth))
+	found := q.Catalogue.search(q.Selection, q.members, q.depth)
 	guess := q.guessFrom(found)
 	switch {
 	case guess != nil:

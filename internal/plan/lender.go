@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 )
@@ -41,22 +42,32 @@ func (q *Query) borrowed(b int) *report.Report {
 	return q.Lender.Reports[b]
 }
 
+// spreadSample is about how many of a lender's reports show how widely its names are held.
+const spreadSample = 64
+
 // lentCandidates returns the lender's names that the question selects, with the totals that its reports give.
 func (q *Query) lentCandidates() (candidates []candidate) {
 	names, reports := commonNames(q.Lender.Reports)
 	if 4*len(reports) < 3*len(q.members) {
 		return nil
 	}
-	totals, holders := make([]uint64, names.Len()), make([]uint64, names.Len())
-	for _, r := range reports {
-		for i, value := range r.Values.Unpack() {
-			totals[i], holders[i] = totals[i]+value, holders[i]+min(value, 1)
+	if !slices.ContainsFunc(names.IDs(), func(id item.ID) bool { return q.key(id) != "" }) {
+		return nil
+	}
+	totals, holders, sampled := make([]uint64, names.Len()), make([]uint64, names.Len()), 0.0
+	for at, r := range reports {
+		r.Values.AddTo(totals)
+		if at%(1+len(reports)/spreadSample) == 0 {
+			sampled++
+			for i := range holders {
+				holders[i] += min(r.Values.At(i), 1)
+			}
 		}
 	}
 	for i, id := range names.IDs() {
 		if totals[i] > 0 && q.key(id) != "" {
-			total, spread := float64(totals[i])*float64(len(q.members))/float64(len(reports)), float64(holders[i])/float64(len(reports))
-			candidates = append(candidates, candidate{id: id, lower: totals[i], low: total, high: total, spread: spread, lent: true})
+			total := float64(totals[i]) * float64(len(q.members)) / float64(len(reports))
+			candidates = append(candidates, candidate{id: id, lower: totals[i], low: total, high: total, spread: float64(holders[i]) / sampled, lent: true})
 		}
 	}
 	return candidates

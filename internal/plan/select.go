@@ -62,16 +62,24 @@ func kthOf[T uint64 | float64](candidates []candidate, k int, figure func(candid
 type shortlist struct {
 	n    int
 	kept []candidate
-	// No candidate whose high is below floor can be among those.
+	// If k is not 0, it also drops those beyond the first 4k that are too small to be named for the top k.
+	k int
+	// No candidate whose high is below floor is kept. It rises once there are limit of them.
 	floor float64
+	limit int
 }
+
+// hopeless is the fraction of τ below which no candidate is named.
+const hopeless = 0.2
 
 func (s *shortlist) add(c candidate) {
 	if c.high >= s.floor {
 		s.kept = append(s.kept, c)
 	}
-	if len(s.kept) == 2*s.n {
+	if len(s.kept) > s.limit {
 		s.trim()
+		s.limit = 2*len(s.kept) + 64
+		s.kept = slices.Grow(s.kept, s.limit+1-len(s.kept))
 	}
 }
 
@@ -80,6 +88,11 @@ func (s *shortlist) trim() {
 		selectNth(s.kept, s.n, byPromise)
 		s.kept, s.floor = s.kept[:s.n], s.kept[s.n].high
 	}
+	if s.k > 0 && len(s.kept) > 4*s.k {
+		tau, last := kthOf(s.kept, s.k, func(c candidate) float64 { return c.low }), kthOf(s.kept, 4*s.k, func(c candidate) float64 { return c.high })
+		s.floor = max(s.floor, min(hopeless*tau, last))
+		s.kept = slices.DeleteFunc(s.kept, func(c candidate) bool { return c.high < s.floor })
+	}
 }
 
 // sorted returns them, the best first.
@@ -87,11 +100,6 @@ func (s *shortlist) sorted() []candidate {
 	s.trim()
 	slices.SortFunc(s.kept, byPromise)
 	return s.kept
-}
-
-// newShortlist returns one with room for as many as it may hold, if it is given at most so many.
-func newShortlist(n, given int) shortlist {
-	return shortlist{n: n, kept: make([]candidate, 0, min(2*n, given))}
 }
 
 func byPromise(a, b candidate) int {
@@ -103,7 +111,7 @@ func byPromise(a, b candidate) int {
 
 // merged returns the n best of some estimates and some candidates whose totals are known. Those replace any estimate of theirs.
 func merged(estimates, known []candidate, n int) []candidate {
-	best, isKnown := newShortlist(n, len(estimates)+len(known)), numbering{}
+	best, isKnown := shortlist{n: n}, numbering{}
 	for _, c := range known {
 		isKnown.number(c.id)
 	}

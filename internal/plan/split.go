@@ -50,6 +50,9 @@ func release(curves []*curve) {
 // newCurve draws on a histogram, of which the selection is some part, on the
 // report that the coordinator holds, or on both.
 func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
+	if held == nil && h != nil {
+		return curveOf(h, part)
+	}
 	c, have, heldLevel := spareCurves.Get().(*curve), &item.Histogram{}, item.Level(item.Levels)
 	most := math.Inf(1)
 	if held != nil {
@@ -77,6 +80,18 @@ func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
 			all += part * float64(h[level])
 		}
 	}
+	return c
+}
+
+// curveOf is newCurve for a histogram alone, which a first round needs for every branch.
+func curveOf(h *item.Histogram, part float64) *curve {
+	c, above := spareCurves.Get().(*curve), 0
+	for level, n := range slices.Backward(h[:]) {
+		c.count[level] = float32(part * float64(above))
+		above += int(n)
+	}
+	c.lowest = 0
+	c.lowest = c.leaving(report.MaxCeilings / 2)
 	return c
 }
 
