@@ -18,9 +18,7 @@ func zipfDesk(t *testing.T) *desk {
 	d := newDesk(sites, slowLink)
 	// Each survey has time for only some of the keys.
 	for range 4 {
-		s := NewSurvey(d.Fleet, d.branches(0), 0, []*Catalogue{d.catalogue}, nil)
-		d.run(s, 0, d.branches(0)).toEnd(t)
-		d.catalogue = s.Catalogue()
+		d.surveyBriefly(t)
 	}
 	return d
 }
@@ -56,4 +54,29 @@ func TestFewBranchesSendTheKeyOfAWinnerThatAGuessHasMissed(t *testing.T) {
 	if !result.Exact() || len(run.rounds) != 2 || asked > likelyHolders {
 		t.Errorf("%s asked %d branches for keys", run.story(), asked)
 	}
+}
+
+// The prefix has a large part of every list, so the catalogue expects thousands of keys under it.
+func TestAFewPopularKeysAreListedWhole(t *testing.T) {
+	t.Parallel()
+	sites := tabulate(40, 4000, "/1/%d", func(i, _ int) uint64 { return uint64(1 + 1e4/(i+1)) })
+	popular := map[string]uint64{}
+	for i := range uint64(80) {
+		popular[fmt.Sprint("/0/", i)] = 1e6 + i
+	}
+	for _, s := range sites {
+		s.add(popular)
+	}
+	d := newDesk(sites, slowLink)
+	d.surveyBriefly(t)
+	if result, run := d.ask(t, 1, 40, 60); !result.Exact() || len(run.rounds) != 1 {
+		t.Errorf("it took %s", run.story())
+	}
+}
+
+// surveyBriefly surveys every branch, and asks none for a full outline.
+func (d *desk) surveyBriefly(t *testing.T) {
+	s := NewSurvey(d.Fleet, d.branches(0), 0, []*Catalogue{d.catalogue}, nil)
+	d.run(s, 0, d.branches(0)).toEnd(t)
+	d.catalogue = s.Catalogue()
 }

@@ -138,11 +138,17 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	for b, size := range found.sizes {
 		depths[b] = max(depths[b], min(int(2*float64(q.depth)*size/(found.items+1)), report.MaxLeaders))
 	}
-	if found.sizes != nil && q.listingSeconds(found.sizes) <= sizeDoubt*listAllSeconds {
+	// A branch with few items lists them even if that was not expected: the catalogue knows nothing of groups, and overrates a few popular keys.
+	likely := found.sizes != nil && q.listingSeconds(found.sizes) <= sizeDoubt*listAllSeconds
+	if found.sizes != nil || q.Selection.Depth != 0 {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
 		fastest := q.byRate()
 		for i, b := range fastest {
-			all[b] = int(min(listAllSeconds*q.members[b].Link.Up/report.EntryBytes, 4*found.sizes[b]+listedItems, report.MaxLeaders))
+			room := listAllSeconds * q.members[b].Link.Up / report.EntryBytes
+			all[b] = int(min(2*room, listedItems))
+			if likely {
+				all[b] = max(all[b], int(min(room, 4*found.sizes[b]+listedItems, report.MaxLeaders)))
+			}
 			part := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), fleetKeyBytes/keyBytes/len(fastest))
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
 		}
@@ -150,12 +156,15 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	rates := q.spareRates()
 	return q.askAll("leaders", func(b int, m *member) *Read {
 		leaders, runners := q.shorten(depths[b], m.Link, rates[b])
-		expected, size := float64(max(leaders, all[b])), math.Inf(1)
+		expected, keyed, size := float64(leaders), 0.0, math.Inf(1)
+		if likely {
+			expected, keyed = float64(max(leaders, all[b])), float64(keys[b])
+		}
 		if found.sizes != nil {
 			size = 1.5*found.sizes[b] + 8
 		}
 		expected = min(expected, size)
-		up := histogramBytes + expected*report.EntryBytes + min(float64(runners), size-expected)*report.RunnerBytes + min(float64(keys[b]), expected)*keyBytes
+		up := histogramBytes + expected*report.EntryBytes + min(float64(runners), size-expected)*report.RunnerBytes + min(keyed, expected)*keyBytes
 		return newRead(&wire.Ask{Leaders: uint32(leaders), Runners: uint32(runners), AllLeaders: uint32(all[b]), LeaderKeys: uint32(keys[b])}, 0, up)
 	})
 }

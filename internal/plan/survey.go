@@ -161,13 +161,14 @@ func (s *Survey) findKeys(items []surveyed) {
 
 func (s *Survey) askForKeys() *Round {
 	s.numberItems()
-	room := mostKeys - fleetItems
+	known := 0
 	for i := range s.items {
 		if s.items[i].known {
-			room--
+			known++
 		}
 	}
-	return s.askHolders(func(it *surveyed, isOwn bool) bool { return isOwn || it.shared && len(s.keys) < room })
+	s.keys = make(map[item.ID]string, min((len(s.items)-known)/2, max(fleetItems-known, 0)))
+	return s.askHolders(func(it *surveyed, isOwn bool) bool { return isOwn || it.shared && known+len(s.keys) < mostKeys-fleetItems })
 }
 
 func largestFirst(a, b proof.Entry) int {

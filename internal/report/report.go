@@ -275,7 +275,9 @@ func toTellApart(h *item.Histogram, spilled bool) int {
 // LeadersReport returns what the reply's leaders alone say about every item.
 func (reply *Reply) LeadersReport() *Report {
 	l := reply.Leaders
-	ids, values := make([]item.ID, len(l.Entries)), make([]uint64, len(l.Entries))
+	w := workspaces.Get().(*workspace)
+	defer w.release()
+	ids, values := make([]item.ID, len(l.Entries)), w.zeros(len(l.Entries))
 	for i, e := range l.Entries {
 		ids[i], values[i] = e.ID, e.Value
 	}
