@@ -42,13 +42,20 @@ func linkSeconds(l plan.Link, down, up float64) float64 {
 	return max((down+headerBytes)/max(l.Down, 1), (up+headerBytes)/max(l.Up, 1)) / max(l.Share, 0.01)
 }
 
-// slowest returns the 98th percentile of some links' figures, so that a few bad links do not decide. It sorts them.
+// slowest returns the 98th percentile of some links' figures, so that a few bad links do not decide. It overwrites them.
 func slowest(figures []float64) float64 {
 	if len(figures) == 0 {
 		return 0
 	}
-	slices.Sort(figures)
-	return figures[len(figures)-1-len(figures)/stragglers]
+	highest := figures[:1+len(figures)/stragglers]
+	slices.Sort(highest)
+	for _, figure := range figures[len(highest):] {
+		if cmp.Less(highest[0], figure) {
+			at, _ := slices.BinarySearch(highest, figure)
+			highest[copy(highest, highest[1:at])] = figure
+		}
+	}
+	return highest[0]
 }
 
 // A kind has the questions that are expected to cost alike.
@@ -70,8 +77,8 @@ const (
 	baseRows = 50
 	// A price is the mean of about the last priceJobs on the whole fleet. The first guess counts as guessJobs.
 	priceJobs, guessJobs = 8, 2
-	// firstTimeBytes is the first guess for a row of a first-time question.
-	firstTimeBytes = 25
+	// firstTimeBytes is the first guess for a row of a first-time question, or cataloguedBytes once there is a catalogue.
+	firstTimeBytes, cataloguedBytes = 25, 10
 	// A large branch needs about simpleRead seconds for the simplest first-time question, and up to
 	// three times usualRead for the dearest. That is as much as admission's budget has to spare.
 	simpleRead, usualRead = 0.1, 0.3
@@ -82,6 +89,8 @@ func (s *Scheduler) price(k kind) price {
 	first := price{bytes: firstTimeBytes, port: s.Port.seconds(packetBytes, packetBytes)}
 	if k.familiar {
 		first = price{bytes: 4, port: s.Port.seconds(0, 0)}
+	} else if s.counters[0].catalogue != nil {
+		first.bytes = cataloguedBytes
 	}
 	return cmp.Or(s.prices[k], first)
 }
