@@ -23,3 +23,5 @@
 | [650](650-cells.md) | Low ceilings stand for cells of fingerprints, and why that gains only a fifth. | |
 | [651](651-runners-up.md) | Runners-up, shorter and fewer keys, and what still fills a slow link in a rush. | |
 | [660](660-a-census-of-rare-keys.md) | Hard traffic: filters against a census of the keys that few branches hold. | |
+| [730](730-what-a-first-question-costs.md) | A cheaper search and survey, fewer ceilings and leaders from a large fleet, and no guess beyond the catalogue's reach. | |
+| [731](731-better-guesses.md) | Estimates by region, no names for sure losers, and what did not help the hard seed. | |
