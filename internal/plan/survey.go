@@ -168,7 +168,9 @@ func (s *Survey) askForKeys() *Round {
 		}
 	}
 	s.keys = make(map[item.ID]string, min((len(s.items)-known)/2, max(fleetItems-known, 0)))
-	return s.askHolders(func(it *surveyed, isOwn bool) bool { return isOwn || it.shared && known+len(s.keys) < mostKeys-fleetItems })
+	return s.askHolders(func(it *surveyed, isOwn bool) bool {
+		return isOwn || it.shared && known+len(s.keys) < mostKeys-fleetItems
+	})
 }
 
 func largestFirst(a, b proof.Entry) int {

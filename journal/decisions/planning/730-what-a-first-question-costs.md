@@ -29,8 +29,8 @@ We ran 20 small and 12 large questions, over prefixes from all keys to the 450th
 | Change | Measure | Before | After |
 | --- | --- | --- | --- |
 | A branch's ceilings go by the root of its size | large: ceilings | 3,599 | 3,281 |
-| And seven tenths of the links count as equally fast, not half | large: ceilings; bytes up a slowest link | 3,281; 3,760 | 2,338; 4,165 |
-| | small, with the row above | 465; 572 | 299; 617 |
+| And seven tenths of the links count as equally fast, not half | large: ceilings; bytes up a slowest link | 3,281; 3,760 | 2,343; 4,133 |
+| | small, with all of this section | 465; 572 | 299; 617 |
 | The deep lists go to links that are near as well as fast | k = 1,000 on wide prefixes: the leaders' round, s | 1.00 | 0.68 |
 | With a round to spare, eight holders send a survivor's key, and not as many as the proof would need | that round's bytes, on three questions at 2,400 branches | 459, 57, 258 | 408, 50, 227 |
 
@@ -39,7 +39,7 @@ No branch now sends k/2 leaders only because it has the time, which we did not m
 **The second row is a trade.** We reckon that in a rush it saves a twentieth of the cores, and costs the slowest links a twenty-fifth. We took it because every later question on the view sums those ceilings again, and memory holds them.
 
 **No guess beyond the catalogue's reach.** The branches' own keys always give the catalogue enough candidates, even where its lists end far above the cut. On [the whole fleet](../../checks/692-the-whole-fleet.md) two such guesses for k = 1,000
-missed 780 and 1,102 items, and took 49 and 55 KB from a mean branch. The plan now estimates how many it would miss, and starts from leaders if that is over k/8.
+left 780 and 1,102 survivors, and took 49 and 55 KB from a mean branch. The plan now estimates how many it would miss, and starts from leaders if that is over k/8.
 Our branches were too small to repeat those cases: on milder ones the two ways cost the same, so **its gain is not measured.** With a limit of 25 items, one large question took 0.24 s longer.
 
 ## The whole
@@ -59,7 +59,7 @@ Our branches were too small to repeat those cases: on milder ones the two ways c
 
 ## What lost
 
-- **A higher α where the coordinator's time is long.** Up to 0.65, small questions had a third fewer ceilings and an eighth more names. Large ones took 1.92 rounds, not 1.75. Names also cost every later question.
+- **A higher α where the coordinator's time is long.** Up to 0.65, and with fewer leaders, small questions had a third fewer ceilings and an eighth more names. Large ones took 1.92 rounds, not 1.75. Names also cost every later question.
 - **Counting 85% of the links alike** took another sixth off the ceilings, and made the slowest large question 0.8 s longer.
 - **Sizes without a bound.** A branch with fewer items than we looked at had the size 0, which no time could make up for. One question's slow links then sent over four times the bytes.
 - **Half as many leaders** saved a third of their bytes, and cost one large question in twelve a third round.
