@@ -31,3 +31,4 @@
 | [464](464-beside-tcp.md) | What Treetop and the kernel's TCP do to each other, and three cures that failed. | |
 | [620](620-what-a-packet-costs.md) | A coordinator's time for each packet: batches, one array of alarms, and what did not help its cache misses. | |
 | [621](621-a-near-link-can-wait.md) | A copy waits for a ride as long as the round would wait for the farthest link. Why a call still takes more than two packets. | |
+| [740](740-what-a-call-costs.md) | Shorthand in one pass, reused structs and prefetching. Why cheaper calls make more calls. | |
