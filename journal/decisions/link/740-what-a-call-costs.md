@@ -3,7 +3,7 @@
 ## The problem
 
 In [the run of the whole fleet](../../checks/692-the-whole-fleet.md), calls and their packets took about 100 of the coordinator's 330 s, without reports or the collector.
-That was 430,000 calls, and by our reckoning from the answers 2.8 million reads: 35 µs a read. **The aim was 15, and it is missed.** A call is about a fifth cheaper, and an answer 11 to 14%.
+That was 430,000 calls, and by our reckoning from the answers 2.8 million reads: 35 µs a read. **The aim was 15, and it is missed.** A call is about a fifth cheaper, but the scheduler then makes more of them.
 
 ## The roofline
 
@@ -66,7 +66,8 @@ The host was busy, and the waits show nothing: the p99 of the answered went from
 With 2,400 stand-ins and a rush, a call of 3.0 reads now takes 90 µs, which is **30 µs a read**. We reckon 65 for a call's first read and 12 for each other, or 15 each for a dashboard of 20.
 
 **Cheaper calls make more calls.** Reads share calls only as far as they wait for the cores. With all of the day's changes, the same 717 questions took 254,000 calls, then 400,000, then 516,000.
-Between rushes that spends idle time. What is left to gain is in [when calls leave](../scheduling/640-one-headway.md).
+The whole real fleet did the same at `169161f5`: 929,000 calls took 93 s, where 430,000 had taken 100. **So a read there is hardly cheaper.**
+Between rushes the extra calls spend idle time. What is left to gain is in [when calls leave](../scheduling/640-one-headway.md).
 
 ## What lost
 
