@@ -103,8 +103,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		most += liftDoubt * float64(planned.ceilings)
 	}
 	if r.byCount && planned.level > 0 {
-		times := min(max((planned.cap.Ceiling()+1)/(planned.level.Ceiling()+1), 1), 8)
-		planned.level, planned.cap, wanted = 0, item.Level(times-1), float64(planned.ceilings)+chanceCeilings
+		planned.level, planned.cap, wanted = 0, 0, float64(planned.ceilings)+chanceCeilings
 		most = wanted
 	}
 	values := float64(r.names.Len())

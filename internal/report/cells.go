@@ -7,7 +7,6 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
-	"github.com/fernway/treetop/internal/wire"
 )
 
 const (
@@ -16,15 +15,6 @@ const (
 	// CellCeilingBytes is about what a cell's ceiling takes on the wire.
 	CellCeilingBytes = 0.75
 )
-
-// capFor returns the level up to which a report with some threshold may use cells. An ask with the
-// threshold 0 may leave the branch to find its own, so its cap rises in proportion.
-func capFor(ask *wire.ReportAsk, threshold item.Level) item.Level {
-	if ask.Threshold > 0 || ask.CellCap == 0 || ask.CellCap > exactLevels {
-		return item.Level(ask.CellCap)
-	}
-	return item.LevelOf(min(uint64(ask.CellCap+1)*(threshold.Ceiling()+1), item.MaxValue)) - 1
-}
 
 // gather moves the ceilings up to some level to their cells. What the base has costs nothing, so a ceiling
 // stays whole if it is so there, and the base's cells are kept unless they have become too full.

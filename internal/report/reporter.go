@@ -177,7 +177,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledg
 		return nothing, &wire.Difference{}, false, nil
 	}
 	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings), lots, ask.Lift)
-	draft.gather(capFor(ask, draft.threshold), base)
+	draft.gather(item.Level(ask.CellCap), base)
 	d, fresh := difference(base, ask.WiderBase, draft, o.counters)
 	made = draft.seal()
 	made.Total = t.Total()

@@ -48,5 +48,4 @@ Six cold questions on flat counts were 0.2 to 3.2 s quicker than at `fa30eee2`. 
 - **Keys in one branch's first round, when it wants other counters too,** saved 1.2 KB and 0.1 s.
 - **Fewer names for the slow links.** A loser need not be named everywhere. But most names are there because the estimates are in doubt: with only the slowest fifth's thresholds, the top 1,000 still took 2,700 of 3,350. We did not build it.
 - **A deeper catalogue.** We reckon that six times the reach would save one first-time question in eight a round. Narrow prefixes would still take two, and they are over 1% of a rush.
-
-A window's first report has no cells, which would save a dashboard's first poll about a tenth of its way up. That is not built.
+- **Cells in a window's first report** (`0123da00`). We expected a tenth off a dashboard's first poll. On 200 branches a slowest link's ceilings fell from 9.8 to 8.5 KB, and the waits stayed as they were.
