@@ -57,6 +57,10 @@ Our branches were too small to repeat those cases: on milder ones the two ways c
 
 **The aim was a third, which only the first row meets.** Most of what is left is the report itself: over a quarter of a large question is the decoding of its pairs. A watch's plan takes 3 µs a branch, and was left alone.
 
+On the whole fleet, `169161f5` had most of this among many other changes. No guess on all branches left over 95 survivors, where `e7ab563a` had 1,102. Of first-time jobs on over 1,000 branches 59% took one round, against 57%.
+The fleet sent 18% fewer bytes for each answer and branch, and **the slowest links 13% more for each question.** By the α that plans chose, the time for a top 100's ceilings on those rose from 0.2 to 0.34 s of their spare rate.
+If those links become the limit, `cappedTenths` is the figure to lower.
+
 ## What lost
 
 - **A higher α where the coordinator's time is long.** Up to 0.65, and with fewer leaders, small questions had a third fewer ceilings and an eighth more names. Large ones took 1.92 rounds, not 1.75. Names also cost every later question.
