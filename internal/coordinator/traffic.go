@@ -153,7 +153,8 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 	coverage := n.coverage(selection, everyCounter, parts)
 	g.PartlyCounted = slices.Sorted(maps.Keys(coverage.PartlyCounted))
 	g.HitRatio, g.ByteHitRatio = ratios(sums, coverage)
-	if fetched, counted := sums[fetchedCounter]; counted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
+	begun := coverage.LateStart == nil || !coverage.LateStart.NothingCounted
+	if fetched, counted := sums[fetchedCounter]; counted && begun && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
 		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
 	}
 	return g

@@ -47,12 +47,16 @@ func TestTrafficNamesTheShopWhoseLinkIsFull(t *testing.T) {
 	}
 	n2.wantReply("POST", "/v1/updates", trafficHeader+"/old\t7\t7\t0\t999\n", 200, "")
 	r.clock.Store(start + 310)
+	recent := client.Question{Last: 5 * time.Minute}
+	early := c.wantTraffic(client.TrafficQuestion{Question: recent}, "bytes_missed", "exact n2=999..999 n1=0..0 s1=0..0")
+	if g := early.Groups; g[0].LinkShare == nil || g[1].LinkShare != nil {
+		t.Errorf("only a branch that has begun to count has a share of its link: %+v", g)
+	}
 	n1.wantReply("POST", "/v1/updates", trafficHeader+"/api/a\t6\t6\t0\t2400000\n/img/b\t4\t2\t100\t1200000\n", 200, "")
 	n2.wantReply("POST", "/v1/updates", trafficHeader+"/api/a\t90\t9\t5\t7500000\n", 200, "")
 	s1.wantReply("POST", "/v1/updates", "key\trequests\n/api/a\t1\n", 200, "")
 	r.clock.Store(start + 600)
 
-	recent := client.Question{Last: 5 * time.Minute}
 	got := c.wantTraffic(client.TrafficQuestion{Question: recent}, "bytes_missed", "exact n1=3600000..3600000 n2=7500000..7500000 s1=0..0")
 	if g := got.Groups; *g[0].LinkShare != 0.75 || *g[1].LinkShare != 0.1 || math.Abs(*g[0].HitRatio-0.2) > 1e-9 || got.Rounds != 1 || len(got.Snapshots) != 3 {
 		t.Errorf("got %+v", got)
