@@ -40,6 +40,7 @@ func runDemo(ctx context.Context, out io.Writer, spec launch.Spec) error {
 	if err != nil {
 		return usageError{err}
 	}
+	fmt.Fprintf(out, "Starting %d shops, and loading two days of their traffic.\n", len(sites))
 	fleet, err := launch.Start(ctx, spec)
 	if err != nil {
 		return err
