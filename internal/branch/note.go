@@ -150,7 +150,7 @@ func (n *noteFile) open(path string) (err error) {
 	}
 	if unwritable != nil {
 		if len(n.last.Tips) == 0 && n.last.Tip1.Run == 0 {
-			n.last = noteLine{Dir: n.dir} // it names no history, so no acceptance could ever forgive it
+			n.last = noteLine{Dir: n.dir} // it names no lineage, so no acceptance could ever forgive it
 		}
 		return unwritable
 	}

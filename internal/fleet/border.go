@@ -126,10 +126,10 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 		}
 	}
 	if n := len(s.GetTip().GetPast()); n > lineage.MaxPast {
-		return violation(client.ViolationStanding, "its history names %d earlier runs", n)
+		return violation(client.ViolationStanding, "its tip names %d earlier runs", n)
 	}
 	if n := len(s.GetTip().GetLosses()); n > lineage.MaxLosses {
-		return violation(client.ViolationStanding, "its history names %d losses", n)
+		return violation(client.ViolationStanding, "its tip names %d losses", n)
 	}
 	owed := s.GetOwed().GetProgress()
 	for _, progress := range [...]map[string]uint64{s.GetProgress(), owed} {

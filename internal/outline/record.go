@@ -46,7 +46,7 @@ type Record struct {
 	BaseStep   int64
 }
 
-// A Lineage is the last known end of the history that a record's pieces are of. A new process must show that it leads through that.
+// A Lineage is the last known end of the lineage that a record's pieces are of. A new process must show that it leads through that.
 type Lineage struct {
 	// The process with EndEpoch told of the end. It is 0 if there is none.
 	EndEpoch, EndRun, EndSeq, EndDigest uint64
@@ -78,7 +78,7 @@ type OlderRoof struct {
 func (r *Record) isJoined() bool { return r.EndEpoch == r.Head.Snapshot.Epoch }
 
 // Ask returns what a read that pins a snapshot of the process with some epoch must ask for, or nil. With
-// confirm it says which recap the record has, and with check it has the branch show that the record is of its history.
+// confirm it says which recap the record has, and with check it has the branch show that the record is of its lineage.
 func (r *Record) Ask(epoch uint64, confirm, check bool) *wire.RecapAsk {
 	if r == nil {
 		return &wire.RecapAsk{Whole: true}

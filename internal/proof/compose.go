@@ -11,7 +11,7 @@ import (
 // A missing branch has seldom reported on just the window that is asked about. But no count is negative, so whatever
 // bounds some batches bounds any part of them, and bounds on batches that follow one another add up. A piece is such a
 // bound: a report, an outline or a roof. Pieces may overlap, or begin early. They must leave no gap, and
-// be of one history. Only numbers of batches decide that, and never times: a finished step can still gain a batch.
+// be of one lineage. Only numbers of batches decide that, and never times: a finished step can still gain a batch.
 
 // A History is what a branch has said of its own past, as of the newest snapshot that was heard of. It never changes.
 type History struct {
@@ -78,7 +78,7 @@ func (q *Question) IsPiece(b int, p *Bounds) bool {
 	return q.Admits(b, &moved)
 }
 
-// Compose bounds the branch with place b at a snapshot of its history, by the tightest of some pieces.
+// Compose bounds the branch with place b at a snapshot of its lineage, by the tightest of some pieces.
 // It returns nil unless they cover the batches that the snapshot has in the question's window. Any piece may be nil.
 //
 // The bounds have no names, so they add nothing to a lower bound. They were never asked for, so the branch is missing.

@@ -25,7 +25,7 @@ type Finding struct {
 	Note Note
 	// Original means that the note's file is the one that the branch wrote, and no copy.
 	Original bool
-	// Related means that the note has been kept since the disk's history was whole.
+	// Related means that the note has been kept since the disk was whole.
 	Related bool
 	// News means that the note knows of a lineage that the disk does not.
 	News bool

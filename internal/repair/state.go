@@ -251,8 +251,8 @@ func (s *State) known(d Disk) map[string]uint64 {
 	return known
 }
 
-// shownSince returns the producers whose gaps have shown the loss of a history, which has these
-// batches and shares so many with the disk. A history that went on past a gap is another loss.
+// shownSince returns the producers whose gaps have shown the loss of a lineage, which has these
+// batches and shares so many with the disk. A lineage that went on past a gap is another loss.
 func (s *State) shownSince(batches map[string]uint64, shared uint64) (producers []string) {
 	for producer, gap := range s.Shown {
 		switch {

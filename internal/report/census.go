@@ -18,14 +18,14 @@ import (
 const (
 	// MaxDeclared is how many lots one page may have, and MaxLots how many a branch declares under one number.
 	MaxDeclared, MaxLots = 1 << 17, 8 << 20
-	// ledgerBytes bounds the lots of all coordinators, at a byte or two each, and mostLedgers their numbers.
-	ledgerBytes, mostLedgers = 32 << 20, 16
-	// A ledger is dropped once others have had idleDeclarations since its last. Its coordinator has then stopped, or begun another.
+	// lotListBytes bounds the lots of all coordinators, at a byte or two each, and mostLotLists their numbers.
+	lotListBytes, mostLotLists = 32 << 20, 16
+	// A lotList is dropped once others have had idleDeclarations since its last. Its coordinator has then stopped, or begun another.
 	idleDeclarations = 64
 )
 
-// A ledger has the lots that a branch has declared under one number. It never changes.
-type ledger struct {
+// A lotList has the lots that a branch has declared under one number. It never changes.
+type lotList struct {
 	number uint64
 	bits   int
 	// lots has a varint for each: its distance from the one before, and in the lowest bit whether it is permitted.
@@ -38,20 +38,20 @@ type ledger struct {
 	turn    int
 }
 
-// A ledgerWalk reads a ledger's lots in order. After the last, lot is math.MaxUint64.
-type ledgerWalk struct {
+// A lotWalk reads a lotList's lots in order. After the last, lot is math.MaxUint64.
+type lotWalk struct {
 	rest      []byte
 	lot       proof.Lot
 	permitted bool
 }
 
-func (l *ledger) walk() ledgerWalk {
-	w := ledgerWalk{rest: l.lots}
+func (l *lotList) walk() lotWalk {
+	w := lotWalk{rest: l.lots}
 	w.next()
 	return w
 }
 
-func (w *ledgerWalk) next() {
+func (w *lotWalk) next() {
 	n, size := binary.Uvarint(w.rest)
 	w.rest, w.lot, w.permitted = w.rest[size:], w.lot+n>>1, n&1 == 1
 	if size == 0 {
@@ -59,17 +59,17 @@ func (w *ledgerWalk) next() {
 	}
 }
 
-// seek reports whether the ledger has a lot, which is no lower than the last that was sought.
-func (w *ledgerWalk) seek(lot proof.Lot) bool {
+// seek reports whether the lotList has a lot, which is no lower than the last that was sought.
+func (w *lotWalk) seek(lot proof.Lot) bool {
 	for w.lot < lot {
 		w.next()
 	}
 	return w.lot == lot
 }
 
-// with returns the ledger with its pending lots, of which those at some places were refused.
-func (l *ledger) with(refused []uint64) *ledger {
-	next := &ledger{number: l.number, bits: l.bits, turn: l.turn, lots: make([]byte, 0, len(l.lots)+2*len(l.pending))}
+// with returns the lotList with its pending lots, of which those at some places were refused.
+func (l *lotList) with(refused []uint64) *lotList {
+	next := &lotList{number: l.number, bits: l.bits, turn: l.turn, lots: make([]byte, 0, len(l.lots)+2*len(l.pending))}
 	var last proof.Lot
 	add := func(lot proof.Lot, permitted bool) {
 		n := (lot - last) << 1
@@ -93,8 +93,8 @@ func (l *ledger) with(refused []uint64) *ledger {
 	return next
 }
 
-// unpermitted leaves out of some items, whose ids rise, those that are in permitted lots and not above a value. The ledger may be nil.
-func (l *ledger) unpermitted(items iter.Seq2[item.ID, uint64], quiet uint64) iter.Seq2[item.ID, uint64] {
+// unpermitted leaves out of some items, whose ids rise, those that are in permitted lots and not above a value. The lotList may be nil.
+func (l *lotList) unpermitted(items iter.Seq2[item.ID, uint64], quiet uint64) iter.Seq2[item.ID, uint64] {
 	if l == nil {
 		return items
 	}
@@ -106,15 +106,15 @@ func (l *ledger) unpermitted(items iter.Seq2[item.ID, uint64], quiet uint64) ite
 	}
 }
 
-// ledgers has one for each number that coordinators have lately used.
-type ledgers struct {
+// lotLists has one for each number that coordinators have lately used.
+type lotLists struct {
 	mu    sync.Mutex
-	all   []*ledger
+	all   []*lotList
 	turns int
 }
 
-// find returns the ledger with a number, or nil, and the memory of all.
-func (c *ledgers) find(number uint64) (found *ledger, bytes int) {
+// find returns the lotList with a number, or nil, and the memory of all.
+func (c *lotLists) find(number uint64) (found *lotList, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.all {
@@ -126,8 +126,8 @@ func (c *ledgers) find(number uint64) (found *ledger, bytes int) {
 	return found, bytes
 }
 
-// forReport returns the ledger that a report may use, or nil.
-func (c *ledgers) forReport(ask *wire.ReportAsk) *ledger {
+// forReport returns the lotList that a report may use, or nil.
+func (c *lotLists) forReport(ask *wire.ReportAsk) *lotList {
 	if ask.Lift == 0 {
 		return nil
 	}
@@ -138,21 +138,21 @@ func (c *ledgers) forReport(ask *wire.ReportAsk) *ledger {
 	return nil
 }
 
-// keep puts a new ledger in place of the one with its number.
-func (c *ledgers) keep(l *ledger) {
+// keep puts a new lotList in place of the one with its number.
+func (c *lotLists) keep(l *lotList) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.turns++
 	l.turn = c.turns
-	c.all = slices.DeleteFunc(c.all, func(old *ledger) bool { return old.number == l.number || old.turn+2*idleDeclarations < c.turns })
-	c.all = append(slices.Delete(c.all, 0, max(0, len(c.all)+1-mostLedgers)), l)
+	c.all = slices.DeleteFunc(c.all, func(old *lotList) bool { return old.number == l.number || old.turn+2*idleDeclarations < c.turns })
+	c.all = append(slices.Delete(c.all, 0, max(0, len(c.all)+1-mostLotLists)), l)
 }
 
 // tell takes either step of a page.
-func (c *ledgers) tell(t Table, ask *wire.CensusAsk) (*wire.Declaration, error) {
+func (c *lotLists) tell(t Table, ask *wire.CensusAsk) (*wire.Declaration, error) {
 	l, bytes := c.find(ask.Permit)
 	if l == nil {
-		l = &ledger{number: ask.Permit, bits: int(ask.Bits)}
+		l = &lotList{number: ask.Permit, bits: int(ask.Bits)}
 	}
 	if ask.Bits == 0 || ask.Bits > proof.MaxLotBits || l.bits != int(ask.Bits) || ask.Most > MaxDeclared {
 		return nil, errMalformed
@@ -167,7 +167,7 @@ func (c *ledgers) tell(t Table, ask *wire.CensusAsk) (*wire.Declaration, error) 
 		return &wire.Declaration{Digest: l.digest}, err
 	}
 	told, next := &wire.Declaration{Digest: l.digest}, *l
-	most := min(int(ask.Most), MaxLots-l.declared, ledgerBytes-bytes)
+	most := min(int(ask.Most), MaxLots-l.declared, lotListBytes-bytes)
 	next.pending = nil
 	// To go through the items on disk would take minutes each time.
 	if !isSpilled(t) {

@@ -72,7 +72,7 @@ type Reporter struct {
 	pageBytes int
 	bases     bases
 	watches   watches
-	ledgers   ledgers
+	lotLists  lotLists
 	// directories are those that outlines may refer to.
 	directories keptDirectories
 }
@@ -103,7 +103,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 	made := nothing
 	if ask.Report != nil {
 		var asExpected bool
-		made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, r.ledgers.forReport(ask.Report), bits)
+		made, tell.Report, asExpected, err = tellReport(t, o, ask.Report, bases, r.lotLists.forReport(ask.Report), bits)
 		if err != nil {
 			return err
 		}
@@ -127,7 +127,7 @@ func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, se
 		}
 	}
 	if ask.Census != nil {
-		tell.Declaration, err = r.ledgers.tell(t, ask.Census)
+		tell.Declaration, err = r.lotLists.tell(t, ask.Census)
 		if err != nil {
 			return err
 		}
@@ -160,7 +160,7 @@ func mostLeaders(ask *wire.Ask) uint32 {
 
 // tellReport makes the report that ask describes, unless that needs a base which is gone. Things are not as the coordinator
 // expects if there is none, if the total has doubled since the base, or if the names are too short for so many items.
-func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledger, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
+func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *lotList, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base)
 	if base == nil && ask.PrefixBits == 0 {
 		return nothing, nil, false, nil
@@ -195,8 +195,8 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *ledg
 }
 
 // cover bounds all items but some, whose ids rise. It takes the lowest threshold, from least up, that gives at most so many ceilings.
-// With a ledger, the items in its permitted lots may be higher by the lift.
-func (d *draft) cover(t Table, named []item.ID, least item.Level, most int, lots *ledger, lift uint64) {
+// With a lotList, the items in its permitted lots may be higher by the lift.
+func (d *draft) cover(t Table, named []item.ID, least item.Level, most int, lots *lotList, lift uint64) {
 	h, quiet := t.Histogram(), len(named)
 	if lots != nil {
 		d.lots, quiet = lots.digest, quiet+2*lots.permitted // a lot seldom has two of a branch's items

@@ -17,7 +17,7 @@ func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State
 	waiting, cancel := withPatience(ctx, 2*storePatience)
 	defer cancel()
 	err := l.inTurn(waiting, func() error {
-		// sent is a change of the history that may have been applied although Commit did not say so.
+		// sent is a stamped change that may have been applied although Commit did not say so.
 		var sent *fleetstate.State
 		for {
 			if err := cmp.Or(l.sync(ctx), l.Outdated()); err != nil {
