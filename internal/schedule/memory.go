@@ -14,8 +14,8 @@ import (
 // A coordinator has one limit on its memory. The connections take their part of
 // it, the garbage collector needs room, and the scheduler spends the rest.
 const (
-	// baseBytes and branchBytes are what a coordinator holds with no view and no question. A branch's record takes up to 12 KB of that.
-	baseBytes, branchBytes = 64 << 20, 60 << 10
+	// baseBytes and branchBytes are what a coordinator holds with no view and no question. A branch's record takes up to 12 KB of that, and its shorthand 45.
+	baseBytes, branchBytes = 64 << 20, 110 << 10
 	// programBytes is for the program's own code and tables, which the garbage collector does not count.
 	programBytes = 32 << 20
 	// liveFraction is the part of the collector's limit that may be in use. Garbage fills the rest between collections.

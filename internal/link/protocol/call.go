@@ -77,7 +77,16 @@ func (c *Caller) Call(now time.Duration, request Request) *Call {
 	call.request, call.ahead = &call.sent, call.first[:0]
 	c.send(now, call.request, header{call: call.id, flags: f}, request.Body, false)
 	call.request.awaited = true
+	clearOutgrown(c.fewCalls[:], c.calls)
+	clearOutgrown(c.fewMessages[:], c.queue)
 	return call
+}
+
+// clearOutgrown empties the array in which a list began, if the list has moved to a larger one.
+func clearOutgrown[T any](first, list []T) {
+	if cap(list) > len(first) {
+		clear(first)
+	}
 }
 
 // ID returns the call's number, which its Job has too.
@@ -103,9 +112,17 @@ func (call *Call) finish(err error) {
 	c.unread, c.finishedCalls = c.unread-call.unread, c.finishedCalls+1
 	call.request.stopped = true
 	call.err, call.request, call.ahead, call.first, call.unread = err, nil, nil, [1]inbound{}, 0
-	if !call.awaitsResume && (call.paged || err != io.EOF) {
-		call.deliver(nil, err)
+	if !call.awaitsResume {
+		call.deliverEnd()
 	}
+}
+
+// deliverEnd is a call's last word to its owner. The connection may refer to the call for long after, and must not keep the owner's memory with it.
+func (call *Call) deliverEnd() {
+	if call.paged || call.err != io.EOF {
+		call.deliver(nil, call.err)
+	}
+	call.deliver, call.moreReply = nil, nil
 }
 
 // Resume lets a paged call deliver what follows the page that it last delivered.
@@ -115,7 +132,7 @@ func (call *Call) Resume(now time.Duration) {
 	}
 	call.awaitsResume, call.wantedAt = false, now
 	if call.err != nil {
-		call.deliver(nil, call.err)
+		call.deliverEnd()
 	} else {
 		call.deliverNext()
 	}
