@@ -30,7 +30,7 @@ The rig is a real coordinator on two cores with 2,400 stand-ins. A pair is two f
 
 ## Where it stands
 
-STANDS
+**The aim is missed.**
 
 ## What lost, or was not built
 
@@ -39,7 +39,7 @@ STANDS
 - **Gathering a view into one block once it is quiet.** It would copy 10 MB for each operator's question. And a report often shares its ceilings with the next, which would keep the whole block in memory. So ceilings stay objects of their own.
 - **Coverages in the slab.** Sources are compared with `==`, and that is how a second pin is noticed.
 - **More room, by keeping fewer reports.** Half of the reports would halve the collections, but each dropped report comes back whole over a slow link, and the links set the wait.
-- **Profile-guided optimisation:** PGO
+- **Profile-guided optimisation:** see below.
 
 ## Wrong guesses
 

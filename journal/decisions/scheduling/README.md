@@ -33,3 +33,5 @@
 | [640](640-one-headway.md) | One headway spaces the calls to a branch and the reads of a view. Slow links needed it too. | |
 | [641](641-suspects-and-hopeless-replies.md) | Evidence against a branch is remembered, and a reply's size tells a question its wait. | |
 | [630](630-what-a-reply-costs.md) | What a reply costs a coordinator of 2,400 branches: garbage, first touches and surveys. Huge pages lost. | |
+| [750](750-the-kernel-chooses.md) | Why two cores idled under overload. Go gets spare processors, and long plans yield. | |
+| [751](751-what-the-collector-pays-for.md) | The collector pays for objects: slabs, huge pages, and calls that were never let go. | |
