@@ -18,6 +18,10 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 	if j.isUpkeep() || j.priority > Ordinary || !j.waitUntil.IsZero() || r.trial != nil {
 		return
 	}
+	// To look at every call of a large fleet is dear, and a light job is seldom long.
+	if j.isLight() && now.Before(r.due) {
+		return
+	}
 	last := j.lastMoment()
 	for member, c := range r.calls {
 		if c == nil || len(c.parts) > 1 || c.branch.Slowed {
