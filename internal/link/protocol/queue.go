@@ -89,13 +89,16 @@ func (e *End) dataWaits() bool {
 // quotaAt returns when a quota has room.
 func (e *End) quotaAt(now time.Duration, kind int) time.Duration {
 	q := quotas[kind]
-	_, at := e.account.room(now, q)
-	if kind == briefQuota {
-		_, slowly := e.account.room(now, quota{q.limit, quotas[ordinaryQuota].keep})
-		_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
-		at = min(slowly, sparing)
+	if kind != briefQuota {
+		_, at := e.account.room(now, q)
+		return at
 	}
-	return at
+	_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
+	if sparing == now {
+		return now
+	}
+	_, slowly := e.account.room(now, quota{q.limit, quotas[ordinaryQuota].keep})
+	return min(slowly, sparing)
 }
 
 // roomAt returns when a quota has room for a message's next packet, or that may go without any.
