@@ -224,9 +224,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 		j.lose(member, absence)
 	} else {
 		r.describe().Answered++
-		if !j.isUpkeep() {
-			j.members[member].pace.noteAnswer()
-		}
+		j.members[member].pace.noteAnswer(j.isUpkeep())
 	}
 	s.resume(r)
 	if r.open == 0 {

@@ -26,8 +26,9 @@ const (
 type pace struct {
 	// usualTrip is about the shortest round trip that its connections have lately had, in seconds.
 	usualTrip float64
-	// answers counts those that it has given to questions, less answersPerLapse for each lapse.
-	answers int
+	// answers counts those that it has given in time, less answersPerLapse for each lapse.
+	answers   int
+	hasLapsed bool
 	// lapsed is when its present lapse began, or zero. failed is when there was last evidence against it.
 	lapsed, failed time.Time
 }
@@ -84,7 +85,11 @@ func (p *pace) isLapsed(now time.Time) bool { return now.Sub(p.lapsed).Abs() < l
 // isSpared reports whether the branch has been left out for its lag too often.
 func (p *pace) isSpared(now time.Time) bool { return p.answers < 0 && !p.isLapsed(now) }
 
-func (p *pace) noteAnswer() {
+// noteAnswer counts a reply that came in time. Those to upkeep are mostly too short to show much, so they count only until the first lapse.
+func (p *pace) noteAnswer(upkeep bool) {
+	if upkeep && p.hasLapsed {
+		return
+	}
 	p.answers, p.lapsed = min(p.answers+1, mostLapses*answersPerLapse), time.Time{}
 }
 
@@ -93,7 +98,7 @@ func (p *pace) noteLeftOut(now time.Time) {
 		return
 	}
 	// One that had only just earned a lapse always lags, and has it for a single answer.
-	p.answers -= answersPerLapse
+	p.answers, p.hasLapsed = p.answers-answersPerLapse, true
 	if p.answers >= 0 {
 		p.lapsed = now
 	}

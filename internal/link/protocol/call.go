@@ -165,8 +165,9 @@ func (call *Call) lag(now time.Duration) time.Duration {
 	} else if room < usualBurst/4 || !call.Sent() {
 		call.lagFrom, call.received = now, c.receivedBytes
 	}
+	trip := min(c.path.rtt(), c.path.usual.get())
 	carried := airtime(min(call.request.size, maxWire), c.way.rate) + airtime(int(c.receivedBytes-call.received), keptUp*rate)
-	return max(0, now-max(call.lagFrom, call.wantedAt, call.request.leftAt)-c.path.rtt()-call.worked-carried-2*c.backlog())
+	return max(0, now-max(call.lagFrom, call.wantedAt, call.request.leftAt)-trip-call.worked-carried-2*c.backlog())
 }
 
 func (call *Call) noteWork(now time.Duration, working bool) {

@@ -109,7 +109,7 @@ type Progress struct {
 	Unanswered int
 	// Work is how long the branch has been saying that it is still making the reply, or its next page.
 	Work time.Duration
-	// Lag is the time since the request left, less a round trip, the branch's work, and the time that all which has come up
+	// Lag is the time since the request left, less the usual round trip, the branch's work, and the time that all which has come up
 	// the link since should have taken. It is 0 while the call waits for the coordinator or for the share, and once the reply is whole.
 	Lag time.Duration
 	// Needs is how long the whole reply takes of the link's share. It is 0 until a piece has told its size, and for pages and untested links.
