@@ -33,3 +33,5 @@
 | [640](640-one-headway.md) | One headway spaces the calls to a branch and the reads of a view. Slow links needed it too. | |
 | [641](641-suspects-and-hopeless-replies.md) | Evidence against a branch is remembered, and a reply's size tells a question its wait. | |
 | [630](630-what-a-reply-costs.md) | What a reply costs a coordinator of 2,400 branches: garbage, first touches and surveys. Huge pages lost. | |
+| [760](760-lag.md) | An incomplete answer judges a straggler by what its link has carried, not by an estimate. | |
+| [761](761-full-cores-and-a-stuck-link.md) | Admitted questions starved on full cores, and one link closed the queue. Pacing by processor time lost. | |
