@@ -94,7 +94,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	for place := range members.All {
 		o.rows[place] = row(&members.All[place])
 	}
-	f := schedule.Fleet{Roster: o.roster, Branches: o.rows, Revoked: members.Revoked}
+	f := schedule.Fleet{Roster: o.roster, Branches: o.rows, Revoked: members.Revoked, Troubled: e.config.Fleet.Troubled()}
 	f.Port.Packets, f.Port.Bytes = e.config.Fleet.Port()
 	e.locked(func(time.Time) {
 		e.members = members.All

@@ -149,6 +149,9 @@ func New(config Config) (*Fleet, error) {
 // Addr returns the address that branches dial, with its port chosen.
 func (f *Fleet) Addr() string { return f.listener.Addr().String() }
 
+// Troubled returns how many links are overdue, delayed or losing packets.
+func (f *Fleet) Troubled() int { return f.listener.Troubled() }
+
 // Backlog returns how long packets now wait in the coordinator's own host.
 func (f *Fleet) Backlog() time.Duration { return f.listener.Backlog() }
 

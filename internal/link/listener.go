@@ -184,6 +184,9 @@ func (l *Listener) Port() (packetsPerSecond, bytesPerSecond float64) {
 	return l.fleet.Port(now)
 }
 
+// Troubled returns how many links are overdue, delayed or losing packets.
+func (l *Listener) Troubled() int { return l.fleet.Troubled() }
+
 // Backlog returns how long a packet and its answer now wait in this host.
 func (l *Listener) Backlog() time.Duration { return l.mux.socket.Backlog() }
 

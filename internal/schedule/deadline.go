@@ -19,7 +19,8 @@ import (
 //   - the answer is incomplete anyway, or nobody has asked for it, and the branch has been silent through
 //     one repair, or is one of the last few and lags (straggler.go).
 //
-// An answer that is incomplete anyway gives no grace to a branch that is known to be failing.
+// An answer that is incomplete anyway gives no grace to a branch that is known to be failing. Evidence that may be
+// the coordinator's own fault counts only after a while (blame.go).
 //
 // A round ends at its job's deadline, which is set on arrival, or after leastRound if that is later. It goes
 // on while the delay is no fault of the branches (latestEnd), but never beyond the job's lastMoment.
@@ -163,6 +164,7 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	}
 	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
 	worthWaiting, lapsed := s.isWorthWaiting(now, r)
+	worthWaiting = worthWaiting || r.awaitsDoubted(now)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
 		for _, b := range lapsed {

@@ -19,6 +19,8 @@ type Fleet struct {
 	Branches []Branch
 	Revoked  proof.Senders
 	Port     Port
+	// Troubled is how many links are overdue, delayed or losing packets.
+	Troubled int
 }
 
 // A Branch is one row of a Fleet.
@@ -63,6 +65,7 @@ type branch struct {
 	// replied is when it last answered anything but a watch, whose reply is too short to show much.
 	replied time.Time
 	pace    pace
+	blame   blame
 	// called is when the last call of a question left for it.
 	called time.Time
 	// caughtUp is when it last ended a call that had been open for long.
@@ -93,6 +96,8 @@ type fleet struct {
 	names []string
 	// era rises when the roster changes, a loss is found or accepted, or Outdate is called. No question is served by a job of an earlier one.
 	era int
+	// widespread is when so many links were last in trouble that the cause may be at the coordinator.
+	widespread time.Time
 	// The rest describes the links that are up and have not slowed. share is their mean share.
 	share float64
 	// byteSeconds is the time that one byte takes on the slowest of them, at that share.
@@ -126,7 +131,7 @@ func (s *Scheduler) Observe(f Fleet) {
 			s.roster[place].region = f.Roster.Entries[place].Labels[region]
 		}
 	}
-	s.Fleet = Fleet{Roster: f.Roster, Revoked: f.Revoked, Port: f.Port}
+	s.Fleet = Fleet{Roster: f.Roster, Revoked: f.Revoked, Port: f.Port, Troubled: f.Troubled}
 	var shares float64
 	var byteSeconds []float64
 	s.doubtSlowest(f.Branches)

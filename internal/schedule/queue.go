@@ -30,6 +30,8 @@ const (
 	busyBacklog = 1.0
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
 	startBacklog = 4.0
+	// A narrow job reads at most that part of the fleet.
+	narrow = 1.0 / 8
 	// An asker's light jobs are urgent while they take under urgentFraction of the coordinator.
 	urgentFraction = 0.5
 	// loadHalfLife is how fast past work is forgotten.
@@ -317,6 +319,12 @@ func (s *Scheduler) isBusyFor(j *job) bool {
 	return all.of(j) >= busyBacklog
 }
 
+// maySlipIn reports whether a short job on few branches may start behind a long queue. While the cores are pressed, that queue is
+// for them, and the job takes next to nothing of them. It waits mostly for the work on its own slowest link.
+func (s *Scheduler) maySlipIn(j *job, ahead *backlog) bool {
+	return s.usualStretch >= pressedStretch && !j.isLong() && j.cost.breadth <= narrow && narrow*ahead.all.short+ahead.byLink[j.slowest].short < startBacklog
+}
+
 // lastTurn is when a round starts whatever the memory. A short wait does not bring that forward.
 func (j *job) lastTurn() time.Time { return later(j.deadline, j.arrived.Add(defaultBudget)) }
 
@@ -338,7 +346,7 @@ func (s *Scheduler) reorder(now time.Time) {
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	var ahead backlog
 	for _, j := range slices.Clone(s.jobs) {
-		near := ahead.of(j) < startBacklog && !j.follows()
+		near := (ahead.of(j) < startBacklog || s.maySlipIn(j, &ahead)) && !j.follows()
 		at := j.notBefore
 		if !near {
 			at = j.lastStart()

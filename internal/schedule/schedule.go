@@ -15,7 +15,7 @@
 //   - task.go has package plan lay out its next round, on a core of the caller's.
 //   - round.go starts that round if there is memory for it (memory.go). A round is one read
 //     for each of some branches. Reads share (waves.go) calls (calls.go), which leave as the port allows (port.go).
-//   - deadline.go ends the round when the replies that it lacks are not worth waiting for (straggler.go, hopeless.go).
+//   - deadline.go ends the round when the replies that it lacks are not worth waiting for (straggler.go, blame.go, hopeless.go).
 //   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
 //     Each branch's record (records.go) bounds it if that is lost.
 //
@@ -194,6 +194,7 @@ func (s *Scheduler) Advance(now time.Time) Actions {
 	if now.Sub(s.stretched).Abs() > 2*portBurst {
 		s.measureStretch(now)
 	}
+	s.noteTrouble(now)
 	s.startUpkeep(now)
 	s.wake = s.next
 	s.startRounds(now)

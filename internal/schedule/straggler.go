@@ -15,9 +15,8 @@ const (
 	answersPerLapse, mostLapses = 12, 20
 	// A lapse lasts until the branch is in time again, but for at most longestLapse. So a rush does not use them all up.
 	longestLapse = 2 * time.Second
-	// A branch is suspect for suspectFor after there was evidence against it.
-	// For the first recoveryTime of that it may owe whole reports, and gets only a grace beyond the others to send them.
-	suspectFor, recoveryTime = 2 * time.Minute, 20 * time.Second
+	// For recoveryTime after there was evidence against it, a branch may owe whole reports. It gets only a grace beyond the others to send them.
+	recoveryTime = 20 * time.Second
 	// An expendable branch may work on a call for usualWork.
 	usualWork = 1500 * time.Millisecond
 )
@@ -29,8 +28,8 @@ type pace struct {
 	// answers counts those that it has given in time, less answersPerLapse for each lapse.
 	answers   int
 	hasLapsed bool
-	// lapsed is when its present lapse began, or zero. failed is when there was last evidence against it.
-	lapsed, failed time.Time
+	// lapsed is when its present lapse began, or zero.
+	lapsed time.Time
 }
 
 // mayGoWithout reports whether a round that need not be whole may end without some calls, against which there is no firm evidence.
@@ -48,7 +47,7 @@ func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool
 			return false, nil
 		}
 	}
-	hurried := 0
+	hurried, recovering := 0, 0
 	for _, c := range lagging {
 		b := c.branch
 		r.waitedFor = b
@@ -58,7 +57,8 @@ func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool
 				return false, nil
 			}
 			continue
-		case now.Sub(b.pace.failed).Abs() < recoveryTime && !now.Before(s.graceEnd(r)) && now.Sub(c.sent) > leastGrace+seconds(b.pace.usualTrip):
+		case now.Sub(b.blame.last).Abs() < recoveryTime && !now.Before(s.graceEnd(r)) && now.Sub(c.sent) > leastGrace+seconds(b.pace.usualTrip):
+			recovering++
 			continue
 		case b.pace.isSpared(now) || s.lagOf(now, c, usualWork) < leastGrace:
 			return false, nil
@@ -68,7 +68,8 @@ func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool
 		}
 		lapsed = append(lapsed, b)
 	}
-	return hurried <= r.asked/expendable, lapsed
+	// Faults begin one at a time. If more branches lag at once, the cause is seldom theirs.
+	return hurried <= r.asked/expendable && len(lapsed)+recovering <= 1+r.asked/expendable, lapsed
 }
 
 // lagOf returns a call's lag, with any work beyond what is allowed. If the coordinator has stood still, it counts from when that ran again.
@@ -103,14 +104,3 @@ func (p *pace) noteLeftOut(now time.Time) {
 		p.lapsed = now
 	}
 }
-
-// noteSuspects remembers the evidence that there is now.
-func (s *Scheduler) noteSuspects(now time.Time) {
-	for _, b := range s.roster {
-		if b.Slowed || s.hasStalled(now, b) {
-			b.pace.failed = now
-		}
-	}
-}
-
-func (b *branch) isSuspect(now time.Time) bool { return now.Sub(b.pace.failed).Abs() < suspectFor }

@@ -49,3 +49,19 @@ func TestABranchThatHasAlwaysLaggedIsInMostAnswers(t *testing.T) {
 		t.Errorf("%d answers lack it", n)
 	}
 }
+
+func TestAnIncompleteAnswerWaitsIfSeveralBranchesLagAtOnce(t *testing.T) {
+	t.Parallel()
+	w := worldWithOneDown(t, 0)
+	for range 2 * stragglers {
+		w.add(200*time.Millisecond, 512, "west", 5)
+	}
+	for _, s := range w.sites[2:4] {
+		s.lagging, s.delay = true, 2*time.Second
+	}
+	all, q := w.record(), w.put(Question{K: 3})
+	w.run(time.Minute)
+	if len(all[q].Missing) != 1 {
+		t.Error(all[q])
+	}
+}

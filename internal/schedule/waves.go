@@ -15,12 +15,13 @@ import (
 //   - A familiar question does not call a branch within a headway of the last call to it. A branch
 //     that is nearer than the round's farthest can wait longer still, and delays nobody by that.
 //   - Any call takes along the reads that are waiting for its branch.
-//   - A view of the whole fleet is read once in a headway, and all its questions of that time share the job.
+//   - A view of the whole fleet is read once in viewHeadways, and all its questions of that time share the job.
 //
 // First-time questions and later rounds are never held. They are few, and theirs are the long waits.
 const (
 	// A headway is headwayWaves stretched waves, and at most mostHeadway seconds.
 	headwayWaves, mostHeadway = 2, 1.0
+	viewHeadways              = 2
 	// A read waits for slackUsed of the time that it has to spare, but for at most slackHeadways.
 	slackUsed, slackHeadways = 0.75, 8
 	// An idle link has credit for over 5 s at its rate. Below lowCredit seconds, calls are so
@@ -100,7 +101,7 @@ func (s *Scheduler) gather(now time.Time, j *job) {
 	}
 	if q := j.questions[0]; j.familiar && q.learns() {
 		if v := s.all[s.keyOf(q)]; v != nil {
-			j.notBefore = later(j.notBefore, earlier(v.asked, now).Add(seconds(max(s.headway()*j.reserved.breadth, s.headwayAt(j.slowest)))))
+			j.notBefore = later(j.notBefore, earlier(v.asked, now).Add(seconds(max(viewHeadways*s.headway()*j.reserved.breadth, s.headwayAt(j.slowest)))))
 		}
 	}
 }

@@ -83,3 +83,23 @@ func TestLightQuestionsOnFullCoresLeaveNoOtherWithoutItsBranches(t *testing.T) {
 		t.Error(all[q])
 	}
 }
+
+func TestAQuestionOnFewBranchesDoesNotQueueForFullCores(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true, Backlog: func() time.Duration { return time.Second }})
+	w.add(200*time.Millisecond, 256, "east", 20)
+	for range 15 {
+		w.add(200*time.Millisecond, 128, "west", 20)
+	}
+	w.sites[1].queued, w.sites[1].delay = true, 4*time.Second
+	all := w.record()
+	for i := range 8 {
+		w.put(Question{K: 100, Selection: under("/", i), Asker: fmt.Sprint(i)})
+	}
+	w.run(5 * time.Second)
+	q := w.put(Question{K: 100, Where: map[string][]string{"region": {"east"}}})
+	w.run(2 * time.Minute)
+	if !all[q].exact() || all[q].wait > 2*time.Second {
+		t.Error(all[q])
+	}
+}

@@ -27,6 +27,7 @@ type world struct {
 	published   *answer.Roster
 	port        Port
 	revoked     proof.Senders
+	troubled    int
 	planning    time.Duration
 	events      []event
 	// open has the calls that have been sent and have not ended, each with when it or its last page was asked for.
@@ -127,7 +128,7 @@ func (w *world) add(rtt time.Duration, kbps int, region string, keys int) {
 }
 
 func (w *world) observe() {
-	f, entries := Fleet{Port: w.port, Revoked: w.revoked}, []answer.Entry{}
+	f, entries := Fleet{Port: w.port, Revoked: w.revoked, Troubled: w.troubled}, []answer.Entry{}
 	for _, s := range w.sites {
 		f.Branches, entries = append(f.Branches, s.Branch), append(entries, answer.Entry{Name: s.Name, Labels: map[string]string{"region": s.region}})
 	}

@@ -296,7 +296,7 @@ func (p *process) observe() {
 	}
 	var port schedule.Port
 	port.Packets, port.Bytes = p.links.Port(f.now)
-	p.scheduler.Observe(schedule.Fleet{Roster: p.roster, Branches: p.rows, Port: port})
+	p.scheduler.Observe(schedule.Fleet{Roster: p.roster, Branches: p.rows, Port: port, Troubled: p.links.Troubled()})
 	p.noteUsage()
 }
 

@@ -1,0 +1,81 @@
+package schedule
+
+import "time"
+
+// When the coordinator's own host or line loses packets, some healthy links seem silent or slowed, and a few stay so for a while.
+// So evidence that arises while many links are in trouble is doubted. It does not make its branch suspect, and
+// a question gives that branch doubtedTime to answer, unless it is one of very few in an answer that is incomplete anyway.
+const (
+	// Trouble is widespread if one link in widePart has it, and at least wideLinks do. What it has caused shows within aftermath.
+	widePart, wideLinks, aftermath = 10, 32, 6 * time.Second
+	// Evidence that lasts for longestDoubt is believed, since many links can really fail at once.
+	doubtedTime, longestDoubt = 10 * time.Second, 40 * time.Second
+	// A branch is suspect for suspectFor after there was evidence against it.
+	suspectFor = 2 * time.Minute
+)
+
+// A blame is what has lately been held against a branch.
+type blame struct {
+	// It has been suspect since first, and the newest evidence that was believed came at last.
+	first, last time.Time
+	// doubted is when it was last well during widespread trouble, or zero if it has been well since that.
+	doubted time.Time
+}
+
+func (b *branch) isSuspect(now time.Time) bool { return now.Sub(b.blame.last).Abs() < suspectFor }
+func (b *branch) isDoubted(now time.Time) bool { return now.Sub(b.blame.doubted).Abs() < longestDoubt }
+
+func (f *fleet) isInAftermath(now time.Time) bool { return now.Sub(f.widespread).Abs() < aftermath }
+
+// noteTrouble notices widespread trouble. The first evidence may have come just before that showed, and is taken back.
+func (s *Scheduler) noteTrouble(now time.Time) {
+	if s.Troubled < max(len(s.roster)/widePart, wideLinks) {
+		return
+	}
+	if !s.isInAftermath(now) {
+		for _, b := range s.roster {
+			if b.blame.doubted.IsZero() && (!b.isSuspect(now) || now.Sub(b.blame.first).Abs() < aftermath) {
+				b.blame = blame{doubted: now}
+			}
+		}
+	}
+	s.widespread = now
+}
+
+// noteSuspects remembers the evidence that there is now.
+func (s *Scheduler) noteSuspects(now time.Time) {
+	widespread := s.isInAftermath(now)
+	for _, b := range s.roster {
+		switch failing := b.Slowed || s.hasStalled(now, b); {
+		case failing && b.isDoubted(now):
+		case failing && b.isSuspect(now):
+			b.blame.last = now
+		case failing:
+			b.blame.first, b.blame.last = now, now
+		case widespread && !b.isSuspect(now):
+			b.blame.doubted = now
+		default:
+			b.blame.doubted = time.Time{}
+		}
+	}
+}
+
+// awaitsDoubted reports whether a question's round is to wait on, whatever the evidence against its open calls.
+func (r *round) awaitsDoubted(now time.Time) bool {
+	doubted, incomplete := 0, r.job.missing > 0
+	var last *branch
+	for _, c := range r.calls {
+		switch {
+		case c == nil || c.paused:
+		case c.branch.isDoubted(now) && now.Sub(c.sent) < doubtedTime:
+			doubted, last = doubted+1, c.branch
+		default:
+			incomplete = true
+		}
+	}
+	if r.job.isUpkeep() || doubted == 0 || incomplete && doubted <= r.asked/expendable {
+		return false
+	}
+	r.waitedFor = last
+	return true
+}

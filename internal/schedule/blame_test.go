@@ -1,0 +1,41 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+)
+
+func TestEvidenceFromWidespreadTroubleIsDoubtedForAWhile(t *testing.T) {
+	t.Parallel()
+	const troubleAt = 30 * time.Second
+	for name, test := range map[string]struct {
+		troubled         int
+		slowsAt, askedAt time.Duration // after the trouble, which lasts 2 s
+		delay            time.Duration
+		exact            bool
+	}{
+		"it slows in the trouble":        {wideLinks, time.Second, 20 * time.Second, 3 * time.Second, true},
+		"it slows as the trouble begins": {wideLinks, -2 * time.Second, time.Second, 3 * time.Second, true},
+		"few links are in trouble":       {wideLinks - 1, time.Second, 20 * time.Second, 3 * time.Second, false},
+		"it had slowed before":           {wideLinks, -20 * time.Second, time.Second, 3 * time.Second, false},
+		"it slows well after":            {wideLinks, 15 * time.Second, 20 * time.Second, 3 * time.Second, false},
+		"it stays slow":                  {wideLinks, time.Second, time.Minute, 3 * time.Second, false},
+		"it never answers":               {wideLinks, time.Second, 20 * time.Second, time.Hour, false},
+	} {
+		w := newWorld(Config{NoUpkeep: true})
+		for range 2 * wideLinks {
+			w.add(200*time.Millisecond, 512, "west", 5)
+		}
+		w.await(t, &Question{K: 3})
+		slow := w.sites[0]
+		w.after(troubleAt, func() { w.troubled = test.troubled; w.observe() })
+		w.after(troubleAt+2*time.Second, func() { w.troubled = 0; w.observe() })
+		w.after(troubleAt+test.slowsAt, func() { slow.Slowed, slow.lagging, slow.delay = true, true, test.delay; w.observe() })
+		w.run(troubleAt + test.askedAt)
+		all, q := w.record(), w.put(Question{K: 3})
+		w.run(time.Minute)
+		if g := all[q]; g.Answer == nil || g.exact() != test.exact || g.wait > doubtedTime+time.Second {
+			t.Errorf("%s: %v", name, g)
+		}
+	}
+}
