@@ -38,3 +38,20 @@ No answer was wrong. **The target of 1.4 s is still missed,** and such small bra
 A question on a few regions can often still be exact, and then waits 2.7 s for a slowed or silent branch, as it should.
 
 A healthy link that is full of our own bytes has no lag, so it is waited for however long those take.
+
+## What the whole fleet then showed
+
+A run of `169161f5`, which had the first three steps, gave 251 incomplete answers of 1,843 with all branches up. 692 had two. They came in two spells, and lacked up to 31 slow links on many hosts.
+`treetop_link_troubled` was 1,265 in one spell and 588 at the start of the other, and under 60 in every other sample. The host counted no dropped packet, and **we do not know what troubled those links.**
+
+Lag drops nobody from an answer that can be exact. So the first branch must have seemed slowed, silent or overworked, and the short rounds point to slowed. The link excuses that only while a third of all links are in trouble.
+The answer was then incomplete anyway, and lag let it go without up to a fiftieth. That part was this design's fault.
+
+Now lag leaves out at most one more than a thousandth, and evidence that arises while a tenth of the links are in trouble is doubted.
+
+| 200 simulated branches lose packets for 10 s, in which 57 questions come | Incomplete answers | Absences | Worst wait, s |
+| --- | --- | --- | --- |
+| 10% are lost: before; after | 1; 0 | 1; 0 | 6.4; 6.4 |
+| 25% | 16; 7 | 27; 14 | 12.0; 14.3 |
+
+**The whole fleet has not confirmed this.** The cost is that if a tenth of it really fails at once, questions can wait 10 s for those branches, during the first 40 s. The table of the last section is from before this change.
