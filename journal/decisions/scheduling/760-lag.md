@@ -54,4 +54,4 @@ Now lag leaves out at most one more than a thousandth, and evidence that arises 
 | 10% are lost: before; after | 1; 0 | 1; 0 | 6.4; 6.4 |
 | 25% | 16; 7 | 27; 14 | 12.0; 14.3 |
 
-**The whole fleet has not confirmed this.** The cost is that if a tenth of it really fails at once, questions can wait 10 s for those branches, during the first 40 s. The table of the last section is from before this change.
+**The whole fleet has not confirmed this.** The cost is that if a tenth of it really fails at once, questions can wait 10 s for those branches, during the first 40 s. The table of the last section is from before this change. With it, seed 13 has 2.29, 1.05, 1.41, 1.74 and 0.
