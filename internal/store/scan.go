@@ -22,7 +22,7 @@ func (t *tally) scan(p *Snapshot) error {
 	defer r.close()
 
 	// No deep head can turn out deeper than this.
-	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, limits.deepSlots), limits.headSlots)}
+	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
 	room := scratch[slotValue](min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
@@ -36,7 +36,7 @@ func (t *tally) scan(p *Snapshot) error {
 
 	t.position, t.summary, t.heads = t.positionOf(p), sc.summary, nil
 	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
-	for sc.depth = t.deepSlots(limits); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
+	for sc.depth = t.deepSlots(p); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
 		t.heads = append(t.heads, sc.head())
 	}
 	return nil
@@ -85,8 +85,9 @@ func (r *chunkReader) read(chunk int) (err error) {
 	}
 	err = p.read(func() {
 		end, present := min(first+chunkSlots, p.slots), p.store.rows.present(chunk, t.counter)
+		touched := p.store.rows.touched.since(t.sinceSeq, chunk)
 		for i, at := 0, first; at < end; i, at = i+1, at+64 {
-			set[i] &= present[i] & t.sieve.word(at)
+			set[i] &= present[i] & touched[i] & t.sieve.word(at)
 		}
 		t.filter.keep(first, set[:blocksFor(int(end-first), 64)])
 		r.slots = set.append(r.slots[:0], first, end)
