@@ -26,3 +26,4 @@
 | [690](690-the-question-for-many-hosts.md) | What only the whole fleet can show, and what the lab needed for it. | |
 | [780](780-stand-ins.md) | A real coordinator's cost at 2,400 branches, on eight cores. | |
 | [781](781-a-check-in-two-replays.md) | The whole fleet's answers, checked in a quarter of the time. | |
+| [782](782-the-questions-for-many-hosts-again.md) | What the stand-ins left for the whole fleet to show. | |
