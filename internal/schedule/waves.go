@@ -15,7 +15,7 @@ import (
 //   - A familiar question does not call a branch within a headway of the last call to it. A branch
 //     that is nearer than the round's farthest can wait longer still, and delays nobody by that.
 //   - Any call takes along the reads that are waiting for its branch.
-//   - A view is read once in viewHeadways, and all its questions of that time share the job.
+//   - A view of the whole fleet is read once in viewHeadways, and all its questions of that time share the job.
 //
 // First-time questions and later rounds are never held. They are few, and theirs are the long waits.
 const (
@@ -52,7 +52,7 @@ type waves struct {
 	calm time.Time
 }
 
-// measureStretch is called before each burst of calls. Calls that wait for a core can no longer share, so the burst is followed by
+// measureStretch is called before each burst of calls, and between them. Calls that wait for a core can no longer share, so a burst is followed by
 // a pause as long as that wait, and the reads wait here instead. The limit keeps a flood at the port from stopping them.
 func (s *Scheduler) measureStretch(now time.Time) {
 	s.stretch = 1
