@@ -74,3 +74,4 @@
 | [710](710-the-fifteenth-check.md) | Paths, rises, errors, settings and a census, from outside: no loss or wrong answer. A second reading of the exceptions to P30. | |
 | [692](692-the-whole-fleet.md) | 2,400 branches of 5M counters: nothing lost, but two cores refuse a ninth of the questions. | |
 | [714](714-the-everyday-benchmark-again.md) | The everyday benchmark against `fa30eee2`: the p99 is unmoved at 2.2 to 2.6 s, and branches take 14 to 27% less CPU. | |
+| [784](784-ten-thousand-branches.md) | What limits 10,000 branches with 400 operators, and the simulation's new costs. | |

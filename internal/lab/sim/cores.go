@@ -62,20 +62,20 @@ func (w *Work) add(more Work) {
 // Costs has the time of a core that each unit takes. It is a pflag.Value, written as "packet=30us,call=50us".
 type Costs [units]time.Duration
 
-// DefaultCosts are those of the hosts of docs/results.md. docs/lab.md says how to measure them again.
+// DefaultCosts are shares of a real coordinator's profile with 2,400 full-size branches (journal 784). ReadPart also
+// bears the collector, the lock and saving. Host is 0, as where the machine has cores besides the coordinator's.
 var DefaultCosts = Costs{
-	Packet:       18 * time.Microsecond,
-	Host:         22 * time.Microsecond,
-	Call:         75 * time.Microsecond,
+	Packet:       7 * time.Microsecond,
+	Call:         45 * time.Microsecond,
 	Connection:   2 * time.Millisecond,
-	ReadPart:     3 * time.Microsecond,
-	ReadByte:     7 * time.Nanosecond,
-	ReadNumber:   9 * time.Nanosecond,
-	PlanBranch:   2 * time.Microsecond,
-	PlanGuess:    8 * time.Microsecond,
-	PlanNumber:   5 * time.Nanosecond,
-	PlanEntry:    570 * time.Nanosecond,
-	SurveyNumber: 250 * time.Nanosecond,
+	ReadPart:     20 * time.Microsecond,
+	ReadByte:     4 * time.Nanosecond,
+	ReadNumber:   4 * time.Nanosecond,
+	PlanBranch:   time.Microsecond,
+	PlanGuess:    4 * time.Microsecond,
+	PlanNumber:   time.Nanosecond,
+	PlanEntry:    200 * time.Nanosecond,
+	SurveyNumber: 120 * time.Nanosecond,
 	AnswerBranch: 2 * time.Microsecond,
 }
 

@@ -133,3 +133,20 @@ func TestFitCosts(t *testing.T) {
 	t.Logf("the work took %v, where the default costs give %v. These give %v:", measured, DefaultCosts.Of(all), fitted.Of(all))
 	t.Logf("--costs %v", &fitted)
 }
+
+// slowCosts are those under which the tests' seeds and limits were chosen. They do not follow the coordinator as it gets faster.
+var slowCosts = Costs{
+	Packet:       18 * time.Microsecond,
+	Host:         22 * time.Microsecond,
+	Call:         75 * time.Microsecond,
+	Connection:   2 * time.Millisecond,
+	ReadPart:     3 * time.Microsecond,
+	ReadByte:     7 * time.Nanosecond,
+	ReadNumber:   9 * time.Nanosecond,
+	PlanBranch:   2 * time.Microsecond,
+	PlanGuess:    8 * time.Microsecond,
+	PlanNumber:   5 * time.Nanosecond,
+	PlanEntry:    570 * time.Nanosecond,
+	SurveyNumber: 250 * time.Nanosecond,
+	AnswerBranch: 2 * time.Microsecond,
+}

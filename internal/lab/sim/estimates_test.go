@@ -34,7 +34,7 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 				off[b][i] = math.Pow(10, []float64{1, -1, pick(dice, -1, 1, 2*dice.Float64()-1)}[seed%3])
 			}
 		}
-		f, err := New(Config{Workload: w, Sites: sites, Seed: seed, Cores: 8, Costs: DefaultCosts, Misjudge: func(b int, told *schedule.Branch) {
+		f, err := New(Config{Workload: w, Sites: sites, Seed: seed, Cores: 8, Costs: slowCosts, Misjudge: func(b int, told *schedule.Branch) {
 			told.Link.RTT /= off[b][5]
 			for i, figure := range []*float64{&told.Nominal, &told.Link.Up, &told.Link.Down, &told.Link.UpCredit, &told.Link.DownCredit} {
 				*figure *= off[b][i]

@@ -22,7 +22,7 @@ func TestAStarvedCoordinatorKeepsItsDeadlines(t *testing.T) {
 	if knownbug.Open(t, 222, "the last answer took") {
 		return
 	}
-	costs := DefaultCosts
+	costs := slowCosts
 	costs[AnswerBranch] = time.Second
 	f := newFleet(t, 8, 100, Config{Cores: 1, Costs: costs})
 	f.RunUntil(f.Now().Add(time.Minute))

@@ -15,7 +15,7 @@ func TestACoordinatorsOwnBacklogMakesNoBranchSilent(t *testing.T) {
 	const branches = 39
 	w, badTraffic := workload.New(workload.Spec{Shape: "mixed", Seed: 1, Branches: branches, Counters: 100, Rate: 1, Interval: time.Second})
 	sites, badSites := launch.Spec{Branches: branches, Seed: 1, Links: launch.NoLinks}.Sites()
-	costs := DefaultCosts
+	costs := slowCosts
 	for u := range costs {
 		costs[u] *= 30
 	}

@@ -190,7 +190,7 @@ func (tr *trial) build(seed uint64, how Config) error {
 	}
 	config := Config{
 		Workload: w, Sites: sites, Seed: seed, Workers: how.Workers, OwnBases: how.OwnBases, Coordinators: pick(dice, 1, 1, 1, 2),
-		Cores: pick(dice, 1, 2, 8), Costs: DefaultCosts, Uncached: seed%2 == 0,
+		Cores: pick(dice, 1, 2, 8), Costs: slowCosts, Uncached: seed%2 == 0,
 		Memory: pick(dice, schedule.DefaultMemory(n), schedule.LeastMemory, 8<<20+n<<20),
 		Port:   pick(dice, netmodel.PortShape{}, netmodel.PortShape{PacketsPerSecond: 20_000, Queue: 200, Stall: 50 * time.Millisecond, Every: 5 * time.Second}),
 	}
