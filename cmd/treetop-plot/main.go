@@ -1,4 +1,4 @@
-// Treetop-plot draws the plots of docs/results.md from benchmark runs. It is a
+// Treetop-plot draws the waits of benchmark runs. It is a
 // program of its own so that treetop need not carry fonts.
 package main
 

@@ -1,12 +1,11 @@
 # Results of the first design
 
-These figures are for commits up to `dc36fe0`, before the catalogue and the scheduler. [Results](../../docs/results.md) has the present ones. Only these have been
-measured against ClickHouse.
+These figures are for commits up to `dc36fe0`, before the catalogue and the scheduler. [Results](../../docs/results.md) has the present ones.
 
 At full size, with 12.1 billion counters, 7.2M updates a second and 400 operators, **a familiar question took 0.73 s at the median and 0.98 s at p99**.
 The floor is 0.6 s. The first questions on its 20 popular views took 3.1 s at the median and 10.1 s at worst. No checked answer was wrong; a few runs that had plainly failed were stopped unchecked. [The misses](#the-misses) are listed together at the end of the targets.
 
-![The share of questions still waiting, by class](../../docs/results/waits.png)
+![The share of questions still waiting, by class](results/waits.png)
 
 Every command is `treetop lab bench` with the flags and phases shown; [benchmarks.md](../../docs/benchmarks.md) explains them, the traffic and the check.
 These runs used an earlier `load`, with a warm-up and no k over 100, and a `burst` phase: see [journal 49](../decisions/lab/049-the-operators-mix.md).
@@ -42,11 +41,11 @@ One machine, `--shape S first,times=1 first,k=1000,times=1,scope=all`: eight que
 | `mixed` | 1.95 | 2.27 | 5.8 to 6.6 | 14.7 | 89 | 59.0, 33.9 | `76d30e4`, `4f2c573` |
 | `drifting` | 1.90 | 2.71 | 6.1, 6.2 | 13.3 | 69 | 56.6 | `fc2c8de` |
 | `lopsided` | 1.93 | 2.32 | 5.2, 5.6 | 12.3 | 112 | 117.7, 57.6 | `76d30e4` |
-| `lopsided`, the run in [lopsided.csv](../../docs/results/lopsided.csv): six questions at k = 100 | 1.98 | 2.66 | 6.0, 6.9 | 13.0 | | | not recorded |
+| `lopsided`, the run in [lopsided.csv](results/lopsided.csv): six questions at k = 100 | 1.98 | 2.66 | 6.0, 6.9 | 13.0 | | | not recorded |
 | `buried` | 2.73 | 3.64 | 6.8, 9.3 | 18.5, and once **36.8** | 128 | 88.4, 67.8 | `76d30e4` |
 | `disjoint` | 2.40 | 3.89 | 7.0, 8.7 | 20.5 | 157 | 92.6, 69.1 | `6a5d8a9`, `7458e2f` |
 | `mixed`, **full size**, 12 among 400 operators | 1.75 | 3.37 | | | 89 | | `76d30e4` |
-| the same run, the first question on each of its 20 popular views (`warm-up` in [full-size.csv](../../docs/results/full-size.csv)) | 3.13 | **10.1** | | | | | `76d30e4` |
+| the same run, the first question on each of its 20 popular views (`warm-up` in [full-size.csv](results/full-size.csv)) | 3.13 | **10.1** | | | | | `76d30e4` |
 | full size, 8 one at a time, begun 10 s after faults were lifted; one lacked 4 returning branches | 2.3 | **6.7** | 6.6, 7.1 | 23 | | | `6bc5864` |
 | the same, on earlier code | 3.2 | 4.8 | | 23 | 157 | | `10b16d5` |
 
@@ -55,7 +54,7 @@ Worse runs, before the last changes to the plan and the deadlines: on `disjoint`
 
 On `flat` the answer came back `over_budget` in 1.7 s, quoting 538 s. With 20,000 counters it quoted 109 s after 7 s; given `wait=4m` it was exact in 98 s and three rounds, with 3.7 GB at the coordinator.
 
-![The bytes of one question on one of the slowest links, by shape](../../docs/results/bytes.png)
+![The bytes of one question on one of the slowest links, by shape](results/bytes.png)
 
 ## Familiar questions
 
@@ -140,7 +139,7 @@ One coordinator on 8 cores, and branches with 20,000 counters on 14 other VMs, a
 
 What gives way first is the coordinator's one socket, which cannot take in the replies.
 
-![Waits and the coordinator's cost as the fleet grows](../../docs/results/growth.png)
+![Waits and the coordinator's cost as the fleet grows](results/growth.png)
 
 On 31 VMs, waits through the emulator were from 9% shorter to 17% longer than with [the hosts' own networks slowed](../decisions/lab/070-emulator-against-real-links.md).
 

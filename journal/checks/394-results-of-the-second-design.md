@@ -38,7 +38,7 @@ A cell has the median and the worst wait of the answered questions, in seconds, 
 
 ¹ With 300 branches on each host, and the emulator ran late. Most of the lost questions were refused. A dashboard of 12 panels opened in the first seconds.
 
-![The share of questions still waiting, by class](../../docs/results/hosts.png)
+![The share of questions still waiting, by class](results/hosts.png)
 
 - **Ordinary traffic.** The longest waits come while a new fleet's first dashboards open, whose first polls took up to 11 s. After the first 80 s, the worst first-time waits were 2.8 s for small questions and 3.6 s for large ones.
 - **Another seed** (61, at `a1b8919`) was also all exact. Its worst waits were 1.8 s for familiar small questions, 5.2 s for first-time small ones and 7.1 s for large ones. Under four dashboards, panels took 1.0 s at the median and 2.1 s at worst.

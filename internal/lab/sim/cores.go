@@ -62,7 +62,7 @@ func (w *Work) add(more Work) {
 // Costs has the time of a core that each unit takes. It is a pflag.Value, written as "packet=30us,call=50us".
 type Costs [units]time.Duration
 
-// DefaultCosts are those of the hosts of docs/results.md. docs/lab.md says how to measure them again.
+// DefaultCosts are those of the hosts of journal 394. docs/lab.md says how to measure them again.
 var DefaultCosts = Costs{
 	Packet:       18 * time.Microsecond,
 	Host:         22 * time.Microsecond,

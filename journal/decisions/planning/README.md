@@ -23,3 +23,4 @@
 | [650](650-cells.md) | Low ceilings stand for cells of fingerprints, and why that gains only a fifth. | |
 | [651](651-runners-up.md) | Runners-up, shorter and fewer keys, and what still fills a slow link in a rush. | |
 | [660](660-a-census-of-rare-keys.md) | Hard traffic: filters against a census of the keys that few branches hold. | |
+| [793](793-a-long-list-of-long-keys.md) | A flake that was no stall: packing keys by the byte, and sifting after every page. | |
