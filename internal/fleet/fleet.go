@@ -58,6 +58,9 @@ type Config struct {
 
 // A Fleet accepts the connections of branches and keeps track of them.
 type Fleet struct {
+	// onceNotFed has the name of each branch that has ever been NotFed. Every answer asks that of all its branches.
+	onceNotFed sync.Map
+
 	config   Config
 	ledger   *roster.Ledger
 	log      *slog.Logger
@@ -145,6 +148,9 @@ func New(config Config) (*Fleet, error) {
 
 // Addr returns the address that branches dial, with its port chosen.
 func (f *Fleet) Addr() string { return f.listener.Addr().String() }
+
+// Troubled returns how many links are overdue, delayed or losing packets.
+func (f *Fleet) Troubled() int { return f.listener.Troubled() }
 
 // Backlog returns how long packets now wait in the coordinator's own host.
 func (f *Fleet) Backlog() time.Duration { return f.listener.Backlog() }
