@@ -22,9 +22,10 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// serverConfig takes the host, the two ports, the folder and the clusters. It is
+// serverConfig takes the host, the two ports, the folder, the threads and the clusters. It is
 // also the file of users. The limits are only raised so that slow links and many
-// shards do not fail a query.
+// shards do not fail a query. With fewer threads than shards, a subquery
+// would wait for their round trips one after another.
 const serverConfig = `<yandex>
   <listen_host>%s</listen_host> <http_port>%s</http_port> <tcp_port>%s</tcp_port>
   <path>%s/</path>
@@ -38,7 +39,7 @@ const serverConfig = `<yandex>
   </default></users>
   <quotas><default/></quotas>
   <profiles><default>
-    <max_threads>4</max_threads> <max_distributed_connections>65536</max_distributed_connections>
+    <max_threads>%d</max_threads> <max_distributed_connections>65536</max_distributed_connections>
     <connect_timeout_with_failover_ms>60000</connect_timeout_with_failover_ms>
     <send_timeout>86400</send_timeout> <receive_timeout>86400</receive_timeout>
   </default></profiles>
@@ -146,7 +147,7 @@ func startServer(ctx context.Context, program string, fleet *launch.Fleet, name,
 	host, httpPort, _ := net.SplitHostPort(s.http)
 	_, nativePort, _ := net.SplitHostPort(s.native)
 	config := filepath.Join(dir, "config.xml")
-	if err := os.WriteFile(config, fmt.Appendf(nil, serverConfig, host, httpPort, nativePort, dir, clusters), 0o644); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, serverConfig, host, httpPort, nativePort, dir, max(4, len(fleet.Sites)), clusters), 0o644); err != nil {
 		return s, err
 	}
 	process := fleet.AddGuest(name, program, []string{"clickhouse-server", "--config-file", config}, "http://"+s.http+"/ping")
