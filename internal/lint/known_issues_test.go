@@ -4,20 +4,45 @@ import (
 	"go/ast"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+// openBugs returns the numbers of those that the known issues list.
+func openBugs(t *testing.T) (bugs []string) {
 	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, section, _ := strings.Cut(string(page), "\n## Open bugs\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	tested := map[string]bool{}
 	for _, m := range regexp.MustCompile(`(?m)^\| \[(\d+)\]`).FindAllStringSubmatch(section, -1) {
-		tested[m[1]] = false
+		bugs = append(bugs, m[1])
+	}
+	return bugs
+}
+
+func TestTheJournalCallsJustTheKnownIssuesOpen(t *testing.T) {
+	var open []string
+	row := regexp.MustCompile(`(?m)^\| \[(\d+)\].*\(open\)`)
+	for page, text := range pages(t) {
+		if strings.HasPrefix(page, "journal/bugs/") && strings.HasSuffix(page, "/README.md") {
+			for _, m := range row.FindAllStringSubmatch(text, -1) {
+				open = append(open, m[1])
+			}
+		}
+	}
+	slices.Sort(open)
+	if listed := slices.Sorted(slices.Values(openBugs(t))); !slices.Equal(open, listed) {
+		t.Errorf("the indexes in journal/bugs call %v open, and docs/known-issues.md lists %v", open, listed)
+	}
+}
+
+func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+	tested := map[string]bool{}
+	for _, bug := range openBugs(t) {
+		tested[bug] = false
 	}
 	for _, file := range sources(t) {
 		for node := range ast.Preorder(file.syntax) {

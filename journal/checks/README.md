@@ -61,6 +61,7 @@
 | [391](391-the-changelog-to-bae4d86b.md) | Every change from `dc36fe0` to `bae4d86b`, with its upgrade step. | |
 | [392](392-the-promises-at-bae4d86b.md) | The twelve checks in one table, and the evidence for each promise. | |
 | [393](393-the-known-issues-at-bae4d86b.md) | The 62 bugs that were open then, in full. | |
+| [830](830-what-became-of-the-known-bugs.md) | What the redesigns made of 52 of those bugs, and which test shows it. Four remain, in whole or in part. | |
 | [394](394-results-of-the-second-design.md) | Waits and costs on 16 hosts, each beside its target of the time. | |
 | [395](395-what-the-redesigns-cost-a-question.md) | One store and a synced note cost a question nothing that we can measure. | |
 | [415](415-the-everyday-benchmark-old-against-new.md) | The everyday benchmark against the release: none refused, a p99 of 2.4 to 6.8 s, and more CPU at the branches. | |

@@ -1,4 +1,6 @@
-# Bug 100: a lost change that no branch has witnessed (partly open)
+# Bug 100: a lost change that no branch has witnessed
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** The only coordinator, which has no etcd, loses its disk after a revocation, a roster change or a join. No branch that heard of the change shows that. The coordinator then answers as if the change had never been made.
 

@@ -1,4 +1,6 @@
-# Bug 196: witnesses that deny a change (open)
+# Bug 196: witnesses that deny a change
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A coordinator is cut off from etcd. Another confirms a change, with just enough branches as witnesses. Two of those then deny it, and dial the first.
 They complete its majority, and it answers without the change, even exactly. Two rogues can do that, and so can two machines that are reverted with their memory.

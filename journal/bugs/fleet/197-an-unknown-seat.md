@@ -1,4 +1,6 @@
-# Bug 197: a coordinator whose seat the others do not know (open)
+# Bug 197: a coordinator whose seat the others do not know
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A coordinator is cut off from etcd, with most branches. Another confirms a change without waiting for it, and no branch of that majority hears of the change. The first answers without it.
 

@@ -1,4 +1,6 @@
-# Bug 198: no answer without etcd and half of the branches (open)
+# Bug 198: no answer without etcd and half of the branches
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** etcd is down, and half of the branches or more are away. A running coordinator gives 503, where promise P55 says that it fails no question, and the README that it gives bounds.
 A branch that has come back behind during the outage counts as away, since it may have lost a stamp, unless the answer lists the whole roster as behind. It also gives 503 after 7 days without etcd.

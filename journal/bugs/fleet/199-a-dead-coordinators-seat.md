@@ -1,4 +1,6 @@
-# Bug 199: a dead coordinator keeps changes from being confirmed (open)
+# Bug 199: a dead coordinator keeps changes from being confirmed
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A coordinator is killed, and does not come back on its folder, or does on a copy or an earlier snapshot of it. While half of the branches on its roster are away, each edit of the roster and each revocation is in force, but gets 503.
 That is so at night in a chain of shops, in a fleet that has no branch yet, and for a revocation among two branches.

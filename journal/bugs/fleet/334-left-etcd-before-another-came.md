@@ -1,4 +1,6 @@
-# Bug 334: a coordinator that has left etcd does not know of one that starts later (open)
+# Bug 334: a coordinator that has left etcd does not know of one that starts later
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** The only running coordinator is restarted without `--etcd`. Another is started with etcd, and confirms a change of the roster. The first answers without it, unless a branch shows it the stamp.
 The same holds if the other came while the first one's disk was full, so that its folder never learned of it.

@@ -1,4 +1,6 @@
-# Bug 375: coordinators on two etcd clusters miss each other's changes (open)
+# Bug 375: coordinators on two etcd clusters miss each other's changes
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** Coordinators are moved to another etcd cluster one at a time. One that is still on the old cluster confirms a change of the roster. One on the new cluster answers without it until a branch shows it the stamp, and then gives 503.
 With `max_age` it served an exact answer on the old roster just after the change was confirmed, and 503 two seconds later.

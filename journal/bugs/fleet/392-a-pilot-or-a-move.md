@@ -1,4 +1,6 @@
-# Bug 392: an old lone folder replaces a first roster that is right, if it knows all of its branches (open)
+# Bug 392: an old lone folder replaces a first roster that is right, if it knows all of its branches
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A fleet begins etcd with a roster file, and never edits it. The folder of an earlier lone coordinator then joins, less than a day after it last heard a branch, or at any time if its history has that file.
 If it lists or has heard every branch that the fleet has heard, its roster replaces the fleet's, with its branches and labels.

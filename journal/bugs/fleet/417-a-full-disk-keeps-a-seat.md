@@ -1,4 +1,6 @@
-# Bug 417: a coordinator that is stopped on a full disk keeps its seat if its folder is then copied (partly open)
+# Bug 417: a coordinator that is stopped on a full disk keeps its seat if its folder is then copied
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** The only coordinator was stopped on a full disk, and started on a copy of its folder on a larger one. Its old seat stayed.
 With two of five branches down an edit got 503, and without `--etcd` it gave only 503. No answer was wrong.

@@ -1,4 +1,6 @@
-# Bug 418: a coordinator that cannot save stays written off (partly open)
+# Bug 418: a coordinator that cannot save stays written off
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** In a test, a coordinator's write to its folder took 6 s, and the write-off of dead coordinators ended its seat.
 By the code, changes are then confirmed without it until it can save. If it is started without `--etcd` before that, it can answer exact without them.

@@ -1,4 +1,6 @@
-# Bug 422: a stale file that never gave an answer can stop a move to etcd (open)
+# Bug 422: a stale file that never gave an answer can stop a move to etcd
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A new coordinator begins etcd with a stale file. That lacks one of the lone coordinator's branches, and lists a retired one which still dials. The stamps make it outdated, so it gives 503.
 The lone coordinator's start with `--etcd` then fails, since the rosters "were changed apart". The error's advice works, and no answer is wrong.

@@ -1,4 +1,6 @@
-# Bug 504: a coordinator that is put back between two dials is shown no stamp for a minute (partly open)
+# Bug 504: a coordinator that is put back between two dials is shown no stamp for a minute
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** The only coordinator was restored from a backup, and an added branch, which it refused, made it outdated. It was restored once more 10 s later, so quickly that no dial failed.
 From 25 s after that start until 56 s, exact answers left out the added branch.

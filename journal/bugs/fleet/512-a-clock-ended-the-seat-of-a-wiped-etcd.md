@@ -1,4 +1,6 @@
-# Bug 512: a clock that is far ahead ends a seat of a wiped etcd (partly open)
+# Bug 512: a clock that is far ahead ends a seat of a wiped etcd
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** Coordinator A had run for 15 days. etcd was wiped, and B started on a new folder and was cut off from etcd. A started with its date 15 days ahead, deleted B's [seat](../../../docs/fleet-state.md), and confirmed an edit. B gave exact answers without it.
 

@@ -1,4 +1,6 @@
-# Bug 515: old tips piled up in a mark's records, and a restart found no room for them (open)
+# Bug 515: old tips piled up in a mark's records, and a restart found no room for them
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** A branch's disk was restored, wiped or swapped 20 to 40 times, each time with a faithful replay and exact answers. After a plain restart of a coordinator, the branch owed `~untraced` until `accept-loss`. No answer was wrong.
 

@@ -1,4 +1,6 @@
-# Bug 546: an etcd from a snapshot was believed without a wait for witnesses (partly open)
+# Bug 546: an etcd from a snapshot was believed without a wait for witnesses
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** b2 is added while b1 is down. etcd goes back to a snapshot from before that, and no coordinator that has the change runs. One that starts gives exact answers without b2, until that has dialled.
 

@@ -1,4 +1,6 @@
-# Bug 566: what a revoked machine sent after its revocation was served (open)
+# Bug 566: what a revoked machine sent after its revocation was served
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** c1 is cut off from etcd, and c0 confirms the revocation of a. The thief then adds 10^9 to a key. c1 gives 503, but goes on reading a.
 Once c1 has caught up, a is missing, and is counted at that last snapshot: the key is first, and certain. A lone coordinator on an old disk does the same.

@@ -1,4 +1,6 @@
-# Bug 568: a revoked machine raises its branch's mark before any witness has come (open)
+# Bug 568: a revoked machine raises its branch's mark before any witness has come
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A coordinator lacks a revocation, and has been shown no stamp of it yet. The revoked machine dials, and its batches go into the mark.
 The real branch, or the machine that takes its place, is then `behind` until a person runs `treetop accept-loss`. No answer is wrong.

@@ -1,4 +1,6 @@
-# Bug 575: while etcd is slow, an edit fails the questions of a crowd (open)
+# Bug 575: while etcd is slow, an edit fails the questions of a crowd
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** etcd was 120 ms from a coordinator with 100 askers. Each edit of the roster at another coordinator gave 503 to 10 to 30 questions.
 Some were told to put back `fleet.db` or run `treetop accept-roster`, though nothing was lost. No answer was wrong.

@@ -1,4 +1,6 @@
-# Bug 576: a stray coordinator's stamp stops all answers (open)
+# Bug 576: a stray coordinator's stamp stops all answers
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** A branch was tried out with a coordinator of the fleet's authority, whose folder was then thrown away. Once the real fleet added that branch, every question got 503 until `accept-roster`.
 So it did after a lost disk, when a new branch dialled the empty coordinator first and `fleet.db` was then put back. No answer was wrong.

@@ -14,17 +14,17 @@
 | [54](054-many-revocations.md) | Etcd refused revocation number 8,787 |
 | [63](063-damaged-hints.md) | Damaged hints stopped a coordinator |
 | [83](083-lowered-rate.md) | A lowered rate in the roster was ignored |
-| [100](100-a-change-without-a-witness.md) | A lost change that no branch has witnessed (open) |
+| [100](100-a-change-without-a-witness.md) | A lost change that no branch has witnessed |
 | [101](101-used-invitation-comes-back.md) | A used invitation worked again after a restore |
 | [121](121-renewal-pushed-out.md) | A renewal could cost a branch one of its coordinators |
 | [166](166-the-version-of-an-accepted-roster.md) | Accept-roster could name another edit's version |
 | [173](173-a-debt-lost-with-its-disk.md) | A loss that only a gap had shown was forgotten with the disk |
 | [186](186-a-restart-voided-reports.md) | A coordinator's restart left a branch unbounded |
 | [195](195-no-longer-alone.md) | A coordinator wrongly took itself for the only one |
-| [196](196-witnesses-that-deny.md) | Witnesses that deny a change (open) |
-| [197](197-an-unknown-seat.md) | A coordinator whose seat the others do not know (open) |
-| [198](198-no-answer-without-a-majority.md) | No answer without etcd and half of the branches (open) |
-| [199](199-a-dead-coordinators-seat.md) | A dead coordinator keeps changes from being confirmed (open) |
+| [196](196-witnesses-that-deny.md) | Witnesses that deny a change |
+| [197](197-an-unknown-seat.md) | A coordinator whose seat the others do not know |
+| [198](198-no-answer-without-a-majority.md) | No answer without etcd and half of the branches |
+| [199](199-a-dead-coordinators-seat.md) | A dead coordinator keeps changes from being confirmed |
 | [293](293-a-closed-terminal.md) | Closing a terminal put an old roster file back |
 | [298](298-a-reload-undid-a-later-edit.md) | A reload undid an edit that came after it |
 | [310](310-rosters-on-their-way-in.md) | Rosters on their way in could take a coordinator past its memory |
@@ -37,7 +37,7 @@
 | [331](331-restarted-without-etcd.md) | A cut-off coordinator that was restarted without etcd answered on an old roster |
 | [332](332-an-accepted-loss-came-back.md) | An accepted loss came back from an old copy of a mark |
 | [333](333-a-hello-that-never-ended.md) | A branch with many producers on a slow link never finished its hello |
-| [334](334-left-etcd-before-another-came.md) | A coordinator that has left etcd does not know of one that starts later (open) |
+| [334](334-left-etcd-before-another-came.md) | A coordinator that has left etcd does not know of one that starts later |
 | [341](341-a-leftover-roster.md) | An upgrade put a leftover roster in place of etcd's first one |
 | [342](342-a-backup-under-a-running-coordinator.md) | A running coordinator overwrote a `fleet.db` that was put back |
 | [345](345-a-witness-after-a-rotation.md) | After a rotation, a refused branch never showed its stamp |
@@ -49,29 +49,29 @@
 | [366](366-a-suspended-coordinator.md) | A suspended coordinator took restarted branches for steady |
 | [372](372-a-roster-that-grew.md) | A roster at the size limit was stored and could not be read |
 | [373](373-a-clock-ended-seats.md) | A clock that was far ahead ended the other coordinators' seats |
-| [375](375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes (open) |
+| [375](375-two-etcds.md) | Coordinators on two etcd clusters miss each other's changes |
 | [390](390-a-roster-gave-way-unseen.md) | A roster that had served gave way unseen to one that did not descend from it |
 | [391](391-its-own-file-was-set-aside.md) | A coordinator that was short of descriptors set aside its own `fleet.db` |
-| [392](392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches (open) |
+| [392](392-a-pilot-or-a-move.md) | An old lone folder replaces a first roster that is right, if it knows all of its branches |
 | [395](395-a-seat-that-no-longer-bound.md) | A coordinator whose disk was full resumed a seat that no longer bound |
 | [396](396-an-apart-coordinator-stored-changes.md) | A coordinator that was apart stored the changes that it refused |
 | [397](397-the-only-coordinator-was-apart.md) | The only coordinator took its own last seat for another's |
 | [415](415-a-clean-stop-left-a-seat.md) | A clean stop on a full or slow disk left a seat that no folder would end |
 | [416](416-a-full-disk-passed-for-death.md) | A running coordinator whose disk was full was written off as dead |
-| [417](417-a-full-disk-keeps-a-seat.md) | A coordinator that is stopped on a full disk keeps its seat if its folder is then copied (open) |
-| [418](418-a-hung-disk-passes-for-death.md) | A coordinator that cannot save stays written off (open) |
+| [417](417-a-full-disk-keeps-a-seat.md) | A coordinator that is stopped on a full disk keeps its seat if its folder is then copied |
+| [418](418-a-hung-disk-passes-for-death.md) | A coordinator that cannot save stays written off |
 | [420](420-a-refuted-file-was-promoted.md) | A stale file that had never given an answer became version 2 |
 | [421](421-two-first-rosters-raced.md) | Two first rosters that reached an empty etcd together were chosen by their bytes |
-| [422](422-a-stale-file-stops-a-move.md) | A stale file that never gave an answer can stop a move to etcd (open) |
+| [422](422-a-stale-file-stops-a-move.md) | A stale file that never gave an answer can stop a move to etcd |
 | [424](424-a-reload-just-after-a-start.md) | A reload just after a start applied nothing |
 | [427](427-a-waiting-reload-undid-an-edit.md) | A reload that waited for the branches undid an edit |
 | [501](501-a-sign-of-life-slowed-a-stop.md) | A sign of life cost a stop one more write |
 | [502](502-a-restart-on-a-full-disk.md) | A coordinator that was restarted on a full disk was written off while it ran |
-| [504](504-put-back-between-two-dials.md) | A coordinator that is put back between two dials is shown no stamp for a minute (open) |
+| [504](504-put-back-between-two-dials.md) | A coordinator that is put back between two dials is shown no stamp for a minute |
 | [510](510-a-later-revocation-was-written-off.md) | A later revocation was written off unseen |
 | [511](511-an-early-edit-buried-version-1.md) | An edit before any branch had dialled buried the fleet's version 1 |
-| [512](512-a-clock-ended-the-seat-of-a-wiped-etcd.md) | A clock that is far ahead ends a seat of a wiped etcd (open) |
-| [515](515-old-tips-piled-up.md) | Old tips piled up in a mark's records, and a restart found no room for them (open) |
+| [512](512-a-clock-ended-the-seat-of-a-wiped-etcd.md) | A clock that is far ahead ends a seat of a wiped etcd |
+| [515](515-old-tips-piled-up.md) | Old tips piled up in a mark's records, and a restart found no room for them |
 | [516](516-an-earlier-write-off-covered-a-revocation.md) | An earlier write-off covered a later revocation |
 | [517](517-a-move-to-a-blind-roster.md) | A move to a blind roster needed a person |
 | [519](519-a-move-covered-an-unheard-branch.md) | A move to a blind roster covered a branch that the folder had not heard |
@@ -79,16 +79,16 @@
 | [522](522-a-renumbered-roster-forgave-all.md) | A roster that was renumbered forgave every revocation |
 | [523](523-a-new-fleet-waited-for-witnesses.md) | A new fleet waited for witnesses if a branch dialled twice |
 | [545](545-a-recent-folder-on-an-empty-etcd.md) | A recent folder that had missed a change began an empty etcd without a wait |
-| [546](546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses (open) |
+| [546](546-an-old-etcd-was-believed.md) | An etcd from a snapshot was believed without a wait for witnesses |
 | [547](547-a-late-first-branch-began-no-wait.md) | A first branch that came late began no wait for witnesses |
 | [560](560-a-renumbered-roster-was-no-news.md) | An answer named an old version of a roster that had been changed back |
 | [565](565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |
-| [566](566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served (open) |
+| [566](566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served |
 | [567](567-an-early-snapshot-of-etcd.md) | An early snapshot of etcd passed for a new fleet |
-| [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
+| [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come |
 | [574](574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
-| [575](575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd (open) |
-| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
+| [575](575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd |
+| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers |
 | [577](577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
 | [585](585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
 | [586](586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |

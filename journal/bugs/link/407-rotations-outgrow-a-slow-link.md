@@ -1,4 +1,6 @@
-# Bug 407: after about 100 rotations, handshakes outgrew a slow link (partly open)
+# Bug 407: after about 100 rotations, handshakes outgrew a slow link
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** At 128 Kb/s with a queue of 2 s, a rotation after 100 earlier ones took 57% of the link, and after 160 no branch connected.
 A coordinator on an empty disk waits 25 s for a witness that is off its roster. After up to 75 rotations it always heard one within 12 s. After 100 or 130 it did in 6 of 10 runs, and in 2 of 10 before the fix of [bug 405](../security/405-two-handshakes-at-a-rotation.md).

@@ -1,4 +1,6 @@
-# Bug 508: showings of a stamp are outside the share (partly open)
+# Bug 508: showings of a stamp are outside the share
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** Four coordinators had an old roster that lacked a branch on 128 Kb/s, and refused it. In its first 50 s, its busiest 20 s took 53% of the way down on `036f43a`, and 56% after the fix of [bug 507](../security/507-showings-took-the-link.md). The share is 50%. No answer was wrong.
 

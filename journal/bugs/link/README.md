@@ -27,7 +27,7 @@
 | [306](306-a-restart-with-the-coordinator.md) | A branch that restarted with its coordinator tested its link in a full window |
 | [307](307-a-crash-loop-under-a-wrong-roster.md) | A crash loop took all of a link that the roster overrated |
 | [308](308-the-rest-of-an-older-note.md) | After a downgrade, old traffic was read as new |
-| [407](407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrew a slow link (open) |
-| [508](508-showings-are-outside-the-share.md) | Showings of a stamp are outside the share (open) |
+| [407](407-rotations-outgrow-a-slow-link.md) | After about 100 rotations, handshakes outgrew a slow link |
+| [508](508-showings-are-outside-the-share.md) | Showings of a stamp are outside the share |
 | [555](555-killed-in-a-witnesss-dial.md) | A coordinator that was killed in a witness's dial was shown its stamp too late |
 | [556](556-a-long-chain-past-a-stranger.md) | A stranger could keep a branch that had missed six rotations from renewing |

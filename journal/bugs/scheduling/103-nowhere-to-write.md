@@ -1,4 +1,6 @@
-# Bug 103: a coordinator that can write nowhere fails questions (open)
+# Bug 103: a coordinator that can write nowhere fails questions
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** The only coordinator's disk is full or failing. Once any branch has moved on, questions get 503, though a running coordinator is promised to fail none.
 

@@ -1,4 +1,6 @@
-# Bug 104: `/readyz` is 200 at a coordinator that refuses questions (open)
+# Bug 104: `/readyz` is 200 at a coordinator that refuses questions
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A coordinator is [outdated](../fleet/005-coordinator-with-an-old-disk.md), and its store lacks the newer state too. `/readyz` is 200 with the status `outdated`, while questions get 503. One that cannot reach etcd does give 503.
 

@@ -21,8 +21,8 @@
 | [80](080-over-budget-on-an-estimate.md) | A healthy branch was listed as over budget on an estimate |
 | [82](082-no-bound-by-misses.md) | A missing branch had no upper bound by `misses` or `bytes_missed` |
 | [102](102-a-question-that-started-again.md) | A question that started again took more than three round trips |
-| [103](103-nowhere-to-write.md) | A coordinator that can write nowhere fails questions (open) |
-| [104](104-ready-but-outdated.md) | `/readyz` is 200 at a coordinator that refuses questions (open) |
+| [103](103-nowhere-to-write.md) | A coordinator that can write nowhere fails questions |
+| [104](104-ready-but-outdated.md) | `/readyz` is 200 at a coordinator that refuses questions |
 | [127](127-late-on-busy-cores.md) | A working branch was late on busy cores |
 | [128](128-a-claim-of-a-slow-link.md) | A rogue that claimed a slow link had questions refused |
 | [129](129-costs-that-are-too-low.md) | An overload was admitted because costs were too low |

@@ -1,5 +1,7 @@
 # Bug 118: an unknown relay passes for a local program (open, in part)
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it shows.** Whoever can reach a relay on a node's machine has a local program's rights at a node without tokens, if the relay adds no header and the node knows neither its user nor its process.
 
 **Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.

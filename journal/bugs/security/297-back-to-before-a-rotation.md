@@ -1,4 +1,6 @@
-# Bug 297: a coordinator that went back to before a rotation was shown no stamp (partly open)
+# Bug 297: a coordinator that went back to before a rotation was shown no stamp
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** The only coordinator is backed up, with `fleet.db` and `coordinator.pem`. While its one branch is off, the authority is rotated and a second branch is added. The backup is put back, and the first branch returns.
 Exact answers left out the second branch for good, though that dialled all the while. If any branch of the old roster had met the rotation, answers were incomplete instead, and did not list the added branch.

@@ -1,4 +1,6 @@
-# Bug 610: after a lost join is written off, the list has an old serial number (open)
+# Bug 610: after a lost join is written off, the list has an old serial number
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** b1 has joined twice. A lone coordinator gets the `fleet.db` from between, and a person runs `accept-roster`. `treetop invite` then shows b1's first serial number for good.
 After a theft the guide's steps revoke that one, and the stolen machine, which has the second, is still counted.

@@ -9,13 +9,13 @@
 | [66](066-certificate-from-the-future.md) | A minute of wrong time locked branches out for weeks |
 | [115](115-damaged-secret-handed-on.md) | Pki rotate handed on a damaged hash secret |
 | [116](116-join-replaced-an-identity.md) | Join replaced the only identity |
-| [118](118-unknown-relay.md) | An unknown relay passes for a local program (open) |
+| [118](118-unknown-relay.md) | An unknown relay passes for a local program (now a stated limit, in part) |
 | [210](210-a-forged-issuer.md) | A thief's connection outlasted a rotation |
 | [211](211-honest-callers-refused.md) | A node without tokens refused honest local programs |
 | [214](214-two-doubts-that-failed-open.md) | A provider over plain HTTP, and a token that never expired |
 | [215](215-connections-with-a-token.md) | One token could use up a node's memory with connections |
 | [295](295-a-request-outlived-its-connection.md) | Requests outlived their connections |
-| [297](297-back-to-before-a-rotation.md) | A coordinator that went back to before a rotation was shown no stamp (open) |
+| [297](297-back-to-before-a-rotation.md) | A coordinator that went back to before a rotation was shown no stamp |
 | [376](376-a-hundred-rotations.md) | A branch could not follow a hundred rotations |
 | [405](405-two-handshakes-at-a-rotation.md) | At a rotation, showing the stamp crowded out the renewal on a slow link |
 | [406](406-a-stamp-that-could-not-be-opened.md) | A removed branch got a stamp that a coordinator from before a rotation could not open |
@@ -23,4 +23,4 @@
 | [500](500-a-testimony-silenced-the-witness.md) | A witness that had shown its stamp to an old `coordinator.pem` was silent for a minute |
 | [507](507-showings-took-the-link.md) | Showing a stamp to several outdated coordinators took most of a link |
 | [589](589-an-outdated-list-of-invitations.md) | An outdated coordinator listed old serial numbers |
-| [610](610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number (open) |
+| [610](610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number |

@@ -1,5 +1,7 @@
 # Lines that were lost, and nobody at headquarters knew
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A log that was deleted before it was read, or lines that a left-over `--from-end` skipped, were missing from exact answers with no sign. If the live file was empty when the shipper stopped, not even its own log said so.
 
 **Found by** the readers and outside checks that listed the bugs of `368bc46`.

@@ -1,5 +1,7 @@
 # Logs that were masked, trimmed or cut
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A log whose addresses were masked counted again, and so did one trimmed to its last lines beside a copy. One that was cut, gained lines and was compressed was skipped.
 
 **Found by** the readers and outside checks that listed the bugs of `368bc46`.

@@ -1,5 +1,7 @@
 # Varnish's long URLs, and its Host header
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** Two objects with long URLs were counted under one key that nobody had asked for. The header `Host: shop.example/img` counted `/b.bin` as `shop.example/img/b.bin`.
 
 **Found by** the readers and outside checks that listed the bugs of `368bc46`.

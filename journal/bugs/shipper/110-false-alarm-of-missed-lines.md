@@ -1,5 +1,7 @@
 # A false alarm of missed lines
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** Answers say that the counters are partly counted, and questions without a window give no hit ratio, though no line was lost. `TestRealLogrotate` met it in 196 of 12,960 combinations with one seed.
 
 **Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.

@@ -1,5 +1,7 @@
 # A restore under a new outbox takes a person
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A new disk gets its shipper first, and its backup afterwards. The shipper stops. With `--from-end` it gives up the lines since the backup, though the logs still have them.
 
 **Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.

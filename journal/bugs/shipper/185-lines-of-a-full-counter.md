@@ -1,5 +1,7 @@
 # Lines that a full counter kept out were missing from exact answers
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** Once a key's `bytes_saved` had reached 2^50, the shipper left its lines out. The answer by `requests` was `exact`, with that key 1,000 too low; only `partly_counted` showed it.
 Lines whose sum reached 2^50 within one batch were left out with no sign in answers at all.
 

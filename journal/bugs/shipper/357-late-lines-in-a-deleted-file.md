@@ -1,4 +1,6 @@
-# Late lines in a rotated file can be lost unseen (open)
+# Late lines in a rotated file can be lost unseen
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** The shipper saw a rotation and stopped. The server wrote five more lines to the rotated file. Rotation deleted just that file before the shipper came back, and answers had no sign of the loss.
 

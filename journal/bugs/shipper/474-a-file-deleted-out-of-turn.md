@@ -1,4 +1,6 @@
-# Bug 474: An unread rotated file that is deleted out of turn can leave no sign (open)
+# Bug 474: An unread rotated file that is deleted out of turn can leave no sign
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** The shipper was down over two rotations, and somebody freed room by deleting `access.log.1`. The exact answer lacked the top key.
 

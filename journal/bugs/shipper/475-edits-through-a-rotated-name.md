@@ -1,4 +1,6 @@
-# Bug 475: A part of the live log under a rotated name can count twice (open)
+# Bug 475: A part of the live log under a rotated name can count twice
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** Of 3,000 lines, 5,970 were counted after `cp access.log access.log.20270106; sed -i /secret/d access.log`. After `tail -n 1000 access.log > access.log.tmp` there were 4,000. The shipper doubted neither.
 

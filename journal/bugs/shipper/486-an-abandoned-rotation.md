@@ -1,4 +1,6 @@
-# Bug 486: An abandoned rotation looks like a deleted file (open)
+# Bug 486: An abandoned rotation looks like a deleted file
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** The shipper was down for three nights. On the second, logrotate's `prerotate` script failed, so the files were moved up and the live one stayed. That left a gap in the numbers. Every line was counted, but answers said "partly counted".
 

@@ -1,4 +1,6 @@
-# Bug 550: Lines that are written to a deleted log can be lost unseen (open)
+# Bug 550: Lines that are written to a deleted log can be lost unseen
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** `rm access.log; touch access.log`, or logrotate with `compress` and a `postrotate` that fails. nginx went on writing to the deleted file. After a quiet minute or a restart of the shipper, 500 requests were missing from exact answers.
 

@@ -1,4 +1,6 @@
-# Bug 551: A shipper that waited for its branch missed a deleted file (open)
+# Bug 551: A shipper that waited for its branch missed a deleted file
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** The branch was down, and the shipper ran. The log was rotated, and the next file was deleted with 500 requests in it. The exact answer lacked them.
 

@@ -1,4 +1,6 @@
-# Bug 553: An early copy of the log can hide a later truncation (open)
+# Bug 553: An early copy of the log can hide a later truncation
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** logrotate made a `copy`. The shipper was then stopped, or waited for its branch. After 500 more requests somebody emptied the log, and the exact answer lacked them.
 

@@ -1,4 +1,6 @@
-# Bug 580: Equal requests on both sides of a rotation were lost (open)
+# Bug 580: Equal requests on both sides of a rotation were lost
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** nginx's log was empty. One client sent the same request 250 times in a second, and logrotate ran after the first 100. The exact answer had 150 of them, and the wrong top key. Nothing had failed.
 

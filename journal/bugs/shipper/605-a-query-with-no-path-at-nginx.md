@@ -1,4 +1,6 @@
-# Bug 605: A whole URL with no path and a slash in its query gets another key at nginx (open)
+# Bug 605: A whole URL with no path and a slash in its query gets another key at nginx
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** `GET http://shop.example?next=/cart` counted as `shop.example%3Fnext=/cart` at nginx, and as `shop.example/?next=/cart` at Squid. The exact total of the second was short.
 

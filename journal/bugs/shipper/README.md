@@ -2,19 +2,19 @@
 
 | Bug | Subject |
 | --- | --- |
-| [16](016-lines-lost-unseen.md) | Lines that were lost, and nobody at headquarters knew (open) |
+| [16](016-lines-lost-unseen.md) | Lines that were lost, and nobody at headquarters knew |
 | [31](031-new-outbox-then-restore.md) | A new outbox, and then a restore |
 | [32](032-power-cut-undoes-truncation.md) | A power cut that undoes a truncation |
-| [33](033-edited-logs.md) | Logs that were masked, trimmed or cut (open) |
-| [34](034-varnish-keys.md) | Varnish's long URLs, and its Host header (open) |
+| [33](033-edited-logs.md) | Logs that were masked, trimmed or cut |
+| [34](034-varnish-keys.md) | Varnish's long URLs, and its Host header |
 | [35](035-trailing-dash.md) | A dash that was not a cache status |
 | [44](044-visitor-through-a-cache.md) | A cache's visitors had every right at the branch |
 | [63](063-half-made-outbox.md) | A half-made outbox |
 | [81](081-tput-on-long-keys.md) | TPUT on long keys called a healthy branch unreachable |
 | [86](086-unfed-unnoticed.md) | A branch that was not fed, and did not say so |
-| [110](110-false-alarm-of-missed-lines.md) | A false alarm of missed lines (open) |
-| [111](111-restore-under-a-new-outbox.md) | A restore under a new outbox takes a person (open) |
-| [185](185-lines-of-a-full-counter.md) | Lines that a full counter kept out were missing from exact answers (open) |
+| [110](110-false-alarm-of-missed-lines.md) | A false alarm of missed lines |
+| [111](111-restore-under-a-new-outbox.md) | A restore under a new outbox takes a person |
+| [185](185-lines-of-a-full-counter.md) | Lines that a full counter kept out were missing from exact answers |
 | [206](206-long-urls-uncounted.md) | Long URLs were missing from totals |
 | [300](300-header-as-a-witness.md) | A copy of only a header stopped being a witness |
 | [350](350-squid-joins-records.md) | A long URL at Squid hid the next request |
@@ -23,7 +23,7 @@
 | [353](353-a-neighbours-rotated-files.md) | A neighbouring log's rotated files counted twice |
 | [354](354-two-copies-within-a-minute.md) | Two copytruncates within a minute lost a file unseen |
 | [355](355-json-merged-keys.md) | A JSON log gave different objects one key |
-| [357](357-late-lines-in-a-deleted-file.md) | Late lines in a rotated file can be lost unseen (open) |
+| [357](357-late-lines-in-a-deleted-file.md) | Late lines in a rotated file can be lost unseen |
 | [360](360-noise-as-a-witness.md) | A shredded file's noise passed for the newest stretch |
 | [380](380-a-monitor-looked-like-an-edit.md) | After an outage, a monitor's requests looked like an edited log |
 | [381](381-after-a-bookmark.md) | After a bookmark, lines could count twice or be left out |
@@ -41,8 +41,8 @@
 | [471](471-a-torn-squid-record.md) | A Squid record that a full disk had torn made up a key and hid the next |
 | [472](472-an-unreadable-log-rotated-away.md) | A log that the shipper could not read was rotated away with no sign |
 | [473](473-a-counter-without-its-field.md) | A line without a custom counter's field counted as 0 |
-| [474](474-a-file-deleted-out-of-turn.md) | An unread rotated file that is deleted out of turn can leave no sign (open) |
-| [475](475-edits-through-a-rotated-name.md) | A part of the live log under a rotated name can count twice (open) |
+| [474](474-a-file-deleted-out-of-turn.md) | An unread rotated file that is deleted out of turn can leave no sign |
+| [475](475-edits-through-a-rotated-name.md) | A part of the live log under a rotated name can count twice |
 | [476](476-unfit-lines-with-no-live-file.md) | Lines that did not fit were never admitted where the log has no live file |
 | [477](477-dated-files-outran-a-shipper.md) | Dated files with no live one could outrun a shipper with no sign |
 | [478](478-a-folder-that-cannot-be-listed.md) | A folder that the shipper could not list passed for an empty one |
@@ -51,21 +51,21 @@
 | [482](482-a-replaced-shipper-tried-again.md) | A shipper that has been replaced can still add one batch |
 | [484](484-a-ring-of-files.md) | A ring of reused files outran the shipper with no sign |
 | [485](485-a-record-forged-in-cut-headers.md) | A visitor's long header made Squid's counters partly counted |
-| [486](486-an-abandoned-rotation.md) | An abandoned rotation looks like a deleted file (open) |
+| [486](486-an-abandoned-rotation.md) | An abandoned rotation looks like a deleted file |
 | [514](514-an-alert-missed-a-loss-at-a-start.md) | `TreetopLogLinesLost` missed a loss that was found at a start |
 | [518](518-a-failed-check-made-a-batch-old.md) | A failed check took `Treetop-New-Batch` from a batch |
-| [550](550-writes-to-a-deleted-log.md) | Lines that are written to a deleted log can be lost unseen (open) |
-| [551](551-a-file-deleted-while-the-shipper-waits.md) | A shipper that waited for its branch missed a deleted file (open) |
+| [550](550-writes-to-a-deleted-log.md) | Lines that are written to a deleted log can be lost unseen |
+| [551](551-a-file-deleted-while-the-shipper-waits.md) | A shipper that waited for its branch missed a deleted file |
 | [552](552-a-torn-record-of-nginx-or-varnish.md) | A torn record of nginx or Varnish hid the next |
-| [553](553-an-early-copy-hid-a-truncation.md) | An early copy of the log can hide a later truncation (open) |
+| [553](553-an-early-copy-hid-a-truncation.md) | An early copy of the log can hide a later truncation |
 | [554](554-a-bookmark-ahead-of-the-backlog.md) | A bookmark was ahead of the files that waited to be read |
 | [573](573-odd-protocols-and-dashes.md) | An odd protocol became part of a key, and a dash passed for a status |
-| [580](580-equal-requests-around-a-rotation.md) | Equal requests on both sides of a rotation were lost (open) |
+| [580](580-equal-requests-around-a-rotation.md) | Equal requests on both sides of a rotation were lost |
 | [581](581-a-rotated-log-put-back.md) | A rotated log that was put back under the live name counted twice |
 | [582](582-a-log-emptied-while-the-shipper-waits.md) | A log that was emptied while the shipper waited was lost unseen |
 | [583](583-a-gap-above-a-free-first-number.md) | A missing number was not admitted if the first one was free |
 | [584](584-a-wait-with-no-count-of-files.md) | A waiting shipper missed a deleted file after a restart, or under `copytruncate` |
-| [605](605-a-query-with-no-path-at-nginx.md) | A whole URL with no path and a slash in its query gets another key at nginx (open) |
+| [605](605-a-query-with-no-path-at-nginx.md) | A whole URL with no path and a slash in its query gets another key at nginx |
 | [606](606-a-copied-folder-with-twins.md) | A log with a twin counted twice after its folder was copied |
 | [607](607-every-empty-file-was-kept-open.md) | The shipper kept every empty rotated file open |
 | [608](608-a-bookmark-that-fits-both-twins.md) | Twins counted twice after a restore under a new outbox |

@@ -1,5 +1,7 @@
 # Bug 20: a disk that was known to be old counted too soon
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A branch lost batches that no coordinator had seen. One producer's gap showed that, and after its replay the branch counted, although another producer had not called yet.
 A gap that came after a duplicate showed nothing at all. And `max_age` served an answer from a snapshot of a branch that had since been found behind.
 

@@ -1,5 +1,7 @@
 # Bug 29: a paused machine that rebooted counted batches in an earlier hour
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A virtual machine was paused for three hours, took a batch at noon, and rebooted before any correction. An exact answer had that batch at nine.
 
 **Found by** the readers and outside checks that listed the bugs of `368bc46`.

@@ -1,5 +1,7 @@
 # Bug 105: after a revert with memory, a plain producer's gap passes for its mistake
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it shows.** A machine is reverted with its memory, and loses batches that no coordinator saw. A producer that does not send `Treetop-Numbering` gets 409, but the branch does not count itself behind.
 If the producer replays, totals are right again, but those batches count in the window of their replay.
 

@@ -1,5 +1,7 @@
 # Bug 106: a batch that differed only in a later counter passed for a replay
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A branch loses a batch. Another comes under its number with the same keys, `requests` and `bytes_saved`, but other `misses`. The debt counted as paid.
 
 **Cause.** [Histories](../../../docs/disks.md#lineages) were compared by the first two counters. One digest of all would not do, since a shipper replays with the counters that the branch has by then.

@@ -1,5 +1,7 @@
 # Bug 294: batches from before an upgrade are compared by number only
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A disk had taken batches under `368bc46`. It went missing, the loss was accepted, and new batches took the same numbers. When the disk came back it was counted as whole, without them.
 
 **Found by** the tester of the operator's tools, with a fuzzer of its own.

@@ -1,5 +1,7 @@
 # Bug 296: a second loss that ended at the same number passed for the first
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** The loss of a batch 2 was accepted, and a backup was made. The producer sent a new batch 2, and the backup was restored. Its batch 3 got 409, but the branch was counted, and an exact answer lacked that batch.
 
 **Found by** the tester of the fix of [bug 371](371-a-repeated-batch-excused-a-gap.md).

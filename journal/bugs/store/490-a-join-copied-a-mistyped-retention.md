@@ -1,5 +1,7 @@
 # Bug 490: a new machine forgets by a mistyped retention that it has from its join
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A branch's machine was replaced while the coordinator ran with a retention of 5 hours for 840. The restored branch forgot its history within seconds, and the nightly backup replaced the only copy.
 
 **Found by** the tester of the operator's tools.

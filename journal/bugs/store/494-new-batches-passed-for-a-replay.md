@@ -1,5 +1,7 @@
 # Bug 494: new batches with the contents of lost ones pass for their replay
 
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
+
 **How it showed.** A job added 1 to one key at each run. After five runs its machine went back to a snapshot from after two, and it ran three more times before the link was up. The answer was exact, with 5 for 8.
 
 **Found by** the tester of the clients.

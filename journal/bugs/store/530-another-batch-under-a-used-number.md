@@ -1,4 +1,6 @@
-# Bug 530: another batch under a used number gets 200 and is dropped (open)
+# Bug 530: another batch under a used number gets 200 and is dropped
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** In 4 of 39 random runs an old disk had one batch under a number, and its producer sent another under it. The branch answered 200 and dropped it.
 If no coordinator has seen the disk that took the producer's batch, exact answers then lack it. This is what remained of [bug 19](019-lost-numbers-used-again.md).

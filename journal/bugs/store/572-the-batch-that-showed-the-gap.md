@@ -1,4 +1,6 @@
-# Bug 572: the batch that showed a gap was not waited for (open)
+# Bug 572: the batch that showed a gap was not waited for
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it showed.** A branch and its shipper died together, and the backup was restored. The shipper opened with its newest batch, which the lost disk had acknowledged.
 Once the batches before it were back, exact answers lacked that one, as a rule for one request. If the producer paused just then, the batch later counted in the wrong window.

@@ -1,4 +1,6 @@
-# Bug 612: a stale note on a former machine undoes an accepted loss (open)
+# Bug 612: a stale note on a former machine undoes an accepted loss
+
+This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
 **How it shows.** A branch loses its data on machine A, is restored on B, and the loss is accepted. Later a backup of B is restored on A. The branch owes the written-off batches again, and loses the windows of its time on B. No answer is wrong.
 

@@ -11,7 +11,7 @@
 | [14](014-a-folder-taken-from-its-branch.md) | Two branches wrote to one folder |
 | [15](015-other-peoples-files.md) | The store took other files for its own |
 | [19](019-lost-numbers-used-again.md) | New batches under lost numbers hid a loss |
-| [20](020-an-old-disk-counted-too-soon.md) | A disk that was known to be old counted too soon (open) |
+| [20](020-an-old-disk-counted-too-soon.md) | A disk that was known to be old counted too soon |
 | [22](022-anonymous-batches-hidden.md) | An old disk hid anonymous batches |
 | [23](023-a-producer-after-the-backup.md) | A restored branch counted without a producer that began after the backup |
 | [24](024-a-forgetful-producer.md) | A producer that had forgotten its number vouched for a restored branch |
@@ -19,7 +19,7 @@
 | [26](026-reverted-with-memory.md) | A machine that was reverted with its memory hid its loss |
 | [27](027-windows-over-a-loss.md) | Windows over a loss were exact and false |
 | [28](028-a-replay-without-a-gap.md) | A replay that showed no gap moved batches to another window |
-| [29](029-a-pause-and-a-reboot.md) | A paused machine that rebooted counted batches in an earlier hour (open) |
+| [29](029-a-pause-and-a-reboot.md) | A paused machine that rebooted counted batches in an earlier hour |
 | [30](030-torn-at-a-block-end.md) | A write torn at the end of a log block lost one entry and kept the next |
 | [36](036-one-update-vouched-for-all.md) | One update vouched for the counters of a whole batch |
 | [48](048-a-thief-erased-a-branch.md) | A thief of the coordinators' identity could erase a branch, or shut it out |
@@ -30,8 +30,8 @@
 | [65](065-too-many-producers.md) | Too many producers put a branch out of every answer |
 | [79](079-a-busy-branch-dropped-a-pin.md) | A busy branch dropped a long question's snapshot |
 | [87](087-what-verify-missed.md) | `verify` passed a damaged `generation`, and failed on a read-only disk |
-| [105](105-a-gap-after-a-revert.md) | After a revert with memory, a plain producer's gap passes for its mistake (open) |
-| [106](106-a-replay-with-other-misses.md) | A batch that differed only in a later counter passed for a replay (open) |
+| [105](105-a-gap-after-a-revert.md) | After a revert with memory, a plain producer's gap passes for its mistake |
+| [106](106-a-replay-with-other-misses.md) | A batch that differed only in a later counter passed for a replay |
 | [150](150-half-closed-sender.md) | A batch that applied was reported as cancelled |
 | [158](158-kept-since-in-a-pause.md) | `kept_since` was too early during a pause |
 | [159](159-a-damaged-key-stops-backups.md) | A damaged key stopped backups |
@@ -43,26 +43,26 @@
 | [192](192-not-fed-was-overtaken.md) | A kept answer lost its `not_fed` |
 | [205](205-a-stand-in-hid-a-loss.md) | An empty stand-in hid a loss |
 | [212](212-a-planted-link.md) | Root's backup followed another user's link |
-| [294](294-batches-without-digests.md) | Batches from before an upgrade are compared by number only (open) |
-| [296](296-a-second-loss-at-the-same-number.md) | A second loss that ended at the same number passed for the first (open) |
+| [294](294-batches-without-digests.md) | Batches from before an upgrade are compared by number only |
+| [296](296-a-second-loss-at-the-same-number.md) | A second loss that ended at the same number passed for the first |
 | [340](340-a-backup-and-a-stale-file.md) | A backup of `fleet.db` made a stale roster file pass for an edit |
 | [359](359-a-refused-stand-in.md) | A refused stand-in recorded its loss |
 | [371](371-a-repeated-batch-excused-a-gap.md) | After an accepted loss, a repeated batch hid a gap |
 | [374](374-an-old-branchs-overflow.md) | The overflow of a branch of `789d2df` became exact, and was a row |
 | [383](383-a-copy-on-a-full-disk.md) | A copied folder did not start on a full disk |
 | [384](384-no-digest-is-not-zero.md) | A faithful replay needed `accept-loss` if `789d2df` had taken some batches |
-| [490](490-a-join-copied-a-mistyped-retention.md) | A new machine forgets by a mistyped retention that it has from its join (open) |
+| [490](490-a-join-copied-a-mistyped-retention.md) | A new machine forgets by a mistyped retention that it has from its join |
 | [491](491-stand-ins-replaced-the-good-backup.md) | A backup with stand-ins replaced the one that could mend them |
 | [492](492-a-mistyped-counter-stayed.md) | A mistyped new counter shut a branch out for good |
 | [493](493-restore-advised-a-gapless-replay.md) | `restore` told producers to replay in the way that makes a branch count too soon |
-| [494](494-new-batches-passed-for-a-replay.md) | New batches with the contents of lost ones pass for their replay (open) |
+| [494](494-new-batches-passed-for-a-replay.md) | New batches with the contents of lost ones pass for their replay |
 | [495](495-a-restart-found-the-same-copy.md) | A restart undid the acceptance of a copy that had started on a full disk |
 | [496](496-a-counter-out-of-place.md) | A counter in the wrong place shut a folder out for good |
 | [497](497-a-restored-folder-kept-a-shorter-retention.md) | A restored folder kept a shorter retention for the fleet's |
-| [530](530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped (open) |
+| [530](530-another-batch-under-a-used-number.md) | Another batch under a used number gets 200 and is dropped |
 | [570](570-batches-of-an-interim-disk.md) | The Go client dropped the batches of an interim disk |
 | [571](571-another-disk-in-mid-replay.md) | A disk that came in mid-replay never saw the newest batch |
-| [572](572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for (open) |
-| [612](612-a-stale-note-on-a-former-machine.md) | A stale note on a former machine undoes an accepted loss (open) |
+| [572](572-the-batch-that-showed-the-gap.md) | The batch that showed a gap was not waited for |
+| [612](612-a-stale-note-on-a-former-machine.md) | A stale note on a former machine undoes an accepted loss |
 | [673](673-an-inherited-counter.md) | What a slot had inherited counted against its next key |
 | [674](674-a-backup-of-a-shipped-branch.md) | A backup's log was misread if a shipper had written to it |
