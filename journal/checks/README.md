@@ -58,6 +58,7 @@
 | [384](384-breaking-the-shipper.md) | Packages, rotations and damage on real caches: a refused reload, a move taken back, a deleted spool and late writers. | |
 | [385](385-breaking-the-repair.md) | Lost, old and restored disks on real processes: a note that proved too much or too little, and repairs that never ended. | |
 | [386](386-a-newcomer-reads-the-manual.md) | The manual's recipes on a small fleet, and what the pages lacked. | |
+| [831](831-a-shorter-manual.md) | A second newcomer follows the manual, and cuts what it said twice. | |
 | [391](391-the-changelog-to-bae4d86b.md) | Every change from `dc36fe0` to `bae4d86b`, with its upgrade step. | |
 | [392](392-the-promises-at-bae4d86b.md) | The twelve checks in one table, and the evidence for each promise. | |
 | [393](393-the-known-issues-at-bae4d86b.md) | The 62 bugs that were open then, in full. | |
