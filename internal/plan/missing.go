@@ -14,10 +14,18 @@ const mostOutlined = 128
 func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
 	reports := []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)}
+	allowed := false // any that is newer than an allowed one is allowed too
 	for _, r := range reports {
-		if q.admits(b, r) && m.Record.Allows(&r.Source, m.Forgotten) && q.prefers(r, best) {
+		if !q.admits(b, r) {
+			continue
+		}
+		allowed = allowed || m.Record.Allows(&r.Source, m.Forgotten)
+		if q.prefers(r, best) {
 			best = r
 		}
+	}
+	if !allowed {
+		best = nil
 	}
 	if m.Record == nil {
 		return best
