@@ -191,9 +191,6 @@ func (s *Scheduler) newTag() uint32 { return 1<<27 | s.random.Uint32()>>5 }
 // Advance does what is due, and returns all that has been decided since it was last called.
 func (s *Scheduler) Advance(now time.Time) Actions {
 	s.noticeStall(now)
-	if now.Sub(s.stretched).Abs() > 2*portBurst {
-		s.measureStretch(now)
-	}
 	s.noteTrouble(now)
 	s.startUpkeep(now)
 	s.wake = s.next
@@ -202,9 +199,6 @@ func (s *Scheduler) Advance(now time.Time) Actions {
 	s.startJobs(now)
 	s.sendCalls(now)
 	s.planRounds(now)
-	if s.usualStretch > pressedStretch {
-		s.wakeBy(now.Add(reviewEvery)) // to see the cores come free
-	}
 	out := s.out
 	s.out, out.Wake = Actions{}, s.wake
 	return out

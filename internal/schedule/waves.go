@@ -52,7 +52,7 @@ type waves struct {
 	calm time.Time
 }
 
-// measureStretch is called before each burst of calls, and between them. Calls that wait for a core can no longer share, so a burst is followed by
+// measureStretch is called before each burst of calls. Calls that wait for a core can no longer share, so a burst is followed by
 // a pause as long as that wait, and the reads wait here instead. The limit keeps a flood at the port from stopping them.
 func (s *Scheduler) measureStretch(now time.Time) {
 	s.stretch = 1

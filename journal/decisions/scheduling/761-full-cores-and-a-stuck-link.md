@@ -32,11 +32,12 @@ So we paced calls by the processor time that they had really taken (`f32da1a7`).
 Each of these alone moved the p99 by under a tenth, and was not kept: a quarter of the watches, holding first-time reads for a headway, half the longest headway, and starting jobs at 3 or 8 s of backlog.
 Calls are a third of the work there, and no rule saved a fifth of them.
 
-Two small changes were kept. A late wake counts towards the pauses, which the simulation cannot show. The wait for a core is sampled between calls too (6.7 to 6.0 s, on six seeds).
+A late wake now counts towards the pauses, which the simulation cannot show. `f86e77f5` sampled the wait for a core between calls too (6.7 to 6.0 s, on six seeds).
 Reading a view once in a headway, in place of two, gained nothing. A later run of the whole fleet had questions on one region queue for 10 to 20 s behind work for the cores, so those now pass it. Only a test shows that gain.
 
 A fifth of the stretch looked a little better in the simulation. Two runs on the stand-ins had a p99 of 21 and 23 s with it, against 4.4 s in one without. The host was a third slower in those two, so that proves little. It was not kept.
-A fourth run, with the usual stretch and the new sampling, also had 23 s while a tenth of its time was stolen. So the stand-ins have not cleared that sampling.
+A fourth run, with the usual stretch and the new sampling, also had 23 s while a tenth of its time was stolen. A last pair had a median of 3.7 s and a p99 of 15.9 with the sampling, and 1.9 and 14.5 without, while 12 and 7% were stolen.
+Noise could explain all of that, but no real run has favoured the sampling, so it was removed.
 
 ## One link stopped the queue
 
