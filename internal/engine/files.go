@@ -37,9 +37,14 @@ func (e *Engine) newChecksum(counters []string) *xxh3.Hasher {
 func (e *Engine) saveFiles(stopping bool) {
 	var files []schedule.File
 	e.locked(func(now time.Time) { files = e.scheduler.Unsaved(now, stopping) })
-	for _, file := range files {
-		if err := e.save(file); err != nil {
-			e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
+	for _, next := range files {
+		// The heads bound a window only on top of recent records, so on a slow disk those do not wait for all the views.
+		var records []schedule.File
+		e.locked(func(now time.Time) { records = e.scheduler.UnsavedRecords(now, false) })
+		for _, file := range append([]schedule.File{next}, records...) {
+			if err := e.save(file); err != nil {
+				e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
+			}
 		}
 	}
 }

@@ -141,7 +141,7 @@ func TestNoQuestionGoesBackToAnOlderSnapshot(t *testing.T) {
 				story = append(story, "wait")
 				w.run(time.Duration(dice.IntN(150)) * time.Second)
 				if seed%4 < 2 { // nothing waits for that save, so a kill may come first
-					d.write(w.unsavedRecords(w.now, false))
+					d.write(w.UnsavedRecords(w.now, false))
 				}
 			}
 		}

@@ -80,7 +80,7 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 	for _, key := range s.forgotten {
 		files = append(files, File{Name: key.name()})
 	}
-	s.forgotten, files = nil, append(files, s.unsavedRecords(now, stopping)...)
+	s.forgotten, files = nil, append(files, s.UnsavedRecords(now, stopping)...)
 	add := func(h header, write func(io.Writer) error) { files = append(files, s.file(h, write)) }
 	views := maps.Values(s.all)
 	// A stop may be cut short, so the views that are worth most go first.
