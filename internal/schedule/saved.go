@@ -74,13 +74,14 @@ func (s *Scheduler) file(h header, write func(io.Writer) error) File {
 	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
 }
 
-// Unsaved returns the files that are due. If the process is stopping, so is whatever has
+// Unsaved returns the files that are due, the records first. If the process is stopping, so is whatever has
 // a branch's newest report, since the next process would otherwise have only looser bounds.
 func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
+	files = s.UnsavedRecords(now, stopping)
 	for _, key := range s.forgotten {
 		files = append(files, File{Name: key.name()})
 	}
-	s.forgotten, files = nil, append(files, s.UnsavedRecords(now, stopping)...)
+	s.forgotten = nil
 	add := func(h header, write func(io.Writer) error) { files = append(files, s.file(h, write)) }
 	views := maps.Values(s.all)
 	// A stop may be cut short, so the views that are worth most go first.

@@ -32,7 +32,7 @@ Having plans yield by hand would need a call in every long loop, and would not f
 
 ## What it gains, and costs
 
-| The whole fleet, familiar small questions, medians in s | `e7ab563a` | `169161f5`, with many other changes |
+| The whole fleet, familiar questions, medians in s | `e7ab563a` | `169161f5`, with many other changes |
 | --- | --- | --- |
 | from the last reply to the verdict | 0.14 to 0.37, by class | 0.08 |
 | outside the engine | 0.17 to 0.31 | 0.11 |
