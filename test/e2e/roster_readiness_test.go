@@ -75,7 +75,8 @@ func TestALoneCoordinatorThatCannotWriteFailsNoQuestion(t *testing.T) {
 	b.send("p", 1, "/a", 1)
 	c.wantReply("GET", "/v1/top?wait=1m", "", 200, "/a")
 	c.wantUnverified("")
-	r.wipe("coordinator0/" + roster.FileName + ".new")
+	// It goes in one step, since the coordinator puts its own file in place of an empty one.
+	r.check(os.Rename(r.path("coordinator0/"+roster.FileName+".new"), r.path("obstacle")))
 	c.awaitTop("", "exact /a=1")
 }
 
