@@ -13,7 +13,7 @@ All recipes worked as written.
 ## What was cut
 
 Upgrade steps now stand only in the changelog. Tables and lists that repeated a comment, the OpenAPI document or a metric's help gave way to a link.
-Those were the judge's rules, the roster's status codes, how a `clock` event moves times, the bound on rises, and the checks at the border.
+Those were the judge's rules, the roster's status codes, how a `clock` event moves times, the bound on rises, the constants of the queue, and the checks at the border.
 
 ## What one branch can cost
 
