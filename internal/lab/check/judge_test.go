@@ -129,6 +129,10 @@ func TestJudge(t *testing.T) {
 		delete(x.Answer.Snapshots, "b0")
 		x.Answer.UnlistedUpper, s.Exchanges = nil, append(s.Exchanges, x)
 	}
+	unboundedUntil := func(s story, end float64) {
+		unboundedSince(s, 10)
+		until(s.Exchanges[len(s.Exchanges)-1], at(end))
+	}
 	cutUntil := func(s story, end float64) {
 		s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: cutBoth, Began: at(16), Struck: at(16), Lifted: at(end), Ended: at(end)})
 	}
@@ -262,6 +266,9 @@ func TestJudge(t *testing.T) {
 		{"a branch is unbounded in a window in which it was counted", WindowBounded, func(s story) { unboundedSince(s, 10) }},
 		{"a branch is unbounded in a window while it stays cut off", WindowBounded, func(s story) { unboundedSince(s, 10); cutUntil(s, 19.5) }},
 		{"a branch is unbounded in a window after a cut has held its requests", WindowBounded, func(s story) { unboundedSince(s, 10); cutUntil(s, 17.9) }},
+		{"a branch is unbounded in a window whose end only a held request has passed", "", func(s story) { unboundedUntil(s, 16); cutUntil(s, 17.9) }},
+		{"a branch is unbounded in a window that has ended while it is cut off", WindowBounded, func(s story) { unboundedUntil(s, 16); cutUntil(s, 19.5) }},
+		{"a branch is unbounded in a window whose end was confirmed before a cut", WindowBounded, func(s story) { unboundedUntil(s, 12); cutUntil(s, 17.9) }},
 		{"a branch is unbounded in a window that began after it left", "", func(s story) { unboundedSince(s, 16) }},
 		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
 		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},

@@ -203,6 +203,12 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 		if !j.isKept(since, x.Received) || !until.IsZero() && !j.isKept(until, x.Received) {
 			continue
 		}
+		confirmsEnd := func(w *reading) bool {
+			return w.Coordinator == x.Coordinator && w.Received.Before(x.oldest()) && w.oldest().After(until)
+		}
+		if !until.IsZero() && until.Before(x.Received) && !slices.ContainsFunc(witnesses, confirmsEnd) && j.askedLate(branch, readings, x, until) {
+			continue
+		}
 		// A loss or a doubted clock takes the bounds away, and may be noticed long after its fault.
 		// So a branch that has had either is held only to a window for which it has answered since.
 		upset := func(from time.Time) bool {
@@ -221,6 +227,21 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 			}
 		}
 	}
+}
+
+// askedLate reports whether, between a time and an answer, the branch may have replied to a request that had taken longer than clocks may differ.
+// It has then been heard beyond that time, without confirming it as an edge. A branch that stays cut off or paused replies to nothing.
+func (j *judge) askedLate(branch int, readings []*reading, x *Exchange, from time.Time) bool {
+	between := func(t time.Time) bool { return t.After(from) && t.Before(x.Received) }
+	lifted := func(f *Fault) bool {
+		return slices.Contains([]Kind{cutBoth, cutUp, cutDown, pause}, f.Kind) && between(f.Lifted)
+	}
+	late := func(r *reading) bool {
+		return r.Coordinator == x.Coordinator && !r.missing && between(r.TakenAt) && r.TakenAt.Sub(r.Sent) > window.ClockTolerance(j.Hour)
+	}
+	own := node{branchPart, branch}
+	return j.troubled(own, from, x.Received, slow, throttle, lossy, congest, hangDisk) || slices.ContainsFunc(j.faults[own], lifted) ||
+		slices.ContainsFunc(j.faults[node{coordinatorPart, x.Coordinator}], lifted) || slices.ContainsFunc(readings, late)
 }
 
 // settleTime is how long after an answer its coordinator may take to file the reports.
