@@ -37,18 +37,10 @@ func (e *Engine) newChecksum(counters []string) *xxh3.Hasher {
 func (e *Engine) saveFiles(stopping bool) {
 	var files []schedule.File
 	e.locked(func(now time.Time) { files = e.scheduler.Unsaved(now, stopping) })
-	save := func(files ...schedule.File) {
-		for _, file := range files {
-			if err := e.save(file); err != nil {
-				e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
-			}
-		}
-	}
 	for _, file := range files {
-		save(file)
-		var records []schedule.File
-		e.locked(func(now time.Time) { records = e.scheduler.UnsavedRecords(now, false) })
-		save(records...)
+		if err := e.save(file); err != nil {
+			e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
+		}
 	}
 }
 

@@ -69,10 +69,6 @@ func TestASavedViewIsDroppedIfDamagedOrFromAnotherFleet(t *testing.T) {
 
 // answerFromNothing has a question answered by branches that have no items.
 func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Question, names ...string) {
-	answerWithRecap(s, now, q, nil, names...)
-}
-
-func answerWithRecap(s *schedule.Scheduler, now time.Time, q *schedule.Question, recap *wire.Recap, names ...string) {
 	fleet := schedule.Fleet{Roster: &answer.Roster{}}
 	for _, name := range names {
 		fleet.Roster.Entries = append(fleet.Roster.Entries, answer.Entry{Name: name})
@@ -90,7 +86,6 @@ func answerWithRecap(s *schedule.Scheduler, now time.Time, q *schedule.Question,
 			var parts []schedule.Part
 			for i, read := range c.Reads.Reads {
 				_ = report.NewReporter(item.Secret{}, report.PageBytes).Answer(reporttest.Table{}, read.Ask, func(tell *wire.Tell) error {
-					tell.Recap = recap
 					parts = append(parts, c.Read(i, report.Page{Branch: names[c.Place], Read: read, Snapshot: report.Snapshot{Epoch: 1}, Asked: now, Tell: tell}, 0))
 					return nil
 				})
@@ -116,25 +111,5 @@ func TestAStandingViewIsSavedSoonWhenItGainsABranch(t *testing.T) {
 		if due := slices.ContainsFunc(s.Unsaved(now, false), isView); due != step.due {
 			t.Errorf("after question %d, of %v: the view is due: %t", i, step.names, due)
 		}
-	}
-}
-
-// On a slow disk one pass over the views can outlast the edges that the heads have.
-func TestRecordsDoNotWaitForAPassOverTheViews(t *testing.T) {
-	e, now := started(t, t.TempDir()), time.Now()
-	for _, prefix := range []string{"/a", "/b", "/c"} {
-		answerFromNothing(e.scheduler, now, &schedule.Question{K: 1, Selection: item.Selection{Prefix: prefix}}, "a")
-	}
-	var ofRecords []bool
-	e.syncFile = func(f *os.File) error {
-		if ofRecords == nil {
-			answerWithRecap(e.scheduler, now, &schedule.Question{K: 1}, &wire.Recap{Step: now.Unix() / 300 * 300, Edges: []int64{1, 0, 0, 0, 0}}, "a")
-		}
-		ofRecords = append(ofRecords, strings.HasPrefix(filepath.Base(f.Name()), ".records"))
-		return nil
-	}
-	e.saveFiles(false)
-	if !slices.Equal(ofRecords, []bool{false, true, false, false}) {
-		t.Errorf("these of the files were the records: %v", ofRecords)
 	}
 }

@@ -166,9 +166,8 @@ func (s *Scheduler) allRecords() []*outline.Record {
 	return all
 }
 
-// UnsavedRecords returns their file as often as that of the view of all keys, and twice in a step at least. Unsaved
-// has it too. But a head has only the newest edges, so this file must not wait until all of those have been written.
-func (s *Scheduler) UnsavedRecords(now time.Time, stopping bool) []File {
+// unsavedRecords returns their file as often as that of the view of all keys, and twice in a step at least.
+func (s *Scheduler) unsavedRecords(now time.Time, stopping bool) []File {
 	if !s.recordsChanged || !stopping && now.Sub(s.recordsSaved) < min(saveEvery+savePerBranch*time.Duration(len(s.branches)), s.stepTime()/2) {
 		return nil
 	}

@@ -77,11 +77,10 @@ func (s *Scheduler) file(h header, write func(io.Writer) error) File {
 // Unsaved returns the files that are due. If the process is stopping, so is whatever has
 // a branch's newest report, since the next process would otherwise have only looser bounds.
 func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
-	files = s.UnsavedRecords(now, stopping) // first, or it could replace a newer one
 	for _, key := range s.forgotten {
 		files = append(files, File{Name: key.name()})
 	}
-	s.forgotten = nil
+	s.forgotten, files = nil, append(files, s.unsavedRecords(now, stopping)...)
 	add := func(h header, write func(io.Writer) error) { files = append(files, s.file(h, write)) }
 	views := maps.Values(s.all)
 	// A stop may be cut short, so the views that are worth most go first.
