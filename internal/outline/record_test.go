@@ -405,6 +405,27 @@ func TestALateRequestTakesNoConfirmedEdgeAway(t *testing.T) {
 	}
 }
 
+// The late recap has just the edges that the branch knows the record to have. But that has gained more since.
+func TestALateRecapBuildsOnNoEarlierOne(t *testing.T) {
+	t.Parallel()
+	l := newLife(t, 1)
+	l.fetchAll(8)
+	l.exchange(Want{})
+	l.exchange(Want{})
+	known := l.millis / 1000
+	l.millis += 8000
+	l.read(Want{})
+	l.doubtsFrom = known + 1
+	l.read(Want{})
+	l.deliver(0)
+	l.deliver(0)
+	for time := int64(firstSecond + 1); time <= l.millis/1000; time++ {
+		if l.bound(item.Selection{Since: time}, Point{}) == nil {
+			t.Errorf("step %d is unbounded", time-firstSecond)
+		}
+	}
+}
+
 func TestFewRepliesCarryARecap(t *testing.T) {
 	t.Parallel()
 	l := newLife(t, 1)

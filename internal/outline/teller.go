@@ -77,7 +77,8 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	if len(r.Doubted) > 0 {
 		m.Doubted = tellEdges(times, r.Doubted)
 	}
-	if !ask.GetWhole() && followsFrom(t.knownEdges, m, r.Edges, hour) {
+	// The record may have some of the doubted edges, and would then complete it wrongly.
+	if !ask.GetWhole() && m.Doubted == nil && followsFrom(t.knownEdges, m, r.Edges, hour) {
 		m.Edges = m.Edges[:min(recentEdges, len(times))]
 	}
 	for _, roof := range r.Roofs {
