@@ -35,6 +35,10 @@ type header struct {
 	Taken bool `json:"taken,omitzero"`
 	// Reserved is where the allocated room ends. It is 0 before the first reserve.
 	Reserved int64 `json:"reserved"`
+	// Synced is where the lines end that a Keeper has read and synced: Synced <= the spool's end.
+	// Those that it found torn, and that are not freed, lie between the two offsets of Torn.
+	Synced int64    `json:"synced,omitzero"`
+	Torn   [2]int64 `json:"torn,omitzero"`
 
 	// Losses counts the times that lines may have failed to reach the file. The last was found at
 	// the Unix time LostAt.

@@ -61,6 +61,7 @@ const (
 	LoggerLostPlace Cause = "place"
 	Removed         Cause = "removed"
 	MoveUnproven    Cause = "move"
+	Shortened       Cause = "short"
 )
 
 func (c Cause) String() string {
@@ -75,6 +76,8 @@ func (c Cause) String() string {
 		return "Varnish's logger could not tell which requests had been logged already"
 	case MoveUnproven:
 		return "at the move to the spool, some requests may have reached neither it nor the old log"
+	case Shortened:
+		return "the spool has lost its end, with lines that had been synced"
 	case Removed:
 		return "the spool was taken out of the cache's settings"
 	}

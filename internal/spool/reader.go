@@ -201,6 +201,10 @@ func (r *reading) take(limit int) error {
 	}
 	body := text[tailSize:]
 	skipped := remains(text[tailSize-1], body, r.Next.Unmarked)
+	// Only a Break leaves Next inside a line, and the rest of that one needs no other.
+	if prior := text[tailSize-1]; (prior == '\n' || prior == 0) && r.header.wasWhole(from, from+int64(skipped)) {
+		r.report("lines of the spool were damaged after they had been synced")
+	}
 	if skipped == 0 && len(body) >= longestLine && bytes.IndexByte(body, '\n') < 0 {
 		r.report("the spool has a line of over 1 MiB")
 		skipped = len(body)
@@ -247,13 +251,17 @@ func remains(prior byte, text []byte, unmarked bool) int {
 // wholeLines returns the length of the untorn lines that start text: up to limit, or one line.
 func wholeLines(text []byte, limit int) (n int) {
 	for line := range bytes.Lines(text) {
-		torn := bytes.IndexByte(line, 0) >= 0 || bytes.Contains(line[1:], []byte(LineStart))
-		if torn || line[len(line)-1] != '\n' || n > 0 && n+len(line) > limit {
+		if isTorn(line) || line[len(line)-1] != '\n' || n > 0 && n+len(line) > limit {
 			break
 		}
 		n += len(line)
 	}
 	return n
+}
+
+// isTorn reports whether a line has zeros, or a piece of an earlier line.
+func isTorn(line []byte) bool {
+	return bytes.IndexByte(line, 0) >= 0 || bytes.Contains(line[1:], []byte(LineStart))
 }
 
 // checkWriter reports what may have kept lines from reaching the file.

@@ -178,11 +178,6 @@ func TestReadReportsBreaks(t *testing.T) {
 		_, err := s.spool.file.fd.WriteAt([]byte("?"), place)
 		s.check(err)
 	}
-	size := func(s *shop) int64 {
-		info, err := os.Stat(s.path)
-		s.check(err)
-		return info.Size()
-	}
 	for name, c := range map[string]struct {
 		harm   func(s *shop, old Position)
 		reason string
@@ -194,8 +189,8 @@ func TestReadReportsBreaks(t *testing.T) {
 		}, "emptied"},
 		"cut inside the header": {func(s *shop, _ Position) { s.check(os.Truncate(s.path, 600)) }, "emptied"},
 		"damaged header":        {func(s *shop, _ Position) { overwrite(s, 40) }, "damaged"},
-		"shortened":             {func(s *shop, _ Position) { s.check(os.Truncate(s.path, size(s)-10)) }, "shorter"},
-		"rewritten":             {func(s *shop, _ Position) { overwrite(s, size(s)-10) }, "rewritten"},
+		"shortened":             {func(s *shop, _ Position) { s.check(os.Truncate(s.path, s.size()-10)) }, "shorter"},
+		"rewritten":             {func(s *shop, _ Position) { overwrite(s, s.size()-10) }, "rewritten"},
 		"new outbox":            {func(s *shop, _ Position) { s.at = Position{} }, "outbox is new"},
 		"old outbox":            {func(s *shop, old Position) { s.at = old }, "outbox is older"},
 	} {
@@ -298,7 +293,8 @@ func TestAFlippedBitInTheHeaderLosesNothingUnseen(t *testing.T) {
 	}
 }
 
-// Zeros that a disk puts over synced lines are the very bytes that a power cut leaves of unsynced ones.
+// Zeros that a disk puts over lines before a Keeper has seen them are the very bytes that a power
+// cut leaves.
 func TestDamageCanLookLikeAPowerCut(t *testing.T) {
 	lost, after := lines("lost", 3), lines("after", 3)
 	cut, damaged := newShop(t, t.TempDir()), newShop(t, t.TempDir())

@@ -144,7 +144,8 @@ func Keep(path string, reserve int64) (dropped int64, _ error) {
 }
 
 // Keep creates the spool if it is missing.
-// It renews the reserve, so that a long outage of the reader is no Break.
+// It renews the reserve, so that a long outage of the reader is no Break. It syncs the new
+// lines and notes them, so that later damage to them is one.
 //
 // If the disk is nearly full, it drops the oldest lines beyond one reserve's worth, since the
 // cache and the branch need the disk too. It returns how many bytes. The reader reports a Break.
@@ -171,7 +172,10 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 				return err
 			}
 		}
-		return f.renewReserve(k.Reserve)
+		if err := f.renewReserve(k.Reserve); err != nil {
+			return err
+		}
+		return f.noteSynced()
 	})
 	return dropped, errors.Join(err, f.fd.Close())
 }
