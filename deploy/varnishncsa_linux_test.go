@@ -104,6 +104,22 @@ func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
 			s.signal(logger, syscall.SIGCONT)
 			return 100
 		}},
+		"paused for a short run of Varnish": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
+			s.signal(logger, syscall.SIGSTOP)
+			s.start("varnish")
+			s.serve("b", 10)
+			s.start("varnish")
+			s.signal(logger, syscall.SIGCONT)
+			return 10
+		}},
+		"paused for a short run of the worker": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
+			s.signal(logger, syscall.SIGSTOP)
+			restartWorker(s)
+			s.serve("b", 10)
+			restartWorker(s)
+			s.signal(logger, syscall.SIGCONT)
+			return 10
+		}},
 		"stopped before a reboot": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
 			s.stop(logger)
 			s.serve("b", 100)

@@ -17,6 +17,7 @@ import (
 // The layout of Varnish's shared log on a 64-bit machine. Places in the file are in bytes, and
 // those in the ring in words of four.
 const (
+	ringFolder = "_.vsm_child"
 	ringPrefix = "_.Log."
 
 	segmentSizeAt = 8
@@ -45,7 +46,7 @@ type ring struct {
 
 // openRing returns the ring in a working folder, or nil if there is none yet.
 func openRing(dir string) (*ring, error) {
-	dir = filepath.Join(dir, "_.vsm_child")
+	dir = filepath.Join(dir, ringFolder)
 	files, err := os.ReadDir(dir)
 	var r *ring
 	for _, file := range files {

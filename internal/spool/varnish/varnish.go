@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// pollEvery is well below the shortest run of a Varnish.
+	// pollEvery is well below the shortest run of a Varnish that does not fail.
 	pollEvery  = 250 * time.Millisecond
 	retryEvery = time.Second
 	// longestUnwatched is how long the logger may look away between two runs of Varnish. After that
@@ -49,19 +49,25 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-func (c Config) openRing() (*ring, error) {
+// workdirs returns where Varnish's working folder may be.
+func (c Config) workdirs() []string {
 	if filepath.IsAbs(c.Name) {
-		return openRing(c.Name)
+		return []string{c.Name}
 	}
-	r, err := openRing(filepath.Join(stateDir, cmp.Or(c.Name, "varnishd")))
-	if r != nil || err != nil || c.Name != "" {
-		return r, err
+	dirs := []string{filepath.Join(stateDir, cmp.Or(c.Name, "varnishd"))}
+	if host, err := os.Hostname(); err == nil && c.Name == "" {
+		dirs = append(dirs, filepath.Join(stateDir, host)) // the default before Varnish 7
 	}
-	host, err := os.Hostname() // the default before Varnish 7
-	if err != nil {
-		return nil, err
+	return dirs
+}
+
+func (c Config) openRing() (*ring, error) {
+	for _, dir := range c.workdirs() {
+		if r, err := openRing(dir); r != nil || err != nil {
+			return r, err
+		}
 	}
-	return openRing(filepath.Join(stateDir, host))
+	return nil, nil
 }
 
 // A copier is a running logger.
@@ -72,6 +78,7 @@ type copier struct {
 	ring *ring
 	// watched is when the logger last knew which Varnish was running, if any.
 	watched time.Time
+	runs    runCounter
 
 	out    *spool.Logger
 	note   spool.Note
@@ -82,6 +89,11 @@ type copier struct {
 func Run(ctx context.Context, config Config) error {
 	c := copier{Config: config, boot: bootID(), watched: time.Now()}
 	defer c.dropRing()
+	var err error
+	if c.runs, err = countRuns(c.workdirs()); err != nil {
+		c.Logger.Warn("cannot watch Varnish's folder, so a short run could pass unseen: raise fs.inotify.max_user_instances", "error", err)
+	}
+	defer c.runs.close()
 	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
 	if flags, err := exec.Command("varnishncsa", "--optstring").Output(); err == nil && !bytes.ContainsRune(flags, 'E') {
 		c.Format = slices.DeleteFunc(slices.Clone(c.Format), func(arg string) bool { return arg == "-E" })
@@ -177,6 +189,7 @@ func (c *copier) moveAfter(id uint64) error {
 func (c *copier) findRing() (err error) {
 	if c.ring == nil {
 		c.ring, err = c.openRing()
+		c.runs.looked(c.ring != nil)
 	}
 	return err
 }
@@ -192,6 +205,7 @@ func (c *copier) step() error {
 	if err := c.out.Check(); err != nil {
 		return err
 	}
+	c.runs.drain() // or a long run's reloads could fill inotify's queue
 	for {
 		if err := c.attach(); err != nil || c.cursor == nil {
 			return err
@@ -217,6 +231,12 @@ func (c *copier) attach() error {
 	}
 	if err := c.findRing(); err != nil {
 		return err
+	}
+	if c.runs.missed {
+		if err := c.lose(spool.LoggerAbsent); err != nil {
+			return err
+		}
+		c.runs.missed = false
 	}
 	next, sameBoot := c.note, c.note.Boot == c.boot
 	if c.ring != nil && c.ring.name == next.Source && (next.Ended || !sameBoot) {
