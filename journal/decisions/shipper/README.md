@@ -22,3 +22,5 @@
 | [406](406-a-changed-copy-of-an-import.md) | Which files may overlap an import. | |
 | [407](407-refusing-old-shippers.md) | Refusing shippers that give no times, and dating their outboxes' batches. | |
 | [452](452-faster-than-goaccess.md) | Where a backlog's time went, beside GoAccess. | |
+| [840](840-damage-or-a-power-cut.md) | Telling damage to a spool's unread lines from what a power cut leaves. | |
+| [841](841-a-short-run-of-varnish.md) | Noticing a run of Varnish between two looks of its logger. | |
