@@ -104,7 +104,8 @@ func TestKeepTellsPowerCutsFromDamage(t *testing.T) {
 		s.keep()
 		back := 1 + random.IntN(n)
 		s.damage(back, strings.Repeat("\x00", 1+random.IntN(back)))
-		if s.drain(); len(s.breaks) == 0 {
+		s.drain()
+		if len(s.breaks) == 0 {
 			t.Fatal("the damage was no break")
 		}
 	}

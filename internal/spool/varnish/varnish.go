@@ -90,7 +90,8 @@ func Run(ctx context.Context, config Config) error {
 	c := copier{Config: config, boot: bootID(), watched: time.Now()}
 	defer c.dropRing()
 	var err error
-	if c.runs, err = countRuns(c.workdirs()); err != nil {
+	c.runs, err = countRuns(c.workdirs())
+	if err != nil {
 		c.Logger.Warn("cannot watch Varnish's folder, so a short run could pass unseen: raise fs.inotify.max_user_instances", "error", err)
 	}
 	defer c.runs.close()
