@@ -269,6 +269,10 @@ func TestJudge(t *testing.T) {
 		{"a branch is unbounded in a window whose end only a held request has passed", "", func(s story) { unboundedUntil(s, 16); cutUntil(s, 17.9) }},
 		{"a branch is unbounded in a window that has ended while it is cut off", WindowBounded, func(s story) { unboundedUntil(s, 16); cutUntil(s, 19.5) }},
 		{"a branch is unbounded in a window whose end was confirmed before a cut", WindowBounded, func(s story) { unboundedUntil(s, 12); cutUntil(s, 17.9) }},
+		{"a branch is unbounded in a window in which only a wrong clock has counted it", "", func(s story) {
+			unboundedSince(s, 10)
+			s.Faults = append(s.Faults, wrongCoordinator)
+		}},
 		{"a branch is unbounded in a window that began after it left", "", func(s story) { unboundedSince(s, 16) }},
 		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
 		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},

@@ -220,6 +220,9 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 				continue
 			}
 			answeredFor := w.windowed() && w.since.Equal(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
+			if !answeredFor && j.troubled(node{coordinatorPart, w.Coordinator}, w.oldest(), w.Received, wrongClock) {
+				continue // its requests may confirm no edge either
+			}
 			if (blameless || answeredFor) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
