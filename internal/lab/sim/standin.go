@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -214,6 +215,8 @@ func (h *standIn) recapped(now time.Time, seq uint64) outline.Snapshot {
 	p := recapped{h.model.branch, seq, now}
 	return standInRecap{p, h.model.recaps.get([2]uint64{seq, uint64(now.Unix() / window.Step(h.fleet.hour()))}, func() (r *item.Recap) {
 		h.work(h.model, func() { r = new(p.Recap()) })
+		// Another stand-in may have taken the model's meter into a step that this snapshot has not reached.
+		r.Roofs = slices.DeleteFunc(r.Roofs, func(roof item.Roof) bool { return max(roof.SinceSeq, roof.Seq) > seq })
 		return r
 	})}
 }
