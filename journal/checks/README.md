@@ -76,6 +76,7 @@
 | [710](710-the-fifteenth-check.md) | Paths, rises, errors, settings and a census, from outside: no loss or wrong answer. A second reading of the exceptions to P30. | |
 | [692](692-the-whole-fleet.md) | 2,400 branches of 5M counters: nothing lost, but two cores refuse a ninth of the questions. | |
 | [714](714-the-everyday-benchmark-again.md) | The everyday benchmark against `fa30eee2`: the p99 is unmoved at 2.2 to 2.6 s, and branches take 14 to 27% less CPU. | |
+| [783](783-the-whole-fleet-again.md) | The whole fleet twice more: the target is still missed, now in rushes, and eight cores do not help. | |
 | [784](784-ten-thousand-branches.md) | What limits 10,000 branches with 400 operators, and the simulation's new costs. | |
 | [792](792-one-branch-at-410c2c12.md) | One branch's costs at 5 and 100 million keys, as the manual gave them then. | |
 | [794](794-a-fresh-clone.md) | The demo, the README's recipe, the package and the console, as a new user meets them. | |
