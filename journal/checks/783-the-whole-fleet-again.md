@@ -1,7 +1,7 @@
 # 783. The whole fleet again
 
 [782](../decisions/lab/782-the-questions-for-many-hosts-again.md) has the questions. **The target is still missed.** With light dashboards the median wait between rushes is 0.8 s, but a rush brings waits of half a minute and refusals, on eight cores as on two.
-
+No answer was wrong, and nothing acknowledged was lost.
 
 Both runs are laid out as in [692](692-the-whole-fleet.md). They took 201 and 344 core-hours. Of those, 49 were idle, between choosing the hosts and starting the run.
 
@@ -55,7 +55,7 @@ We first blamed the starved hosts for the lacking answers. But most of those bra
 
 The earlier run kept all 4,468,076 acknowledged batches, and all its 2,988 answers were right.
 
-The final run kept all 5,783,392: no branch asked for one again, and each took a later one after the last answer. Its answers are not checked yet.
+The final run kept all 5,783,392: no branch asked for one again, and each took a later one after the last answer. All its 3,351 answers were checked in full, unlisted keys included, and none was wrong.
 
 ## Why it is slow
 

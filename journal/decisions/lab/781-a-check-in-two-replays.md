@@ -14,6 +14,7 @@ It also split an answer's cut among 2,400 branches. In a short window a branch's
 | Draw live traffic in short loops without branches, bit for bit as before | Taken: 210 to 179 ns a row, on a busy host. We had expected a third of the time. |
 | Have the hosts check their own branches | Not built. They would exchange every rival twice, and all would be held meanwhile. |
 
-The first two were not measured apart. Together, 150 branches of that record took 3.5 s each on a host with a load of 60. A whole later run of 2,258 took 2.3 core-hours and 10 GB, on a still busier one. Two fifths of that is drawing the traffic, which no check can avoid.
+The first two were not measured apart. Together, 150 branches of that record took 3.5 s each on a host with a load of 60. A whole later run of 2,258 took 2.3 core-hours and 10 GB, on a still busier one. [The last run](../../checks/783-the-whole-fleet-again.md) took 3.3 and 22 GB, or 18 minutes on 10 to 16 cores: **the aim of 10 minutes on 12 is missed.** We did not find why it took longer.
+In the sample, two fifths of the time was drawing the traffic, which no check can avoid.
 
 The check is as strict. A sweep takes each window to end with the run, which can only gather more keys. If that gathers too many, the window gets a sweep of its own.

@@ -25,5 +25,5 @@
 | [414](414-the-simulation-against-real-runs.md) | Read times, warm links, and how far the simulation agrees with real runs. Why the emulator ran late. | |
 | [690](690-the-question-for-many-hosts.md) | What only the whole fleet can show, and what the lab needed for it. | |
 | [780](780-stand-ins.md) | A real coordinator's cost at 2,400 branches, on eight cores. | |
-| [781](781-a-check-in-two-replays.md) | The whole fleet's answers, checked in a quarter of the time. | |
+| [781](781-a-check-in-two-replays.md) | The whole fleet's answers, checked in about a third of the time. | |
 | [782](782-the-questions-for-many-hosts-again.md) | What the stand-ins left for the whole fleet to show. | |
