@@ -80,3 +80,4 @@
 | [792](792-one-branch-at-410c2c12.md) | One branch's costs at 5 and 100 million keys, as the manual gave them then. | |
 | [794](794-a-fresh-clone.md) | The demo, the README's recipe, the package and the console, as a new user meets them. | |
 | [810](810-breaking-the-speed-work.md) | The speed work since `410c2c12`, read and run: no wrong answer seen, but a race that could give one, and bounds lost after a late request. A second reading of the tests. | |
+| [820](820-the-sixteenth-check.md) | The speed work, from outside: no loss or wrong answer, two mends to the bounds of missing branches, and one open fault. | |
