@@ -78,6 +78,7 @@
 | [714](714-the-everyday-benchmark-again.md) | The everyday benchmark against `fa30eee2`: the p99 is unmoved at 2.2 to 2.6 s, and branches take 14 to 27% less CPU. | |
 | [783](783-the-whole-fleet-again.md) | The whole fleet twice more: the target is still missed, now in rushes, and eight cores do not help. | |
 | [784](784-ten-thousand-branches.md) | What limits 10,000 branches with 400 operators, and the simulation's new costs. | |
+| [791](791-the-everyday-benchmark-against-the-release.md) | `81d624b2` against the release: none refused and a p99 of 2.3 to 2.7 s, but the hard seed is worse. | |
 | [792](792-one-branch-at-410c2c12.md) | One branch's costs at 5 and 100 million keys, as the manual gave them then. | |
 | [794](794-a-fresh-clone.md) | The demo, the README's recipe, the package and the console, as a new user meets them. | |
 | [810](810-breaking-the-speed-work.md) | The speed work since `410c2c12`, read and run: no wrong answer seen, but a race that could give one, and bounds lost after a late request. A second reading of the tests. | |
