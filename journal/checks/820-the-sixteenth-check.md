@@ -44,7 +44,11 @@ Finding 6 came in 82011011 (`-branches 36 -faults 1 -askers 6 -coordinators 3`) 
 3. Within 2 s **the other two** log that the branch is behind, for as little as 70 ms. In the wide run that struck at least four branches at once.
 4. The branch then refuses windows from before that moment, as overlapping "a loss that was replayed", and is unbounded in them. That includes times for which it had just been counted. One was still unbounded 70 s later.
 
-So answers are needlessly incomplete, and none is wrong. The cause is not known. Two stories with one branch, two coordinators and a folder from before the loss did not bring it about, on this build or on `410c2c12`, so its age is not known either.
+So answers are needlessly incomplete, and none is wrong. Two stories with one branch, two coordinators and a folder from before the loss did not bring it about.
+
+A test of the store alone later did, on this build, `410c2c12` and `bae4d86b`. That test is not committed. `adoptWithin` knows a stale tip only if it is of a run that the store has adopted. A tip of another lost run reaches `adopt`, which records a second loss, from the parting until now.
+We infer that `recallMarks` spreads an old folder's tips through etcd, which an empty folder cannot do. Keeping a tip's `Past` in `adopted`, and matching with `LeadsThrough`, mends the case of a branch that had restarted before its loss.
+It does not mend repeated losses, which probably need `Held` too. Neither change is made.
 It may be the "loss heard late" whose cause [710](710-the-fifteenth-check.md) could not show.
 
 ## Not checked
