@@ -272,3 +272,26 @@ func (s *shop) interruptWait() {
 		s.Fatal("the set-up claims to be done")
 	}
 }
+
+// Squid has listed conf.d, and waits to read a pipe that comes before the spool's settings.
+func TestAMoveDeletesNoSettingsThatSquidIsAboutToRead(t *testing.T) {
+	t.Parallel()
+	s := following(t, "squid", "stdio")
+	s.cutMoveShort("systemctl disable treetop-ship@")
+	pipe := s.root + "/etc/squid/conf.d/a.conf"
+	s.must(errors.Join(syscall.Mkfifo(pipe, 0o666), os.Chmod(pipe, 0o666)))
+	s.signal("squid", syscall.SIGHUP)
+	writer, err := os.OpenFile(pipe, os.O_WRONLY, 0)
+	s.must(errors.Join(err, os.Remove(pipe)))
+	moved := make(chan error, 1)
+	go func() { moved <- s.machine().Setup(t.Context(), "squid") }()
+	eventually(t, func() error {
+		if text, _ := os.ReadFile(s.root + "/etc/squid/conf.d/treetop-spool.conf"); len(text) > 0 {
+			return errors.New("the first try has not been undone")
+		}
+		return nil
+	})
+	s.must(writer.Close())
+	s.must(<-moved)
+	s.expectCounted(s.serve("after", 100))
+}

@@ -83,6 +83,9 @@ full, it drops the oldest unread lines, and answers then say so. The package run
 		RunE: func(cmd *cobra.Command, args []string) error {
 			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
+			if every > 0 && spool.Is(keeper.Path) {
+				go watchBypasses(cmd.Context(), keeper.Path, every, logger)
+			}
 			for said := ""; ; {
 				dropped, err := keeper.Keep()
 				if dropped > 0 {
@@ -104,6 +107,19 @@ full, it drops the oldest unread lines, and answers then say so. The package run
 	}
 	cmd.Flags().DurationVar(&every, "every", 0, "go on, with this long between looks (default: look once)")
 	return cmd
+}
+
+// watchBypasses runs beside the keeper, so that settings which are slow to read never delay the reserve.
+func watchBypasses(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
+	watch := setup.Watch{Spool: path}
+	for said := ""; ctx.Err() == nil; time.Sleep(every) {
+		found, err := watch.Look()
+		news := fmt.Sprint(found, err)
+		if news != said && (len(found) > 0 || err != nil) {
+			logger.Error("requests may bypass the spool: mend nginx's settings, or accept them with 'treetop spool setup nginx'", "blocks", found, "error", err)
+		}
+		said = news
+	}
 }
 
 func newSpoolVarnishCommand() *cobra.Command {

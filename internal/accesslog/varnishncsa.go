@@ -42,13 +42,28 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 	// Only Varnish writes its cache status in lower case.
 	word := c.fields[last]
 	detected := word.bare() && isCacheWord(word.text) && word.text[0] >= 'a'
-	if p.rules.Format == "varnish" || detected && p.rules.Format != "nginx" {
+	isVarnish := p.rules.Format == "varnish" || detected && p.rules.Format != "nginx"
+	if isVarnish {
 		p.estimateEnd()
-		if target := rest[slash:]; len(target) >= stockVarnishURL && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
-			p.noteCutURL()
-		}
+	}
+	target := rest[slash:]
+	if len(target) >= stockVarnishURL && (isVarnish || p.mayBeVarnish(c)) && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
+		p.noteCutURL()
 	}
 	return nil
+}
+
+// mayBeVarnish reports whether a line could be varnishncsa's, and nothing shows another cache.
+func (p *Parser) mayBeVarnish(c *combinedLine) bool {
+	if p.rules.Format == "nginx" || p.rules.Format == "squid" {
+		return false
+	}
+	for _, f := range c.fields[c.status:] {
+		if (f.bare() || f.label != "") && !isEmpty(f.text) && outcomeOf(f.text) != unknown {
+			return f.text[0] >= 'a'
+		}
+	}
+	return p.entry.url[0] != '/' && !p.shows(logsPaths)
 }
 
 // estimateEnd mends the time of a line, which varnishncsa gives as that of the request's start.

@@ -18,6 +18,8 @@ import (
 const (
 	// chunkBytes bounds what is read from a file for one commit, and so a line. Each costs about ten syncs on its way to the branch.
 	chunkBytes = 4 << 20
+	// longestLoggerLag is how far Varnish's logger may be behind before the feed names it as the cause.
+	longestLoggerLag = 10 * time.Second
 	// lookEvery is how often a reader that waits opens the files that have become live.
 	lookEvery = 50 * time.Millisecond
 )
@@ -36,6 +38,8 @@ type chunk struct {
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
 	stalled error
+	// copied, if not zero, is how far the logger has come that stands between the cache and the log.
+	copied time.Time
 }
 
 // A reader moves lines from the log into the outbox. It never calls the branch.
@@ -145,6 +149,9 @@ func (r *reader) catchUp(ctx context.Context) error {
 		case c.stalled != nil:
 			r.feed.hinder(c.stalled.Error())
 		default:
+			if !c.copied.IsZero() && c.copied.Before(began) {
+				began = began.Add(c.copied.Sub(began)) // keeps the monotonic reading
+			}
 			r.reachedEnd.Store(&began)
 			nudge(r.outbox.added)
 		}
@@ -262,6 +269,8 @@ func (r *reader) readSpool() (chunk, error) {
 	}
 	if read.Stalled != "" {
 		c.stalled = errors.New(read.Stalled)
+	} else if c.copied = read.Copied; read.Next.Logged && time.Since(c.copied) > longestLoggerLag {
+		c.stalled = errors.New("the logger is not keeping up with Varnish: see 'journalctl -u treetop-varnishncsa'")
 	}
 	if r.at.Skip != 0 {
 		c.lines = linesAfter(r.parser, c.lines, r.at.Skip)

@@ -62,6 +62,7 @@ const (
 	Removed         Cause = "removed"
 	MoveUnproven    Cause = "move"
 	Shortened       Cause = "short"
+	Bypassed        Cause = "bypass"
 )
 
 func (c Cause) String() string {
@@ -78,6 +79,8 @@ func (c Cause) String() string {
 		return "at the move to the spool, some requests may have reached neither it nor the old log"
 	case Shortened:
 		return "the spool has lost its end, with lines that had been synced"
+	case Bypassed:
+		return "a block of nginx's settings bypasses the spool: see 'treetop doctor'"
 	case Removed:
 		return "the spool was taken out of the cache's settings"
 	}
@@ -96,6 +99,9 @@ type Chunk struct {
 	// Stalled, if not empty, says why new lines may not be reaching the spool. They will arrive
 	// later, or be reported as a Break.
 	Stalled string
+	// Copied is the time up to which a Logger has put all requests in the spool. It is zero if no
+	// running Logger has shown one.
+	Copied time.Time
 
 	start Position // before Lines
 	text  []byte   // tailSize bytes, and then Lines

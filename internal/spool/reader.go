@@ -13,6 +13,8 @@ import (
 const (
 	// longestLine is far beyond what any cache logs for one request.
 	longestLine = 1 << 20
+	// bypassUnseen is how long other lines may have come before a bypass was found: three of the keeper's looks.
+	bypassUnseen = 30 * time.Second
 	// repeatEvery is how often a Break is reported again while its cause lasts.
 	repeatEvery = 30 * time.Second
 )
@@ -268,8 +270,12 @@ func isTorn(line []byte) bool {
 func (r *reading) checkWriter() {
 	if r.Next.Losses != r.header.Losses {
 		r.report(r.header.Cause.String())
+		if b := &r.Breaks[len(r.Breaks)-1]; r.header.Cause == Bypassed && !b.Since.IsZero() {
+			b.Since = b.Since.Add(-bypassUnseen)
+		}
 		r.Next.Losses = r.header.Losses
 	}
+	r.Copied = r.loggerReached()
 	if r.loggerIsAbsent() {
 		r.Stalled = "Varnish's logger is not running"
 	}

@@ -19,6 +19,11 @@ type Bypass struct {
 	Logs []string
 	// Fetches says that the block passes requests on, so that they may be cached.
 	Fetches bool
+
+	// place names it and the blocks around it. Unlike Line, it outlasts changes to other blocks.
+	place string
+	// instead has each log that gets any of the requests which bypass, even under a condition.
+	instead []string
 }
 
 func (b Bypass) String() string {
@@ -36,26 +41,41 @@ func Bypasses(settings, log string) ([]Bypass, error) {
 	if err != nil {
 		return nil, err
 	}
-	var found []Bypass
-	var walk func(block *crossplane.Directive, logs []string)
-	walk = func(block *crossplane.Directive, logs []string) {
+	return bypassesIn(top, log), nil
+}
+
+func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
+	var walk func(block *crossplane.Directive, logs []string, place string)
+	walk = func(block *crossplane.Directive, logs []string, place string) {
 		logs = logsOf(block, logs)
 		if block.Directive != "http" && !slices.Contains(logs, filepath.Clean(log)) {
-			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, fetches(block)})
+			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, fetches(block), place, logsInstead(block, log)})
 			return
 		}
 		for _, d := range block.Block {
 			if slices.Contains([]string{"server", "location", "if", "limit_except"}, d.Directive) {
-				walk(d, logs)
+				walk(d, logs, fmt.Sprintf("%s%s %q ", place, d.Directive, nameOf(d)))
 			}
 		}
 	}
 	for _, d := range top {
 		if d.Directive == "http" {
-			walk(d, nil)
+			walk(d, nil, "")
 		}
 	}
-	return found, nil
+	return found
+}
+
+// logsInstead returns the logs that are named in or under a block, wherever log is not beside them.
+func logsInstead(block *crossplane.Directive, log string) (others []string) {
+	bypasses := !slices.Contains(logsOf(block, nil), filepath.Clean(log))
+	for _, d := range block.Block {
+		if bypasses && d.Directive == "access_log" && len(d.Args) > 0 {
+			others = append(others, resolved(d.Args[0]))
+		}
+		others = append(others, logsInstead(d, log)...)
+	}
+	return others
 }
 
 func parseNginx(settings string) (crossplane.Directives, error) {

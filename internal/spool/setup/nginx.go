@@ -55,8 +55,9 @@ func (n nginx) install(ctx context.Context) error {
 		}
 		if err != nil {
 			n.note("Cannot tell whether all requests reach the spool: %v", err)
+			return nil
 		}
-		return nil
+		return accept(n.spool("nginx"), bypasses)
 	})
 }
 
@@ -69,6 +70,8 @@ func (n nginx) uninstall(ctx context.Context) error {
 	names := logFormat.ReplaceAllString(loggingLine.ReplaceAllString(string(text), ""), "$1 '';")
 	return write(n.conf(), "# Delete this once no other file of nginx's uses these names.\n"+names)
 }
+
+func (n nginx) suspend(ctx context.Context) error { return n.uninstall(ctx) }
 
 func (n nginx) reload(ctx context.Context) error {
 	return n.systemctl(ctx, "try-reload-or-restart", "nginx")
@@ -117,7 +120,7 @@ func hasOpen(process string, file fs.FileInfo) (bool, error) {
 func (n nginx) beforeCut(log string) error {
 	bypasses, err := Bypasses(n.Root+NginxSettings, n.spool("nginx"))
 	for _, b := range bypasses {
-		if slices.Contains(b.Logs, log) {
+		if slices.Contains(b.Logs, log) || slices.Contains(b.instead, resolved(log)) {
 			err = errors.Join(err, fmt.Errorf("%v, so its requests would stop counting: add %q to it, and run this again", b, NginxInclude))
 		}
 	}

@@ -21,6 +21,8 @@ type cache interface {
 	install(context.Context) error
 	// uninstall undoes that, and leaves settings that need nothing from the package.
 	uninstall(context.Context) error
+	// suspend undoes it until the next install, and is safe in the middle of somebody's reload.
+	suspend(context.Context) error
 	// reload also has the cache open its own log again. It starts nothing that was stopped.
 	reload(context.Context) error
 	// hasOpened reports whether the running cache has taken up the settings that name the spool.

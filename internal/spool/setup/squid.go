@@ -53,6 +53,9 @@ func (s squid) install(ctx context.Context) error {
 
 func (s squid) uninstall(context.Context) error { return remove(s.conf()) }
 
+// suspend leaves an empty file. Squid lists conf.d before it reads each file, and exits if one has gone.
+func (s squid) suspend(context.Context) error { return write(s.conf(), "") }
+
 func (s squid) reload(ctx context.Context) error {
 	reload := func() error { return s.systemctl(ctx, "try-reload-or-restart", "squid") }
 	if s.followed == "" {

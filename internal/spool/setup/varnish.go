@@ -35,7 +35,7 @@ func (v varnishd) logger() varnish.Config {
 	return config
 }
 
-// install gives Varnish the parameters that keep long URLs whole, now and at each start.
+// install gives Varnish the parameters that log whole URLs and failed writes, now and at each start.
 func (v varnishd) install(ctx context.Context) error {
 	text, err := v.packaged("varnish")
 	if err != nil {
@@ -53,7 +53,7 @@ func (v varnishd) install(ctx context.Context) error {
 		return errors.New("varnishd has an -n, so its logger must be set up by hand: see docs/spool.md")
 	case parameter.ReplaceAllString(theirs, "") == parameter.ReplaceAllString(ours, "") && hasParameters(ours, theirs):
 		err = write(v.Root+"/etc/systemd/system/varnish.service.d/treetop.conf", text)
-	case !strings.Contains(theirs, "vsl_reclen=8192"):
+	case !strings.Contains(theirs, "vsl_reclen=8192") || !strings.Contains(theirs, "+Debug"):
 		missing := strings.Join(parameter.FindAllString(ours, -1), "")
 		return fmt.Errorf("varnishd has a command of your own: add%s to it, and run 'systemctl daemon-reload' and this again", missing)
 	}
@@ -92,6 +92,8 @@ func hasParameters(command, other string) bool {
 
 // uninstall leaves the parameters, which do no harm.
 func (varnishd) uninstall(context.Context) error { return nil }
+
+func (varnishd) suspend(context.Context) error { return nil }
 
 func (v varnishd) reload(ctx context.Context) error {
 	return v.systemctl(ctx, "try-reload-or-restart", "varnishncsa")

@@ -17,6 +17,8 @@ type dialect struct {
 	fileStart string
 	// These are the tags of a transaction's first and last record.
 	tagBegin, tagEnd uint32
+	// These are the tags of the records that tell how much was sent.
+	tagDebug, tagAccounts uint32
 }
 
 // dialects has one for each marker that a ring may start with.
@@ -35,7 +37,7 @@ func (d *dialect) learnTags() error {
 		binary.NativeEndian.PutUint32(record[4:], tag)
 		file = append(file, record...)
 	}
-	for name, tag := range map[string]*uint32{"Begin": &d.tagBegin, "End": &d.tagEnd} {
+	for name, tag := range map[string]*uint32{"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts} {
 		cmd := exec.Command("varnishlog", "-r", "-", "-g", "raw", "-i", name)
 		cmd.Stdin = bytes.NewReader(file)
 		shown, err := cmd.Output()
@@ -52,11 +54,7 @@ func (d *dialect) learnTags() error {
 // describe returns which transaction a batch is of, and whether it has its first and last record.
 func (d dialect) describe(batch []byte) (id uint64, begins, ends bool, _ error) {
 	for len(batch) > 0 {
-		var first uint32
-		if len(batch) >= d.headSize {
-			first = binary.NativeEndian.Uint32(batch)
-		}
-		size := d.headSize + (int(first&0xffff)+3)&^3
+		tag, size := d.firstRecord(batch)
 		if size > len(batch) {
 			return 0, false, false, fmt.Errorf("a record of %d bytes overruns its batch", size)
 		}
@@ -66,8 +64,17 @@ func (d dialect) describe(batch []byte) (id uint64, begins, ends bool, _ error) 
 		} else {
 			id = binary.NativeEndian.Uint64(batch[4:]) << 2 >> 2
 		}
-		begins, ends = begins || first>>24 == d.tagBegin, ends || first>>24 == d.tagEnd
+		begins, ends = begins || tag == d.tagBegin, ends || tag == d.tagEnd
 		batch = batch[size:]
 	}
 	return id, begins, ends, nil
+}
+
+// firstRecord returns the tag and the padded size of the record that a batch starts with.
+func (d dialect) firstRecord(batch []byte) (tag uint32, size int) {
+	var first uint32
+	if len(batch) >= d.headSize {
+		first = binary.NativeEndian.Uint32(batch)
+	}
+	return first >> 24, d.headSize + (int(first&0xffff)+3)&^3
 }

@@ -136,7 +136,11 @@ func (c *copier) run(ctx context.Context) (err error) {
 	}
 	for last := false; !last; {
 		last = ctx.Err() != nil
+		began := time.Now()
 		if err := c.step(); err != nil {
+			return err
+		}
+		if err := c.out.Reach(began); err != nil {
 			return err
 		}
 		select {
@@ -282,6 +286,7 @@ func (c *copier) copy() error {
 			if err != nil {
 				return err
 			}
+			c.ring.deductUnsent(records)
 			chunk, more = append(chunk, records...), records != nil
 		}
 		if c.cursor.lost {

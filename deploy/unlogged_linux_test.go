@@ -1,0 +1,81 @@
+//go:build e2e
+
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+func TestABlockThatComesToBypassTheSpoolIsAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	server := "server { listen " + s.host + ":7173; location /health { access_log off; } "
+	s.write("/etc/nginx/conf.d/z.conf", server+"}")
+	s.open()
+	s.expectCounted(s.serve("before", 100))
+	s.write("/etc/nginx/conf.d/z.conf", server+"location /video { access_log /var/log/nginx/video.log; } }")
+	s.start("nginx")
+	s.expectGap()
+}
+
+func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "varnish")
+	s.open()
+	s.expectCounted(s.serve("before", 100))
+	s.signal(logger, syscall.SIGSTOP)
+	during := s.serve("during", 100)
+	eventually(t, func() error {
+		reply, err := http.Get("http://" + s.host + ":7171/readyz")
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		// The pause may fall while the logger holds the header's lock, which stops the shipper too.
+		text, err := io.ReadAll(reply.Body)
+		if !strings.Contains(string(text), "not keeping up") && !strings.Contains(string(text), "has held") {
+			return errors.Join(err, fmt.Errorf("the branch says %s", text))
+		}
+		return nil
+	})
+	s.signal(logger, syscall.SIGCONT)
+	s.expectCounted(during)
+}
+
+func TestAnAbandonedDownloadSavesOnlyWhatVarnishSent(t *testing.T) {
+	t.Parallel()
+	const size, taken = 40_000_000, 100_000
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", fmt.Sprint(size))
+		_, _ = w.Write(make([]byte, size))
+	}))
+	defer origin.Close()
+	s := newShop(t, "varnish")
+	s.origin = origin.Listener.Addr().String()
+	s.writeDebiansSettings()
+	s.open()
+	for _, n := range []int64{size, taken} {
+		conn, err := net.Dial("tcp", s.address())
+		s.must(err)
+		fmt.Fprint(conn, "GET /film HTTP/1.1\r\nHost: shop.example\r\n\r\n")
+		_, err = io.CopyN(io.Discard, conn, n)
+		s.must(errors.Join(err, conn.Close()))
+	}
+	eventually(t, func() error {
+		answer, err := s.hq.Top(t.Context(), client.Question{By: "bytes_saved", K: 1})
+		if err == nil && (len(answer.Items) != 1 || answer.Items[0].Lower < taken/2 || answer.Items[0].Lower > size/2) {
+			err = fmt.Errorf("a client took %d bytes, and the savings are %+v", taken, answer.Items)
+		}
+		return err
+	})
+}

@@ -1,0 +1,29 @@
+package accesslog
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAURLOfVarnishsLengthIsDoubtedUnlessAnotherCacheLoggedIt(t *testing.T) {
+	for _, c := range []struct {
+		format, host, end string
+		length            int
+		cut               bool
+	}{
+		{"", "http://shop", "", stockVarnishURL, true},
+		{"", "http://shop", " hit 0.003", stockVarnishURL, true},
+		{"", "http://shop", " cache=hit", stockVarnishURL, true},
+		{"", "http://shop", "", stockVarnishURL + 1, false},
+		{"", "http://shop", " cache=HIT", stockVarnishURL, false},
+		{"nginx", "http://shop", "", stockVarnishURL, false},
+		{"", "", "", stockVarnishURL, false},
+	} {
+		url := c.host + "/" + strings.Repeat("x", c.length-1)
+		line := `10.0.0.1 - - [04/Jan/2027:13:00:02 +0000] "GET ` + url + ` HTTP/1.1" 200 512 "-" "curl"` + c.end + "\n"
+		if got := countAll(t, Rules{Format: c.format}, line); slices.Contains(got.causes, errCutURL) != c.cut {
+			t.Errorf("%+v has the causes %v", c, got.causes)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package setup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+func writeServer(t *testing.T, m Machine, server string) {
+	t.Helper()
+	text := strings.ReplaceAll("http { SPOOL server { "+server+" } }", "SPOOL", "access_log "+m.spool("nginx")+" format;")
+	if err := errors.Join(write(m.Root+NginxSettings, text), os.MkdirAll(filepath.Dir(m.spool("nginx")), 0o755)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAMoveRefusesEachBlockThatTheFollowedLogCounts(t *testing.T) {
+	t.Parallel()
+	for server, refused := range map[string]bool{
+		`access_log /own.log own if=$some;`:                          true,
+		`access_log off; location /a { access_log /own.log; }`:       true,
+		`access_log off; location /a { access_log /own.log; SPOOL }`: false,
+		`access_log /own.log own if=$some; SPOOL`:                    false,
+		`access_log /other.log;`:                                     false,
+	} {
+		m := Machine{Root: t.TempDir()}
+		writeServer(t, m, server)
+		if err := (nginx{m}).beforeCut("/own.log"); (err != nil) != refused {
+			t.Errorf("%s: %v", server, err)
+		}
+	}
+}
+
+func TestOnlyABypassThatWasNotAcceptedIsFound(t *testing.T) {
+	t.Parallel()
+	const health = "location /health { access_log off; }"
+	m := Machine{Root: t.TempDir()}
+	w := Watch{Spool: m.spool("nginx"), settings: []string{m.Root + NginxSettings}}
+	writeServer(t, m, health)
+	known, err := Bypasses(m.Root+NginxSettings, w.Spool)
+	_, unmade := spool.Keep(w.Spool, 1<<20)
+	if err := errors.Join(err, unmade, accept(w.Spool, known)); err != nil {
+		t.Fatal(err)
+	}
+	for server, want := range map[string]int{
+		"\n\n" + health: 0,
+		health + " location /a { access_log /a.log; SPOOL }":        0,
+		health + " location /a { access_log /a.log; }":              1,
+		"location /health { access_log off; proxy_pass http://a; }": 1,
+	} {
+		writeServer(t, m, server)
+		if found, err := w.Look(); err != nil || len(found) != want {
+			t.Errorf("%s: found %v (%v)", server, found, err)
+		}
+	}
+}
