@@ -87,6 +87,8 @@ type path struct {
 	inFlight int
 	// lastArrival is when the newest acknowledged packet arrived, by the other end's clock.
 	lastArrival uint16
+	// open has the fates that are not recorded yet: that of a packet which may only have been overtaken, and all after it.
+	open []fate
 
 	recent, usual least
 	latestRTT     time.Duration
@@ -145,15 +147,15 @@ func (p *path) countLosses(explained bool) {
 	p.newLost, p.newPackets = 0, 0
 }
 
-// record counts one packet as arrived or lost. If it was sent too fast for the link, it says nothing about the chance of loss.
-func (p *path) record(now time.Duration, s *sentPacket, arrived, tooFast bool) {
-	p.inFlight, p.run = p.inFlight-s.wire, (p.run+1)*bit(!arrived)
-	if !tooFast {
+// record counts one packet as arrived or lost.
+func (p *path) record(now time.Duration, f fate) {
+	p.run = (p.run + 1) * bit(!f.arrived)
+	if !f.tooFast {
 		p.count(1, bit(p.run == 1))
 	}
 	switch {
-	case s.bulk: // a policer drops these whenever the rate is too high, so they do not make a link lossy
-	case arrived:
+	case f.bulk: // a policer drops these whenever the rate is too high, so they do not make a link lossy
+	case f.arrived:
 		p.recentLosses *= lossFade
 	case p.run <= longestRun:
 		p.recentLosses++

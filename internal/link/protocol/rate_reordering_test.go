@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -72,5 +73,35 @@ func TestAnOvertakenReportOrBeatIsIgnored(t *testing.T) {
 	r.run(2 * time.Second)
 	if !branch.Receive(r.now, late) || r.site.up.roster != c.down.roster {
 		t.Errorf("after a late beat the roster is taken to say %.0f Kb/s", r.site.up.roster/BytesPerKbit)
+	}
+}
+
+// Each packet's delay varies by itself, so neighbours swap. Only real losses may make such a link count as slowed.
+func TestOnlyLossesSlowALinkThatReorders(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []int{128, 512, 2000} {
+		for _, spread := range []time.Duration{time.Millisecond, 5 * time.Millisecond, 20 * time.Millisecond, 50 * time.Millisecond} {
+			r := newRig(t, netmodel.Shape{Kbps: kbps, RTT: 570 * time.Millisecond}, kbps, 1)
+			random, c := rand.New(rand.NewPCG(1, uint64(spread))), r.callers[0]
+			r.detour = func() time.Duration { return time.Duration(random.Int64N(int64(spread))) }
+			r.run(time.Minute)
+			timesSlowed := func() (n int) {
+				for i := range 600 {
+					r.call(c, Urgent, 80, 100+bit(i%20 == 0)*kbps*25)
+					r.run(time.Duration(random.Int64N(int64(400 * time.Millisecond))))
+					n += bit(c.Stats(r.now).Slowed)
+				}
+				return n
+			}
+			n, up := timesSlowed(), r.site.up.rate/BytesPerKbit
+			t.Logf("%d Kb/s, %v: measured %.0f Kb/s", kbps, spread, up)
+			if n > 0 || c.loss > 0.005 || up < float64(kbps)/2 {
+				t.Errorf("%d Kb/s, %v: slowed %d times, with %.1f%% loss and %.0f Kb/s", kbps, spread, n, 100*c.loss, up)
+			}
+			r.shape.Loss = 0.3
+			if timesSlowed() == 0 {
+				t.Errorf("%d Kb/s, %v: a link that loses 30%% is never slowed", kbps, spread)
+			}
+		}
 	}
 }

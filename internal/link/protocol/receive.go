@@ -147,6 +147,7 @@ func (e *End) noteLosses(now time.Duration, a ack, lost bool) {
 // acknowledged takes an acknowledgement that came in a packet of so many wire bytes.
 func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 	p := &e.path
+	e.creditOvertaken(a)
 	if len(p.flight) > 0 && a.newest >= p.flight[0].number {
 		settled := p.flight[:a.newest-p.flight[0].number+1]
 		newest := &settled[len(settled)-1]
@@ -163,6 +164,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 			e.endTest(now)
 		}
 	}
+	p.closeFates(now, a)
 	// A long delay means that nothing new has reached the other end. The packets that should have by now are lost.
 	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) {
 		return
@@ -172,8 +174,8 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 	}
 }
 
-// settle takes the packets that an acknowledgement shows to have arrived or been lost. One that another has overtaken counts as lost.
-// It repairs the losses, and takes a sample of the link's rate.
+// settle takes the packets that an acknowledgement shows to have arrived or to be missing.
+// It repairs the missing ones at once, though they may yet come (fate.go), and takes a sample of the link's rate.
 func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	pace := settled[len(settled)-1].pace
 	// There are two samples. In timed, the receiver's clock says how long the packets took, which shows the rate only if
@@ -184,7 +186,11 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	for i := range settled {
 		s := &settled[i]
 		arrived := a.has(s.number)
-		e.path.record(now, s, arrived, s.tested || s.pace > e.pace() || e.lag.strikes >= 1)
+		e.path.inFlight -= s.wire
+		e.path.learn(now, fate{
+			number: s.number, wire: s.wire, at: s.at, arrived: arrived, bulk: s.bulk, tested: s.tested,
+			tooFast: s.tested || s.pace > e.pace() || e.lag.strikes >= 1,
+		})
 		delivered := bit(arrived) * s.wire
 		timed, follow = timed.plus(sample{delivered, 0, s.idle}), follow && s.follows && s.pace == pace
 		if s.bulk && s.pace == pace {

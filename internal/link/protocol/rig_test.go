@@ -29,6 +29,8 @@ type rig struct {
 	// The host of stalled stands still until wakesAt.
 	stalled *End
 	wakesAt time.Duration
+	// detour, if set, returns how much longer the next packet takes.
+	detour func() time.Duration
 }
 
 type event struct {
@@ -84,6 +86,9 @@ func (r *rig) carry(line *netmodel.Line, p Packet, to *End) {
 		return
 	}
 	p.Body, r.passed[line] = slices.Clone(p.Body), append(r.passed[line], passage{due, line.Flow.Bytes})
+	if r.detour != nil {
+		due += r.detour()
+	}
 	r.deliver(due, p, to)
 }
 

@@ -31,3 +31,4 @@
 | [508](508-showings-are-outside-the-share.md) | Showings of a stamp are outside the share |
 | [555](555-killed-in-a-witnesss-dial.md) | A coordinator that was killed in a witness's dial was shown its stamp too late |
 | [556](556-a-long-chain-past-a-stranger.md) | A stranger could keep a branch that had missed six rotations from renewing |
+| [842](842-overtaken-packets.md) | Overtaken packets left a healthy branch out |
