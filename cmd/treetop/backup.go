@@ -18,6 +18,7 @@ import (
 
 func newBackupCommand() *cobra.Command {
 	var server serverFlags
+	var force bool
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Save a consistent copy of a running branch",
@@ -29,7 +30,8 @@ archive; it appears, or is replaced, only once it is whole, synced and read back
 An existing FILE is replaced only if it is a backup whose batches the branch still has. After the
 loss of a disk the command therefore fails, and keeps FILE, until you move that aside.
 So it does while other batches stand in for lost ones, until 'treetop accept-loss'.
-"-" is standard output. Whatever you redirect that to has no such protection.`,
+"-" is standard output. There is then no older file to compare with, so the command writes the
+backup and fails if the branch is behind or has lost a baseline to damage, unless you give --force.`,
 		Example: `  treetop backup b0417.tar
   treetop backup --server https://b0417:7071 - | zstd > b0417.tar.zst`,
 		Args: cobra.ExactArgs(1),
@@ -47,7 +49,15 @@ So it does while other batches stand in for lost ones, until 'treetop accept-los
 				return err
 			}
 			defer backup.Close()
-			copyTo := func(w io.Writer) error { return store.CheckBackup(io.TeeReader(backup, w)) }
+			copyTo := func(w io.Writer) error {
+				switch err := store.CheckBackup(io.TeeReader(backup, w)); {
+				case !errors.Is(err, store.ErrPartial):
+					return err
+				case args[0] == "-" && !force:
+					return fmt.Errorf("%w; keep the older backup, and add --force to take this one as well", err)
+				}
+				return nil
+			}
 			if args[0] == "-" {
 				return copyTo(cmd.OutOrStdout())
 			}
@@ -56,6 +66,9 @@ So it does while other batches stand in for lost ones, until 'treetop accept-los
 				return err
 			}
 			text := fmt.Sprintf("Saved %s.\n", args[0])
+			if lacks := saved.Shortfall(); lacks != "" {
+				text += fmt.Sprintf("Keep the older backups: %s.\n", lacks)
+			}
 			if saved.KeysWithoutText > 0 {
 				text += describeLostText(saved.KeysWithoutText)
 			}
@@ -69,6 +82,7 @@ So it does while other batches stand in for lost ones, until 'treetop accept-los
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&force, "force", false, "succeed though the backup on standard output is partial")
 	server.register(cmd, defaultBranch)
 	return cmd
 }

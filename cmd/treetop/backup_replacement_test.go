@@ -187,3 +187,17 @@ func TestRestoreSaysHowToReplay(t *testing.T) {
 	}
 	s.until("verify --data again", 0, "the batches of p up to 2\n")
 }
+
+func TestABackupOfAnEmptiedBranchFailsOnStandardOutput(t *testing.T) {
+	s := newBackupSite(t)
+	line := "backup - --server http://" + s.shop
+	s.until(line, 0, "")
+	s.stopBranch()
+	s.check(os.RemoveAll("leeds"))
+	s.startBranch()
+	s.until("branches --output json --state behind --server http://"+s.hq, 0, "leeds")
+	if code, output := s.run(line); code == 0 || !strings.Contains(output, "--force") {
+		t.Fatalf("the backup gave exit %d", code)
+	}
+	s.until(line+" --force", 0, "")
+}

@@ -27,6 +27,28 @@ import (
 // A block file can only be checked from its end, which a reader of a stream cannot do.
 const sumRecord = "comment"
 
+// lacksRecord is the field of that header which says what the backup lacks. A whole backup has none.
+const lacksRecord = "TREETOP.lacks"
+
+// ErrPartial says that a backup can be restored, but lacks something that its branch once had.
+var ErrPartial = errors.New("the backup is partial")
+
+// shortfall says what a backup with this manifest lacks, or returns "". It is salvaged if it has fillers.
+func (l *manifest) shortfall(salvaged bool) string {
+	switch {
+	case l.behind():
+		return "the branch is behind, so it may lack batches that it has acknowledged"
+	case len(l.lostEdges()) > 0:
+		return "the branch has lost the edges of some windows to damage"
+	case salvaged:
+		return "the branch has lost part of a file to damage"
+	}
+	return ""
+}
+
+// Shortfall says what the backup lacks besides what its fields report, or returns "".
+func (a *Archive) Shortfall() string { return a.manifest.shortfall(false) }
+
 func formatSum(sum hash.Hash32) string { return fmt.Sprintf("crc32c %08x", sum.Sum32()) }
 
 var errCutShort = errors.New("the backup is cut short")
@@ -35,6 +57,7 @@ var errCutShort = errors.New("the backup is cut short")
 var ErrNoBackup = errors.New("it is not a backup")
 
 // CheckBackup reads a backup to its end, and says if it is not whole, or not what the branch sent.
+// It returns ErrPartial only for one that is otherwise sound.
 func CheckBackup(backup io.Reader) error {
 	archive, sum := tar.NewReader(backup), crc32.New(castagnoli)
 	for {
@@ -56,6 +79,9 @@ func CheckBackup(backup io.Reader) error {
 		}
 		if _, err := archive.Next(); err != io.EOF {
 			return errors.Join(errCutShort, err)
+		}
+		if lacks := header.PAXRecords[lacksRecord]; lacks != "" {
+			return fmt.Errorf("%w: %s", ErrPartial, lacks)
 		}
 		return nil
 	}
@@ -146,6 +172,11 @@ func (a *Archive) Lacks(older *Archive) error {
 	}
 	if has.Unheard[repair.Reused] && !had.Unheard[repair.Reused] {
 		return errors.New("the branch has other batches in place of lost ones, " + stillMendable)
+	}
+	for _, seq := range has.lostEdges() {
+		if _, hadBaseline := had.baselineAt(seq); hadBaseline {
+			return errors.New("it has a baseline that the branch has lost to damage")
+		}
 	}
 	for _, f := range a.fillers {
 		kind, seq, _ := parseName(f.file)

@@ -24,7 +24,10 @@ import (
 // go on meanwhile. It fails if it meets a damaged block, and then mends what it can for the next.
 // The state file comes last, so an archive that is cut short cannot be restored.
 func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
+	// A repair may end, or a loss be found, while the files are being opened.
+	lacks := s.shortfall()
 	members, err := s.openMembers()
+	lacks = cmp.Or(lacks, s.shortfall())
 	defer func() {
 		for _, m := range members {
 			m.file.Close()
@@ -49,6 +52,9 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 		header, to := &tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}, io.MultiWriter(archive, sum)
 		if m.name == stateName {
 			header.PAXRecords = map[string]string{sumRecord: formatSum(sum)}
+			if lacks != "" {
+				header.PAXRecords[lacksRecord] = lacks
+			}
 		}
 		if err := archive.WriteHeader(header); err != nil {
 			return err
@@ -58,6 +64,16 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 		}
 	}
 	return cmp.Or(archive.Close(), out.Flush())
+}
+
+// shortfall says what a backup would lack now, or returns "".
+func (s *Store) shortfall() string {
+	s.filesMu.RLock()
+	salvaged := len(s.salvageable()) > 0
+	s.filesMu.RUnlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.shortfall(salvaged)
 }
 
 // A member is one file of a backup. It is held open, so it can still be read if a checkpoint deletes it.

@@ -29,6 +29,8 @@ type manifest struct {
 
 	// Baselines are in order of Seq.
 	Baselines []baseline `json:"baselines,omitempty"`
+	// Damaged has the Seq of each baseline that was dropped for damage. It is replaced and never changed.
+	Damaged []uint64 `json:"damaged,omitempty"`
 	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
 	// that have not changed since then may have been forgotten.
 	Horizon uint64 `json:"horizon,omitempty"`
@@ -96,6 +98,9 @@ type event struct {
 	Policy   *policy      `json:"policy,omitempty"`
 	Naming   *naming      `json:"naming,omitempty"`
 	Bookmark *bookmark    `json:"bookmark,omitempty"`
+
+	// ForDamage is the reason for Retire.
+	ForDamage bool `json:"for_damage,omitempty"`
 
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
@@ -170,6 +175,9 @@ func (l *manifest) addEvent(e *event) {
 	}
 	if e.Run != 0 {
 		l.startRun(e.Run)
+	}
+	if e.ForDamage && e.Retire != nil {
+		l.Damaged = slices.Concat(l.lostEdges(), e.Retire.Drop)
 	}
 	if e.Baseline != nil {
 		l.Baselines = append(l.Baselines, *e.Baseline)

@@ -51,8 +51,16 @@ func (s *Store) mend() {
 		}
 		if len(r.Drop) > 0 && !slices.Contains(r.Drop, r.Horizon) {
 			s.opts.Logger.Warn("dropping damaged baselines; windows that start or end at them will be refused", "seqs", r.Drop)
-			g.addEvent(event{Retire: &r})
+			g.addEvent(event{Retire: &r, ForDamage: true})
 		}
 	})
 	s.queue.signal()
+}
+
+// lostEdges returns the baselines that were dropped for damage, and at which a window could otherwise still start.
+func (l *manifest) lostEdges() []uint64 {
+	return slices.DeleteFunc(slices.Clone(l.Damaged), func(seq uint64) bool {
+		_, madeAgain := l.baselineAt(seq)
+		return madeAgain || seq < l.Horizon
+	})
 }
