@@ -173,6 +173,8 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 	if errors.Is(err, roster.ErrOutdated) && n.ledger.Revoked(request.Serial) {
 		n.enforce()
 		return outdated(fmt.Errorf("the certificate is barred from now on, but that is not confirmed, so send it again once this is mended: %w", err))
+	} else if errors.Is(err, roster.ErrOutdated) {
+		return outdated(fmt.Errorf("the revocation is not in force, so send it again once this is mended: %w", err))
 	} else if err != nil {
 		return n.unsaved(err)
 	}

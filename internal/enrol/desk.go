@@ -96,11 +96,11 @@ func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked reque
 	case asked.Secret != "":
 		return d.redeem(ctx, name, asked.Secret, serial)
 	}
-	joined := d.Ledger.Invitation(name).Serial
-	if err := d.Identity.CheckRenewal(chain, joined); err != nil {
+	joined := d.Ledger.Invitation(name)
+	if err := d.Identity.CheckRenewal(chain, joined.Serial); err != nil {
 		return refusal{err}
 	}
-	if pki.IsOtherJoin(chain[0], joined) {
+	if pki.IsOtherJoin(chain[0], joined.Serial) || pki.PredatesJoin(chain[0], joined.JoinedAt()) {
 		return refusal{errors.New("another machine's join is on record for it")}
 	}
 	if _, listed := d.Ledger.Roster().Find(name); !listed {

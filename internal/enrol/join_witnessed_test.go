@@ -122,3 +122,13 @@ func TestAMachineThatALostJoinReplacedIsRefusedAfterARestart(t *testing.T) {
 	truro.start()
 	b.awaitState(hq, "truro", client.StateUp)
 }
+
+func TestAJoinShutsOutAnIdentityThatWasIssuedByHand(t *testing.T) {
+	b, hq := newLoneBed(t)
+	b.run("pki issue --dir pki truro")
+	b.copy("truro.pem", "pki/truro.pem")
+	old := b.branch("truro")
+	b.awaitState(hq, "truro", client.StateUp)
+	b.run(b.invite("truro") + " --identity replacement.pem")
+	old.awaitLog("another machine has joined as this branch")
+}

@@ -247,6 +247,8 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 		err = errors.New("the branch's certificate is revoked: let it join again with 'treetop invite'")
 	case f.joinedAnother(name, cert):
 		err = errors.New("another machine's join is on record for this branch: let it join again with 'treetop invite'")
+	case pki.PredatesJoin(cert, f.ledger.Invitation(name).JoinedAt()):
+		err = errors.New("another machine has joined as this branch since this identity was issued: let it join with 'treetop invite'")
 	case time.Now().After(cert.NotAfter):
 		err = errors.New("the branch's certificate has expired: if it does not renew itself, its log says why")
 	case f.config.Identity.Superseded(cert):

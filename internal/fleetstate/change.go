@@ -50,12 +50,18 @@ func (s *State) Revoke(r client.Revocation, random Random) *State {
 	if s.Revoked(r.Serial) {
 		return s
 	}
-	next := *s
-	next.Revocations = with(s.Revocations, r.Serial, r)
+	next := s.RevokeUnstamped(r)
 	if len(s.Vetoes) > 0 {
-		return &next
+		return next
 	}
 	return next.stamped(random)
+}
+
+// RevokeUnstamped is Revoke for a state that is not in force, and so must confirm nothing.
+func (s *State) RevokeUnstamped(r client.Revocation) *State {
+	next := *s
+	next.Revocations = with(s.Revocations, r.Serial, r)
+	return &next
 }
 
 // Revoked reports whether the certificate with this serial number is barred.
@@ -81,6 +87,8 @@ type Invitation struct {
 	Used    bool      `json:"used,omitempty"`
 	// Serial is the serial number of the identity that last joined under the branch's name, with this invitation or an earlier one.
 	Serial string `json:"serial,omitempty"`
+	// Joined is when that identity joined, in Unix nanoseconds, or 0 if its coordinator did not record that.
+	Joined int64 `json:"joined,omitempty"`
 	// Closed is when format 1 last had one of the branch's invitations used or withdrawn, in Unix nanoseconds.
 	Closed int64 `json:"closed,omitempty"`
 }
@@ -88,15 +96,23 @@ type Invitation struct {
 // OpenAt reports whether the invitation can be used at some time.
 func (a Invitation) OpenAt(now time.Time) bool { return !a.Used && now.Before(a.Expires) }
 
+// JoinedAt returns the earliest that the last join can have been, in Unix nanoseconds, or 0 if none is known.
+func (a Invitation) JoinedAt() int64 {
+	if a.Joined == 0 && a.Used {
+		return a.Version
+	}
+	return a.Joined
+}
+
 func (a Invitation) equal(b Invitation) bool {
-	return a.Version == b.Version && bytes.Equal(a.Hash, b.Hash) && a.Expires.Equal(b.Expires) && a.Used == b.Used && a.Serial == b.Serial
+	return a.Version == b.Version && bytes.Equal(a.Hash, b.Hash) && a.Expires.Equal(b.Expires) && a.Used == b.Used && a.Serial == b.Serial && a.Joined == b.Joined
 }
 
 // Invite returns s with a branch's invitation in place of any earlier one. Only the withdrawal of
 // an open one is stamped, since a store that loses an invitation admits nobody that it should not.
 func (s *State) Invite(branch string, hash []byte, now, expires time.Time, random Random) *State {
 	old, next := s.Invitations[branch], *s
-	next.Invitations = with(s.Invitations, branch, Invitation{Version: max(now.UnixNano(), old.Version+1), Hash: hash, Expires: expires, Serial: old.Serial})
+	next.Invitations = with(s.Invitations, branch, Invitation{Version: max(now.UnixNano(), old.Version+1), Hash: hash, Expires: expires, Serial: old.Serial, Joined: old.JoinedAt()})
 	if old.OpenAt(now) {
 		return next.stamped(random)
 	}
@@ -119,7 +135,7 @@ func (s *State) Redeem(branch string, hash []byte, serial string, now time.Time,
 	case in.Serial != "" && in.Serial != serial && !s.Revoked(in.Serial):
 		next.Revocations = with(s.Revocations, in.Serial, client.Revocation{Serial: in.Serial, Branch: branch, Reason: "the branch joined again", At: now.UTC()})
 	}
-	in.Version, in.Used, in.Serial = in.Version+1, true, serial
+	in.Version, in.Used, in.Serial, in.Joined = in.Version+1, true, serial, now.UnixNano()
 	next.Invitations = with(s.Invitations, branch, in)
 	return next.stamped(random), nil
 }

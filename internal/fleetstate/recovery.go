@@ -137,6 +137,9 @@ func (s *State) takeJoinsAndRevocations(other *State, now time.Time) (changed bo
 		if later.Serial == "" || s.Revoked(later.Serial) && earlier.Serial != "" && !s.Revoked(earlier.Serial) {
 			later.Serial = earlier.Serial
 		}
+		if earlier.JoinedAt() > later.JoinedAt() {
+			later.Joined = earlier.JoinedAt()
+		}
 		changed = changed || !later.equal(invitations[branch])
 		invitations[branch] = later
 	}

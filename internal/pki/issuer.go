@@ -139,5 +139,11 @@ func IsOtherJoin(cert *x509.Certificate, joined string) bool {
 	return joined != "" && serial != joined && serial == KeySerial(cert)
 }
 
+// PredatesJoin reports whether a certificate was issued by hand, and last signed no later than a
+// join under its name. That join has replaced it. joinedAt is in Unix nanoseconds, or 0 if there was none.
+func PredatesJoin(cert *x509.Certificate, joinedAt int64) bool {
+	return joinedAt != 0 && !SignedAt(cert).After(time.Unix(0, joinedAt)) && Serial(cert) != KeySerial(cert)
+}
+
 // SignedAt returns the second in which a certificate was signed or last renewed.
 func SignedAt(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(backdating) }

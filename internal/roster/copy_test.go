@@ -4,6 +4,8 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+
+	"github.com/fernway/treetop/client"
 )
 
 func TestACopyIsNotInForceWithoutEtcdUntilAPersonSaysSo(t *testing.T) {
@@ -76,5 +78,19 @@ func TestALoneFolderDoesNotJoinAnEtcdWithAnotherEra(t *testing.T) {
 		if err := l.Load(t.Context()); !errors.Is(err, ErrOtherEra) || !reflect.DeepEqual(etcd.records, etcdBefore.records) || !reflect.DeepEqual(folder.records, folderBefore.records) {
 			t.Errorf("%q: the start gave %v, or changed a store", story, err)
 		}
+	}
+}
+
+func TestACopyStoresARevocationBeforeItIsAccepted(t *testing.T) {
+	_, far, _ := nearAndFar(t)
+	revoke(t, far, "ab")
+	alone := live(t, far.copy.store.(*memoryStore), "")
+	if _, err := alone.Revoke(t.Context(), client.Revocation{Serial: "cd"}); !errors.Is(err, ErrOnlyACopy) {
+		t.Fatalf("the revocation gave %v", err)
+	}
+	alone = live(t, alone.store.(*memoryStore), "")
+	accept(t, alone)
+	if !alone.Revoked("cd") {
+		t.Error("the revocation was not stored")
 	}
 }
