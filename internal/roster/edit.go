@@ -80,7 +80,7 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 				return nil, ErrSentMeanwhile
 			}
 			if !file.Asked || file.AskedAt != 0 && version > file.AskedAt {
-				if err := file.follows(v.roster); err != nil {
+				if err := file.follows(v.roster, v.state.Files[file.Roster.Digest()]); err != nil {
 					return nil, err
 				}
 			}
@@ -100,11 +100,12 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 
 // follows returns nil if the file was edited from the stored roster, and after that was stored. It can then undo no change but by intent.
 // The text alone does not show that: the edit may have been stored by other means, and taken back.
-func (f File) follows(stored *Roster) error {
+// applied is the version at which a file with this text was last applied, or 0. Such a text may have come back from a backup.
+func (f File) follows(stored *Roster, applied int64) error {
 	switch {
 	case f.Last == 0 || f.Last == f.Roster.Digest():
 		return ErrNotEdited
-	case f.From == stored.Version, f.Matched == stored.Version && stored.Digest() == f.Last:
+	case f.From == stored.Version, f.Matched == stored.Version && stored.Digest() == f.Last && applied == 0:
 		return nil
 	}
 	return ErrMayUndo

@@ -31,7 +31,8 @@ func TestWhenARosterFileIsApplied(t *testing.T) {
 		{file: "a", want: "a"},
 		{file: "z", want: "a", err: ErrNotEdited}, // a second one that had found no roster either
 		{last: "a", matched: 1, file: "a b", want: "a b"},
-		{last: "a b", matched: 2, file: "a", want: "a"},
+		{last: "a b", matched: 2, file: "a", want: "a b", err: ErrMayUndo}, // the file has gone back
+		{last: "a b", matched: 2, file: "a", from: 2, want: "a"},
 		{http: "a c", last: "a b", matched: 2, file: "a", want: "a c", err: ErrMayUndo},
 		{http: "a c d", last: "a", matched: 3, file: "a c", want: "a c d", err: ErrMayUndo},
 		{last: "a c", matched: 4, file: "e", from: 4, want: "a c d", err: ErrMayUndo},
