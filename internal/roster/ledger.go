@@ -58,6 +58,7 @@ type Ledger struct {
 	// stored is the state that the store last had, and storedMarks its records of marks.
 	stored      *fleetstate.State
 	storedMarks records
+	queue       queue
 	// isCopy means that the store is a folder's copy of etcd, so that only a recovery can put it in force.
 	isCopy bool
 
@@ -85,7 +86,7 @@ func NewLedger(store Store, log *slog.Logger) *Ledger {
 		reads:  health{what: "read the fleet's store", log: log},
 		writes: health{what: "save how far its branches have got", log: log},
 		hints:  hints{due: make(chan struct{}, 1), all: map[string]hint{}},
-		stored: &fleetstate.State{}, shown: map[fleetstate.Evidence]string{},
+		stored: &fleetstate.State{}, queue: queue{}, shown: map[fleetstate.Evidence]string{},
 	}
 	l.view.Store(&view{state: l.stored, roster: &Roster{}})
 	return l

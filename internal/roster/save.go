@@ -56,11 +56,29 @@ func (l *Ledger) flush(ctx context.Context, changes uint64) (rest time.Duration,
 
 // writeMarks stores the marks, on the condition that the store still has the revocations that they
 // were checked against, and the marks that they were merged with. If not, it reads those and tries again.
-// A busier coordinator can win each time, but then soon stores all that the first try had, which does as well.
+// It also ends if the winner has stored all that the first try had. queue.go sees to it that nobody loses each time.
 // An outdated store may lack revocations, so it is only given back the marks that it once had. The caller has the turn.
-func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, _ error) {
+func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error) {
 	var first *attempt
-	for {
+	var ticket string
+	defer func() {
+		if err == nil {
+			l.leaveQueue(ctx, ticket)
+		}
+	}()
+	// Without a ticket of its own, it could wait for ever behind others that take turns.
+	if l.queue.holdsBack(ticket) {
+		ticket, err = l.joinQueue(ctx)
+		if err != nil {
+			return 0, err
+		}
+	}
+	for losses := 1; ; losses++ {
+		if ticket != "" {
+			if err := l.awaitQueue(ctx, ticket); err != nil {
+				return 0, err
+			}
+		}
 		changes, outdated := l.marks.changes.Load(), l.view.Load().outdated != nil
 		packed, count := l.marks.pack(l.saved.Load(), outdated)
 		size, applied, err := l.putMarks(ctx, packed)
@@ -75,6 +93,12 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, _ error) {
 		}
 		if first == nil && !outdated {
 			first = l.marks.lastAttempt(changes)
+		}
+		if ticket == "" && losses >= lossesBeforeTicket {
+			ticket, err = l.joinQueue(ctx)
+			if err != nil {
+				return 0, err
+			}
 		}
 		if err := l.sync(ctx); err != nil {
 			return 0, err

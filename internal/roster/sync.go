@@ -112,7 +112,10 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 // read brings l.stored and the marks up to date. If nothing has changed it takes two small records. The caller has the turn.
 func (l *Ledger) read(ctx context.Context) error {
 	had := l.storedMarks[marksTxnKey]
-	found, err := l.store.Read(ctx, fleetstate.HeadKey, marksTxnKey)
+	found, err := l.store.Read(ctx, fleetstate.HeadKey, marksTxnKey, queueKey)
+	if err == nil {
+		l.queue = l.queue.after(found)
+	}
 	onlyMoved := func() bool {
 		return err == nil && l.stored.Unchanged(found[fleetstate.HeadKey]) && bytes.Equal(stillTxn(found[marksTxnKey]), stillTxn(had))
 	}

@@ -1,0 +1,99 @@
+package roster
+
+// A write of marks fails if another has come since its read, so a coordinator that is far from etcd
+// would lose every race with a busy one that is near. One that keeps losing therefore takes a
+// ticket, and the others hold back their writes until all earlier tickets are gone.
+//
+// Tickets decide only who goes first. The conditions of each write keep the marks right, so a
+// ticket that is lost or ignored costs nothing but time.
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"time"
+
+	"github.com/fernway/treetop/internal/fleetstate"
+)
+
+const (
+	// queueKey is followed by a ticket's number and a random name, so the keys sort in order of turn.
+	queueKey = "queue/"
+	// lossesBeforeTicket spares a chance collision the two writes that a ticket takes.
+	lossesBeforeTicket = 2
+	// ticketPatience is how long a ticket is heeded, since its coordinator may have died.
+	ticketPatience = 3 * time.Second
+	// lookAtQueueEvery is the pause between the reads of one who waits.
+	lookAtQueueEvery = 10 * time.Millisecond
+)
+
+// A queue has the time at which this process first read each ticket that is in the store, by its key.
+type queue map[string]time.Time
+
+// after returns the queue that a read has found.
+func (q queue) after(found records) queue {
+	next := queue{}
+	for key := range fleetstate.Under(found, queueKey) {
+		next[key] = time.Now()
+		if seen, known := q[key]; known {
+			next[key] = seen
+		}
+	}
+	return next
+}
+
+// newTicket returns a key that sorts after all those of the queue.
+func (q queue) newTicket() string {
+	var last uint64
+	for key := range q {
+		var number uint64
+		_, _ = fmt.Sscanf(key, queueKey+"%x-", &number) // any other key expires as a ticket does
+		last = max(last, number)
+	}
+	return fmt.Sprintf("%s%016x-%s", queueKey, last+1, rand.Text())
+}
+
+// holdsBack reports whether the holder of a ticket must wait. One who has none gives "", and comes last.
+func (q queue) holdsBack(ticket string) bool {
+	for key, seen := range q {
+		if (ticket == "" || key < ticket) && time.Since(seen) < ticketPatience {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitQueue reads the store until no ticket is ahead. The caller has the turn.
+func (l *Ledger) awaitQueue(ctx context.Context, ticket string) error {
+	for l.queue.holdsBack(ticket) && sleep(ctx, lookAtQueueEvery) {
+		if err := l.sync(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinQueue stores a new ticket, and returns it. The caller has the turn.
+func (l *Ledger) joinQueue(ctx context.Context) (string, error) {
+	ticket := l.queue.newTicket()
+	return ticket, putAll(ctx, l.store, records{ticket: []byte(l.process)})
+}
+
+// leaveQueue deletes a ticket, if there is one, and all that have expired. The caller has the turn.
+func (l *Ledger) leaveQueue(ctx context.Context, ticket string) {
+	deletions := records{}
+	if ticket != "" {
+		l.queue[ticket] = time.Time{}
+	}
+	for key, seen := range l.queue {
+		if time.Since(seen) >= ticketPatience {
+			deletions[key] = nil
+		}
+	}
+	// After a failure they are still expired, so the next write deletes them.
+	if putAll(ctx, l.store, deletions) == nil {
+		for key := range deletions {
+			delete(l.queue, key)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package roster
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/internal/fleetstate"
+)
+
+// A distantStore takes 40 ms to get a write.
+type distantStore struct{ Store }
+
+func (s distantStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error) {
+	time.Sleep(40 * time.Millisecond)
+	return s.Store.Commit(ctx, txn)
+}
+
+func TestABusyCoordinatorDoesNotStarveADistantOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := newMemoryStore()
+		near, far := started(t, newMemoryStore(), etcd), started(t, newMemoryStore(), distantStore{etcd})
+		busy, stop := context.WithTimeout(t.Context(), 5*time.Second)
+		defer stop()
+		batches := make(chan uint64)
+		go func() {
+			var batch uint64
+			for sleep(busy, 7*time.Millisecond) {
+				batch++
+				near.Raise("a", Mark{Progress: Progress{"p": batch}})
+				if near.Refresh(t.Context()) != nil || near.Save(t.Context()) != nil {
+					t.Error("the near coordinator could not save")
+				}
+			}
+			batches <- batch
+		}()
+		for batch := range uint64(3) {
+			began := time.Now()
+			far.Raise("b", Mark{Progress: Progress{"p": batch + 1}})
+			if err := far.Save(t.Context()); err != nil || time.Since(began) > time.Second {
+				t.Errorf("a save took %v, and gave %v", time.Since(began), err)
+			}
+		}
+		stop()
+		last := <-batches
+		if got := started(t, newMemoryStore(), etcd).Marks(); got["a"].Progress["p"] != last || got["b"].Progress["p"] != 3 {
+			t.Errorf("the store has %v", got)
+		}
+	})
+}
+
+func TestTheTicketOfADeadCoordinatorExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := newMemoryStore()
+		ticket, err := started(t, newMemoryStore(), etcd).joinQueue(t.Context())
+		check(t, err)
+		l, began := started(t, newMemoryStore(), etcd), time.Now()
+		l.Raise("a", Mark{Progress: Progress{"p": 1}})
+		check(t, l.Save(t.Context()))
+		if time.Since(began) > ticketPatience+time.Second || etcd.records[ticket] != nil {
+			t.Errorf("the save took %v, and left the ticket as %q", time.Since(began), etcd.records[ticket])
+		}
+	})
+}
