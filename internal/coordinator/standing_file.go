@@ -79,7 +79,7 @@ func (n *Node) parseStanding(text []byte) (questions []*standingQuestion, _ erro
 		if slices.ContainsFunc(questions, func(other *standingQuestion) bool { return other.name == s.name }) {
 			return nil, fail("the name %s is taken", s.name)
 		}
-		q, err := n.readStanding(timeless(s.query))
+		q, err := n.readStanding(timeless(s.query, time.Duration(window.Step(n.hourSeconds()))*time.Second))
 		if err != nil {
 			return nil, fail("%v", err)
 		}
@@ -103,16 +103,25 @@ func (n *Node) parseStanding(text []byte) (questions []*standingQuestion, _ erro
 }
 
 // timeless takes out of a query what is valid only at some times. The retention starts at a whole hour or day, so that holds for a long last too.
-func timeless(query string) string {
+// A sound compare becomes the shortest, which is step.
+func timeless(query string, step time.Duration) string {
 	if rest, isTraffic := strings.CutPrefix(query, aboutTraffic); isTraffic {
-		return aboutTraffic + timeless(rest)
+		return aboutTraffic + timeless(rest, step)
 	}
 	parameters := strings.Split(fixedTime.ReplaceAllString(query, ""), "&")
 	for i, parameter := range parameters {
-		text, isLast := strings.CutPrefix(parameter, "last=")
-		if _, err := window.ParseLast(text); isLast && err == nil {
+		name, text, _ := strings.Cut(parameter, "=")
+		text, _ = url.QueryUnescape(text) // what is malformed stays, and is refused
+		switch length, err := window.ParseLast(text); {
+		case err != nil:
+		case name == "last":
 			parameters[i] = "last=1s"
+		case name == "compare" && length%step == 0:
+			parameters[i] = fmt.Sprintf("compare=%ds", step/time.Second)
 		}
+	}
+	if given, _ := url.ParseQuery(query); given.Has("compare") && given.Has("since") && !given.Has("last") {
+		parameters = append(parameters, "last=1s")
 	}
 	return strings.Join(parameters, "&")
 }
