@@ -16,3 +16,4 @@
 | [480](480-a-standing-answer-outlived-a-revocation.md) | A standing answer outlived a revocation |
 | [506](506-asked-too-soon-after-a-rotation.md) | A rotation emptied the standing answers for a whole turn |
 | [513](513-a-long-last-stopped-some-starts.md) | A standing `last` just over the retention stopped the start at some hours |
+| [966](966-a-standing-comparison-stopped-a-start.md) | A standing comparison stopped a start |

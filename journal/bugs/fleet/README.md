@@ -95,3 +95,5 @@
 | [587](587-an-empty-disk-invited-during-its-wait.md) | An empty disk confirmed invitations and joins during its wait for witnesses |
 | [588](588-no-start-on-a-full-disk.md) | A lone coordinator did not start on a full disk |
 | [596](596-accept-roster-gave-up.md) | `accept-roster` gave up during the wait for witnesses |
+| [964](964-a-roster-file-went-back.md) | A roster file that had gone back was applied |
+| [965](965-a-far-coordinator-starved.md) | A coordinator far from etcd lost every race |

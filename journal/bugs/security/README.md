@@ -24,3 +24,5 @@
 | [507](507-showings-took-the-link.md) | Showing a stamp to several outdated coordinators took most of a link |
 | [589](589-an-outdated-list-of-invitations.md) | An outdated coordinator listed old serial numbers |
 | [610](610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number |
+| [962](962-a-join-spared-an-issued-identity.md) | A join spared an identity that was issued by hand |
+| [963](963-a-revocation-on-a-copy.md) | A revocation on a copy of etcd was not stored |

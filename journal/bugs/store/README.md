@@ -66,3 +66,5 @@
 | [612](612-a-stale-note-on-a-former-machine.md) | A stale note on a former machine undoes an accepted loss |
 | [673](673-an-inherited-counter.md) | What a slot had inherited counted against its next key |
 | [674](674-a-backup-of-a-shipped-branch.md) | A backup's log was misread if a shipper had written to it |
+| [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
+| [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
