@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"syscall"
 	"testing"
@@ -78,4 +79,39 @@ func TestAnAbandonedDownloadSavesOnlyWhatVarnishSent(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestALineOfSquidsThatComesToBypassTheSpoolIsAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "squid")
+	const known = "acl health urlpath_regex ^/health\naccess_log none health\n"
+	s.write("/etc/squid/conf.d/local.conf", known)
+	s.open()
+	s.expectCounted(s.serve("before", 100))
+	s.write("/etc/squid/conf.d/local.conf", known+"acl video urlpath_regex ^/video\naccess_log none video\n")
+	s.start("squid")
+	s.expectGap()
+}
+
+func TestASetUpLeavesSquidsOwnRulesAsTheyWere(t *testing.T) {
+	t.Parallel()
+	for _, list := range []string{"miss_access", "adapted_http_access"} {
+		for _, file := range []string{"0-first.conf", "local.conf"} {
+			t.Run(list+" in "+file, func(t *testing.T) {
+				t.Parallel()
+				s := newShop(t, "squid")
+				s.write("/etc/squid/conf.d/"+file, "acl ours urlpath_regex ^/ours\n"+list+" allow ours\n")
+				s.open()
+				visitor := http.Client{Transport: &http.Transport{Proxy: http.ProxyURL(&url.URL{Host: s.address()})}}
+				for target, want := range map[string]int{"/ours": 200, "/theirs": 403, ":7071/ours": 403} {
+					reply, err := visitor.Get("http://shop.example" + target)
+					s.must(err)
+					reply.Body.Close()
+					if reply.StatusCode != want {
+						t.Errorf("%s gets %s, want %d", target, reply.Status, want)
+					}
+				}
+			})
+		}
+	}
 }

@@ -124,6 +124,8 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 		log, err := filepath.Abs(flags.Arg(0))
 		if nginxConf != "" || log == "/var/spool/treetop/nginx.spool" || log == "/var/log/nginx/access.log" {
 			findings = append(findings, doctor.Nginx(cmp.Or(nginxConf, setup.NginxSettings), log)...)
+		} else if log == "/var/spool/treetop/squid.spool" {
+			findings = append(findings, doctor.Squid(setup.SquidSettings, log)...)
 		}
 		return findings, err
 	}

@@ -116,7 +116,7 @@ func watchBypasses(ctx context.Context, path string, every time.Duration, logger
 		found, err := watch.Look()
 		news := fmt.Sprint(found, err)
 		if news != said && (len(found) > 0 || err != nil) {
-			logger.Error("requests may bypass the spool: mend nginx's settings, or accept them with 'treetop spool setup nginx'", "blocks", found, "error", err)
+			logger.Error("requests may bypass the spool: mend the cache's settings, or accept them with 'treetop spool setup'", "bypasses", found, "error", err)
 		}
 		said = news
 	}

@@ -108,6 +108,12 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 		{"range of a cached object", all, "", func(v visit) { get("/kept/a", 1)(v); get("/kept/a", 1, firstKB)(v) }, 2, 1, 1, 1000},
 		{"first slice cached", "nginx", slices, func(v visit) { get("/kept/a", 1, firstKB)(v); get("/kept/a", 2)(v) }, 3, 2, 1, object + 100_000},
 		{"later slice cached", "nginx", slices, func(v visit) { get("/kept/a", 1, "Range: bytes=500000-500001")(v); get("/kept/a", 1)(v) }, 2, 0, 2, 100_000},
+		{"later slice cached, after a check", "nginx", `server { listen ADDRESS; server_name shop.example; proxy_cache all;
+			location = /check { return 204; } location / { auth_request /check; proxy_pass http://ORIGIN; ` + slices + `} }`,
+			func(v visit) { get("/kept/a", 1, "Range: bytes=500000-500001")(v); get("/kept/a", 1)(v) }, 2, 0, 2, 100_000},
+		{"page that is new, with a cached part, after a cached check", "nginx", `server { listen ADDRESS; server_name shop.example; proxy_cache all;
+			location / { proxy_pass http://ORIGIN; } location /ssi/ { ssi on; auth_request /kept/check; proxy_pass http://ORIGIN; } }`,
+			func(v visit) { get("/ssi/kept/a", 1)(v); get("/ssi/kept/a?2", 1)(v) }, 2, 0, 2, object},
 		{"background update", "nginx", background, getAsItExpires("/stale/a"), 3, 2, 1, 0},
 		{"grace", "varnish", "", getAsItExpires("/stale/a"), 3, 2, 1, 0},
 		{"grace beside errors", "varnish", `sub vcl_backend_fetch { if (bereq.is_bgfetch) { set bereq.method = "HEAD"; } }
@@ -388,5 +394,22 @@ func TestAQueryWithNoPathHasOneKeyAtNginx(t *testing.T) {
 	}
 	if lines := twinLines(cache.Log(cache.Dir + "/joined.log")); len(lines) == 4 && lines[0] != lines[1] {
 		t.Errorf("the joined format tells the first two apart: %q", lines)
+	}
+}
+
+func TestARequestThatNginxCannotReadIsAnError(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "nginx").Start("access_log DIR/own.log combined if=$treetop_is_request;")
+	_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/a b"))
+	for _, log := range []string{cache.Spool, cache.Dir + "/own.log"} {
+		var errors uint64
+		for r := range newParser(t, Rules{Counters: []string{"errors_4xx"}}).Records(cache.Log(log)) {
+			if r.Kind == Traffic && r.Status == http.StatusBadRequest {
+				errors += r.Values[0]
+			}
+		}
+		if errors != 1 {
+			t.Errorf("%s has %d errors", log, errors)
+		}
 	}
 }

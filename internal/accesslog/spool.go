@@ -60,7 +60,8 @@ func (p *Parser) readNginxSpool(line string) error {
 	if !p.scan(line, &ended, &isRequest, &e.method, &e.host, &e.url, &status, &size, &cache, &bodies, &received, &parts, &partHit) {
 		return ErrTorn
 	}
-	e.ended, e.part, e.status, e.size, e.escaped = parseTime(ended), isRequest == "0", some(status), some(size), true
+	e.part = isRequest == "0" && !isEmpty(e.url) // a subrequest has its request's URL
+	e.ended, e.status, e.size, e.escaped = parseTime(ended), some(status), some(size), true
 	e.outcome = outcomeOf(cache)
 	if isEmpty(cache) && isEmpty(bodies) {
 		e.outcome = local

@@ -40,19 +40,32 @@ func Nginx(settings, log string) (findings []Finding) {
 	if err != nil {
 		return []Finding{c.warn(err.Error(), "Run 'nginx -t', and give the doctor --nginx-conf if nginx starts from another file.")}
 	}
-	advice := "Add an access_log line for " + log + " to that block"
-	if spool.Is(log) {
-		advice = fmt.Sprintf("Add %q to that block", setup.NginxInclude)
-	}
 	for _, b := range bypasses {
 		report := c.fail
 		if b.Block != "server" && !b.Fetches {
 			report = c.warn // such as a status page, or an icon
 		}
-		findings = append(findings, report(b.String()+", so its requests are not counted", advice+", take out any 'access_log off', and reload nginx."))
+		advice := b.Advice()
+		if !spool.Is(log) {
+			advice = "Add an access_log line for " + log + " to that block, take out any 'access_log off', and reload nginx."
+		}
+		findings = append(findings, report(b.Harm(), advice))
 	}
 	if len(findings) == 0 {
 		findings = append(findings, c.ok("every server block of %s writes to it", settings))
+	}
+	return findings
+}
+
+// Squid checks that no line of Squid's settings keeps requests out of its spool.
+func Squid(settings, log string) (findings []Finding) {
+	const c = check("squid")
+	bypasses, err := setup.SquidsBypasses(settings, log)
+	if err != nil {
+		return []Finding{c.warn(err.Error(), "Run 'squid -k parse', and the doctor as root.")}
+	}
+	for _, b := range bypasses {
+		findings = append(findings, c.warn(b.Harm(), b.Advice()))
 	}
 	return findings
 }

@@ -267,9 +267,10 @@ func (r *reader) readSpool() (chunk, error) {
 	for _, b := range read.Breaks {
 		c.gaps = append(c.gaps, gap{b.Since, b.Reason})
 	}
+	c.copied = read.Copied
 	if read.Stalled != "" {
 		c.stalled = errors.New(read.Stalled)
-	} else if c.copied = read.Copied; read.Next.Logged && time.Since(c.copied) > longestLoggerLag {
+	} else if read.Next.Logged && time.Since(c.copied) > longestLoggerLag {
 		c.stalled = errors.New("the logger is not keeping up with Varnish: see 'journalctl -u treetop-varnishncsa'")
 	}
 	if r.at.Skip != 0 {

@@ -80,7 +80,7 @@ func (c Cause) String() string {
 	case Shortened:
 		return "the spool has lost its end, with lines that had been synced"
 	case Bypassed:
-		return "a block of nginx's settings bypasses the spool: see 'treetop doctor'"
+		return "the cache's settings let requests bypass the spool: see 'treetop doctor'"
 	case Removed:
 		return "the spool was taken out of the cache's settings"
 	}

@@ -2,16 +2,21 @@ package setup
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
+
+	"github.com/fernway/treetop/internal/spool"
 )
 
-// A Bypass is a block of nginx's settings whose requests do not all reach a log.
+// A Bypass is a block of nginx's settings, or a line of Squid's, whose requests do not all reach a log.
 type Bypass struct {
-	// Block is "server", "location" or "if", and Name what tells it from others.
+	// Block is "server", "location" or "if", and Name what tells it from others. Squid's
+	// line is all in Name.
 	Block, Name string
 	File        string
 	Line        int
@@ -19,6 +24,8 @@ type Bypass struct {
 	Logs []string
 	// Fetches says that the block passes requests on, so that they may be cached.
 	Fetches bool
+	// Subrequests says that only those go unlogged, so that what they fetch passes for saved.
+	Subrequests bool
 
 	// place names it and the blocks around it. Unlike Line, it outlasts changes to other blocks.
 	place string
@@ -27,11 +34,35 @@ type Bypass struct {
 }
 
 func (b Bypass) String() string {
+	if b.Block == "" {
+		return fmt.Sprintf("the line %q at %s:%d bypasses the spool", b.Name, b.File, b.Line)
+	}
 	block := fmt.Sprintf("the block %q at %s:%d", strings.TrimSpace(b.Block+" "+b.Name), b.File, b.Line)
-	if len(b.Logs) == 0 {
+	if b.Subrequests {
+		return block + " logs no subrequests"
+	} else if len(b.Logs) == 0 {
 		return block + " has no unconditional log"
 	}
 	return block + " logs only to " + strings.Join(b.Logs, ", ")
+}
+
+// Harm says what is wrong, and what that does to the counts.
+func (b Bypass) Harm() string {
+	if b.Subrequests {
+		return b.String() + ", so what they fetch counts as saved"
+	}
+	return b.String() + ", so its requests are not counted"
+}
+
+// Advice says how to mend a bypass of a spool.
+func (b Bypass) Advice() string {
+	switch {
+	case b.Block == "":
+		return "Put that condition and your own log after the spool's line, as in conf.d/zz-local.conf, and reload Squid."
+	case b.Subrequests:
+		return "Take out 'log_subrequest off', end your own access_log line with if=$treetop_is_request, and reload nginx."
+	}
+	return fmt.Sprintf("Add %q to that block, take out any 'access_log off', and reload nginx.", NginxInclude)
 }
 
 // Bypasses reads nginx's settings, and all that they include. It returns the outermost blocks that
@@ -45,26 +76,48 @@ func Bypasses(settings, log string) ([]Bypass, error) {
 }
 
 func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
-	var walk func(block *crossplane.Directive, logs []string, place string)
-	walk = func(block *crossplane.Directive, logs []string, place string) {
-		logs = logsOf(block, logs)
-		if block.Directive != "http" && !slices.Contains(logs, filepath.Clean(log)) {
-			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, fetches(block), place, logsInstead(block, log)})
+	var walk func(block *crossplane.Directive, logs []string, on switches, place string)
+	walk = func(block *crossplane.Directive, logs []string, on switches, place string) {
+		logs, on = logsOf(block, logs), on.in(block)
+		logged := slices.Contains(logs, filepath.Clean(log))
+		if block.Directive != "http" && (!logged || spool.Is(log) && on.hideSubrequests()) {
+			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, fetches(block), logged, place, logsInstead(block, log)})
 			return
 		}
 		for _, d := range block.Block {
 			if slices.Contains([]string{"server", "location", "if", "limit_except"}, d.Directive) {
-				walk(d, logs, fmt.Sprintf("%s%s %q ", place, d.Directive, nameOf(d)))
+				walk(d, logs, on, fmt.Sprintf("%s%s %q ", place, d.Directive, nameOf(d)))
 			}
 		}
 	}
 	for _, d := range top {
 		if d.Directive == "http" {
-			walk(d, nil, "")
+			walk(d, nil, switches{}, "")
 		}
 	}
 	return found
 }
+
+// switches says which of the directives that make or log subrequests are in force.
+type switches map[string]bool
+
+var subrequestSwitch = regexp.MustCompile(`^(log_subrequest|slice|ssi|add_(before|after)_body|\w+_cache_background_update)$`)
+
+func (on switches) in(block *crossplane.Directive) switches {
+	on = maps.Clone(on)
+	for _, d := range block.Block {
+		if len(d.Args) == 0 || !subrequestSwitch.MatchString(d.Directive) {
+			continue
+		}
+		on[d.Directive] = true
+		if slices.Contains([]string{"off", "0", ""}, d.Args[0]) {
+			delete(on, d.Directive)
+		}
+	}
+	return on
+}
+
+func (on switches) hideSubrequests() bool { return len(on) > 0 && !on["log_subrequest"] }
 
 // logsInstead returns the logs that are named in or under a block, wherever log is not beside them.
 func logsInstead(block *crossplane.Directive, log string) (others []string) {

@@ -212,7 +212,7 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 	if !exists(path) {
 		return nil
 	}
-	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.suspend, s.awaitReloaded)); err != nil {
+	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.uninstall, s.awaitReloaded)); err != nil {
 		return err
 	}
 	// Only the spool's closing shows that a reload has begun, so a needless one could come at any time later.

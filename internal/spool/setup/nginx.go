@@ -51,7 +51,7 @@ func (n nginx) install(ctx context.Context) error {
 		}
 		bypasses, err := Bypasses(n.Root+NginxSettings, n.spool("nginx"))
 		for _, b := range bypasses {
-			n.note("%v, so its requests are not counted. Add to it: %s", b, NginxInclude)
+			n.note("%s. %s", b.Harm(), b.Advice())
 		}
 		if err != nil {
 			n.note("Cannot tell whether all requests reach the spool: %v", err)
@@ -71,8 +71,6 @@ func (n nginx) uninstall(ctx context.Context) error {
 	return write(n.conf(), "# Delete this once no other file of nginx's uses these names.\n"+names)
 }
 
-func (n nginx) suspend(ctx context.Context) error { return n.uninstall(ctx) }
-
 func (n nginx) reload(ctx context.Context) error {
 	return n.systemctl(ctx, "try-reload-or-restart", "nginx")
 }
@@ -85,7 +83,7 @@ func (n nginx) hasOpened() (bool, error) {
 		return false, err
 	}
 	var holders int
-	for _, process := range nginxProcesses() {
+	for _, process := range processesOf("nginx") {
 		if holds, err := hasOpen(process, file); errors.Is(err, fs.ErrPermission) {
 			return spool.HasWriter(n.spool("nginx"))
 		} else if holds {
@@ -95,11 +93,11 @@ func (n nginx) hasOpened() (bool, error) {
 	return holders > 1, nil
 }
 
-// nginxProcesses returns folders in /proc.
-func nginxProcesses() (folders []string) {
+// processesOf returns a program's folders in /proc.
+func processesOf(program string) (folders []string) {
 	names, _ := filepath.Glob("/proc/[0-9]*/comm") // the pattern is valid
 	for _, path := range names {
-		if name, _ := os.ReadFile(path); strings.HasPrefix(string(name), "nginx") {
+		if name, _ := os.ReadFile(path); strings.HasPrefix(string(name), program) {
 			folders = append(folders, filepath.Dir(path))
 		}
 	}
@@ -142,7 +140,7 @@ func (nginx) isReloading(_ context.Context, log string) bool {
 		return holds
 	}
 	for range 10 {
-		if err != nil || !slices.ContainsFunc(nginxProcesses(), isBusy) {
+		if err != nil || !slices.ContainsFunc(processesOf("nginx"), isBusy) {
 			return false
 		}
 		time.Sleep(25 * time.Millisecond)
@@ -153,7 +151,7 @@ func (nginx) isReloading(_ context.Context, log string) bool {
 func (n nginx) writesOnly(log string) bool {
 	own, _ := os.Stat(log) // nobody holds a file that is absent
 	second, _ := os.Stat(n.spool("nginx"))
-	return slices.ContainsFunc(nginxProcesses(), func(process string) bool {
+	return slices.ContainsFunc(processesOf("nginx"), func(process string) bool {
 		hasSpool, err := hasOpen(process, second)
 		hasLog, _ := hasOpen(process, own)
 		return hasLog && !hasSpool && err == nil

@@ -19,10 +19,9 @@ type cache interface {
 	// install has the cache write to the spool from its next reload. If it fails, the cache's
 	// settings are as they were.
 	install(context.Context) error
-	// uninstall undoes that, and leaves settings that need nothing from the package.
+	// uninstall undoes that, and leaves settings that need nothing from the package. It is safe in
+	// the middle of somebody's reload.
 	uninstall(context.Context) error
-	// suspend undoes it until the next install, and is safe in the middle of somebody's reload.
-	suspend(context.Context) error
 	// reload also has the cache open its own log again. It starts nothing that was stopped.
 	reload(context.Context) error
 	// hasOpened reports whether the running cache has taken up the settings that name the spool.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,9 @@ access_log daemon:/var/log/squid/access.log squid
 
 var squidLogs = regexp.MustCompile(`Processing: (?:cache_)?access_log\s.*`)
 
+// squidPorts matches the end of the packaged settings, which closes Treetop's ports.
+var squidPorts = regexp.MustCompile(`(?ms)^# Visitors .*`)
+
 var errCannotSpare = errors.New("cannot keep Squid's log daemon from being killed")
 
 type squid struct {
@@ -28,6 +32,9 @@ type squid struct {
 
 func (s squid) conf() string { return s.Root + "/etc/squid/conf.d/treetop-spool.conf" }
 
+// portsConf sorts before the site's own files.
+func (s squid) portsConf() string { return s.Root + "/etc/squid/conf.d/00-treetop-ports.conf" }
+
 func (s squid) sparedFile() string { return s.spool("squid") + spool.SparedSuffix }
 
 func (s squid) install(ctx context.Context) error {
@@ -35,7 +42,16 @@ func (s squid) install(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return try(map[string]string{s.conf(): text}, func() error {
+	ports := squidPorts.FindString(text)
+	text = strings.TrimSuffix(text, ports)
+	return try(map[string]string{s.conf(): text, s.portsConf(): ports}, func() error {
+		lines, err := parseSquid(s.Root+SquidSettings, 0)
+		if err == nil {
+			err = s.closePorts(ports, lines)
+		}
+		if err != nil {
+			return err
+		}
 		parsed, err := s.run(ctx, "squid", "-k", "parse")
 		if err != nil {
 			return err
@@ -45,16 +61,38 @@ func (s squid) install(ctx context.Context) error {
 			return fmt.Errorf("squid.conf must include %s, and name the spool nowhere else: it would be written %d times", s.conf(), n)
 		}
 		if len(logs) == 1 {
-			return write(s.conf(), text+strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1))
+			err = write(s.conf(), text+strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1))
 		}
-		return nil
+		bypasses := squidsBypasses(lines, s.spool("squid"))
+		for _, b := range bypasses {
+			s.note("%s. %s", b.Harm(), b.Advice())
+		}
+		return errors.Join(err, accept(s.spool("squid"), bypasses))
 	})
 }
 
-func (s squid) uninstall(context.Context) error { return remove(s.conf()) }
+// closePorts puts the rule for Treetop's ports in an access list that it is the first line of. After
+// a line of the site's it might never be reached, and could turn that list's default into "allow".
+func (s squid) closePorts(rule string, lines []squidLine) error {
+	for _, list := range []string{"adapted_http_access", "miss_access"} {
+		at := slices.IndexFunc(lines, func(l squidLine) bool { return l.file == s.portsConf() || l.words[0] == list })
+		if at >= 0 && lines[at].file == s.portsConf() {
+			return write(s.portsConf(), strings.ReplaceAll(rule, "adapted_http_access", list))
+		}
+	}
+	s.note("Squid does not read %s before your own rules. Deny ports 7070 and 7071 in your first http_access line.", s.portsConf())
+	return write(s.portsConf(), "")
+}
 
-// suspend leaves an empty file. Squid lists conf.d before it reads each file, and exits if one has gone.
-func (s squid) suspend(context.Context) error { return write(s.conf(), "") }
+// uninstall leaves empty files. Squid lists conf.d before it reads each file, and exits if one has gone.
+func (s squid) uninstall(context.Context) (err error) {
+	for _, path := range []string{s.conf(), s.portsConf()} {
+		if exists(path) {
+			err = errors.Join(err, write(path, ""))
+		}
+	}
+	return err
+}
 
 func (s squid) reload(ctx context.Context) error {
 	reload := func() error { return s.systemctl(ctx, "try-reload-or-restart", "squid") }

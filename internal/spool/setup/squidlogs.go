@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -8,10 +9,19 @@ import (
 	"strings"
 )
 
+// SquidSettings is the file that Debian's Squid starts from.
+const SquidSettings = "/etc/squid/squid.conf"
+
 // LogDaemons identifies the daemons through which Squid writes a log, and says whether its settings
 // give the log one.
 func (m Machine) LogDaemons(log string) (daemons string, expected bool) {
-	logs, err := squidsLogs(m.Root+"/etc/squid/squid.conf", 0)
+	lines, err := parseSquid(m.Root+SquidSettings, 0)
+	var logs []string
+	for _, l := range lines {
+		if l.words[0] == "access_log" {
+			logs = append(logs, l.words[1])
+		}
+	}
 	if err == nil && len(logs) == 0 {
 		logs = []string{"daemon:" + m.Root + "/var/log/squid/access.log"}
 	}
@@ -21,29 +31,77 @@ func (m Machine) LogDaemons(log string) (daemons string, expected bool) {
 	})
 }
 
-// squidsLogs returns the access logs that a file of settings names or includes, as MODULE:PATH.
-func squidsLogs(settings string, depth int) (logs []string, _ error) {
+// A squidLine is a directive of Squid's, with at least one argument.
+type squidLine struct {
+	file   string
+	number int
+	words  []string
+}
+
+var squidsAliases = map[string]string{"cache_access_log": "access_log", "http_access2": "adapted_http_access"}
+
+// parseSquid returns the directives that a file of settings has or includes, in Squid's order.
+func parseSquid(settings string, depth int) (lines []squidLine, _ error) {
 	const deepest = 16 // as in Squid
+	if info, err := os.Stat(settings); err != nil || !info.Mode().IsRegular() {
+		return nil, err // to read a pipe would take its text from Squid
+	}
 	text, err := os.ReadFile(settings)
-	for line := range strings.Lines(strings.ReplaceAll(string(text), "\\\n", "")) {
+	var number int
+	var begun string
+	for line := range strings.Lines(string(text)) {
+		number++
+		line = strings.TrimSpace(line)
 		if strings.HasPrefix(line, "#") { // Debian's file has 8,000 such lines
 			continue
+		} else if start, goesOn := strings.CutSuffix(line, `\`); goesOn {
+			begun += start
+			continue
 		}
-		switch words := strings.Fields(line); {
+		words := strings.Fields(begun + line)
+		begun = ""
+		switch {
 		case len(words) < 2:
-		case words[0] == "access_log" || words[0] == "cache_access_log":
-			logs = append(logs, words[1])
-		case words[0] == "include" && depth < deepest:
+		case words[0] != "include":
+			words[0] = cmp.Or(squidsAliases[words[0]], words[0])
+			lines = append(lines, squidLine{settings, number, words})
+		case depth < deepest:
 			for _, glob := range words[1:] {
-				paths, _ := filepath.Glob(glob) // Squid would refuse a bad one
+				paths, _ := filepath.Glob(strings.Trim(glob, `"`)) // Squid would refuse a bad one
 				for _, path := range paths {
-					included, failure := squidsLogs(path, depth+1)
-					logs, err = append(logs, included...), errors.Join(err, failure)
+					included, failure := parseSquid(path, depth+1)
+					lines, err = append(lines, included...), errors.Join(err, failure)
 				}
 			}
 		}
 	}
-	return logs, err
+	return lines, err
+}
+
+func (l squidLine) logsTo(log string) bool {
+	return l.words[0] == "access_log" && filepath.Clean(l.words[1][strings.IndexByte(l.words[1], ':')+1:]) == log
+}
+
+// SquidsBypasses reads Squid's settings, and returns the lines that keep requests out of a log.
+func SquidsBypasses(settings, log string) ([]Bypass, error) {
+	lines, err := parseSquid(settings, 0)
+	return squidsBypasses(lines, log), err
+}
+
+// squidsBypasses goes through the logs in order. Squid stops at the first "none" that a request matches.
+func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
+	for _, l := range lines {
+		b := Bypass{Name: strings.Join(l.words, " "), File: l.file, Line: l.number, Fetches: true}
+		b.place = b.Name + " "
+		isACL := func(word string) bool { return !strings.Contains(word, "=") }
+		if l.logsTo("none") || l.logsTo(log) && len(l.words) > 3 && slices.ContainsFunc(l.words[3:], isACL) {
+			found = append(found, b)
+		}
+		if l.logsTo(log) {
+			return found
+		}
+	}
+	return nil
 }
 
 // resolved follows the links in a log's path. The log itself may be absent, as during its rotation.

@@ -93,8 +93,6 @@ func hasParameters(command, other string) bool {
 // uninstall leaves the parameters, which do no harm.
 func (varnishd) uninstall(context.Context) error { return nil }
 
-func (varnishd) suspend(context.Context) error { return nil }
-
 func (v varnishd) reload(ctx context.Context) error {
 	return v.systemctl(ctx, "try-reload-or-restart", "varnishncsa")
 }

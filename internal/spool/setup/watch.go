@@ -16,10 +16,34 @@ import (
 // acceptedSuffix, after a spool's path, names the list of the bypasses that the last set-up reported.
 const acceptedSuffix = ".accepted"
 
-var ownSettings = regexp.MustCompile(`^nginx: master process .* -c ?(/[^\s\x00]+)`)
+// A watchedCache is one whose settings can keep requests out of its spool.
+type watchedCache struct {
+	name string
+	// settings is Debian's file, and conf the one that a set-up writes.
+	settings, conf string
+	// command matches that of a process which starts from another file.
+	command *regexp.Regexp
+	// read also reports whether the settings name the log at all.
+	read func(settings, log string) (_ []Bypass, named bool, _ error)
+}
+
+var watchedCaches = []watchedCache{
+	{"nginx", NginxSettings, nginx{}.conf(), regexp.MustCompile(`^nginx: master process .* -c ?(/[^\s\x00]+)`),
+		func(settings, log string) ([]Bypass, bool, error) {
+			top, err := parseNginx(settings)
+			return bypassesIn(top, log), namesLog(top, log), err
+		}},
+	{"squid", SquidSettings, squid{}.conf(), regexp.MustCompile(`\x00-f\x00?(/[^\x00]+)`),
+		func(settings, log string) ([]Bypass, bool, error) {
+			lines, err := parseSquid(settings, 0)
+			return squidsBypasses(lines, log), slices.ContainsFunc(lines, func(l squidLine) bool { return l.logsTo(log) }), err
+		}},
+}
 
 func (b Bypass) entry() string {
-	if b.Fetches {
+	if b.Subrequests {
+		return b.place + "subrequests"
+	} else if b.Fetches {
 		return b.place + "fetches"
 	}
 	return b.place + "serves"
@@ -33,12 +57,12 @@ func accept(path string, bypasses []Bypass) error {
 	return write(path+acceptedSuffix, list.String())
 }
 
-// A Watch notices when nginx's settings come to let requests bypass a spool.
+// A Watch notices when a cache's settings come to let requests bypass a spool.
 type Watch struct {
 	Spool string
 
-	// settings are the files from which an nginx starts that has been seen to name the spool.
-	settings []string
+	// settings are the files from which a cache starts that has been seen to name the spool.
+	settings map[string][]string
 }
 
 // Look returns the bypasses that nobody has accepted, and records a loss if there are any.
@@ -47,16 +71,22 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, settings := range w.candidates() {
-		top, err := parseNginx(settings)
-		if slices.Contains(w.settings, settings) || settings == NginxSettings && path == (Machine{}).spool("nginx") {
-			failures = errors.Join(failures, err)
-		} else if namesLog(top, path) {
-			w.settings = append(w.settings, settings)
-		} else {
-			continue
+	if w.settings == nil {
+		w.settings = map[string][]string{}
+	}
+	for _, c := range watchedCaches {
+		known := w.settings[c.name]
+		for _, settings := range c.candidates(known) {
+			bypasses, named, err := c.read(settings, path)
+			if slices.Contains(known, settings) || settings == c.settings && path == (Machine{}).spool(c.name) {
+				failures = errors.Join(failures, err)
+			} else if named {
+				w.settings[c.name] = append(w.settings[c.name], settings)
+			} else {
+				continue
+			}
+			found = append(found, slices.DeleteFunc(bypasses, acceptedFor(path, c.conf))...)
 		}
-		found = append(found, slices.DeleteFunc(bypassesIn(top, path), acceptedFor(path))...)
 	}
 	if len(found) > 0 {
 		failures = errors.Join(failures, spool.RecordLoss(path, spool.Bypassed))
@@ -64,12 +94,12 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 	return found, failures
 }
 
-// candidates returns Debian's settings, those that are known, and those of each nginx in sight.
-func (w *Watch) candidates() []string {
-	files := append([]string{NginxSettings}, w.settings...)
-	for _, process := range nginxProcesses() {
+// candidates returns Debian's settings, those that are known, and those of each process in sight.
+func (c watchedCache) candidates(known []string) []string {
+	files := append([]string{c.settings}, known...)
+	for _, process := range processesOf(c.name) {
 		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
-		if match := ownSettings.FindSubmatch(command); match != nil {
+		if match := c.command.FindSubmatch(command); match != nil {
 			files = append(files, string(match[1]))
 		}
 	}
@@ -85,13 +115,13 @@ func namesLog(block crossplane.Directives, log string) bool {
 
 // acceptedFor returns the test of whether a bypass of a spool is accepted. A spool that was made by
 // hand or by an earlier release has no list. That excuses the blocks which fetch nothing, and those
-// whose file has not changed since a set-up reported them.
-func acceptedFor(path string) func(Bypass) bool {
+// whose file has not changed since a set-up reported them and wrote conf.
+func acceptedFor(path, conf string) func(Bypass) bool {
 	if list, err := os.ReadFile(path + acceptedSuffix); err == nil {
 		entries := strings.Split(string(list), "\n")
 		return func(b Bypass) bool { return slices.Contains(entries, b.entry()) }
 	}
-	ours, absent := os.Stat(nginx{}.conf())
+	ours, absent := os.Stat(conf)
 	return func(b Bypass) bool {
 		theirs, err := os.Stat(b.File)
 		return !b.Fetches || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime())

@@ -39,7 +39,7 @@ func TestOnlyABypassThatWasNotAcceptedIsFound(t *testing.T) {
 	t.Parallel()
 	const health = "location /health { access_log off; }"
 	m := Machine{Root: t.TempDir()}
-	w := Watch{Spool: m.spool("nginx"), settings: []string{m.Root + NginxSettings}}
+	w := Watch{Spool: m.spool("nginx"), settings: map[string][]string{"nginx": {m.Root + NginxSettings}}}
 	writeServer(t, m, health)
 	known, err := Bypasses(m.Root+NginxSettings, w.Spool)
 	_, unmade := spool.Keep(w.Spool, 1<<20)
@@ -48,9 +48,13 @@ func TestOnlyABypassThatWasNotAcceptedIsFound(t *testing.T) {
 	}
 	for server, want := range map[string]int{
 		"\n\n" + health: 0,
-		health + " location /a { access_log /a.log; SPOOL }":        0,
-		health + " location /a { access_log /a.log; }":              1,
-		"location /health { access_log off; proxy_pass http://a; }": 1,
+		"log_subrequest off; location /a { proxy_pass http://a; }":           0,
+		"log_subrequest off; location /a { slice 1m; proxy_pass http://a; }": 1,
+		"log_subrequest off; location /a { log_subrequest on; slice 1m; }":   0,
+		"log_subrequest on; ssi on; location /a { log_subrequest off; }":     1,
+		health + " location /a { access_log /a.log; SPOOL }":                 0,
+		health + " location /a { access_log /a.log; }":                       1,
+		"location /health { access_log off; proxy_pass http://a; }":          1,
 	} {
 		writeServer(t, m, server)
 		if found, err := w.Look(); err != nil || len(found) != want {

@@ -71,3 +71,10 @@
 | [608](608-a-bookmark-that-fits-both-twins.md) | Twins counted twice after a restore under a new outbox |
 | [609](609-a-gap-that-moved-up-was-forgotten.md) | A missing number was forgotten if a rotation came within a minute |
 | [611](611-a-file-wiped-during-a-look.md) | A file that was wiped during a look passed for read |
+| [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
+| [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
+| [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
+| [933](933-a-paused-logger-passed-for-caught-up.md) | A paused logger passed for caught up |
+| [934](934-squids-own-access-rules-were-opened.md) | Squid's own access rules were opened |
+| [935](935-a-reloading-squid-lost-a-file-of-its-settings.md) | A reloading Squid lost a file of its settings |
+| [936](936-nginx-hid-bad-requests-and-cached-slices.md) | nginx hid bad requests and cached slices |
