@@ -13,8 +13,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
 )
 
 func TestABlockThatComesToBypassTheSpoolIsAGap(t *testing.T) {
@@ -114,4 +116,54 @@ func TestASetUpLeavesSquidsOwnRulesAsTheyWere(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFirstRunOfVarnishBesideAPausedLoggerIsAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "varnish")
+	s.start("hq", branch)
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	s.awaitLogger()
+	s.signal(logger, syscall.SIGSTOP)
+	s.start("varnish")
+	s.serve("unseen", 10)
+	s.start("varnish")
+	s.signal(logger, syscall.SIGCONT)
+	s.expectGap()
+}
+
+func TestAFetchThatFailsCountsWhenItEnded(t *testing.T) {
+	t.Parallel()
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Encoding", "gzip")
+		w.(http.Flusher).Flush()
+		time.Sleep(12 * time.Second)
+		fmt.Fprint(w, "this is not gzip")
+	}))
+	defer origin.Close()
+	s := newShop(t, "varnish")
+	s.origin = origin.Listener.Addr().String()
+	s.writeDebiansSettings()
+	s.open()
+	if reply, err := http.Get("http://" + s.address() + "/film"); err == nil {
+		_, _ = io.Copy(io.Discard, reply.Body)
+		reply.Body.Close()
+	}
+	ended := time.Now()
+	eventually(t, func() error {
+		parser, err := accesslog.NewParser(accesslog.Rules{Counters: []string{"bytes_missed"}})
+		s.must(err)
+		_, lines, _ := strings.Cut(read(t, s.spool), "\n")
+		for line := range strings.Lines(lines) {
+			if !strings.Contains(line, ` fetch" "-"`) && !strings.Contains(line, ` fetch" ""`) {
+				continue
+			}
+			for r := range parser.Records([]byte(line)) {
+				if r.Kind == accesslog.Traffic && r.Values[0] > 0 && ended.Sub(r.Ended).Abs() < 6*time.Second {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("the fetch ended at %d, and the spool has %s", ended.Unix(), lines)
+	})
 }

@@ -81,7 +81,19 @@ func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
 			await(100)
 			s.kill(logger)
 			s.start(logger)
-			return 101
+			for i := range 12 { // until the ring has lost the request's start
+				s.serve("b", 200)
+				await(100 + 200*(i+1))
+			}
+			s.start(logger)
+			return 2501
+		}},
+		"shown another boot id": {meanwhile: func(s *shop, _ func(int)) int {
+			s.kill(logger)
+			s.serve("b", 100)
+			s.noteEarlierBoot()
+			s.start(logger)
+			return 100
 		}},
 		"overrun while stopped": {loss: "overwrote", meanwhile: func(s *shop, _ func(int)) int {
 			s.stop(logger)
@@ -123,12 +135,7 @@ func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
 		"stopped before a reboot": {loss: "restarted", meanwhile: func(s *shop, _ func(int)) int {
 			s.stop(logger)
 			s.serve("b", 100)
-			header, err := spool.OpenLogger(s.spool)
-			s.must(err)
-			note, err := header.Note()
-			s.must(err)
-			note.Boot = "earlier"
-			s.must(errors.Join(header.Save(*note), header.Close()))
+			s.noteEarlierBoot()
 			s.start("varnish", logger)
 			return 100
 		}},
@@ -212,4 +219,13 @@ func TestARunOfVarnishThatNobodySawLeavesNoTrace(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func (s *shop) noteEarlierBoot() {
+	header, err := spool.OpenLogger(s.spool)
+	s.must(err)
+	note, err := header.Note()
+	s.must(err)
+	note.Boot = "earlier"
+	s.must(errors.Join(header.Save(*note), header.Close()))
 }

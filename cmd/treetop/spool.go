@@ -25,7 +25,7 @@ A spool is never rotated, so no line can slip past the shipper, and the cache ne
 'treetop join --ship CACHE' sets one up. The cache's own log stays as it is.`,
 		Example: "  sudo treetop spool setup nginx",
 	}
-	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand())
+	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
 	return cmd
 }
 
@@ -162,4 +162,14 @@ answers say so.`,
 	}
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("spool"), cmd.MarkFlagRequired("line")))
 	return cmd
+}
+
+func newSpoolTuneCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "tune-varnish",
+		Short:  "Give the running Varnish the parameters that its spool needs",
+		Hidden: true, // Varnish's unit runs it at each start
+		Args:   cobra.NoArgs,
+		RunE:   func(cmd *cobra.Command, _ []string) error { return setup.Machine{}.TuneVarnish(cmd.Context()) },
+	}
 }

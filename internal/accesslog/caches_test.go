@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"regexp"
 	"strings"
 	"sync"
@@ -104,7 +105,6 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 		{"expired", "nginx squid", "", getAsItExpires("/brief/a"), 3, 0, 3, 0},
 		{"head", all, "", func(v visit) { v.send(http.MethodHead, "/kept/a") }, 1, 0, 1, 0},
 		{"range", all, "", get("/kept/a", 1, firstKB), 1, 0, 1, 0},
-		{"range fetched whole", "squid", "range_offset_limit none\nquick_abort_min -1 KB", get("/kept/a", 1, firstKB), 1, 0, 1, 0},
 		{"range of a cached object", all, "", func(v visit) { get("/kept/a", 1)(v); get("/kept/a", 1, firstKB)(v) }, 2, 1, 1, 1000},
 		{"first slice cached", "nginx", slices, func(v visit) { get("/kept/a", 1, firstKB)(v); get("/kept/a", 2)(v) }, 3, 2, 1, object + 100_000},
 		{"later slice cached", "nginx", slices, func(v visit) { get("/kept/a", 1, "Range: bytes=500000-500001")(v); get("/kept/a", 1)(v) }, 2, 0, 2, 100_000},
@@ -123,6 +123,8 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 		{"revalidated with no grace", "varnish", noGrace, getAsItExpires("/unchanged/a"), 3, 0, 3, 2 * object},
 		{"page with a private part", "varnish", esi, get("/esi/private/a", 4), 4, 3, 1, 3 * page},
 		{"page with a cached part", "varnish", esi, get("/esi/kept/a", 2), 2, 1, 1, page + object},
+		{"page with a restarted part", "varnish", esi + `sub vcl_deliver { if (req.esi_level > 0 && req.restarts < 2) { return (restart); } }`,
+			get("/esi/kept/a", 3), 3, 2, 1, 2 * page},
 		{"page within a page", "varnish", esi, get("/esi/esi/private/a", 2), 2, 1, 1, 2 * page},
 		{"page with a private part", "nginx", "ssi on;", get("/ssi/private/a", 4), 4, 3, 1, 3 * page},
 		{"page with a cached part", "nginx", "ssi on;", get("/ssi/kept/a", 2), 2, 1, 1, page + object},
@@ -412,4 +414,42 @@ func TestARequestThatNginxCannotReadIsAnError(t *testing.T) {
 			t.Errorf("%s has %d errors", log, errors)
 		}
 	}
+}
+
+func TestARetriedFetchKeepsTheURLThatWasAskedFor(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "varnish")
+	cache.Start(cache.Deployed("treetop.vcl") + `sub vcl_recv { set req.url = regsub(req.url, "[?]utm", ""); }
+		sub vcl_backend_fetch { if (bereq.retries < 2) { set bereq.method = "HEAD"; } else { set bereq.method = "GET"; } }
+		sub vcl_backend_response { if (bereq.retries < 2) { return (retry); } }`)
+	get("/kept/a?utm", 1)(visit{cache, t})
+	const key = cachetest.Host + "/kept/a?utm"
+	if got := expectRequests(t, cache, map[string]uint64{key: 1}).keys; got[key][bytesMissed] != object {
+		t.Errorf("counted %v", got)
+	}
+}
+
+func TestSquidCountsWhatItHadReadForARangeAndDoubtsTheRest(t *testing.T) {
+	t.Parallel()
+	for _, site := range []string{"range_offset_limit 10 MB", "range_offset_limit none\nquick_abort_min -1 KB"} {
+		cache := cachetest.New(t, "squid").Start(site)
+		get("/kept/a", 1, "Range: bytes=0-999")(visit{cache, t})
+		counts := countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+		if got := counts.total(); got[requests] != 1 || got[bytesMissed] < 1000 || got[bytesMissed] >= object || len(counts.causes) != 1 || counts.causes[0] != errRestOfRange {
+			t.Errorf("with %s, counted %+v", site, counts)
+		}
+	}
+}
+
+func TestSquidsOwnSettingCutsNoQueryOfTheSpool(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "squid")
+	cache.RunSquid("http_access allow all\n" + cache.Deployed("squid.conf") + "strip_query_terms on\n")
+	cachetest.Eventually(t, func() error {
+		_, _, err := cache.Send(cache.Request(http.MethodGet, cache.Origin.Address, "/kept/a?id=1"))
+		if text, _ := os.ReadFile(cache.Spool); !strings.Contains(string(text), "/kept/a?id=1 .") {
+			return fmt.Errorf("the spool has %q (%v)", text, err)
+		}
+		return nil
+	})
 }

@@ -29,12 +29,13 @@ var (
 
 // The causes for which a line that is counted says nothing of some counters.
 var (
-	errNoCache    = errors.New("a line has no known cache status: add one labelled cache=, or give --pattern")
-	errWhichCache = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --pattern")
-	errNoSize     = errors.New("a line has no size: add one labelled bytes=, or give --pattern")
-	errWhichSize  = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
-	errNoStatus   = errors.New("a line has no HTTP status: add one named status, or give --pattern")
-	errNoField    = errors.New("a line lacks the field of a counter")
+	errNoCache     = errors.New("a line has no known cache status: add one labelled cache=, or give --pattern")
+	errWhichCache  = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --pattern")
+	errNoSize      = errors.New("a line has no size: add one labelled bytes=, or give --pattern")
+	errWhichSize   = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
+	errNoStatus    = errors.New("a line has no HTTP status: add one named status, or give --pattern")
+	errRestOfRange = errors.New("with range_offset_limit, or an origin that ignores ranges, Squid does not log what it fetches after a range")
+	errNoField     = errors.New("a line lacks the field of a counter")
 )
 
 // errNoTraffic is not a cause: the line was understood, and adds nothing.

@@ -51,6 +51,8 @@ type entry struct {
 	// measured means that the line says what was fetched and saved.
 	measured       bool
 	fetched, saved uint64
+	// whyMoreFetched is the cause for which fetched is only a lower bound.
+	whyMoreFetched error
 	// part means that the line is of work done for a request that has a line of its own.
 	part bool
 }
@@ -91,7 +93,7 @@ func (p *Parser) count(r *Record) error {
 	}
 
 	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched, errors5xx: 0}
-	var doubts [len(amounts)]error
+	doubts := [len(amounts)]error{bytesMissed: e.whyMoreFetched}
 	if failed {
 		amounts[classOf(r.Status)] = 1
 	} else if !e.status.given && !e.part {

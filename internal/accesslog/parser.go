@@ -51,6 +51,8 @@ type Parser struct {
 	// Layout is what the lines so far have shown of the log's format. Whoever resumes a log with a
 	// new parser should carry it over. Without it, a few more lines are reported as unclear.
 	Layout uint64
+	// Excerpts says that one call's lines need not follow the last call's, so no time is taken from those.
+	Excerpts bool
 
 	rules    Rules
 	pattern  *regexp.Regexp
@@ -73,6 +75,9 @@ type Parser struct {
 // Records returns the record of each line that is not blank. The last line needs no newline.
 func (p *Parser) Records(data []byte) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
+		if p.Excerpts {
+			p.varnish.latest = time.Time{}
+		}
 		lookedAhead := false
 		for end, line := range p.lines(data) {
 			r := p.parse(line)

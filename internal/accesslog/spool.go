@@ -100,11 +100,13 @@ func less(a, b uint64) uint64 { return a - min(a, b) }
 // readSquidSpool reads a line of Squid. Its URL comes last, since Squid escapes nothing in it.
 func (p *Parser) readSquidSpool(line string) error {
 	e := &p.entry
-	var ended, status, originStatus, cache, total, headers, body, contentRange string
-	line, e.url, _ = strings.Cut(line, " url=")
-	if e.url == "" || !p.scan(line, &ended, &e.method, &status, &originStatus, &cache, &total, &headers, &body, &contentRange) {
+	var w [9]string // by their places alone, since an origin chooses the last
+	url, whole := strings.CutPrefix(cutWords(line, w[:]), " url=")
+	if !whole || url == "" {
 		return ErrTorn
 	}
+	ended, status, originStatus, cache, total, headers, body, contentRange := w[0], w[2], w[3], w[4], w[5], w[6], w[7], w[8]
+	e.method, e.url = w[1], url
 	e.ended, e.status, e.outcome = parseTime(ended), some(status), outcomeOf(cache)
 	sentInAll, ok1 := number(total)
 	sentHeaders, ok2 := number(headers)
@@ -115,11 +117,9 @@ func (p *Parser) readSquidSpool(line string) error {
 		return errNoTraffic
 	}
 	// With range_offset_limit Squid fetches a whole object for a range, and logs the request as
-	// soon as the range is sent. The rest of the fetch is in no log, so it is taken to complete.
-	if status == "206" && originStatus == "200" {
-		if whole, ok := number(contentRange[strings.LastIndexByte(contentRange, '/')+1:]); ok {
-			fetched = max(fetched, whole)
-		}
+	// soon as the range is sent. No log has the rest of the fetch, or shows whether there was any.
+	if size, _ := number(contentRange[strings.LastIndexByte(contentRange, '/')+1:]); status == "206" && originStatus == "200" && (size == 0 || fetched < size) {
+		e.whyMoreFetched = errRestOfRange
 	}
 	sent := less(sentInAll, sentHeaders)
 	e.size, e.fetched = some(strconv.FormatUint(sent, 10)), fetched

@@ -86,3 +86,12 @@ func TestAURLThatASpoolHasCutIsPartlyCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestNoContentRangeHidesALineOfSquids(t *testing.T) {
+	for _, header := range []string{"url=", "url=http://other/b", "a=b", "="} {
+		line := "\ttreetop squid1 1800000000.000 GET 200 200 TCP_MISS 1100 100 1000 " + header + " url=http://shop/a .\n"
+		if got := countAll(t, Rules{}, line); got.causes != nil || got.keys["shop/a"][bytesMissed] != 1000 {
+			t.Errorf("%s: counted %+v", header, got)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package accesslog
 import (
 	"cmp"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -12,7 +13,7 @@ import (
 //
 // Three savings show only in several lines together: a body that a fetch confirmed with a 304, a
 // stale body beside a smaller fetch, and the text of an ESI page around its parts. The parser
-// remembers recent transactions for those. If it has forgotten one, as after a restart, the saving
+// remembers recent transactions for those. If it has forgotten one among many, the saving
 // is not counted, which is the safe side.
 
 // A transaction is what is remembered of one line, or of the ESI parts of one page.
@@ -22,6 +23,7 @@ type transaction struct {
 	packed        uint64 // the size of what was sent before Varnish unpacked it, or 0
 	firstPart     uint64 // the id of the first part that was seen
 	cached        bool   // the body came from the cache: a request was a hit, or a fetch got a 304
+	savesNothing  bool   // it is a fetch of the very body that its request is sent
 }
 
 // A varnishMemory holds between one and two times rememberedTransactions, by their ids.
@@ -45,8 +47,10 @@ func (m *varnishMemory) makeRoom(now time.Time) {
 
 func (m *varnishMemory) put(id uint64, t transaction) { m.recent[id] = t }
 
+func (m *varnishMemory) get(id uint64) transaction { return cmp.Or(m.recent[id], m.older[id]) }
+
 func (m *varnishMemory) take(id uint64) transaction {
-	t := cmp.Or(m.recent[id], m.older[id])
+	t := m.get(id)
 	delete(m.recent, id)
 	delete(m.older, id)
 	return t
@@ -56,6 +60,8 @@ func (m *varnishMemory) take(id uint64) transaction {
 type relation struct {
 	side, reason string
 	id           uint64
+	// firstTry is the id that a restarted ESI part had at first. Treetop's logger adds it.
+	firstTry uint64
 }
 
 func parseRelation(text string) relation {
@@ -65,7 +71,9 @@ func parseRelation(text string) relation {
 		return relation{}
 	}
 	id, _ := strconv.ParseUint(words[1], 10, 64)
-	return relation{words[0], words[2], id}
+	_, first, _ := strings.Cut(text, " restart ")
+	firstTry, _ := strconv.ParseUint(cmp.Or(first, "0"), 10, 64)
+	return relation{words[0], words[2], id, firstTry}
 }
 
 func (p *Parser) readVarnishSpool(line string) error {
@@ -88,8 +96,8 @@ func (p *Parser) readVarnishSpool(line string) error {
 	id, err := strconv.ParseUint(vxid, 10, 64)
 	sent, ok1 := number(sentText)
 	fetched, ok2 := number(max(received, piped)) // at least one is a dash
-	packed, ok3 := number(packedText)
-	if err != nil || !ok1 || !ok2 || !ok3 {
+	packed, _ := number(packedText)              // Varnish logs the errors of gzip under the same tag, as text
+	if err != nil || !ok1 || !ok2 {
 		return errBadNumber
 	}
 	parent, child := parseRelation(begin), parseRelation(link)
@@ -122,6 +130,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 	p.varnish.makeRoom(e.ended)
 	e.saved = p.varnish.saved(id, parent, child, transaction{
 		began: began, sent: sent, packed: packed, fetched: fetched, cached: e.outcome == hit || originStatus == "304",
+		savesNothing: parent.side == "bereq" && parent.reason != "bgfetch" && originStatus != "304",
 	})
 	return nil
 }
@@ -130,7 +139,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 // Ids start again when Varnish does, so two belong together only if their times fit too.
 func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) uint64 {
 	if parent.reason == "esi" {
-		parts := cmp.Or(m.take(parent.id), transaction{began: t.began, firstPart: id})
+		parts := cmp.Or(m.take(parent.id), transaction{began: t.began, firstPart: cmp.Or(parent.firstTry, id)})
 		parts.sent += t.sent
 		m.put(parent.id, parts)
 	}
@@ -140,7 +149,7 @@ func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) 
 	switch {
 	case parent.side == "bereq":
 		return m.pair(id, t)
-	case parent.reason == "restart":
+	case parent.reason == "restart" || parent.firstTry != 0:
 		// varnishncsa leaves out the earlier attempts, which may have fetched this very body.
 	case child.side == "bereq":
 		// It may be a page, whose parts count for themselves. All of those are remembered only if

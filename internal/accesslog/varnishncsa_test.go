@@ -27,3 +27,15 @@ func TestAURLOfVarnishsLengthIsDoubtedUnlessAnotherCacheLoggedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExcerptTakesNoTimeFromAnother(t *testing.T) {
+	p := newParser(t, Rules{})
+	p.Excerpts = true
+	for _, minute := range []string{"30", "10"} {
+		for r := range p.Records([]byte(`10.0.0.1 - - [04/Jan/2027:13:` + minute + `:00 +0000] "GET http://shop/a HTTP/1.1" 200 5 "-" "-" hit`)) {
+			if r.Ended.Format("04") != minute {
+				t.Errorf("a line of 13:%s ended at %v", minute, r.Ended)
+			}
+		}
+	}
+}

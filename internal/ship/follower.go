@@ -142,6 +142,7 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 	if err != nil {
 		return nil, err
 	}
+	scout.Excerpts = true
 	f := &follower{followed: at, path: path, scout: scout, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
 	f.watcher, err = newWatcher(path, at.names)
 	if unlessAbsent(err) != nil {

@@ -228,6 +228,7 @@ func (r *reader) open() (err error) {
 	r.parser, err = accesslog.NewParser(rules)
 	if err == nil {
 		r.parser.Layout = r.at.Layout
+		r.parser.Recall(r.at.Memory)
 	}
 	return err
 }
@@ -318,6 +319,9 @@ func (r *reader) cut(c chunk, rules accesslog.Rules) {
 	}
 	r.pending, r.at.LastLine, r.at.Layout = append(r.pending, lines.sealed...), lines.lastLine, r.parser.Layout
 	r.note(lines.Tally)
+	if len(c.lines) > 0 {
+		r.at.Memory = r.parser.Memory()
+	}
 }
 
 // note counts a chunk's lines, and logs what an operator should know of them.

@@ -74,8 +74,9 @@ type countersFrom struct {
 type position struct {
 	Spool    spool.Position `json:"spool,omitzero"`
 	Followed *followed      `json:"followed,omitzero"`
-	// Layout is the parser's.
+	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
+	Memory string `json:"memory,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.

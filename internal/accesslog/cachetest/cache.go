@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -16,11 +17,14 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/spool/varnish"
 )
 
 // Host is the site that Get asks for.
@@ -89,8 +93,16 @@ func (c *Cache) RunVarnish(vcl string) {
 
 func (c *Cache) startVarnish(site string) {
 	c.RunVarnish(`vcl 4.1; backend origin { .host = "ORIGIN"; } ` + site)
-	m := regexp.MustCompile(`(?s)varnishncsa (-.*) -F '(.*)'`).FindStringSubmatch(c.Deployed("varnishncsa.conf"))
-	c.Varnishncsa(append(strings.Fields(m[1]), "-F", strings.ReplaceAll(m[2], "%%", "%"))...)
+	m := regexp.MustCompile(`(?s)\.spool (-.*) -F '(.*)'`).FindStringSubmatch(c.Deployed("varnishncsa.conf"))
+	_, err := spool.Keep(c.Spool, 1<<20)
+	c.must(err)
+	logger := varnish.Config{
+		Spool: c.Spool, Name: c.Dir + "/n", Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+		Format: append(strings.Fields(m[1]), "-F", strings.ReplaceAll(m[2], "%%", "%")),
+	}
+	var running sync.WaitGroup
+	running.Go(func() { _ = varnish.Run(c.t.Context(), logger) })
+	c.t.Cleanup(running.Wait)
 }
 
 // Varnishncsa starts a logger of this Varnish.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -35,24 +36,60 @@ func (v varnishd) logger() varnish.Config {
 	return config
 }
 
-// install gives Varnish the parameters that log whole URLs and failed writes, now and at each start.
-func (v varnishd) install(ctx context.Context) error {
+// dropIn sorts first, so that any command of the site's overrules ours.
+func (v varnishd) dropIn() string {
+	return v.Root + "/etc/systemd/system/varnish.service.d/00-treetop.conf"
+}
+
+// tuneAtStart keeps the parameters in force under a command that the site gives later.
+const tuneAtStart = "ExecStartPost=-treetop spool tune-varnish\n"
+
+// commands returns the packaged drop-in, its command, and the one that systemd would run now.
+func (v varnishd) commands(ctx context.Context) (text, ours, theirs string, _ error) {
 	text, err := v.packaged("varnish")
 	if err != nil {
-		return err
+		return "", "", "", err
 	}
 	shown, err := v.run(ctx, "systemctl", "show", "--property=ExecStart", "varnish")
+	return text, commandIn(text), words(shownCommand, shown), err
+}
+
+func commandIn(unit string) string {
+	return words(packagedCommand, strings.ReplaceAll(unit, "\\\n", ""))
+}
+
+// isStock reports whether a command is ours, but for some of our parameters.
+func isStock(command, ours string) bool {
+	return parameter.ReplaceAllString(command, "") == parameter.ReplaceAllString(ours, "") && hasParameters(ours, command)
+}
+
+// renameOldDropIn gives its present name to an earlier release's file, unless the site has made that its own.
+func (v varnishd) renameOldDropIn(ctx context.Context) error {
+	old := filepath.Join(filepath.Dir(v.dropIn()), "treetop.conf")
+	theirs, _ := os.ReadFile(old) // mostly there is none
+	ours, err := v.packaged("varnish")
+	if err != nil || !isStock(commandIn(string(theirs)), commandIn(ours)) {
+		return err
+	}
+	return errors.Join(os.Rename(old, v.dropIn()), v.systemctl(ctx, "daemon-reload"))
+}
+
+// install gives Varnish the parameters that log whole URLs and failed writes, now and at each start.
+func (v varnishd) install(ctx context.Context) error {
+	if err := v.renameOldDropIn(ctx); err != nil {
+		return err
+	}
+	text, ours, theirs, err := v.commands(ctx)
 	if err != nil {
 		return err
 	}
-	ours, theirs := words(packagedCommand, strings.ReplaceAll(text, "\\\n", "")), words(shownCommand, shown)
 	switch {
 	case theirs == "":
 		return errors.New("systemd has no service named varnish")
 	case strings.Contains(theirs, " -n"):
 		return errors.New("varnishd has an -n, so its logger must be set up by hand: see docs/spool.md")
-	case parameter.ReplaceAllString(theirs, "") == parameter.ReplaceAllString(ours, "") && hasParameters(ours, theirs):
-		err = write(v.Root+"/etc/systemd/system/varnish.service.d/treetop.conf", text)
+	case isStock(theirs, ours):
+		err = write(v.dropIn(), text+tuneAtStart)
 	case !strings.Contains(theirs, "vsl_reclen=8192") || !strings.Contains(theirs, "+Debug"):
 		missing := strings.Join(parameter.FindAllString(ours, -1), "")
 		return fmt.Errorf("varnishd has a command of your own: add%s to it, and run 'systemctl daemon-reload' and this again", missing)
@@ -60,12 +97,18 @@ func (v varnishd) install(ctx context.Context) error {
 	if err != nil || v.systemctl(ctx, "is-active", "varnish") != nil {
 		return err
 	}
-	// A restart would empty the cache. The log's buffer comes out of the workspaces, so those grow first.
+	return v.TuneVarnish(ctx) // a restart would empty the cache
+}
+
+// TuneVarnish gives the running Varnish those of the packaged parameters that its command leaves open.
+func (m Machine) TuneVarnish(ctx context.Context) error {
+	_, ours, theirs, err := varnishd{m}.commands(ctx)
+	// The log's buffer comes out of the workspaces, so those grow first.
 	for _, workspaces := range []bool{true, false} {
 		for _, p := range parameter.FindAllStringSubmatch(ours, -1) {
-			own := strings.Contains(theirs, p[1]+"=") && !strings.Contains(theirs, p[0])
+			own := p[2][0] != '+' && strings.Contains(theirs, p[1]+"=") && !strings.Contains(theirs, p[0])
 			if strings.HasPrefix(p[1], "workspace") == workspaces && !own && err == nil {
-				_, err = v.run(ctx, "varnishadm", "param.set", p[1], p[2])
+				_, err = m.run(ctx, "varnishadm", "param.set", p[1], p[2])
 			}
 		}
 	}
@@ -90,8 +133,13 @@ func hasParameters(command, other string) bool {
 	return true
 }
 
-// uninstall leaves the parameters, which do no harm.
-func (varnishd) uninstall(context.Context) error { return nil }
+// uninstall leaves the running Varnish its parameters.
+func (v varnishd) uninstall(ctx context.Context) error {
+	if err := v.renameOldDropIn(ctx); err != nil || !exists(v.dropIn()) {
+		return err
+	}
+	return errors.Join(remove(v.dropIn()), v.systemctl(ctx, "daemon-reload"))
+}
 
 func (v varnishd) reload(ctx context.Context) error {
 	return v.systemctl(ctx, "try-reload-or-restart", "varnishncsa")

@@ -1,6 +1,14 @@
 package varnish
 
-import "errors"
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"maps"
+	"os"
+
+	"github.com/google/renameio/v2"
+)
 
 // A cursor reads a ring's requests and fetches, each whole, in the order in which they ended.
 type cursor struct {
@@ -8,30 +16,70 @@ type cursor struct {
 	place int64
 	// Those that ended before the place from are passed over.
 	from int64
-	// open has the records so far of those that have begun and not ended.
-	open map[uint64][]byte
+	memory
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
 	lost   bool
 	buffer []byte
 }
 
+// A memory is what a cursor needs of the ring before its place.
+type memory struct {
+	// Open has the records so far of the transactions that have begun and not ended.
+	Open map[uint64][]byte
+	// Attempts has what was handed on to those that have not ended.
+	Attempts map[uint64]attempt
+	// Pinged is the Unix time of the last ping.
+	Pinged int64
+}
+
+// A savedMemory outlasts the logger, since a download can outlast its first records in the ring.
+type savedMemory struct {
+	Source string
+	Place  int64
+	Memory memory
+}
+
 // newCursor starts at the oldest place, since a transaction may have begun long before from.
 func newCursor(r *ring, from int64) *cursor {
-	c := &cursor{ring: r, from: from, open: map[uint64][]byte{}}
+	c := &cursor{ring: r, from: from, memory: memory{Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}}}
 	c.restart()
 	return c
+}
+
+// remember saves the cursor's memory, if any transaction depends on it.
+func (c *cursor) remember(path string) error {
+	if len(c.Open)+len(c.Attempts) == 0 {
+		return os.RemoveAll(path)
+	}
+	var saved bytes.Buffer
+	if err := gob.NewEncoder(&saved).Encode(savedMemory{c.ring.name, c.place, c.memory}); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, saved.Bytes(), 0o600)
+}
+
+// recall has a new cursor go on from a saved memory, if there is one that fits.
+func (c *cursor) recall(path string) {
+	text, _ := os.ReadFile(path) // without it, a transaction whose start is gone is reported as lost
+	var saved savedMemory
+	if gob.NewDecoder(bytes.NewReader(text)).Decode(&saved) == nil && saved.Source == c.ring.name && c.place <= saved.Place && saved.Place <= c.from {
+		c.place, c.Pinged = saved.Place, saved.Memory.Pinged
+		maps.Copy(c.Open, saved.Memory.Open)
+		maps.Copy(c.Attempts, saved.Memory.Attempts)
+	}
 }
 
 func (c *cursor) restart() {
 	c.from, c.place = max(c.from, c.place), c.ring.oldest()
 	c.lost = c.lost || c.place > c.from
-	clear(c.open)
+	clear(c.Open)
+	clear(c.Attempts)
 }
 
 // next returns the next transaction's id and records. There are no records at the ring's end.
 func (c *cursor) next() (id uint64, records []byte, _ error) {
 	for {
-		batch, after, err := c.ring.next(c.place, c.buffer[:0])
+		batch, isBatch, after, err := c.ring.next(c.place, c.buffer[:0])
 		if errors.Is(err, errOverrun) {
 			c.restart()
 			continue
@@ -40,25 +88,27 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			return 0, nil, err
 		}
 		c.place, c.buffer = after, batch
-		if len(batch) == 0 {
+		if !isBatch {
+			c.notePing(batch)
 			continue
 		}
 		id, begins, ends, err := c.ring.describe(batch)
 		if err != nil {
 			return 0, nil, err
 		}
-		records, begun := c.open[id]
+		records, begun := c.Open[id]
 		if begun || begins {
 			records = append(records, batch...)
-			c.open[id] = records
+			c.Open[id] = records
 		}
 		if !ends {
 			continue
 		}
-		delete(c.open, id)
-		if after > c.from && records != nil {
-			return id, records, nil
+		delete(c.Open, id)
+		if records == nil {
+			c.lost = c.lost || after > c.from
+		} else if amended := c.amend(id, records); after > c.from {
+			return id, amended, nil
 		}
-		c.lost = c.lost || after > c.from
 	}
 }

@@ -17,8 +17,8 @@ type dialect struct {
 	fileStart string
 	// These are the tags of a transaction's first and last record.
 	tagBegin, tagEnd uint32
-	// These are the tags of the records that tell how much was sent.
-	tagDebug, tagAccounts uint32
+	// These are the tags of the records that amend reads.
+	tagDebug, tagAccounts, tagLink, tagLog, tagTime uint32
 }
 
 // dialects has one for each marker that a ring may start with.
@@ -37,7 +37,10 @@ func (d *dialect) learnTags() error {
 		binary.NativeEndian.PutUint32(record[4:], tag)
 		file = append(file, record...)
 	}
-	for name, tag := range map[string]*uint32{"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts} {
+	for name, tag := range map[string]*uint32{
+		"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts,
+		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime,
+	} {
 		cmd := exec.Command("varnishlog", "-r", "-", "-g", "raw", "-i", name)
 		cmd.Stdin = bytes.NewReader(file)
 		shown, err := cmd.Output()
@@ -77,4 +80,14 @@ func (d dialect) firstRecord(batch []byte) (tag uint32, size int) {
 		first = binary.NativeEndian.Uint32(batch)
 	}
 	return first >> 24, d.headSize + (int(first&0xffff)+3)&^3
+}
+
+// record returns a new record of the same transaction as another.
+func (d dialect) record(other []byte, tag uint32, text string) []byte {
+	length := len(text) + 1 // with its zero
+	record := make([]byte, d.headSize+(length+3)&^3)
+	copy(record, other[:d.headSize])
+	copy(record[d.headSize:], text)
+	binary.NativeEndian.PutUint32(record, tag<<24|d.version|uint32(length))
+	return record
 }

@@ -105,8 +105,12 @@ func (r *ring) deleted() bool {
 }
 
 // worker returns when the run began, and whether it may still be going on.
-func (r *ring) worker() (began time.Time, alive bool) {
-	index, _ := os.ReadFile(filepath.Join(filepath.Dir(r.path), "_.index"))
+func (r *ring) worker() (began time.Time, alive bool) { return workerIn(r.workdir()) }
+
+func (r *ring) workdir() string { return filepath.Dir(filepath.Dir(r.path)) }
+
+func workerIn(workdir string) (began time.Time, alive bool) {
+	index, _ := os.ReadFile(filepath.Join(workdir, ringFolder, "_.index"))
 	var pid int
 	var at int64
 	if _, err := fmt.Sscanf(string(index), "# %d %d", &pid, &at); err != nil {
@@ -134,9 +138,9 @@ func (r *ring) oldest() int64 {
 
 var errOverrun = errors.New("the ring has been overwritten")
 
-// next returns the place after the entry at a place, which is the same at the ring's end. If the
-// entry is a batch, it appends the records to buffer. Requests and fetches log only in batches.
-func (r *ring) next(place int64, buffer []byte) (batch []byte, after int64, err error) {
+// next returns the place after the entry at a place, which is the same at the ring's end. It appends
+// to buffer a batch's records, or a lone record's text. Requests and fetches log only in batches.
+func (r *ring) next(place int64, buffer []byte) (entry []byte, isBatch bool, after int64, err error) {
 	offset := place % r.size()
 	at := wordsAt + 4*offset
 	switch first := r.load(at); first {
@@ -152,8 +156,8 @@ func (r *ring) next(place int64, buffer []byte) (batch []byte, after int64, err 
 		}
 		if body+length > end || first == 0 {
 			err = fmt.Errorf("%s is damaged at byte %d", r.path, at)
-		} else if first>>24 == tagBatch {
-			buffer = append(buffer, r.memory[body:body+length]...)
+		} else {
+			buffer, isBatch = append(buffer, r.memory[body:body+length]...), first>>24 == tagBatch
 		}
 		after = place + (int64(r.headSize)+length+3)/4
 	}
@@ -161,5 +165,17 @@ func (r *ring) next(place int64, buffer []byte) (batch []byte, after int64, err 
 	if !r.has(place) {
 		err = errOverrun
 	}
-	return buffer, after, err
+	return buffer, isBatch, after, err
+}
+
+// endFrom returns the last place that can be reached from another.
+func (r *ring) endFrom(place int64) int64 {
+	for buffer := []byte(nil); ; {
+		place = max(place, r.oldest())
+		entry, _, after, err := r.next(place, buffer[:0])
+		if err != nil || after == place {
+			return place
+		}
+		place, buffer = after, entry
+	}
 }

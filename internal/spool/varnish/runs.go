@@ -6,9 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// shortestRun is less than Varnish needs to compile its VCL, serve a request and stop.
+const shortestRun = 2 * pollEvery
 
 // A runCounter notices a run of Varnish that began and ended between two looks, however short.
 // Varnish makes ringFolder anew for each run, and inotify tells of that even after a pause.
@@ -20,6 +24,8 @@ type runCounter struct {
 	unopened int
 	// missed says that one of them has gone. Whoever reports that clears it.
 	missed bool
+	// absent has when each folder that cannot be watched yet was last looked for.
+	absent map[string]time.Time
 }
 
 func countRuns(workdirs []string) (runCounter, error) {
@@ -27,7 +33,7 @@ func countRuns(workdirs []string) (runCounter, error) {
 	if err != nil {
 		return runCounter{}, os.NewSyscallError("inotify_init1", err)
 	}
-	return runCounter{fd: fd, workdirs: workdirs}, nil
+	return runCounter{fd: fd, workdirs: workdirs, absent: map[string]time.Time{}}, nil
 }
 
 func (c *runCounter) close() {
@@ -43,7 +49,12 @@ func (c *runCounter) drain() {
 	}
 	for _, dir := range c.workdirs {
 		// The folder may not exist yet. With no deletion between them, inotify merges two creations.
-		_, _ = unix.InotifyAddWatch(c.fd, dir, unix.IN_CREATE|unix.IN_DELETE)
+		if _, err := unix.InotifyAddWatch(c.fd, dir, unix.IN_CREATE|unix.IN_DELETE); err != nil {
+			c.absent[dir] = time.Now()
+		} else if since, isNew := c.absent[dir]; isNew {
+			c.missed = c.missed || time.Since(since) > shortestRun && hadEarlierRun(dir)
+			delete(c.absent, dir)
+		}
 	}
 	for events := make([]byte, 4096); ; {
 		n, err := unix.Read(c.fd, events)
@@ -79,4 +90,20 @@ func (c *runCounter) looked(opened bool) {
 func hasRingFolder(workdir string) bool {
 	_, err := os.Stat(filepath.Join(workdir, ringFolder))
 	return err == nil
+}
+
+// hadEarlierRun reports whether the Varnish that made a working folder has gone. Each makes a
+// folder of its own in it at once, and deletes that as it exits.
+func hadEarlierRun(workdir string) bool {
+	born := func(path string) (at time.Time, exists bool) {
+		var stat unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat)
+		return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)), err == nil
+	}
+	first, _ := born(workdir)
+	latest, runs := born(filepath.Join(workdir, "_.vsm_mgt"))
+	if !runs {
+		latest = time.Now()
+	}
+	return latest.Sub(first) > shortestRun
 }

@@ -35,8 +35,6 @@ const (
 	longestUnwatched = 10 * time.Second
 	// chunkSize bounds the records that one varnishncsa is given.
 	chunkSize = 4 << 20
-	// stateDir has the working folders of Debian's Varnish.
-	stateDir = "/var/lib/varnish"
 )
 
 // A Config says what to copy where.
@@ -49,25 +47,9 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// workdirs returns where Varnish's working folder may be.
-func (c Config) workdirs() []string {
-	if filepath.IsAbs(c.Name) {
-		return []string{c.Name}
-	}
-	dirs := []string{filepath.Join(stateDir, cmp.Or(c.Name, "varnishd"))}
-	if host, err := os.Hostname(); err == nil && c.Name == "" {
-		dirs = append(dirs, filepath.Join(stateDir, host)) // the default before Varnish 7
-	}
-	return dirs
-}
-
-func (c Config) openRing() (*ring, error) {
-	for _, dir := range c.workdirs() {
-		if r, err := openRing(dir); r != nil || err != nil {
-			return r, err
-		}
-	}
-	return nil, nil
+// memoryFile is in the folder that systemd keeps for the logger until a reboot, or else beside the spool.
+func (c Config) memoryFile() string {
+	return filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), filepath.Dir(c.Spool)), filepath.Base(c.Spool)+".open")
 }
 
 // A copier is a running logger.
@@ -79,6 +61,8 @@ type copier struct {
 	// watched is when the logger last knew which Varnish was running, if any.
 	watched time.Time
 	runs    runCounter
+	// leftEnd is where a ring ended that was taken for an earlier boot's, or 0.
+	leftEnd int64
 
 	out    *spool.Logger
 	note   spool.Note
@@ -193,7 +177,7 @@ func (c *copier) moveAfter(id uint64) error {
 
 func (c *copier) findRing() (err error) {
 	if c.ring == nil {
-		c.ring, err = c.openRing()
+		c.ring, err = openRing(c.workdir())
 		c.runs.looked(c.ring != nil)
 	}
 	return err
@@ -215,7 +199,7 @@ func (c *copier) step() error {
 		if err := c.attach(); err != nil || c.cursor == nil {
 			return err
 		}
-		now, ended := time.Now(), c.ring.deleted()
+		now, ended := time.Now(), c.ring.deleted() || c.ring.workdir() != c.workdir()
 		if !ended {
 			c.watched = now
 		}
@@ -243,10 +227,10 @@ func (c *copier) attach() error {
 		}
 		c.runs.missed = false
 	}
-	next, sameBoot := c.note, c.note.Boot == c.boot
-	if c.ring != nil && c.ring.name == next.Source && (next.Ended || !sameBoot) {
-		c.dropRing() // a power cut has left its file, and the place in it may not have been synced
+	if err := c.dropLeftRing(); err != nil {
+		return err
 	}
+	next, sameBoot := c.note, c.note.Boot == c.boot
 	if c.ring == nil || c.ring.name != next.Source {
 		// A power cut under a running logger takes only what was not yet synced.
 		now := time.Now()
@@ -255,7 +239,7 @@ func (c *copier) attach() error {
 				return err
 			}
 		}
-		next, c.watched = spool.Note{Source: next.Source, Ended: true}, now
+		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Ended: true}, now
 		if c.ring != nil {
 			next = spool.Note{Source: c.ring.name}
 		}
@@ -268,8 +252,31 @@ func (c *copier) attach() error {
 	}
 	if c.ring != nil {
 		c.cursor = newCursor(c.ring, next.Place)
+		c.cursor.recall(c.memoryFile())
 	}
 	return nil
+}
+
+// dropLeftRing drops a ring that a power cut has left, since the place in it may not have been
+// synced. But a container can show two boot ids in one boot, so a ring that grows is taken up again.
+func (c *copier) dropLeftRing() error {
+	before := c.leftEnd
+	c.leftEnd = 0
+	if c.ring == nil || c.ring.name != c.note.Source || !c.note.Ended && c.note.Boot == c.boot {
+		return nil
+	}
+	end := c.ring.endFrom(before)
+	if before == 0 || end == before {
+		c.leftEnd = end
+		c.dropRing()
+		return nil
+	}
+	if c.note.Place == 0 { // an earlier release kept none
+		if err := c.lose(spool.LoggerLostPlace); err != nil {
+			return err
+		}
+	}
+	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before)})
 }
 
 func (c *copier) lose(cause spool.Cause) error {
@@ -286,7 +293,6 @@ func (c *copier) copy() error {
 			if err != nil {
 				return err
 			}
-			c.ring.deductUnsent(records)
 			chunk, more = append(chunk, records...), records != nil
 		}
 		if c.cursor.lost {
@@ -304,6 +310,7 @@ func (c *copier) copy() error {
 			return err
 		}
 		c.cursor.lost, c.note.Place = false, c.cursor.place
+		_ = c.cursor.remember(c.memoryFile()) // a failure costs at most a gap at the next restart
 	}
 	return nil
 }

@@ -78,3 +78,9 @@
 | [934](934-squids-own-access-rules-were-opened.md) | Squid's own access rules were opened |
 | [935](935-a-reloading-squid-lost-a-file-of-its-settings.md) | A reloading Squid lost a file of its settings |
 | [936](936-nginx-hid-bad-requests-and-cached-slices.md) | nginx hid bad requests and cached slices |
+| [937](937-varnishs-logger-read-the-wrong-ring-or-none.md) | Varnish's logger read the wrong ring, or none |
+| [938](938-one-transaction-of-varnishs-did-not-tell-enough.md) | One transaction of Varnish's did not tell enough |
+| [939](939-restarts-forgot-varnishs-downloads-under-way.md) | Restarts forgot Varnish's downloads under way |
+| [940](940-squids-spool-believed-too-much.md) | Squid's spool believed too much |
+| [941](941-our-drop-in-overruled-varnishs-own-command.md) | Our drop-in overruled Varnish's own command |
+| [942](942-a-copy-of-varnishs-log-counted-again.md) | A copy of Varnish's log counted again |

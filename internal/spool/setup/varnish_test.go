@@ -1,0 +1,36 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestASitesCommandOverrulesOursAndKeepsTheParameters(t *testing.T) {
+	t.Parallel()
+	packaged, err := os.ReadFile("../../../deploy/caches/varnish.conf")
+	command := commandIn(string(packaged))
+	var ran []string
+	v := varnishd{Machine{Root: t.TempDir(), Run: func(_ context.Context, words ...string) (string, error) {
+		ran = append(ran, strings.Join(words, " "))
+		return "argv[]=" + command + " ;", nil
+	}}}
+	dir := filepath.Dir(v.dropIn())
+	err = errors.Join(err, write(v.Root+"/usr/share/treetop/spool/varnish.conf", string(packaged)), write(dir+"/treetop.conf", string(packaged)), v.install(t.Context()))
+	if files, _ := os.ReadDir(dir); err != nil || len(files) != 1 || files[0].Name() > "override.conf" {
+		t.Fatalf("the set-up left %v (%v)", files, err)
+	}
+	command, ran = "varnishd -a :80 -p workspace_client=1m -p vsl_mask=+Hash", nil
+	err = v.TuneVarnish(t.Context())
+	if err != nil || !slices.Contains(ran, "varnishadm param.set vsl_mask +Debug") || strings.Contains(strings.Join(ran, ""), "workspace_client") {
+		t.Errorf("a start ran %q (%v)", ran, err)
+	}
+	err = v.uninstall(t.Context())
+	if files, _ := os.ReadDir(dir); err != nil || len(files) > 0 {
+		t.Errorf("the removal left %v (%v)", files, err)
+	}
+}

@@ -1,0 +1,111 @@
+package varnish
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// varnishncsa makes a line from one transaction's records, which do not always tell the truth about
+// it. This file amends them first, with what the rest of the ring shows. It uses nothing but the
+// ring, since a logger that was cut short must make the same lines again.
+
+const (
+	// failedWrite starts the Debug record of a write to a client that has hung up or timed out.
+	failedWrite = "Write error, "
+	// ownLog starts the records in which treetop.vcl gives the host and URL that were asked for.
+	ownLog = "treetop_"
+	// halfPing is half of the time for which a ping's whole second stays the latest, by default.
+	halfPing = 2
+)
+
+// An attempt is what a transaction hands on when VCL restarts or retries it.
+type attempt struct {
+	// Begin is an ESI part's first record, with "restart" and its first id added. A restart's own
+	// does not name the page.
+	Begin string
+	// Logs are those of treetop.vcl, which has unset their headers by the time of a retry.
+	Logs []string
+}
+
+// amend returns the amended records of a transaction, which describe has checked.
+func (c *cursor) amend(id uint64, records []byte) []byte {
+	d, earlier := &c.ring.dialect, c.Attempts[id]
+	delete(c.Attempts, id)
+	amended := make([]byte, 0, len(records))
+	var begin, start []byte
+	var logs []string
+	var unsent uint64
+	var hasEnd bool
+	for len(records) > 0 {
+		tag, size := d.firstRecord(records)
+		record := records[:size]
+		records = records[size:]
+		text, _, _ := bytes.Cut(record[d.headSize:], []byte{0})
+		switch tag {
+		case d.tagBegin:
+			begin = text
+			if earlier.Begin != "" {
+				record = d.record(record, tag, earlier.Begin)
+			}
+		case d.tagLog:
+			if bytes.HasPrefix(text, []byte(ownLog)) {
+				if len(logs) < len(earlier.Logs) {
+					text = []byte(earlier.Logs[len(logs)])
+				}
+				logs, record = append(logs, string(text)), d.record(record, tag, string(text))
+			}
+		case d.tagLink:
+			var next uint64
+			if bytes.HasSuffix(text, []byte(" restart")) || bytes.HasSuffix(text, []byte(" retry")) {
+				if earlier.Begin == "" && bytes.Contains(begin, []byte(" esi")) {
+					earlier.Begin = fmt.Sprintf("%s restart %d", begin, id)
+				}
+				_, _ = fmt.Sscan(string(text), new(string), &next) // no transaction has the id 0
+				c.Attempts[next] = attempt{earlier.Begin, logs}
+			}
+		case d.tagDebug:
+			if bytes.HasPrefix(text, []byte(failedWrite)) {
+				_, _ = fmt.Sscanf(string(text), failedWrite+"retval = %d, len = %d", new(int), &unsent) // else it stays 0
+			}
+		case d.tagAccounts:
+			if unsent > 0 {
+				record = d.record(record, tag, deduct(string(text), unsent))
+			}
+		case d.tagTime:
+			switch event, at, _ := bytes.Cut(text, []byte(": ")); string(event) {
+			case "Start":
+				start, _, _ = bytes.Cut(at, []byte("."))
+			case "Resp", "PipeSess", "BerespBody", "Error":
+				hasEnd = true
+			}
+		case d.tagEnd:
+			// A fetch that fails in its body, or that VCL abandons, has no time at its end.
+			if began, _ := strconv.ParseInt(string(start), 10, 64); !hasEnd && began < c.Pinged {
+				amended = append(amended, d.record(record, d.tagTime, fmt.Sprintf("Error: %d.000000 0.000000 0.000000", c.Pinged+halfPing))...)
+			}
+		}
+		amended = append(amended, record...)
+	}
+	return amended
+}
+
+// deduct takes the bytes that were never sent from the body in a ReqAcct record. Over HTTP/1,
+// Varnish accounts for what it queued for the socket, which for a hit is the whole object.
+func deduct(accounts string, unsent uint64) string {
+	const body = 4
+	fields := strings.Fields(accounts)
+	if len(fields) > body {
+		queued, _ := strconv.ParseUint(fields[body], 10, 64) // Varnish writes a number
+		fields[body] = strconv.FormatUint(queued-min(queued, unsent), 10)
+	}
+	return strings.Join(fields, " ")
+}
+
+// notePing takes the time from a worker's answer to its manager, which asks every 3 s.
+func (c *cursor) notePing(text []byte) {
+	if bytes.HasPrefix(text, []byte("Wr 200 ")) {
+		_, _ = fmt.Sscanf(string(text), "Wr 200 %d PONG %d", new(int), &c.Pinged) // other answers change nothing
+	}
+}

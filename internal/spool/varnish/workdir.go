@@ -1,0 +1,39 @@
+package varnish
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// stateDir has the working folders of Debian's Varnish.
+var stateDir = "/var/lib/varnish"
+
+// workdirs returns where Varnish's working folder may be.
+func (c Config) workdirs() []string {
+	if filepath.IsAbs(c.Name) {
+		return []string{filepath.Clean(c.Name)}
+	}
+	dirs := []string{filepath.Join(stateDir, cmp.Or(c.Name, "varnishd"))}
+	if host, err := os.Hostname(); err == nil && c.Name == "" {
+		dirs = append(dirs, filepath.Join(stateDir, host)) // the default before Varnish 7
+	}
+	return dirs
+}
+
+// workdir returns the one that is in use. The other may hold a killed run's ring for ever.
+func (c Config) workdir() string {
+	dirs := c.workdirs()
+	if began, alive := workerIn(dirs[0]); alive && !began.IsZero() {
+		return dirs[0]
+	}
+	changed := func(dir string) (at time.Time) {
+		if info, err := os.Stat(dir); err == nil {
+			at = info.ModTime()
+		}
+		return at
+	}
+	return slices.MaxFunc(dirs, func(a, b string) int { return changed(a).Compare(changed(b)) })
+}
