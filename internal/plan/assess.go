@@ -202,7 +202,7 @@ func (q *Query) keylessNames(cut uint64) (ids []item.ID) {
 	return ids
 }
 
-// size returns about how many selected items branch b has.
+// size returns about how many selected items branch b has. It guesses only if the branch has not said.
 func (q *Query) size(b int) float64 {
 	m := &q.members[b]
 	if m.leaders() != nil {
@@ -213,6 +213,9 @@ func (q *Query) size(b int) float64 {
 		return float64(r.Held() + r.Ceilings.Len())
 	} else if r != nil {
 		reported = float64(r.Values.Len() + r.Ceilings.Len())
+	}
+	if n, known := m.fresh().Counted(); known {
+		return n
 	}
 	if l := q.Catalogue.listing(m.Number); l != nil {
 		if q.catalogued == 0 {

@@ -55,7 +55,7 @@ func (q *Query) askToClose() *Round {
 	if !enough && lost && q.shortfall == nil && !q.fits(q.slowest(everything.cost)) {
 		return q.askForTheBest()
 	}
-	if !enough || q.survivors > unpagedEntries && q.slowest(everything.cost) < q.slowest(sure.cost) {
+	if !enough || q.survivors > unpagedEntries && q.knowsListSizes() && q.slowest(everything.cost) < q.slowest(sure.cost) {
 		sure = everything
 	}
 	if enough && q.survivors <= q.fewSurvivors() || q.fits(q.slowest(sure.cost)) {
@@ -266,6 +266,12 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 // listingCost is that of listing every item, at so many bytes each.
 func (q *Query) listingCost(each float64) cost {
 	return func(l Link, b int) float64 { return l.Seconds(0, each*q.listable(b)) }
+}
+
+// knowsListSizes reports whether listable rests on what the branches have said. A list has every item that is above 0
+// in any of the question's counters, and a branch counts the items of only the ranked one.
+func (q *Query) knowsListSizes() bool {
+	return q.also&^item.CounterSet(0).With(item.Before).With(item.Now) == 0
 }
 
 // listable returns about how many items a branch would list. Those of an earlier window are among them.

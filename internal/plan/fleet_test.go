@@ -38,6 +38,8 @@ type site struct {
 	reporter *report.Reporter
 	// hot, unless it is 0, is how many of its items its histogram counts.
 	hot int
+	// byPath means that its histogram counts half of them.
+	byPath bool
 }
 
 type spilled struct {
@@ -125,6 +127,8 @@ func (s *site) answer(seq int, prefix string, ask *wire.Ask) (pages []*wire.Tell
 	var table report.Table = s.table(seq, prefix)
 	if s.hot > 0 {
 		table = spilled{s.table(seq, prefix), s.hot}
+	} else if s.byPath {
+		table = halved{s.table(seq, prefix)}
 	}
 	err = s.reporter.Answer(table, reporttest.Recode(ask), func(tell *wire.Tell) error {
 		pages = append(pages, reporttest.Recode(tell))

@@ -129,8 +129,10 @@ func (q *Query) weigh(choice choice) (listAll, capped bool) {
 	seconds := q.slowest(reporting)
 	// When most counters would be sent as ceilings, there is no skew to exploit.
 	flat := choice.impossible || choice.ceilings > q.items()/2 && seconds > trialSeconds
+	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
+	misled := q.tau < q.expected/outsized
 	// A list adds to a report on the same snapshot, so a branch whose first report was garbled must send another.
-	mayList := flat && !slices.ContainsFunc(q.lacking, func(b int) bool { return q.reports[b] == nil })
+	mayList := flat && !misled && q.knowsListSizes() && !slices.ContainsFunc(q.lacking, func(b int) bool { return q.reports[b] == nil })
 	switch {
 	case (mayList || choice.impossible) && q.fits(q.slowest(listing)):
 		return mayList, true
@@ -145,10 +147,8 @@ func (q *Query) weigh(choice choice) (listAll, capped bool) {
 	q.blameOutlier(choice.tau, func(b int) float64 {
 		return float64(choice.curves[b].leaving(doubt * q.affordableCeilings(q.members[b].Link)).Ceiling())
 	})
-	// If the guess's winners are gone, the τ that has been proven says little, and far higher thresholds will probably do.
-	misled := q.tau < q.expected/outsized
 	// If neither seems to fit, ceilings are by far the likelier to.
-	if mayList && choice.impossible && !misled && q.mayFit(listing) {
+	if mayList && choice.impossible && q.mayFit(listing) {
 		return true, false
 	}
 	q.shortfall.cutDown = misled || !q.mayFit(reporting)
@@ -190,7 +190,8 @@ func (q *Query) askTheLacking() *Round {
 
 // askToReport asks the branches that have a curve. Each request carries all the names, so that a branch can answer it whatever it has forgotten.
 //
-// A branch may send as many ceilings as its histogram shows. If it has sent none, or has items on disk, it may send what fits the rest of the budget:
+// A branch may send as many ceilings as its histogram shows. That may count too few if it has items on disk, or adds up paths.
+// Then, or if it has sent none, it may send what fits the rest of the budget:
 // a branch that has more raises its threshold, and the proof may then need a list of everything. If they are capped, it may send less.
 func (q *Query) askToReport(c choice, capped bool) *Round {
 	renamer, forms := report.NewRenamer(q.names), q.nameForms()
@@ -203,7 +204,7 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		if m.leaders() != nil && !capped {
 			most, expected = float64(m.leaders().Histogram.Above(level)), q.newCeilingBytes(c.split, b)
 		}
-		if (m.leaders() == nil || m.leaders().Spilled) && !capped {
+		if (m.leaders() == nil || m.leaders().Spilled || q.Selection.Paths()) && !capped {
 			most = q.ceilingsWithin(q.Budget-q.spent, m.Link, most)
 		}
 		var base *report.Report

@@ -57,7 +57,7 @@ func newCurve(h *item.Histogram, part float64, held *report.Report) *curve {
 	most := math.Inf(1)
 	if held != nil {
 		have, heldLevel = held.Levels(), item.LevelOf(held.Threshold)
-		if items, known := held.Items(); known && held.Told().Threshold < held.Threshold {
+		if items, known := held.Items(); known {
 			most = items
 		}
 	}

@@ -64,6 +64,12 @@ func (r *Report) Items() (n float64, known bool) {
 	return float64(r.size.Ceiling()), true
 }
 
+// Counted is Items, unless that is only an allowance for items on disk.
+func (r *Report) Counted() (n float64, known bool) {
+	n, known = r.Items()
+	return n, known && r.size != item.LevelOf(spilledItems)
+}
+
 // Supersedes reports whether r is to bound a missing branch in place of another report, which may be nil. Both cover the question.
 // The later snapshot wins, however loose its bounds: an older one could make a row certain that is known to have lost its place.
 // Of two on the same batches the one on fewer keys wins, since larger items set the other's threshold, and then the lower threshold.

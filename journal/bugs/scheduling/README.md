@@ -44,3 +44,6 @@
 | [520](520-trials-queued-behind-each-other.md) | The check's timed questions queued behind each other |
 | [540](540-a-rush-that-outlasts-two-minutes.md) | A rush of more than two minutes' work is refused for as long (open) |
 | [595](595-jobs-waited-for-each-other.md) | Jobs that waited for memory waited for each other |
+| [1000](1000-a-list-on-a-guess.md) | The loss of one branch made all others list everything |
+| [1001](1001-other-counters-listed-whole.md) | A question with other counters listed every key |
+| [1002](1002-a-histogram-by-path.md) | A question by path listed everything |
