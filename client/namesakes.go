@@ -40,6 +40,8 @@ type Namesakes struct {
 	// Params are the fleet's, as the branch has last heard them, from the Settings of SettingsVersion. That is 0 if it has heard none.
 	Params          Params `json:"params,omitzero"`
 	SettingsVersion int64  `json:"settings_version,omitzero"`
+	// SettingsUnheard means that the fleet may have Params which the branch has had no chance to hear.
+	SettingsUnheard bool `json:"settings_unheard,omitzero"`
 }
 
 // NamesakesHeader has what Seen returned when a shipper last found that it may go on. If the namesakes' batches

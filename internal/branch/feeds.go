@@ -358,6 +358,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, HourSeconds: int64(n.config.Hour / time.Second)}
+	found.SettingsUnheard = n.settings.unheard() // first, so that the settings are no older
 	settings := n.settings.current()
 	found.Params, found.SettingsVersion = settings.Params, settings.Version
 	// This comes first, so that the snapshot has all of an import that has ended.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/durable"
@@ -22,6 +23,8 @@ type settings struct {
 	own []string
 	// changed gets a value when the settings have been replaced.
 	changed chan struct{}
+	// greeted means that a coordinator has sent a request. Its first has the settings, if there are any.
+	greeted atomic.Bool
 
 	mu   sync.Mutex
 	held client.Settings
@@ -40,6 +43,7 @@ func openSettings(dir string, own []string, log *slog.Logger) *settings {
 
 // hear takes the settings in a request, if it has any.
 func (s *settings) hear(text []byte) {
+	defer s.greeted.Store(true)
 	var told client.Settings
 	if len(text) == 0 || json.Unmarshal(text, &told) != nil {
 		return
@@ -64,6 +68,11 @@ func (s *settings) current() client.Settings {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.held
+}
+
+// unheard reports whether the branch is of a fleet whose settings it cannot know yet.
+func (s *settings) unheard() bool {
+	return len(s.own) > 0 && !s.greeted.Load() && s.current().Version == 0
 }
 
 // learned returns the fleet's coordinators that are not among the branch's own.

@@ -29,6 +29,8 @@ type modelBranch struct {
 	fullKey   string // a batch with this key gets 400 for its counter
 	senders   []string
 	reports   []url.Values
+	// fleet has what the branch says of settings and imports.
+	fleet client.Namesakes
 	// fails runs before and after each call. If it returns true, the call fails there.
 	fails func() bool
 }
@@ -115,7 +117,8 @@ func (a applied) contents() string {
 func (a applied) same(other applied) bool { return a.contents() == other.contents() }
 
 func (b *modelBranch) namesakes() client.Namesakes {
-	found := client.Namesakes{Batches: map[string]uint64{}, Counters: b.counters, Senders: b.senders, HourSeconds: 3600}
+	found := b.fleet
+	found.Batches, found.Counters, found.Senders, found.HourSeconds = map[string]uint64{}, b.counters, b.senders, 3600
 	for _, a := range b.applied {
 		found.Batches[a.producer]++
 		if found.Batches[a.producer] > 1 {

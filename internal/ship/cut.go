@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -43,6 +44,24 @@ type cutter struct {
 	open   storedBatch
 	lines  int            // in open
 	silent map[string]int // for each counter, the lines in open that say nothing of it
+}
+
+var errZeros = errors.New("the log has zeros in place of lines, as after a power cut")
+
+// addAll adds the lines of a text. The parser passes over zeros, so each run of them is a bad line here.
+func (c *cutter) addAll(parser *accesslog.Parser, text []byte) {
+	start := 0
+	checkUpTo := func(end int) {
+		if bytes.IndexByte(text[start:end], 0) >= 0 {
+			c.reject(accesslog.Record{}, errZeros)
+		}
+		start = end
+	}
+	for r := range parser.Records(text) {
+		checkUpTo(r.End)
+		c.add(r)
+	}
+	checkUpTo(len(text))
 }
 
 func (c *cutter) add(r accesslog.Record) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -61,6 +62,8 @@ type followed struct {
 	CaughtUp int64 `json:"caught_up,omitzero"`
 	// Looked is when the last look began, in Unix milliseconds.
 	Looked int64 `json:"looked,omitzero"`
+	// Boot names the start of the machine on which the follower runs. It is "" after an orderly stop.
+	Boot string `json:"boot,omitzero"`
 	// Search is the origin of the rotated files that have yet to be listed, or "".
 	Search origin `json:"search,omitzero"`
 	// Forgotten is the newest Modified of the files whose marks were dropped. No file as old is read.
@@ -143,11 +146,20 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 		return nil, err
 	}
 	f := &follower{followed: at, path: path, scout: scout, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
+	if f.Boot != "" && f.Boot != bootID() {
+		f.report("the machine went down under the shipper, which may have taken the log's last lines")
+	}
+	f.Boot = bootID()
 	f.watcher, err = newWatcher(path, at.names)
 	if unlessAbsent(err) != nil {
 		config.Logger.Warn("cannot watch the log's folder, so a rotation while the shipper is paused will be a gap", "error", err)
 	}
 	return f, nil
+}
+
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, only zeros show a power cut
+	return string(id)
 }
 
 func (f *follower) close() {

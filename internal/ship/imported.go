@@ -69,17 +69,42 @@ func (s *sender) leaveOutImported(st state) error {
 	} else if err != nil {
 		return err
 	}
-	var imported window.Period
-	for _, f := range s.branch.Imported {
-		imported = imported.Join(f.Ended)
-	}
+	imported := s.importedSpan()
 	if b.Earliest > imported[1] || b.Latest < imported[0] {
 		return nil
 	}
 	const reason = "the log has lines from the time of an import, which may have counted them"
+	return s.outbox.replace(st.Offered+1, s.gapBatch(b.Earliest, b.Latest, reason))
+}
+
+// bridgeImport reports, once, the time between the last imported line and the start of a log that does not go on from it.
+// The gap of a takeover covers that time already.
+func (s *sender) bridgeImport() error {
+	st := s.outbox.current()
+	at, end := st.Position, s.importedSpan()[1]
+	hasRead := at.Followed != nil || at.Spool.CaughtUp != 0 || at.LastLine != 0
+	if st.Bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began <= end {
+		return nil
+	}
+	gap := s.gapBatch(end, at.Began, "no log was read from the end of the import to the shipper's start")
+	if err := s.outbox.commit(nil, storedBatch{gap, label{Earliest: noLines}}); err != nil {
+		return err
+	}
+	return s.outbox.update(func(next *sending) { next.Bridged = true })
+}
+
+func (s *sender) importedSpan() (span window.Period) {
+	for _, f := range s.branch.Imported {
+		span = span.Join(f.Ended)
+	}
+	return span
+}
+
+// gapBatch warns of a gap between two Unix times, and returns a batch that has only that.
+func (s *sender) gapBatch(since, until int64, reason string) *client.Batch {
 	gap := client.NewLogBatch(0, s.Rules.Counters...)
-	gap.AddGap(timeOf(b.Earliest), time.Unix(b.Latest, 0), reason)
+	gap.AddGap(timeOf(since), time.Unix(until, 0), reason)
 	s.gapsFound.Inc()
 	s.warn("lines may be missing, so the answers that they could change are incomplete", "why", reason)
-	return s.outbox.replace(st.Offered+1, gap)
+	return gap
 }

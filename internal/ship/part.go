@@ -34,6 +34,8 @@ type mark struct {
 	Offset    int64  `json:"offset"`
 	Tail      uint64 `json:"tail,omitzero"`
 	TailBytes int64  `json:"tail_bytes,omitzero"`
+	// Unfinished is how many bytes with no newline followed Offset at the last reading.
+	Unfinished int `json:"unfinished,omitzero"`
 	// Live means that no later file has had the live name.
 	Live bool `json:"live,omitzero"`
 	// Closed means that it was read to its end after its writer had closed it.
@@ -135,14 +137,15 @@ func (f *follower) release(p *part) {
 // it has if it was seen to close the file, or has turned to a later one. A writer that was seen to
 // write and not to close gets one more rotation. It may be on another machine, and never be seen to.
 func (f *follower) isClosed(p *part, later []*part) bool {
-	if p.Live {
+	turns := len(slices.DeleteFunc(slices.Clone(later), func(q *part) bool { return !q.Fed }))
+	// A cache may open a dated file anew for each line, so the newest stands for the live one.
+	if p.Live || !f.HadLive && !p.encoded && turns == 0 {
 		return false
 	} else if p.Closed && p.drained == p.now.version {
 		return true
 	} else if has, known := f.hasWriter(p.file); known {
 		return !has
 	}
-	turns := len(slices.DeleteFunc(slices.Clone(later), func(q *part) bool { return !q.Fed }))
 	return p.Closed || p.encoded && f.HadLive || f.watcher.closed[p.watch] || turns > 1 || turns > 0 && !p.written
 }
 
@@ -169,7 +172,7 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 		return nil, true, nil
 	}
 
-	body := text[known:]
+	body, from := text[known:], p.Offset
 	more = len(body) == chunkBytes
 	lines = body[:bytes.LastIndexByte(body, '\n')+1]
 	if p.Origin == unbidden && f.hasGrownSinceRelease(p) {
@@ -215,6 +218,7 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 		}
 	}
 	if !more {
+		p.Unfinished = int(from + int64(len(body)) - p.Offset)
 		f.reachEnd(p, closed, broken.error)
 	}
 	return lines, more, nil
@@ -222,7 +226,15 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 
 // newLines returns those of some lines that have not been counted. They follow the text before.
 func (f *follower) newLines(p *part, before, lines []byte) []byte {
-	p.Last = max(p.Last, lastTime(f.scout, lines))
+	last := lastTime(f.scout, lines)
+	if now := time.Now().Unix(); p.First <= now && last > now+disorder {
+		last = now // or the next file would seem to start within this one
+	}
+	p.Last = max(p.Last, last)
+	if beginsAnew(f.scout, before, lines, p.Unfinished) {
+		f.report("the cache left a line unfinished, as when its disk is full")
+	}
+	p.Unfinished = 0
 	if n := len(before); n > 0 && before[n-1] != '\n' && before[n-1] != 0 {
 		var rest []byte
 		rest, lines, _ = bytes.Cut(lines, []byte{'\n'})
@@ -231,7 +243,11 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 		}
 	}
 	if p.Skip != 0 {
-		lines = linesAfter(f.scout, lines, p.Skip)
+		later := linesAfter(f.scout, lines, p.Skip)
+		if len(later) < len(lines) && p.Skip != skipAll {
+			f.report(repeatsLines) // the gap lasts as long as the guess does
+		}
+		lines = later
 	}
 	if len(lines) > 0 {
 		p.Skip, p.Fed = 0, true
@@ -252,7 +268,7 @@ func (f *follower) reachEnd(p *part, closed bool, broken error) {
 		f.report(fmt.Sprintf("%s cannot be read to its end: %v", filepath.Base(p.disk.Name()), broken))
 	}
 	p.drained, p.Closed = p.version, closed
-	if p.Skip == skipAll {
+	if p.Skip > time.Now().Unix() { // it would hide lines that are yet to be written
 		p.Skip = 0
 	}
 }

@@ -52,6 +52,8 @@ type reader struct {
 	// at is where the lines of the committed batches and of those that are pending end.
 	at      position
 	pending []storedBatch
+	// waiting is a chunk before at that cannot be cut yet (rules.go), or nil.
+	waiting *chunk
 	total   Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
@@ -90,7 +92,7 @@ func (r *reader) run(ctx context.Context) error {
 func (r *reader) once(ctx context.Context) error {
 	isFirst := r.outbox.current().Latest == 0
 	err := r.catchUp(ctx)
-	for ; errors.Is(err, errFull) && ctx.Err() == nil; err = r.catchUp(ctx) {
+	for ; (errors.Is(err, errFull) || errors.Is(err, errRulesUnknown)) && ctx.Err() == nil; err = r.catchUp(ctx) {
 		r.wait(ctx, lookEvery)
 	}
 	r.mu.Lock()
@@ -155,7 +157,12 @@ func (r *reader) catchUp(ctx context.Context) error {
 // step reads and commits one chunk. It reads nothing until the one before is committed.
 func (r *reader) step() (c chunk, err error) {
 	// With Once, nothing is committed until some line has counted.
-	holdsBack := func() bool { return r.Once && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0 }
+	holdsBack := func() bool {
+		return r.Once && r.waiting == nil && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0
+	}
+	if c := r.waiting; c != nil {
+		r.cut(*c)
+	}
 	err = r.outbox.makeRoom()
 	if err == nil && !holdsBack() {
 		err = r.commit()
@@ -178,6 +185,9 @@ func (r *reader) step() (c chunk, err error) {
 }
 
 func (r *reader) commit() error {
+	if r.waiting != nil {
+		return errRulesUnknown
+	}
 	// A look that has found nothing is worth a commit only if it is the last.
 	saved := r.outbox.current().Position
 	if saved.Followed != nil && r.at.Followed != nil && !r.Once && !r.stopping.Load() {
@@ -228,9 +238,15 @@ func (r *reader) open() (err error) {
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	c, err := f.readChecked(r.daemonFinder())
+	if r.at == (position{}) && r.FromEnd {
+		r.at.Began = time.Now().Unix()
+	}
 	r.at.Followed, r.at.Yielded = f.position(), false
-	r.cut(c, f.Rules)
-	if err == nil && !c.more && spool.Is(r.Log) {
+	if r.Once || r.stopping.Load() {
+		r.at.Followed.Boot = ""
+	}
+	r.cut(c)
+	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
 		if f.live() == nil {
 			r.at.Skip = r.at.LastLine // the cache may have written to both
 		}
@@ -264,30 +280,41 @@ func (r *reader) readSpool() (chunk, error) {
 		c.stalled = errors.New(read.Stalled)
 	}
 	if r.at.Skip != 0 {
+		r.at.Skip = min(r.at.Skip, time.Now().Unix()) // a wrong time must not hide lines that are yet to come
 		c.lines = linesAfter(r.parser, c.lines, r.at.Skip)
 		if len(c.lines) > 0 {
 			r.at.Skip = 0
 		}
 	}
+	if r.at == (position{}) {
+		r.at.Began = time.Now().Unix()
+	}
 	r.at.Spool = read.Next
-	r.cut(c, r.Rules)
+	r.cut(c)
 	return c, nil
 }
 
 // cut makes a chunk's batches pending. Gaps go first, so that no answer has what follows one without it.
-func (r *reader) cut(c chunk, rules accesslog.Rules) {
+func (r *reader) cut(c chunk) {
+	rules := r.Rules
+	if r.follower != nil {
+		rules = r.follower.Rules
+	}
 	heard, counters := r.outbox.current(), rules.Counters
+	if !heard.suffice(c.lines, rules) {
+		r.waiting = &c
+		return
+	}
+	r.waiting = nil
 	hour := time.Duration(heard.HourSeconds) * time.Second
 	r.parser.UseParams(rules.OrParams(heard.Params.DropParams, heard.Params.KeepParams))
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
-	for record := range r.parser.Records(c.lines) {
-		// A line of the spool that was never whole was never promised.
-		if r.spool == nil || !errors.Is(record.Cause, accesslog.ErrTorn) {
-			lines.add(record)
-		}
-	}
+	lines.addAll(r.parser, c.lines)
 	lines.seal()
 	r.newest = lines.newest
+	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
+		r.at.Began = min(r.at.Began, lines.sealed[0].Earliest)
+	}
 
 	gaps := lines.newBatch()
 	for _, g := range c.gaps {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -65,7 +66,15 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 
 // flush returns once the branch holds every batch. After an error it may be called again.
 func (s *sender) flush(ctx context.Context) error {
+	if !s.outbox.current().areKnown() {
+		if _, err := s.ask(ctx); err != nil {
+			return err
+		}
+	}
 	for {
+		if err := s.bridgeImport(); err != nil {
+			return err
+		}
 		st := s.outbox.current()
 		if st.isBlank() {
 			return nil
@@ -130,16 +139,11 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 		return branch, refusal{fmt.Errorf("the branch has no counter %q: give --counters from among %s", unknown[0], strings.Join(branch.Counters, ", "))}
 	}
 	s.told.Store(&branch)
-	if branch.Importing {
-		return branch, errImporting
+	if had := s.outbox.current().fleetRules; !reflect.DeepEqual(had, had.after(branch)) {
+		err = s.outbox.update(func(next *sending) { next.fleetRules = next.after(branch) })
 	}
-	if had := s.outbox.current(); branch.HourSeconds != had.HourSeconds || branch.SettingsVersion > had.SettingsVersion {
-		err = s.outbox.update(func(next *sending) {
-			next.HourSeconds = branch.HourSeconds
-			if branch.SettingsVersion > next.SettingsVersion {
-				next.Params, next.SettingsVersion = branch.Params, branch.SettingsVersion
-			}
-		})
+	if err == nil && branch.Importing {
+		err = errImporting
 	}
 	return branch, err
 }

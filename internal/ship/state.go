@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -58,11 +57,9 @@ type sending struct {
 	OthersLatest int64 `json:"others_latest,omitzero"`
 	// Counters says which counters the branch had when each batch was first sent, oldest first.
 	Counters []countersFrom `json:"counters,omitzero"`
-	// HourSeconds is the fleet's hour, as last heard.
-	HourSeconds int64 `json:"hour_seconds,omitzero"`
-	// Params are the fleet's too, from the highest SettingsVersion heard: a branch on a new or old disk may not have that yet.
-	Params          client.Params `json:"params,omitzero"`
-	SettingsVersion int64         `json:"settings_version,omitzero"`
+	// Bridged means that the time between an import and Position.Began has been reported (imported.go).
+	Bridged bool `json:"bridged,omitzero"`
+	fleetRules
 }
 
 type countersFrom struct {
@@ -74,6 +71,8 @@ type countersFrom struct {
 type position struct {
 	Spool    spool.Position `json:"spool,omitzero"`
 	Followed *followed      `json:"followed,omitzero"`
+	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
+	Began int64 `json:"began,omitzero"`
 	// Layout is the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	// LastLine is the Unix time of the last line that had one.

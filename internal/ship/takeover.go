@@ -132,7 +132,7 @@ func (s *sender) takeOver(ctx context.Context) error {
 	}
 	err = s.outbox.update(func(next *sending) {
 		*next = sending{
-			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, HourSeconds: next.HourSeconds,
+			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules,
 			Others: othersThan("", branch), OthersLatest: theirs.Latest, TookOver: time.Now().Unix(),
 		}
 	})

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,7 +27,13 @@ type watcher struct {
 	closed map[int32]bool
 	// strayed means that a deleted file was written after the follower had let go of it.
 	strayed bool
-	events  []byte
+
+	// The kernel's queue is short, and a slow reading must not let it overflow. So a goroutine
+	// moves its events to queued, until stop is called.
+	stop   func()
+	mu     sync.Mutex // guards the two below, and reading from fd
+	buffer []byte
+	queued []byte
 }
 
 type arrival struct {
@@ -36,12 +44,13 @@ type arrival struct {
 
 // newWatcher returns a watcher even with an error.
 func newWatcher(live string, n names) (*watcher, error) {
-	w := &watcher{lives: livePaths(live), folders: map[int32]string{}, closed: map[int32]bool{}, events: make([]byte, 16<<10)}
+	w := &watcher{lives: livePaths(live), folders: map[int32]string{}, closed: map[int32]bool{}, buffer: make([]byte, 16<<10)}
 	var err error
 	w.fd, err = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return w, err
 	}
+	w.keepCollecting()
 	var folders []string
 	for _, path := range w.lives {
 		folders = append(folders, filepath.Dir(path))
@@ -64,8 +73,50 @@ func newWatcher(live string, n names) (*watcher, error) {
 
 func (w *watcher) close() {
 	if w.fd >= 0 {
+		w.stop()
 		unix.Close(w.fd)
 	}
+}
+
+// mostQueuedBytes holds about half a million events. Further ones wait in the kernel's queue.
+const mostQueuedBytes = 16 << 20
+
+func (w *watcher) keepCollecting() {
+	done := make(chan struct{})
+	var group sync.WaitGroup
+	w.stop = sync.OnceFunc(func() { close(done); group.Wait() })
+	group.Go(func() {
+		for {
+			select {
+			case <-time.After(lookEvery):
+				w.mu.Lock()
+				w.collect()
+				w.mu.Unlock()
+			case <-done:
+				return
+			}
+		}
+	})
+}
+
+// collect needs mu.
+func (w *watcher) collect() {
+	for len(w.queued) < mostQueuedBytes {
+		n, err := unix.Read(w.fd, w.buffer)
+		if err != nil {
+			return
+		}
+		w.queued = append(w.queued, w.buffer[:n]...)
+	}
+}
+
+// nextEvents returns none only if the kernel has none either.
+func (w *watcher) nextEvents() (events []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.collect()
+	events, w.queued = w.queued, nil
+	return events
 }
 
 // watchFile watches a file for just some events, and returns its key in closed, or -1.
@@ -92,11 +143,11 @@ func (w *watcher) settle() {
 // drain takes the events so far, and reports whether any was about a file that is or was just live.
 func (w *watcher) drain() (changed bool) {
 	for {
-		n, err := unix.Read(w.fd, w.events)
-		if err != nil {
+		rest := w.nextEvents()
+		if len(rest) == 0 {
 			return changed
 		}
-		for rest := w.events[:n]; len(rest) > 0; {
+		for len(rest) > 0 {
 			var e unix.InotifyEvent
 			_, _ = binary.Decode(rest, binary.NativeEndian, &e) // the kernel gives whole events
 			name := bytes.TrimRight(rest[unix.SizeofInotifyEvent:][:e.Len], "\x00")

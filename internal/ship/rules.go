@@ -1,0 +1,42 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog"
+)
+
+// A key is stored for good, with any secret token in its query. So no line with a query becomes a
+// key before the fleet's rules for queries are known. It waits in the log, with the lines after it.
+
+var errRulesUnknown = errors.New("lines with a query wait in the log until the branch has heard the fleet's settings from a coordinator")
+
+// fleetRules is what the branch has said of how the fleet counts.
+type fleetRules struct {
+	// HourSeconds is the fleet's hour, as last heard.
+	HourSeconds int64 `json:"hour_seconds,omitzero"`
+	// Params are the fleet's too, from the highest SettingsVersion heard: a branch on a new or old disk may not have that yet.
+	Params          client.Params `json:"params,omitzero"`
+	SettingsVersion int64         `json:"settings_version,omitzero"`
+	// Unheard means that the branch has been reached, but has never yet known the fleet's settings.
+	Unheard bool `json:"unheard,omitzero"`
+}
+
+// after returns the rules once a branch has replied.
+func (r fleetRules) after(branch client.Namesakes) fleetRules {
+	r.Unheard = branch.SettingsUnheard && !r.areKnown()
+	r.HourSeconds = branch.HourSeconds
+	if branch.SettingsVersion > r.SettingsVersion {
+		r.Params, r.SettingsVersion = branch.Params, branch.SettingsVersion
+	}
+	return r
+}
+
+func (r fleetRules) areKnown() bool { return r.HourSeconds != 0 && !r.Unheard }
+
+// suffice reports whether the keys of some lines are settled, by these rules or by the shipper's own.
+func (r fleetRules) suffice(lines []byte, own accesslog.Rules) bool {
+	return r.areKnown() || own.DropQuery || len(own.DropParams)+len(own.KeepParams) > 0 || bytes.IndexByte(lines, '?') < 0
+}
