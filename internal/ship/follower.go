@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 // A follower reads a log that somebody else writes and rotates. It has one rule:
@@ -146,20 +146,16 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 		return nil, err
 	}
 	f := &follower{followed: at, path: path, scout: scout, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
-	if f.Boot != "" && f.Boot != bootID() {
+	boot := uptime.Now().Boot
+	if f.Boot != "" && f.Boot != boot {
 		f.report("the machine went down under the shipper, which may have taken the log's last lines")
 	}
-	f.Boot = bootID()
+	f.Boot = boot
 	f.watcher, err = newWatcher(path, at.names)
 	if unlessAbsent(err) != nil {
 		config.Logger.Warn("cannot watch the log's folder, so a rotation while the shipper is paused will be a gap", "error", err)
 	}
 	return f, nil
-}
-
-func bootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, only zeros show a power cut
-	return string(id)
 }
 
 func (f *follower) close() {

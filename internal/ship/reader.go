@@ -44,6 +44,8 @@ type reader struct {
 	// reachedEnd is when the last reading began that got all the cache's lines, or nil.
 	reachedEnd atomic.Pointer[time.Time]
 	stopping   atomic.Bool
+	// running means that Run drives the reader, which may then start goroutines of its own.
+	running bool
 
 	mu       sync.Mutex
 	parser   *accesslog.Parser // nil until the log is open
@@ -227,6 +229,9 @@ func (r *reader) open() (err error) {
 	}
 	if r.follower != nil {
 		r.follower.told = &r.told
+		if r.running {
+			r.follower.watcher.keepCollecting()
+		}
 	}
 	r.parser, err = accesslog.NewParser(rules)
 	if err == nil {

@@ -97,6 +97,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer s.close()
+	s.reader.running = true
 	if err := s.greet(ctx); err != nil {
 		return err
 	}

@@ -44,13 +44,12 @@ type arrival struct {
 
 // newWatcher returns a watcher even with an error.
 func newWatcher(live string, n names) (*watcher, error) {
-	w := &watcher{lives: livePaths(live), folders: map[int32]string{}, closed: map[int32]bool{}, buffer: make([]byte, 16<<10)}
+	w := &watcher{lives: livePaths(live), folders: map[int32]string{}, closed: map[int32]bool{}, buffer: make([]byte, 16<<10), stop: func() {}}
 	var err error
 	w.fd, err = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err != nil {
 		return w, err
 	}
-	w.keepCollecting()
 	var folders []string
 	for _, path := range w.lives {
 		folders = append(folders, filepath.Dir(path))
@@ -72,8 +71,8 @@ func newWatcher(live string, n names) (*watcher, error) {
 }
 
 func (w *watcher) close() {
+	w.stop()
 	if w.fd >= 0 {
-		w.stop()
 		unix.Close(w.fd)
 	}
 }
@@ -81,6 +80,7 @@ func (w *watcher) close() {
 // mostQueuedBytes holds about half a million events. Further ones wait in the kernel's queue.
 const mostQueuedBytes = 16 << 20
 
+// keepCollecting empties the kernel's queue every lookEvery, until the watcher is closed.
 func (w *watcher) keepCollecting() {
 	done := make(chan struct{})
 	var group sync.WaitGroup

@@ -12,6 +12,7 @@ func TestManyRenamingsDuringASlowReadingAreNoGap(t *testing.T) {
 		w := newWorld(t)
 		w.serve("/a", 1)
 		w.expectExact()
+		w.ship.reader.follower.watcher.keepCollecting()
 		w.rotate(".1")
 		for range 10 {
 			for range 500 {

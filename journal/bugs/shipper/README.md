@@ -71,3 +71,9 @@
 | [608](608-a-bookmark-that-fits-both-twins.md) | Twins counted twice after a restore under a new outbox |
 | [609](609-a-gap-that-moved-up-was-forgotten.md) | A missing number was forgotten if a rotation came within a minute |
 | [611](611-a-file-wiped-during-a-look.md) | A file that was wiped during a look passed for read |
+| [890](890-a-hole-between-an-import-and-a-spool.md) | A hole between an import and a spool |
+| [891](891-a-line-from-the-future-stopped-all-counting.md) | A line from the future stopped all counting |
+| [892](892-keys-kept-their-tokens.md) | Keys kept their tokens |
+| [893](893-damaged-lines-were-skipped-in-silence.md) | Damaged lines were skipped in silence |
+| [894](894-the-newest-dated-file-passed-for-closed.md) | The newest dated file passed for closed |
+| [895](895-a-slow-reading-overflowed-inotify.md) | A slow reading overflowed inotify |
