@@ -77,3 +77,10 @@
 | [893](893-damaged-lines-were-skipped-in-silence.md) | Damaged lines were skipped in silence |
 | [894](894-the-newest-dated-file-passed-for-closed.md) | The newest dated file passed for closed |
 | [895](895-a-slow-reading-overflowed-inotify.md) | A slow reading overflowed inotify |
+| [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
+| [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
+| [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
+| [933](933-a-paused-logger-passed-for-caught-up.md) | A paused logger passed for caught up |
+| [934](934-squids-own-access-rules-were-opened.md) | Squid's own access rules were opened |
+| [935](935-a-reloading-squid-lost-a-file-of-its-settings.md) | A reloading Squid lost a file of its settings |
+| [936](936-nginx-hid-bad-requests-and-cached-slices.md) | nginx hid bad requests and cached slices |
