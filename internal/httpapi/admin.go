@@ -6,19 +6,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"os"
-	"slices"
 
 	"github.com/fernway/treetop/internal/adminsocket"
 )
-
-// scripted are the routes that a coordinator's own user may also call on its port, since the
-// public interface promises scripts that loopback needs no token. None hands out a backup or a
-// credential. Under the package, that user runs nothing but Treetop.
-var scripted = []string{
-	"PUT /v1/roster", "GET /v1/roster/accept", "POST /v1/roster/accept", "POST /v1/branches/{name}/accept-loss",
-	"GET /v1/revocations", "POST /v1/revocations", "GET /v1/top",
-}
 
 // checkAdmin says why a request that the user uid has made may not use the right admin.
 func (s *Server) checkAdmin(r *http.Request, uid uint32) error {
@@ -27,9 +17,6 @@ func (s *Server) checkAdmin(r *http.Request, uid uint32) error {
 			return nil
 		}
 		return Problemf(http.StatusForbidden, "without --tokens only root and the node's own user have the right admin: use sudo, or give the node --tokens and show one")
-	}
-	if uid == uint32(os.Geteuid()) && slices.Contains(scripted, r.Pattern) {
-		return nil
 	}
 	if s.socket == nil {
 		return Problemf(http.StatusForbidden, "on this system an administrator's call needs a token: give the node --tokens, and show one")
