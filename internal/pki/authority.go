@@ -218,7 +218,9 @@ func (a *Authority) Issue(name string, lifetime time.Duration) (string, error) {
 	if err := CheckName(name); err != nil {
 		return "", err
 	}
-	return a.unlessRotated(func() (string, error) { return a.issue(branchTemplate(name, lifetime), bundle{}) })
+	template := branchTemplate(name, lifetime)
+	setIssuedAt(template, time.Now())
+	return a.unlessRotated(func() (string, error) { return a.issue(template, bundle{}) })
 }
 
 // Sync makes the named nodes' bundles, and the record of them, survive a power cut.

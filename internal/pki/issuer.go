@@ -75,6 +75,9 @@ func (id *Identity) Certify(applicant *x509.Certificate, name, serial string, li
 	}
 	template := branchTemplate(name, lifetime)
 	template.Subject = pkix.Name{CommonName: name, SerialNumber: serial}
+	if serial != KeySerial(applicant) {
+		setIssuedAt(template, issuedAt(applicant))
+	}
 	cert, err := sign(template, b.issuer, key, b.issuerKey)
 	if err != nil {
 		return Grant{}, err
@@ -139,11 +142,26 @@ func IsOtherJoin(cert *x509.Certificate, joined string) bool {
 	return joined != "" && serial != joined && serial == KeySerial(cert)
 }
 
-// PredatesJoin reports whether a certificate was issued by hand, and last signed no later than a
+// PredatesJoin reports whether a certificate was issued by hand no later than a
 // join under its name. That join has replaced it. joinedAt is in Unix nanoseconds, or 0 if there was none.
 func PredatesJoin(cert *x509.Certificate, joinedAt int64) bool {
-	return joinedAt != 0 && !SignedAt(cert).After(time.Unix(0, joinedAt)) && Serial(cert) != KeySerial(cert)
+	return joinedAt != 0 && !issuedAt(cert).After(time.Unix(0, joinedAt)) && Serial(cert) != KeySerial(cert)
 }
 
 // SignedAt returns the second in which a certificate was signed or last renewed.
 func SignedAt(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(backdating) }
+
+// setIssuedAt records when an identity was issued by hand. The time is in the subject, where renewals keep it.
+func setIssuedAt(template *x509.Certificate, at time.Time) {
+	template.Subject.OrganizationalUnit = []string{at.UTC().Format(time.RFC3339Nano)}
+}
+
+// issuedAt returns that time, or the latest that it can be for a certificate that lacks it.
+func issuedAt(cert *x509.Certificate) time.Time {
+	for _, unit := range cert.Subject.OrganizationalUnit {
+		if at, err := time.Parse(time.RFC3339Nano, unit); err == nil {
+			return at
+		}
+	}
+	return SignedAt(cert)
+}

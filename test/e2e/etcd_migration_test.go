@@ -103,9 +103,11 @@ func TestLeavingEtcdTakesOneCommandAndForgetsNothing(t *testing.T) {
 	c.wantReply("GET", "/v1/top", "", 503, "--etcd")
 	c.wantReply("POST", "/v1/revocations", revoking("abd"), 503, "--etcd")
 	c.wantReply("GET", "/metrics", "", 200, "treetop_ledger_up 0")
-	if got := c.accept(); len(got.WrittenOff) > 0 || got.Revocations != 1 {
+	if got := c.accept(); len(got.WrittenOff) > 0 || got.Revocations != 2 {
 		t.Errorf("accept-roster gave %+v", got)
 	}
+	c.wantReply("GET", "/v1/revocations", "", 200, `"abc"`)
+	c.wantReply("GET", "/v1/revocations", "", 200, `"abd"`)
 	c.awaitConnected("b1")
 	c.want("", "incomplete b1:behind")
 	// The operator should have stopped this one.
