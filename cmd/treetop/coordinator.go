@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"os"
 	"os/signal"
 	"runtime/debug"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
+	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/cores"
 	"github.com/fernway/treetop/internal/engine"
@@ -30,6 +32,7 @@ func newCoordinatorCommand() *cobra.Command {
 	var config coordinator.Config
 	var memoryMiB int
 	var etcdFiles transport.TLSInfo
+	var etcdPlain bool
 	cmd := &cobra.Command{
 		Use:   "coordinator",
 		Short: "Run a coordinator: answer questions over the fleet",
@@ -67,6 +70,11 @@ it over HTTP.`,
 			config.EtcdTLS, err = etcdSecurity(config.Etcd, etcdFiles)
 			if err != nil {
 				return err
+			}
+			for _, endpoint := range config.Etcd {
+				if config.EtcdTLS == nil && !etcdPlain && isExposed(endpoint) {
+					return usagef("--etcd %s is off loopback and has no TLS, so whoever reaches it could change the roster: give https:// URLs, with --etcd-ca, --etcd-cert and --etcd-key, or --etcd-plain if the network guards it", endpoint)
+				}
 			}
 			if err := f.prepare(cmd); err != nil {
 				return err
@@ -108,6 +116,9 @@ it over HTTP.`,
 	flags.StringVar(&etcdFiles.TrustedCAFile, "etcd-ca", "", "the PEM `FILE` of the authority that vouches for etcd")
 	flags.StringVar(&etcdFiles.CertFile, "etcd-cert", "", "the PEM `FILE` of the certificate to show etcd")
 	flags.StringVar(&etcdFiles.KeyFile, "etcd-key", "", "the PEM `FILE` of its key")
+	// This spares etcd its certificates. It is off because whoever reaches a plain etcd owns the fleet. Turn it on if a tunnel or a
+	// private network admits only the coordinators (journal 969).
+	flags.BoolVar(&etcdPlain, "etcd-plain", false, "allow an etcd off loopback without TLS")
 	// The plan tput gives a yardstick, and nothing else. It is off because it is slow: 59 s for a question on 2,400 branches of mixed traffic
 	// (journal 02). Turn it on only to compare.
 	flags.StringVar(&config.Plan, "plan", engine.Adaptive, "adaptive, or tput: the published algorithm, as a yardstick")
@@ -131,6 +142,19 @@ it over HTTP.`,
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	cmd.AddCommand(newCoordinatorBackupCommand())
 	return cmd
+}
+
+// isExposed reports whether etcd's client, given no certificates, would reach an endpoint in the clear over a network.
+func isExposed(endpoint string) bool {
+	scheme, _, _ := strings.Cut(strings.ToLower(endpoint), ":")
+	if scheme == "https" || scheme == "unix" || scheme == "unixs" {
+		return false
+	}
+	if !strings.Contains(endpoint, "://") {
+		endpoint = "http://" + endpoint
+	}
+	u, err := url.Parse(endpoint)
+	return err != nil || !adminsocket.IsLoopback(u.Hostname())
 }
 
 func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {

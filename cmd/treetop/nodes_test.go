@@ -147,6 +147,8 @@ func TestNodeFlagsAreChecked(t *testing.T) {
 		"token --tokens t --rights root bob": "not a right",
 
 		coordinator + "--etcd https://a:2379,http://b:2379 --etcd-ca ca":                     "http://b:2379 would be used without TLS",
+		coordinator + "--etcd http://127.0.0.1:2379,http://b.invalid:2379":                   "b.invalid:2379 is off loopback",
+		coordinator + "--etcd b.invalid:2379":                                                "--etcd-plain",
 		coordinator + "--oidc-issuer http://login.example --oidc-client-id t --oidc-allow *": "must start with https://",
 	} {
 		if code, _, stderr := runAsking(t.Context(), strings.Fields(line)...); code != exitUsage || !strings.Contains(stderr, want) {

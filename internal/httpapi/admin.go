@@ -10,13 +10,16 @@ import (
 	"github.com/fernway/treetop/internal/adminsocket"
 )
 
-// checkAdmin says why a request that the user uid has made may not use the right admin.
-func (s *Server) checkAdmin(r *http.Request, uid uint32) error {
+// checkRight says why a request that the user uid has made may not use a right.
+func (s *Server) checkRight(r *http.Request, uid uint32, right Right) error {
 	if connOf(r).onSocket() {
 		if isRootOrSelf(uid) {
 			return nil
 		}
-		return Problemf(http.StatusForbidden, "without --tokens only root and the node's own user have the right admin: use sudo, or give the node --tokens and show one")
+		return Problemf(http.StatusForbidden, "without --tokens only root and the node's own user have the right admin, or may use the node's socket: use sudo, or give the node --tokens and show one")
+	}
+	if right != Admin {
+		return nil
 	}
 	if s.socket == nil {
 		return Problemf(http.StatusForbidden, "on this system an administrator's call needs a token: give the node --tokens, and show one")

@@ -76,7 +76,7 @@ func TestRightsWithoutTokens(t *testing.T) {
 		for _, onSocket := range []bool{false, true} {
 			admin := onSocket && uid != self+1000
 			for path, want := range map[string]bool{
-				"/rightask": true, "/rightingest": true, "/v1/backup": admin, "/debug/": admin, "/v1/revocations": admin,
+				"/rightask": admin || !onSocket, "/rightingest": admin || !onSocket, "/v1/backup": admin, "/debug/": admin, "/v1/revocations": admin,
 			} {
 				near, far := net.Pipe()
 				if onSocket {

@@ -9,7 +9,6 @@ info:
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     A node without tokens gives `admin` on its Unix socket, which a 403 names in the header `Treetop-Admin-Socket`, to root and its own user.
-    A coordinator's own user may also use the port, for all but backups and invitations.
 
     An unknown parameter is an error. Replies may gain fields, and a long one is in gzip if the caller accepts that and is on another machine.
     Keys are chosen by outsiders: escape them before showing them.

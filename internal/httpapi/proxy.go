@@ -60,10 +60,7 @@ func (s *Server) checkDirect(r *http.Request, right Right) error {
 	if err != nil {
 		return Problemf(http.StatusForbidden, "without --tokens this node serves only programs that call it directly, and this request may be that of a proxy's visitor: %v. Call it directly as another user, or give it --tokens and show one", err)
 	}
-	if right == Admin {
-		return s.checkAdmin(r, uid)
-	}
-	return nil
+	return s.checkRight(r, uid, right)
 }
 
 // proxyMark says what in a request shows a proxy, or returns nil.

@@ -22,7 +22,8 @@ import (
 func TestShortQuestionsCostNoWaitingOneItsSnapshot(t *testing.T) {
 	const operators, lookups = wire.MaxPins - 24, 30
 	r := newRig(t, 1, "b1", "b2")
-	c, body := r.coordinator(0), "key\tbytes_saved\n"
+	c, tokens := r.withAdmins(operators)
+	body := "key\tbytes_saved\n"
 	for i := range 500 {
 		body += fmt.Sprintf("/v/%d\t%d\n", i, 100_000/(i+1))
 	}
@@ -50,7 +51,9 @@ func TestShortQuestionsCostNoWaitingOneItsSnapshot(t *testing.T) {
 		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+i))}}
 		operator := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
 		asking.Go(func() {
-			reply, err := operator.Get(c.url + "/v1/top?k=3&prefix=/v/&cold=true&wait=20s")
+			request := must(http.NewRequest("GET", c.url+"/v1/top?k=3&prefix=/v/&cold=true&wait=20s", nil))(t)
+			request.Header.Set("Authorization", "Bearer "+tokens[i])
+			reply, err := operator.Do(request)
 			if err != nil {
 				t.Error(err)
 				return

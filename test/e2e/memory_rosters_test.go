@@ -21,10 +21,10 @@ func TestRostersThatNeverEndStayWithinTheLeastMemory(t *testing.T) {
 		return
 	}
 	r := newSerialRig(t, 1, "a")
-	c := r.coordinator(0, withLeastMemory)
+	c, _ := r.withAdmins(0, withLeastMemory)
 	r.branch("a")
 	c.awaitReady()
-	request := fmt.Appendf(nil, "PUT /v1/roster HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", roster.MaxBytes, strings.Repeat("x", roster.MaxBytes-1))
+	request := fmt.Appendf(nil, "PUT /v1/roster HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", c.token, roster.MaxBytes, strings.Repeat("x", roster.MaxBytes-1))
 	before := liveHeapNow()
 	var senders sync.WaitGroup
 	for range 100 {

@@ -27,3 +27,5 @@
 | [962](962-a-join-spared-an-issued-identity.md) | A join spared an identity that was issued by hand |
 | [963](963-a-revocation-on-a-copy.md) | A revocation on a copy of etcd was not stored |
 | [967](967-the-time-of-issue.md) | A join was compared with the last signature, not with the issue |
+| [968](968-the-port-and-the-socket.md) | A relay could change the roster, and any user could use the socket |
+| [969](969-plain-etcd.md) | A plain etcd off loopback was accepted |
