@@ -136,14 +136,15 @@ func (c *Client) open(ctx context.Context, method, target string, header http.He
 
 func readBody(reply *http.Response) ([]byte, error) {
 	defer reply.Body.Close()
+	body := steadyReader{reply.Body}
 	var content []byte
 	var err error
 	// A length that is given saves copies, but is believed only up to that of the longest answers.
 	if n := reply.ContentLength; n > 0 && n <= 16<<20 {
 		content = make([]byte, n)
-		_, err = io.ReadFull(reply.Body, content)
+		_, err = io.ReadFull(body, content)
 	} else {
-		content, err = io.ReadAll(reply.Body)
+		content, err = io.ReadAll(body)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the reply: %w", err)

@@ -122,7 +122,7 @@ type verdict interface{ flaws() flaws }
 func flawsOf(missing []Missing, branches int, unverified *Unverified) flaws {
 	f := flaws{of: branches, unverified: unverified != nil}
 	for _, m := range missing {
-		if m.Reason == Unreachable {
+		if m.Reason == Unreachable || m.Reason == Late {
 			f.unreached++
 		}
 	}
@@ -133,7 +133,9 @@ func (a Answer) flaws() flaws { return flawsOf(a.Missing, a.Branches, a.Unverifi
 
 func (a ItemAnswer) flaws() flaws { return flawsOf(a.Missing, a.Branches(), a.Unverified) }
 
-// cutOff means that most branches were unreachable.
+func (b Branches) flaws() flaws { return flawsOf(nil, len(b.Branches), b.Unverified) }
+
+// cutOff means that most branches were unreachable, or late, as they are for the first seconds of a cut.
 func (f flaws) cutOff() bool { return 2*f.unreached > f.of }
 
 // fewerThan prefers an answer with most of the branches, and then a verified one.

@@ -29,6 +29,8 @@ type Fleet struct {
 type Branches struct {
 	RosterVersion int64    `json:"roster_version"`
 	Branches      []Branch `json:"branches"`
+	// Unverified is set if the coordinator cannot tell whether the roster has changed.
+	Unverified *Unverified `json:"unverified,omitempty"`
 }
 
 // A Branch is what a coordinator knows of one entry of the roster.

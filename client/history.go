@@ -23,6 +23,8 @@ type HistoryQuestion struct {
 	Key, Prefix string
 	// By keeps only one counter. Without a Key that is so many times less work for every branch.
 	By string
+	// Also names a counter that the answer has even if no branch counts it.
+	Also string
 	// Period is Hour if empty.
 	Period Period
 	// Points is how many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. Zero means 12, 24 or 7.
@@ -68,6 +70,7 @@ func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, erro
 	set(v, "key", q.Key, q.Key != "")
 	set(v, "prefix", q.Prefix, q.Prefix != "")
 	set(v, "by", q.By, q.By != "")
+	need(v, q.Also)
 	set(v, "period", string(q.Period), q.Period != "")
 	set(v, "points", strconv.Itoa(q.Points), q.Points != 0)
 	set(v, "snapshots", "false", q.NoSnapshots)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -120,16 +121,17 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 }
 
 // Item returns one key's totals for every counter, and the branches that they
-// come from. Of q it uses only Where, the window and Wait.
+// come from. Of q it uses only Where, the window, Wait, and By, which the answer has even if no branch counts it.
 func (c *Client) Item(ctx context.Context, key string, q Question) (*ItemAnswer, error) {
 	v := q.scope()
 	v.Set("key", key)
+	need(v, q.By)
 	return getBest[ItemAnswer](ctx, c, "/v1/item", v)
 }
 
 // Branches returns the roster, with what a coordinator knows of each branch.
 func (c *Client) Branches(ctx context.Context) (*Branches, error) {
-	return get[Branches](ctx, c, "/v1/branches", nil)
+	return getBest[Branches](ctx, c, "/v1/branches", nil)
 }
 
 // Fleet returns the fleet's counters, labels and hour.
@@ -146,4 +148,9 @@ func (c *Client) Underway(ctx context.Context) ([]Progress, error) {
 		return nil, err
 	}
 	return list.Questions, nil
+}
+
+// need names a counter that an answer must have. Only those of errors are ever left out.
+func need(v url.Values, counter string) {
+	set(v, "also", counter, strings.HasPrefix(counter, "errors_"))
 }

@@ -50,6 +50,8 @@ type Group struct {
 	Counters map[string]Bounds `json:"counters"`
 	// PartlyCounted names the counters that some batch of these branches left out. No ratio rests on one.
 	PartlyCounted []string `json:"partly_counted,omitempty"`
+	// NothingCounted means that none of them had begun to count, so their zeros say nothing of their traffic.
+	NothingCounted bool `json:"nothing_counted,omitempty"`
 
 	// The rest are over the branches that answered.
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`

@@ -61,6 +61,8 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
 	q.Where, q.NoSnapshots = h.where, h.output != outputJSON
 	if q.Key == "" {
 		q.By = h.by
+	} else {
+		q.Also = h.by
 	}
 	history, err := c.History(cmd.Context(), q)
 	if err != nil {

@@ -201,6 +201,9 @@ func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client
 		}
 	}
 	printCoverage(cmd, answer.Coverage, answer.Branches)
+	if note := display.EarlierCaveats(answer, time.Now()); note != "" {
+		cmd.PrintErrln(display.Safe("In the earlier window: " + note))
+	}
 	if answer.Status != client.Exact {
 		cmd.PrintErrln(display.Safe(display.Verdict(answer, time.Now())))
 		if more := strings.TrimSpace(display.Turnout(answer) + " " + display.Outsiders(answer)); more != "" {

@@ -65,7 +65,13 @@ func (r *Roster) Select(where map[string][]string) ([]int, error) {
 		if !ok {
 			return nil, fmt.Errorf("%w: the roster has no label %q; it has %s", ErrWhere, strings.TrimSuffix(asked, "!"), strings.Join(append([]string{"name"}, r.Labels...), ", "))
 		}
-		has, _ := r.having(label, where[asked])
+		var values []string
+		for spelling, more := range where {
+			if other, otherNegated, _ := r.condition(spelling); other == label && otherNegated == negated {
+				values = append(values, more...)
+			}
+		}
+		has, _ := r.having(label, values)
 		places = slices.DeleteFunc(places, func(place int) bool { return has[place] == negated })
 		if negated && len(places) == 0 {
 			return nil, fmt.Errorf("%w: %s= leaves out every branch that was asked for", ErrWhere, asked)

@@ -16,6 +16,7 @@ func TestSelectIgnoresCaseAndRefusesUnknownValues(t *testing.T) {
 	for query, want := range map[string]string{
 		"region=north":              "[0 2]",
 		"Region=NORTH&Region=SÜD":   "[0 1 2]",
+		"Region=north&region=süd":   "[0 1 2]",
 		"region=":                   "[3]",
 		"name=hull":                 "[2]",
 		"Name=York&Name=bath":       "[1 3]",

@@ -89,6 +89,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if lines == nil && n.isOldShipper(r, producer) {
 		return errOldShipper
 	}
+	marks, err := readMarks(r.Header)
+	if err != nil {
+		return err
+	}
 	// A body of known length is admitted whole, or two large ones could each stop the other halfway.
 	if err := body.reserve(max(r.ContentLength, 0)); err != nil {
 		return err
@@ -103,7 +107,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
-	if err := n.noteReportedLoss(r, producer, number, batch); err != nil {
+	if err := n.noteReportedLoss(r, producer, number, marks.isNew, batch); err != nil {
 		batch.Discard()
 		return err
 	}
@@ -111,7 +115,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		batch.Discard()
 		return err
 	}
-	batch.Numbered(numbering, r.Header.Get(client.NewBatchHeader) == "true")
+	batch.Numbered(numbering, marks.isNew)
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
 	// An old shipper announces itself so before it can be known, which must not stand in the way of its old lines.
@@ -125,10 +129,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		batch.Bookmark(text)
 	}
 	batch.Partial(partial | told.named&told.omitted)
-	if r.Header.Get(client.OverflowHeader) == "true" {
+	if marks.overflow {
 		batch.AllowOverflow()
 	}
-	if r.Header.Get(client.LacksKeysHeader) == "true" {
+	if marks.lacksKeys {
 		batch.LacksKeys()
 	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.

@@ -14,7 +14,7 @@ import (
 
 // noteReportedLoss records the loss that an empty batch stands in for, before that batch can hide it. The producer
 // has reported it already, but perhaps to a disk that has gone back since.
-func (n *Node) noteReportedLoss(r *http.Request, producer string, number uint64, standIn *store.Batch) error {
+func (n *Node) noteReportedLoss(r *http.Request, producer string, number uint64, isNew bool, standIn *store.Batch) error {
 	text := r.Header.Get(client.LossHeader)
 	if text == "" {
 		return nil
@@ -23,7 +23,7 @@ func (n *Node) noteReportedLoss(r *http.Request, producer string, number uint64,
 	name := client.LossReport(producer, lost)
 	if err != nil || lost == 0 || lost > number || store.CheckProducer(name) != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%s must be the number of this batch, or of an earlier one", client.LossHeader)
-	} else if standIn.Len() > 0 || r.Header.Get(client.NewBatchHeader) == "true" {
+	} else if standIn.Len() > 0 || isNew {
 		// The store could refuse such a batch for good, after the loss had been recorded.
 		return httpapi.Problemf(http.StatusBadRequest, "a batch with %s must be empty, and not new; nothing was applied", client.LossHeader)
 	} else if number < n.store.NextBatch(producer) {

@@ -87,7 +87,7 @@ func collectGroup(g client.Group, seconds float64, gauge gauger) {
 	}
 	for counter, b := range g.Counters {
 		switch sum := toFloat(b.Lower, big.ToNegativeInf); {
-		case g.Answered == 0 || slices.Contains(g.PartlyCounted, counter):
+		case g.Answered == 0 || g.NothingCounted || slices.Contains(g.PartlyCounted, counter):
 		case seconds > 0:
 			gauge(groupRateDesc, sum/seconds, counter)
 		default:

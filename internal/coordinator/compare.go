@@ -73,8 +73,8 @@ func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, shift time.
 	return w
 }
 
-// comparison describes the earlier window of an answer whose snapshots were asked for at some time.
-func (n *Node) comparison(q *question, snapshots answer.Snapshots, asked time.Time) *client.Earlier {
+// comparison describes the earlier window of an answer whose own has lasted so many seconds.
+func (n *Node) comparison(q *question, snapshots answer.Snapshots, length float64) *client.Earlier {
 	var parts []part
 	for name, s := range snapshots {
 		if s.Before != nil {
@@ -82,12 +82,8 @@ func (n *Node) comparison(q *question, snapshots answer.Snapshots, asked time.Ti
 		}
 	}
 	coverage := n.coverage(q.Selection.In(q.Before), item.CounterSet(0).With(q.Selection.Counter), parts)
-	end := asked.Unix() + 1
-	if q.Selection.Until != 0 {
-		end = min(end, q.Selection.Until)
-	}
 	return &client.Earlier{
 		Since: *windowEnd(q.Before.Since), Until: *windowEnd(q.Before.Until), PartlyCounted: coverage.PartlyCounted, LateStart: coverage.LateStart,
-		LengthRatio: float64(q.Before.Until-q.Before.Since) / float64(max(1, end-q.Selection.Since)),
+		BytesServed: coverage.BytesServed, LengthRatio: float64(q.Before.Until-q.Before.Since) / length,
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/schedule"
@@ -85,7 +86,11 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 	if n.shared != nil {
 		q.Waited += time.Since(arrived)
 	}
+	rules := n.rules()
 	got, err := ask(asking, &q)
+	if errors.Is(err, answer.ErrWhere) {
+		err = cmp.Or(n.confirmRefusal(asking, rules, err), err)
+	}
 	if q.Admitted && errors.Is(err, schedule.ErrBusy) {
 		// It has waited, and a 429 comes at once.
 		err = httpapi.Laterf(http.StatusServiceUnavailable,
@@ -96,6 +101,15 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 	}
 	doubt, err := footing.Verify(ctx)
 	return got, doubt, cmp.Or(outdated(err), ctx.Err())
+}
+
+// confirmRefusal returns nil if the rules by whose roster a question was refused are the fleet's newest. Otherwise the question may be right.
+func (n *Node) confirmRefusal(ctx context.Context, rules roster.Rules, refusal error) error {
+	doubt, err := n.confirm(ctx)
+	if err == nil && (doubt != nil || n.rules() != rules) {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator's roster may be old, so ask another or see that etcd is up. By that roster, %v", refusal)
+	}
+	return err
 }
 
 // markUnverified takes from an answer all that says exact or certain, unless doubt is nil. Its items may be shared, so they are copied.

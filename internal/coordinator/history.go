@@ -48,6 +48,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 			q.Key, q.Selection.Counter = item.AllKeysInOneCounter, counter
 		}
 	}
+	needed := cmp.Or(n.readNeeded(query), by)
 	name := cmp.Or(client.Period(query.Text("period")), client.Hour)
 	period, known := periods[name]
 	if !known {
@@ -59,6 +60,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if err := n.holdUntilReady(r.Context(), &q.Question); err != nil {
+		n.engine.CountFailure(err)
 		return err
 	}
 
@@ -79,9 +81,10 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 		}
 	})
 	if err != nil {
+		n.engine.CountFailure(err)
 		return err
 	}
-	for _, counter := range unusedCounters(by, lookups...) {
+	for _, counter := range unusedCounters(needed, lookups...) {
 		for _, p := range history.Points {
 			leaveOut(counter, &p.Coverage, p.Lower, p.Totals)
 		}
@@ -90,6 +93,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	if slices.ContainsFunc(history.Points, func(p client.Point) bool { return p.Status != client.Exact }) {
 		history.Status = client.Incomplete
 	}
+	n.engine.CountAnswer(history.Status)
 	return httpapi.WriteJSON(w, history)
 }
 
@@ -113,7 +117,7 @@ func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count in
 			} else if errors.Is(err, schedule.ErrWindow) && !present {
 				return nil
 			}
-			return explain(err)
+			return err
 		})
 	}
 	return group.Wait()

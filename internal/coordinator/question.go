@@ -124,7 +124,8 @@ func readFilter(query *httpapi.Query) item.Filter {
 func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	asked := n.config.Now()
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
-		return nil, err
+		n.engine.CountFailure(err)
+		return nil, explain(err)
 	}
 	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
 	answer, doubt, err := verified(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
@@ -134,16 +135,17 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		return nil, explain(err)
 	}
 	covered := partsOf(answer.Snapshots(), absent(answer.Missing))
+	asked = asked.Add(-seconds(answer.AgeSeconds))
 	if q.fromNow {
-		asked = asked.Add(-seconds(answer.AgeSeconds))
 		if err := n.checkClock(asked, covered); err != nil {
 			return nil, err
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Coverage = n.coverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered)
+	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
-		answer.Before = n.comparison(q, answer.Snapshots(), asked)
+		answer.Before = n.comparison(q, answer.Snapshots(), answer.Seconds)
 	}
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
@@ -161,14 +163,15 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
 	q := n.readScope(query)
 	q.Key, q.Asker = readKey(query), n.http.Asker(r)
+	needed := n.readNeeded(query)
 	if err := query.Err(); err != nil {
 		return err
 	}
-	found, err := n.lookUp(r.Context(), q)
+	found, err := n.lookUpOne(r.Context(), q)
 	if err != nil {
 		return explain(err)
 	}
-	for _, counter := range unusedCounters("", found) {
+	for _, counter := range unusedCounters(needed, found) {
 		leaveOut(counter, &found.Coverage, found.Lower, found.Totals)
 		for _, holder := range found.Holders {
 			delete(holder.Values, counter)
@@ -183,6 +186,17 @@ func readKey(query *httpapi.Query) string {
 		query.Failf("key: %v", err)
 	}
 	return key
+}
+
+// lookUpOne is lookUp for a question that needs no other, and counts its outcome.
+func (n *Node) lookUpOne(ctx context.Context, q *question) (answer.Lookup, error) {
+	found, err := n.lookUp(ctx, q)
+	if err != nil {
+		n.engine.CountFailure(err)
+	} else {
+		n.engine.CountAnswer(found.Status)
+	}
+	return found, err
 }
 
 // lookUp has the engine answer a question with a Key. Unlike top, it returns the engine's errors as they are.

@@ -129,7 +129,7 @@ func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
 	defer n.held.Add(-1)
 	q.Admitted = n.held.Add(1) <= mostHeld
 	if !q.Admitted {
-		return explain(schedule.ErrBusy)
+		return schedule.ErrBusy
 	}
 	defer func(began time.Time) { q.Waited += time.Since(began) }(time.Now())
 	return n.awaitReady(ctx, questionPatience)
@@ -161,7 +161,9 @@ func (n *Node) serveFleet(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (n *Node) serveBranches(w http.ResponseWriter, _ *http.Request) error {
-	return httpapi.WriteJSON(w, n.fleet.Branches())
+	branches := n.fleet.Branches()
+	branches.Unverified = n.ledger.Unverified()
+	return httpapi.WriteJSON(w, branches)
 }
 
 func (n *Node) serveQuestions(w http.ResponseWriter, _ *http.Request) error {

@@ -36,16 +36,30 @@ type standingQuestion struct {
 // A standingState is a standing question's newest answer, and the error of its last asking if that failed. It is
 // replaced, never changed.
 type standingState struct {
-	// answer is the newest, or nil. Its snapshots were asked for at the uptime asked, when the fleet's time was clock.
+	// answer is the newest, or nil. Its snapshots were asked for at the uptime asked.
 	answer *engine.Answer
 	// traffic takes its place if the question is about that.
 	traffic *client.Traffic
 	asked   time.Duration
-	clock   time.Time
 	// rules were in force when it was asked for.
-	rules roster.Rules
+	rules standingRules
 	// failure says why the last asking gave no answer, or is nil.
 	failure error
+}
+
+// standingRules are what a kept answer rests on, beside its snapshots.
+type standingRules struct {
+	roster.Rules
+	// accepted grows whenever a loss is accepted.
+	accepted uint64
+}
+
+func (n *Node) standingRules() standingRules {
+	rules := standingRules{Rules: n.rules()}
+	for _, generation := range n.ledger.Voided() {
+		rules.accepted += generation
+	}
+	return rules
 }
 
 func (s *standingState) missing() int {
@@ -62,7 +76,7 @@ func (n *Node) keepAsking(ctx context.Context, s *standingQuestion, lead time.Du
 	var pause time.Duration
 	var usual int
 	for ctx.Err() == nil {
-		rules, due := n.rules(), !time.Now().Before(next)
+		rules, due := n.standingRules(), !time.Now().Before(next)
 		n.refresh(ctx, s, rules)
 		if due {
 			next = next.Add(every * (1 + max(0, time.Since(next))/every))
@@ -77,34 +91,34 @@ func (n *Node) keepAsking(ctx context.Context, s *standingQuestion, lead time.Du
 			pause, usual = 0, state.missing()
 		}
 		// Under new rules the question is asked out of turn.
-		for waiting := true; waiting; waiting = ctx.Err() == nil && time.Now().Before(until) && n.rules() == rules {
+		for waiting := true; waiting; waiting = ctx.Err() == nil && time.Now().Before(until) && n.standingRules() == rules {
 			select {
 			case <-ctx.Done():
 			case <-time.After(min(time.Until(until), time.Second)):
 			}
 		}
-		if n.rules() != rules {
+		if n.standingRules() != rules {
 			pause = firstRetry
 		}
 	}
 }
 
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
-func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules roster.Rules) {
-	old, asked, clock := s.state.Load(), n.config.Uptime().Elapsed, n.config.Now()
+func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules standingRules) {
+	old, asked := s.state.Load(), n.config.Uptime().Elapsed
 	answer, traffic, err := n.askOnce(ctx, s.query)
 	if err == nil {
 		var age time.Duration
 		if answer != nil {
 			age = seconds(answer.AgeSeconds)
 		}
-		s.state.Store(&standingState{answer: answer, traffic: traffic, asked: asked - age, clock: clock.Add(-age), rules: rules})
+		s.state.Store(&standingState{answer: answer, traffic: traffic, asked: asked - age, rules: rules})
 		return
 	}
 	if old.failure == nil && ctx.Err() == nil {
 		n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
 	}
-	s.state.Store(&standingState{answer: old.answer, traffic: old.traffic, asked: old.asked, clock: old.clock, rules: old.rules, failure: err})
+	s.state.Store(&standingState{answer: old.answer, traffic: old.traffic, asked: old.asked, rules: old.rules, failure: err})
 }
 
 // askOnce reads a question as of now, since its window may slide, and returns one of the two kinds of answer.
@@ -119,10 +133,11 @@ func (n *Node) askOnce(ctx context.Context, query string) (answer *engine.Answer
 }
 
 // stateOf returns a question's state, without an answer that is from before a revocation or a rotation, and so may have a thief's counts.
+// Nor has it one from before a loss was accepted, whose counts may be gone.
 // While the coordinator would not hear of one, the answer is unverified.
 func (n *Node) stateOf(s *standingQuestion) *standingState {
 	state := s.state.Load()
-	if !state.rules.TrustAlike(n.rules()) {
+	if now := n.standingRules(); !state.rules.TrustAlike(now.Rules) || state.rules.accepted != now.accepted {
 		return &standingState{failure: state.failure}
 	}
 	doubt := n.ledger.Unverified()

@@ -60,6 +60,9 @@ var (
 	beforeLowerDesc  = standingDesc("before_lower", "The least that the key had in the earlier window.", "key")
 	beforeUpperDesc  = standingDesc("before_upper", "The most that the key had in the earlier window. +Inf means unbounded.", "key")
 	beforeWindowDesc = standingDesc("before_window_seconds", "How long the earlier window is.")
+	beforePartlyDesc = standingDesc("before_partly_counted_branches", "Branches that have not counted all of the ranked counter in the earlier window.")
+	beforeLateDesc   = standingDesc("before_late_start_branches", "Branches that were not counting yet when the earlier window began.")
+	beforeServedDesc = standingDesc("before_bytes_served_branches", "Branches whose bytes in the earlier window are those served, and not those fetched.")
 )
 
 // namedMissing bounds the series of a question that name a branch, since an outage would make thousands.
@@ -138,19 +141,21 @@ func (n *Node) serveStandingMetrics(w http.ResponseWriter, r *http.Request) erro
 const longestShown = 8
 
 // pathToken finds the values in a path: those of ;jsessionid=… or /hdntl=…/, and the rest of a JSON Web Token.
-var pathToken = regexp.MustCompile(`(=|/eyJ)([^/;&]*)`)
+// The first kind may be base64, and so goes on past a slash.
+var pathToken = regexp.MustCompile(`(;[\w.-]{0,16}=)([^;&]*)|(=|%3[Dd]|eyJ)([^/;&]*)`)
 
 // maskTokens replaces each longer value by a keyed hash of it. Keys stay distinct, since a hash is itself longer than that.
 func maskTokens(secret item.Secret, key string) string {
 	mask := func(value string) string { return fmt.Sprintf("~%x", secret.ID([]byte(value)).Append(nil)[:6]) }
 	path, query, found := strings.Cut(key, "?")
-	path = pathToken.ReplaceAllStringFunc(path, func(token string) string {
+	maskFound := func(token string) string {
 		parts := pathToken.FindStringSubmatch(token)
-		if len(parts[2]) <= longestShown {
-			return token
+		if value := parts[2] + parts[4]; len(value) > longestShown {
+			return parts[1] + parts[3] + mask(value)
 		}
-		return parts[1] + mask(parts[2])
-	})
+		return token
+	}
+	path = pathToken.ReplaceAllStringFunc(path, maskFound)
 	if !found {
 		return path
 	}
@@ -163,8 +168,9 @@ func maskTokens(secret item.Secret, key string) string {
 			name, value = "", parameter
 		}
 		if len(value) > longestShown {
-			parameters[i] = name + mask(value)
+			value = mask(value)
 		}
+		parameters[i] = pathToken.ReplaceAllStringFunc(name, maskFound) + value
 	}
 	return path + "?" + strings.Join(parameters, "&")
 }
@@ -186,6 +192,10 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 		return
 	}
 	gauge(ageDesc, n.ageSeconds(state))
+	collectAnswer(a, gauge, label)
+}
+
+func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string) {
 	gauge(exactDesc, oneIf(a.Status == client.Exact))
 	gauge(missingDesc, float64(len(a.Missing)))
 	gauge(branchesDesc, float64(a.Branches))
@@ -212,17 +222,16 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 	}
 	if a.Before != nil {
 		gauge(beforeWindowDesc, a.Before.Until.Sub(a.Before.Since).Seconds())
+		gauge(beforePartlyDesc, float64(a.Before.PartlyCounted[a.By].Branches))
+		gauge(beforeLateDesc, float64(cmp.Or(a.Before.LateStart, &client.LateStart{}).Branches))
+		gauge(beforeServedDesc, float64(cmp.Or(a.Before.BytesServed, &client.BytesServed{}).Branches))
 	}
 	if a.TrafficIsEstimate {
 		gauge(sampledDesc, 1)
 	}
 	gauge(lateDesc, float64(cmp.Or(a.LateStart, &client.LateStart{}).Branches))
 	if a.Since != nil {
-		end := state.clock
-		if a.Until != nil && a.Until.Before(end) {
-			end = *a.Until
-		}
-		gauge(windowDesc, end.Sub(*a.Since).Seconds())
+		gauge(windowDesc, a.Seconds)
 	}
 	for counter, partial := range a.PartlyCounted {
 		gauge(partlyDesc, float64(partial.Branches), counter)
@@ -243,7 +252,7 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 		}
 		if it.Before != nil {
 			gauge(beforeLowerDesc, toFloat(it.Before.Lower, big.ToNegativeInf), key)
-			gauge(beforeUpperDesc, atMost(it.Before.Upper), key)
+			gauge(beforeUpperDesc, atMost(a.Before.Traffic(a.By, *it.Before).Upper), key)
 		}
 		ratios := cmp.Or(it.Answered, &client.Answered{})
 		if len(a.Missing) == 0 {

@@ -25,15 +25,20 @@ func TestTokensStayOutOfLabels(t *testing.T) {
 	hash := regexp.MustCompile(`~[0-9a-f]{12}`)
 	seen := map[string]bool{}
 	for key, want := range map[string]string{
-		"/a/a-long-path-with=signs&more":        "/a/a-long-path-with=signs&more",
-		"/cart;jsessionid=0A1B2C3D4E?a=b":       "/cart;jsessionid=HASH?a=b",
-		"/hdntl=exp=1~hmac=00ff/w=640/s.ts":     "/hdntl=HASH/w=640/s.ts",
-		"/v/eyJhbGciOiJIUzI1NiJ9.e30.c2ln/s.ts": "/v/eyJHASH/s.ts",
-		"/p?id=12345678&v=&w":                   "/p?id=12345678&v=&w",
-		"/s.ts?id=1&token=39dd0a77c1":           "/s.ts?id=1&token=HASH",
-		"/s.ts?id=1&token=39dd0a77c2":           "/s.ts?id=1&token=HASH",
-		"/s.ts?c2VjcmV0c2VjcmV0MQ==":            "/s.ts?HASH",
-		"/s.ts?hdnts=exp=1~hmac=00ff&a=b":       "/s.ts?hdnts=HASH&a=b",
+		"/a/a-long-path-with=signs&more":              "/a/a-long-path-with=signs&more",
+		"/cart;jsessionid=0A1B2C3D4E?a=b":             "/cart;jsessionid=HASH?a=b",
+		"/hdntl=exp=1~hmac=00ff/w=640/s.ts":           "/hdntl=HASH/w=640/s.ts",
+		"/v/eyJhbGciOiJIUzI1NiJ9.e30.c2ln/s.ts":       "/v/eyJHASH/s.ts",
+		"/v/token:eyJhbGciOiJIUzI1NiJ9.e30.c2ln/s.ts": "/v/token:eyJHASH/s.ts",
+		"/v/s.ts;eyJhbGciOiJIUzI1NiJ9.e30.c2ln":       "/v/s.ts;eyJHASH",
+		"/v/token%3D39dd0a77c1/s.ts":                  "/v/token%3DHASH/s.ts",
+		"/v/s.ts;sig=ab/39dd0a77c1":                   "/v/s.ts;sig=HASH",
+		"/s.ts?eyJhbGciOiJIUzI1NiJ9.e30.c2ln=1":       "/s.ts?eyJHASH1",
+		"/p?id=12345678&v=&w":                         "/p?id=12345678&v=&w",
+		"/s.ts?id=1&token=39dd0a77c1":                 "/s.ts?id=1&token=HASH",
+		"/s.ts?id=1&token=39dd0a77c2":                 "/s.ts?id=1&token=HASH",
+		"/s.ts?c2VjcmV0c2VjcmV0MQ==":                  "/s.ts?HASH",
+		"/s.ts?hdnts=exp=1~hmac=00ff&a=b":             "/s.ts?hdnts=HASH&a=b",
 	} {
 		label := maskTokens(item.Secret{}, key)
 		if got := hash.ReplaceAllString(label, "HASH"); got != want || seen[label] {

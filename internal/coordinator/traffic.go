@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
@@ -53,8 +54,8 @@ func (n *Node) readTraffic(query *httpapi.Query) (trafficQuestion, error) {
 }
 
 func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic, error) {
-	end := n.config.Now()
-	found, err := n.lookUp(ctx, q.question)
+	asked := n.config.Now()
+	found, err := n.lookUpOne(ctx, q.question)
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -62,12 +63,7 @@ func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic,
 		Status: found.Status, Group: q.label, Groups: []client.Group{}, Rounds: 1, Snapshots: found.Snapshots, Missing: found.Missing,
 		Unverified: found.Unverified, Since: found.Since, Until: found.Until, Coverage: found.Coverage,
 	}
-	if t.Since != nil {
-		if t.Until != nil && t.Until.Before(end) {
-			end = *t.Until
-		}
-		t.Seconds = max(0, end.Sub(*t.Since).Seconds())
-	}
+	t.Seconds = lengthSoFar(q.Selection, partsOf(found.Named, absent(found.Missing)), asked)
 	all, byValue := sharesOf(found), map[string][]*share{}
 	for _, s := range all {
 		value := s.Name
@@ -76,9 +72,9 @@ func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic,
 		}
 		byValue[value] = append(byValue[value], s)
 	}
-	t.Total = n.group(q.Selection, t.Seconds, all)
+	t.Total = n.group(q.Selection, asked, all)
 	for value, members := range byValue {
-		g := n.group(q.Selection, t.Seconds, members)
+		g := n.group(q.Selection, asked, members)
 		g.Name = value
 		if q.label == nameLabel {
 			g.Labels = members[0].Labels
@@ -124,8 +120,8 @@ func sharesOf(found answer.Lookup) []*share {
 	return shares
 }
 
-// group adds up some branches, over a window of so many seconds. The sums cannot overflow: see answer.Outcome.Look.
-func (n *Node) group(selection item.Selection, seconds float64, members []*share) client.Group {
+// group adds up some branches. The sums cannot overflow: see answer.Outcome.Look.
+func (n *Node) group(selection item.Selection, asked time.Time, members []*share) client.Group {
 	g := client.Group{Branches: len(members), Counters: map[string]client.Bounds{}}
 	sums, bounded := map[string]client.Count{}, true
 	var parts []part
@@ -153,8 +149,9 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 	coverage := n.coverage(selection, everyCounter, parts)
 	g.PartlyCounted = slices.Sorted(maps.Keys(coverage.PartlyCounted))
 	g.HitRatio, g.ByteHitRatio = ratios(sums, coverage)
-	begun := coverage.LateStart == nil || !coverage.LateStart.NothingCounted
-	if fetched, counted := sums[fetchedCounter]; counted && begun && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
+	g.NothingCounted = coverage.LateStart != nil && coverage.LateStart.NothingCounted
+	seconds := lengthSoFar(selection, parts, asked)
+	if fetched, counted := sums[fetchedCounter]; counted && !g.NothingCounted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
 		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
 	}
 	return g

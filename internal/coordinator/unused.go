@@ -9,8 +9,18 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 )
+
+// readNeeded reads the counter that an answer with every counter must have, though it be unused.
+func (n *Node) readNeeded(query *httpapi.Query) string {
+	name := query.Text("also")
+	if query.Has("also") {
+		n.findCounter(query, "also", name)
+	}
+	return name
+}
 
 // unusedCounters returns those to leave out of an answer that is made of some lookups.
 func unusedCounters(named string, lookups ...answer.Lookup) (unused []string) {

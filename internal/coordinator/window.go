@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -118,4 +119,28 @@ func (n *Node) oldestKept() int64 {
 		return 0
 	}
 	return window.OldestKept(n.config.Now(), n.config.Hour, n.config.Retention)
+}
+
+// lengthSoFar returns how many seconds of a window with a start lie before an answer's snapshots, by the middle one.
+// Every rate rests on this: the question may have waited for them, or they may be an earlier question's.
+// The time of asking serves only if no branch has answered.
+func lengthSoFar(s item.Selection, parts []part, asked time.Time) float64 {
+	if s.Since == 0 {
+		return 0
+	}
+	taken := make([]int64, 0, len(parts))
+	for _, p := range parts {
+		if !p.missing {
+			taken = append(taken, p.takenAt.UnixMilli())
+		}
+	}
+	end := asked.UnixMilli()
+	if len(taken) > 0 {
+		slices.Sort(taken)
+		end = taken[len(taken)/2]
+	}
+	if s.Until != 0 {
+		end = min(end, 1000*s.Until)
+	}
+	return float64(max(1, end-1000*s.Since)) / 1000
 }

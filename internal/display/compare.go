@@ -19,7 +19,7 @@ func measure(a *client.Answer) string {
 }
 
 func earlierCoverage(e *client.Earlier) client.Coverage {
-	return client.Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart}
+	return client.Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart, BytesServed: e.BytesServed}
 }
 
 // compareColumns returns the columns of an answer that compares two windows.
@@ -72,10 +72,18 @@ func CompareNotes(a *client.Answer, now time.Time) []string {
 		}
 		s += "."
 	}
-	if notes := CoverageNotes(earlierCoverage(e), a.Branches, now); notes != nil {
-		return []string{s, "In that window: " + strings.Join(notes, " ")}
+	if note := EarlierCaveats(a, now); note != "" {
+		return []string{s, "In that window: " + note}
 	}
 	return []string{s}
+}
+
+// EarlierCaveats says what was not counted in an answer's earlier window, if it has one.
+func EarlierCaveats(a *client.Answer, now time.Time) string {
+	if a.Before == nil {
+		return ""
+	}
+	return strings.Join(CoverageNotes(earlierCoverage(a.Before), a.Branches, now), " ")
 }
 
 // riseOutlook is outlook for an answer by rise that has bounds.
@@ -90,14 +98,17 @@ func withComparison(rows [][]string, a *client.Answer) [][]string {
 	if a.Before == nil {
 		return rows
 	}
-	rows[0] = append(rows[0], "now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until")
+	rows[0] = append(rows[0], "now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until",
+		"before_partly_counted", "before_late_start", "before_bytes_served")
+	earlier := earlierCoverage(a.Before)
+	common := []string{stamp(&a.Before.Since), stamp(&a.Before.Until), coverageCells(earlier)[0], lateCell(earlier), servedCell(earlier)}
 	for i := 1; i < len(rows); i++ {
 		own := make([]string, 4)
 		if i <= len(a.Items) {
-			now, before := a.Items[i-1].Count(), a.Items[i-1].Before
+			now, before := a.Items[i-1].Count(), a.Before.Traffic(a.By, *a.Items[i-1].Before)
 			own = []string{decimal(&now.Lower), decimal(now.Upper), decimal(&before.Lower), decimal(before.Upper)}
 		}
-		rows[i] = slices.Concat(rows[i], own, []string{stamp(&a.Before.Since), stamp(&a.Before.Until)})
+		rows[i] = slices.Concat(rows[i], own, common)
 	}
 	return rows
 }

@@ -130,7 +130,24 @@ func caveatCells(unverified *client.Unverified, missing []client.Missing, covera
 			gaps++
 		}
 	}
-	return []string{cmp.Or(unverified, &client.Unverified{}).Reason, strconv.Itoa(gaps), strconv.Itoa(cmp.Or(coverage.BytesServed, &client.BytesServed{}).Branches)}
+	return []string{cmp.Or(unverified, &client.Unverified{}).Reason, strconv.Itoa(gaps), servedCell(coverage)}
+}
+
+func servedCell(coverage client.Coverage) string {
+	return strconv.Itoa(cmp.Or(coverage.BytesServed, &client.BytesServed{}).Branches)
+}
+
+func lateCell(coverage client.Coverage) string {
+	return strconv.Itoa(cmp.Or(coverage.LateStart, &client.LateStart{}).Branches)
+}
+
+// withLateStart adds the last column of every answer's CSV: how many branches were not counting when a row's window began.
+func withLateStart(rows [][]string, coverageOf func(row int) client.Coverage) [][]string {
+	rows[0] = append(rows[0], "late_start")
+	for i := 1; i < len(rows); i++ {
+		rows[i] = append(rows[i], lateCell(coverageOf(i-1)))
+	}
+	return rows
 }
 
 // withCaveats adds the same cells to each row under the header.

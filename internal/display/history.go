@@ -121,5 +121,5 @@ func HistoryRows(h *client.History) [][]string {
 		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))},
 			coverageCells(point.Coverage), caveatCells(point.Unverified, point.Missing, point.Coverage)))
 	}
-	return rows
+	return withLateStart(rows, func(i int) client.Coverage { return h.Points[i].Coverage })
 }

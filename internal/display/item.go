@@ -145,5 +145,6 @@ func ItemRows(a *client.ItemAnswer) [][]string {
 	if len(rows) == 1 && a.Status != client.Exact {
 		rows = append(rows, slices.Concat(make([]string, 1+len(counters)), []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}
-	return withCaveats(rows, caveatCells(a.Unverified, a.Missing, a.Coverage))
+	rows = withCaveats(rows, caveatCells(a.Unverified, a.Missing, a.Coverage))
+	return withLateStart(rows, func(int) client.Coverage { return a.Coverage })
 }

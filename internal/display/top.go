@@ -159,5 +159,5 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 		rows = append(rows, append(make([]string, 6), common...))
 	}
 	rows = withCaveats(withAlso(rows, a.Items, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
-	return withComparison(withTurnout(rows, a), a)
+	return withLateStart(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
 }

@@ -92,7 +92,7 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 			coverage.PartlyCounted[counter] = client.PartialCount{}
 		}
 		for _, counter := range counters {
-			if g.Answered == 0 {
+			if g.Answered == 0 || g.NothingCounted {
 				row = append(row, unknown)
 			} else {
 				row = append(row, figure(counter, g.Counters[counter], coverage))
@@ -112,7 +112,7 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 	}
 }
 
-// TrafficRows returns traffic for CSV, header first. A group's counts are those of its branches that answered, and empty if none did.
+// TrafficRows returns traffic for CSV, header first. A group's counts are those of its branches that answered, and empty if none did, or none had begun to count.
 func TrafficRows(t *client.Traffic) [][]string {
 	counters := slices.Sorted(maps.Keys(t.Total.Counters))
 	labels := labelNames(t.Groups, func(g client.Group) map[string]string { return g.Labels })
@@ -125,7 +125,7 @@ func TrafficRows(t *client.Traffic) [][]string {
 		row := append([]string{g.Name}, labelValues(g.Labels, labels)...)
 		for _, counter := range counters {
 			cell := decimal(new(g.Counters[counter].Lower))
-			if g.Answered == 0 {
+			if g.Answered == 0 || g.NothingCounted {
 				cell = ""
 			}
 			row = append(row, cell)
@@ -140,5 +140,6 @@ func TrafficRows(t *client.Traffic) [][]string {
 		rows = append(rows, append(row, strconv.Itoa(g.LinkKbps), strconv.Itoa(g.Branches), strconv.Itoa(g.Missing), string(t.Status),
 			stamp(cmp.Or(t.Since, t.KeptSince)), stamp(t.Until), strings.Join(g.PartlyCounted, " "), strconv.Itoa(len(t.NotFed))))
 	}
-	return withCaveats(rows, caveatCells(t.Unverified, t.Missing, t.Coverage))
+	rows = withCaveats(rows, caveatCells(t.Unverified, t.Missing, t.Coverage))
+	return withLateStart(rows, func(int) client.Coverage { return t.Coverage })
 }

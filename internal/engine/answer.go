@@ -17,6 +17,8 @@ import (
 // large fleet's answer, and through a map and reflection they would take ten times as long to write.
 type Answer struct {
 	*client.Answer
+	// Seconds is the length of its window up to its snapshots, if that has a start. The caller sets it.
+	Seconds float64
 	// Roster is the one that chose its branches.
 	Roster *answer.Roster
 	// Unsaved is ErrDisk if nothing durable shows what the answer has counted, and otherwise nil.

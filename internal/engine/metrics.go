@@ -72,3 +72,11 @@ func (m metrics) failed(err error) {
 	}
 	m.questions.WithLabelValues(outcome).Inc()
 }
+
+// CountAnswer counts a question that was answered by calls of Item. Those count nothing, since one question may need many.
+func (e *Engine) CountAnswer(status client.Status) {
+	e.metrics.questions.WithLabelValues(string(status)).Inc()
+}
+
+// CountFailure counts a question that ended with an error which did not come from Top.
+func (e *Engine) CountFailure(err error) { e.metrics.failed(err) }

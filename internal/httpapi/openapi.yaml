@@ -100,6 +100,7 @@ paths:
       description: Needs `ask`.
       parameters:
         - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
@@ -144,6 +145,7 @@ paths:
         - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
         - {name: prefix, in: query, description: "In place of `key`: add up the keys that start with it. With neither, all keys.", schema: {type: string}}
         - {name: by, in: query, description: "Give only this counter. Without `key` that is so many times less work for every branch.", schema: {type: string}}
+        - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
         - {name: period, in: query, description: Days start at midnight UTC., schema: {type: string, enum: [5m, hour, day], default: hour}}
         - {name: points, in: query, description: "How many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. The default is 12, 24 or 7.", schema: {type: integer, minimum: 1, maximum: 48}}
         - {name: snapshots, in: query, description: "`false` leaves out the snapshots, which in a large fleet are nearly all of the reply.", schema: {type: boolean, default: true}}
@@ -276,6 +278,7 @@ paths:
                 properties:
                   roster_version: {type: integer, format: int64}
                   branches: {type: array, items: {$ref: "#/components/schemas/Branch"}}
+                  unverified: {$ref: "#/components/schemas/Unverified"}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/branches/{name}/accept-loss:
@@ -933,9 +936,10 @@ components:
           properties:
             since: {type: string, format: date-time}
             until: {type: string, format: date-time}
-            length_ratio: {type: number, description: Its length over that of the answer's own window so far.}
+            length_ratio: {type: number, description: Its length over that of the answer's own window up to its snapshots.}
             partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
             late_start: {$ref: "#/components/schemas/LateStart"}
+            bytes_served: {$ref: "#/components/schemas/BytesServed"}
         outsiders:
           type: array
           description: Keys that are not listed, but would be in the top k by their lower bounds, which count the missing branches at their old snapshots.
@@ -1051,6 +1055,7 @@ components:
               lower: {$ref: "#/components/schemas/Count"}
               upper: {type: string, nullable: true, pattern: "^[0-9]+$", description: "Null if a branch did not answer, is full, or lacks lines of its log."}
         partly_counted: {type: array, items: {type: string}, description: The counters that some batch of these branches left out. No ratio rests on one.}
+        nothing_counted: {type: boolean, description: "None of these branches had begun to count, so their zeros say nothing of their traffic."}
         hit_ratio: {type: number, minimum: 0, maximum: 1}
         byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
         link_kbps: {type: integer, description: The sum of the links' rates on the roster.}

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// NewReader returns the text of r in UTF-8, without a byte-order mark.
+// NewReader returns the text of r in UTF-8, without a byte-order mark. Broken UTF-16 is an error.
 func NewReader(r io.Reader) io.Reader {
-	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
+	return transform.NewReader(&wholeUTF16{r: r}, unicode.BOMOverride(transform.Nop))
 }
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")

@@ -13,14 +13,14 @@ import (
 
 // Resolve reads both ends in the time zone of now, and widens them so that the window
 // holds all that was asked for: to steps within the last two hours, and else to whole
-// hours. Among those hours a midnight always rounds down: in a time zone that is half an hour off, yesterday
+// hours. A midnight always rounds down to an hour: in a time zone that is half an hour off, yesterday
 // must still end where today begins. An empty text is an open end, and gives the zero time.
 //
 // An end before the hours that are kept is widened to a midnight UTC, even if it is a local midnight.
 func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
 	round := func(t time.Time, up bool) time.Time {
 		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0))
-		if t.Unix() >= At(now, hourSeconds).scales[0].from {
+		if !isMidnight && t.Unix() >= At(now, hourSeconds).scales[0].from {
 			step = Step(hourSeconds)
 		} else if t.Unix() < (now.Unix()/step-KeptHours)*step {
 			step, isMidnight = step*hoursPerDay, false
@@ -56,7 +56,15 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 
 // midnight returns the start of the day that lies days after t's, in t's time zone.
 func midnight(t time.Time, days int) time.Time {
-	return time.Date(t.Year(), t.Month(), t.Day()+days, 0, 0, 0, 0, t.Location())
+	return local(time.Date(t.Year(), t.Month(), t.Day()+days, 0, 0, 0, 0, time.UTC), t.Location())
+}
+
+// local returns when a zone's clocks show what those of UTC do at wall. A time that they skip lies after the skip, as in a browser.
+// time.Date may put it before, and so in the day before.
+func local(wall time.Time, zone *time.Location) time.Time {
+	t := time.Date(wall.Year(), wall.Month(), wall.Day(), wall.Hour(), wall.Minute(), wall.Second(), wall.Nanosecond(), zone)
+	_, offset := t.Zone()
+	return t.Add(max(0, wall.Sub(t)-time.Duration(offset)*time.Second))
 }
 
 var daysAgo = regexp.MustCompile(`^(\d{1,4})d$`)
@@ -95,11 +103,14 @@ func Parse(text string, now time.Time) (time.Time, error) {
 		return now.Add(-d), nil
 	}
 	if t, err := time.Parse("15:04", text); err == nil {
-		return time.Date(now.Year(), now.Month(), now.Day(), t.Hour(), t.Minute(), 0, 0, now.Location()), nil
+		return local(time.Date(now.Year(), now.Month(), now.Day(), t.Hour(), t.Minute(), 0, 0, time.UTC), now.Location()), nil
 	}
-	for _, layout := range []string{time.RFC3339, time.DateOnly, time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04", "2006-01-02T15:04:05"} {
-		if t, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
-			return t.In(now.Location()), nil
+	if t, err := time.Parse(time.RFC3339, text); err == nil {
+		return t.In(now.Location()), nil
+	}
+	for _, layout := range []string{time.DateOnly, time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04", "2006-01-02T15:04:05"} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return local(t, now.Location()), nil
 		}
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time: write today, yesterday, 3h, 7d, 09:00, 2027-01-04 or 2027-01-04 09:00", text)

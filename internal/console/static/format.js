@@ -123,9 +123,13 @@ export function csv(answer, also, askedAt) {
     "answered_total", "certain_among_answered", "needed_to_displace", "branches", "answered_branches", "missing", "others_share_estimate"]);
   if (answer.before) {
     const pair = (bounds) => [bounds?.lower, bounds?.upper];
-    rows[0].push("now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until");
-    rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), ...pair(item?.before), stamp(answer.before.since), stamp(answer.before.until)));
+    rows[0].push("now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until", "before_partly_counted", "before_late_start", "before_bytes_served");
+    const { since, until, partly_counted: partly = {}, late_start: late, bytes_served: served } = answer.before;
+    const bounded = !(answer.by in partly) && !late?.nothing_counted;
+    rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), item?.before.lower, bounded ? item?.before.upper : "",
+      stamp(since), stamp(until), Object.keys(partly).sort().join(" "), late?.branches ?? 0, served?.branches ?? 0));
   }
+  rows.forEach((row, i) => row.push(i === 0 ? "late_start" : answer.late_start?.branches ?? 0));
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

@@ -29,8 +29,9 @@ export function resolve(sinceText, untilText, now, { hour_seconds, step_seconds 
   const round = (time, widen) => {
     const old = time < (Math.floor(now / hour) - keptHours) * hour;
     const recent = time >= Math.ceil((now - stepHours * hour) / recentStep) * recentStep;
-    const step = recent ? recentStep : old ? 24 * hour : hour;
-    const how = old || +time !== +midnight(time, 0) ? widen : Math.floor;
+    const isMidnight = +time === +midnight(time, 0);
+    const step = recent && !isMidnight ? recentStep : old ? 24 * hour : hour;
+    const how = old || !isMidnight ? widen : Math.floor;
     return how(time / step) * step;
   };
   let since, until;

@@ -17,3 +17,9 @@
 | [506](506-asked-too-soon-after-a-rotation.md) | A rotation emptied the standing answers for a whole turn |
 | [513](513-a-long-last-stopped-some-starts.md) | A standing `last` just over the retention stopped the start at some hours |
 | [966](966-a-standing-comparison-stopped-a-start.md) | A standing comparison stopped a start |
+| [1030](1030-rates-went-by-the-time-of-asking.md) | Rates went by the time of asking |
+| [1031](1031-some-caveats-were-only-in-the-json.md) | Some caveats were only in the JSON |
+| [1032](1032-a-standing-answer-outlived-an-accepted-loss.md) | A standing answer outlived an accepted loss |
+| [1034](1034-a-client-stayed-with-a-useless-coordinator.md) | A client stayed with a useless coordinator |
+| [1035](1035-odd-input-was-misread.md) | Odd input was misread |
+| [1037](1037-lookups-were-not-counted-and-dropped-a-named-counter.md) | Lookups were not counted, and dropped a named counter |

@@ -26,3 +26,4 @@
 | [610](610-a-lost-join-left-an-old-serial.md) | After a lost join is written off, the list has an old serial number |
 | [962](962-a-join-spared-an-issued-identity.md) | A join spared an identity that was issued by hand |
 | [963](963-a-revocation-on-a-copy.md) | A revocation on a copy of etcd was not stored |
+| [1036](1036-more-tokens-reached-labels.md) | More tokens reached labels |

@@ -1,0 +1,13 @@
+# Bug 1030: rates went by the time of asking
+
+**How it showed.** `cached-compare-wrong-change`: a reused answer gave -78% for steady traffic. `held-traffic-wrong-link-share`: a held question gave 216% for a link at 40%.
+
+**Found by** a model testing answers.
+
+**Cause.** Three places each ended an open window at the coordinator's clock, before the question had waited or been answered from an earlier one.
+
+**Fix.** `lengthSoFar` ends it at the middle one of the snapshots, for `length_ratio`, `seconds`, `link_share` and `window_seconds`. The middle one, since one branch may have a wrong clock.
+
+**Test.** `coordinator.TestAWindowLastsUntilItsSnapshots`.
+
+**Cost, and what is left.** An answer with a window sorts one number for each branch: COST.
