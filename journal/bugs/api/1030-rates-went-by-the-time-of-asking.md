@@ -10,4 +10,4 @@
 
 **Test.** `coordinator.TestAWindowLastsUntilItsSnapshots`.
 
-**Cost, and what is left.** An answer with a window sorts one number for each branch: COST.
+**Cost, and what is left.** An answer with a window sorts one number for each branch: 50 µs for 2,400 (`BenchmarkLengthSoFar`).
