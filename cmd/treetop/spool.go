@@ -166,10 +166,11 @@ answers say so.`,
 
 func newSpoolTuneCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    "tune-varnish",
-		Short:  "Give the running Varnish the parameters that its spool needs",
-		Hidden: true, // Varnish's unit runs it at each start
-		Args:   cobra.NoArgs,
-		RunE:   func(cmd *cobra.Command, _ []string) error { return setup.Machine{}.TuneVarnish(cmd.Context()) },
+		Use:     "tune-varnish",
+		Short:   "Give the running Varnish the parameters that its spool needs",
+		Example: "  treetop spool tune-varnish",
+		Hidden:  true, // Varnish's unit runs it at each start
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return setup.Machine{}.TuneVarnish(cmd.Context()) },
 	}
 }

@@ -66,12 +66,22 @@ func (p *Parser) mayBeVarnish(c *combinedLine) bool {
 	return p.entry.url[0] != '/' && !p.shows(logsPaths)
 }
 
+const longestRequest = time.Hour
+
+// Earliness returns how long before their ends the requests that were last read may be dated in their lines.
+func (p *Parser) Earliness() time.Duration {
+	if p.varnish.latest.IsZero() {
+		return 0
+	}
+	return longestRequest
+}
+
 // estimateEnd mends the time of a line, which varnishncsa gives as that of the request's start.
 // Lines are written as requests end, so this one ended no sooner than any before it began. A step
 // back of over an hour is taken for a change of the clock or of the file.
 func (p *Parser) estimateEnd() {
 	_, twin := readings(p.entry.ended) // in an hour that comes twice, a step back shows no order
-	if behind := p.varnish.latest.Sub(p.entry.ended); 0 < behind && behind < time.Hour && twin.IsZero() {
+	if behind := p.varnish.latest.Sub(p.entry.ended); 0 < behind && behind < longestRequest && twin.IsZero() {
 		p.entry.ended = p.varnish.latest
 	}
 	p.varnish.latest = p.entry.ended
