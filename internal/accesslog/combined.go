@@ -41,6 +41,12 @@ func (p *Parser) readCombined(line string) error {
 		return errJoined
 	}
 	e.ended, e.status, e.escaped = c.time(&p.lastTime), some(fields[c.status].text), true
+	if e.ended.IsZero() {
+		e.hasOddTime = clockTime.MatchString(line[:fields[c.request].start]) && strings.Contains(line[:fields[c.request].start], "[")
+	}
+	if c.isOfFetch() {
+		return errNoTraffic
+	}
 	afterSize, err := p.findSize(&c)
 	status, _ := statusCode(e.status.text)
 	if err != nil || !isSuccess(status) && !p.countsError(status) {

@@ -43,6 +43,7 @@ type entry struct {
 	outcome      outcome
 	own          [item.MaxCounters]optional // the fields of counters that are not Measures
 	ended        time.Time
+	hasOddTime   bool   // a field looks like a time, and cannot be read
 	times        uint64 // how many requests the line stands for
 
 	// badKey, whyNoSize and whyNoOutcome are the causes for which those fields cannot be trusted.
@@ -143,6 +144,9 @@ func (p *Parser) count(r *Record) error {
 		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
 		if !onlyError || p.values[i] > 0 {
 			doubt = cmp.Or(doubt, e.badKey)
+			if e.hasOddTime && e.ended.IsZero() {
+				doubt = cmp.Or(doubt, errBadTime)
+			}
 		}
 		if doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])

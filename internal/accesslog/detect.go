@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -24,7 +25,7 @@ var (
 		`\d{10}\.\d{6} \S+ ` + syslogTag,
 		`(?:<\d+>)?` + bsdStamp + `\s+[\w.-]+\s+`,
 	}, "|") + `)`)
-	repeated   = regexp.MustCompile(`^message repeated (\d{1,3}) times: \[ ?(.*)\]$`)
+	repeated   = regexp.MustCompile(`^message repeated (\d+) times: \[ ?(.*)\]$`)
 	suppressed = regexp.MustCompile(`^[^"]*(?:message repeated \d+ times|Suppressed \d+ messages|due to rate-limiting)`)
 	// serverMessage starts a remark, or a message of nginx, Squid, Varnish or a container's script.
 	serverMessage = regexp.MustCompile(`^(?:#|-- |\d{4}/\d\d/\d\d \d\d:\d\d:\d\d(?: \[[a-z]+\] |[.\d]*(?: kid\d+)?\| )|(?:nginx|Debug|Info|Warning|Error|[\w./-]+\.(?:env)?sh): )`)
@@ -37,7 +38,9 @@ var (
 // starts the line, or follows a known prefix, is preferred to one that starts anywhere later.
 func (p *Parser) detect(line string) error {
 	line = p.stripPrefix(strings.TrimLeft(line, blanks))
-	if strings.HasPrefix(line, "{") {
+	if p.entry.times > math.MaxUint64/maxValue {
+		return errSuppressed
+	} else if strings.HasPrefix(line, "{") {
 		return p.readJSON(line)
 	}
 	if len(line) > 4 && (line[0] == '#' || line[4] == '/') && serverMessage.MatchString(line) {
@@ -59,6 +62,17 @@ func (p *Parser) detect(line string) error {
 		return p.readSquid(line[at[2]:])
 	}
 	return unfit(line, err)
+}
+
+var colour = regexp.MustCompile("\x1b\\[[0-9;]*[mK]")
+
+// withoutColours takes a terminal's codes from before a line's first quotation mark.
+func withoutColours(line string) string {
+	front, _, _ := strings.Cut(line, `"`)
+	if strings.IndexByte(front, 0x1b) < 0 {
+		return line
+	}
+	return colour.ReplaceAllString(front, "") + line[len(front):]
 }
 
 // stripPrefix returns a line without the prefix of syslog or the like.

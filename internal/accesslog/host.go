@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"cmp"
 	"net/netip"
 	"strings"
 )
@@ -19,7 +20,7 @@ func (p *Parser) findHost(c *combinedLine) {
 		e.host = host
 		return
 	} else if host, ok := c.labelled(serverRole); ok && isDomain(host) {
-		e.host = host
+		e.host = cmp.Or(p.hostBesideServer(c), host)
 		return
 	}
 	first := 0 // the first field after any prefix that ends in a tag, as "web-1 |" or "gate nginx:"
@@ -46,6 +47,11 @@ func (p *Parser) findHost(c *combinedLine) {
 	}
 	sure = sure && (at > c.clock || !c.fields[at].quoted)
 	p.noteHeaders(c)
+	// The first lines may have been one client's. $host is never empty, so such a place was a header's.
+	if was := c.request + int(p.trait(hostPlace)); c.agent != 0 && was == c.agent+1 && at > was && !several && c.fields[at].quoted &&
+		c.fields[was].quoted && isEmpty(c.fields[was].text) {
+		p.setTrait(hostPlace, c.place(at))
+	}
 	usual := c.request + int(p.trait(hostPlace))
 	hasUsual := usual >= first && usual < len(c.fields) && c.isExtra(usual) && c.fields[usual].label == ""
 	if hasUsual && !sure && isDomain(hostIn(c.fields[usual])) {
@@ -88,13 +94,35 @@ func (p *Parser) findHost(c *combinedLine) {
 	}
 }
 
+// hostBesideServer returns the one quoted domain name after the agent in a place that is no header's, or "".
+// A server's name stands for all the sites of its block, so that is the better host.
+func (p *Parser) hostBesideServer(c *combinedLine) (host string) {
+	for i := c.agent + 1; c.agent != 0 && i < len(c.fields); i++ {
+		switch f := c.fields[i]; {
+		case !f.quoted || f.label != "":
+		case isEmpty(f.text) || i == c.agent+1 && !isDomain(f.text): // that is X-Forwarded-For's usual place
+			p.noteHeader(c, i)
+		case !isDomain(f.text) || p.mayBeHeader(c, i):
+		case host != "" && !strings.EqualFold(host, f.text):
+			return ""
+		default:
+			host, p.unsure = f.text, p.unsure || p.trait(headerPlaces) == 0
+		}
+	}
+	return host
+}
+
+func (p *Parser) noteHeader(c *combinedLine, i int) {
+	p.setTrait(headerPlaces, p.trait(headerPlaces)|1<<(c.place(i)%8))
+}
+
 // noteHeaders notes the places that hold a dash, as for a header that was not sent, or the
 // addresses of X-Forwarded-For.
 func (p *Parser) noteHeaders(c *combinedLine) {
 	for i := c.status + 2; i < len(c.fields); i++ {
 		f := c.fields[i]
 		if c.isExtra(i) && f.label == "" && (isEmpty(f.text) || f.quoted && isAddress(f.text[strings.LastIndexAny(f.text, ", ")+1:])) {
-			p.setTrait(headerPlaces, p.trait(headerPlaces)|1<<(c.place(i)%8))
+			p.noteHeader(c, i)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -28,13 +29,17 @@ type jsonReader struct {
 	// numbers counts the whole numbers with unknown names. The sets have a bit for each of the first 8.
 	numbers                 int
 	errorCodes, notStatuses int8
+	// otherTime is the first time under an unknown name.
+	otherTime string
+	// hasClient says that some name is that of the client's address.
+	hasClient bool
 }
 
 // readJSON reads a line that is one JSON object.
 func (p *Parser) readJSON(line string) error {
 	j, e := &p.json, &p.entry
 	j.text, j.path, j.found = mendJSON(strings.TrimRight(line, ", \t")), j.path[:0], [roles]candidate{}
-	j.numbers, j.errorCodes, j.notStatuses = 0, 0, 0
+	j.numbers, j.errorCodes, j.notStatuses, j.otherTime, j.hasClient = 0, 0, 0, "", false
 	j.input.Reset()
 	j.input.WriteString(j.text)
 	j.decoder.Reset(&j.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
@@ -45,7 +50,15 @@ func (p *Parser) readJSON(line string) error {
 	}
 	found := &j.found
 	e.ended = cmp.Or(j.ended(), e.ended)
+	for _, text := range []string{found[endRole].text, found[startRole].text, j.otherTime} {
+		if e.ended.IsZero() && (text != j.otherTime || !found[keyRole].given) { // beside a key it may be an order's
+			e.noteTime(text)
+		}
+	}
 	e.key = found[keyRole].text
+	if e.key == "" && found[sideRole].text == "b" {
+		return errNoTraffic
+	}
 	e.method, e.url = j.request()
 	// Beside a wrapped line, a path is that of the file which a collector took it from.
 	wrapped := found[messageRole].given && !found[statusRole].given && e.url == found[pathRole].text
@@ -64,6 +77,10 @@ func (p *Parser) readJSON(line string) error {
 	e.host, e.status, e.size = found[hostRole].text, found[statusRole].optional, found[sizeRole].optional
 	// Collectors put the name or the address of the machine in "host".
 	server, mayBeMachine := found[serverRole], found[hostRole].rank >= rankOfHost
+	// Their parsers of the combined format put the client's address there.
+	if mayBeMachine && !j.hasClient && !found[targetRole].given && !found[urlRole].given && isAddress(e.host) {
+		e.host = ""
+	}
 	if isDomain(server.text) && (isEmpty(e.host) || mayBeMachine && (!isDomain(e.host) || server.rank <= rankOfSite)) {
 		e.host = server.text
 	}
@@ -157,6 +174,9 @@ var isEnvelope = map[string]bool{
 // offer makes a value a candidate for the role that its path names.
 func (j *jsonReader) offer(raw string) {
 	m, known := meanings[string(j.path)]
+	if !known {
+		j.noteUnknown(strings.Trim(raw, `"`))
+	}
 	saysStatus := bytes.Contains(j.path, []byte("status"))
 	if !known && !saysStatus && !bytes.HasSuffix(j.path, []byte("code")) {
 		if text := strings.Trim(raw, `"`); isDigits(text) && !bytes.HasSuffix(j.path, []byte(".")) {
@@ -183,6 +203,23 @@ func (j *jsonReader) offer(raw string) {
 		}
 	}
 	j.found[m.role].offer(m, text)
+}
+
+var (
+	timeName = regexp.MustCompile(`time|date|stamp|epoch|iso8601|when|(?:at|ts)$`)
+	// otherTimeName is in the name of a header, which a client or an origin chooses, or of an object's time.
+	otherTimeName = regexp.MustCompile(`http|header|cookie|arg|query|modified|expir|upstream`)
+	durationName  = regexp.MustCompile(`(?:request|response|total|elapsed)time(?:[nu]s)?$|taken`)
+)
+
+// noteUnknown looks at a value whose name has no role.
+func (j *jsonReader) noteUnknown(text string) {
+	j.hasClient = j.hasClient || bytes.HasPrefix(j.path, []byte("remote")) && !bytes.HasSuffix(j.path, []byte("user")) ||
+		bytes.HasPrefix(j.path, []byte("client")) || bytes.HasSuffix(j.path, []byte("ip"))
+	if j.otherTime == "" && !j.found[endRole].given && len(text) >= secondsDigits && timeName.Match(j.path) && !otherTimeName.Match(j.path) &&
+		(clockTime.MatchString(text) || !parseTime(text).IsZero() && !durationName.Match(j.path)) {
+		j.otherTime = text
+	}
 }
 
 // plain returns the text of a JSON value. Null is empty, and a list of one text is that text, which

@@ -25,6 +25,7 @@ const (
 	durationRole
 	messageRole // a whole line that a collector has wrapped
 	levelRole
+	sideRole // Varnish's "c" for a request, or "b" for a fetch
 	roles
 )
 
@@ -66,6 +67,7 @@ var names = [roles]string{
 	durationRole: "duration",
 	messageRole:  "log message msg line raw event.original text_payload body",
 	levelRole:    "level severity log.level",
+	sideRole:     "varnish_side side",
 }
 
 // A meaning is a name's role, and its rank among that role's names. Lower is better.

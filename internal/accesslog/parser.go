@@ -160,5 +160,10 @@ func (p *Parser) read(line string) error {
 	case p.pattern != nil:
 		return p.readPattern(line)
 	}
-	return p.detect(line)
+	line = withoutColours(line)
+	err := p.detect(line)
+	if p.entry.ended.IsZero() && err == nil {
+		p.entry.ended = carriedAt(line)
+	}
+	return err
 }

@@ -30,7 +30,7 @@ func (p *Parser) readPattern(line string) error {
 	e.key, e.url, e.host, e.escaped = key.text, url.text, group("host").text, true
 	e.method, e.status, e.size = group("method").text, group("status"), group("bytes")
 	if !slices.Contains(p.rules.Counters, "time") {
-		e.ended = parseTime(group("time").text)
+		e.noteTime(group("time").text)
 	}
 	if cache := group("cache"); cache.given {
 		e.outcome = outcomeOf(cache.text)

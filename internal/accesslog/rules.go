@@ -72,9 +72,17 @@ other takes its increment from the JSON field, or the pattern's group, of its ow
 
 // Check says what is wrong with the rules, or returns nil.
 func (r Rules) Check() error {
+	if strings.ContainsAny(bareHost(r.Host), "/?#@,$*\"' \t\r\n") {
+		return fmt.Errorf("--host takes one name such as shop.example, not %q", r.Host)
+	}
 	_, err := NewParser(r)
 	return err
 }
+
+var aroundSite = regexp.MustCompile(`^\s*(?i:https?://)?|/?\s*$`)
+
+// bareHost returns the host of a site that may be given as a URL.
+func bareHost(site string) string { return aroundSite.ReplaceAllString(site, "") }
 
 // NewParser returns a parser for one log, or says what is wrong with the rules.
 func NewParser(r Rules) (*Parser, error) {
@@ -84,6 +92,7 @@ func NewParser(r Rules) (*Parser, error) {
 	if err := r.CheckParams(); err != nil {
 		return nil, err
 	}
+	r.Host = bareHost(r.Host)
 	p := &Parser{rules: r, values: make([]uint64, len(r.Counters))}
 	switch {
 	case r.Pattern != "":

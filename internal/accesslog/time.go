@@ -1,6 +1,8 @@
 package accesslog
 
 import (
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,13 +15,11 @@ var (
 		time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05",
 		"2006-01-02 15:04:05Z07:00", "2006-01-02 15:04:05Z0700", "2006-01-02 15:04:05 Z0700", time.DateTime,
 		"2006/01/02 15:04:05", time.RFC1123Z, time.RFC1123,
+		"2006-01-02 15:04:05 Z07:00", "2006-01-02 15:04:05 MST", "2006-01-02 15:04:05 -0700 MST", "2006/01/02 15:04:05 Z0700",
 	}
 )
 
 const longestTime = 64
-
-// localZone is a variable so that a test can be anywhere.
-var localZone = time.Local
 
 // parseTime reads a time as logs write it, or returns zero. One with no zone is in localZone, and any other in UTC.
 func parseTime(text string) time.Time {
@@ -37,11 +37,44 @@ func parseTime(text string) time.Time {
 	for _, layout := range layouts {
 		if t, err := time.ParseInLocation(layout, text, localZone); err == nil && strings.HasSuffix(layout, ":05") {
 			return t
-		} else if err == nil {
+		} else if name, offset := t.Zone(); err == nil && (offset != 0 || t.Location() == localZone || slices.Contains([]string{"", "UTC", "GMT"}, name)) {
+			// Go gives the offset 0 to a zone whose name it does not know.
 			return t.UTC()
 		}
 	}
 	return time.Time{}
+}
+
+var (
+	clockTime    = regexp.MustCompile(`\d:\d\d:\d\d`)
+	leadingStamp = regexp.MustCompile(`^(?:(?:\d+ )?<\d+>(?:1 )?)?\[?(?:(\d{4}-\d\d-\d\d[T ][\d:.,]{8,}(?:Z| ?[+-]\d\d:?\d\d)?|\d{10}\.\d+)|([A-Z][a-z]{2} +\d\d? [\d:]{8}))`)
+)
+
+// noteTime takes a field that is meant to be the time.
+func (e *entry) noteTime(text string) {
+	if t := parseTime(text); !t.IsZero() {
+		e.ended = t
+	} else if len(text) > len("1/1/06 0:00:00") && clockTime.MatchString(text) {
+		e.hasOddTime = true
+	}
+}
+
+// carriedAt returns the time that syslog or a collector has put before a line, or zero.
+func carriedAt(line string) time.Time {
+	m := leadingStamp.FindStringSubmatch(line)
+	if m == nil {
+		return time.Time{}
+	}
+	t, err := time.Parse(time.Stamp, m[2])
+	if err != nil {
+		return parseTime(m[1])
+	}
+	// Syslog's old stamp has no year, so it is the latest that is not in the future.
+	for year := time.Now().Year() + 1; ; year-- {
+		if at := time.Date(year, t.Month(), t.Day(), t.Hour(), t.Minute(), t.Second(), 0, localZone); time.Until(at) < 24*time.Hour {
+			return at
+		}
+	}
 }
 
 // A knownTime is the last time that was read. Most lines have that of the line before.

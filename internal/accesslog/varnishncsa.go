@@ -115,3 +115,16 @@ func (p *Parser) splitAtHost(host string, asSent bool) error {
 	e.host, e.url = strings.Join(parts[:slashes+1], "/"), "/"+parts[slashes+1]
 	return nil
 }
+
+// isOfFetch reports whether a line has "b" for %{Varnish:side}x. The fetch's request has a line too.
+func (c *combinedLine) isOfFetch() bool {
+	for i, f := range c.fields {
+		if f.text != "b" || !c.isExtra(i) || c.userStart() <= i && i < c.clock {
+			continue
+		}
+		if meaningOf(f.label).role == sideRole || f.bare() && strings.Contains(c.fields[c.request].text, " http://") {
+			return true
+		}
+	}
+	return false
+}

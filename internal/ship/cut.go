@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
@@ -81,6 +82,10 @@ func (c *cutter) add(r accesslog.Record) {
 }
 
 func (c *cutter) count(r accesslog.Record, at int64) {
+	// A time in the future counts with the next line, or on arrival. Old lines before it show nothing of it.
+	if at > c.open.Latest+2*disorder && c.open.Latest != 0 && !c.untimed && at > time.Now().Unix()+disorder && c.open.Latest < time.Now().Unix()-disorder {
+		c.seal()
+	}
 	if c.open.Batch == nil {
 		c.open, c.lines, c.silent = storedBatch{c.newBatch(), label{Earliest: noLines}}, 0, map[string]int{}
 	}

@@ -65,6 +65,10 @@ func (p *part) seemsToRepeat(earlier *part, early int64) bool {
 	}
 	switch p.Origin {
 	case atFirstRun:
+		if sameLine && !sameTime && earlier.Last > earlier.First {
+			fits, _ := earlier.fits(p.file) // a file that cannot be read fails at its next reading
+			return fits
+		}
 		return sameLine && sameTime
 	case byRenaming:
 		return sameTime && earlier.Last >= earlier.First+early

@@ -90,3 +90,6 @@
 | [940](940-squids-spool-believed-too-much.md) | Squid's spool believed too much |
 | [941](941-our-drop-in-overruled-varnishs-own-command.md) | Our drop-in overruled Varnish's own command |
 | [942](942-a-copy-of-varnishs-log-counted-again.md) | A copy of Varnish's log counted again |
+| [943](943-the-parser-guessed-hosts-and-requests.md) | The parser guessed hosts and requests |
+| [944](944-times-were-passed-over-in-silence.md) | Times were passed over in silence |
+| [945](945-a-first-run-counted-a-short-copy-twice.md) | A first run counted a short copy twice |
