@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -71,6 +72,7 @@ Removing the package does this too. The file stays, with any lines that were not
 
 func newSpoolKeepCommand() *cobra.Command {
 	var every time.Duration
+	var exitIfGone bool
 	cmd := &cobra.Command{
 		Use:   "keep SPOOL",
 		Short: "Make a spool, and look after its room while its shipper is stopped",
@@ -91,7 +93,8 @@ full, it drops the oldest unread lines, and answers then say so. The package run
 				if dropped > 0 {
 					logger.Error("dropped unread lines, as the disk is nearly full: start the shipper", "bytes", dropped)
 				}
-				if every <= 0 || !spool.Is(keeper.Path) {
+				_, absent := os.Lstat(keeper.Path)
+				if every <= 0 || !spool.Is(keeper.Path) || exitIfGone && absent != nil {
 					return err
 				} else if err != nil && err.Error() != said {
 					logger.Error("cannot look after the spool, and will keep trying", "error", err)
@@ -106,6 +109,7 @@ full, it drops the oldest unread lines, and answers then say so. The package run
 		},
 	}
 	cmd.Flags().DurationVar(&every, "every", 0, "go on, with this long between looks (default: look once)")
+	cmd.Flags().BoolVar(&exitIfGone, "exit-if-gone", false, "exit if the spool is deleted and cannot be made, for a service that makes it at each start")
 	return cmd
 }
 

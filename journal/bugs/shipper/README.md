@@ -93,3 +93,4 @@
 | [943](943-the-parser-guessed-hosts-and-requests.md) | The parser guessed hosts and requests |
 | [944](944-times-were-passed-over-in-silence.md) | Times were passed over in silence |
 | [945](945-a-first-run-counted-a-short-copy-twice.md) | A first run counted a short copy twice |
+| [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool |
