@@ -167,3 +167,16 @@ func TestAFetchThatFailsCountsWhenItEnded(t *testing.T) {
 		return fmt.Errorf("the fetch ended at %d, and the spool has %s", ended.Unix(), lines)
 	})
 }
+
+func TestSettingsThatStopNamingTheSpoolAreAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "squid")
+	s.open()
+	before := s.serve("before", 100)
+	s.expectCounted(before)
+	time.Sleep(3 * time.Second) // the keeper looks for Squid's settings each second
+	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
+	s.start("squid")
+	s.serve("lost", 100)
+	eventually(t, func() error { return s.compare(before, client.Incomplete) })
+}

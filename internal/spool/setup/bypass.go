@@ -34,7 +34,9 @@ type Bypass struct {
 }
 
 func (b Bypass) String() string {
-	if b.Block == "" {
+	if b.Line == 0 {
+		return b.File + " no longer names the spool"
+	} else if b.Block == "" {
 		return fmt.Sprintf("the line %q at %s:%d bypasses the spool", b.Name, b.File, b.Line)
 	}
 	block := fmt.Sprintf("the block %q at %s:%d", strings.TrimSpace(b.Block+" "+b.Name), b.File, b.Line)

@@ -78,13 +78,16 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 		known := w.settings[c.name]
 		for _, settings := range c.candidates(known) {
 			bypasses, named, err := c.read(settings, path)
-			if slices.Contains(known, settings) || settings == c.settings && path == (Machine{}).spool(c.name) {
-				failures = errors.Join(failures, err)
-			} else if named {
+			isKnown, isPackaged := slices.Contains(known, settings), settings == c.settings && path == (Machine{}).spool(c.name)
+			switch {
+			case named && !isKnown:
 				w.settings[c.name] = append(w.settings[c.name], settings)
-			} else {
+			case !named && !isKnown && !isPackaged:
 				continue
+			case !named && err == nil && (isKnown || exists(path+acceptedSuffix)):
+				found = append(found, Bypass{File: settings})
 			}
+			failures = errors.Join(failures, err)
 			found = append(found, slices.DeleteFunc(bypasses, acceptedFor(path, c.conf))...)
 		}
 	}

@@ -6,7 +6,7 @@
 
 **Cause.** Bypasses were sought only on demand, only for nginx, and only among unconditional `access_log` lines.
 
-**Fix.** A set-up names each bypass and saves the list beside the spool. The keeper reads the cache's settings at each look, and records a loss while there is one that is not on the list. A move refuses if a bypassing block writes any request to the followed log.
+**Fix.** A set-up names each bypass and saves the list beside the spool. The keeper reads the cache's settings at each look, and records a loss while there is one that is not on the list, or they no longer name the spool. A move refuses if a bypassing block writes any request to the followed log.
 
 **Test.** `setup.TestOnlyABypassThatWasNotAcceptedIsFound`, `TestAMoveRefusesEachBlockThatTheFollowedLogCounts`, `deploy.TestABlockThatComesToBypassTheSpoolIsAGap` and `TestALineOfSquidsThatComesToBypassTheSpoolIsAGap`.
 
