@@ -49,6 +49,7 @@ func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 	e := event{Adopt: a, OweAfter: a.Shared, Change: c.process.Learn(&l.State, l, repair.Evidence{
 		Claims: cloneMap(t.Claims), Run: t.Run, Shared: a.Shared, Own: own(t.Point) || slices.ContainsFunc(t.Past, own),
 	})}
+	e.Moved = l.movedFrom(t, shared)
 	// Coordinators will drop the tip for this store's, so no copy of the disk from before now may
 	// hold that. A store that only lacks batches gets a new tip with the first of them, and until
 	// then is no evidence against a better disk.

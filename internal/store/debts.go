@@ -196,7 +196,8 @@ func (l *manifest) behind() bool { return l.State.Behind() }
 
 // addRepair makes an event's part in a repair take effect, and spoils the windows that it puts in doubt.
 func (l *manifest) addRepair(e *event) {
-	for producer := range l.Lacks(l, e.Owe) {
+	lacking := slices.Collect(maps.Keys(l.Lacks(l, e.Owe)))
+	for _, producer := range lacking {
 		// What is lost came after the producer's last batch that is not.
 		if reporter, ok := repair.Reporter(producer); ok && l.Owed[reporter] > 0 {
 			producer = reporter
@@ -214,12 +215,21 @@ func (l *manifest) addRepair(e *event) {
 	case e.Accept:
 		l.forgive()
 	}
-	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing && (e.Accept || len(e.WrittenOff) > 0) {
-		l.Losses[n-1].Replayed = false
+	for _, producer := range slices.Concat(lacking, slices.Collect(maps.Keys(e.WrittenOff)), slices.Collect(maps.Keys(e.Due))) {
+		if reporter, ok := repair.Reporter(producer); ok {
+			producer = reporter
+		}
+		l.loseLines(producer)
+	}
+	if lost := l.lastLoss(); lost.Ongoing {
+		lost.Moved = lost.Moved.Join(e.Moved)
+		lost.Replayed = lost.Replayed && !e.Accept && len(e.WrittenOff) == 0
 	}
 	l.Apply(l, e.Change)
-	if l.behind() && (len(l.Losses) == 0 || !l.Losses[len(l.Losses)-1].Ongoing) {
+	if ongoing := l.lastLoss().Ongoing; l.behind() && !ongoing {
 		l.findLoss(l.Seq)
+	} else if !l.behind() && ongoing && e.Whole {
+		l.dropBareLoss()
 	}
 }
 

@@ -88,7 +88,7 @@ func TestOnlyTheSameBatchesPayForLostOnes(t *testing.T) {
 				wantBehind(t, old, value != 2)
 				wantError(t, old.AcceptLoss(), nil)
 				wantHeld(t, old, seen, true)
-				wantRefusal(t, old, at(0), 0, map[bool]error{true: ErrWindowLost, false: errWrittenOff}[value == 2])
+				wantRefusal(t, old, at(0), 0, map[bool]error{true: ErrWindowLost, false: errWrittenOff}[value == 2 || toldAfter > 2])
 			})
 		}
 	}
@@ -175,7 +175,7 @@ func TestOnlyAReplaySpoilsWindowsAfterAnAcceptedLoss(t *testing.T) {
 		if isNew {
 			wantValue(t, s, "/a", at(1), 0, 3)
 		} else {
-			wantRefusal(t, s, at(2), 0, errWrittenOff)
+			wantRefusal(t, s, at(2), 0, ErrWindowLost)
 		}
 		wantValue(t, s, "/a", at(3), 0, 1)
 	}

@@ -9,8 +9,6 @@ import (
 	"github.com/fernway/treetop/internal/repair"
 )
 
-const maxLosses = 64
-
 // A manifest is all that a store knows besides its rows. A published manifest never
 // changes, so a snapshot just points to one.
 type manifest struct {
@@ -64,20 +62,10 @@ type progress struct {
 	Rest uint64 `json:"rest,omitempty"`
 	// Later is by counter, from the first after the leading ones. It is replaced and never changed.
 	Later []laterSums `json:"later,omitempty"`
+	// LastLine is the second that a log's producer had reached, or 1 if it has sent no line. It is 0 for any other producer.
+	LastLine int64 `json:"last_line,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
-}
-
-// A loss spans the times at which lost batches may first have arrived, and the
-// times at which they were replayed.
-type loss struct {
-	// It began after batch FromSeq arrived.
-	FromSeq uint64 `json:"from_seq"`
-	// To is the latest that it can have ended, unless it is Ongoing.
-	To      moment `json:"to"`
-	Ongoing bool   `json:"ongoing,omitempty"`
-	// Replayed means that it was not written off, so only a replay can have ended it.
-	Replayed bool `json:"replayed,omitempty"`
 }
 
 // An event is any entry of the log but a batch. It has At and at most one other field,
@@ -109,6 +97,10 @@ type event struct {
 	LostAfter *uint64 `json:"lost_after,omitempty"`
 	// OweAfter is a seq that the batches of Owe are known to have come after.
 	OweAfter uint64 `json:"owe_after,omitempty"`
+	// Moved is added to that of the loss.
+	Moved item.Span `json:"moved,omitzero"`
+	// Whole says that the note knows of nothing after the backup from which the folder was restored.
+	Whole bool `json:"whole,omitempty"`
 
 	// Only format 3 has this one.
 	Unpairing *item.CounterSet `json:"unpairing,omitempty"`
@@ -134,6 +126,7 @@ func (l *manifest) addBatch(h batchHeader) {
 	l.placeBatch(h)
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
 	l.countLastBatch()
+	l.noteMoved(h)
 	l.Producers[h.producer] = l.addDigest(h)
 	if h.number == 1 && anonymous.Is(h.producer) {
 		anonymous.DropExpired(l.Producers)
@@ -187,27 +180,4 @@ func (l *manifest) addEvent(e *event) {
 		l.Horizon = r.Horizon
 	}
 	l.settle(e.At)
-}
-
-// lose records that the batches after fromSeq may be lost. It starts a new loss, or extends the ongoing one. If
-// there are too many losses, it merges the oldest two.
-func (l *manifest) lose(fromSeq uint64) {
-	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing {
-		l.Losses[n-1].FromSeq = min(l.Losses[n-1].FromSeq, fromSeq)
-		return
-	}
-	l.LossCount++
-	if len(l.Losses) >= maxLosses {
-		l.Losses[1].FromSeq = min(l.Losses[0].FromSeq, l.Losses[1].FromSeq)
-		l.Losses[1].Replayed = l.Losses[0].Replayed || l.Losses[1].Replayed
-		l.Losses = l.Losses[1:]
-	}
-	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true})
-}
-
-// settle ends the ongoing loss once nothing is missing.
-func (l *manifest) settle(at int64) {
-	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing && !l.behind() {
-		l.Losses[n-1].To, l.Losses[n-1].Ongoing = l.stamp(at), false
-	}
 }

@@ -231,15 +231,17 @@ func (g *group) heed() {
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
 	newest := anonymous.Newest(l.Producers)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })
+	news := slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) })
 	change := c.process.Heed(&l.State, l, repair.Finding{
-		Note: note.Note, Original: original, Copied: c.copied, Related: l.hasAnyRun(note.Followed),
-		News: slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) }),
+		Note: note.Note, Original: original, Copied: c.copied, Related: l.hasAnyRun(note.Followed), News: news,
 	})
 	if original {
 		c.followed = note.Followed
 	}
 	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
-	g.change(change, shared)
+	if !change.Empty() {
+		g.addEvent(event{Change: change, OweAfter: shared, Whole: change.Explained && !news})
+	}
 	g.owe(note.Batches, c.lostTips, shared)
 }
 

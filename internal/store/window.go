@@ -30,37 +30,11 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff i
 	if err != nil {
 		return 0, 0, writtenOff, err
 	}
-	for _, lost := range l.Losses {
-		endsBefore := sel.Until != 0 && until < lost.FromSeq
-		startsAfter := !lost.Ongoing && sel.Since > lost.To.unix
-		switch {
-		case endsBefore:
-		case !startsAfter && (lost.Ongoing || lost.Replayed || !l.hasWrittenOff()):
-			return 0, 0, writtenOff, ErrWindowLost
-		case !startsAfter:
-			from := p.earliestArrival(lost.FromSeq)
-			if writtenOff.Any() {
-				from = min(from, writtenOff.Since)
-			}
-			writtenOff = item.Loss{Since: from, Until: max(1, from, lost.To.unix, writtenOff.Until)}
-		case lost.To.provisional && !p.confirmed:
-			return 0, 0, writtenOff, ErrTimeUnknown
-		}
+	writtenOff, err = p.lossIn(sel, since, until)
+	if err != nil {
+		return 0, 0, writtenOff, err
 	}
 	return min(since, until), until, writtenOff, nil
-}
-
-// hasWrittenOff reports whether any loss was ever accepted. That is all that tells of the losses of earlier releases, which lack Replayed.
-func (l *manifest) hasWrittenOff() bool { return l.ForgivenRuns > 0 || len(l.WrittenOff) > 0 }
-
-// earliestArrival returns a time before which batch seq cannot have come, or 0.
-func (p *Snapshot) earliestArrival(seq uint64) int64 {
-	for _, b := range slices.Backward(p.manifest.Baselines) {
-		if b.Seq < seq && (p.confirmed || !b.Through.provisional) {
-			return max(0, b.through().unix)
-		}
-	}
-	return 0
 }
 
 // keptSince returns the last batch before those that a question without a window

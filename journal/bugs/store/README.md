@@ -66,5 +66,9 @@
 | [612](612-a-stale-note-on-a-former-machine.md) | A stale note on a former machine undoes an accepted loss |
 | [673](673-an-inherited-counter.md) | What a slot had inherited counted against its next key |
 | [674](674-a-backup-of-a-shipped-branch.md) | A backup's log was misread if a shipper had written to it |
+| [850](850-a-loss-after-blank-batches.md) | A loss after blank batches |
+| [851](851-a-write-off-erased-late-lines.md) | A write-off erased late lines |
+| [852](852-a-replay-counted-in-a-later-window.md) | A replay counted in a later window |
+| [853](853-a-restore-always-counted-as-a-replayed-loss.md) | A restore always counted as a replayed loss |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |

@@ -1,0 +1,183 @@
+package store
+
+// Which windows a loss spoils. A loss covers every time that its batches could have spoken of: from the last
+// surviving batch that was placed, or from the last surviving line of a log that lost batches, to the end of its repair.
+
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
+)
+
+const maxLosses = 64
+
+// A loss spans the times at which lost batches may first have arrived, and the
+// times at which they were replayed.
+type loss struct {
+	// It began after batch FromSeq arrived.
+	FromSeq uint64 `json:"from_seq"`
+	// To is the latest that it can have ended, unless it is Ongoing.
+	To      moment `json:"to"`
+	Ongoing bool   `json:"ongoing,omitempty"`
+	// Replayed means that it was not written off, so only a replay can have ended it.
+	Replayed bool `json:"replayed,omitempty"`
+	// LinesFrom is the earliest second that a lost line or gap of a log can be from, or 0 if no log lost a batch.
+	LinesFrom int64 `json:"lines_from,omitempty"`
+	// Moved spans the batches that may be replays, and count at their second arrival.
+	Moved item.Span `json:"moved,omitzero"`
+}
+
+// lose records that the batches after fromSeq may be lost. It starts a new loss, or extends the ongoing one. If
+// there are too many losses, it merges the oldest two.
+func (l *manifest) lose(fromSeq uint64) {
+	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing {
+		l.Losses[n-1].FromSeq = min(l.Losses[n-1].FromSeq, fromSeq)
+		return
+	}
+	l.dropBareLoss() // the new one covers it, and may yet be written off
+	l.LossCount++
+	if len(l.Losses) >= maxLosses {
+		l.Losses[1].FromSeq = min(l.Losses[0].FromSeq, l.Losses[1].FromSeq)
+		l.Losses[1].Replayed = l.Losses[0].Replayed || l.Losses[1].Replayed
+		l.Losses[1].LinesFrom = earlierOf(l.Losses[0].LinesFrom, l.Losses[1].LinesFrom)
+		l.Losses[1].Moved = l.Losses[0].Moved.Join(l.Losses[1].Moved)
+		l.Losses = l.Losses[1:]
+	}
+	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true})
+}
+
+// settle ends the ongoing loss once nothing is missing.
+func (l *manifest) settle(at int64) {
+	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing && !l.behind() {
+		l.Losses[n-1].To, l.Losses[n-1].Ongoing = l.stamp(at), false
+		if l.Losses[n-1].Replayed { // the lines are back, with their records
+			l.Losses[n-1].LinesFrom = 0
+		}
+	}
+}
+
+// lastLoss returns the newest loss of an unpublished manifest. If there is none, changes to the result have no effect.
+func (l *manifest) lastLoss() *loss {
+	if len(l.Losses) == 0 {
+		return new(loss)
+	}
+	return &l.Losses[len(l.Losses)-1]
+}
+
+// dropBareLoss forgets the newest loss if it began after the last batch, and nothing of it was written off.
+func (l *manifest) dropBareLoss() {
+	if last := l.lastLoss(); last.Replayed && last.FromSeq == l.Seq {
+		l.Losses = l.Losses[:len(l.Losses)-1]
+	}
+}
+
+// loseLines has the ongoing loss cover the lines and gaps that a producer's lost batches may have had.
+// One that the store has no batch of may have shipped a log of any age.
+func (l *manifest) loseLines(producer string) {
+	last, known := l.Producers[producer]
+	if !known && repair.Replayable(producer) {
+		last.LastLine = 1
+	}
+	if lost := l.lastLoss(); lost.Ongoing {
+		lost.LinesFrom = earlierOf(lost.LinesFrom, last.LastLine)
+	}
+}
+
+// earlierOf returns the earlier of two times, of which 0 means none.
+func earlierOf(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// lastLineAfter returns the producer's LastLine once it has applied a batch.
+func (p progress) lastLineAfter(h batchHeader) int64 {
+	placed := h.placement
+	switch {
+	case placed == nil:
+		return 0
+	case placed.Blank && p.LastLine <= 1 && placed.Source != nil:
+		return max(placed.Source.LastLine, 1)
+	case placed.Blank:
+		return max(p.LastLine, 1)
+	}
+	last := h.at - placed.Late
+	for _, ended := range placed.Misplaced {
+		last = min(last, ended[1])
+	}
+	return max(last, 1)
+}
+
+// noteMoved records a batch that is being applied, if it may be a replay that counts at another time than its own.
+func (l *manifest) noteMoved(h batchHeader) {
+	repeats := h.number <= max(l.Owed[h.producer], l.WrittenOff[h.producer]) && repair.Replayable(h.producer)
+	// A log's batch that is not placed at its arrival has its own time, or is recorded as misplaced.
+	timed := h.placement != nil && h.placement.StartLate > 0
+	if repeats && !timed && h.digests != (digests{}) {
+		lost := l.lastLoss()
+		lost.Moved = lost.Moved.Join(item.Span{h.seq, h.seq})
+	}
+}
+
+// movedFrom returns the batches after a seq that may be replays of another lineage's, and give no times.
+func (l *manifest) movedFrom(t lineage.Tip, shared uint64) (moved item.Span) {
+	for producer := range t.Claims {
+		if has := l.Producers[producer]; has.Seq > shared && has.LastLine == 0 && repair.Replayable(producer) {
+			moved = moved.Join(item.Span{shared + 1, has.Seq})
+		}
+	}
+	return moved
+}
+
+// placedAfter reports whether a batch after an edge of a window, and up to seq, has been placed. Only then is all
+// that came after seq known to be later than the edge: a blank batch shows nothing.
+func (l *manifest) placedAfter(edge, seq uint64) bool {
+	b, _ := l.baselineAt(edge)
+	return edge+b.Blank < min(seq, l.Seq-l.Blank)
+}
+
+// lossIn returns the losses that were written off in a selection's window, which has the batches since+1 to until.
+// It refuses a window that may have a batch of another time, or that overlaps a loss which was replayed.
+func (p *Snapshot) lossIn(sel item.Selection, since, until uint64) (writtenOff item.Loss, _ error) {
+	l := p.manifest
+	for _, lost := range l.Losses {
+		replayed := lost.Ongoing || lost.Replayed || !l.hasWrittenOff()
+		lacksLines := lost.LinesFrom != 0
+		endsBefore := sel.Until != 0 && l.placedAfter(until, lost.FromSeq) && !(lacksLines && lost.LinesFrom < sel.Until)
+		startsAfter := !lost.Ongoing && sel.Since > lost.To.unix
+		switch {
+		case endsBefore:
+		case startsAfter && lost.To.provisional && !p.confirmed:
+			return item.Loss{}, ErrTimeUnknown
+		case startsAfter:
+		case replayed, sel.Since != 0 && lost.Moved.Overlaps(since, until) && !l.placedAfter(since, lost.FromSeq):
+			return item.Loss{}, ErrWindowLost
+		default:
+			from := p.earliestArrival(lost.FromSeq)
+			if lacksLines {
+				from = min(from, lost.LinesFrom-1)
+			}
+			if writtenOff.Any() {
+				from = min(from, writtenOff.Since)
+			}
+			writtenOff = item.Loss{Since: from, Until: max(1, from, lost.To.unix, writtenOff.Until)}
+		}
+	}
+	return writtenOff, nil
+}
+
+// hasWrittenOff reports whether any loss was ever accepted. That is all that tells of the losses of earlier releases, which lack Replayed.
+func (l *manifest) hasWrittenOff() bool { return l.ForgivenRuns > 0 || len(l.WrittenOff) > 0 }
+
+// earliestArrival returns a time before which batch seq cannot have come, or 0.
+func (p *Snapshot) earliestArrival(seq uint64) int64 {
+	for _, b := range slices.Backward(p.manifest.Baselines) {
+		if p.manifest.placedAfter(b.Seq, seq) && (p.confirmed || !b.Through.provisional) {
+			return max(0, b.through().unix)
+		}
+	}
+	return 0
+}
