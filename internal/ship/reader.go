@@ -18,6 +18,8 @@ import (
 const (
 	// chunkBytes bounds what is read from a file for one commit, and so a line. Each costs about ten syncs on its way to the branch.
 	chunkBytes = 4 << 20
+	// longestLoggerLag is how far Varnish's logger may be behind before the feed names it as the cause.
+	longestLoggerLag = 10 * time.Second
 	// lookEvery is how often a reader that waits opens the files that have become live.
 	lookEvery = 50 * time.Millisecond
 )
@@ -36,6 +38,8 @@ type chunk struct {
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
 	stalled error
+	// copied, if not zero, is how far the logger has come that stands between the cache and the log.
+	copied time.Time
 }
 
 // A reader moves lines from the log into the outbox. It never calls the branch.
@@ -44,6 +48,8 @@ type reader struct {
 	// reachedEnd is when the last reading began that got all the cache's lines, or nil.
 	reachedEnd atomic.Pointer[time.Time]
 	stopping   atomic.Bool
+	// running means that Run drives the reader, which may then start goroutines of its own.
+	running bool
 
 	mu       sync.Mutex
 	parser   *accesslog.Parser // nil until the log is open
@@ -52,6 +58,8 @@ type reader struct {
 	// at is where the lines of the committed batches and of those that are pending end.
 	at      position
 	pending []storedBatch
+	// waiting is a chunk before at that cannot be cut yet (rules.go), or nil.
+	waiting *chunk
 	total   Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
@@ -90,7 +98,7 @@ func (r *reader) run(ctx context.Context) error {
 func (r *reader) once(ctx context.Context) error {
 	isFirst := r.outbox.current().Latest == 0
 	err := r.catchUp(ctx)
-	for ; errors.Is(err, errFull) && ctx.Err() == nil; err = r.catchUp(ctx) {
+	for ; (errors.Is(err, errFull) || errors.Is(err, errRulesUnknown)) && ctx.Err() == nil; err = r.catchUp(ctx) {
 		r.wait(ctx, lookEvery)
 	}
 	r.mu.Lock()
@@ -145,6 +153,9 @@ func (r *reader) catchUp(ctx context.Context) error {
 		case c.stalled != nil:
 			r.feed.hinder(c.stalled.Error())
 		default:
+			if !c.copied.IsZero() && c.copied.Before(began) {
+				began = began.Add(c.copied.Sub(began)) // keeps the monotonic reading
+			}
 			r.reachedEnd.Store(&began)
 			nudge(r.outbox.added)
 		}
@@ -155,7 +166,12 @@ func (r *reader) catchUp(ctx context.Context) error {
 // step reads and commits one chunk. It reads nothing until the one before is committed.
 func (r *reader) step() (c chunk, err error) {
 	// With Once, nothing is committed until some line has counted.
-	holdsBack := func() bool { return r.Once && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0 }
+	holdsBack := func() bool {
+		return r.Once && r.waiting == nil && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0
+	}
+	if c := r.waiting; c != nil {
+		r.cut(*c)
+	}
 	err = r.outbox.makeRoom()
 	if err == nil && !holdsBack() {
 		err = r.commit()
@@ -178,6 +194,9 @@ func (r *reader) step() (c chunk, err error) {
 }
 
 func (r *reader) commit() error {
+	if r.waiting != nil {
+		return errRulesUnknown
+	}
 	// A look that has found nothing is worth a commit only if it is the last.
 	saved := r.outbox.current().Position
 	if saved.Followed != nil && r.at.Followed != nil && !r.Once && !r.stopping.Load() {
@@ -217,6 +236,9 @@ func (r *reader) open() (err error) {
 	}
 	if r.follower != nil {
 		r.follower.told = &r.told
+		if r.running {
+			r.follower.watcher.keepCollecting()
+		}
 	}
 	r.parser, err = accesslog.NewParser(rules)
 	if err == nil {
@@ -228,9 +250,15 @@ func (r *reader) open() (err error) {
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	c, err := f.readChecked(r.daemonFinder())
+	if r.at == (position{}) && r.FromEnd {
+		r.at.Began = time.Now().Unix()
+	}
 	r.at.Followed, r.at.Yielded = f.position(), false
-	r.cut(c, f.Rules)
-	if err == nil && !c.more && spool.Is(r.Log) {
+	if r.Once || r.stopping.Load() {
+		r.at.Followed.Boot = ""
+	}
+	r.cut(c)
+	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
 		if f.live() == nil {
 			r.at.Skip = r.at.LastLine // the cache may have written to both
 		}
@@ -260,34 +288,48 @@ func (r *reader) readSpool() (chunk, error) {
 	for _, b := range read.Breaks {
 		c.gaps = append(c.gaps, gap{b.Since, b.Reason})
 	}
+	c.copied = read.Copied
 	if read.Stalled != "" {
 		c.stalled = errors.New(read.Stalled)
+	} else if read.Next.Logged && time.Since(c.copied) > longestLoggerLag {
+		c.stalled = errors.New("the logger is not keeping up with Varnish: see 'journalctl -u treetop-varnishncsa'")
 	}
 	if r.at.Skip != 0 {
+		r.at.Skip = min(r.at.Skip, time.Now().Unix()) // a wrong time must not hide lines that are yet to come
 		c.lines = linesAfter(r.parser, c.lines, r.at.Skip)
 		if len(c.lines) > 0 {
 			r.at.Skip = 0
 		}
 	}
+	if r.at == (position{}) {
+		r.at.Began = time.Now().Unix()
+	}
 	r.at.Spool = read.Next
-	r.cut(c, r.Rules)
+	r.cut(c)
 	return c, nil
 }
 
 // cut makes a chunk's batches pending. Gaps go first, so that no answer has what follows one without it.
-func (r *reader) cut(c chunk, rules accesslog.Rules) {
+func (r *reader) cut(c chunk) {
+	rules := r.Rules
+	if r.follower != nil {
+		rules = r.follower.Rules
+	}
 	heard, counters := r.outbox.current(), rules.Counters
+	if !heard.suffice(c.lines, rules) {
+		r.waiting = &c
+		return
+	}
+	r.waiting = nil
 	hour := time.Duration(heard.HourSeconds) * time.Second
 	r.parser.UseParams(rules.OrParams(heard.Params.DropParams, heard.Params.KeepParams))
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
-	for record := range r.parser.Records(c.lines) {
-		// A line of the spool that was never whole was never promised.
-		if r.spool == nil || !errors.Is(record.Cause, accesslog.ErrTorn) {
-			lines.add(record)
-		}
-	}
+	lines.addAll(r.parser, c.lines)
 	lines.seal()
 	r.newest = lines.newest
+	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
+		r.at.Began = min(r.at.Began, lines.sealed[0].Earliest)
+	}
 
 	gaps := lines.newBatch()
 	for _, g := range c.gaps {

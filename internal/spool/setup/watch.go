@@ -1,0 +1,129 @@
+package setup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	crossplane "github.com/nginxinc/nginx-go-crossplane"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+// acceptedSuffix, after a spool's path, names the list of the bypasses that the last set-up reported.
+const acceptedSuffix = ".accepted"
+
+// A watchedCache is one whose settings can keep requests out of its spool.
+type watchedCache struct {
+	name string
+	// settings is Debian's file, and conf the one that a set-up writes.
+	settings, conf string
+	// command matches that of a process which starts from another file.
+	command *regexp.Regexp
+	// read also reports whether the settings name the log at all.
+	read func(settings, log string) (_ []Bypass, named bool, _ error)
+}
+
+var watchedCaches = []watchedCache{
+	{"nginx", NginxSettings, nginx{}.conf(), regexp.MustCompile(`^nginx: master process .* -c ?(/[^\s\x00]+)`),
+		func(settings, log string) ([]Bypass, bool, error) {
+			top, err := parseNginx(settings)
+			return bypassesIn(top, log), namesLog(top, log), err
+		}},
+	{"squid", SquidSettings, squid{}.conf(), regexp.MustCompile(`\x00-f\x00?(/[^\x00]+)`),
+		func(settings, log string) ([]Bypass, bool, error) {
+			lines, err := parseSquid(settings, 0)
+			return squidsBypasses(lines, log), slices.ContainsFunc(lines, func(l squidLine) bool { return l.logsTo(log) }), err
+		}},
+}
+
+func (b Bypass) entry() string {
+	if b.Subrequests {
+		return b.place + "subrequests"
+	} else if b.Fetches {
+		return b.place + "fetches"
+	}
+	return b.place + "serves"
+}
+
+func accept(path string, bypasses []Bypass) error {
+	var list strings.Builder
+	for _, b := range bypasses {
+		list.WriteString(b.entry() + "\n")
+	}
+	return write(path+acceptedSuffix, list.String())
+}
+
+// A Watch notices when a cache's settings come to let requests bypass a spool.
+type Watch struct {
+	Spool string
+
+	// settings are the files from which a cache starts that has been seen to name the spool.
+	settings map[string][]string
+}
+
+// Look returns the bypasses that nobody has accepted, and records a loss if there are any.
+func (w *Watch) Look() (found []Bypass, failures error) {
+	path, err := filepath.Abs(w.Spool)
+	if err != nil {
+		return nil, err
+	}
+	if w.settings == nil {
+		w.settings = map[string][]string{}
+	}
+	for _, c := range watchedCaches {
+		known := w.settings[c.name]
+		for _, settings := range c.candidates(known) {
+			bypasses, named, err := c.read(settings, path)
+			if slices.Contains(known, settings) || settings == c.settings && path == (Machine{}).spool(c.name) {
+				failures = errors.Join(failures, err)
+			} else if named {
+				w.settings[c.name] = append(w.settings[c.name], settings)
+			} else {
+				continue
+			}
+			found = append(found, slices.DeleteFunc(bypasses, acceptedFor(path, c.conf))...)
+		}
+	}
+	if len(found) > 0 {
+		failures = errors.Join(failures, spool.RecordLoss(path, spool.Bypassed))
+	}
+	return found, failures
+}
+
+// candidates returns Debian's settings, those that are known, and those of each process in sight.
+func (c watchedCache) candidates(known []string) []string {
+	files := append([]string{c.settings}, known...)
+	for _, process := range processesOf(c.name) {
+		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
+		if match := c.command.FindSubmatch(command); match != nil {
+			files = append(files, string(match[1]))
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files)
+}
+
+func namesLog(block crossplane.Directives, log string) bool {
+	return slices.ContainsFunc(block, func(d *crossplane.Directive) bool {
+		return d.Directive == "access_log" && len(d.Args) > 0 && filepath.Clean(d.Args[0]) == log || namesLog(d.Block, log)
+	})
+}
+
+// acceptedFor returns the test of whether a bypass of a spool is accepted. A spool that was made by
+// hand or by an earlier release has no list. That excuses the blocks which fetch nothing, and those
+// whose file has not changed since a set-up reported them and wrote conf.
+func acceptedFor(path, conf string) func(Bypass) bool {
+	if list, err := os.ReadFile(path + acceptedSuffix); err == nil {
+		entries := strings.Split(string(list), "\n")
+		return func(b Bypass) bool { return slices.Contains(entries, b.entry()) }
+	}
+	ours, absent := os.Stat(conf)
+	return func(b Bypass) bool {
+		theirs, err := os.Stat(b.File)
+		return !b.Fetches || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime())
+	}
+}
