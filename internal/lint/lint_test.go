@@ -41,10 +41,10 @@ var layers = [][]string{
 	{"client", "internal/link/protocol", "internal/pki", "internal/proof", "internal/wire"},
 	{"internal/repair", "internal/store/coding", "internal/store/sparse"},
 	{"internal/lineage"},
-	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/prefetch", "internal/testkit/poison", "internal/testkit/testlog", "internal/uptime", "internal/window"},
+	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/prefetch", "internal/testkit/poison", "internal/testkit/testlog", "internal/window"},
 	{"internal/testkit/tier"},
 	{"internal/spool"},
-	{"internal/adminsocket", "internal/cores", "internal/crew", "internal/durable", "internal/offheap", "internal/textfile"},
+	{"internal/adminsocket", "internal/cores", "internal/crew", "internal/durable", "internal/offheap", "internal/textfile", "internal/uptime"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

@@ -16,7 +16,7 @@ const (
 	version = 1
 	// headerSize is one block of the file system.
 	headerSize = 4096
-	// sector is the part of the header that changes. A disk writes that much whole or not at all.
+	// sector is the part of the header that a spool cannot do without. A disk writes that much whole or not at all.
 	sector = 512
 )
 
@@ -48,6 +48,8 @@ type header struct {
 
 	Logger *Note   `json:"logger,omitzero"`
 	Intent *intent `json:"intent,omitzero"`
+
+	Checks checks `json:"-"`
 }
 
 func (h header) encode() ([]byte, error) {
@@ -56,7 +58,10 @@ func (h header) encode() ([]byte, error) {
 	if err == nil && len(text) > sector {
 		err = fmt.Errorf("a header of %d bytes does not fit a sector", len(text))
 	}
-	return append(append(text, bytes.Repeat([]byte{' '}, headerSize)...)[:headerSize-1], '\n'), err
+	block := append(bytes.Repeat([]byte{' '}, headerSize-1), '\n')
+	copy(block, text)
+	copy(block[sector:headerSize-tailSize], h.Checks.encode())
+	return block, err
 }
 
 // headerAt reads a header from a place in the file.
@@ -77,6 +82,7 @@ func (f *file) headerAt(place int64) (h header, _ error) {
 	if format != version {
 		return h, fmt.Errorf("the spool is from a newer release: it has format %d, and this build reads %d", format, version)
 	}
+	h.Checks = decodeChecks(block[sector:])
 	return h, json.Unmarshal(fields, &h)
 }
 

@@ -59,6 +59,7 @@ const (
 	LoggerAbsent    Cause = "absent"
 	LoggerOverrun   Cause = "overrun"
 	LoggerLostPlace Cause = "place"
+	Damaged         Cause = "damage"
 	Removed         Cause = "removed"
 	MoveUnproven    Cause = "move"
 	Shortened       Cause = "short"
@@ -68,6 +69,8 @@ func (c Cause) String() string {
 	switch c {
 	case ReserveUsedUp:
 		return "the spool's reserve was used up, so a full disk may have refused lines"
+	case Damaged:
+		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:
 		return "Varnish was restarted while its logger was not reading"
 	case LoggerOverrun:

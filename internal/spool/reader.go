@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -24,6 +25,7 @@ type Spool struct {
 
 	file  *file
 	steps steps
+	audit audit
 }
 
 // Open opens a spool for reading and freeing. It creates one that is missing, if it may.
@@ -50,7 +52,7 @@ func (s *Spool) Close() error {
 // taken. That tells a reader which was killed before its first commit from one that lost its state.
 func (s *Spool) Read(at Position, limit int) (Chunk, error) {
 	c, err := s.read(at, limit)
-	if err == nil && c.Next != at || !s.file.displaced() {
+	if err == nil && (c.Next != at || c.Unread > 0) || !s.file.displaced() {
 		return c, err
 	}
 	// The old file has nothing more.
@@ -82,7 +84,7 @@ func Unopened(path string, at Position, why error) (Chunk, error) {
 }
 
 func (s *Spool) read(at Position, limit int) (Chunk, error) {
-	r := reading{file: s.file, now: time.Now(), Chunk: Chunk{Next: at}}
+	r := reading{file: s.file, audit: &s.audit, now: time.Now(), Chunk: Chunk{Next: at}}
 	err := s.file.locked(func() error {
 		if err := s.file.renewReserve(s.Reserve); err != nil {
 			return err
@@ -109,10 +111,14 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 type reading struct {
 	*file
 	Chunk
-	now time.Time // not after the spool was measured
+	audit *audit
+	now   time.Time // not after the spool was measured
 }
 
 func (r *reading) report(reason string) {
+	if slices.ContainsFunc(r.Breaks, func(b Break) bool { return b.Reason == reason }) {
+		return
+	}
 	b := Break{Until: time.Now(), Reason: reason}
 	if r.Next.CaughtUp != 0 && r.Next.CaughtUp <= b.Until.Unix() {
 		b.Since = time.Unix(r.Next.CaughtUp, 0)
@@ -188,22 +194,27 @@ func (r *reading) moveTo(offset int64) error {
 
 // take skips any torn remains at Next, and then takes whole lines up to the next such remains.
 func (r *reading) take(limit int) error {
-	if r.Unread == 0 {
-		return nil
+	sound, err := r.verify(int64(limit))
+	if err != nil || sound == 0 {
+		return err
 	}
 	from := r.Next.Offset
-	text, err := r.bytesAt(from-tailSize, from+min(int64(limit), r.Unread))
+	text, err := r.bytesAt(from-tailSize, from+min(int64(limit), sound))
 	if err == nil && bytes.IndexByte(text[tailSize:], '\n') < 0 && limit < longestLine {
-		text, err = r.bytesAt(from-tailSize, from+min(longestLine, r.Unread))
+		text, err = r.bytesAt(from-tailSize, from+min(longestLine, sound))
 	}
 	if err != nil {
 		return err
 	}
 	body := text[tailSize:]
 	skipped := remains(text[tailSize-1], body, r.Next.Unmarked)
+	if skipped == 0 && int64(len(body)) == sound && sound < r.Unread && bytes.IndexByte(body, '\n') < 0 {
+		skipped = len(body) // a damaged stretch has lost its last newline
+	}
 	// Only a Break leaves Next inside a line, and the rest of that one needs no other.
-	if prior := text[tailSize-1]; (prior == '\n' || prior == 0) && r.header.wasWhole(from, from+int64(skipped)) {
-		r.report("lines of the spool were damaged after they had been synced")
+	if prior := text[tailSize-1]; (prior == '\n' || prior == 0) && r.header.wasWhole(from, from+int64(skipped)) ||
+		r.header.hasNewZeros(from, body[:skipped]) {
+		r.report(Damaged.String())
 	}
 	if skipped == 0 && len(body) >= longestLine && bytes.IndexByte(body, '\n') < 0 {
 		r.report("the spool has a line of over 1 MiB")

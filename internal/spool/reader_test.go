@@ -131,7 +131,7 @@ func TestReadSkipsWhatAPowerCutLeaves(t *testing.T) {
 				t.Parallel()
 				s := newShop(t, t.TempDir())
 				want := s.write(lines("before", 3))
-				s.write(left)
+				s.cutPower(left)
 				if early {
 					s.drain()
 				}
@@ -144,7 +144,7 @@ func TestReadSkipsWhatAPowerCutLeaves(t *testing.T) {
 func TestReadPassesOnUnmarkedLines(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, t.TempDir())
-	s.write("one\ntw\x00\x00three\n")
+	s.cutPower("one\ntw\x00\x00three\n")
 	s.expect("one\nthree\n")
 }
 
@@ -290,25 +290,5 @@ func TestAFlippedBitInTheHeaderLosesNothingUnseen(t *testing.T) {
 		}
 		s.got.Reset()
 		s.breaks = nil
-	}
-}
-
-// Zeros that a disk puts over lines before a Keeper has seen them are the very bytes that a power
-// cut leaves.
-func TestDamageCanLookLikeAPowerCut(t *testing.T) {
-	lost, after := lines("lost", 3), lines("after", 3)
-	cut, damaged := newShop(t, t.TempDir()), newShop(t, t.TempDir())
-	cut.write(strings.Repeat("\x00", len(lost)) + after)
-	damaged.write(lost + after)
-	_, err := damaged.spool.file.fd.WriteAt(make([]byte, len(lost)), headerSize)
-	damaged.check(err)
-	var left [2][]byte
-	for i, s := range []*shop{cut, damaged} {
-		left[i], err = os.ReadFile(s.path)
-		s.check(err)
-	}
-	cut.expect(after)
-	if !bytes.Equal(left[0][headerSize:], left[1][headerSize:]) {
-		t.Error("the histories are no twins")
 	}
 }

@@ -30,8 +30,13 @@ var defaultSteps = steps{kept: 128 << 10, punch: 1 << 20, collapse: 64 << 20}
 // Free gives back the room of the lines before a Position, which the reader must have committed.
 // It does nothing until there is enough to be worth a sync.
 func (s *Spool) Free(upTo Position) error {
-	f, to := s.file, (upTo.Offset-s.steps.kept)/headerSize*headerSize
+	f, to := s.file, upTo.Offset-s.steps.kept
 	return f.locked(func() error {
+		// The rest of a stretch can be checked only together with its start.
+		if start, _, ok := f.header.stretchAt(upTo.Offset); ok {
+			to = min(to, start.Offset)
+		}
+		to -= to % headerSize
 		if upTo.ID != f.header.ID || upTo.Offset > f.end || to-f.header.Freed < s.steps.punch {
 			return nil
 		}

@@ -14,8 +14,8 @@
 //   - Whatever is not proven continuous is reported as a Break, until the reader commits it.
 //
 // A power cut can take lines that were not yet synced, and leave a piece of one, or zeros. Those
-// lines were never promised, so their remains are skipped with no Break. synced.go tells them
-// from damage.
+// lines were never promised, so their remains are skipped with no Break. synced.go and sums.go
+// tell them from damage.
 //
 // docs/spool.md gives the format.
 package spool
@@ -142,7 +142,7 @@ func (f *file) locked(work func() error) error {
 			err = f.repair()
 		}
 		if err == nil {
-			err = f.checkLength()
+			err = errors.Join(f.checkLength(), f.noteBoot())
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.path, err)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -40,13 +41,13 @@ func TestKeepMakesDamageToUnreadLinesABreak(t *testing.T) {
 		for when, earlier := range map[string]func(*shop){
 			"in a new spool":    func(*shop) {},
 			"after freeing":     func(s *shop) { s.expect(s.write(lines("read", 1000))) },
-			"after a power cut": func(s *shop) { s.write(LineStart + "/torn\x00\x00") },
+			"after a power cut": func(s *shop) { s.cutPower(LineStart + "/torn\x00\x00") },
 			"after a second power cut": func(s *shop) {
-				s.write("\x00\x00")
+				s.cutPower("\x00\x00")
 				read := s.write(lines("read", 1000))
 				s.keep()
 				s.expect(read)
-				s.write("\x00\x00")
+				s.cutPower("\x00\x00")
 			},
 		} {
 			t.Run(name+" "+when, func(t *testing.T) {
@@ -89,7 +90,7 @@ func TestKeepTellsPowerCutsFromDamage(t *testing.T) {
 				line := lines("torn", 1)
 				s.write(line[:random.IntN(len(line))])
 				if random.IntN(2) == 0 {
-					s.write(strings.Repeat("\x00", 1+random.IntN(40000)) + line[1+random.IntN(len(line)):])
+					s.cutPower(strings.Repeat("\x00", 1+random.IntN(40000)) + line[1+random.IntN(len(line)):])
 				}
 			case 2:
 				s.start()
@@ -111,40 +112,79 @@ func TestKeepTellsPowerCutsFromDamage(t *testing.T) {
 	}
 }
 
-// Lines have no checksum, and the header has room for only one stretch of torn ones. Each of these
-// harms leaves the bytes of a history in which the cache and power cuts wrote the same.
-func TestKeepCannotTellSomeDamageFromItsTwin(t *testing.T) {
+// cutPower leaves some remains at the spool's end, and makes its next use the first of a boot.
+func (s *shop) cutPower(left string) {
+	f := s.spool.file
+	s.check(f.locked(func() error {
+		s.write(left)
+		f.header.Checks.Boot = "earlier"
+		return f.save()
+	}))
+}
+
+// Whatever happens to bytes that the keeper has seen, no line is read that was not written, and
+// a Break comes no later than the first line after a missing one.
+func TestNoChangeToAKeptLineIsSilent(t *testing.T) {
 	t.Parallel()
-	lost, cut := lines("lost", 3), "\x00"+lines("next", 1)
-	zeros := strings.Repeat("\x00", len(lost))
-	for name, c := range map[string]struct {
-		around, left string
-		seen         bool
-	}{
-		"zeros since the last look":    {"", zeros, false},
-		"zeros between two power cuts": {cut, zeros, true},
-		"flipped bits":                 {"", lines("most", 3), true},
-	} {
-		var survivors []string
-		for _, written := range []string{lost, c.left} {
-			s := newShop(t, t.TempDir())
-			s.write(lines("before", 3))
+	for seed := range uint64(24) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		s := newShop(t, t.TempDir())
+		s.expect(s.write(lines("read", random.IntN(500))))
+		s.cutPower(LineStart + "/torn\x00")
+		var want string
+		for i := range 1 + random.IntN(4) + 2*mostSums*int(seed/23) {
+			want += s.write(lines(fmt.Sprint(i), 1+random.IntN(1000)))
 			s.keep()
-			s.write(c.around + written + c.around)
-			s.check(s.cache.Sync())
-			if c.seen {
-				s.keep()
+		}
+		cut := []string{"", "\x00\x00"}[seed%2]
+		s.cutPower(cut)
+		last := s.write(lines("last", 1))
+		s.keep()
+		back := 1 + random.IntN(len(want))
+		s.damage(back+len(cut+last), strings.Repeat([]string{"?", "\x00", "\xff"}[seed%3], 1+random.IntN(min(back, 300))))
+		s.keep()
+		s.start()
+		for rest := want + last; rest != ""; {
+			c, err := s.spool.Read(s.at, 1<<15)
+			s.check(errors.Join(err, s.spool.Free(c.Next)))
+			if c.Next == s.at {
+				break
 			}
-			s.damage(len(written+c.around), c.left)
-			s.keep()
-			text, err := os.ReadFile(s.path)
-			s.check(errors.Join(err, s.spool.file.load()))
-			s.spool.file.header.ID = "random"
-			survivors = append(survivors, fmt.Sprintf("%+v %q", s.spool.file.header, text[headerSize:]))
+			s.at, s.breaks = c.Next, append(s.breaks, c.Breaks...)
+			missed, after, found := strings.Cut(rest, string(c.Lines))
+			if !found || missed != "" && len(s.breaks) == 0 {
+				t.Fatalf("seed %d: it read %.200q, with the breaks %v", seed, c.Lines, s.breaks)
+			}
+			rest = after
+			s.got.Write(c.Lines)
 		}
-		if survivors[0] != survivors[1] {
-			t.Errorf("%s: the histories are no twins:\n%s\n%s", name, survivors[0], survivors[1])
+		if lost := len(want) - s.got.Len(); len(s.breaks) == 0 || lost > 4*stretchBytes {
+			t.Fatalf("seed %d: %d bytes were lost, with the breaks %v", seed, lost, s.breaks)
 		}
+	}
+}
+
+func TestZerosAreExcusedOnlyByABootAfterTheirLines(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(*shop){
+		"no keeper":                func(*shop) {},
+		"a late keeper":            func(s *shop) { s.keep() },
+		"a late keeper and a boot": func(s *shop) { s.keep(); s.cutPower("") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop(t, t.TempDir())
+			lost, after := s.write(lines("lost", 3)), s.write(lines("after", 3))
+			s.damage(len(lost+after), strings.Repeat("\x00", len(lost)))
+			then(s)
+			s.expect(after, "damaged")
+		})
+	}
+}
+
+func TestTheMostSumsFitTheHeader(t *testing.T) {
+	c := checks{Boot: strings.Repeat("b", 40), Excused: 1 << 55, Sums: slices.Repeat([]sum{{1 << 55, 1<<32 - 1}}, mostSums)}
+	if n := len(c.encode()); n >= headerSize-sector-tailSize {
+		t.Errorf("they take %d bytes", n)
 	}
 }
 

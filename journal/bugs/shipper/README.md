@@ -77,3 +77,4 @@
 | [893](893-damaged-lines-were-skipped-in-silence.md) | Damaged lines were skipped in silence |
 | [894](894-the-newest-dated-file-passed-for-closed.md) | The newest dated file passed for closed |
 | [895](895-a-slow-reading-overflowed-inotify.md) | A slow reading overflowed inotify |
+| [896](896-a-spools-disk-changed-lines-unseen.md) | A spool's disk changed lines unseen |
