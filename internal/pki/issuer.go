@@ -75,7 +75,7 @@ func (id *Identity) Certify(applicant *x509.Certificate, name, serial string, li
 	}
 	template := branchTemplate(name, lifetime)
 	template.Subject = pkix.Name{CommonName: name, SerialNumber: serial}
-	if serial != KeySerial(applicant) {
+	if serial == Serial(applicant) && serial != KeySerial(applicant) {
 		setIssuedAt(template, issuedAt(applicant))
 	}
 	cert, err := sign(template, b.issuer, key, b.issuerKey)

@@ -23,6 +23,34 @@ type adopted struct {
 	Shared uint64 `json:"shared"`
 	// Forgiven means that a loss has been accepted since.
 	Forgiven bool `json:"forgiven,omitempty"`
+	// Earlier has the ends of other runs that the lineage is known to include.
+	Earlier []lineage.Point `json:"earlier,omitempty"`
+}
+
+func (a adopted) includes(p lineage.Point) bool {
+	return lineage.Tip{Point: a.Point, Past: a.Earlier}.LeadsThrough(p)
+}
+
+// held returns the ends of the newest runs that the store includes, apart from those in its tip.
+// With these in the note, the next disk knows the tips of a coordinator that has been away.
+func (l *manifest) held(own lineage.Tip) (points []lineage.Point) {
+	add := func(most int, more ...lineage.Point) {
+		for _, p := range more {
+			if len(points) < most && !own.LeadsThrough(p) {
+				points = append(points, p)
+			}
+		}
+	}
+	for i := len(l.Runs) - 1; i >= max(len(l.Runs)-notedRuns, 0); i-- {
+		add(notedRuns, l.runEnd(i))
+	}
+	for _, a := range slices.Backward(l.Adopted) {
+		if !l.behind() && !a.Forgiven {
+			add(2*notedRuns, a.Point)
+			add(2*notedRuns, a.Earlier...)
+		}
+	}
+	return points
 }
 
 // An adoption is the event that adds an adopted.
@@ -44,7 +72,7 @@ func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 		g.beginEpoch()
 		c.process.Revert(l)
 	}
-	a := &adoption{adopted: adopted{Point: t.Point, Digest: t.Digest, Shared: lostAfter(t, shared)}}
+	a := &adoption{adopted: adopted{Point: t.Point, Digest: t.Digest, Shared: lostAfter(t, shared), Earlier: slices.Concat(t.Past, t.Held)}}
 	own := func(p lineage.Point) bool { return slices.Contains(c.runs, p.Run) }
 	e := event{Adopt: a, OweAfter: a.Shared, Change: c.process.Learn(&l.State, l, repair.Evidence{
 		Claims: cloneMap(t.Claims), Run: t.Run, Shared: a.Shared, Own: own(t.Point) || slices.ContainsFunc(t.Past, own),
@@ -68,7 +96,7 @@ func (g *group) adoptWithin(t lineage.Tip) bool {
 	}
 	shared, _ := g.partedFrom(t)
 	a.Shared = lostAfter(t, shared)
-	includes := func(later adopted) bool { return later.Reaches(t.Point) && later.Shared <= a.Shared }
+	includes := func(later adopted) bool { return later.includes(t.Point) && later.Shared <= a.Shared }
 	if !slices.ContainsFunc(l.Adopted, includes) {
 		return false
 	}

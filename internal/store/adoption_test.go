@@ -218,3 +218,42 @@ func TestNoOrderOfOldMarksKeepsAReplayedDiskBehind(t *testing.T) {
 		wantValue(t, s, "/a", 0, 0, batches*(batches+1)/2)
 	}
 }
+
+// A coordinator has been away for some restarts, and for some losses that were replayed.
+func TestATipOfAnyEarlierRunOfALostDiskIsNoNewLoss(t *testing.T) {
+	for _, c := range []struct {
+		restarts, losses int
+		noted            bool
+	}{{2, 1, false}, {12, 1, true}, {5, 3, true}} {
+		var note Note
+		var tips []lineage.Tip
+		noting := func(s *Store) *Store {
+			if c.noted {
+				wantError(t, s.KeepNote(Finding{Note: note, Original: true}, func(n Note) error { note = n; return nil }), nil)
+			}
+			return s
+		}
+		s := noting(mustOpen(t, testOptions(vfs.NewMem(), newClock())))
+		for range c.losses {
+			for range 1 + c.restarts {
+				s = noting(reopen(t, s))
+				mustSend(t, s, "p", uint64(len(tips)+1), one("/a", 1))
+				tips = append(tips, tipOf(s))
+			}
+			s = noting(mustOpen(t, testOptions(vfs.NewMem(), newClock())))
+			wantError(t, s.Owe(nil, tips[len(tips)-1]), nil)
+			for i := range tips {
+				mustSend(t, s, "p", uint64(i+1), one("/a", 1))
+			}
+		}
+		s = reopen(t, s)
+		before := s.published().LossCount
+		for _, tip := range tips {
+			wantError(t, s.Owe(nil, tip), nil)
+			if n := s.published().LossCount; n != before {
+				t.Fatalf("%+v: the tip at %d makes %d losses of %d", c, tip.Seq, n, before)
+			}
+			wantHeld(t, s, tip, true)
+		}
+	}
+}

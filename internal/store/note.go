@@ -149,6 +149,7 @@ func (n *noting) saveNote(l *manifest) error {
 	}
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}
 	if own := l.tip(0); own.Run != 0 {
+		own.Held = l.held(own)
 		note.Tips = append(note.Tips, own)
 	}
 	// Until the repair is over, only the lost lineages say what the owed batches held.
