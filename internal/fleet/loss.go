@@ -59,7 +59,7 @@ func (f *Fleet) accept(ctx context.Context, name string, onlyGaps bool) (lost ma
 		return nil, fmt.Errorf("%w: %s is %s", ErrNotBehind, name, client.StateUp)
 	}
 	mark, lost := before.mark, before.lostBatches()
-	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.EpochIDs(), Progress: before.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)}
+	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.ToForgive(time.Now()), Progress: before.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)}
 	request := &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}
 	if onlyGaps || !behind {
 		request.Body, lost = &wire.Request_AcceptGaps{AcceptGaps: true}, map[string]uint64{}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
@@ -21,12 +22,18 @@ import (
 // It forgives a mark only if it names all of that mark's epochs. Any other mark
 // still binds, whatever its generation. So forgetting an epoch or an acceptance can
 // make an administrator accept a loss twice, but cannot hide one.
+//
+// A mark keeps few epochs, and a failing machine may restart any number of times. So an
+// acceptance from a mark that may have dropped some also names its own time, as if that were
+// one more epoch. That forgives a mark of a lower generation whose branch was last seen before then.
 
 const (
 	// keptEndedEpochs is how many restarts an old copy of a mark may have missed, and still be forgiven.
 	keptEndedEpochs = 3
 	// MaxForgiven is how many forgiven epochs are remembered.
 	MaxForgiven = 16
+	// An id from firstTime to lastTime is the Unix second of an acceptance. A random one is in that range once in 2^30.
+	firstTime, lastTime = 1 << 30, 1 << 34
 	// untraced stands in Progress for the tips or producers that a mark had no room for. No branch has a batch of this name.
 	untraced = anonymous.Prefix + "untraced"
 )
@@ -87,7 +94,17 @@ func (m Mark) Bytes() int {
 func (m Mark) forgives(other Mark) bool {
 	other.Generation -= other.Unused
 	binds := func(e Epoch) bool { return !e.Ended && m.Forgiven[e.ID] <= other.Generation }
-	return m.Generation > other.Generation && !slices.ContainsFunc(other.Epochs, binds)
+	return m.Generation > other.Generation && (!slices.ContainsFunc(other.Epochs, binds) || m.acceptedAfter(other))
+}
+
+// acceptedAfter reports whether an acceptance is later than other both by its generation and by its time.
+func (m Mark) acceptedAfter(other Mark) bool {
+	for id, generation := range m.Forgiven {
+		if generation > other.Generation && other.Seen >= firstTime && uint64(other.Seen) < id && id <= lastTime {
+			return true
+		}
+	}
+	return false
 }
 
 // Lacks returns the entries of other's progress that m has neither got nor forgiven.
@@ -199,6 +216,14 @@ func (m Mark) EpochIDs() (ids []uint64) {
 		ids = append(ids, e.ID)
 	}
 	return ids
+}
+
+// ToForgive returns the ids that an acceptance made now must name to forgive m, and all earlier copies of it.
+func (m Mark) ToForgive(now time.Time) []uint64 {
+	if len(m.Epochs) <= keptEndedEpochs {
+		return m.EpochIDs()
+	}
+	return append(m.EpochIDs(), uint64(now.Unix()))
 }
 
 // succeed returns epochs with all of them ended but id.

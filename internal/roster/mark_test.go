@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -349,5 +350,23 @@ func TestAnAcceptanceTooOldToRememberVoidsNoReports(t *testing.T) {
 	full = full.Observe(1, Mark{})
 	if merged := full.Merge(Mark{}.Accept([]uint64{1})); merged.Since > merged.Generation {
 		t.Errorf("the mark is %+v", merged)
+	}
+}
+
+func TestAnAcceptanceForgivesAMarkThatHasMissedAnyNumberOfRestarts(t *testing.T) {
+	const start = 1_800_000_000
+	old := Mark{}.Observe(1, Mark{Progress: Progress{"p": 1}, Seen: start})
+	current := old
+	for epoch := uint64(2); epoch < 100; epoch++ {
+		current = current.Merge(current.Observe(epoch, Mark{Seen: start + int64(epoch)}))
+		accepted := current.Merge(current.Accept(current.ToForgive(time.Unix(current.Seen, 0))))
+		if lacks := accepted.Merge(old).Progress.Join(old.Merge(accepted).Progress); len(lacks) > 0 {
+			t.Fatalf("after %d epochs, %v is owed again", epoch, lacks)
+		}
+		// The coordinator that has the old mark meets the lost disk after the acceptance.
+		later := old.Merge(old.Observe(1000, Mark{Progress: Progress{"p": 2}, Seen: current.Seen}))
+		if accepted.Merge(later).Progress["p"] != 2 {
+			t.Fatalf("after %d epochs, a later batch is forgiven", epoch)
+		}
 	}
 }
