@@ -224,8 +224,14 @@ func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int,
 			defer cancel()
 			_ = f.ledger.Refresh(ctx) // if that fails, the branch is refused and dials again
 			f.noteLostJoin(name, cert)
+		} else if pki.IsJoin(cert) && f.ledger.Invitation(name).JoinedAt() == 0 && !f.ledger.Revoked(pki.Serial(cert)) && !f.config.Identity.Superseded(cert) {
+			f.branch(name).lostFirstJoin.Store(cert)
+			signal(f.lostJoins)
 		}
 		kbps, err = f.admit(name, cert)
+		if err == nil && !pki.IsJoin(cert) {
+			f.branch(name).issued.Store(cert)
+		}
 		if err == nil && !f.branch(name).connections.Allow() {
 			err = errors.New("this identity connects too often")
 		}

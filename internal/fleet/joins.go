@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"time"
@@ -57,6 +58,9 @@ func (f *Fleet) revokeReplaced(ctx context.Context) (failed error) {
 	branches := f.all
 	f.mu.Unlock()
 	for _, b := range branches {
+		if err := f.revokeIssued(ctx, b); err != nil {
+			failed = err
+		}
 		// The serial number is read first, so that it is never that of a join which has mended the loss meanwhile.
 		serial, later := f.ledger.Invitation(b.name).Serial, b.lostJoin.Load()
 		if later == nil || !pki.IsOtherJoin(later, serial) || f.ledger.Revoked(serial) || !f.isLostJoin(b.name, later) {
@@ -68,6 +72,25 @@ func (f *Fleet) revokeReplaced(ctx context.Context) (failed error) {
 		}
 	}
 	return failed
+}
+
+// revokeIssued revokes the identity that was issued by hand and last admitted, if a join has replaced it.
+// It is refused in any case, but only a revocation voids its reports.
+func (f *Fleet) revokeIssued(ctx context.Context, b *branch) error {
+	if joined := b.lostFirstJoin.Load(); joined != nil {
+		if err := f.ledger.Outdated(); err != nil {
+			return err
+		} else if err := f.ledger.NoteLostJoin(ctx, b.name, cmp.Or(pki.IssuedAt(joined), pki.SignedAt(joined))); err != nil {
+			return err
+		}
+		b.lostFirstJoin.CompareAndSwap(joined, nil)
+	}
+	cert := b.issued.Load()
+	if cert == nil || !pki.PredatesJoin(cert, f.ledger.Invitation(b.name).JoinedAt()) || f.ledger.Revoked(pki.Serial(cert)) {
+		return nil
+	}
+	_, err := f.ledger.Revoke(ctx, client.Revocation{Serial: pki.Serial(cert), Branch: b.name, Reason: "another machine joined as the branch", At: time.Now().UTC()})
+	return err
 }
 
 // isReplaced reports whether a certificate is on record only because a later join was lost.

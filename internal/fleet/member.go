@@ -65,6 +65,7 @@ func (f *Fleet) Members() *Members {
 			f.members.All[i] = Member{entry, f.branchLocked(entry.Name)}
 		}
 		f.changes.Add(1)
+		signal(f.lostJoins) // a join may have replaced an identity that was issued by hand
 	}
 	return f.members
 }

@@ -117,3 +117,27 @@ func TestARevocationNamesItsSenderAndAnyThatIsUnknown(t *testing.T) {
 		t.Errorf("%v were revoked, and now %v", before.Revoked, now)
 	}
 }
+
+func TestAJoinRevokesTheIdentityThatWasIssuedByHand(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		r := newRig(t, 1)
+		issue := func() *x509.Certificate {
+			return must(pki.Load(must(r.authority.Issue(first, time.Hour)))).Certificate()
+		}
+		old, key := issue(), issue()
+		must(r.admitOnceRunning(first, old))
+		joined := must(x509.ParseCertificate(must(r.config.Identity.Certify(key, first, pki.KeySerial(key), time.Hour)).Certificate))
+		if !lost {
+			must(0, r.ledger.Invite(t.Context(), first, []byte("hash"), time.Now().Add(time.Hour)))
+			must(0, r.ledger.Redeem(t.Context(), first, []byte("hash"), pki.Serial(joined)))
+		}
+		must(r.admitOnceRunning(first, joined))
+		for began := time.Now(); !r.Members().Revoked[senderOf(pki.Serial(old))]; time.Sleep(time.Millisecond) {
+			if time.Since(began) > 20*time.Second {
+				t.Fatalf("the replaced machine's reports still hold; the join was lost: %t", lost)
+			}
+		}
+		must(r.admit(first, joined))
+		must(r.admit(first, issue()))
+	}
+}

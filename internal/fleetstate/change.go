@@ -98,7 +98,7 @@ func (a Invitation) OpenAt(now time.Time) bool { return !a.Used && now.Before(a.
 
 // JoinedAt returns the earliest that the last join can have been, in Unix nanoseconds, or 0 if none is known.
 func (a Invitation) JoinedAt() int64 {
-	if a.Joined == 0 && a.Used {
+	if a.Joined == 0 && (a.Used || a.Serial != "") {
 		return a.Version
 	}
 	return a.Joined
@@ -138,4 +138,16 @@ func (s *State) Redeem(branch string, hash []byte, serial string, now time.Time,
 	in.Version, in.Used, in.Serial, in.Joined = in.Version+1, true, serial, now.UnixNano()
 	next.Invitations = with(s.Invitations, branch, in)
 	return next.stamped(random), nil
+}
+
+// NoteLostJoin returns s with the time of a join that the store has lost, if it has none for that branch. That shuts out
+// the identities which the join replaced. The serial number stays off the record, where it would vouch for a forged certificate.
+func (s *State) NoteLostJoin(branch string, at time.Time, random Random) *State {
+	in, next := s.Invitations[branch], *s
+	if in.JoinedAt() != 0 {
+		return s
+	}
+	in.Joined = at.UnixNano()
+	next.Invitations = with(s.Invitations, branch, in)
+	return next.stamped(random)
 }

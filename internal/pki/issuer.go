@@ -75,8 +75,9 @@ func (id *Identity) Certify(applicant *x509.Certificate, name, serial string, li
 	}
 	template := branchTemplate(name, lifetime)
 	template.Subject = pkix.Name{CommonName: name, SerialNumber: serial}
-	if serial == Serial(applicant) && serial != KeySerial(applicant) {
-		setIssuedAt(template, issuedAt(applicant))
+	setIssuedAt(template, time.Now())
+	if serial == Serial(applicant) {
+		setIssuedAt(template, IssuedAt(applicant))
 	}
 	cert, err := sign(template, b.issuer, key, b.issuerKey)
 	if err != nil {
@@ -138,30 +139,35 @@ func KeySerial(cert *x509.Certificate) string {
 // IsOtherJoin reports whether a certificate has come from a join, and not from the one that is on
 // record for its name. That one's serial number is empty if there is none.
 func IsOtherJoin(cert *x509.Certificate, joined string) bool {
-	serial := Serial(cert)
-	return joined != "" && serial != joined && serial == KeySerial(cert)
+	return joined != "" && Serial(cert) != joined && IsJoin(cert)
 }
+
+// IsJoin reports whether a certificate has come from a join, and was not issued by hand.
+func IsJoin(cert *x509.Certificate) bool { return Serial(cert) == KeySerial(cert) }
 
 // PredatesJoin reports whether a certificate was issued by hand no later than a
 // join under its name. That join has replaced it. joinedAt is in Unix nanoseconds, or 0 if there was none.
 func PredatesJoin(cert *x509.Certificate, joinedAt int64) bool {
-	return joinedAt != 0 && !issuedAt(cert).After(time.Unix(0, joinedAt)) && Serial(cert) != KeySerial(cert)
+	return joinedAt != 0 && !IssuedAt(cert).After(time.Unix(0, joinedAt)) && !IsJoin(cert)
 }
 
 // SignedAt returns the second in which a certificate was signed or last renewed.
 func SignedAt(cert *x509.Certificate) time.Time { return cert.NotBefore.Add(backdating) }
 
-// setIssuedAt records when an identity was issued by hand. The time is in the subject, where renewals keep it.
+// setIssuedAt records when an identity was first issued. The time is in the subject, where renewals keep it.
 func setIssuedAt(template *x509.Certificate, at time.Time) {
 	template.Subject.OrganizationalUnit = []string{at.UTC().Format(time.RFC3339Nano)}
 }
 
-// issuedAt returns that time, or the latest that it can be for a certificate that lacks it.
-func issuedAt(cert *x509.Certificate) time.Time {
+// IssuedAt returns that time. It is zero if an earlier release has renewed the certificate, which then cannot show that it is later than any join.
+func IssuedAt(cert *x509.Certificate) time.Time {
 	for _, unit := range cert.Subject.OrganizationalUnit {
 		if at, err := time.Parse(time.RFC3339Nano, unit); err == nil {
 			return at
 		}
+	}
+	if cert.Subject.SerialNumber != "" {
+		return time.Time{}
 	}
 	return SignedAt(cert)
 }

@@ -22,6 +22,11 @@ func TestARenewalDoesNotMoveAnIdentityPastAJoin(t *testing.T) {
 	template.NotBefore = template.NotBefore.Add(-time.Hour)
 	cert, _, err := authority.certify(template)
 	check(err)
+	renewedBefore := branchTemplate("york", time.Hour)
+	renewedBefore.Subject.SerialNumber = Serial(cert)
+	if !PredatesJoin(renewedBefore, time.Now().Add(-time.Minute).UnixNano()) {
+		t.Error("a renewal by an earlier release lets it in")
+	}
 	for range 2 {
 		grant, err := coordinator.Certify(cert, "york", Serial(cert), time.Hour)
 		check(err)

@@ -87,6 +87,11 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 	})
 }
 
+// NoteLostJoin records when a branch joined, unless a join of it is on record.
+func (l *Ledger) NoteLostJoin(ctx context.Context, branch string, at time.Time) error {
+	return l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.NoteLostJoin(branch, at, rand.Uint64), nil })
+}
+
 // Settings returns the newest of those that branches are told.
 func (l *Ledger) Settings() client.Settings { return l.state().Settings }
 

@@ -29,4 +29,5 @@
 | [967](967-the-time-of-issue.md) | A join was compared with the last signature, not with the issue |
 | [968](968-the-port-and-the-socket.md) | A relay could change the roster, and any user could use the socket |
 | [969](969-plain-etcd.md) | A plain etcd off loopback was accepted |
+| [972](972-what-a-join-replaces.md) | An identity that a join had replaced kept some of its rights |
 | [1036](1036-more-tokens-reached-labels.md) | More tokens reached labels |
