@@ -72,3 +72,4 @@
 | [853](853-a-restore-always-counted-as-a-replayed-loss.md) | A restore always counted as a replayed loss |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
+| [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
