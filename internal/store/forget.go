@@ -37,6 +37,7 @@ func (s *Store) forget() (err error) {
 	oldest := s.undo.pins[0].duplicateLocked()
 	oldest.internal = true
 	e := oldest.useEdition(s.oldestEdition())
+	s.tallies.dropBefore(oldest.manifest.Horizon)
 	s.mu.Unlock()
 	defer p.Close()
 	f, horizon, moved := &s.forgetting, oldest.manifest.Horizon, e.Moved.Keys

@@ -48,3 +48,29 @@ func TestAKeyReachesTheLargestValueWhateverItsSlotHasInherited(t *testing.T) {
 		}
 	}
 }
+
+func TestUpkeepAddsNoNewKeyToTheCountOfAForgottenOne(t *testing.T) {
+	c := newClock()
+	opts := testOptions(vfs.NewMem(), c)
+	opts.Retention = time.Hour
+	opts.limits.tallies = 100
+	s := mustOpen(t, opts)
+	crowdOut(t, s, "/old/", 30, 1<<38)
+	p := s.Pin()
+	must(p.Select(item.Selection{})).Total()
+	p.Close()
+	for n := range int64(20) {
+		c.Store(at(0) + 900*(1+n) + 10)
+		s.HearTime(c.now(), nil)
+		s.mu.Lock()
+		for _, kept := range s.tallies.all { // as with a retention of under tallyIdle
+			kept.usedAt = s.uptime()
+		}
+		s.mu.Unlock()
+		crowdOut(t, s, "/old/", 1, 1)
+	}
+	mustSend(t, s, "", 0, one("/new", item.MaxValue))
+	crowdOut(t, s, "/small/", 2*pageChanges, 1)
+	s.catchUp()
+	wantValue(t, s, "/new", 0, 0, item.MaxValue)
+}

@@ -87,6 +87,12 @@ func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders, failure func(
 		return err
 	}
 	s.awaitKeysTurn(readers, &failure)
+	// The tables that hold the room may need a turn before they can give it back.
+	for waits := 0; waits < treeWaits && failure() == nil && s.lacksTreeRoom(readers); waits++ {
+		s.keysTurn.Unlock()
+		s.rest(s.opts.limits.retry / 20)
+		s.awaitKeysTurn(readers, &failure)
+	}
 	defer s.keysTurn.Unlock()
 	// The table may have been abandoned while it waited for its turn.
 	if err := cmp.Or(failure(), p.read(check)); err != nil || len(readers) == 0 {
@@ -106,6 +112,26 @@ func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders, failure func(
 			return err
 		}
 	}
+}
+
+// treeWaits make half a minute. A table that is open for longer sends a long list, which must not stop other questions.
+const treeWaits = 600
+
+// lacksTreeRoom reports whether some readers would grow a flat tree while others that are in use fill the trees' limit.
+func (s *Store) lacksTreeRoom(readers keyReaders) bool {
+	d, deepens := readers[len(readers)-1].(*deepening)
+	if !deepens || !d.flat() {
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	size, counted := 0, map[*tree]bool{nil: true, d.tree: true}
+	for _, t := range s.tallies.all {
+		if t.holders > 0 && !counted[t.tree] && t.tree.flat() && t.reach.ready {
+			size, counted[t.tree] = size+t.tree.bytes(), true
+		}
+	}
+	return size > s.opts.limits.treeBytes && !d.ready
 }
 
 // awaitKeysTurn locks keysTurn for a table, which is meanwhile queued at its readers.

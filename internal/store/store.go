@@ -120,6 +120,7 @@ type limits struct {
 	knownSlots      int // whose values in the baselines a span remembers
 	tallies         int
 	cacheBytes      int           // of all tallies, spans and sieves
+	treeBytes       int           // of all trees, before one grows
 	groups          int           // directories in a tree, beyond which it serves no question
 	keptDirectories int           // beyond which a tree is not kept
 	codes           int           // prefixes at once; at most 255
@@ -135,7 +136,7 @@ var defaultLimits = limits{
 	sortKeys: 1 << 12, invertSlots: 1 << 18,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
-	groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
+	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
 	moveKeys: 1_300_000, spareKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
 

@@ -105,7 +105,7 @@ func (p *Snapshot) hotTableOf(key tallyKey, e *edition) (*Table, error) {
 	err := p.write(func() {
 		t.edition = p.useEdition(e)
 		key.moved = t.edition.movedAfter(key.sinceSeq)
-		t.tally = p.store.tallies.hold(p, key)
+		t.tally = p.store.tallies.hold(p, key, false)
 	})
 	return t, err
 }
@@ -202,16 +202,17 @@ func (t *Table) ready() bool {
 	return t.tally != nil && t.err.Load() == nil
 }
 
-// load finds the table's slots. If other selections have filled its tree of directories, it moves to a new tree.
+// load finds the table's slots. If its tree fills up with other directories than its groups, it moves to a new tree.
 func (t *Table) load() (err error) {
 	for p := t.snapshot; t.tally != nil && err == nil; {
 		err = cmp.Or(t.tally.filter.load(p), t.tally.readKeys(p, t.Err))
-		if !errors.Is(err, errTreeFull) {
+		tooNested := errors.Is(err, errTooNested)
+		if !tooNested && !errors.Is(err, errTreeFull) {
 			break
 		}
 		err = p.write(func() {
 			t.release()
-			t.tally = p.store.tallies.hold(p, t.tally.tallyKey)
+			t.tally = p.store.tallies.hold(p, t.tally.tallyKey, tooNested)
 		})
 	}
 	return err

@@ -251,10 +251,10 @@ type tallies struct {
 }
 
 // hold returns the tally for a key, and keeps it until its table or the snapshot closes.
-func (ts *tallies) hold(p *Snapshot, key tallyKey) *tally {
+func (ts *tallies) hold(p *Snapshot, key tallyKey, needsFlatTree bool) *tally {
 	now := p.store.uptime()
 	if key.depth > 0 {
-		key.tree = ts.treeFor(item.Selection{Prefix: key.keys.prefix, Depth: key.depth}, &p.store.opts, now)
+		key.tree = ts.treeOf(ts.kindFor(item.Selection{Prefix: key.keys.prefix, Depth: key.depth}, needsFlatTree), &p.store.opts, now)
 	}
 	t := ts.all[key]
 	if t == nil {
@@ -359,6 +359,7 @@ const tallyBytes = 2 << 10
 // drops the one with the highest product of size and idle time. Dropping the least recently used instead would
 // lose every tally when a dashboard's cycle of questions is slightly too large.
 func (ts *tallies) evict(limits *limits, now time.Duration) {
+	defer ts.evictTrees(limits.treeBytes)
 	unheld := map[bool][]*tally{} // by whether they are passing
 	for _, t := range ts.all {
 		switch {
@@ -379,6 +380,16 @@ func (ts *tallies) evict(limits *limits, now time.Duration) {
 	}
 	shrink(true, 4*8*limits.groups) // the sums of four counters of the largest tree
 	shrink(false, limits.cacheBytes)
+}
+
+// dropBefore drops the tallies whose windows start before the horizon of every open snapshot. Nobody can ask for those
+// again, and in them the next key of a forgotten slot would have the last one's count too.
+func (ts *tallies) dropBefore(horizon uint64) {
+	for _, t := range ts.all {
+		if t.sinceSeq < horizon && t.holders == 0 {
+			ts.drop(t)
+		}
+	}
 }
 
 // dropOldestFilter drops the tallies of the filter with a code that has been unused for

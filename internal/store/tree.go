@@ -8,10 +8,12 @@ package store
 // The first question about a level under a prefix reads the keys with that prefix, and so makes the tree deeper there.
 // Nothing is ever taken out of a tree. Once it is overgrown it is dropped, and the next question starts another.
 //
-// The groups of keys with a query (paths.go) do not nest, so each level of those has a flat tree of its own.
+// The groups of keys with a query (paths.go) do not nest, so each level of those has a flat tree of its own. So has
+// a level whose groups fit a tree only without the directories above them.
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/bits"
 	"slices"
@@ -34,16 +36,18 @@ const (
 // errTreeFull means that other selections have left a tree no room for this one.
 var errTreeFull = errors.New("the tree of directories is full")
 
+// errTooNested means that a selection has filled a tree with the directories above its groups.
+var errTooNested = errors.New("the groups need a flat tree")
+
 // A tree is guarded by Store.mu. Its arrays are outside the heap.
 type tree struct {
-	// kind is 0 for directories. For a flat tree it is the level at which it cuts paths, or wholePaths.
-	kind    int
+	kind    treeKind
 	secret  item.Secret
 	limits  *limits
 	users   int // tallies
 	reaches []*reach
 	// keptUntil is when the tree is dropped if it is overgrown.
-	keptUntil time.Duration
+	usedAt, keptUntil time.Duration
 
 	// These are by a directory's number, and are only ever appended to. Number 0 is the empty text, at level 0.
 	ids         []item.ID
@@ -54,6 +58,8 @@ type tree struct {
 	// low and high have the two parts of each slot's directory. High costs nothing until a number needs it.
 	low  []uint16
 	high []uint8
+	// lastSlot is the highest that they have been written for.
+	lastSlot uint32
 
 	// Directories are mostly added in order, and so have the parent of the one before.
 	lastParent     uint32
@@ -75,31 +81,44 @@ type reach struct {
 	level   int
 	matcher *item.Matcher
 	reading
-	// added is how many directories the reading of its keys has added.
-	added int
+	// added is how many directories the reading of its keys has added, and addedGroups how many of those are at its level.
+	added, addedGroups int
 }
 
-const wholePaths = -1
+// A treeKind says what a tree holds. The zero treeKind is the tree of nested directories, and all others are flat.
+type treeKind struct {
+	// level is where a flat tree cuts its keys, or 0 if only at their queries.
+	level int
+	paths bool
+}
 
-// treeKind returns that of the tree which serves a selection.
-func treeKind(sel item.Selection) int {
-	switch {
-	case !sel.Paths():
-		return 0
-	case sel.Slashes() == 0:
+var wholePaths = treeKind{paths: true}
+
+func (tr *tree) flat() bool { return tr.kind != treeKind{} }
+
+// kindFor returns the kind of tree that serves a selection. Directories get a flat one if they need it, or have needed it.
+func (ts *tallies) kindFor(sel item.Selection, needsFlat bool) treeKind {
+	if sel.Slashes() == 0 {
 		return wholePaths
 	}
-	return strings.Count(sel.Prefix, "/") + sel.Slashes()
+	flat := treeKind{strings.Count(sel.Prefix, "/") + sel.Slashes(), sel.Paths()}
+	serves := func(tr *tree) bool {
+		return tr.kind == flat && slices.ContainsFunc(tr.reaches, func(r *reach) bool { return r.prefix == sel.Prefix })
+	}
+	if flat.paths || needsFlat || slices.ContainsFunc(ts.trees, serves) {
+		return flat
+	}
+	return treeKind{}
 }
 
-// treeFor returns the tree that serves new tables of a selection, and notes its use.
-func (ts *tallies) treeFor(sel item.Selection, opts *Options, now time.Duration) *tree {
-	kind := treeKind(sel)
+// treeOf returns the tree of a kind that serves new tables, and notes its use.
+func (ts *tallies) treeOf(kind treeKind, opts *Options, now time.Duration) *tree {
 	i := slices.IndexFunc(ts.trees, func(tr *tree) bool { return tr.kind == kind && !tr.full() })
 	if i < 0 {
 		i, ts.trees = len(ts.trees), append(ts.trees, newTree(opts, kind))
 	}
 	tr := ts.trees[i]
+	tr.usedAt = now
 	if kind == wholePaths && len(tr.reaches) <= mostReaches {
 		tr.keptUntil = now + pathsFor
 	} else if !tr.overgrown() {
@@ -110,7 +129,7 @@ func (ts *tallies) treeFor(sel item.Selection, opts *Options, now time.Duration)
 	return tr
 }
 
-func newTree(opts *Options, kind int) *tree {
+func newTree(opts *Options, kind treeKind) *tree {
 	most := opts.limits.groups + item.MaxKeyBytes // the key that fills a tree may bring a directory with each byte
 	tr := &tree{
 		kind: kind, secret: opts.Secret, limits: &opts.limits, ids: allocate[item.ID](most)[:1], directories: allocate[directory](most)[:1],
@@ -129,6 +148,41 @@ func (tr *tree) free() {
 	free(&tr.high)
 }
 
+// bytes returns the memory that the tree has touched.
+func (tr *tree) bytes() int {
+	perSlot := 2
+	if len(tr.ids) > 1<<16 {
+		perSlot++
+	}
+	return len(tr.ids)*(sizeOf[item.ID]()+sizeOf[directory]()) + 4*len(tr.index) + perSlot*int(tr.lastSlot)
+}
+
+// evictTrees drops the trees that have been unused for longest, while all together are over their limit. It spares
+// those that tables hold, and the one that was used last, whose question may have more rounds to come.
+func (ts *tallies) evictTrees(mostBytes int) {
+	size := 0
+	for _, tr := range ts.trees {
+		size += tr.bytes()
+	}
+	if size <= mostBytes {
+		return
+	}
+	users := map[*tree][]*tally{}
+	for _, t := range ts.all {
+		users[t.tree] = append(users[t.tree], t)
+	}
+	byAge := slices.SortedStableFunc(slices.Values(ts.trees), func(a, b *tree) int { return cmp.Compare(a.usedAt, b.usedAt) })
+	for _, tr := range byAge[:len(byAge)-1] {
+		if size <= mostBytes || slices.ContainsFunc(users[tr], func(t *tally) bool { return t.holders > 0 }) {
+			continue
+		}
+		size -= tr.bytes()
+		for _, t := range users[tr] {
+			ts.drop(t)
+		}
+	}
+}
+
 func (tr *tree) overgrown() bool {
 	return len(tr.ids) > tr.limits.keptDirectories || len(tr.reaches) > mostReaches
 }
@@ -144,7 +198,7 @@ func (tr *tree) expired(now time.Duration) bool {
 // reachFor returns a reach that serves a selection.
 func (tr *tree) reachFor(prefix string, depth int) *reach {
 	level := strings.Count(prefix, "/") + depth
-	if tr.kind != 0 {
+	if tr.flat() {
 		level = 1
 	}
 	i := slices.IndexFunc(tr.reaches, func(r *reach) bool {
@@ -163,7 +217,7 @@ func (tr *tree) directoryOf(slot uint32) uint32 {
 }
 
 func (tr *tree) put(slot, number uint32) {
-	tr.low[slot] = uint16(number)
+	tr.low[slot], tr.lastSlot = uint16(number), max(tr.lastSlot, slot)
 	if high := uint8(number >> 16); tr.high[slot] != high {
 		tr.high[slot] = high
 	}
@@ -248,7 +302,7 @@ func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 		return number
 	}
 	above := text[:bytes.LastIndexByte(text[:len(text)-1], '/')+1]
-	if tr.kind == 0 && !bytes.Equal(above, tr.lastParentText) {
+	if !tr.flat() && !bytes.Equal(above, tr.lastParentText) {
 		tr.lastParent = tr.number(tr.secret.ID(above), above, slot)
 		tr.lastParentText = append(tr.lastParentText[:0], above...)
 	}
@@ -385,7 +439,9 @@ func (d *deepening) learn(r *rows, home uint8) error {
 		for _, slot := range d.slots[group.first:] {
 			if r.isAt(slot, home) && d.isAbove(slot, d.level) {
 				if number == 0 {
+					known := len(d.ids)
 					number = d.number(group.id, group.text, slot)
+					d.addedGroups += min(len(d.ids)-known, 1)
 				}
 				d.put(slot, number)
 			}
@@ -399,6 +455,8 @@ func (d *deepening) learn(r *rows, home uint8) error {
 		return nil
 	case d.added < d.limits.groups-d.limits.keptDirectories:
 		return errTreeFull
+	case d.addedGroups < d.limits.groups-d.limits.keptDirectories:
+		return errTooNested
 	}
 	return ErrTooManyGroups
 }
