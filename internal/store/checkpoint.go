@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -247,7 +246,7 @@ func (cp *checkpoint) run() {
 			cp.opts.Logger.Error("a checkpoint failed, and will be tried again", "error", err)
 			cp.queue.signal() // batches that were held must now be refused
 		}
-		if !cp.awaitRetry(err, failures) {
+		if !cp.awaitRetry(err, failures, 0) {
 			return
 		}
 	}
@@ -257,25 +256,6 @@ func (cp *checkpoint) run() {
 		cp.noteDamage(err)
 		cp.opts.Logger.Warn("tidying failed, and will be tried again after the next checkpoint", "error", err)
 	}
-}
-
-// awaitRetry waits after a failed checkpoint, and returns false if the store closes. On a full disk it waits until
-// there is more room, or else backs off by up to 512 times. Each try fills whatever room is left, so one every
-// second would wear the disk out.
-func (cp *checkpoint) awaitRetry(failure error, earlier int) bool {
-	had, _ := cp.folder.fs.GetDiskUsage(cp.folder.dir) // a failure shows below
-	for range 1 << min(earlier, 9) {
-		select {
-		case <-cp.stop:
-			return false
-		case <-time.After(cp.opts.limits.retry):
-		}
-		has, err := cp.folder.fs.GetDiskUsage(cp.folder.dir)
-		if !errors.Is(failure, syscall.ENOSPC) || err != nil || has.AvailBytes > had.AvailBytes {
-			break
-		}
-	}
-	return true
 }
 
 // plan chooses the key files to merge: those of which a third is forgotten, and

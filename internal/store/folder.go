@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -102,8 +103,8 @@ func (f folder) make() error {
 	}
 	for dir := f.dir; f.fs.PathDir(dir) != dir; {
 		dir = f.fs.PathDir(dir)
-		// A parent that we may not read is not one that we made.
-		if err := (folder{f.fs, dir}).sync(); err != nil && !errors.Is(err, fs.ErrPermission) {
+		// A parent that we may not read, or on a read-only image, is not one that we made.
+		if err := (folder{f.fs, dir}).sync(); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 	}

@@ -84,7 +84,7 @@ func (g *group) memoryFull() error {
 	switch {
 	case err == nil:
 		return ErrOverloaded
-	case !isDamage(err) && !errors.Is(err, errNothingMoves) && !errors.Is(err, tail.ErrNoText):
+	case !isLasting(err):
 		return fmt.Errorf("%w: moving keys out of memory: %w", ErrDisk, err)
 	case g.rows.keys+g.bound.keys < mostBound: // waiting would not help
 		return nil
@@ -92,37 +92,9 @@ func (g *group) memoryFull() error {
 	return fmt.Errorf("%w: %w", ErrFull, err)
 }
 
-// retrying calls work whenever it is due, until the store closes. After a failure it backs off by up to 512 times.
-func (s *Store) retrying(due chan struct{}, what string, work func() (again bool, err error)) {
-	for failures := 0; ; {
-		again, err := work()
-		var pause <-chan time.Time
-		next := due
-		switch {
-		case errors.Is(err, ErrClosed):
-			return
-		case err != nil:
-			s.noteDamage(err)
-			if failures == 0 {
-				s.opts.Logger.Warn(what+" failed, and will be tried again", "error", err)
-			}
-			backOff := min(failures, 9)
-			if errors.Is(err, errNoRoom) { // finding that out has cost nothing
-				backOff = 0
-			}
-			pause, next, failures = time.After(s.opts.limits.retry<<backOff), nil, failures+1
-		case again:
-			pause, failures = time.After(s.opts.limits.retry/8), 0
-		default:
-			failures = 0
-		}
-		select {
-		case <-s.stop:
-			return
-		case <-pause:
-		case <-next:
-		}
-	}
+// isLasting reports whether a move has failed for what the store holds, and not for the state of its disk.
+func isLasting(err error) bool {
+	return isDamage(err) || errors.Is(err, errNothingMoves) || errors.Is(err, tail.ErrNoText)
 }
 
 var errNoRoom = fmt.Errorf("the disk has too little room for a new file of the tail: %w", syscall.ENOSPC)

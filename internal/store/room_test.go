@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -53,7 +54,7 @@ func (fs *smallFS) sizes() (used, baseline int64) {
 
 func (fs *smallFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if most := fs.mostFiles.Load(); most < math.MaxInt64 && !strings.Contains(name, logKind) && fs.files() >= most {
-		return nil, syscall.ENOSPC
+		return nil, &os.PathError{Op: "open", Path: name, Err: syscall.ENOSPC}
 	}
 	f, err := fs.FS.Create(name, category)
 	return smallFile{f, fs}, err

@@ -71,3 +71,5 @@
 | [1003](1003-a-tree-for-each-depth.md) | Ten questions by path took a branch to 800 MB |
 | [1004](1004-directories-above-groups.md) | 450,000 groups were too many |
 | [1005](1005-a-tally-from-before-the-horizon.md) | A large count in a reused slot crashed a branch |
+| [1006](1006-pauses-that-outlasted-a-fault.md) | A branch refused updates for minutes after its disk was mended |
+| [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
