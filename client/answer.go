@@ -84,7 +84,7 @@ type Answer struct {
 	// missing branches have counted since their snapshots. It is not a bound.
 	UncountedEstimate *float64 `json:"uncounted_share_estimate,omitempty"`
 	// WaitNeededSeconds is a wait that is enough for an exact answer, when a
-	// branch is missing as OverBudget.
+	// branch is missing as OverBudget, or was still sending a long list.
 	WaitNeededSeconds float64 `json:"wait_needed_seconds,omitempty"`
 	// Explain is filled when the question asked for it.
 	Explain *Explanation `json:"explain,omitempty"`

@@ -21,12 +21,16 @@ const (
 	cutDownFraction = 0.25
 	// A branch's figure is out of line if it is more than outsized times the others'.
 	outsized = 4
+	// NeededMargin is how many times its estimate a query asks for, when it is over budget.
+	NeededMargin = 1.5
 )
 
 // A shortfall is a stage that did not seem to fit the budget.
 type shortfall struct {
 	// needed is a budget in seconds that would be enough.
 	needed float64
+	// keySize is what that has taken a key for.
+	keySize float64
 	// blamed are the branches whose part did not fit. If outlier is set, it has just the one branch that caused that.
 	blamed  []int
 	outlier bool
@@ -93,14 +97,14 @@ func (q *Query) spend(round *Round) {
 // The blame stays with a query's first shortfall, since any later one follows from that.
 func (q *Query) fallShort(c cost, then float64) {
 	most := q.slowest(c)
-	needed := min(max(1.5*(q.spent+most+then), q.Budget)+5, math.MaxFloat32)
+	needed := min(max(NeededMargin*(q.spent+most+then), q.Budget)+5, math.MaxFloat32)
 	if s := q.shortfall; s != nil {
 		if !s.cutDown {
 			s.needed = max(s.needed, needed)
 		}
 		return
 	}
-	q.shortfall = &shortfall{needed: needed}
+	q.shortfall = &shortfall{needed: needed, keySize: q.keySize()}
 	for _, b := range q.present() {
 		if c(q.members[b].Link, b) >= min(most, q.Budget-q.spent) {
 			q.shortfall.blamed = append(q.shortfall.blamed, b)
@@ -150,6 +154,14 @@ func (q *Query) overBudget() (branches []int, needed float64) {
 		q.fallShort(q.listingCost(q.keySize()+report.KeyOverhead), 0)
 	}
 	s := q.shortfall
+	// The rows may be the first keys that the query has seen.
+	if rows := q.result.Rows(); len(rows) > 0 {
+		size := 0
+		for _, row := range rows {
+			size += squeezedSize(row.Key)
+		}
+		s.needed *= max(1, float64(size)/float64(len(rows))/s.keySize)
+	}
 	if lost := q.lostOf(s.asked); len(lost) > 0 && len(q.spared()) == 0 {
 		return lost, s.needed
 	}

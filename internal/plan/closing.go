@@ -51,8 +51,7 @@ func (q *Query) askToClose() *Round {
 	}
 	everything := closing{q.listingCost(q.keySize() + report.KeyOverhead), func() *Round { return q.askToListAll(true) }}
 	// If τ has fallen because a branch was lost on the way, the others are not to blame for what does not fit.
-	lost := slices.ContainsFunc(q.absent, func(b int) bool { return q.members[b].said != nil })
-	if !enough && lost && q.shortfall == nil && !q.fits(q.slowest(everything.cost)) {
+	if !enough && q.hasLostAny() && q.shortfall == nil && !q.fits(q.slowest(everything.cost)) {
 		return q.askForTheBest()
 	}
 	if !enough || q.survivors > unpagedEntries && q.knowsListSizes() && q.slowest(everything.cost) < q.slowest(sure.cost) {
@@ -77,6 +76,11 @@ func (q *Query) askToClose() *Round {
 		return q.askForTheBest()
 	}
 	return sure.ask()
+}
+
+// hasLostAny reports whether some branch has been lost after it had answered a round.
+func (q *Query) hasLostAny() bool {
+	return slices.ContainsFunc(q.absent, func(b int) bool { return q.members[b].said != nil })
 }
 
 // closeWithARoundToSpare opens what is likely to survive. Keys are long, and most
@@ -253,7 +257,10 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 	if wholeKeys {
 		each = q.keySize() + report.KeyOverhead
 	}
-	q.listing, q.listedAll, q.names = true, true, proof.NoNames
+	if !q.listedAll {
+		q.namesBeforeList = q.names
+	}
+	q.listing, q.listedAll, q.names, q.subtotals = true, true, proof.NoNames, nil
 	q.list = proof.NewList(q.question, nil, q.sift)
 	q.list.Open(q.present(), proof.Everything)
 	round := q.askAll("everything", func(b int, _ *member) *Read {

@@ -32,3 +32,16 @@ func TestALargeBranchOnASlowLinkListsLittleMoreThanTheWinners(t *testing.T) {
 		t.Errorf("%s: it listed %d items for the top %d, and exact is %v", r.story(), listed, k, result.Exact())
 	}
 }
+
+func TestAListThatFailsTakesNothingFromWhatWasProven(t *testing.T) {
+	t.Parallel()
+	d := newDesk(tabulate(3, 20_000, "/%d", func(i, _ int) uint64 { return 1 + 1000*uint64(max(0, 5-i)) }), Link{RTT: .1, Up: 1000, Down: 1000, Share: 1})
+	d.survey(t, 1)
+	branches := d.branches(0)
+	r := d.run(NewQuery(d.Fleet, 10, branches, d.options(0, 3600)), 0, branches)
+	r.step(t)
+	r.dead = []int{0, 1, 2}
+	if rows := r.finish(t, 10).Rows(); len(rows) < 5 || rows[0].Lower != 3*5001 || r.rounds[1].Purpose != "everything" {
+		t.Errorf("%s has the rows %v", r.story(), rows)
+	}
+}

@@ -255,14 +255,19 @@ func (o *keyOrders) takeUntil(peaks []proof.Peak, slack uint64) (taken []holding
 
 // keySize estimates a key on the wire by some of those that the query has seen.
 func (q *Query) keySize() float64 {
+	if q.sum == nil {
+		return squeezedKeyBytes
+	}
 	sum, count := squeezedKeyBytes, 1
 	for _, id := range q.sum.Names().IDs()[:min(q.sum.Names().Len(), 200)] {
 		if key := q.key(id); key != "" {
-			sum, count = sum+len(key)*squeezedKeyBytes/keyBytes+1, count+1
+			sum, count = sum+squeezedSize(key), count+1
 		}
 	}
 	return float64(sum) / float64(count)
 }
+
+func squeezedSize(key string) int { return len(key)*squeezedKeyBytes/keyBytes + 1 }
 
 // bytes estimates the keys that branch b is to send.
 func (o *keyOrders) bytes(b int) float64 { return o.size * float64(len(o.orders[b].fps)) }

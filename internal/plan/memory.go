@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/fernway/treetop/internal/report"
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/report"
+)
 
 // Where counts are flat, what a query makes of its replies is several times their size. Many
 // queries can be between two plans at once, so each keeps only what it must, and says how much that is.
@@ -48,9 +52,9 @@ func (r *Round) shareSlab() bool {
 	return reports > 0
 }
 
-// stateBytes returns the State of the round that has just been planned.
-func (q *Query) stateBytes() int {
-	size := nameBytes*q.names.Len() + 2*peakBytes*len(q.peaks) + openedBytes*q.opened
+// stateBytes returns the State and Growth of the round that has just been planned.
+func (q *Query) stateBytes(round *Round) (size, growth int) {
+	size = nameBytes*q.names.Len() + 2*peakBytes*len(q.peaks) + openedBytes*q.opened
 	if q.Guess != nil && q.Guess != q.given {
 		size += q.Guess.Bytes()
 	}
@@ -65,5 +69,12 @@ func (q *Query) stateBytes() int {
 	if q.listedAll {
 		subtotals = max(subtotals, maxNames(q.depth))
 	}
-	return size + (subtotalBytes+keyBytes)*subtotals
+	if slices.ContainsFunc(round.Reads, func(r *Read) bool { return r.ListsAll() && !r.Ask.WholeKeys }) {
+		// The next plan and the verdict each make a row of every one.
+		subtotals += int(min(q.items(), tiedSubtotals)) * 3 / 2
+	}
+	if round.Paged && q.listing {
+		growth = (subtotalBytes + keyBytes) * (subtotals - len(q.subtotals))
+	}
+	return size + (subtotalBytes+keyBytes)*subtotals - growth, growth
 }

@@ -55,8 +55,9 @@ type Round struct {
 	Alpha float64
 	// Census is nil unless the job has a guess.
 	Census *CensusUse
-	// State estimates the bytes that the job holds during the round, beside the reads and their replies.
-	State int
+	// State estimates the bytes that the job holds as the round starts, beside the reads and their replies.
+	// Growth is what it will add to that by merging pages.
+	State, Growth int
 }
 
 // Overran says that a branch is about to be lost only because the round asks too much. It is not for one that has failed.
@@ -68,6 +69,9 @@ type Read struct {
 	// Down and Up estimate the bytes of the request and of the reply.
 	Down, Up float64
 }
+
+// ListsAll reports whether the read, which may be nil, is of a list that spans all ids.
+func (r *Read) ListsAll() bool { return r != nil && r.Ask.List != nil && len(r.Ask.List.Under) == 0 }
 
 func newRead(ask *wire.Ask, down, up float64) *Read {
 	return &Read{report.Request{Ask: ask}, readBytes + down, readBytes + up}

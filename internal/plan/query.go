@@ -69,6 +69,8 @@ type Query struct {
 	k, depth int
 	// names are the items that the newest reports were asked for.
 	names *proof.Names
+	// namesBeforeList are those that a list of everything has taken the place of.
+	namesBeforeList *proof.Names
 	// expected is the τ of the first round's guess, or 0.
 	expected uint64
 	// spent estimates the seconds that the rounds so far have taken.
@@ -111,7 +113,7 @@ func (q *Query) Next() *Round {
 	}
 	q.spend(round)
 	q.shed(round)
-	round.State = q.stateBytes()
+	round.State, round.Growth = q.stateBytes(round)
 	if q.Guess != nil {
 		round.Census = &CensusUse{q.Guess.hard, q.Guess.lift > 0}
 	}
@@ -242,6 +244,10 @@ type Result struct {
 func (q *Query) Result() Result { return q.result }
 
 func (q *Query) conclude() {
+	// What the reports have proven still holds for a branch that has not finished its list.
+	if q.listedAll && q.hasLostAny() {
+		q.whole = proof.Add(q.question, q.namesBeforeList, boundsOf(q.reports))
+	}
 	evidence := proof.Evidence{List: q.list, Key: q.key, GivenUp: q.absent, Thorough: true}
 	q.result = Result{Verdict: q.whole.Judge(q.k, evidence)}
 	q.result.Totals, q.result.Sampled = q.totalsOf(q.reports)

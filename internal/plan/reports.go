@@ -108,6 +108,7 @@ func (q *Query) askForReports() *Round {
 	}
 	listAll, capped := q.weigh(choice)
 	if listAll {
+		q.names = proof.NewNames(choice.names)
 		return q.askToListAll(false)
 	}
 	if capped {

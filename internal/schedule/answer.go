@@ -67,7 +67,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		return
 	}
 	o.Verdict = result.Verdict
-	o.Needed = result.Needed
+	o.Needed = waitForPlan(result.Needed)
 	o.Totals, o.Sampled = result.Totals, result.Sampled
 	if !result.Exact() {
 		o.Sizes, o.Needed = s.sizes(j), max(o.Needed, j.needed)

@@ -267,6 +267,7 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		}
 		s.settle(now, r, member, tooLate)
 		if c != nil {
+			s.noteUnfinished(now, r.job, c)
 			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && !trial && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)
 			s.abandon(c)
 		}

@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"github.com/fernway/treetop/internal/plan"
+)
 
 // A question that cannot end in its time should say so at once, and not after filling its links for a minute.
 // A plan's estimate cannot decide that: ten thousand leaders may turn out to be ten. But a reply's first piece tells its size,
@@ -27,15 +31,38 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 		if c == nil || len(c.parts) > 1 || c.branch.Slowed {
 			continue
 		}
-		needs := s.config.Progress(c).Needs
+		needs := s.needs(c)
 		// A short reply that is late was held up by others, and a wait is no cure for that.
 		// Once the question must be asked again, no long reply is worth its link.
 		if needs < defaultBudget || j.needed == 0 && c.sent.Add(seconds(wireFactor*needs.Seconds())).Before(last) {
 			continue
 		}
-		j.needed = max(j.needed, min(waitFactor*(c.sent.Sub(j.start)+needs), time.Hour).Seconds())
+		j.needed = max(j.needed, waitFor((c.sent.Sub(j.start) + needs).Seconds()))
 		s.settle(now, r, member, overBudget)
 		s.cancel(c)
+	}
+}
+
+// waitFor returns the wait to name for replies that take so many seconds of their links' share.
+func waitFor(seconds float64) float64 { return min(waitFactor*seconds, time.Hour.Seconds()) }
+
+// waitForPlan is waitFor a budget that a plan has asked for. A plan knows nothing of the background.
+func waitForPlan(budget float64) float64 { return max(budget, waitFor(budget/plan.NeededMargin)) }
+
+// needs returns how long a call's whole reply takes of its link's share, or 0 if that has not shown yet.
+// Ids are hashes, so the first page of a list of everything tells the size of it all.
+func (s *Scheduler) needs(c *Call) time.Duration {
+	if c.listed > 0 && c.parts[0].read.ListsAll() {
+		return seconds(min(linkSeconds(s.usualLink(c.branch), 0, float64(c.paged)/c.listed), time.Hour.Seconds()))
+	}
+	return s.config.Progress(c).Needs
+}
+
+// noteUnfinished notes the wait that would do for a call that is given up while its pages are still coming.
+func (s *Scheduler) noteUnfinished(now time.Time, j *job, c *Call) {
+	if c.paged > 0 && (c.paused || !s.isSilent(now, c)) {
+		takes := max(now.Sub(j.start), c.sent.Sub(j.start)+s.needs(c))
+		j.needed = max(j.needed, waitFor(takes.Seconds()))
 	}
 }
 

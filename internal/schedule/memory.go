@@ -122,6 +122,21 @@ func (s *Scheduler) holdPlan(now time.Time, j *job) {
 	if !grown || s.stateBytes <= s.jobLimit() || s.isYetToGrow(j) || j.state == s.stateBytes || now.Before(j.lastTurn()) {
 		return
 	}
+	j.refusePlanned()
+}
+
+// smallGrowth is too little to wait for.
+const smallGrowth = 1 << 20
+
+// lacksRoomToGrow reports whether the lists of a job's planned round would outgrow the memory, of which a job at work will give some back.
+func (s *Scheduler) lacksRoomToGrow(j *job) bool {
+	return j.planned.Growth > smallGrowth && s.jobBytes+s.stateBytes+j.planned.Growth > s.jobLimit() &&
+		slices.ContainsFunc(s.jobs, func(other *job) bool { return other.state > smallGrowth && other.planned == nil })
+}
+
+// refusePlanned loses the members of the job's planned round, for lack of memory.
+func (j *job) refusePlanned() {
+	j.planned.Growth = 0
 	for member, read := range j.planned.Reads {
 		if read != nil {
 			j.planned.Reads[member] = nil
@@ -183,6 +198,8 @@ func (s *Scheduler) measureRound(j *job) {
 //   - it does not fit, and a job that is under way will give some back; or, unless it is urgent,
 //   - all jobs but the largest would hold more than half of the memory, which it may need to finish, and this one is not small; or
 //   - its asker would hold more than it leaves free, and has an earlier job.
+//
+// After that it starts, but with no reads if its lists would not fit.
 func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	total, own, limit := s.jobBytes+j.need, j.bytes+j.need, s.jobLimit()
 	largest, underWay, earlier, first := own, false, false, j.bytes > 0
@@ -202,10 +219,14 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 	crowded := total-largest > s.memory()/2 && own >= (limit-total)/8 && (underWay || !first)
 	greedy := earlier && (j.crowds || j.asker.bytes+j.need-largest > room-(total-largest))
 	waits := total > limit && own <= limit && (underWay || own < largest) || !modest && (crowded || greedy)
-	if waits && now.Before(j.lastTurn()) {
+	if (waits || s.lacksRoomToGrow(j)) && now.Before(j.lastTurn()) {
 		s.wakeBy(j.lastTurn())
 		return false
 	}
+	if s.lacksRoomToGrow(j) {
+		j.refusePlanned()
+	}
+	s.holdState(j, j.state+j.planned.Growth)
 	s.makeRoom(now, j.need)
 	return true
 }

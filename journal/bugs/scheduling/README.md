@@ -47,3 +47,6 @@
 | [1000](1000-a-list-on-a-guess.md) | The loss of one branch made all others list everything |
 | [1001](1001-other-counters-listed-whole.md) | A question with other counters listed every key |
 | [1002](1002-a-histogram-by-path.md) | A question by path listed everything |
+| [1008](1008-ties-that-were-not-charged.md) | Tied counts took a coordinator to three times its memory |
+| [1009](1009-a-named-wait-was-too-short.md) | A named wait was too short |
+| [1010](1010-a-list-that-could-not-end.md) | A list that could not end filled the links, and emptied the answer |

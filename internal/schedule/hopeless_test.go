@@ -1,0 +1,88 @@
+package schedule
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/wire"
+)
+
+// tiedWorld has two branches. Each has counted so many keys of its own once, which end in so many random bytes.
+func tiedWorld(kbps, keys, randomBytes int) *world {
+	w, dice := newWorld(Config{NoUpkeep: true, Memory: LeastMemory}), rand.NewChaCha8([32]byte{})
+	for b := range 2 {
+		w.add(100*time.Millisecond, kbps, "west", 0)
+		for i := range keys {
+			token := make([]byte, randomBytes)
+			_, _ = dice.Read(token)
+			w.sites[b].counts[fmt.Sprint("/", b, "/", i, hex.EncodeToString(token))] = 1
+		}
+	}
+	return w
+}
+
+func (w *world) answerTo(q Question) got {
+	all := w.record()
+	asked := w.put(q)
+	for len(all) == 0 {
+		w.run(time.Second)
+	}
+	return all[asked]
+}
+
+func TestAListThatIsFarLongerThanExpectedEndsAtItsFirstPages(t *testing.T) {
+	t.Parallel()
+	w := tiedWorld(16, 30_000, 0)
+	for _, s := range w.sites {
+		s.lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
+			if tell.Leaders != nil {
+				tell.Leaders.Histogram = wire.Pack([]wire.Pair{{At: 1, N: 300}})
+			}
+			return 0
+		}
+	}
+	g := w.answerTo(Question{K: 10})
+	if g.wait > 10*time.Second || len(g.Missing) != 2 || g.Missing[0].Reason != client.OverBudget {
+		t.Fatalf("after %v it lacks %+v", g.wait, g.Missing)
+	}
+	if !w.answerTo(Question{K: 10, Wait: seconds(g.WaitNeededSeconds)}).exact() {
+		t.Errorf("%v s were not enough", g.WaitNeededSeconds)
+	}
+}
+
+func TestANamedWaitIsEnoughForLongRandomKeys(t *testing.T) {
+	t.Parallel()
+	for _, first := range []time.Duration{0, 100 * time.Second} {
+		w := tiedWorld(128, 6500, 400)
+		g := w.answerTo(Question{K: 100, Wait: first})
+		if g.exact() || !w.answerTo(Question{K: 100, Wait: seconds(g.WaitNeededSeconds)}).exact() {
+			t.Errorf("with a wait of %v it is %s, and names %v s", first, g.Status, g.WaitNeededSeconds)
+		}
+	}
+}
+
+func TestListsOfTiesTakeTurnsInTheMemory(t *testing.T) {
+	t.Parallel()
+	w, most := tiedWorld(32, 70_000, 0), 0
+	for i := range 5 {
+		w.put(Question{K: 10, Cold: true, Asker: fmt.Sprint(i), Wait: time.Hour})
+	}
+	for range 100 {
+		w.run(100 * time.Millisecond)
+		lists := 0
+		for _, j := range w.jobs {
+			if j.round != nil && j.round.paged {
+				lists++
+			}
+		}
+		most = max(most, lists)
+	}
+	// Each keeps 140,000 subtotals, which is over half of the memory.
+	if most != 1 {
+		t.Errorf("%d lists were merged at once", most)
+	}
+}
