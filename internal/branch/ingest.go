@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
@@ -28,6 +29,10 @@ const (
 	intakeLimit = maxBody + 16<<20
 	// requestCost is charged for a request's buffers and goroutine.
 	requestCost = 16 << 10
+	// Bodies of over smallBody leave smallRoom of the intake to the others.
+	smallBody, smallRoom = 64 << 10, 2 << 20
+	// stallPatience is how long such a body may stand still while it could be in another's way.
+	stallPatience = 10 * time.Second
 )
 
 const (
@@ -39,6 +44,7 @@ var numberings = map[string]repair.Numbering{"": repair.Unstated, client.NumberR
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	body := &meteredBody{source: r.Body, intake: &n.intake}
+	body.hangUp = func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) } // every real connection has deadlines
 	err := n.ingest(w, r, body)
 	body.release()
 	// Many clients read no reply until they have sent the whole body, and would
@@ -236,18 +242,23 @@ type meteredBody struct {
 	source         io.Reader
 	intake         *atomic.Int64
 	read, reserved int64
+	// hangUp makes a read of the source fail.
+	hangUp func()
 	// err is what the caller must be told, whatever the decoder makes of it.
 	err error
 }
 
 // reserve makes room for a body of the given length.
 func (b *meteredBody) reserve(length int64) error {
-	more := requestCost + length - b.reserved
+	more, limit := requestCost+length-b.reserved, int64(intakeLimit)
+	if length > smallBody {
+		limit -= smallRoom
+	}
 	switch {
 	case length > maxBody:
 		return errTooLarge
 	case more <= 0:
-	case b.intake.Add(more) > intakeLimit:
+	case b.intake.Add(more) > limit:
 		b.intake.Add(-more)
 		return errOverloaded
 	default:
@@ -258,11 +269,36 @@ func (b *meteredBody) reserve(length int64) error {
 
 func (b *meteredBody) release() { b.intake.Add(-b.reserved) }
 
+// readSource hangs up on a sender that stalls while the intake has no room for the largest body.
+func (b *meteredBody) readSource(p []byte) (int, error) {
+	if b.reserved <= requestCost+smallBody {
+		return b.source.Read(p)
+	}
+	done, watched := make(chan struct{}), make(chan struct{})
+	watch := time.AfterFunc(stallPatience, func() {
+		defer close(watched)
+		for b.intake.Load()+requestCost+maxBody <= intakeLimit-smallRoom {
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Second):
+			}
+		}
+		b.hangUp()
+	})
+	n, err := b.source.Read(p)
+	if !watch.Stop() {
+		close(done)
+		<-watched
+	}
+	return n, err
+}
+
 func (b *meteredBody) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	n, err := b.source.Read(p)
+	n, err := b.readSource(p)
 	b.read += int64(n)
 	b.err = b.reserve(b.read)
 	if b.read == int64(n) && n >= 2 && (p[0] == 0) != (p[1] == 0) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -101,7 +102,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 // It hands on each answer as it comes, on any goroutine, since together their holders would take tens of megabytes in a large fleet.
 func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count int64, take func(i int64, found answer.Lookup)) error {
 	first := (n.config.Now().Unix()/seconds - count + 1) * seconds
-	group, ctx := errgroup.WithContext(ctx)
+	var points []pointAsker
 	for i := range count {
 		one := *q
 		one.Selection.Since, one.Selection.Until = first+i*seconds, first+(i+1)*seconds
@@ -110,7 +111,9 @@ func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count in
 			continue
 		}
 		one.Selection.Since = max(one.Selection.Since, n.oldestKept())
-		group.Go(func() error {
+		points = append(points, func(ctx context.Context, waited time.Duration) error {
+			one := one
+			one.Sequel, one.Waited, one.Wait = waited > 0, one.Waited+waited, max(0, one.Wait-waited)
 			found, err := n.lookUp(ctx, &one)
 			if err == nil {
 				take(i, found)
@@ -120,5 +123,42 @@ func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count in
 			return err
 		})
 	}
-	return group.Wait()
+	return explain(askInTurns(ctx, points, q.Wait+turnsPatience))
+}
+
+// A request's later turns start within turnsPatience, beyond its wait. One that gets nowhere is followed by a turnPause.
+const turnsPatience, turnPause = 40 * time.Second, 50 * time.Millisecond
+
+// A pointAsker asks one of a request's questions. Waited is what the earlier turns have taken.
+type pointAsker func(ctx context.Context, waited time.Duration) error
+
+// askInTurns asks all of a request's questions at once. If some are admitted, so is the request: those that found no pin take the
+// pins that the others give back. A busy coordinator may never have enough for all at once.
+func askInTurns(ctx context.Context, points []pointAsker, patience time.Duration) error {
+	began := time.Now()
+	for waited := time.Duration(0); waited < patience; waited = max(1, time.Since(began)) {
+		group, turn := errgroup.WithContext(ctx)
+		for i, ask := range points {
+			group.Go(func() error {
+				err := ask(turn, waited)
+				if errors.Is(err, schedule.ErrBusy) {
+					return nil
+				}
+				points[i] = nil
+				return err
+			})
+		}
+		err, asked := group.Wait(), len(points)
+		points = slices.DeleteFunc(points, func(ask pointAsker) bool { return ask == nil })
+		switch {
+		case err != nil || len(points) == 0:
+			return err
+		case len(points) < asked:
+		case waited == 0:
+			return schedule.ErrBusy
+		default:
+			time.Sleep(turnPause)
+		}
+	}
+	return httpapi.Laterf(http.StatusServiceUnavailable, "other questions left too little room for all the points: ask for fewer, or again in a moment")
 }

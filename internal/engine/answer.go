@@ -33,16 +33,24 @@ func (a *Answer) Snapshots() answer.Snapshots { return a.snapshots }
 // AppendJSON appends what encoding/json would make of the whole client.Answer, but with the snapshots
 // last. There they do not bury the items, and the Go client reads them without reflection too.
 func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
+	bare := *a.Answer
+	bare.Items = []client.Item{}
 	rest, err := json.Marshal(struct {
 		*client.Answer
 		Hidden struct{} `json:"snapshots,omitzero"`
-	}{Answer: a.Answer})
+	}{Answer: &bare})
 	if err != nil {
 		return nil, err
 	}
 	const usualSnapshot = 100
-	b = slices.Grow(b, len(rest)+usualSnapshot*a.Branches)
-	b = append(append(b, rest[:len(rest)-1]...), `,"snapshots":{`...)
+	b = slices.Grow(b, len(rest)+a.itemBytes()+usualSnapshot*a.Branches)
+	const itemsStart = `"items":[`
+	before, after, _ := bytes.Cut(rest, []byte(itemsStart))
+	b, err = appendItems(append(append(b, before...), itemsStart...), a.Items)
+	if err != nil {
+		return nil, err
+	}
+	b = append(append(b, after[:len(after)-1]...), `,"snapshots":{`...)
 	comma, times := "", timeWriter{}
 	for name, s := range a.snapshots {
 		// A branch's name has nothing to escape, and the fleet lets in only times that JSON can hold.
@@ -63,6 +71,24 @@ func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
 		b, comma = append(b, '}'), ","
 	}
 	return append(b, "}}"...), nil
+}
+
+// appendItems encodes one item at a time, since an encoder holds up to three times what it is given.
+// It escapes nothing for HTML, which would make a key of ampersands six times as long.
+func appendItems(b []byte, items []client.Item) ([]byte, error) {
+	out := bytes.NewBuffer(b)
+	encoder := json.NewEncoder(out)
+	encoder.SetEscapeHTML(false)
+	for i := range items {
+		if i > 0 {
+			out.WriteByte(',')
+		}
+		if err := encoder.Encode(&items[i]); err != nil {
+			return nil, err
+		}
+		out.Truncate(out.Len() - len("\n"))
+	}
+	return out.Bytes(), nil
 }
 
 // A timeWriter writes times as time.RFC3339Nano does. Most are of the same minute as the last, which it formats only once.

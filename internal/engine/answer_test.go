@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,4 +101,17 @@ func BenchmarkAnswer(b *testing.B) {
 			ask()
 		}
 	})
+}
+
+func TestAnAnswerTakesLittleMoreMemoryThanItsText(t *testing.T) {
+	for text, each := range map[string]int{"x": 2000, "&": 2000, `"`: 4000} {
+		a, _ := fleetAnswer(1)
+		for range 2000 {
+			a.Items = append(a.Items, client.Item{Key: strings.Repeat(text, 2000)})
+		}
+		body, err := a.AppendJSON(nil)
+		if err != nil || !json.Valid(body) || cap(body) > 3000*each {
+			t.Errorf("keys of %s: %d bytes took %d (%v)", text, len(body), cap(body), err)
+		}
+	}
 }

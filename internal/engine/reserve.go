@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"strings"
 
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/engine/replybudget"
@@ -24,11 +25,14 @@ func (e *Engine) Attend(ctx context.Context, asker string, bytes int, hangUp fun
 
 // Reserve waits until there is room to write an answer that the coordinator has kept.
 func (a *Answer) Reserve(ctx context.Context) error {
-	bytes := snapshotBytes * a.Branches
+	return replybudget.Reserve(ctx, snapshotBytes*a.Branches+a.itemBytes())
+}
+
+func (a *Answer) itemBytes() (bytes int) {
 	for _, it := range a.Items {
-		bytes += rowBytes*(1+len(it.Also)) + jsonBytes(it.Key)
+		bytes += rowBytes*(1+len(it.Also)) + keyBytes(it.Key)
 	}
-	return replybudget.Reserve(ctx, bytes)
+	return bytes
 }
 
 // Reserve waits until there is room for a reply that takes so many bytes.
@@ -51,13 +55,18 @@ func reserveRanking(ctx context.Context, q *schedule.Question, outcome *answer.O
 	for i, row := range outcome.Verdict.Rows() {
 		keeps += len(row.Key)
 		if i < q.K {
-			bytes += rowBytes*(1+q.Also.Len()) + len(row.Key) + jsonBytes(row.Key)
+			bytes += rowBytes*(1+q.Also.Len()) + len(row.Key) + keyBytes(row.Key)
 		}
 	}
 	return replybudget.ReserveKeeping(ctx, bytes, outcome, keeps)
 }
 
-// jsonBytes bounds the length of a key in JSON.
+// keyBytes is the length of a key as appendItems writes it.
+func keyBytes(key string) int {
+	return len(key) + strings.Count(key, `"`) + strings.Count(key, `\`) + 3*(strings.Count(key, "\u2028")+strings.Count(key, "\u2029"))
+}
+
+// jsonBytes bounds the length of any other text in JSON.
 func jsonBytes(key string) int {
 	bytes := len(key)
 	for _, r := range key {

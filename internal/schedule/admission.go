@@ -101,6 +101,10 @@ func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p pr
 // admit reports whether a new job may join the queue. If not, it notes the claim.
 func (s *Scheduler) admit(now time.Time, j *job) bool {
 	key := claimKeyOf(j)
+	if j.questions[0].Sequel {
+		delete(s.claims, key)
+		return s.hasPinFor(j, precedence{})
+	}
 	c := s.claims[key]
 	if c == nil || now.Sub(c.last) > claimLife {
 		// No two claims have one age, or neither would leave room for the other.

@@ -89,6 +89,8 @@ type Question struct {
 	// Admitted means that it has already waited, so it is not refused for what it seems to cost. It still
 	// gets ErrBusy if there is no pin for it, or if its turn has not come by the last time at which it could start.
 	Admitted bool
+	// Sequel means that other questions of the same request have been answered. It then needs only a free pin.
+	Sequel bool
 	// Waited is how long it has waited for etcd or for the coordinator to be ready, which must not put off its end.
 	Waited time.Duration
 	// Hold, if set, keeps it from starting. The caller calls Release once Hold is closed.

@@ -23,3 +23,5 @@
 | [1034](1034-a-client-stayed-with-a-useless-coordinator.md) | A client stayed with a useless coordinator |
 | [1035](1035-odd-input-was-misread.md) | Odd input was misread |
 | [1037](1037-lookups-were-not-counted-and-dropped-a-named-counter.md) | Lookups were not counted, and dropped a named counter |
+| [1012](1012-one-answer-passed-the-memory.md) | One answer took twice the memory |
+| [1013](1013-stalled-uploads.md) | Two stalled uploads kept all updates out |

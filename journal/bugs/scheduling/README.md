@@ -50,3 +50,4 @@
 | [1008](1008-ties-that-were-not-charged.md) | Tied counts took a coordinator to three times its memory |
 | [1009](1009-a-named-wait-was-too-short.md) | A named wait was too short |
 | [1010](1010-a-list-that-could-not-end.md) | A list that could not end filled the links, and emptied the answer |
+| [1011](1011-a-history-needed-all-its-pins-at-once.md) | A history was refused for minutes |
