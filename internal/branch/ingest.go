@@ -57,6 +57,8 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if query.Has("producer") {
 		if err := store.CheckProducer(producer); err != nil {
 			query.Failf("%v", err)
+		} else if _, isReport := repair.Reporter(producer); isReport && number == 1 {
+			query.Failf("a name that ends in .lost- and a number is for the report of a loss: give the producer another name")
 		}
 	}
 	if err := query.Err(); err != nil {

@@ -115,7 +115,7 @@ func (p *Process) suspect(s *State, d Disk, c *Change, shared uint64) {
 		switch last, seq := d.Last(producer); {
 		case anonymous.Is(producer) && seq > s.Backup:
 			c.Doubt = append(c.Doubt, Nameless)
-		case !Replayable(producer):
+		case !mayCall(d, producer):
 		case !heard || number > max(last, call.newest):
 			c.Doubt = append(c.Doubt, producer)
 		case call.needs > number:

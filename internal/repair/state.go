@@ -19,6 +19,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fernway/treetop/internal/anonymous"
@@ -150,7 +151,7 @@ func (s *State) Apply(d Disk, c Change) {
 	case c.Restored:
 		s.restore(d)
 	case c.Accept:
-		s.accept()
+		s.accept(d)
 	case c.Explained:
 		clear(s.Unheard)
 		if !slices.Contains(c.Doubt, Unvouched) { // otherwise the note itself is from the middle of a restore
@@ -203,9 +204,9 @@ func (s *State) restore(d Disk) {
 	s.Unheard[Unvouched] = true
 }
 
-func (s *State) accept() {
+func (s *State) accept(d Disk) {
 	for producer, number := range s.Owed {
-		if Replayable(producer) {
+		if mayCall(d, producer) {
 			s.WrittenOff[producer] = max(s.WrittenOff[producer], number)
 		}
 	}
@@ -272,7 +273,18 @@ const lostInfix = ".lost-"
 // Reporter returns the producer that has reported a loss under this name, if it is such a name.
 func Reporter(name string) (producer string, ok bool) {
 	i := strings.LastIndex(name, lostInfix)
-	return name[:max(i, 0)], i > 0
+	if i <= 0 {
+		return "", false
+	}
+	_, err := strconv.ParseUint(name[i+len(lostInfix):], 10, 64)
+	return name[:i], err == nil
+}
+
+// mayCall is Replayable, but also for a producer that an earlier release took under a report's name.
+// A report has no batches.
+func mayCall(d Disk, name string) bool {
+	last, _ := d.Last(name)
+	return Replayable(name) || last > 0 && !anonymous.Is(name)
 }
 
 // Replayable reports whether a name in Owed or Unheard is that of a producer which may yet call.

@@ -68,3 +68,4 @@
 | [674](674-a-backup-of-a-shipped-branch.md) | A backup's log was misread if a shipper had written to it |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
+| [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
