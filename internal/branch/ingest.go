@@ -120,6 +120,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	batch.Numbered(numbering, marks.isNew)
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
+	ofLog := lines != nil
 	// An old shipper announces itself so before it can be known, which must not stand in the way of its old lines.
 	if lines == nil && number == 1 && batch.Len() == 0 {
 		lines = new(window.Lines)
@@ -139,7 +140,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
-	if err == nil || errors.As(err, new(*store.SkipError)) {
+	if ofLog && (err == nil || errors.As(err, new(*store.SkipError))) {
 		n.shippers.hear(producer)
 	}
 	if n.isNews(producer, number, applied, err) || err == nil && lines != nil && len(lines.Gaps) > 0 && !n.feeds.toldOfGap.Swap(true) {

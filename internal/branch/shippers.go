@@ -2,7 +2,6 @@ package branch
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"time"
 
@@ -35,11 +34,12 @@ func awaitShippers(feeds []client.Feed) *shippers {
 	return s
 }
 
-// hear notes that the store has taken a producer's batch, or its skip. A shipper sends as its feed's name, a dot and a suffix.
+// hear notes that the store has taken a batch of a log, or its skip. Call it for no other batch,
+// since any producer may have a name like a shipper's.
 func (s *shippers) hear(producer string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if name := producer[:max(strings.LastIndex(producer, "."), 0)]; s.awaited[name] {
+	if name, ok := client.ShipperOf(producer); ok && s.awaited[name] {
 		delete(s.awaited, name)
 		if len(s.awaited) == 0 {
 			close(s.called)
