@@ -78,3 +78,5 @@
 | [1005](1005-a-tally-from-before-the-horizon.md) | A large count in a reused slot crashed a branch |
 | [1006](1006-pauses-that-outlasted-a-fault.md) | A branch refused updates for minutes after its disk was mended |
 | [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
+| [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
+| [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
