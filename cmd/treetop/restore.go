@@ -38,14 +38,14 @@ each producer has shown how far it had got, and it has met a coordinator that kn
 					restore = store.Restore
 				}
 				if args[0] == "-" {
-					return restore(vfs.Default, folder.dir, cmd.InOrStdin())
+					return restore(foldersOwn{vfs.Default}, folder.dir, cmd.InOrStdin())
 				}
 				backup, err := os.Open(args[0])
 				if err != nil {
 					return nil, err
 				}
 				defer backup.Close()
-				return restore(vfs.Default, folder.dir, backup)
+				return restore(foldersOwn{vfs.Default}, folder.dir, backup)
 			})
 		},
 	}

@@ -102,6 +102,8 @@ type Node struct {
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
+	// retaining guards retentionFile.
+	retaining sync.Mutex
 	// enforcing guards enforced, which has the rules as of the last enforce.
 	enforcing sync.Mutex
 	enforced  roster.Rules
@@ -157,7 +159,8 @@ func Open(config Config) (_ *Node, err error) {
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
 		AwaitWitnesses: n.awaitWitnessesOfJoins,
 		Lifetime:       cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
-		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour, Retention: config.Retention},
+		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour},
+		Retention:      n.retentionForJoins,
 	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
@@ -169,6 +172,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.keepRetention(false)
 	n.engine, err = engine.New(engine.Config{
 		Fleet: n.fleet, Dir: config.Dir, Shared: n.updateShared(), Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,
 		Memory: config.Memory, LimitMemory: config.LimitMemory, Logger: n.log, Registerer: config.Registry,

@@ -35,6 +35,8 @@ type Desk struct {
 	// Lifetime is that of the certificates that it signs.
 	Lifetime time.Duration
 	Settings Settings
+	// Retention, if set, gives that of the Settings.
+	Retention func() time.Duration
 
 	// granted has a *rate.Sometimes for each serial number and kind of application that has been granted.
 	granted sync.Map
@@ -70,6 +72,9 @@ func (d *Desk) Answer(ctx context.Context, from string, chain []*x509.Certificat
 			grant.Stamp = d.Identity.Seal(stamp)
 		}
 		answer.Grant, answer.Settings = grant, d.Settings
+		if d.Retention != nil {
+			answer.Settings.Retention = d.Retention()
+		}
 		sometimes, _ := d.granted.LoadOrStore(event+serial, &rate.Sometimes{Interval: repeatsWithin})
 		sometimes.(*rate.Sometimes).Do(func() {
 			granted = true

@@ -33,21 +33,19 @@ const lacksRecord = "TREETOP.lacks"
 // ErrPartial says that a backup can be restored, but lacks something that its branch once had.
 var ErrPartial = errors.New("the backup is partial")
 
-// shortfall says what a backup with this manifest lacks, or returns "". It is salvaged if it has fillers.
-func (l *manifest) shortfall(salvaged bool) string {
+// shortfall says what a backup with this manifest lacks, or returns "".
+func (l *manifest) shortfall() string {
 	switch {
 	case l.behind():
 		return "the branch is behind, so it may lack batches that it has acknowledged"
 	case len(l.lostEdges()) > 0:
 		return "the branch has lost the edges of some windows to damage"
-	case salvaged:
-		return "the branch has lost part of a file to damage"
 	}
 	return ""
 }
 
 // Shortfall says what the backup lacks besides what its fields report, or returns "".
-func (a *Archive) Shortfall() string { return a.manifest.shortfall(false) }
+func (a *Archive) Shortfall() string { return a.manifest.shortfall() }
 
 func formatSum(sum hash.Hash32) string { return fmt.Sprintf("crc32c %08x", sum.Sum32()) }
 
@@ -173,8 +171,8 @@ func (a *Archive) Lacks(older *Archive) error {
 	if has.Unheard[repair.Reused] && !had.Unheard[repair.Reused] {
 		return errors.New("the branch has other batches in place of lost ones, " + stillMendable)
 	}
-	for _, seq := range has.lostEdges() {
-		if _, hadBaseline := had.baselineAt(seq); hadBaseline {
+	for _, edge := range has.lostEdges() {
+		if _, hadBaseline := had.baselineAt(edge.Seq); hadBaseline {
 			return errors.New("it has a baseline that the branch has lost to damage")
 		}
 	}

@@ -39,12 +39,16 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 			s.mend()
 		}
 	}()
+	var fillers fillerFinder
 	// The first pass finds damage while the caller can still be told of it.
 	for i := 0; i < len(members) && err == nil; i++ {
-		err = cmp.Or(ctx.Err(), members[i].copyTo(io.Discard))
+		err = cmp.Or(ctx.Err(), members[i].copyTo(&fillers))
 	}
 	if err != nil {
 		return err
+	}
+	if fillers.found {
+		lacks = cmp.Or(lacks, "the branch has lost part of a file to damage")
 	}
 	out, sum := bufio.NewWriterSize(w, 64<<10), crc32.New(castagnoli)
 	archive := tar.NewWriter(out)
@@ -68,12 +72,9 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 
 // shortfall says what a backup would lack now, or returns "".
 func (s *Store) shortfall() string {
-	s.filesMu.RLock()
-	salvaged := len(s.salvageable()) > 0
-	s.filesMu.RUnlock()
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.manifest.shortfall(salvaged)
+	return s.manifest.shortfall()
 }
 
 // A member is one file of a backup. It is held open, so it can still be read if a checkpoint deletes it.

@@ -113,14 +113,7 @@ func (g *group) cut(slots uint32, late int64) {
 func (g *group) retire(horizon uint64) {
 	l := g.manifest
 	hour, days := g.keptDays()
-	// Of the baselines that stand for a multiple of each step, so many are kept.
-	// The one that starts the present hour or day is not one of the 48, or the 35. Nor is that of
-	// the present step one of the 24, and one more serves a question that was under way as the step turned.
-	step := window.Step(hour)
-	scales := []struct{ step, left int64 }{
-		{step, window.StepHours*hour/step + 2}, {hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines},
-	}
-
+	scales := keptScales(hour, days)
 	r, bases := retirement{Horizon: horizon}, map[uint64]bool{}
 	horizons, nextDay := days+1, l.LastBatch.unix/(hoursPerDay*hour)
 	// Ageing may lag by more than the days that are kept, and must still find a next horizon.
@@ -150,4 +143,26 @@ func (g *group) retire(horizon uint64) {
 	if len(r.Drop) > 0 || horizon != l.Horizon {
 		g.addEvent(event{Retire: &r})
 	}
+}
+
+// Of the baselines that stand for a multiple of a keptScale's step, so many are left to keep.
+type keptScale struct{ step, left int64 }
+
+// keptScales says which baselines are kept. The one that starts the present hour or day is not one of the 48, or the 35.
+// Nor is that of the present step one of the 24, and one more serves a question that was under way as the step turned.
+func keptScales(hour, days int64) []keptScale {
+	step := window.Step(hour)
+	return []keptScale{
+		{step, window.StepHours*hour/step + 2}, {hour, hourlyBaselines + 1}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines},
+	}
+}
+
+// keptUntil returns the Unix time at which a busy branch would retire a baseline.
+func (g *group) keptUntil(b baseline) (until int64) {
+	for _, scale := range keptScales(g.keptDays()) {
+		if b.covers(scale.step) {
+			until = b.through().unix + scale.step*scale.left
+		}
+	}
+	return until
 }

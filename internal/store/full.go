@@ -64,8 +64,11 @@ func (s *Store) keys() int { return s.rows.keys + s.editions.now.Load().Keys(s.m
 // storedBytes is the size of the files that grow with the keys.
 func (s *Store) storedBytes() int64 { return s.keyFileBytes.Load() + s.editions.now.Load().Bytes() }
 
-// used is what counts against the limit. The caller may read the rows.
-func (s *Store) used() int { return max(s.keys(), int(s.storedBytes()/keyBytes)) }
+// used is what counts against the limit. A key that has moved counts once, though it still has its slot.
+// The caller may read the rows.
+func (s *Store) used() int {
+	return max(s.keys()-min(s.leaving(), s.rows.keys), int(s.storedBytes()/keyBytes))
+}
 
 // room returns how many bytes the disk has free, or a great many if it does not say.
 func (s *Store) room() int64 {

@@ -99,7 +99,11 @@ func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 			t.Fatalf("block %d: the first backup gave %v", block, err)
 		}
 		wantError(t, s.Backup(t.Context(), &salvaged), nil)
-		wantError(t, CheckBackup(bytes.NewReader(salvaged.Bytes())), nil)
+		if err := CheckBackup(bytes.NewReader(salvaged.Bytes())); lost > 0 {
+			wantError(t, err, ErrPartial)
+		} else {
+			wantError(t, err, nil)
+		}
 		if err := read(salvaged.Bytes()).Lacks(read(sound.Bytes())); (err != nil) != (lost > 0) {
 			t.Errorf("block %d: in place of a sound backup: %v", block, err)
 		}

@@ -29,8 +29,8 @@ type manifest struct {
 
 	// Baselines are in order of Seq.
 	Baselines []baseline `json:"baselines,omitempty"`
-	// Damaged has the Seq of each baseline that was dropped for damage. It is replaced and never changed.
-	Damaged []uint64 `json:"damaged,omitempty"`
+	// Damaged has the baselines that were dropped for damage. It is replaced and never changed.
+	Damaged []lostEdge `json:"lost_edges,omitempty"`
 	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
 	// that have not changed since then may have been forgotten.
 	Horizon uint64 `json:"horizon,omitempty"`
@@ -99,8 +99,8 @@ type event struct {
 	Naming   *naming      `json:"naming,omitempty"`
 	Bookmark *bookmark    `json:"bookmark,omitempty"`
 
-	// ForDamage is the reason for Retire.
-	ForDamage bool `json:"for_damage,omitempty"`
+	// Damaged has those of Retire's baselines that are dropped for damage.
+	Damaged []lostEdge `json:"lost_edges,omitempty"`
 
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
@@ -176,8 +176,8 @@ func (l *manifest) addEvent(e *event) {
 	if e.Run != 0 {
 		l.startRun(e.Run)
 	}
-	if e.ForDamage && e.Retire != nil {
-		l.Damaged = slices.Concat(l.lostEdges(), e.Retire.Drop)
+	if e.Damaged != nil {
+		l.Damaged = slices.Concat(l.lostEdges(), e.Damaged)
 	}
 	if e.Baseline != nil {
 		l.Baselines = append(l.Baselines, *e.Baseline)

@@ -340,6 +340,9 @@ func TestABackupSavesWhatIsLeftOfATail(t *testing.T) {
 			if lacks := mustReadArchive(backup).Lacks(sound); report.LacksCounts != (lacks != nil) || report.LacksCounts && strings.HasPrefix(name, deadKind) {
 				t.Fatalf("%s harmed at %d: %+v; beside a sound backup: %v", name, offset, report, lacks)
 			}
+			if err := CheckBackup(bytes.NewReader(backup)); (report.LacksCounts || report.LacksBaseline) && err == nil {
+				t.Fatalf("%s harmed at %d: %+v, but a stream of it gives %v", name, offset, report, err)
+			}
 			restored := mustOpen(t, testOptions(fs, c))
 			for _, sel := range []item.Selection{{}, {Counter: 1, Depth: 2}, {Since: at(1), Until: at(2), Filter: item.Filter{Contains: "1"}}} {
 				if err := m.check(rng, restored.Pin(), sel); err != nil && (!report.LacksCounts || restored.Health().Damage == nil) {
@@ -387,6 +390,18 @@ func TestTheKeysOfAnOlderFolderMove(t *testing.T) {
 		}
 		if got, want := read(1), read(0); !slices.Equal(got, want) || len(want) == 0 {
 			t.Errorf("%s has %d values with a tail and %d without, or they differ", entry.Name(), len(got), len(want))
+		}
+	}
+}
+
+func TestAKeyThatIsMovingCountsOnceAgainstTheLimit(t *testing.T) {
+	s := mustOpen(t, smallMemory(vfs.NewMem(), newClock(), 40))
+	for sent := 1; sent <= 400; sent++ {
+		mustSend(t, s, "", 0, one(fmt.Sprint("/", sent), 1))
+		for range 200 {
+			if used := s.Health().Used; used > sent {
+				t.Fatalf("%d keys count as %d", sent, used)
+			}
 		}
 	}
 }

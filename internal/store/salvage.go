@@ -97,6 +97,11 @@ func (p *patch) isBad(block int) bool {
 	return found
 }
 
+// A fillerFinder discards the members that are copied to it, and is told of any filler in them.
+type fillerFinder struct{ found bool }
+
+func (*fillerFinder) Write(p []byte) (int, error) { return len(p), nil }
+
 // member returns a file as a backup has it. Its header, index and trailer are made anew.
 func (p *patch) member(file *blockFile, closer io.Closer) member {
 	var index []byte
@@ -126,6 +131,9 @@ func (p *patch) member(file *blockFile, closer io.Closer) member {
 			}
 			if err != nil && p.isBad(block) {
 				b, err = bytes.Repeat([]byte{fillerByte}, file.length(block)), nil
+				if finder, ok := w.(*fillerFinder); ok {
+					finder.found = true
+				}
 			}
 			write(b)
 		}

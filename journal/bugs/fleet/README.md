@@ -97,3 +97,4 @@
 | [596](596-accept-roster-gave-up.md) | `accept-roster` gave up during the wait for witnesses |
 | [964](964-a-roster-file-went-back.md) | A roster file that had gone back was applied |
 | [965](965-a-far-coordinator-starved.md) | A coordinator far from etcd lost every race |
+| [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
