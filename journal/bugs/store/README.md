@@ -80,3 +80,6 @@
 | [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
 | [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
 | [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
+| [1038](1038-a-backup-with-fillers-passed-for-whole-and-a-sound-one-failed-for-ever.md) | A backup with fillers passed for whole, and a sound one failed for ever |
+| [1039](1039-a-branch-below-its-limit-was-full-during-a-move.md) | A branch below its limit was full during a move |
+| [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
