@@ -102,6 +102,12 @@ type fillerFinder struct{ found bool }
 
 func (*fillerFinder) Write(p []byte) (int, error) { return len(p), nil }
 
+func noteFiller(w io.Writer) {
+	if finder, ok := w.(*fillerFinder); ok {
+		finder.found = true
+	}
+}
+
 // member returns a file as a backup has it. Its header, index and trailer are made anew.
 func (p *patch) member(file *blockFile, closer io.Closer) member {
 	var index []byte
@@ -131,9 +137,7 @@ func (p *patch) member(file *blockFile, closer io.Closer) member {
 			}
 			if err != nil && p.isBad(block) {
 				b, err = bytes.Repeat([]byte{fillerByte}, file.length(block)), nil
-				if finder, ok := w.(*fillerFinder); ok {
-					finder.found = true
-				}
+				noteFiller(w)
 			}
 			write(b)
 		}
@@ -148,6 +152,11 @@ func (p *patch) member(file *blockFile, closer io.Closer) member {
 // the name of its base, that is a file of no blocks. The caller holds filesMu.
 func (s *Store) salvageBaseline(name string) (member, error) {
 	nothing := (&patch{}).member(&blockFile{name: name, format: formatVersion, offsets: []int64{headerBytes}}, io.NopCloser(nil))
+	copyEmpty := nothing.copyTo
+	nothing.copyTo = func(w io.Writer) error {
+		noteFiller(w)
+		return copyEmpty(w)
+	}
 	file, err := s.folder.openBlocks(name)
 	if isUnreadable(err) {
 		return nothing, nil
