@@ -44,6 +44,9 @@ type shop struct {
 
 const logger, branch = "treetop-varnishncsa", "treetop-branch"
 
+// filmBytes is the size of /film, which is more than any socket's buffers hold.
+const filmBytes = 40_000_000
+
 type process struct {
 	pid   int
 	ended chan struct{}
@@ -67,8 +70,13 @@ func newShop(t *testing.T, cache string) *shop {
 	s.must(errors.Join(err, os.Chmod(root, 0o755)))
 	s.root, s.spool = root, root+"/var/spool/treetop/"+cache+".spool"
 	s.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
-	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "max-age=600")
+		if r.URL.Path == "/film" {
+			w.Header().Set("Content-Length", fmt.Sprint(filmBytes))
+			_, _ = w.Write(make([]byte, filmBytes))
+			return
+		}
 		fmt.Fprint(w, "an object")
 	}))
 	s.origin = origin.Listener.Addr().String()

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -57,15 +58,8 @@ func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 
 func TestAnAbandonedDownloadSavesOnlyWhatVarnishSent(t *testing.T) {
 	t.Parallel()
-	const size, taken = 40_000_000, 100_000
-	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Length", fmt.Sprint(size))
-		_, _ = w.Write(make([]byte, size))
-	}))
-	defer origin.Close()
+	const size, taken = filmBytes, 100_000
 	s := newShop(t, "varnish")
-	s.origin = origin.Listener.Addr().String()
-	s.writeDebiansSettings()
 	s.open()
 	for _, n := range []int64{size, taken} {
 		conn, err := net.Dial("tcp", s.address())
@@ -179,4 +173,49 @@ func TestSettingsThatStopNamingTheSpoolAreAGap(t *testing.T) {
 	s.start("squid")
 	s.serve("lost", 100)
 	eventually(t, func() error { return s.compare(before, client.Incomplete) })
+}
+
+func TestARestartOfAFollowedVarnishncsaIsAGap(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	s.kill("varnishncsa")
+	s.serve("lost", 100)
+	s.must(os.Remove(s.root + "/run/varnishncsa.pid"))
+	s.start("varnishncsa")
+	s.awaitOwnLogger()
+	time.Sleep(time.Second) // it goes to the ring's end just after it has mapped that
+	s.expectGap()
+}
+
+func TestAMoveThatCannotFindItsPlaceInVarnishsLogIsAGap(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	s.kill("varnishncsa")
+	time.Sleep(time.Second) // a run's start is known to the second
+	s.start("varnish")
+	s.serve("lost", 100)
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"move"`) {
+		t.Errorf("the spool's header is %s", strings.TrimSpace(header))
+	}
+	s.expectGap()
+}
+
+func TestAMissUnderWayAtAMoveCountsItsBytesOnce(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	download, err := http.Get("http://" + s.address() + "/film")
+	s.must(err)
+	time.Sleep(time.Second) // its fetch ends
+	s.expectCounted(s.serve("between", 100))
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	_, err = io.Copy(io.Discard, download.Body)
+	s.must(errors.Join(err, download.Body.Close()))
+	eventually(t, func() error {
+		answer, err := s.hq.Top(t.Context(), client.Question{By: "bytes_missed", K: 1})
+		if err == nil && (answer.Status != client.Exact || answer.Items[0].Lower != filmBytes) {
+			err = fmt.Errorf("the answer is %s, with %+v", answer.Status, answer.Items)
+		}
+		return err
+	})
 }

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"os"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/spool"
@@ -20,6 +21,11 @@ const (
 	daemonAdvice  = ": run 'treetop spool setup squid', or give the log stdio: in place of daemon:"
 	daemonChanged = "Squid was reloaded, stopped or started, which drops the last lines of its log" + daemonAdvice
 	daemonHidden  = "the shipper cannot see Squid's log daemon, which drops lines at each reload" + daemonAdvice
+	daemonBehind  = "Squid has dropped lines, since its log daemon was too slow" + daemonAdvice
+	loggerChanged = "varnishncsa has stopped or restarted, and skips what was served meanwhile: run 'treetop spool setup varnish'"
+
+	// dropWarnedEvery is how long Squid may go on dropping lines after it has warned of that.
+	dropWarnedEvery = 32 * time.Second
 )
 
 // A daemonCheck is what the last check of a log's daemons found.
@@ -61,10 +67,18 @@ func (f *follower) readChecked(find LogDaemons) (chunk, error) {
 	}
 	switch {
 	case f.Daemons == nil: // nothing is known of the time before
+	case *f.Daemons == "" && strings.HasPrefix(daemons, spool.VarnishLoggers): // earlier releases did not look for it
+	case *f.Daemons != daemons && strings.HasPrefix(*f.Daemons, spool.VarnishLoggers):
+		c.gaps = append(c.gaps, gap{since, loggerChanged})
 	case *f.Daemons != daemons:
 		c.gaps = append(c.gaps, gap{since, daemonChanged})
 	case daemons == "" && expected && now.live.Size > 0 && now.live != f.checked.live:
 		c.gaps = append(c.gaps, gap{since, daemonHidden})
+	}
+	if f.lastDrop != nil && daemons != "" && !since.IsZero() {
+		if at := f.lastDrop(f.path); at.Add(dropWarnedEvery).After(since) && at.Add(dropWarnedEvery).After(f.checked.at) && at.Before(now.at) {
+			c.gaps = append(c.gaps, gap{at, daemonBehind})
+		}
 	}
 	f.Daemons, f.checked = &daemons, now
 	return c, err

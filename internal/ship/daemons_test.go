@@ -1,6 +1,9 @@
 package ship
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // withDaemon makes the log one that Squid's settings give a daemon, and returns what the shipper sees of that.
 func (w *world) withDaemon(seen string) *string {
@@ -33,4 +36,17 @@ func TestALogThatGrowsUnderAHiddenDaemonIsAGap(t *testing.T) {
 	w.kill()
 	w.serve("/a", 5)
 	w.expectGap("cannot see Squid's log daemon")
+}
+
+func TestAWarningOfDroppedLinesIsAGap(t *testing.T) {
+	w := newWorld(t)
+	w.withDaemon("first")
+	warned := time.Now().Add(-time.Hour)
+	w.config.LastDrop = func(string) time.Time { return warned }
+	for range 2 {
+		w.serve("/a", 3)
+		w.expectExact()
+	}
+	warned = time.Now().Add(-time.Second)
+	w.expectGap("Squid has dropped lines")
 }

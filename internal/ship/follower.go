@@ -45,6 +45,7 @@ type follower struct {
 	looked, reported time.Time
 	searched         time.Time
 	checked          daemonCheck
+	lastDrop         func(log string) time.Time
 	// absent means that the last look found no file under the live name.
 	absent bool
 	// told has what the branch last said, if it has been reached.
@@ -146,7 +147,7 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 		return nil, err
 	}
 	scout.Excerpts = true
-	f := &follower{followed: at, path: path, scout: scout, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
+	f := &follower{followed: at, path: path, scout: scout, lastDrop: config.LastDrop, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
 	boot := uptime.Now().Boot
 	if f.Boot != "" && f.Boot != boot {
 		f.report("the machine went down under the shipper, which may have taken the log's last lines")

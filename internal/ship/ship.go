@@ -49,6 +49,8 @@ type Config struct {
 	ApartFrom []string
 	// LogDaemons may be nil, if no log is Squid's.
 	LogDaemons LogDaemons
+	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
+	LastDrop func(log string) time.Time
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64

@@ -16,6 +16,8 @@ type Note struct {
 	Boot   string `json:"boot,omitzero"`
 	// Place is how much of Source is in the spool.
 	Place int64 `json:"place,omitzero"`
+	// Cut is when the last request ended that a move left to the old log, in Unix milliseconds, rounded up.
+	Cut int64 `json:"cut,omitzero"`
 	// Ended says that Source has ended, and that nothing more is to be taken from it.
 	Ended bool `json:"ended,omitzero"`
 	// Absent says that the cache may since have run with no Logger.
@@ -128,3 +130,6 @@ func (l *Logger) locked(work func() error) error {
 }
 
 func (f *file) loggerIsAbsent() bool { return f.header.Logger != nil && !isLocked(f.fd, loggerLock) }
+
+// VarnishLoggers starts the text that identifies the varnishncsa processes of a followed log.
+const VarnishLoggers = "varnishncsa "

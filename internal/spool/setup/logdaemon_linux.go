@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -46,6 +47,20 @@ func logDaemons(log string) (pids []int) {
 	}
 	return pids
 }
+
+// varnishLoggers returns the varnishncsa processes that write a log.
+func varnishLoggers(log string) (pids []int) {
+	for _, process := range processesOf("varnishncsa") {
+		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
+		if named := loggersFile.FindSubmatch(command); named != nil && resolved(string(named[1])) == resolved(log) {
+			pid, _ := strconv.Atoi(filepath.Base(process))
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+var loggersFile = regexp.MustCompile(`\x00-[abcD]*w\x00?([^\x00]+)`)
 
 // identify returns a text that no other processes share: each one's id, start and boot.
 func identify(pids []int) string {

@@ -8,3 +8,5 @@ func sparingLogDaemons(context.Context, []int, func() error) error { return errC
 
 func logDaemons(string) []int { return nil }
 func identify([]int) string   { return "" }
+
+func varnishLoggers(string) []int { return nil }

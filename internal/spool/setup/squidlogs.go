@@ -13,8 +13,11 @@ import (
 const SquidSettings = "/etc/squid/squid.conf"
 
 // LogDaemons identifies the daemons through which Squid writes a log, and says whether its settings
-// give the log one.
+// give the log one. A varnishncsa is such a daemon too.
 func (m Machine) LogDaemons(log string) (daemons string, expected bool) {
+	if loggers := (varnishd{m}).loggersOf(log); loggers != "" {
+		return loggers, false
+	}
 	lines, err := parseSquid(m.Root+SquidSettings, 0)
 	var logs []string
 	for _, l := range lines {

@@ -147,9 +147,20 @@ func (v varnishd) reload(ctx context.Context) error {
 
 func (varnishd) hasOpened() (bool, error) { return true, nil }
 
+// loggersOf identifies the processes that write one of Varnish's own logs. While Varnish serves with
+// none, the text keeps changing, since each change is a gap.
+func (v varnishd) loggersOf(log string) string {
+	if loggers := identify(varnishLoggers(log)); loggers != "" {
+		return spool.VarnishLoggers + loggers
+	} else if log == v.Root+"/var/log/varnish/varnishncsa.log" && len(processesOf("varnishd")) > 0 && len(processesOf("varnishncsa")) == 0 {
+		return fmt.Sprint(spool.VarnishLoggers, "absent ", time.Now().Unix()/10)
+	}
+	return ""
+}
+
 // beforeCut notes where the logger starts if the renamed file ends with no later request.
-func (v varnishd) beforeCut(string) error {
-	err := varnish.StartNow(v.logger())
+func (v varnishd) beforeCut(log string) error {
+	err := errors.Join(varnish.StartNow(v.logger()), write(v.spool("varnish")+spool.SparedSuffix, v.loggersOf(log)))
 	time.Sleep(time.Second) // the old varnishncsa reads up to that place within 10 ms
 	return err
 }

@@ -18,6 +18,8 @@ const (
 	ownLog = "treetop_"
 	// halfPing is half of the time for which a ping's whole second stays the latest, by default.
 	halfPing = 2
+	// sentBody is the field of a ReqAcct record that has the size of the reply's body.
+	sentBody = 4
 )
 
 // An attempt is what a transaction hands on when VCL restarts or retries it.
@@ -94,11 +96,10 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 // deduct takes the bytes that were never sent from the body in a ReqAcct record. Over HTTP/1,
 // Varnish accounts for what it queued for the socket, which for a hit is the whole object.
 func deduct(accounts string, unsent uint64) string {
-	const body = 4
 	fields := strings.Fields(accounts)
-	if len(fields) > body {
-		queued, _ := strconv.ParseUint(fields[body], 10, 64) // Varnish writes a number
-		fields[body] = strconv.FormatUint(queued-min(queued, unsent), 10)
+	if len(fields) > sentBody {
+		queued, _ := strconv.ParseUint(fields[sentBody], 10, 64) // Varnish writes a number
+		fields[sentBody] = strconv.FormatUint(queued-min(queued, unsent), 10)
 	}
 	return strings.Join(fields, " ")
 }

@@ -16,6 +16,8 @@ type cursor struct {
 	place int64
 	// Those that ended before the place from are passed over.
 	from int64
+	// cut is the Note's, in microseconds.
+	cut int64
 	memory
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
 	lost   bool
@@ -28,6 +30,8 @@ type memory struct {
 	Open map[uint64][]byte
 	// Attempts has what was handed on to those that have not ended.
 	Attempts map[uint64]attempt
+	// Counted has the fetches around a cut whose bytes have been counted.
+	Counted map[uint64]bool
 	// Pinged is the Unix time of the last ping.
 	Pinged int64
 }
@@ -41,7 +45,7 @@ type savedMemory struct {
 
 // newCursor starts at the oldest place, since a transaction may have begun long before from.
 func newCursor(r *ring, from int64) *cursor {
-	c := &cursor{ring: r, from: from, memory: memory{Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}}}
+	c := &cursor{ring: r, from: from, memory: memory{Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{}}}
 	c.restart()
 	return c
 }
@@ -64,6 +68,7 @@ func (c *cursor) recall(path string) {
 	var saved savedMemory
 	if gob.NewDecoder(bytes.NewReader(text)).Decode(&saved) == nil && saved.Source == c.ring.name && c.place <= saved.Place && saved.Place <= c.from {
 		c.place, c.Pinged = saved.Place, saved.Memory.Pinged
+		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Open, saved.Memory.Open)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
 	}
@@ -107,8 +112,14 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 		delete(c.Open, id)
 		if records == nil {
 			c.lost = c.lost || after > c.from
-		} else if amended := c.amend(id, records); after > c.from {
-			return id, amended, nil
+			continue
+		}
+		records = c.amend(id, records)
+		if c.cut != 0 {
+			records = c.acrossCut(id, records)
+		}
+		if after > c.from {
+			return id, records, nil
 		}
 	}
 }

@@ -18,7 +18,7 @@ type dialect struct {
 	// These are the tags of a transaction's first and last record.
 	tagBegin, tagEnd uint32
 	// These are the tags of the records that amend reads.
-	tagDebug, tagAccounts, tagLink, tagLog, tagTime uint32
+	tagDebug, tagAccounts, tagLink, tagLog, tagTime, tagPiped uint32
 }
 
 // dialects has one for each marker that a ring may start with.
@@ -39,7 +39,7 @@ func (d *dialect) learnTags() error {
 	}
 	for name, tag := range map[string]*uint32{
 		"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts,
-		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime,
+		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime, "PipeAcct": &d.tagPiped,
 	} {
 		cmd := exec.Command("varnishlog", "-r", "-", "-g", "raw", "-i", name)
 		cmd.Stdin = bytes.NewReader(file)

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -152,27 +153,35 @@ func (c *copier) loadNote() error {
 	return c.moveAfter(0)
 }
 
-// moveAfter saves the place after a transaction, if the ring has it. Id 0 stands for the newest.
+// moveAfter saves the place after a transaction. Id 0 stands for the newest. If the ring lacks it,
+// the place stays, and any request before that place is a loss.
 func (c *copier) moveAfter(id uint64) error {
 	if err := c.findRing(); err != nil {
 		return err
 	}
-	note, found := spool.Note{Ended: true}, false
+	note, found, skips := spool.Note{Ended: true}, false, false
 	if c.ring != nil {
-		scan := newCursor(c.ring, 0)
+		scan, cut := newCursor(c.ring, 0), int64(0)
 		for more := true; more && !found; {
 			got, records, err := scan.next()
 			if err != nil {
 				return err
 			}
 			more, found = records != nil, got == id
+			if id != 0 {
+				cut = max(cut, c.ring.micros(records, "Resp"))
+				skips = skips || cut != 0 && scan.place <= c.note.Place
+			}
 		}
-		note = spool.Note{Source: c.ring.name, Place: scan.place}
+		note = spool.Note{Source: c.ring.name, Place: scan.place, Cut: (cut + 999) / 1000}
 	}
-	if id != 0 && !found {
-		return nil
+	switch {
+	case id == 0 || found:
+		return c.save(note)
+	case skips:
+		return c.out.Lost(spool.MoveUnproven)
 	}
-	return c.save(note)
+	return nil
 }
 
 func (c *copier) findRing() (err error) {
@@ -239,7 +248,7 @@ func (c *copier) attach() error {
 				return err
 			}
 		}
-		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Ended: true}, now
+		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Cut: next.Cut, Ended: true}, now
 		if c.ring != nil {
 			next = spool.Note{Source: c.ring.name}
 		}
@@ -252,6 +261,7 @@ func (c *copier) attach() error {
 	}
 	if c.ring != nil {
 		c.cursor = newCursor(c.ring, next.Place)
+		c.cursor.cut = next.Cut * 1000
 		c.cursor.recall(c.memoryFile())
 	}
 	return nil
@@ -276,7 +286,7 @@ func (c *copier) dropLeftRing() error {
 			return err
 		}
 	}
-	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before)})
+	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before), Cut: c.note.Cut})
 }
 
 func (c *copier) lose(cause spool.Cause) error {
@@ -336,15 +346,14 @@ func StartNow(config Config) error {
 	return offline(config, func(c *copier) error { return c.moveAfter(0) })
 }
 
-// StartAfter has it start after a request that another logger wrote at a given time. It changes
-// nothing if that request is older than all that Varnish's log has.
+// StartAfter has it start after a request that another logger wrote at a given time.
 func StartAfter(config Config, id uint64, written time.Time) error {
 	return offline(config, func(c *copier) error {
-		if err := c.findRing(); err != nil || c.ring == nil {
+		if err := errors.Join(c.loadNote(), c.findRing()); err != nil || c.ring == nil {
 			return err
 		}
-		if began, _ := c.ring.worker(); written.Before(began) { // each run uses the same ids
-			return nil
+		if began, _ := c.ring.worker(); written.Before(began) {
+			id = math.MaxUint64 // each run uses the same ids, so this run's must not be found
 		}
 		return c.moveAfter(id)
 	})

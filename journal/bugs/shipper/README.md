@@ -95,3 +95,5 @@
 | [944](944-times-were-passed-over-in-silence.md) | Times were passed over in silence |
 | [945](945-a-first-run-counted-a-short-copy-twice.md) | A first run counted a short copy twice |
 | [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool |
+| [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
+| [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
