@@ -24,14 +24,16 @@ func (q *Query) standIn(b int) (best *report.Report) {
 			best = r
 		}
 	}
-	if !allowed {
-		best = nil
+	forgotten := m.Forgotten
+	if !allowed && best != nil {
+		// It may be the newer of the two, so nothing before it will do either.
+		best, forgotten = nil, m.Record.Later(forgotten, best.Snapshot)
 	}
 	if m.Record == nil {
 		return best
 	}
 	bounds := boundsOf(append(reports, m.Moved))
-	known := outline.Known{Reports: bounds[:2], Listing: bounds[2], Moved: bounds[3], Forgotten: m.Forgotten}
+	known := outline.Known{Reports: bounds[:2], Listing: bounds[2], Moved: bounds[3], Forgotten: forgotten}
 	if l := q.Catalogue.listing(m.Number); l != nil && q.Selection.Depth != 0 {
 		known.Listing = l.Groups(q.Selection, q.Secret)
 	}

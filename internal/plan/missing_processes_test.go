@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/outline"
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
@@ -27,5 +28,22 @@ func TestAMiddleProcessesReportStandsInWhereAnOlderOneMay(t *testing.T) {
 				t.Errorf("with batch %d forgotten, it is bounded by %+v", forgotten, got)
 			}
 		}
+	}
+}
+
+func TestNoBoundIsComposedBeforeAReportThatWasRefused(t *testing.T) {
+	record := &outline.Record{Roofs: []item.Roof{{Open: true}}}
+	record.Head = proof.Source{Branch: "a", Snapshot: proof.Snapshot{Epoch: 3, Seq: 30}}
+	record.Earlier = map[uint64]uint64{1: 10, 2: 20}
+	of := func(epoch uint64) *report.Report {
+		source := proof.Source{Branch: "a", Snapshot: proof.Snapshot{Epoch: epoch, Seq: 10 * epoch}, Asked: time.Unix(int64(epoch), 0)}
+		return &report.Report{Bounds: proof.Bounds{Source: source, Names: proof.NoNames}}
+	}
+	q := NewQuery(Fleet{}, 1, []Branch{{Name: "a", Absent: true, Record: record, Forgotten: outline.Point{Epoch: 1, Seq: 10}}}, Options{Start: time.Unix(1000, 0)})
+	m := &q.members[0]
+	m.Moved, m.Last = of(1), of(2)
+	m.Moved.Bits, m.Last.Bits = q.bits(), q.bits()
+	if got := q.standIn(0); got == nil || got.Snapshot.Seq < 20 {
+		t.Errorf("a branch that was counted at batch 20 is bounded by %+v", got)
 	}
 }

@@ -51,3 +51,4 @@
 | [1009](1009-a-named-wait-was-too-short.md) | A named wait was too short |
 | [1010](1010-a-list-that-could-not-end.md) | A list that could not end filled the links, and emptied the answer |
 | [1011](1011-a-history-needed-all-its-pins-at-once.md) | A history was refused for minutes |
+| [1042](1042-restarts-brought-back-an-old-bound.md) | Restarts brought back an old bound |
