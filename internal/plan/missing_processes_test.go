@@ -33,8 +33,8 @@ func TestAMiddleProcessesReportStandsInWhereAnOlderOneMay(t *testing.T) {
 
 func TestNoBoundIsComposedBeforeAReportThatWasRefused(t *testing.T) {
 	record := &outline.Record{Roofs: []item.Roof{{Open: true}}}
-	record.Head = proof.Source{Branch: "a", Snapshot: proof.Snapshot{Epoch: 3, Seq: 30}}
-	record.Earlier = map[uint64]uint64{1: 10, 2: 20}
+	record.Head = proof.Source{Branch: "a", Asked: time.Unix(3, 0), Snapshot: proof.Snapshot{Epoch: 3, Seq: 30}}
+	record.Earlier, record.Edges = map[uint64]uint64{1: 10, 2: 20}, item.Edges{{Time: item.NoWindow}}
 	of := func(epoch uint64) *report.Report {
 		source := proof.Source{Branch: "a", Snapshot: proof.Snapshot{Epoch: epoch, Seq: 10 * epoch}, Asked: time.Unix(int64(epoch), 0)}
 		return &report.Report{Bounds: proof.Bounds{Source: source, Names: proof.NoNames}}
