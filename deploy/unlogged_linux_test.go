@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestABlockThatComesToBypassTheSpoolIsAGap(t *testing.T) {
@@ -218,4 +220,29 @@ func TestAMissUnderWayAtAMoveCountsItsBytesOnce(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted(t *testing.T) {
+	if knownbug.Open(t, 946, "Squid has died") {
+		return
+	}
+	s := newShop(t, "squid")
+	s.open()
+	s.serve("before", 1)
+	s.stop("treetop-spool@squid")
+	s.stop(s.shipper)
+	s.must(errors.Join(os.Remove(s.spool), os.Chmod(filepath.Dir(s.spool), 0o555)))
+	defer func() { _ = s.shell("chmod 777 var/spool/treetop; rm -f /dev/shm/" + filepath.Base(s.root) + "-*") }()
+	s.signal("squid", syscall.SIGUSR1)
+	visitor := http.Client{Timeout: time.Second}
+	for range 30 {
+		if reply, err := visitor.Get("http://" + s.address()); err == nil {
+			reply.Body.Close()
+		}
+		select {
+		case <-s.running["squid"].ended:
+			t.Fatal("Squid has died")
+		case <-time.After(time.Second):
+		}
+	}
 }

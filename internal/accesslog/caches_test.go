@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 const object, page = cachetest.ObjectBytes, cachetest.PageBytes
@@ -452,4 +453,19 @@ func TestSquidsOwnSettingCutsNoQueryOfTheSpool(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog(t *testing.T) {
+	if knownbug.Open(t, 949, "nobody asked for") {
+		return
+	}
+	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_fetch { set bereq.http.host = "origin"; }`)
+	log := cache.Dir + "/stock.log"
+	cache.Varnishncsa("-w", log)
+	for !strings.Contains(string(cache.Log(log)), "b.bin") {
+		_, _, _ = cache.Send(cache.Request(http.MethodGet, "shop.example/img", "/b.bin"))
+	}
+	if got := countAll(t, Rules{}, string(cache.Log(log))); got.unreadable == 0 && got.requests()["shop.example/img/b.bin"] > 0 {
+		t.Error("nobody asked for /img/b.bin, and it counts")
+	}
 }

@@ -11,5 +11,3 @@
 **Test.** `accesslog.TestNoHostOrRequestIsGuessed` and `TestAHostsPlaceThatIsEmptyWasAHeaders`.
 
 **Cost, and what is left.** With bug 944, a combined or JSON line takes about 2.0 µs for 1.7 (`BenchmarkRecords`, one run each on a busy machine).
-
-**Still open:** `varnish-host-joins-path`. In `varnishncsa`'s own format an odd `Host` leaves the very bytes of another request (`TestAHostHeaderChoosesNoOtherKeyAtVarnish`). Only refusing or marking every such log would tell, and that would take exact answers from each honest one. The spool keeps them apart.

@@ -10,4 +10,4 @@
 
 **Test.** `main.TestAKeeperCanExitOnceItsSpoolIsGone`.
 
-**Cost, and what is left.** A rotation by hand within 15 s of the deletion still kills Squid, and so does any without the package's unit, as in that case's script.
+**Cost, and what is left.** A rotation by hand within 15 s of the deletion still kills Squid, and so does any without the package's unit, as in that case's script. `deploy.TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted` is expected to fail.

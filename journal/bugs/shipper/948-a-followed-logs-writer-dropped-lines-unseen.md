@@ -10,4 +10,4 @@
 
 **Test.** `deploy.TestARestartOfAFollowedVarnishncsaIsAGap`, `ship.TestAWarningOfDroppedLinesIsAGap` and `setup.TestAWarningOfSquidsIsFoundAcrossARotation`.
 
-**Cost, and what is left.** A reboot is now a gap for a followed Varnish, as for Squid. Still unseen: a `varnishncsa` that is overrun, or slow to find a restarted Varnish, and drops at a Squid whose `cache.log` cannot be read. The spool has none of these.
+**Cost, and what is left.** A reboot is now a gap for a followed Varnish, as for Squid. The gap stays even if a move then recovers those requests from the ring. Still unseen: a `varnishncsa` that is overrun, or slow to find a restarted Varnish, and drops at a Squid whose `cache.log` cannot be read. The spool has none of these.

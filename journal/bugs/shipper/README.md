@@ -94,6 +94,7 @@
 | [943](943-the-parser-guessed-hosts-and-requests.md) | The parser guessed hosts and requests |
 | [944](944-times-were-passed-over-in-silence.md) | Times were passed over in silence |
 | [945](945-a-first-run-counted-a-short-copy-twice.md) | A first run counted a short copy twice |
-| [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool |
+| [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool (open) |
 | [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
+| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log-open.md) | An odd Host joins the path in Varnish's own log (open) |
