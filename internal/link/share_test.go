@@ -255,7 +255,7 @@ func checkRates(t *testing.T, c *Conn, upKbps, downKbps int) {
 func TestWrongNominalRatesAreLearnedWithoutACall(t *testing.T) {
 	t.Parallel()
 	// The roster's rate is never exceeded, and the way down is taken to be no faster than the way up.
-	for _, test := range []struct{ nominal, up, down, want int }{{128, 128, 128, 128}, {2000, 128, 128, 128}, {32, 2000, 2000, 128}, {512, 256, 1024, 256}, {2000, 1300, 3000, 1300}} {
+	for _, test := range []struct{ nominal, up, down, want int }{{128, 128, 128, 128}, {2000, 128, 128, 128}, {32, 2000, 2000, 32}, {512, 256, 1024, 256}, {2000, 1300, 3000, 1300}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			simulate(t, slowest, func(t *testing.T, bed *testbed) {
 				bed.up.set(shape{kbps: test.up, delay: 300 * time.Millisecond})

@@ -77,7 +77,8 @@ func (s Spec) link(i int) (shape netmodel.Shape, nominalKbps int, err error) {
 	}
 	nominal := float64(cmp.Or(shape.Kbps, unlimitedKbps))
 	if random.Float64() < wrongRates {
-		nominal *= math.Pow(logUniform(random, leastFactor, mostFactor), float64(1-2*random.IntN(2)))
+		// A rate below the slowest link's is no mistake, but a limit that somebody has set.
+		nominal = max(nominal*math.Pow(logUniform(random, leastFactor, mostFactor), float64(1-2*random.IntN(2))), min(nominal, slowestKbps))
 	}
 	return shape, max(1, int(nominal)), shape.Validate()
 }

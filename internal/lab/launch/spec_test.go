@@ -36,7 +36,7 @@ func TestReferenceFleet(t *testing.T) {
 		}
 		if site.NominalKbps != s.Kbps {
 			wrong++
-			if off := float64(max(site.NominalKbps, s.Kbps)) / float64(min(site.NominalKbps, s.Kbps)); off < 1.99 || off > 8.5 {
+			if off := float64(max(site.NominalKbps, s.Kbps)) / float64(min(site.NominalKbps, s.Kbps)); off < 1.99 && site.NominalKbps != slowestKbps || off > 8.5 || site.NominalKbps < slowestKbps {
 				t.Errorf("%+v is off by a factor of %.2f", site, off)
 			}
 		}

@@ -99,7 +99,7 @@ func (c *Caller) SetRoster(now time.Duration, kbps int) {
 	if roster := rosterRate(kbps); roster != c.down.roster {
 		c.down.setRoster(now, roster)
 		c.follow(c.reported.usual)
-		c.peerRate, c.testAt, c.owesBeat = min(c.peerRate, c.down.ceiling()), c.fleet.testTurn(now, longTestSize(roster)), true
+		c.peerRate, c.testAt, c.owesBeat = min(c.peerRate, c.down.roster), c.fleet.testTurn(now, longTestSize(roster)), true
 	}
 }
 
@@ -107,7 +107,7 @@ func (c *Caller) SetRoster(now time.Duration, kbps int) {
 // The way down may really be faster, but only a test by each coordinator could show it.
 func (c *Caller) follow(up float64) {
 	w := &c.down
-	if usual := min(max(up, min(w.roster, slowestRate)), w.ceiling()); up > 0 && usual != w.usual {
+	if usual := min(max(up, min(w.roster, slowestRate)), w.roster); up > 0 && usual != w.usual {
 		w.rate, w.usual, w.before = usual, usual, 0
 	}
 }
@@ -244,7 +244,7 @@ func (c *Caller) receive(now time.Duration, f frame, _ int) error {
 			c.upFellAt = now
 		}
 		c.follow(f.usual)
-		c.peerRate, c.due = min(f.rate, c.down.ceiling()), f.due
+		c.peerRate, c.due = min(f.rate, c.down.roster), f.due
 		if f.part != c.reported.part {
 			c.takePart(now, f)
 		}

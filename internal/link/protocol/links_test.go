@@ -84,8 +84,8 @@ func TestTheSlowerWaysRateIsKnownSoonAfterConnecting(t *testing.T) {
 		r := newRig(t, shape, roster, 1)
 		r.run(15 * time.Second)
 		for _, rate := range []float64{r.callers[0].peerRate, r.callers[0].down.rate} {
-			// A roster that says too little is obeyed, unless it says less than any link has.
-			want := float64(min(shape.UpKbps, max(roster, 128)))
+			// A roster that says too little is obeyed.
+			want := float64(min(shape.UpKbps, roster))
 			// A test cannot outlast the largest buckets, and then the share is taken of less than the rate.
 			// A policer of one packet passes only every other one if they come a little too fast.
 			if assured := rate; rate < 0.8*want*BytesPerKbit && (roster != 190 || shape.Bucket != 1500) || assured > want*BytesPerKbit || rate > 2.5*want*BytesPerKbit {

@@ -23,7 +23,7 @@ const (
 
 // A way is one direction of a link, as its sender knows it. A branch's connections share theirs.
 type way struct {
-	// usual is the rate when nothing is wrong: rate <= usual <= ceiling(). It is only assumed until the way has been tested.
+	// usual is the rate when nothing is wrong: rate <= usual <= roster. It is only assumed until the way has been tested.
 	roster, rate, usual float64
 	tested              bool
 	pacer               pacer
@@ -55,9 +55,6 @@ func (w *way) setRoster(now time.Duration, roster float64) {
 	w.usual = min(max(w.usual, slowestRate), roster)
 	w.rate, w.before, w.checkSize = w.usual, 0, 0
 }
-
-// ceiling returns the highest rate that the way may be given. A roster that says less than any link has is probably wrong.
-func (w *way) ceiling() float64 { return max(w.roster, slowestRate) }
 
 // slowed reports whether the rate is far below the usual one. That counts only up to fastestTest, since no test has shown more.
 func (w *way) slowed() bool { return w.rate < min(w.usual, fastestTest)/slowedBy }

@@ -25,6 +25,8 @@ const (
 	largestBucket = 64 << 10
 	// No test tries to prove more than fastestTest. A link that has as much is taken to have the roster's rate.
 	fastestTest = 4000 * BytesPerKbit
+	// No test takes more than testPart of what the share allows in a window, at the roster's rate.
+	testPart = 0.6
 	// A test that overflows a link loses more than one packet in fewLost.
 	fewLost = 40
 	// A rate is not worth a long test unless it is leastGain times the usual one.
@@ -37,14 +39,16 @@ const (
 
 	// A short test is shortTest of the present rate, sent shortGain times as fast.
 	shortTest, shortGain = 250 * time.Millisecond, 4
-	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began. If not, the waits double.
-	leastWait, waitPart = 3 * time.Second, 20
+	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began, up to mostWait. If not, the waits double.
+	leastWait, mostWait, waitPart = 3 * time.Second, time.Minute, 20
 )
 
 // A test is one that is under way.
 type test struct {
 	// check means that it is a short test of the usual rate itself.
 	long, check bool
+	// cut means that the share had no room for all of it, so that a bucket may hide it.
+	cut bool
 	// It has size bytes, which leave at pace from the time that it began. The round trip was rtt then.
 	size       int
 	pace       float64
@@ -145,7 +149,7 @@ func (w *way) planShortTest(now time.Duration) {
 	case w.rate >= w.usual:
 		w.shortTestAt = Never
 	case w.holdsUp():
-		w.shortTestAt = now + max(leastWait, (now-w.fallsSince)/waitPart)
+		w.shortTestAt = now + min(max(leastWait, (now-w.fallsSince)/waitPart), mostWait)
 	default:
 		w.shortTestAt = now + max(ShareWindow, now-w.fallsSince)
 	}
@@ -154,7 +158,7 @@ func (w *way) planShortTest(now time.Duration) {
 // planLongTest has a long test made at some time, if the link may be much faster than its usual rate.
 func (w *way) planLongTest(at time.Duration) {
 	w.longTestAt, w.books = Never, false
-	if w.ceiling() >= leastGain*w.usual {
+	if w.roster >= leastGain*w.usual {
 		w.longTestAt = at
 	}
 }
@@ -204,7 +208,7 @@ func (e *End) startTest(now time.Duration) {
 	t := test{began: now, rtt: e.path.rtt()}
 	switch {
 	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
-		t.long, t.size = true, longTestSize(w.ceiling())
+		t.long, t.size = true, longTestSize(w.roster)
 		t.pace = float64(t.size) / testTime.Seconds()
 	case now < w.shortTestAt:
 		return
@@ -216,6 +220,9 @@ func (e *End) startTest(now time.Duration) {
 		t.check, t.size, t.pace = true, w.checkSize, shortGain*w.usual
 	default:
 		t.size, t.pace = shortTestSize(w.rate), min(shortGain*w.rate, w.usual, fastestTest)
+	}
+	if most := max(int(testPart*e.share*w.roster*ShareWindow.Seconds()), 2*maxWire); t.size > most {
+		t.size, t.cut = most, true
 	}
 	w.tester, e.test = e, t
 	w.pacer.spend(now, t.size, t.pace)
@@ -229,6 +236,10 @@ func (t *test) passed() bool {
 // endTest takes the rate that a test has shown, and pays for the test.
 func (e *End) endTest(now time.Duration) {
 	w, t, shown, first := e.way, e.test, e.test.shown(), !e.way.tested
+	// A test that could not outlast a bucket leaves the roster's word, unless the link has fallen behind.
+	if t.long && t.cut && t.lag.bytes == 0 && t.sent-t.arrived <= t.sent/fewLost {
+		shown = w.roster
+	}
 	switch {
 	case t.long && shown == 0 && !first:
 		// A test that a fault has spoilt takes nothing from what an earlier one has shown.
@@ -250,7 +261,7 @@ func (e *End) endTest(now time.Duration) {
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
 		size := t.hidden(shown)*3/2 + shortTestSize(w.usual)
-		w.checkSize = size * bit(first && w.ceiling() >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
+		w.checkSize = size * bit(first && w.roster >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
 	case t.check:
 		w.checkSize = 0
 		if t.passed() {
@@ -265,8 +276,8 @@ func (e *End) endTest(now time.Duration) {
 func (w *way) measured(now time.Duration, shown float64) {
 	usual := shown
 	switch {
-	case shown >= keptUp*min(w.ceiling(), fastestTest):
-		usual = w.ceiling()
+	case shown >= keptUp*min(w.roster, fastestTest):
+		usual = w.roster
 	case shown < leastGain*slowestRate:
 		usual = max(min(shown, slowestRate), min(w.roster, slowestRate))
 	}

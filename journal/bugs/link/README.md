@@ -32,3 +32,6 @@
 | [555](555-killed-in-a-witnesss-dial.md) | A coordinator that was killed in a witness's dial was shown its stamp too late |
 | [556](556-a-long-chain-past-a-stranger.md) | A stranger could keep a branch that had missed six rotations from renewing |
 | [842](842-overtaken-packets.md) | Overtaken packets left a healthy branch out |
+| [1016](1016-a-test-beyond-a-small-share.md) | A first test took twice a small share |
+| [1017](1017-a-low-rate-in-the-roster.md) | A low rate in the roster was ignored |
+| [1018](1018-a-mended-link-stayed-slowed.md) | A mended link stayed slowed |

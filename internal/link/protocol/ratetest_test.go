@@ -1,0 +1,66 @@
+package protocol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+func TestTheFirstTestKeepsToASmallShare(t *testing.T) {
+	t.Parallel()
+	for _, share := range []float64{0.02, 0.05, 0.1, 0.25} {
+		for _, kbps := range []int{128, 192, 512, 2000} {
+			for _, bucket := range []int{0, 16 << 10, largestBucket} {
+				r := newRig(t, netmodel.Shape{Kbps: kbps, RTT: 300 * time.Millisecond, Bucket: bucket}, kbps, 0)
+				r.connectTo(NewFleet(share, 0, 0))
+				r.run(3 * time.Minute)
+				if used, rate := r.busiest(), r.site.up.rate/BytesPerKbit; used > share || rate < 0.6*float64(kbps) {
+					t.Errorf("a share of %v, on %d Kb/s with a bucket of %d: %.3f was used, and the rate is %.0f", share, kbps, bucket, used, rate)
+				}
+			}
+		}
+	}
+}
+
+func TestASmallShareStillFindsAWrongRoster(t *testing.T) {
+	t.Parallel()
+	for _, bucket := range []int{0, 16 << 10, largestBucket} {
+		r := newRig(t, netmodel.Shape{Kbps: 256, RTT: 300 * time.Millisecond, Bucket: bucket}, 2000, 0)
+		r.connectTo(NewFleet(0.05, 0, 0))
+		r.run(time.Minute)
+		if rate := r.site.up.rate / BytesPerKbit; rate > 256 {
+			t.Errorf("with a bucket of %d, 256 Kb/s are taken for %.0f", bucket, rate)
+		}
+	}
+}
+
+func TestARosterBelowTheSlowestLinkIsObeyed(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []int{16, 32, 64, 100} {
+		r := newRig(t, netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}, kbps, 1)
+		r.run(30 * time.Second)
+		r.fetch(Ordinary, 80, 300_000)
+		if used := 2000 * r.busiest(); used > float64(kbps)/2 {
+			t.Errorf("%.0f Kb/s were used, with %d in the roster", used, kbps)
+		}
+	}
+}
+
+func TestAMendedLinkIsSoonBackHoweverLongItsFault(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 2000, RTT: 200 * time.Millisecond}, 2000, 1)
+	r.run(30 * time.Second)
+	r.shape.UpKbps = 128
+	r.fetch(Ordinary, 80, 200_000)
+	r.run(2 * time.Hour)
+	r.run(r.site.up.shortTestAt - r.now + 3*time.Second)
+	if !r.callers[0].Stats(r.now).Slowed {
+		t.Fatal("the fault has not slowed the link")
+	}
+	r.shape.UpKbps = 0
+	r.run(90 * time.Second)
+	if r.callers[0].Stats(r.now).Slowed {
+		t.Error("it is still slowed")
+	}
+}
