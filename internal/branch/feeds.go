@@ -45,9 +45,14 @@ type feeds struct {
 	// toldOfGap means that coordinators know of a gap that is not accepted, so another is no news.
 	toldOfGap atomic.Bool
 
-	mu      sync.Mutex
-	byID    map[feedID]feed
-	unsaved bool // feedsFile does not have the keys of byID
+	// saving is held over the writing of the files, and is taken before mu. Every reply takes mu, so nobody holds that over I/O.
+	saving sync.Mutex
+	scribe scribe
+
+	mu   sync.Mutex
+	byID map[feedID]feed
+	// changes counts those to what feedsFile is to hold, and savedChanges those that it has.
+	changes, savedChanges int
 	// presumed has the names that presume has dealt with. It is nil if the folder had a feedsFile.
 	presumed map[string]bool
 }
@@ -111,10 +116,16 @@ func (f *feeds) uptimeAt(t time.Time) time.Duration {
 
 // presume expects a feed for each shipper that a restored or emptied folder waits for, since no backup has the feedsFile.
 func (f *feeds) presume(st *store.Store) {
+	if f.addPresumed(st) {
+		f.scribe.write(func() { _ = f.save() }) // the next report tries again
+	}
+}
+
+func (f *feeds) addPresumed(st *store.Store) (added bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.presumed == nil {
-		return
+		return false
 	}
 	health := st.Health()
 	awaited := slices.AppendSeq(slices.Clone(health.Unheard), maps.Keys(health.Owed))
@@ -126,10 +137,12 @@ func (f *feeds) presume(st *store.Store) {
 		f.presumed[name] = true
 		if len(f.named(name)) == 0 && len(f.byID) < client.MaxFeeds {
 			now := f.uptime().Elapsed
-			f.byID[feedID{name: name}], f.unsaved = feed{heard: now, caughtUp: now}, true
-			_ = f.save() // the next report tries again
+			f.byID[feedID{name: name}] = feed{heard: now, caughtUp: now}
+			f.changes++
+			added = true
 		}
 	}
+	return added
 }
 
 // named returns the feeds of a name. The caller holds mu.
@@ -158,10 +171,19 @@ type feedReport struct {
 }
 
 func (f *feeds) report(id feedID, r feedReport) error {
+	if err := f.note(id, r); err != nil {
+		return err
+	}
+	return f.save()
+}
+
+func (f *feeds) note(id feedID, r feedReport) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	was, known := f.byID[id]
-	f.unsaved = f.unsaved || !known || was.log != r.log
+	if !known || was.log != r.log {
+		f.changes++
+	}
 	if unnamed := (feedID{name: id.name}); !known {
 		// The first sender of a name takes the place of a feed that gave none.
 		was, known = f.byID[unnamed]
@@ -181,7 +203,7 @@ func (f *feeds) report(id feedID, r feedReport) error {
 		was.passed, was.caughtUp = max(was.passed, r.at.Add(-r.ago).Unix()), max(was.caughtUp, now-r.ago)
 	}
 	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed}
-	return f.save()
+	return nil
 }
 
 // pass tells a store how far all the logs have been shipped. Call it whenever a feed has changed.
@@ -205,9 +227,16 @@ func (f *feeds) pass(st *store.Store) {
 var shippersSender = regexp.MustCompile(`^[0-9a-f]{8}$`)
 
 func (f *feeds) retire(name string) error {
+	if err := f.remove(name); err != nil {
+		return err
+	}
+	return f.save()
+}
+
+func (f *feeds) remove(name string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.named(name)) == 0 && !f.unsaved {
+	if len(f.named(name)) == 0 && f.savedChanges == f.changes {
 		var names []string
 		for _, id := range f.ids() {
 			names = append(names, id.name)
@@ -215,12 +244,15 @@ func (f *feeds) retire(name string) error {
 		return httpapi.Problemf(http.StatusNotFound, "the branch has no feed named %q, only %q", name, slices.Compact(names))
 	}
 	maps.DeleteFunc(f.byID, func(id feedID, _ feed) bool { return id.name == name })
-	f.unsaved = true
-	return f.save()
+	f.changes++
+	return nil
 }
 
-// save writes the times, and the names if they have changed. The caller holds mu.
+// save writes the times, and the names if they have changed.
 func (f *feeds) save() error {
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	f.mu.Lock()
 	var names strings.Builder
 	saved, boot := map[string]savedFeed{}, f.now().Add(-f.uptime().Elapsed)
 	for _, id := range f.ids() {
@@ -232,16 +264,20 @@ func (f *feeds) save() error {
 		}
 		names.WriteByte('\n')
 	}
+	changes := f.changes
+	f.mu.Unlock()
 	if raw, err := json.Marshal(saved); err == nil {
 		_ = os.WriteFile(filepath.Join(f.dir, heardFile), raw, 0o600) // see heardFile
 	}
-	if !f.unsaved {
+	if changes == f.savedChanges {
 		return nil
 	}
 	if err := replaceFile(filepath.Join(f.dir, feedsFile), names.String()); err != nil {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch cannot save its list of feeds: %v", err)
 	}
-	f.unsaved = false
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.savedChanges = changes
 	return nil
 }
 

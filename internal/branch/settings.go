@@ -25,9 +25,11 @@ type settings struct {
 	changed chan struct{}
 	// greeted means that a coordinator has sent a request. Its first has the settings, if there are any.
 	greeted atomic.Bool
+	scribe  scribe
 
 	mu   sync.Mutex
 	held client.Settings
+	text []byte // of held, unless that came from the file
 	// saved is the version in the file.
 	saved int64
 }
@@ -48,19 +50,38 @@ func (s *settings) hear(text []byte) {
 	if len(text) == 0 || json.Unmarshal(text, &told) != nil {
 		return
 	}
+	if s.take(told, text) {
+		s.scribe.write(s.save)
+	}
+}
+
+// take keeps the newer settings, and reports whether the file lacks those.
+func (s *settings) take(told client.Settings, text []byte) (unsaved bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if told.Version > s.held.Version {
-		s.held = told
+		s.held, s.text = told, slices.Clone(text)
 		s.log.Info("the fleet's settings have changed", "coordinators", told.Coordinators, "drop_params", told.DropParams, "keep_params", told.KeepParams)
 		select {
 		case s.changed <- struct{}{}:
 		default:
 		}
 	}
-	// One that cannot be saved holds until a restart. The witness warns of the disk.
-	if told.Version == s.held.Version && told.Version != s.saved && durable.Replace(s.path, text) == nil {
-		s.saved = told.Version
+	return s.held.Version != s.saved
+}
+
+// save writes until the file has the newest settings. Any that cannot be saved hold until a restart. The witness warns of the disk.
+func (s *settings) save() {
+	for {
+		s.mu.Lock()
+		version, saved, text := s.held.Version, s.saved, s.text
+		s.mu.Unlock()
+		if version == saved || durable.Replace(s.path, text) != nil {
+			return
+		}
+		s.mu.Lock()
+		s.saved = version
+		s.mu.Unlock()
 	}
 }
 

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"bytes"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -15,8 +16,9 @@ const stampFile = "stamp"
 // A witness keeps the stamp of the roster and revocations that a coordinator last left with the branch, and shows
 // it to every coordinator. The branch cannot read it. A damaged one fails its signature, and is replaced.
 type witness struct {
-	path string
-	log  *slog.Logger
+	path   string
+	log    *slog.Logger
+	scribe scribe
 
 	mu    sync.Mutex
 	stamp []byte
@@ -41,26 +43,35 @@ func openWitness(dir string, joined []byte, log *slog.Logger) *witness {
 // hear takes a request's stamp, but only in place of the one that its coordinator has seen: another may be newer.
 // It returns the stamp that the branch now has, or nil if the coordinator knows that one.
 func (w *witness) hear(request *wire.Request) []byte {
+	w.replace(request.KnownStamp, request.Stamp)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.replace(request.KnownStamp, request.Stamp)
 	if request.KnownStamp == w.id || request.KnownStamp == 0 && request.GetHello() == nil {
 		return nil
 	}
 	return w.stamp
 }
 
-// replace takes a stamp in place of the one with an id, if it can be saved: a coordinator may confirm a change once it is shown. The caller holds mu.
+// replace takes a stamp in place of the one with an id, if it can be saved: a coordinator may confirm a change once it is shown.
 func (w *witness) replace(id uint32, stamp []byte) {
-	if n := len(stamp); n > 0 && n <= wire.MaxStampBytes && id == w.id {
+	if n := len(stamp); n == 0 || n > wire.MaxStampBytes {
+		return
+	}
+	stamp = bytes.Clone(stamp) // the write may outlast its request
+	w.scribe.write(func() {
+		if id != wire.StampID(w.Stamp()) {
+			return
+		}
 		err := durable.Replace(w.path, stamp)
+		w.mu.Lock()
+		defer w.mu.Unlock()
 		if err == nil {
 			w.stamp, w.id = stamp, wire.StampID(stamp)
 		} else if !w.failing {
 			w.log.Warn("cannot save the coordinators' stamp, so this branch is no witness of their last change", "error", err)
 		}
 		w.failing = err != nil
-	}
+	})
 }
 
 // Stamp implements link.Witness.
@@ -72,7 +83,5 @@ func (w *witness) Stamp() []byte {
 
 // Replace implements link.Witness.
 func (w *witness) Replace(old, newer []byte) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.replace(wire.StampID(old), newer)
 }

@@ -289,6 +289,7 @@ func (s *Store) write(g *group) error {
 		s.growIndex(newKeys)
 	}
 	s.mu.Lock()
+	s.shedPinsFor(newKeys)
 	s.manifest = s.manifest.clone()
 	for _, entry := range g.entries {
 		if err := s.apply(entry); err != nil {

@@ -106,6 +106,8 @@ func (g *group) checkRoom(b *Batch) (err error) {
 	}
 	if g.full() {
 		b.overflows, err = g.hasNewKey(b)
+	} else {
+		err = g.makeRoomFor(b)
 	}
 	if !b.overflows || b.mayOverflow || err != nil {
 		return err

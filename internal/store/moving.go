@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/store/tail"
 )
 
@@ -34,6 +35,8 @@ type mover struct {
 	crowded atomic.Bool
 	// reserveUsed counts the keys that have come in since memory became full. Only the committer uses it.
 	reserveUsed int
+	// A batch has been refused until memory is down to wantedKeys. If it is not sent again, that lapses at wantedUntil, an uptime.
+	wantedKeys, wantedUntil atomic.Int64
 }
 
 func (m *mover) failed() error {
@@ -57,6 +60,9 @@ func (m *mover) forgot(err error) {
 // aim returns how many keys make a move due. After the first move it is lower, which leaves a bulk load more
 // keys to bring while the next is at work.
 func (s *Store) aim() int {
+	if until := s.mover.wantedUntil.Load(); until != 0 && int64(s.uptime()) < until {
+		return min(int(s.mover.wantedKeys.Load()), s.opts.MemoryKeys)
+	}
 	if s.editions.now.Load().Moved.Number == 0 {
 		return s.opts.MemoryKeys
 	}
@@ -90,6 +96,54 @@ func (g *group) memoryFull() error {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
+}
+
+// makeRoomFor refuses a batch of very many new keys until enough others have moved to the disk. Memory's usual limit
+// is checked between batches, and one batch can have several times the spare room.
+func (g *group) makeRoomFor(b *Batch) error {
+	keys, most := g.rows.keys+g.bound.keys, g.opts.MemoryKeys+g.opts.limits.spareKeys
+	if b.Len() <= g.opts.limits.manyKeys {
+		return nil
+	}
+	// Ids are hashes, so one in so many is a fair sample.
+	const sampled = 64
+	sample := map[item.ID]bool{}
+	for run := range b.runs {
+		g.pace.step()
+		for i := range run {
+			if id := run[i].id; id.Lo%sampled == 0 {
+				if _, known := g.find(id); !known {
+					sample[id] = true
+				}
+			}
+		}
+	}
+	coming := sampled * len(sample)
+	// Until it is in a file, a new key takes the memory of two.
+	wanted := max(most-2*coming, g.opts.MemoryKeys/3)
+	ready := keys <= wanted && g.leaving() <= 0
+	if coming <= g.opts.limits.manyKeys || ready || g.mover.failed() != nil {
+		g.mover.wantedUntil.Store(0)
+		return nil
+	}
+	g.mover.wantedKeys.Store(int64(wanted))
+	g.mover.wantedUntil.Store(int64(g.uptime() + time.Minute))
+	wake(g.mover.moveDue)
+	return ErrOverloaded
+}
+
+// shedPinsFor closes the questions' snapshots if very many new keys are about to take freed slots. Each would need an entry
+// of the undo log, which cannot be spilled in the middle of a batch. The caller holds s.mu.
+func (s *Store) shedPinsFor(newKeys int) {
+	if min(newKeys, int(s.rows.slots())-s.rows.keys) <= 2*s.opts.limits.manyKeys {
+		return
+	}
+	for _, p := range slices.Clone(s.undo.pins) {
+		if !p.internal {
+			p.closeLocked()
+			s.metrics.snapshotsShed.Inc()
+		}
+	}
 }
 
 // isLasting reports whether a move has failed for what the store holds, and not for the state of its disk.

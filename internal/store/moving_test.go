@@ -390,3 +390,26 @@ func TestTheKeysOfAnOlderFolderMove(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryMakesRoomBeforeABatchOfVeryManyNewKeys(t *testing.T) {
+	t.Parallel()
+	opts := smallMemory(vfs.NewMem(), newClock(), 20_000)
+	opts.limits = defaultLimits
+	opts.limits.spareKeys, opts.limits.manyKeys, opts.limits.retry, opts.limits.patience = 3000, 3000, time.Millisecond, 0
+	s := mustOpen(t, opts)
+	for n := range 4 {
+		var lines []line
+		for i := range 15_000 {
+			lines = append(lines, one(fmt.Sprint("/", n, "/", i), 1))
+		}
+		_, err := send(s, "p", uint64(n+1), lines...)
+		for began := time.Now(); errors.Is(err, ErrOverloaded) && time.Since(began) < time.Minute; {
+			_, err = send(s, "p", uint64(n+1), lines...)
+		}
+		wantError(t, err, nil)
+	}
+	if slots := s.Pin().slots; slots > 26_000 {
+		t.Errorf("memory has had %d keys at once", slots)
+	}
+	wantValue(t, s, "/0/0", 0, 0, 1)
+}

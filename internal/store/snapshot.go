@@ -30,7 +30,7 @@ type undoLog struct {
 	compacted uint64
 	// newest has the low bits of the position of each slot's last entry that is not dropped, and hasEntry.
 	newest map[uint32]uint32
-	// spills hold the oldest pages of a very long log (spill.go). From the first until the log is empty, bySlot
+	// spills hold the oldest pages of a very long log (spill.go). From the first, or from mostMapped slots, until the log is empty, bySlot
 	// stands in for newest, which would take several times the memory.
 	spills []spill
 	bySlot []uint32
@@ -82,6 +82,20 @@ func (h *undoLog) setLast(slot uint32, position uint64) {
 	default:
 		h.newest[slot] = low
 	}
+	if len(h.newest) > mostMapped {
+		h.indexBySlot()
+	}
+}
+
+// A map of mostMapped slots takes about as much memory as an array of them all, once it has grown again.
+const mostMapped = 3 << 18
+
+func (h *undoLog) indexBySlot() {
+	h.bySlot = allocate[uint32](sparseRow + maxSlots)
+	for slot, low := range h.newest {
+		h.bySlot[slot] = low
+	}
+	h.newest = nil
 }
 
 // beginChanges returns the generation with which to stamp changed rows.

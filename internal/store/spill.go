@@ -88,11 +88,7 @@ func (h *undoLog) adoptSpill(sp spill) {
 	h.freeSpills()
 	h.compacted = min(h.compacted, h.inHeap())
 	if h.bySlot == nil && len(h.spills) > 0 {
-		h.bySlot = allocate[uint32](sparseRow + maxSlots)
-		for slot, low := range h.newest {
-			h.bySlot[slot] = low
-		}
-		h.newest = nil
+		h.indexBySlot()
 	}
 }
 

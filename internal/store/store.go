@@ -120,6 +120,7 @@ type limits struct {
 	knownSlots      int // whose values in the baselines a span remembers
 	tallies         int
 	cacheBytes      int           // of all tallies, spans and sieves
+	manyKeys        int           // new in one batch, beyond which memory makes room for them first
 	treeBytes       int           // of all trees, before one grows
 	groups          int           // directories in a tree, beyond which it serves no question
 	keptDirectories int           // beyond which a tree is not kept
@@ -137,7 +138,7 @@ var defaultLimits = limits{
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
-	moveKeys: 1_300_000, spareKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
+	moveKeys: 1_300_000, spareKeys: 700_000, manyKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
 
 func (o *Options) complete() error {

@@ -73,3 +73,5 @@
 | [1005](1005-a-tally-from-before-the-horizon.md) | A large count in a reused slot crashed a branch |
 | [1006](1006-pauses-that-outlasted-a-fault.md) | A branch refused updates for minutes after its disk was mended |
 | [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
+| [1014](1014-replies-waited-for-a-hung-disk.md) | A hung disk stopped a branch's answers |
+| [1015](1015-millions-of-new-keys-in-a-batch.md) | Batches of millions of new keys passed the memory |
