@@ -66,12 +66,22 @@ func (p *Parser) mayBeVarnish(c *combinedLine) bool {
 	return p.entry.url[0] != '/' && !p.shows(logsPaths)
 }
 
+const longestRequest = time.Hour
+
+// Earliness returns how long before their ends the requests that were last read may be dated in their lines.
+func (p *Parser) Earliness() time.Duration {
+	if p.varnish.latest.IsZero() {
+		return 0
+	}
+	return longestRequest
+}
+
 // estimateEnd mends the time of a line, which varnishncsa gives as that of the request's start.
 // Lines are written as requests end, so this one ended no sooner than any before it began. A step
 // back of over an hour is taken for a change of the clock or of the file.
 func (p *Parser) estimateEnd() {
 	_, twin := readings(p.entry.ended) // in an hour that comes twice, a step back shows no order
-	if behind := p.varnish.latest.Sub(p.entry.ended); 0 < behind && behind < time.Hour && twin.IsZero() {
+	if behind := p.varnish.latest.Sub(p.entry.ended); 0 < behind && behind < longestRequest && twin.IsZero() {
 		p.entry.ended = p.varnish.latest
 	}
 	p.varnish.latest = p.entry.ended
@@ -104,4 +114,17 @@ func (p *Parser) splitAtHost(host string, asSent bool) error {
 	}
 	e.host, e.url = strings.Join(parts[:slashes+1], "/"), "/"+parts[slashes+1]
 	return nil
+}
+
+// isOfFetch reports whether a line has "b" for %{Varnish:side}x. The fetch's request has a line too.
+func (c *combinedLine) isOfFetch() bool {
+	for i, f := range c.fields {
+		if f.text != "b" || !c.isExtra(i) || c.userStart() <= i && i < c.clock {
+			continue
+		}
+		if meaningOf(f.label).role == sideRole || f.bare() && strings.Contains(c.fields[c.request].text, " http://") {
+			return true
+		}
+	}
+	return false
 }
