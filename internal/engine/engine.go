@@ -93,6 +93,9 @@ type Engine struct {
 	members   []fleet.Member
 	askers    map[*schedule.Question]chan schedule.Answer
 	calls     map[*schedule.Call]*call
+	// unwritten has the files that could not be saved since rewritten, when the last such were made due again.
+	unwritten map[string]bool
+	rewritten time.Time
 }
 
 // New returns an Engine. Call Load, then Run.
@@ -110,7 +113,7 @@ func New(config Config) (*Engine, error) {
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
 		syncFile: (*os.File).Sync, replies: replybudget.New(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
 	}
-	e.turns = make(chan struct{}, cores.Count())
+	e.turns, e.unwritten = make(chan struct{}, cores.Count()), map[string]bool{}
 	e.heads = headKeeper{turn: make(chan struct{}, 1), patience: diskPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
@@ -224,6 +227,9 @@ func (e *Engine) advance(now time.Time) {
 	for _, task := range actions.Compute {
 		e.workers.Go(func() {
 			task.RunBy(e.compute)
+			if err := task.Err(); err != nil {
+				e.config.Logger.Error("a plan has a defect, so its questions have failed", "panic", err)
+			}
 			e.event(func(now time.Time) { e.scheduler.Computed(now, task) })
 		})
 	}

@@ -36,13 +36,24 @@ func (e *Engine) newChecksum(counters []string) *xxh3.Hasher {
 // saveFiles writes and removes the files that are due.
 func (e *Engine) saveFiles(stopping bool) {
 	var files []schedule.File
-	e.locked(func(now time.Time) { files = e.scheduler.Unsaved(now, stopping) })
+	e.locked(func(now time.Time) {
+		if len(e.unwritten) > 0 && (stopping || now.Sub(e.rewritten) >= resaveEvery) {
+			e.scheduler.NotSaved(e.unwritten)
+			clear(e.unwritten)
+			e.rewritten = now
+		}
+		files = e.scheduler.Unsaved(now, stopping)
+	})
 	for _, next := range files {
 		// The heads bound a window only on top of recent records, so on a slow disk those do not wait for all the views.
 		var records []schedule.File
 		e.locked(func(now time.Time) { records = e.scheduler.UnsavedRecords(now, false) })
 		for _, file := range append([]schedule.File{next}, records...) {
-			if err := e.save(file); err != nil {
+			err, first := e.save(file), false
+			if err != nil {
+				e.locked(func(time.Time) { first, e.unwritten[file.Name] = len(e.unwritten) == 0, true })
+			}
+			if first {
 				e.config.Logger.Warn("cannot save a view: after a restart, branches that are away may be unbounded", "error", err)
 			}
 		}

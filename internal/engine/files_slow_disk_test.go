@@ -143,3 +143,15 @@ func TestADiskThatIsAMinuteBehindLeavesTheViewsThatItHasSaved(t *testing.T) {
 		s.wantTrusted(t, e, e.crowd(t, 200, schedule.Question{}))
 	})
 }
+
+func TestAViewThatCouldNotBeSavedIsSavedLater(t *testing.T) {
+	s := &store{records: map[string][]byte{}}
+	e := s.start(t, t.TempDir())
+	answerFromNothing(e.scheduler, time.Now(), &schedule.Question{K: 1, Selection: item.Selection{Depth: 1}}, "a")
+	check(t, e.saveHeads(t.Context()))
+	undo := e.fill()
+	e.saveFiles(true)
+	undo()
+	e.saveFiles(true)
+	s.wantViews(t, e, 1)
+}

@@ -188,6 +188,7 @@ func (q *Query) open(round *Round, fps []item.Fingerprint, entries []float64) {
 	}
 	opening := proof.NewOpening(fps)
 	q.list.Open(q.present(), opening)
+	q.promiseNames(opening)
 	q.opened, q.listing = q.opened+len(fps), true
 	list := report.NewListAsk(opening)
 	for _, b := range q.present() {
@@ -257,12 +258,14 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 	if wholeKeys {
 		each = q.keySize() + report.KeyOverhead
 	}
+	q.mostTies = int(min(q.items(), tiedSubtotals))
 	if !q.listedAll {
 		q.namesBeforeList = q.names
 	}
 	q.listing, q.listedAll, q.names, q.subtotals = true, true, proof.NoNames, nil
 	q.list = proof.NewList(q.question, nil, q.sift)
 	q.list.Open(q.present(), proof.Everything)
+	q.promiseNames(proof.Everything)
 	round := q.askAll("everything", func(b int, _ *member) *Read {
 		return newRead(&wire.Ask{List: &wire.List{}, WholeKeys: wholeKeys}, 0, each*q.listable(b))
 	})

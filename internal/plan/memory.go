@@ -71,7 +71,7 @@ func (q *Query) stateBytes(round *Round) (size, growth int) {
 	}
 	if slices.ContainsFunc(round.Reads, func(r *Read) bool { return r.ListsAll() && !r.Ask.WholeKeys }) {
 		// The next plan and the verdict each make a row of every one.
-		subtotals += int(min(q.items(), tiedSubtotals)) * 3 / 2
+		subtotals += q.mostTies * 3 / 2
 	}
 	if round.Paged && q.listing {
 		growth = (subtotalBytes + keyBytes) * (subtotals - len(q.subtotals))

@@ -15,6 +15,7 @@ func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
 	reports := []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)}
 	allowed := false // any that is newer than an allowed one is allowed too
+	forgotten := m.Forgotten
 	for _, r := range reports {
 		if !q.admits(b, r) {
 			continue
@@ -25,13 +26,17 @@ func (q *Query) standIn(b int) (best *report.Report) {
 		}
 	}
 	if !allowed {
+		// Nothing may be composed at a snapshot before a report that is refused.
+		if best != nil && best.Snapshot.Seq > forgotten.Seq {
+			forgotten = m.Record.Later(forgotten, best.Snapshot)
+		}
 		best = nil
 	}
 	if m.Record == nil {
 		return best
 	}
 	bounds := boundsOf(append(reports, m.Moved))
-	known := outline.Known{Reports: bounds[:2], Listing: bounds[2], Moved: bounds[3], Forgotten: m.Forgotten}
+	known := outline.Known{Reports: bounds[:2], Listing: bounds[2], Moved: bounds[3], Forgotten: forgotten}
 	if l := q.Catalogue.listing(m.Number); l != nil && q.Selection.Depth != 0 {
 		known.Listing = l.Groups(q.Selection, q.Secret)
 	}

@@ -200,6 +200,9 @@ type member struct {
 	owes []item.ID
 	// promised has the values that its list must still reach under some fingerprints.
 	promised map[item.Fingerprint]uint64
+	// toList has the places, among the names of the quoted report, of the items that its list has yet to come to.
+	quoted *report.Report
+	toList []int
 }
 
 func newRounds(fleet Fleet, branches []Branch) rounds {

@@ -31,6 +31,41 @@ func (m *member) keeps(reply *report.Reply, bits int) bool {
 	return reply.More || len(m.promised) == 0
 }
 
+// promiseNames holds each branch to the values that its report has for the items under an opening.
+func (q *Query) promiseNames(o *proof.Opening) {
+	opened := map[*proof.Names][]int{}
+	for _, b := range q.present() {
+		m := &q.members[b]
+		m.quoted, m.toList = m.fresh(), nil
+		if m.quoted == nil {
+			continue
+		}
+		places, known := opened[m.quoted.Names]
+		for i := 0; !known && i < m.quoted.Names.Len(); i++ {
+			if o == proof.Everything || o.Has(m.quoted.Names.IDs()[i].Fingerprint(q.bits())) {
+				places = append(places, i)
+			}
+		}
+		opened[m.quoted.Names], m.toList = places, places
+	}
+}
+
+// omits takes a page of the member's list, and reports whether it has passed over an item that the member's report has.
+func (m *member) omits(reply *report.Reply) bool {
+	for ; len(m.toList) > 0; m.toList = m.toList[1:] {
+		id := m.quoted.Names.IDs()[m.toList[0]]
+		at, listed := slices.BinarySearchFunc(reply.Listed, id, func(e proof.Entry, id item.ID) int { return e.ID.Compare(id) })
+		if reply.More && at == len(reply.Listed) {
+			return false
+		}
+		if !listed && m.quoted.Values.At(m.toList[0]) > 0 {
+			return true
+		}
+	}
+	m.quoted = nil
+	return false
+}
+
 // promiseCeilings holds each branch to its ceilings under some peaks, if the plan counts on those to raise τ.
 func (q *Query) promiseCeilings(peaks []proof.Peak) {
 	if q.assured <= q.tau && (q.count > 1 || q.slack(q.tau) > 0) {

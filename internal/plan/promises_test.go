@@ -494,3 +494,17 @@ func TestWrongEstimatesCostTimeAndNoAnswer(t *testing.T) {
 }
 
 var estimateTrials = flag.Int("estimate-trials", tier.Size(16, 64), "how many questions to ask with wrong estimates")
+
+func TestAListThatLacksALeaderIsRefused(t *testing.T) {
+	t.Parallel()
+	d := newDesk(tabulate(2, 20_000, "/%d", func(i, _ int) uint64 { return 1 + 1000*uint64(max(0, 5-i)) }), Link{RTT: .1, Up: 1000, Down: 1000, Share: 1})
+	branches := d.branches(0)
+	r := d.run(NewQuery(d.Fleet, 10, branches, d.options(0, 3600)), 0, branches)
+	r.step(t)
+	delete(d.sites[0].history[0], "/1")
+	clear(d.sites[0].tables)
+	r.rogue = func(_ *wire.Ask, pages []*wire.Tell) []*wire.Tell { return pages }
+	if r.toEnd(t).job.(*Query).Result().Exact() || r.refused == nil {
+		t.Errorf("%s: the branch is refused for %v", r.story(), r.refused)
+	}
+}

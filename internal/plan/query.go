@@ -82,8 +82,8 @@ type Query struct {
 
 	assessment
 	list *proof.List
-	// opened counts the fingerprints that the list has been asked for.
-	opened int
+	// opened counts the fingerprints that the list has been asked for. A list of everything, without keys, may keep mostTies.
+	opened, mostTies int
 	// listing means that the present round has lists, and listedAll that they have had every item.
 	listing, listedAll bool
 
@@ -145,6 +145,7 @@ func (q *Query) nextRound() *Round {
 
 var (
 	errGarbled   = errors.New("its report does not match its digest")
+	errOmitted   = errors.New("its list lacks an item that it has given a value")
 	errUnfounded = errors.New("it has no item for one of its ceilings or runners-up")
 )
 
@@ -167,6 +168,9 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 	}
 	if !q.members[b].keeps(reply, q.bits()) {
 		return errUnfounded
+	}
+	if q.members[b].omits(reply) {
+		return errOmitted
 	}
 	return q.list.Page(b, reply.Page())
 }

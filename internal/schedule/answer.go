@@ -72,7 +72,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	if !result.Exact() {
 		o.Sizes, o.Needed = s.sizes(j), max(o.Needed, j.needed)
 	}
-	if v := j.view; v != nil {
+	if v := j.view; v != nil && o.Verdict.Question() != nil { // a void verdict must serve no later question
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
 		if v.recent == nil || v.recent.Start.Before(o.Start) {
 			v.recent, v.recentEra, v.recentKeyBytes = o, j.era, 0

@@ -125,6 +125,17 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 	return files
 }
 
+// NotSaved takes back the names of files from Unsaved that could not be written, which makes them due again.
+func (s *Scheduler) NotSaved(names map[string]bool) {
+	s.recordsChanged = s.recordsChanged || names[recordsFile]
+	for i := range s.counters {
+		s.counters[i].unsaved = s.counters[i].unsaved || names[header{Counter: i}.name()]
+	}
+	for key, v := range s.all {
+		v.unsaved = v.unsaved || names[key.name()]
+	}
+}
+
 // newerThanStanding returns, by the branch's number, those of a view's reports that its counter's standing view does not supersede. It is nil if there are none.
 func (s *Scheduler) newerThanStanding(v *view) (reports []*report.Report) {
 	standing := cmp.Or(s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}], v)

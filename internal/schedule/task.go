@@ -2,13 +2,17 @@ package schedule
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
 )
 
@@ -21,6 +25,8 @@ type Task struct {
 	jobs   []*job
 	plans  []plan.Job
 	rounds []*plan.Round
+	// defects has the panic of each plan, if it has had one.
+	defects []error
 	// headsSaves is the Scheduler's as the task began. Any later save has all that its jobs have heard.
 	headsSaves int
 	// took is the processor time of them all, in nanoseconds.
@@ -28,21 +34,47 @@ type Task struct {
 }
 
 // Run does the task's work, which may take a while. It touches nothing that the Scheduler uses meanwhile.
+// It is for tests and simulations, and so hides no panic.
 func (t *Task) Run() {
 	t.RunBy(func(_ Priority, plan func()) time.Duration {
 		plan()
 		return 0
 	})
+	if err := t.Err(); err != nil {
+		panic(err)
+	}
 }
 
 // RunBy is Run, but passes each job's work to run, on a goroutine of its own, with how much haste there is.
 // Run returns the processor time that it took, or 0 if it cannot tell.
 func (t *Task) RunBy(run func(haste Priority, plan func()) time.Duration) {
 	var wg sync.WaitGroup
-	for i, p := range t.plans {
-		wg.Go(func() { t.took.Add(int64(run(t.haste, func() { t.rounds[i] = p.Next() }))) })
+	for i := range t.plans {
+		wg.Go(func() { t.took.Add(int64(run(t.haste, func() { t.next(i) }))) })
 	}
 	wg.Wait()
+}
+
+// next plans one job's round. A plan changes only itself, so a panic need cost no more than its job.
+func (t *Task) next(i int) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.defects[i] = fmt.Errorf("%v\n%s", cause, debug.Stack())
+		}
+	}()
+	t.rounds[i] = t.plans[i].Next()
+}
+
+// Err returns the panics of a task that has been run, with their stacks.
+func (t *Task) Err() error { return errors.Join(t.defects...) }
+
+// fail ends a job whose plan has a defect. Its view goes too, since that may be the cause, and would be saved.
+func (s *Scheduler) fail(now time.Time, j *job) {
+	s.answer(j, nil, fmt.Errorf("%w: see its log", answer.ErrDefect))
+	if j.view != nil && s.all[j.view.key] == j.view {
+		s.forget(j.view)
+	}
+	s.drop(now, j)
 }
 
 // width returns how many tasks of a priority may run at once. Planning can take a core for seconds, and Go
@@ -92,7 +124,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 		j.planning = true
 		t.jobs = append(t.jobs, j)
 		t.plans = append(t.plans, j.plan)
-		t.rounds = append(t.rounds, nil)
+		t.rounds, t.defects = append(t.rounds, nil), append(t.defects, nil)
 	}
 }
 
@@ -104,6 +136,10 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 	for i, j := range t.jobs {
 		j.asker.planning--
 		if j.over {
+			continue
+		}
+		if t.defects[i] != nil {
+			s.fail(now, j)
 			continue
 		}
 		// An urgent job is planned at once, beside any others, and so holds up none. A stall says nothing of what a plan costs.
