@@ -55,3 +55,5 @@
 | [1020](1020-a-list-that-lacked-a-leader.md) | A list that contradicted its report gave an exact answer |
 | [1021](1021-a-defect-in-one-plan.md) | A defect in one plan would end the coordinator |
 | [1022](1022-a-failed-save-counted-as-done.md) | A failed save counted as done |
+| [1042](1042-restarts-brought-back-an-old-bound.md) | Restarts brought back an old bound |
+| [1023](1023-many-keys-under-a-fingerprint.md) | A large branch's honest list could count as too long |
