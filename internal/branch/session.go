@@ -91,7 +91,7 @@ func (n *Node) refusal(err error) *wire.Refusal {
 	switch {
 	case errors.Is(err, errPinLost), errors.Is(err, store.ErrSnapshotLost):
 		refusal.Code = wire.Refusal_PIN_LOST
-	case errors.Is(err, errBehind), errors.Is(err, store.ErrWindowLost), errors.Is(err, store.ErrTimeUnknown):
+	case errors.Is(err, errBehind), errors.Is(err, store.ErrWindowLost), errors.Is(err, store.ErrWindowMisplaced), errors.Is(err, store.ErrTimeUnknown):
 		refusal.Code = wire.Refusal_BEHIND
 	case errors.Is(err, store.ErrWindowNotKept):
 		refusal.Code = wire.Refusal_WINDOW_NOT_KEPT

@@ -20,13 +20,14 @@ var (
 
 // Reasons why a snapshot cannot be read.
 var (
-	ErrWindowNotKept = errors.New("the branch does not keep that window")
-	ErrWindowLost    = errors.New("the window overlaps a loss of data at the branch that was replayed, and so counts at another time")
-	ErrTimeUnknown   = errors.New("the branch's clock was, or is, in doubt")
-	ErrTooManyGroups = tail.ErrTooManyGroups
-	ErrGroupOverflow = tail.ErrGroupOverflow
-	ErrSnapshotLost  = errors.New("the snapshot is no longer pinned")
-	ErrClosed        = errors.New("the store is closed")
+	ErrWindowNotKept   = errors.New("the branch does not keep that window")
+	ErrWindowLost      = errors.New("the window overlaps a loss of data at the branch that was replayed, and so counts at another time")
+	ErrWindowMisplaced = errors.New("some lines of its log came late, and count in this window though they may be from another time: ask for one that starts earlier")
+	ErrTimeUnknown     = errors.New("the branch's clock was, or is, in doubt")
+	ErrTooManyGroups   = tail.ErrTooManyGroups
+	ErrGroupOverflow   = tail.ErrGroupOverflow
+	ErrSnapshotLost    = errors.New("the snapshot is no longer pinned")
+	ErrClosed          = errors.New("the store is closed")
 )
 
 // A SkipError refuses a batch whose predecessors have not been applied, or one that is TooOld to

@@ -2,7 +2,8 @@ package store
 
 // What a branch knows to be amiss with its logs. A gap is a time in which a log may have had lines that
 // were never counted. Misplaced lines were counted, but in another window than their own (placing.go).
-// Neither takes the branch out of an answer: it gives the counts that it has, and says that those bound nothing.
+// A window that lacks lines gives the counts that it has, and says that those bound nothing from above.
+// One that may have lines of another time is refused.
 
 import (
 	"slices"
@@ -127,10 +128,15 @@ func (m misplaced) join(later misplaced) misplaced {
 	return misplaced{m.Ended.Join(later.Ended), m.Batches.Join(later.Batches)}
 }
 
-// changes reports whether a window, which has the batches since+1 to until, may lack some of the lines or have some that it should not.
-func (m misplaced) changes(sel item.Selection, since, until uint64) bool {
+// eludes reports whether a window, which has the batches since+1 to until, may lack some of the lines.
+func (m misplaced) eludes(sel item.Selection, since, until uint64) bool {
 	hasAll := since < m.Batches[0] && m.Batches[1] <= until
-	return m.Ended.Touches(sel.Since, sel.Until) && !hasAll || m.Batches.Overlaps(since, until) && !m.Ended.Within(sel.Since, sel.Until)
+	return m.Ended.Touches(sel.Since, sel.Until) && !hasAll
+}
+
+// intrudes reports whether it may have some that it should not.
+func (m misplaced) intrudes(sel item.Selection, since, until uint64) bool {
+	return m.Batches.Overlaps(since, until) && !m.Ended.Within(sel.Since, sel.Until)
 }
 
 // logFault returns why the batches since+1 to until may not be the lines of a selection's window, or 0 if they are.
@@ -141,8 +147,8 @@ func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level 
 		}
 		return 0
 	}
-	// This fault comes first, since it alone can make a window have too much.
-	if slices.ContainsFunc(p.manifest.Misplaced, func(m misplaced) bool { return m.changes(sel, since, until) }) {
+	// This fault comes first, since it tells coordinators that lines are out of order.
+	if slices.ContainsFunc(p.manifest.Misplaced, func(m misplaced) bool { return m.eludes(sel, since, until) }) {
 		return item.LinesMisplaced
 	}
 	for _, gap := range p.manifest.LogGaps {

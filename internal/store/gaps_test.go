@@ -95,7 +95,7 @@ func TestManyGapsAreJoinedAndNoneIsLost(t *testing.T) {
 		var lost, late bool
 		for i := range maxLogRecords {
 			lost = lost || r.LogGaps[i].period().Touches(n*n*minute, n*n*minute+1)
-			late = late || r.Misplaced[i].changes(item.Selection{Since: n*n*minute + 1, Until: n*n*minute + 2}, 0, 0)
+			late = late || r.Misplaced[i].eludes(item.Selection{Since: n*n*minute + 1, Until: n*n*minute + 2}, 0, 0)
 		}
 		if !lost || !late {
 			t.Fatalf("of the records number %d, the gap is kept: %v, and the late lines: %v", n, lost, late)

@@ -59,6 +59,13 @@ func (m *machine) wantLines(since, until int64, value uint64, fault item.Level) 
 	}
 }
 
+// wantNoCounts checks that a window is refused because it may have lines of another time.
+func (m *machine) wantNoCounts(since, until int64) {
+	m.Helper()
+	_, err := m.value(since, until)
+	wantError(m.T, err, ErrWindowMisplaced)
+}
+
 func TestABacklogFillsTheStepsThatItMissed(t *testing.T) {
 	for name, outage := range map[string]func(*machine){
 		"of the shipper": func(m *machine) { m.wait(21) },
@@ -121,8 +128,8 @@ func TestLinesThatCannotBePlacedMarkJustTheWindowsThatTheyChange(t *testing.T) {
 	m.wait(30)
 	m.wantLines(minutes(0), minutes(5), 0, item.LinesMisplaced)
 	m.wantLines(minutes(5), minutes(15), 0, 0)
-	m.wantLines(minutes(15), minutes(20), 501, item.LinesMisplaced)
-	m.wantLines(minutes(5), 0, 521, item.LinesMisplaced)
+	m.wantNoCounts(minutes(15), minutes(20))
+	m.wantNoCounts(minutes(5), 0)
 	m.wantLines(minutes(20), 0, 20, 0)
 	m.wantLines(minutes(0), minutes(20), 501, 0)
 	m.wantLines(0, 0, 521, 0)
@@ -174,7 +181,7 @@ func TestAWrongTimeInALogMovesNoClockAndForgetsNothing(t *testing.T) {
 			m.wantLines(0, 0, 21, 0)
 			m.wantLines(minutes(5), 0, 20, 0)
 			if wrong < minutes(0) {
-				m.wantLines(minutes(0), minutes(5), 1, item.LinesMisplaced)
+				m.wantNoCounts(minutes(0), minutes(5))
 			} else {
 				m.wantLines(minutes(0), minutes(5), 1, 0)
 			}
@@ -247,7 +254,7 @@ func TestWholeWindowsHaveTheirOwnRequests(t *testing.T) {
 				p, sel := m.s.PinFor(m.heard), item.Selection{Since: since, Until: until}
 				defer p.Close()
 				unnamed, err := p.Unnamed(sel)
-				if errors.Is(err, ErrTimeUnknown) || unnamed[0] != 0 {
+				if errors.Is(err, ErrTimeUnknown) || errors.Is(err, ErrWindowMisplaced) || unnamed[0] != 0 {
 					return false
 				}
 				table := must(p.Select(sel))
@@ -320,6 +327,6 @@ func TestLateLinesMarkTheOldHoursThatAQuietBranchKeeps(t *testing.T) {
 	m.ship(endedAt(day+15*hour), one("/a", 1))
 	m.ship(endedAt(day+3*hour), one("/a", 20))
 	m.wantLines(day+3*hour, day+4*hour, 0, item.LinesMisplaced)
-	m.wantLines(day+15*hour, day+16*hour, 21, item.LinesMisplaced)
+	m.wantNoCounts(day+15*hour, day+16*hour)
 	m.wantLines(day, day+24*hour, 21, 0)
 }

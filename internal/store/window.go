@@ -34,6 +34,10 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff i
 	if err != nil {
 		return 0, 0, writtenOff, err
 	}
+	// No count of such a window is a lower bound, since the store cannot tell which keys those lines had.
+	if slices.ContainsFunc(l.Misplaced, func(m misplaced) bool { return m.intrudes(sel, since, until) }) {
+		return 0, 0, writtenOff, ErrWindowMisplaced
+	}
 	return min(since, until), until, writtenOff, nil
 }
 

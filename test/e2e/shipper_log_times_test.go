@@ -351,7 +351,9 @@ func TestLateLinesAreInNoBoundOfABranchThatIsAway(t *testing.T) {
 	late.AddGap(pastNoon(11), pastNoon(11), "a gap must not hide them")
 	b.deliver(1, late)
 	for range 2 {
-		c.wantGap(inMinutes(10, 15), "/job=504")
+		if got := c.want(inMinutes(10, 15), "incomplete b1:behind"); got.Items[0].Lower > 4 || got.UnlistedUpper != nil {
+			t.Errorf("the window had 4, and the answer is %+v", got)
+		}
 	}
 	b.stop()
 	c.await("b1", client.StateDown, "gap")

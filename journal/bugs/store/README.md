@@ -70,5 +70,6 @@
 | [851](851-a-write-off-erased-late-lines.md) | A write-off erased late lines |
 | [852](852-a-replay-counted-in-a-later-window.md) | A replay counted in a later window |
 | [853](853-a-restore-always-counted-as-a-replayed-loss.md) | A restore always counted as a replayed loss |
+| [854](854-late-lines-raised-lower-bounds.md) | Late lines raised lower bounds |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
