@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
@@ -28,6 +29,10 @@ const (
 	intakeLimit = maxBody + 16<<20
 	// requestCost is charged for a request's buffers and goroutine.
 	requestCost = 16 << 10
+	// Bodies of over smallBody leave smallRoom of the intake to the others.
+	smallBody, smallRoom = 64 << 10, 2 << 20
+	// stallPatience is how long such a body may stand still while it could be in another's way.
+	stallPatience = 10 * time.Second
 )
 
 const (
@@ -39,6 +44,7 @@ var numberings = map[string]repair.Numbering{"": repair.Unstated, client.NumberR
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
 	body := &meteredBody{source: r.Body, intake: &n.intake}
+	body.hangUp = func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) } // every real connection has deadlines
 	err := n.ingest(w, r, body)
 	body.release()
 	// Many clients read no reply until they have sent the whole body, and would
@@ -57,6 +63,8 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if query.Has("producer") {
 		if err := store.CheckProducer(producer); err != nil {
 			query.Failf("%v", err)
+		} else if _, isReport := repair.Reporter(producer); isReport && number == 1 {
+			query.Failf("a name that ends in .lost- and a number is for the report of a loss: give the producer another name")
 		}
 	}
 	if err := query.Err(); err != nil {
@@ -118,6 +126,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	batch.Numbered(numbering, marks.isNew)
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
+	ofLog := lines != nil
 	// An old shipper announces itself so before it can be known, which must not stand in the way of its old lines.
 	if lines == nil && number == 1 && batch.Len() == 0 {
 		lines = new(window.Lines)
@@ -137,7 +146,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
-	if err == nil || errors.As(err, new(*store.SkipError)) {
+	if ofLog && (err == nil || errors.As(err, new(*store.SkipError))) {
 		n.shippers.hear(producer)
 	}
 	if n.isNews(producer, number, applied, err) || err == nil && lines != nil && len(lines.Gaps) > 0 && !n.feeds.toldOfGap.Swap(true) {
@@ -236,18 +245,23 @@ type meteredBody struct {
 	source         io.Reader
 	intake         *atomic.Int64
 	read, reserved int64
+	// hangUp makes a read of the source fail.
+	hangUp func()
 	// err is what the caller must be told, whatever the decoder makes of it.
 	err error
 }
 
 // reserve makes room for a body of the given length.
 func (b *meteredBody) reserve(length int64) error {
-	more := requestCost + length - b.reserved
+	more, limit := requestCost+length-b.reserved, int64(intakeLimit)
+	if length > smallBody {
+		limit -= smallRoom
+	}
 	switch {
 	case length > maxBody:
 		return errTooLarge
 	case more <= 0:
-	case b.intake.Add(more) > intakeLimit:
+	case b.intake.Add(more) > limit:
 		b.intake.Add(-more)
 		return errOverloaded
 	default:
@@ -258,11 +272,36 @@ func (b *meteredBody) reserve(length int64) error {
 
 func (b *meteredBody) release() { b.intake.Add(-b.reserved) }
 
+// readSource hangs up on a sender that stalls while the intake has no room for the largest body.
+func (b *meteredBody) readSource(p []byte) (int, error) {
+	if b.reserved <= requestCost+smallBody {
+		return b.source.Read(p)
+	}
+	done, watched := make(chan struct{}), make(chan struct{})
+	watch := time.AfterFunc(stallPatience, func() {
+		defer close(watched)
+		for b.intake.Load()+requestCost+maxBody <= intakeLimit-smallRoom {
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Second):
+			}
+		}
+		b.hangUp()
+	})
+	n, err := b.source.Read(p)
+	if !watch.Stop() {
+		close(done)
+		<-watched
+	}
+	return n, err
+}
+
 func (b *meteredBody) Read(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	n, err := b.source.Read(p)
+	n, err := b.readSource(p)
 	b.read += int64(n)
 	b.err = b.reserve(b.read)
 	if b.read == int64(n) && n >= 2 && (p[0] == 0) != (p[1] == 0) {

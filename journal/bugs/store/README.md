@@ -73,3 +73,14 @@
 | [854](854-late-lines-raised-lower-bounds.md) | Late lines raised lower bounds |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
+| [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
+| [1003](1003-a-tree-for-each-depth.md) | Ten questions by path took a branch to 800 MB |
+| [1004](1004-directories-above-groups.md) | 450,000 groups were too many |
+| [1005](1005-a-tally-from-before-the-horizon.md) | A large count in a reused slot crashed a branch |
+| [1006](1006-pauses-that-outlasted-a-fault.md) | A branch refused updates for minutes after its disk was mended |
+| [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
+| [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
+| [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
+| [1038](1038-a-backup-with-fillers-passed-for-whole-and-a-sound-one-failed-for-ever.md) | A backup with fillers passed for whole, and a sound one failed for ever |
+| [1039](1039-a-branch-below-its-limit-was-full-during-a-move.md) | A branch below its limit was full during a move |
+| [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
