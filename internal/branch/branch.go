@@ -110,10 +110,6 @@ func Open(config Config) (_ *Node, err error) {
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		reporter: report.NewReporter(secret, report.PageBytes),
 	}
-	n.feeds, err = openFeeds(config.Dir, config.Now, config.Uptime)
-	if err != nil {
-		return nil, err
-	}
 	// The address comes first, so that a mistake in it leaves the folder untouched.
 	n.http, err = httpapi.Listen(config.HTTP, n.log, config.Registry)
 	if err != nil {
@@ -127,6 +123,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.http.Close())
 	}
+	awaited := n.store.Health().Unheard
 	n.losses, err = openLosses(config.Dir, n.store, n.log)
 	if err == nil {
 		n.note, err = keepNote(n.store, config.ProgressFile, config.Dir, config.Identity, n.log)
@@ -134,10 +131,15 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close(), n.http.Close())
 	}
-	n.feeds.presume(n.store)
+	n.feeds, err = openFeeds(config.Dir, n.store, awaited, config.Now, config.Uptime)
+	if err != nil {
+		defer n.note.close()
+		return nil, errors.Join(err, n.store.Close(), n.http.Close())
+	}
+	n.losses.feeds = n.feeds
 	n.feeds.pass(n.store)
 	n.witness = openWitness(config.Dir, config.Identity.JoinStamp(), n.log)
-	n.settings = openSettings(config.Dir, config.Coordinators, n.log)
+	n.settings = openSettings(config.Dir, n.store, config.Coordinators, n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())
 	n.registerMetrics()

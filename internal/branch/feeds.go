@@ -2,15 +2,10 @@ package branch
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"maps"
 	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,30 +21,27 @@ import (
 	"github.com/fernway/treetop/internal/wire"
 )
 
-const (
-	// feedsFile has a line for each feed, so that the branch misses one that does not come back after a reboot.
-	// The line has the feed's name and, if it gave one, a tab and its sender. That of a log's feed ends in ofLog.
-	feedsFile = "feeds"
-	ofLog     = "\t\tlog"
-	// heardFile says when each was last heard, so that a restart of the branch gives a dead one no more time.
-	// It is not synced: a feed for which it is old or damaged counts as silent until its next report.
-	heardFile = "feeds-heard"
-)
-
 // feeds records when each of the branch's feeds last reported and was last caught up. See client.Feed.
 // Its times are uptimes, so setting the clock raises no warning while the branch runs.
 type feeds struct {
 	dir    string
+	store  *store.Store
 	now    func() time.Time
 	uptime func() uptime.Reading
 	// toldOfGap means that coordinators know of a gap that is not accepted, so another is no news.
 	toldOfGap atomic.Bool
 
-	mu      sync.Mutex
-	byID    map[feedID]feed
-	unsaved bool // feedsFile does not have the keys of byID
-	// presumed has the names that presume has dealt with. It is nil if the folder had a feedsFile.
+	// saving is held over the writing of the files, and is taken before mu. Every reply takes mu, so nobody holds that over I/O.
+	saving sync.Mutex
+	scribe scribe
+
+	mu   sync.Mutex
+	byID map[feedID]feed
+	// changes counts those to what feedsFile is to hold, and savedChanges those that it has.
+	changes, savedChanges int
+	// presumed has the names that presume has dealt with. listed means that the start found a sound list of feeds.
 	presumed map[string]bool
+	listed   bool
 }
 
 // A feedID tells apart two programs that report under one name, so that neither vouches for the other.
@@ -65,41 +57,6 @@ type feed struct {
 	passed int64
 }
 
-// A savedFeed is a feed in heardFile.
-type savedFeed struct {
-	Heard, CaughtUp time.Time
-	Problem         string
-	Passed          int64
-}
-
-func openFeeds(dir string, now func() time.Time, clock func() uptime.Reading) (*feeds, error) {
-	if clock == nil {
-		clock = uptime.Now
-	}
-	f := &feeds{dir: dir, now: now, uptime: clock, byID: map[feedID]feed{}}
-	text, err := os.ReadFile(filepath.Join(dir, feedsFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		f.presumed = map[string]bool{}
-	} else if err != nil {
-		return nil, err
-	}
-	var saved map[string]savedFeed
-	if raw, err := os.ReadFile(filepath.Join(dir, heardFile)); err != nil || json.Unmarshal(raw, &saved) != nil {
-		saved = nil
-	}
-	for line := range strings.Lines(string(text)) {
-		// A damaged line is no reason to stop counting. Its feed will report again.
-		var id feedID
-		line, log := strings.CutSuffix(strings.TrimSuffix(line, "\n"), ofLog)
-		id.name, id.sender, _ = strings.Cut(line, "\t")
-		if checkFeedName(id.name) == nil && len(f.byID) < client.MaxFeeds {
-			was := saved[id.String()]
-			f.byID[id] = feed{f.uptimeAt(was.Heard), f.uptimeAt(was.CaughtUp), was.Problem, log, was.Passed}
-		}
-	}
-	return f, nil
-}
-
 // uptimeAt converts a time in the past. Any other, or none, gives one that is just long enough ago for a warning.
 func (f *feeds) uptimeAt(t time.Time) time.Duration {
 	age := f.now().Sub(t)
@@ -107,29 +64,6 @@ func (f *feeds) uptimeAt(t time.Time) time.Duration {
 		age = client.FeedPatience
 	}
 	return f.uptime().Elapsed - age
-}
-
-// presume expects a feed for each shipper that a restored or emptied folder waits for, since no backup has the feedsFile.
-func (f *feeds) presume(st *store.Store) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.presumed == nil {
-		return
-	}
-	health := st.Health()
-	awaited := slices.AppendSeq(slices.Clone(health.Unheard), maps.Keys(health.Owed))
-	for _, producer := range awaited {
-		name, ok := client.ShipperOf(producer)
-		if !ok || f.presumed[name] || !slices.Contains(awaited, name) || checkFeedName(name) != nil {
-			continue
-		}
-		f.presumed[name] = true
-		if len(f.named(name)) == 0 && len(f.byID) < client.MaxFeeds {
-			now := f.uptime().Elapsed
-			f.byID[feedID{name: name}], f.unsaved = feed{heard: now, caughtUp: now}, true
-			_ = f.save() // the next report tries again
-		}
-	}
 }
 
 // named returns the feeds of a name. The caller holds mu.
@@ -158,10 +92,19 @@ type feedReport struct {
 }
 
 func (f *feeds) report(id feedID, r feedReport) error {
+	if err := f.note(id, r); err != nil {
+		return err
+	}
+	return f.save()
+}
+
+func (f *feeds) note(id feedID, r feedReport) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	was, known := f.byID[id]
-	f.unsaved = f.unsaved || !known || was.log != r.log
+	if !known || was.log != r.log {
+		f.changes++
+	}
 	if unnamed := (feedID{name: id.name}); !known {
 		// The first sender of a name takes the place of a feed that gave none.
 		was, known = f.byID[unnamed]
@@ -181,7 +124,7 @@ func (f *feeds) report(id feedID, r feedReport) error {
 		was.passed, was.caughtUp = max(was.passed, r.at.Add(-r.ago).Unix()), max(was.caughtUp, now-r.ago)
 	}
 	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed}
-	return f.save()
+	return nil
 }
 
 // pass tells a store how far all the logs have been shipped. Call it whenever a feed has changed.
@@ -205,9 +148,16 @@ func (f *feeds) pass(st *store.Store) {
 var shippersSender = regexp.MustCompile(`^[0-9a-f]{8}$`)
 
 func (f *feeds) retire(name string) error {
+	if err := f.remove(name); err != nil {
+		return err
+	}
+	return f.save()
+}
+
+func (f *feeds) remove(name string) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if len(f.named(name)) == 0 && !f.unsaved {
+	if len(f.named(name)) == 0 && f.savedChanges == f.changes {
 		var names []string
 		for _, id := range f.ids() {
 			names = append(names, id.name)
@@ -215,33 +165,7 @@ func (f *feeds) retire(name string) error {
 		return httpapi.Problemf(http.StatusNotFound, "the branch has no feed named %q, only %q", name, slices.Compact(names))
 	}
 	maps.DeleteFunc(f.byID, func(id feedID, _ feed) bool { return id.name == name })
-	f.unsaved = true
-	return f.save()
-}
-
-// save writes the times, and the names if they have changed. The caller holds mu.
-func (f *feeds) save() error {
-	var names strings.Builder
-	saved, boot := map[string]savedFeed{}, f.now().Add(-f.uptime().Elapsed)
-	for _, id := range f.ids() {
-		one := f.byID[id]
-		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed}
-		names.WriteString(id.String())
-		if one.log {
-			names.WriteString(ofLog)
-		}
-		names.WriteByte('\n')
-	}
-	if raw, err := json.Marshal(saved); err == nil {
-		_ = os.WriteFile(filepath.Join(f.dir, heardFile), raw, 0o600) // see heardFile
-	}
-	if !f.unsaved {
-		return nil
-	}
-	if err := replaceFile(filepath.Join(f.dir, feedsFile), names.String()); err != nil {
-		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch cannot save its list of feeds: %v", err)
-	}
-	f.unsaved = false
+	f.changes++
 	return nil
 }
 
@@ -259,6 +183,18 @@ func (f *feeds) list() (list []client.Feed) {
 		list = append(list, client.Feed{Name: id.name, SilentSeconds: seconds(one.heard), BacklogSeconds: seconds(one.caughtUp), Problem: one.problem})
 	}
 	return list
+}
+
+// logs returns the names of the feeds that ship a log.
+func (f *feeds) logs() (names []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for id, one := range f.byID {
+		if one.log {
+			names = append(names, id.name)
+		}
+	}
+	return names
 }
 
 // senders returns those that keep up under a name.

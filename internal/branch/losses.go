@@ -36,6 +36,7 @@ const (
 // of one yet, and that would otherwise put the debt back for good.
 type losses struct {
 	store *store.Store
+	feeds *feeds
 	path  string
 	log   *slog.Logger
 
@@ -169,7 +170,8 @@ func (l *losses) acceptLoss(debt *wire.Debt) error {
 	if err := l.save(l.accepted.Accept(debt.GetEpochs())); err != nil {
 		return err
 	}
-	if err := l.store.AcceptLoss(); err != nil {
+	l.feeds.presume()
+	if err := l.store.AcceptLoss(l.feeds.logs()...); err != nil {
 		return err
 	}
 	if err := l.store.AcceptGaps(); err != nil {

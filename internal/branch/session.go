@@ -372,7 +372,7 @@ func (r *replier) describe(snap snapshot) {
 
 func (r *replier) send(reply *wire.Reply) error {
 	if r.standing != nil {
-		r.node.feeds.presume(r.node.store)
+		r.node.feeds.presume()
 		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.gaps, r.request.GetReads() != nil)
 	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil

@@ -5,38 +5,49 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/durable"
+	"github.com/fernway/treetop/internal/store"
 )
 
+// settingsFile names the settings in the store, and a copy with no checksum, which is read only if the store has none.
 const settingsFile = "fleet-settings"
 
-// settings keeps the newest of the fleet's settings that a coordinator has sent. Each hello brings them again, so a damaged file counts as none.
+// settings keeps the newest of the fleet's settings that a coordinator has sent. Each hello brings them again, and they replace any of the same version.
 type settings struct {
-	path string
-	log  *slog.Logger
+	path  string
+	store *store.Store
+	log   *slog.Logger
 	// own are the coordinators of the branch's flags. They are always dialled, so no mistake at headquarters can cut a branch off.
 	own []string
 	// changed gets a value when the settings have been replaced.
 	changed chan struct{}
 	// greeted means that a coordinator has sent a request. Its first has the settings, if there are any.
 	greeted atomic.Bool
+	scribe  scribe
 
 	mu   sync.Mutex
 	held client.Settings
-	// saved is the version in the file.
-	saved int64
+	// text is that of held, unless that came from the copy. saved is the one that the store has.
+	text, saved string
 }
 
-func openSettings(dir string, own []string, log *slog.Logger) *settings {
-	s := &settings{path: filepath.Join(dir, settingsFile), log: log, own: own, changed: make(chan struct{}, 1)}
+func openSettings(dir string, st *store.Store, own []string, log *slog.Logger) *settings {
+	s := &settings{path: filepath.Join(dir, settingsFile), store: st, log: log, own: own, changed: make(chan struct{}, 1)}
+	s.saved, _ = st.Kept(settingsFile)
+	s.text = s.saved
+	text := []byte(s.saved)
+	if len(text) == 0 {
+		text, _ = os.ReadFile(s.path) // the next hello brings them
+	}
 	var found client.Settings
-	if text, err := os.ReadFile(s.path); err == nil && json.Unmarshal(text, &found) == nil {
-		s.held, s.saved = found, found.Version
+	if json.Unmarshal(text, &found) == nil {
+		s.held = found
 	}
 	return s
 }
@@ -48,9 +59,19 @@ func (s *settings) hear(text []byte) {
 	if len(text) == 0 || json.Unmarshal(text, &told) != nil {
 		return
 	}
+	if s.take(told, text) {
+		s.scribe.write(s.save)
+	}
+}
+
+// take keeps the newer settings, and reports whether the store lacks those.
+func (s *settings) take(told client.Settings, text []byte) (unsaved bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if told.Version > s.held.Version {
+	if told.Version >= s.held.Version {
+		s.text = string(text)
+	}
+	if told.Version >= s.held.Version && !reflect.DeepEqual(told, s.held) {
 		s.held = told
 		s.log.Info("the fleet's settings have changed", "coordinators", told.Coordinators, "drop_params", told.DropParams, "keep_params", told.KeepParams)
 		select {
@@ -58,9 +79,21 @@ func (s *settings) hear(text []byte) {
 		default:
 		}
 	}
-	// One that cannot be saved holds until a restart. The witness warns of the disk.
-	if told.Version == s.held.Version && told.Version != s.saved && durable.Replace(s.path, text) == nil {
-		s.saved = told.Version
+	return s.text != s.saved
+}
+
+// save writes until the store has the newest settings. Any that cannot be saved hold until a restart. The witness warns of the disk.
+func (s *settings) save() {
+	for {
+		s.mu.Lock()
+		saved, text := s.saved, s.text
+		s.mu.Unlock()
+		if text == saved || s.store.Keep(settingsFile, text) != nil || durable.Replace(s.path, []byte(text)) != nil {
+			return
+		}
+		s.mu.Lock()
+		s.saved = text
+		s.mu.Unlock()
 	}
 }
 

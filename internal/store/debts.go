@@ -46,12 +46,13 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 }
 
 // AcceptLoss gives up on all that is owed. Windows that overlap the loss then have what is left, and say so.
-func (s *Store) AcceptLoss() error {
+// The names are those of the shippers and imports that the branch still expects.
+func (s *Store) AcceptLoss(logs ...string) error {
 	return s.alone(func(g *group) {
 		if l := g.manifest; l.behind() {
 			g.accepted = cloneMap(l.Owed)
 			// The new run keeps a copy of the disk from before now from passing for this one.
-			g.addEvent(event{Change: repair.Change{Accept: true}, Run: g.newRun()})
+			g.addEvent(event{Change: repair.Change{Accept: true}, LinesFrom: l.unheardLines(logs), Run: g.newRun()})
 		}
 	})
 }
@@ -222,7 +223,7 @@ func (l *manifest) addRepair(e *event) {
 		l.loseLines(producer)
 	}
 	if lost := l.lastLoss(); lost.Ongoing {
-		lost.Moved = lost.Moved.Join(e.Moved)
+		lost.Moved, lost.LinesFrom = lost.Moved.Join(e.Moved), earlierOf(lost.LinesFrom, e.LinesFrom)
 		lost.Replayed = lost.Replayed && !e.Accept && len(e.WrittenOff) == 0
 	}
 	l.Apply(l, e.Change)

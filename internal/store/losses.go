@@ -4,6 +4,7 @@ package store
 // surviving batch that was placed, or from the last surviving line of a log that lost batches, to the end of its repair.
 
 import (
+	"path"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -83,6 +84,22 @@ func (l *manifest) loseLines(producer string) {
 	if lost := l.lastLoss(); lost.Ongoing {
 		lost.LinesFrom = earlierOf(lost.LinesFrom, last.LastLine)
 	}
+}
+
+// unheardLines returns the earliest last line of those of some logs whose producers may have lost batches
+// that nothing lists, or 0. A log's producers have its name, or that and a suffix, and each goes on where the last ended.
+func (l *manifest) unheardLines(logs []string) (from int64) {
+	for _, log := range logs {
+		var reached int64
+		for producer := range l.Unheard {
+			// A shipper only announces itself under its bare name.
+			if last := l.Producers[producer]; producer == log && last.LastLine > 1 || producer != log && producer == log+path.Ext(producer) {
+				reached = max(reached, last.LastLine)
+			}
+		}
+		from = earlierOf(from, reached)
+	}
+	return from
 }
 
 // earlierOf returns the earlier of two times, of which 0 means none.

@@ -126,3 +126,16 @@ func TestARestoreBesideItsNoteSpoilsOnlyWhatItLost(t *testing.T) {
 		wantWrittenOff(t, reopen(t, s), at(1), 0, loses)
 	}
 }
+
+func TestAnAcceptanceCoversTheBacklogOfALogThatWasNeverHeard(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	for h, producer := range []string{"retired.a", "late.a", "prompt.a", "prompt.b"} {
+		c.Store(at(int64(h)) + 10)
+		shipAs(t, s, producer, 1, endedAt(c.Load()), one("/a", 1))
+	}
+	wantError(t, markCopied(s), nil)
+	wantError(t, s.AcceptLoss("late", "prompt"), nil)
+	wantWrittenOff(t, s, at(0), at(1), false)
+	wantWrittenOff(t, s, at(1), at(2), true)
+}

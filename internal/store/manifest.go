@@ -36,6 +36,8 @@ type manifest struct {
 	Policy policy `json:"policy,omitzero"`
 	// FirstPolicy is the one that the folder was made with, unless that was before format 6.
 	FirstPolicy policy `json:"first_policy,omitzero"`
+	// Texts is replaced and never changed (texts.go).
+	Texts map[string]Text `json:"texts,omitempty"`
 
 	leaping
 	descent
@@ -90,7 +92,8 @@ type event struct {
 	// Damaged has those of Retire's baselines that are dropped for damage.
 	Damaged []lostEdge `json:"lost_edges,omitempty"`
 
-	AcceptGaps bool `json:"accept_gaps,omitempty"`
+	Texts      map[string]Text `json:"texts,omitempty"`
+	AcceptGaps bool            `json:"accept_gaps,omitempty"`
 
 	repair.Change
 	// LostAfter is a seq after which batches were lost that cannot be owed.
@@ -99,6 +102,8 @@ type event struct {
 	OweAfter uint64 `json:"owe_after,omitempty"`
 	// Moved is added to that of the loss.
 	Moved item.Span `json:"moved,omitzero"`
+	// LinesFrom is that of the logs whose producers had not shown how far they had got when a loss was accepted.
+	LinesFrom int64 `json:"lines_from,omitempty"`
 	// Whole says that the note knows of nothing after the backup from which the folder was restored.
 	Whole bool `json:"whole,omitempty"`
 
@@ -163,6 +168,8 @@ func (l *manifest) addEvent(e *event) {
 		l.Unpairing = *e.Unpairing
 	case e.Clock != nil:
 		l.changeClockUnderPlaces(e.Clock, e.At)
+	case e.Texts != nil:
+		l.Texts = e.Texts
 	case e.AcceptGaps:
 		l.acceptGaps()
 	}

@@ -36,6 +36,8 @@ type Note struct {
 	Followed []uint64 `json:"followed,omitempty"`
 	// Aside has the notes that this one has displaced, newest first.
 	Aside []Displaced `json:"aside,omitempty"`
+	// Texts are those that the store keeps for its branch.
+	Texts map[string]Text `json:"texts,omitempty"`
 	// Seq is the store's, for the folder's birthmark.
 	Seq uint64 `json:"-"`
 }
@@ -152,6 +154,7 @@ func (n *noting) saveNote(l *manifest) error {
 		own.Held = l.held(own)
 		note.Tips = append(note.Tips, own)
 	}
+	note.Texts = l.Texts
 	// Until the repair is over, only the lost lineages say what the owed batches held.
 	for _, t := range n.lostTips {
 		if l.behind() && l.hasAdopted(t) && !l.hasForgiven(t) && !l.hasAllOf(t) && len(note.Tips) < lineage.MaxTips {
@@ -229,6 +232,9 @@ func (g *group) heed() {
 		return
 	}
 	note, original, shared := l.joinNotes(c.found)
+	for _, found := range c.found {
+		g.keepNewer(found.Texts)
+	}
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
 	newest := anonymous.Newest(l.Producers)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })

@@ -103,7 +103,7 @@ func TestParametersAreDroppedByTheFleetsSetting(t *testing.T) {
 	shipper.stop()
 	b.stop()
 	c.stop()
-	r.check(os.Remove(must(filepath.Glob(r.path("*/fleet-settings")))(t)[0]))
+	r.check(os.RemoveAll(filepath.Dir(must(filepath.Glob(r.path("*/fleet-settings")))(t)[0])))
 	b = r.branch("b1")
 	toBranch = must(client.New(client.Config{Servers: []string{b.url}}))(t)
 	once := ship.Config{Log: r.path("access.log"), Dir: r.path("outbox"), Name: "nginx", Rules: rules, Client: toBranch, Logger: r.logger("shipper"), Once: true}
@@ -112,6 +112,8 @@ func TestParametersAreDroppedByTheFleetsSetting(t *testing.T) {
 		r.check(ship.Run(t.Context(), once))
 	}
 	c = r.coordinator(0)
+	c.await("b1", client.StateBehind, "behind")
+	must(c.api.AcceptLoss(t.Context(), "b1", "a test"))(t) // of the import
 	c.await("b1", client.StateUp)
 	c.want("by=requests&prefix=/d", "exact /d=2")
 
