@@ -86,3 +86,5 @@
 | [1038](1038-a-backup-with-fillers-passed-for-whole-and-a-sound-one-failed-for-ever.md) | A backup with fillers passed for whole, and a sound one failed for ever |
 | [1039](1039-a-branch-below-its-limit-was-full-during-a-move.md) | A branch below its limit was full during a move |
 | [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
+| [1014](1014-replies-waited-for-a-hung-disk.md) | A hung disk stopped a branch's answers |
+| [1015](1015-millions-of-new-keys-in-a-batch.md) | Batches of millions of new keys passed the memory |
