@@ -3,6 +3,9 @@ package store
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -138,4 +141,117 @@ func TestAnAcceptanceCoversTheBacklogOfALogThatWasNeverHeard(t *testing.T) {
 	wantError(t, s.AcceptLoss("late", "prompt"), nil)
 	wantWrittenOff(t, s, at(0), at(1), false)
 	wantWrittenOff(t, s, at(1), at(2), true)
+}
+
+// A lossStory sends batches that each have one key of their own, and remembers when each request truly was.
+type lossStory struct {
+	*testing.T
+	rng   *rand.Rand
+	clock *clock
+	s     *Store
+	// sent has each producer's batches. A batch's time is 0 if it is blank.
+	sent map[string][]int64
+}
+
+func (st *lossStory) deliver(producer string, number uint64) {
+	when := st.sent[producer][number-1]
+	switch key := fmt.Sprint(producer, "/", number); {
+	case when == 0:
+		shipAs(st.T, st.s, producer, number, window.Lines{})
+	case strings.HasPrefix(producer, "log"):
+		shipAs(st.T, st.s, producer, number, endedAt(when), one(key, 1))
+	default:
+		mustSend(st.T, st.s, producer, number, one(key, 1))
+	}
+}
+
+// live lets some hours pass, in which plain producers send at once, and logs in order but at times late.
+func (st *lossStory) live(producers []string) {
+	for range st.rng.IntN(5) {
+		st.clock.Add(st.rng.Int64N(2) * hour)
+		producer, when := producers[st.rng.IntN(len(producers))], st.clock.Load()
+		if strings.HasPrefix(producer, "log") {
+			when = max(when-st.rng.Int64N(2)*st.rng.Int64N(4)*hour, slices.Max(append([]int64{at(0) + 100}, st.sent[producer]...)))
+			when *= min(st.rng.Int64N(3), 1)
+		}
+		st.sent[producer] = append(st.sent[producer], when)
+		st.deliver(producer, uint64(len(st.sent[producer])))
+	}
+}
+
+// check returns how many windows are exact.
+func (st *lossStory) check() (exact int) {
+	p := st.s.Pin()
+	defer p.Close()
+	for since := at(0); since <= st.clock.Load(); since += hour {
+		for _, until := range []int64{since + hour, since + 3*hour, 0} {
+			sel := item.Selection{Since: since, Until: until}
+			table, err := p.Select(sel)
+			if err != nil {
+				continue
+			}
+			whole := !table.Lost().Any() && must(p.Unnamed(sel))[0] == 0
+			for producer, times := range st.sent {
+				for i, when := range times {
+					has := table.Value(testSecret.ID(fmt.Append(nil, producer, "/", i+1))) > 0
+					if belongs := since <= when && (until == 0 || when < until); has && !belongs || whole && belongs && !has {
+						st.Fatalf("the window from %d to %d has batch %d of %s: %v; all were %v, and the losses %+v", since, until, i+1, producer, has, st.sent, p.manifest.Losses)
+					}
+				}
+			}
+			if whole {
+				exact++
+			}
+			table.Close()
+		}
+	}
+	return exact
+}
+
+func TestWindowsHoldTheirOwnRequestsThroughAnyLoss(t *testing.T) {
+	for seed := range uint64(400) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			st := &lossStory{T: t, rng: rand.New(rand.NewPCG(seed, 0)), clock: newClock(), sent: map[string][]int64{}}
+			st.clock.Store(at(0) + 100)
+			st.s = mustOpen(t, testOptions(vfs.NewMem(), st.clock))
+			cast := func(round int) []string {
+				return []string{fmt.Sprint("job", round), fmt.Sprint("logA", round), fmt.Sprint("logB", round)}
+			}
+			for round := range 2 {
+				if round == 0 && seed%4 == 0 { // the backup has only a producer's announcement
+					st.sent["job0"] = []int64{0}
+					st.deliver("job0", 1)
+				} else {
+					st.live(cast(round))
+				}
+				old := copyOf(t, st.s)
+				st.live(cast(round))
+				seen := tipOf(st.s)
+				st.s = old
+				replay := func() {
+					st.clock.Add(st.rng.Int64N(3) * hour)
+					for _, producer := range cast(round) {
+						for n := st.s.NextBatch(producer); n <= uint64(len(st.sent[producer])) && st.rng.IntN(2) == 0; n++ {
+							st.deliver(producer, n)
+						}
+					}
+					st.s = reopen(t, st.s)
+				}
+				replay()
+				st.live(cast(round + 1))
+				if seen.Seq > 0 {
+					wantError(t, st.s.Owe(nil, seen), nil)
+				}
+				replay()
+				wantError(t, st.s.AcceptLoss(), nil)
+				st.check()
+				replay()
+				st.clock.Add(2 * hour)
+				if st.check() == 0 {
+					t.Error("not even a window after the repair is exact")
+				}
+			}
+		})
+	}
 }

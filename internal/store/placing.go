@@ -7,7 +7,7 @@ package store
 //   - A batch that gives no time is placed at its arrival.
 //   - A log's batch is placed at the time of its lines, but never before the last batch that was placed,
 //     and never after its own arrival. After an outage, a shipper's backlog thus fills the steps that it missed.
-//   - A log's batch that adds nothing is blank. It is not placed, and so stands in the way of no backlog.
+//   - A log's batch that stands for no lines is blank. It is not placed, and so stands in the way of no backlog.
 //
 // Lines that this leaves in another window than their own are recorded as misplaced (gaps.go).
 //
@@ -98,7 +98,8 @@ func (g *group) place(b *Batch) *placement {
 	if ahead := g.opts.Now().Unix() - g.now; abs(ahead) > g.tolerance() {
 		wallAhead = ahead
 	}
-	p := &placement{Blank: b.Len() == 0, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed, Imported: b.lines.Imported}
+	uncounted := b.lacksKeys || b.partial != 0 && !b.lines.Ended.IsZero()
+	p := &placement{Blank: b.Len() == 0 && !uncounted, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed, Imported: b.lines.Imported}
 	ended, strays := b.lines.Ended, b.lines.Strays
 	if p.Blank || ended.IsZero() {
 		return p

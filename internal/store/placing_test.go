@@ -330,3 +330,17 @@ func TestLateLinesMarkTheOldHoursThatAQuietBranchKeeps(t *testing.T) {
 	m.wantNoCounts(day+15*hour, day+16*hour)
 	m.wantLines(day, day+24*hour, 21, 0)
 }
+
+func TestAnEmptyBatchThatStandsForLinesMarksTheirWindow(t *testing.T) {
+	m := newShop(t)
+	m.ship(endedAt(minutes(0)), one("/a", 1))
+	m.wait(6)
+	b := m.s.NewBatch("", 0)
+	b.OfLog(new(endedAt(minutes(6))))
+	b.LacksKeys()
+	must(m.s.Apply(context.Background(), b))
+	m.wait(11)
+	m.ship(endedAt(minutes(11)), one("/a", 1))
+	m.wantLines(minutes(0), minutes(5), 1, 0)
+	m.wantLines(minutes(5), minutes(10), 0, item.Unbounded)
+}

@@ -8,6 +8,6 @@
 
 **Fix.** A baseline counts the blank batches after it, and `placedAfter` asks for a placed batch between the edge and the loss. To move the start of the loss instead would have missed a loss that is found after new batches.
 
-**Test.** `TestALossAfterBlankBatchesSpoilsItsWindows`.
+**Test.** The model `TestWindowsHoldTheirOwnRequestsThroughAnyLoss`, and `TestALossAfterBlankBatchesSpoilsItsWindows`.
 
 **Cost, and what is left.** One binary search for each loss in a windowed question, and none without a loss. A baseline that an earlier build had ended lacks the count.

@@ -8,6 +8,6 @@
 
 **Fix.** Each log's producer keeps the time of its last line, and a loss that is written off begins there.
 
-**Test.** `TestAWrittenOffLogLosesItsWindowsFromItsLastLine`.
+**Test.** The model `TestWindowsHoldTheirOwnRequestsThroughAnyLoss`, and `TestAWrittenOffLogLosesItsWindowsFromItsLastLine`.
 
 **Cost, and what is left.** If all batches of a producer are written off, every earlier window lists the branch, with its counts and finite bounds: nothing says whether it had a log.

@@ -8,6 +8,6 @@
 
 **Fix.** A loss records the batches that may be replays without times, whether they came before it was found, during it or after the acceptance. A window that has one, and starts within the loss, is refused.
 
-**Test.** `TestAReplayNeverCountsInALaterWindowOfAnAcceptedLoss`. `TestOnlyTheSameBatchesPayForLostOnes` and `TestOnlyAReplaySpoilsWindowsAfterAnAcceptedLoss` expected counts in such a window, and now expect the refusal.
+**Test.** The model `TestWindowsHoldTheirOwnRequestsThroughAnyLoss`, and `TestAReplayNeverCountsInALaterWindowOfAnAcceptedLoss`. `TestOnlyTheSameBatchesPayForLostOnes` and `TestOnlyAReplaySpoilsWindowsAfterAnAcceptedLoss` expected counts in such a window, and now expect the refusal.
 
 **Cost, and what is left.** The branch has no bounds in those windows.
