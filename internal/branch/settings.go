@@ -5,20 +5,24 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/durable"
+	"github.com/fernway/treetop/internal/store"
 )
 
+// settingsFile names the settings in the store, and a copy with no checksum, which is read only if the store has none.
 const settingsFile = "fleet-settings"
 
-// settings keeps the newest of the fleet's settings that a coordinator has sent. Each hello brings them again, so a damaged file counts as none.
+// settings keeps the newest of the fleet's settings that a coordinator has sent. Each hello brings them again, and they replace any of the same version.
 type settings struct {
-	path string
-	log  *slog.Logger
+	path  string
+	store *store.Store
+	log   *slog.Logger
 	// own are the coordinators of the branch's flags. They are always dialled, so no mistake at headquarters can cut a branch off.
 	own []string
 	// changed gets a value when the settings have been replaced.
@@ -29,16 +33,21 @@ type settings struct {
 
 	mu   sync.Mutex
 	held client.Settings
-	text []byte // of held, unless that came from the file
-	// saved is the version in the file.
-	saved int64
+	// text is that of held, unless that came from the copy. saved is the one that the store has.
+	text, saved string
 }
 
-func openSettings(dir string, own []string, log *slog.Logger) *settings {
-	s := &settings{path: filepath.Join(dir, settingsFile), log: log, own: own, changed: make(chan struct{}, 1)}
+func openSettings(dir string, st *store.Store, own []string, log *slog.Logger) *settings {
+	s := &settings{path: filepath.Join(dir, settingsFile), store: st, log: log, own: own, changed: make(chan struct{}, 1)}
+	s.saved, _ = st.Kept(settingsFile)
+	s.text = s.saved
+	text := []byte(s.saved)
+	if len(text) == 0 {
+		text, _ = os.ReadFile(s.path) // the next hello brings them
+	}
 	var found client.Settings
-	if text, err := os.ReadFile(s.path); err == nil && json.Unmarshal(text, &found) == nil {
-		s.held, s.saved = found, found.Version
+	if json.Unmarshal(text, &found) == nil {
+		s.held = found
 	}
 	return s
 }
@@ -55,32 +64,35 @@ func (s *settings) hear(text []byte) {
 	}
 }
 
-// take keeps the newer settings, and reports whether the file lacks those.
+// take keeps the newer settings, and reports whether the store lacks those.
 func (s *settings) take(told client.Settings, text []byte) (unsaved bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if told.Version > s.held.Version {
-		s.held, s.text = told, slices.Clone(text)
+	if told.Version >= s.held.Version {
+		s.text = string(text)
+	}
+	if told.Version >= s.held.Version && !reflect.DeepEqual(told, s.held) {
+		s.held = told
 		s.log.Info("the fleet's settings have changed", "coordinators", told.Coordinators, "drop_params", told.DropParams, "keep_params", told.KeepParams)
 		select {
 		case s.changed <- struct{}{}:
 		default:
 		}
 	}
-	return s.held.Version != s.saved
+	return s.text != s.saved
 }
 
-// save writes until the file has the newest settings. Any that cannot be saved hold until a restart. The witness warns of the disk.
+// save writes until the store has the newest settings. Any that cannot be saved hold until a restart. The witness warns of the disk.
 func (s *settings) save() {
 	for {
 		s.mu.Lock()
-		version, saved, text := s.held.Version, s.saved, s.text
+		saved, text := s.saved, s.text
 		s.mu.Unlock()
-		if version == saved || durable.Replace(s.path, text) != nil {
+		if text == saved || s.store.Keep(settingsFile, text) != nil || durable.Replace(s.path, []byte(text)) != nil {
 			return
 		}
 		s.mu.Lock()
-		s.saved = version
+		s.saved = text
 		s.mu.Unlock()
 	}
 }
