@@ -70,6 +70,10 @@
 | [851](851-a-write-off-erased-late-lines.md) | A write-off erased late lines |
 | [852](852-a-replay-counted-in-a-later-window.md) | A replay counted in a later window |
 | [853](853-a-restore-always-counted-as-a-replayed-loss.md) | A restore always counted as a replayed loss |
+| [854](854-late-lines-raised-lower-bounds.md) | Late lines raised lower bounds |
+| [855](855-a-branch-forgot-its-stopped-shipper.md) | A branch forgot its stopped shipper |
+| [856](856-settings-were-damaged-or-lost-unseen.md) | Settings were damaged or lost unseen |
+| [857](857-lines-that-were-left-out-marked-the-wrong-window.md) | Lines that were left out marked the wrong window |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
 | [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
@@ -83,3 +87,5 @@
 | [1038](1038-a-backup-with-fillers-passed-for-whole-and-a-sound-one-failed-for-ever.md) | A backup with fillers passed for whole, and a sound one failed for ever |
 | [1039](1039-a-branch-below-its-limit-was-full-during-a-move.md) | A branch below its limit was full during a move |
 | [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
+| [1014](1014-replies-waited-for-a-hung-disk.md) | A hung disk stopped a branch's answers |
+| [1015](1015-millions-of-new-keys-in-a-batch.md) | Batches of millions of new keys passed the memory |
