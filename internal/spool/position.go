@@ -26,6 +26,8 @@ type Position struct {
 	// That ends once the spool has grown beyond the offset FedBeyond.
 	Unfed     int64 `json:"unfed,omitzero"`
 	FedBeyond int64 `json:"fed_beyond,omitzero"`
+	// Strays counts the Breaks for later writes to such a file.
+	Strays int64 `json:"strays,omitzero"`
 	// Gone is the Unix time of the last Break for a spool that could not be opened again.
 	Gone int64 `json:"gone,omitzero"`
 	// Logged says that a Logger writes the spool, and not the cache itself.

@@ -28,6 +28,8 @@ type Spool struct {
 	file  *file
 	steps steps
 	audit audit
+	// earlier watches the files that had the path before. An old worker of the cache may still log there.
+	earlier writeWatch
 }
 
 // Open opens a spool for reading and freeing. It creates one that is missing, if it may.
@@ -42,6 +44,7 @@ func Open(path string) (*Spool, error) {
 // Close lets another reader open the spool.
 // It unlocks first, since a child process that is being started shares the file for a moment.
 func (s *Spool) Close() error {
+	s.earlier.close()
 	_, err := tryLock(s.file.fd, readerLock, syscall.F_UNLCK)
 	return errors.Join(err, s.file.fd.Close())
 }
@@ -64,6 +67,7 @@ func (s *Spool) Read(at Position, limit int) (Chunk, error) {
 	}
 	old := s.file
 	s.file = successor
+	_ = s.earlier.add(old.fd) // without inotify, only the Break up to the first new line remains
 	c, err = s.read(at, limit)
 	return c, errors.Join(err, old.fd.Close())
 }
@@ -99,6 +103,10 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 			if err := r.take(max(limit, 1)); err != nil {
 				return err
 			}
+		}
+		if s.earlier.written() {
+			r.report(unfed)
+			r.Next.Strays++
 		}
 		r.checkWriter()
 		return nil
@@ -277,6 +285,8 @@ func isTorn(line []byte) bool {
 	return bytes.IndexByte(line, 0) >= 0 || bytes.Contains(line[1:], []byte(LineStart))
 }
 
+const unfed = "the cache may have gone on writing to an earlier spool, until it was reloaded"
+
 // checkWriter reports what may have kept lines from reaching the file.
 func (r *reading) checkWriter() {
 	if r.Next.Losses != r.header.Losses {
@@ -290,8 +300,12 @@ func (r *reading) checkWriter() {
 	if r.loggerIsAbsent() {
 		r.Stalled = "Varnish's logger is not running"
 	}
+	if r.header.Off {
+		r.Stalled = Removed.String() + ": run 'treetop spool setup', or stop the shipper and run 'treetop retire-feed'"
+	} else if r.end+slack > r.header.Reserved {
+		r.Stalled = ReserveUsedUp.String()
+	}
 	// A cache writes to a deleted file until it is reloaded. Only a new line shows that it was.
-	const unfed = "the cache may have gone on writing to an earlier spool, until it was reloaded"
 	if r.Next.Unfed != 0 {
 		if len(r.Lines) > 0 && r.end > r.Next.FedBeyond {
 			r.report(unfed)

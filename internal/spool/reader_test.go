@@ -292,3 +292,20 @@ func TestAFlippedBitInTheHeaderLosesNothingUnseen(t *testing.T) {
 		s.breaks = nil
 	}
 }
+
+func TestALateLineInAReplacedSpoolIsABreak(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	worker := s.cache
+	defer worker.Close()
+	s.check(os.Remove(s.path))
+	s.expect("", "replaced")
+	s.cache = nil
+	s.reloadCache()
+	s.expect(s.write(lines("new", 1)), "earlier spool")
+	_, err := worker.WriteString(lines("late", 1))
+	s.check(err)
+	s.expect("", "earlier spool")
+	s.check(worker.Close())
+	s.expect(s.write(lines("later", 1)))
+}

@@ -12,6 +12,8 @@ const (
 	slack = 64 << 10
 	// Keep leaves a twentieth of the disk free, or this much if that is less.
 	diskFloor = 1 << 30
+	// Where a reserve does not hold, a disk with less free room than this may refuse lines.
+	copyRoom = 64 << 20
 )
 
 // steps are the sizes in which a spool is freed.
@@ -94,7 +96,9 @@ func (f *file) renewReserve(reserve int64) error {
 	}
 	was := f.header.Reserved
 	held := max(was-f.end, 0)
-	if want := min(reserve, (held+free)/2); want > 2*slack && want-held > want/16 {
+	if free < copyRoom && !holdsReserve(f.fd) {
+		f.header.Reserved = min(was, f.end)
+	} else if want := min(reserve, (held+free)/2); want > 2*slack && want-held > want/16 {
 		if err := allocate(f.fd, f.end-f.header.Base, want); err == nil {
 			// The header must not claim room that a power cut could take back.
 			if err := f.fd.Sync(); err != nil {
@@ -109,7 +113,7 @@ func (f *file) renewReserve(reserve int64) error {
 		}
 	}
 	renewed := f.header.Reserved != was
-	usedUp := f.end+slack > was && (was != 0 || !renewed)
+	usedUp := f.end+slack > min(was, f.header.Reserved) && (was != 0 || !renewed)
 	if usedUp && (renewed || time.Since(time.Unix(f.header.LostAt, 0)).Abs() >= repeatEvery) {
 		return f.recordLoss(ReserveUsedUp)
 	}
@@ -128,11 +132,27 @@ func (f *file) recordLoss(cause Cause) error {
 
 // RecordLoss has the reader of a spool report a Break, whenever it next reads.
 func RecordLoss(path string, cause Cause) error {
+	return change(path, func(f *file) error { return f.recordLoss(cause) })
+}
+
+// SetOff notes whether the spool is out of the cache's settings. Both changes are a loss, and
+// between them the reader is stalled.
+func SetOff(path string, off bool) error {
+	return change(path, func(f *file) error {
+		if f.header.Off == off {
+			return nil
+		}
+		f.header.Off = off
+		return f.recordLoss(Removed)
+	})
+}
+
+func change(path string, work func(*file) error) error {
 	f, err := openFile(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.locked(func() error { return f.recordLoss(cause) }), f.fd.Close())
+	return errors.Join(f.locked(func() error { return work(f) }), f.fd.Close())
 }
 
 // A Keeper looks after a spool whether or not its reader runs.

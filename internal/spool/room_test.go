@@ -3,6 +3,7 @@
 package spool
 
 import (
+	"os"
 	"syscall"
 	"testing"
 )
@@ -43,4 +44,40 @@ func BenchmarkReadAndFree(b *testing.B) {
 		s.at = c.Next
 		s.check(s.spool.Free(s.at))
 	}
+}
+
+func (s *shop) isStalled() bool {
+	c, err := s.spool.Read(s.at, 1)
+	s.check(err)
+	return c.Stalled != ""
+}
+
+func TestAFullDiskIsABreakWhereTheReserveDoesNotHold(t *testing.T) {
+	holds, room := holdsReserve, diskRoom
+	defer func() { holdsReserve, diskRoom = holds, room }()
+	holdsReserve = func(*os.File) bool { return false }
+	s := newShop(t, t.TempDir())
+	s.expect(s.write(lines("before", 3)))
+	diskRoom = func(*os.File) (int64, int64, error) { return 1 << 20, 1 << 30, nil }
+	s.expect("", "full disk")
+	if !s.isStalled() {
+		t.Error("it passes for caught up")
+	}
+	diskRoom = room
+	s.expect(s.write(lines("after", 3)), "full disk")
+	s.expect(s.write(lines("later", 3)))
+}
+
+func TestASpoolThatWasOffIsABreakAtBothEnds(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	for _, off := range []bool{true, false} {
+		s.check(SetOff(s.path, off))
+		s.expect("", "taken out")
+		if s.isStalled() != off {
+			t.Errorf("it is stalled: %t", !off)
+		}
+	}
+	s.check(SetOff(s.path, false))
+	s.expect("")
 }

@@ -1,7 +1,9 @@
 package spool
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -34,7 +36,8 @@ func collapses(f *os.File) bool {
 }
 
 // diskRoom returns how many bytes of a file's disk any user may still take, and its size.
-func diskRoom(f *os.File) (free, size int64, _ error) {
+// It is a variable for tests.
+var diskRoom = func(f *os.File) (free, size int64, _ error) {
 	var disk unix.Statfs_t
 	err := os.NewSyscallError("fstatfs", unix.Fstatfs(int(f.Fd()), &disk))
 	block := uint64(disk.Bsize)
@@ -76,4 +79,45 @@ func HasWriter(path string) (bool, error) {
 func isLocked(f *os.File, lock int64) bool {
 	probe := unix.Flock_t{Type: unix.F_RDLCK, Start: lock, Len: 1}
 	return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &probe) == nil && probe.Type != unix.F_UNLCK
+}
+
+// holdsReserve reports whether appends to a file's allocated room succeed on a full disk. A file
+// system that copies on write, such as btrfs or ZFS, needs a new block for each.
+// It is a variable for tests.
+var holdsReserve = func(f *os.File) bool {
+	var disk unix.Statfs_t
+	return unix.Fstatfs(int(f.Fd()), &disk) == nil &&
+		(disk.Type == unix.EXT4_SUPER_MAGIC || disk.Type == unix.XFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC)
+}
+
+// A writeWatch notices writes to files without holding them open, so a deleted one takes no room.
+// The zero value watches none.
+type writeWatch struct{ fd int }
+
+func (w *writeWatch) add(f *os.File) (err error) {
+	if w.fd <= 0 {
+		w.fd, err = unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	}
+	if err == nil {
+		_, err = unix.InotifyAddWatch(w.fd, fmt.Sprint("/proc/self/fd/", f.Fd()), unix.IN_MODIFY)
+	}
+	return os.NewSyscallError("inotify", err)
+}
+
+// written reports whether one of the files has been written since the last call.
+func (w *writeWatch) written() (yes bool) {
+	for event := make([]byte, unix.SizeofInotifyEvent); w.fd > 0; {
+		if _, err := unix.Read(w.fd, event); err != nil {
+			break
+		}
+		yes = yes || binary.NativeEndian.Uint32(event[4:])&unix.IN_MODIFY != 0
+	}
+	return yes
+}
+
+func (w *writeWatch) close() {
+	if w.fd > 0 {
+		unix.Close(w.fd)
+	}
+	w.fd = 0
 }

@@ -20,3 +20,11 @@ func isLocked(*os.File, int64) bool                 { return false }
 
 // HasWriter reports whether any process has a file open for writing.
 func HasWriter(string) (bool, error) { return false, errNotLinux }
+
+func holdsReserve(*os.File) bool { return false }
+
+type writeWatch struct{}
+
+func (*writeWatch) add(*os.File) error { return nil }
+func (*writeWatch) written() bool      { return false }
+func (*writeWatch) close()             {}

@@ -90,6 +90,9 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
 	}
 	if err == nil {
+		err = spool.SetOff(s.spool(name), false)
+	}
+	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")
 	}
 	if err != nil {
@@ -179,7 +182,7 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	if s.followedLog() != "" {
 		s.units = []string{"treetop-spool@" + name}
 	}
-	err = errors.Join(err, s.stop(ctx, s.units...), spool.RecordLoss(s.spool(name), spool.Removed))
+	err = errors.Join(err, s.stop(ctx, s.units...), spool.SetOff(s.spool(name), true))
 	if err != nil {
 		return err
 	}

@@ -78,6 +78,7 @@
 | [894](894-the-newest-dated-file-passed-for-closed.md) | The newest dated file passed for closed |
 | [895](895-a-slow-reading-overflowed-inotify.md) | A slow reading overflowed inotify |
 | [896](896-a-spools-disk-changed-lines-unseen.md) | A spool's disk changed lines unseen |
+| [897](897-lines-that-never-reached-a-spool-were-no-gap.md) | Lines that never reached a spool were no gap |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
