@@ -43,6 +43,7 @@ type entry struct {
 	outcome      outcome
 	own          [item.MaxCounters]optional // the fields of counters that are not Measures
 	ended        time.Time
+	hasOddTime   bool   // a field looks like a time, and cannot be read
 	times        uint64 // how many requests the line stands for
 
 	// badKey, whyNoSize and whyNoOutcome are the causes for which those fields cannot be trusted.
@@ -51,6 +52,8 @@ type entry struct {
 	// measured means that the line says what was fetched and saved.
 	measured       bool
 	fetched, saved uint64
+	// whyMoreFetched is the cause for which fetched is only a lower bound.
+	whyMoreFetched error
 	// part means that the line is of work done for a request that has a line of its own.
 	part bool
 }
@@ -91,7 +94,7 @@ func (p *Parser) count(r *Record) error {
 	}
 
 	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched, errors5xx: 0}
-	var doubts [len(amounts)]error
+	doubts := [len(amounts)]error{bytesMissed: e.whyMoreFetched}
 	if failed {
 		amounts[classOf(r.Status)] = 1
 	} else if !e.status.given && !e.part {
@@ -141,6 +144,9 @@ func (p *Parser) count(r *Record) error {
 		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
 		if !onlyError || p.values[i] > 0 {
 			doubt = cmp.Or(doubt, e.badKey)
+			if e.hasOddTime && e.ended.IsZero() {
+				doubt = cmp.Or(doubt, errBadTime)
+			}
 		}
 		if doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])
