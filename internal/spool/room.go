@@ -114,8 +114,10 @@ func (f *file) renewReserve(reserve int64) error {
 	}
 	renewed := f.header.Reserved != was
 	usedUp := f.end+slack > min(was, f.header.Reserved) && (was != 0 || !renewed)
-	if usedUp && (renewed || time.Since(time.Unix(f.header.LostAt, 0)).Abs() >= repeatEvery) {
-		return f.recordLoss(ReserveUsedUp)
+	if f.wasFull || usedUp && (renewed || time.Since(time.Unix(f.header.LostAt, 0)).Abs() >= repeatEvery) {
+		err := f.recordLoss(ReserveUsedUp)
+		f.wasFull = err != nil
+		return err
 	}
 	if renewed {
 		return f.save()
@@ -160,7 +162,7 @@ type Keeper struct {
 	Path    string
 	Reserve int64
 
-	loggerWasAbsent bool
+	loggerWasAbsent, wasFull bool
 }
 
 // Keep is one look of a new Keeper.
@@ -179,6 +181,8 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 	if err != nil {
 		return 0, err
 	}
+	f.wasFull = k.wasFull
+	defer func() { k.wasFull = f.wasFull }()
 	err = f.locked(func() error {
 		free, size, err := diskRoom(f.fd)
 		if err != nil {

@@ -66,6 +66,8 @@ type file struct {
 	path  string
 	fd    *os.File
 	inode uint64
+	// wasFull means that the disk may have refused lines, and the header too, so that this is yet to be recorded.
+	wasFull bool
 
 	// The rest is valid only inside locked.
 	header header
