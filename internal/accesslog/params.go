@@ -52,3 +52,6 @@ func (r *Rules) withParams(key string) string {
 	}
 	return path + "?" + strings.Join(kept, "&")
 }
+
+// SettlesQueries reports whether the rules say what becomes of a query, so that the fleet's do not apply.
+func (r Rules) SettlesQueries() bool { return r.DropQuery || len(r.DropParams)+len(r.KeepParams) > 0 }

@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"regexp"
 	"strings"
@@ -127,6 +128,9 @@ func (p *Parser) lines(data []byte) iter.Seq2[int, []byte] {
 		}
 	}
 }
+
+// ErrZeros is for those who look for the zeros that Records passes over.
+var ErrZeros = errors.New("the log has zeros in place of lines, as after a power cut")
 
 const byteOrderMark = "\uFEFF"
 

@@ -322,6 +322,7 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
+	isKnown := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return f.Name == name })
 	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem, ago}); err != nil {
 		return err
 	}
@@ -329,6 +330,10 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	reply := client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second)}
 	if _, owed := n.store.Health().Owed[name]; !owed {
 		reply.CountedUntil = n.store.LastPlaced()
+		// A new shipper, too, reports first and then looks for the other. So at least one of them gives way.
+		if importName.MatchString(name) && !isKnown && n.awaitsShipper() {
+			reply.CountedUntil = n.store.Now().Unix()
+		}
 	}
 	return httpapi.WriteJSON(w, reply)
 }
@@ -344,6 +349,18 @@ func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
 	n.feeds.pass(n.store)
 	n.log.Warn("a feed was retired", "feed", name, "by", n.http.Caller(r))
 	return httpapi.WriteJSON(w, struct{}{})
+}
+
+// awaitsShipper reports whether a shipper may yet send lines of any age: it has never caught up, or must replay.
+func (n *Node) awaitsShipper() bool {
+	for producer := range n.store.Health().Owed {
+		if _, isShipper := client.ShipperOf(producer); isShipper {
+			return true
+		}
+	}
+	n.feeds.mu.Lock()
+	defer n.feeds.mu.Unlock()
+	return slices.ContainsFunc(n.feeds.ids(), func(id feedID) bool { return id.sender != "" && n.feeds.byID[id].log && n.feeds.byID[id].passed == 0 })
 }
 
 var importName = regexp.MustCompile("^" + client.ImportPrefix + "[0-9a-f]{12}$")

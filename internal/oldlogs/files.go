@@ -27,15 +27,19 @@ const (
 	chunkBytes = 256 << 10
 	// A file is refused unless a line with a time is among its first surveyChunks.
 	surveyChunks = 64
+	// Two files that start with openingLines equal lines are copies.
+	openingLines = 1024
 )
 
 // A file is one log.
 type file struct {
 	path string
 	size int64
-	// first is the time of its first line that has one, and head a digest of its first chunk.
+	// first is the time of its first line that has one, and head a digest of its first chunk that is not all zeros.
 	first int64
 	head  [sha256.Size]byte
+	// opening has the XXH3 of each of its first lines, up to openingLines.
+	opening []uint64
 	// firstSum is the XXH3 of its first request, by which a shipper knows it.
 	firstSum uint64
 	// Its lines are from after the start of the file before, which is 0 if there is none, and from before it was last written.
@@ -47,6 +51,12 @@ type file struct {
 func (f *file) id() uint64 { return binary.BigEndian.Uint64(f.head[:]) }
 
 func (f *file) is(imported window.ImportedFile) bool { return imported.ID == f.id() }
+
+// startsLike reports whether one of two files seems to be a copy of the other, which may have grown since.
+func (f *file) startsLike(other *file) bool {
+	n := min(len(f.opening), len(other.opening))
+	return f.head == other.head || slices.Equal(f.opening[:n], other.opening[:n])
+}
 
 // A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
 type line struct {
@@ -98,7 +108,6 @@ func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) er
 
 // survey returns the files that have lines, in the order in which they start. It reads only their beginnings.
 func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files []*file, _ error) {
-	byHead := map[[sha256.Size]byte]string{}
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		if err != nil {
@@ -112,10 +121,10 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 		} else if f.first == 0 {
 			continue
 		}
-		if twin, found := byHead[f.head]; found {
-			return nil, fmt.Errorf("%s starts with the same lines as %s, so they would count twice: leave one out", path, twin)
+		if i := slices.IndexFunc(files, f.startsLike); i >= 0 {
+			return nil, fmt.Errorf("%s starts with the same lines as %s, so they would count twice: leave the shorter out", path, files[i].path)
 		}
-		byHead[f.head], files = path, append(files, f)
+		files = append(files, f)
 	}
 	if len(files) == 0 {
 		return nil, errors.New("the logs have no requests")
@@ -139,6 +148,9 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 	var hasText, hasStatus bool
 	chunks, enough := 0, errors.New("enough has been read")
 	err = f.chunks(ctx, func(text []byte, _ int64) error {
+		if len(bytes.TrimLeft(text, "\x00")) == 0 {
+			return nil
+		}
 		chunks++
 		if chunks == 1 {
 			f.head = sha256.Sum256(text)
@@ -148,7 +160,12 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 			if f.firstSum == 0 && r.Kind == accesslog.Traffic {
 				f.firstSum = xxh3.Hash(r.Line)
 			}
+			// A copy may end inside a line.
+			if r.Kind == accesslog.Traffic && len(f.opening) < openingLines && (text[r.End-1] == '\n' || len(f.opening) == 0) {
+				f.opening = append(f.opening, xxh3.Hash(r.Line))
+			}
 			switch {
+			case f.first != 0:
 			case r.Kind == accesslog.Unreadable:
 				cause = cmp.Or(cause, r.Cause)
 			case r.Kind != accesslog.Traffic:
@@ -156,10 +173,9 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 				cause = errors.New("its lines have no time, or one in the future; 'treetop ship --once' counts those on arrival")
 			default:
 				f.first, cause = timeOf(r, time.Now()), nil
-				return enough
 			}
 		}
-		if chunks >= surveyChunks && cause != nil {
+		if f.first != 0 || chunks >= surveyChunks && cause != nil {
 			return enough
 		}
 		return nil
@@ -203,12 +219,21 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		}
 		return lines
 	}
+	hasLines := false
+	checkZeros := func(text []byte) {
+		// Zeros at a file's start are what copytruncate leaves of lines that are in the file before.
+		if hasLines && bytes.IndexByte(text, 0) >= 0 {
+			unread.cause, unread.unreadable = cmp.Or(unread.cause, accesslog.ErrZeros), unread.unreadable+1
+		}
+	}
 	err := f.chunks(ctx, func(text []byte, read int64) error {
 		lines := make([]line, 0, len(text)/100)
 		start := 0
 		for r := range parser.Records(text) {
 			whole := text[start:r.End]
 			start = r.End
+			checkZeros(whole)
+			hasLines = true
 			switch r.Kind {
 			case accesslog.Unreadable:
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.Cause), unread.unreadable+1
@@ -223,6 +248,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 				lines, newest = append(lines, l), max(newest, l.at)
 			}
 		}
+		checkZeros(text[start:])
 		offset += int64(len(text))
 		send(parsed{lines: lines, read: read})
 		return nil

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -70,7 +71,7 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	im := &importer{Config: config}
+	im := &importer{Config: config, rulesUnknown: branch.SettingsUnheard && !config.Rules.SettlesQueries()}
 	name, remembered := sha256.New(), len(branch.Imported)
 	for _, f := range files {
 		name.Write(f.head[:])
@@ -86,7 +87,9 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if err := im.begin(ctx, files); err != nil {
 		return im.progress, err
 	}
-	if err := im.run(ctx, files); err != nil {
+	if err := im.run(ctx, files); errors.Is(err, ErrNotNew) && im.progress.Sent == 0 {
+		return im.progress, errors.Join(fmt.Errorf("nothing more was imported: %w", err), im.Client.RetireFeed(ctx, im.name))
+	} else if err != nil {
 		return im.progress, fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
 	}
 	return im.progress, nil
@@ -95,6 +98,8 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 type importer struct {
 	Config
 	progress Progress
+	// rulesUnknown means that a query may have a token which the fleet drops.
+	rulesUnknown bool
 	// name is that of the producer and of the feed.
 	name string
 	hour time.Duration
@@ -175,6 +180,9 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		}
 		return im.send(ctx)
 	}
+	if im.rulesUnknown && strings.Contains(l.key, "?") {
+		return errors.New("the branch has not yet heard from a coordinator which parameters to drop from a query: let it connect first")
+	}
 	err := client.ErrBatchFull
 	if im.batch.Len() < batchKeys && len(im.reached) < window.MaxImportedInBatch && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
 		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
@@ -239,6 +247,8 @@ func (im *importer) send(ctx context.Context) error {
 	})
 	if errors.As(err, new(*client.TakenError)) {
 		return errChanged
+	} else if p, ok := errors.AsType[*client.Problem](err); ok && p.Rival != "" {
+		return fmt.Errorf("the shipper %q has counted the same time; %w", p.Rival, ErrNotNew)
 	}
 	if err == nil && !receipt.Duplicate {
 		im.progress.Sent++

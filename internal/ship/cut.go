@@ -47,14 +47,12 @@ type cutter struct {
 	silent map[string]int // for each counter, the lines in open that say nothing of it
 }
 
-var errZeros = errors.New("the log has zeros in place of lines, as after a power cut")
-
 // addAll adds the lines of a text. The parser passes over zeros, so each run of them is a bad line here.
 func (c *cutter) addAll(parser *accesslog.Parser, text []byte) {
 	start := 0
 	checkUpTo := func(end int) {
 		if bytes.IndexByte(text[start:end], 0) >= 0 {
-			c.reject(accesslog.Record{}, errZeros)
+			c.reject(accesslog.Record{}, accesslog.ErrZeros)
 		}
 		start = end
 	}

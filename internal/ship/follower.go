@@ -76,6 +76,8 @@ type followed struct {
 	Astray bool `json:"astray,omitzero"`
 	// AfterImport means that one of the log's files was imported (imported.go).
 	AfterImport bool `json:"after_import,omitzero"`
+	// ImportEnd is the end of the imports that the branch had when the first file was placed, or nil.
+	ImportEnd *int64 `json:"import_end,omitzero"`
 	// MayRepeatImport means that some other file was read whole, and may have imported lines.
 	MayRepeatImport bool `json:"may_repeat_import,omitzero"`
 }

@@ -2,8 +2,11 @@ package ship
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/window"
@@ -20,7 +23,7 @@ import (
 var errImporting = errors.New("an import is unfinished: let it end, run it again, or use 'treetop retire-feed'")
 
 // skipImported moves a file, whose first request is known, past its imported lines. It reports whether it had any.
-func (f *follower) skipImported(p *part) (bool, error) {
+func (f *follower) skipImported(p *part, lines []byte) (bool, error) {
 	var branch *client.Namesakes
 	if f.told != nil {
 		branch = f.told.Load()
@@ -34,8 +37,18 @@ func (f *follower) skipImported(p *part) (bool, error) {
 		f.MayRepeatImport = f.MayRepeatImport || first
 		return false, nil
 	}
+	if p.Origin == atFirstRun && f.ImportEnd == nil {
+		f.ImportEnd = new(window.ImportedSpan(branch.Imported)[1])
+	}
+	// Which line is the first request depends on the counters, and the import may have had others.
+	opening := map[uint64]bool{p.Head: true}
+	if len(branch.Imported) > 0 && p.First <= window.ImportedSpan(branch.Imported)[1] {
+		for r := range f.scout.Records(lines) {
+			opening[xxh3.Hash(r.Line)] = true
+		}
+	}
 	for _, imported := range branch.Imported {
-		if imported.Head != p.Head {
+		if !opening[imported.Head] {
 			continue
 		}
 		m := mark{Offset: imported.Offset, Tail: imported.Tail, TailBytes: imported.TailBytes}
@@ -57,10 +70,22 @@ func (f *follower) skipImported(p *part) (bool, error) {
 	return false, nil
 }
 
+// skipsImport returns the Unix time up to which imported lines have been left out, or 0.
+func (f followed) skipsImport() int64 {
+	if !f.AfterImport || f.MayRepeatImport {
+		return 0
+	} else if f.ImportEnd == nil {
+		return math.MaxInt64 // an earlier release did not note which imports it knew
+	}
+	return *f.ImportEnd
+}
+
+const repeatsImport = "the log has lines from the time of an import, which may have counted them"
+
 // leaveOutImported puts a gap in place of the batch after Offered, if an import may have counted some of its lines.
 func (s *sender) leaveOutImported(st state) error {
-	followed := st.Position.Followed
-	if len(s.branch.Imported) == 0 || followed != nil && followed.AfterImport && !followed.MayRepeatImport {
+	imported := window.ImportedSpan(s.branch.Imported)
+	if imported[1] <= st.Position.SkipsImport {
 		return nil
 	}
 	b, err := s.outbox.get(st.Offered + 1)
@@ -69,19 +94,17 @@ func (s *sender) leaveOutImported(st state) error {
 	} else if err != nil {
 		return err
 	}
-	imported := s.importedSpan()
 	if b.Earliest > imported[1] || b.Latest < imported[0] {
 		return nil
 	}
-	const reason = "the log has lines from the time of an import, which may have counted them"
-	return s.outbox.replace(st.Offered+1, s.gapBatch(b.Earliest, b.Latest, reason))
+	return s.outbox.replace(st.Offered+1, s.gapBatch(b.Earliest, b.Latest, repeatsImport))
 }
 
 // bridgeImport reports, once, the time between the last imported line and the start of a log that does not go on from it.
 // The gap of a takeover covers that time already.
 func (s *sender) bridgeImport() error {
 	st := s.outbox.current()
-	at, end := st.Position, s.importedSpan()[1]
+	at, end := st.Position, window.ImportedSpan(s.branch.Imported)[1]
 	hasRead := at.Followed != nil || at.Spool.CaughtUp != 0 || at.LastLine != 0
 	if st.Bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began <= end {
 		return nil
@@ -91,13 +114,6 @@ func (s *sender) bridgeImport() error {
 		return err
 	}
 	return s.outbox.update(func(next *sending) { next.Bridged = true })
-}
-
-func (s *sender) importedSpan() (span window.Period) {
-	for _, f := range s.branch.Imported {
-		span = span.Join(f.Ended)
-	}
-	return span
 }
 
 // gapBatch warns of a gap between two Unix times, and returns a batch that has only that.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/window"
 )
@@ -29,4 +31,19 @@ func TestTheTimeBetweenAnImportAndASpoolIsOneGap(t *testing.T) {
 			}
 		}))
 	}
+}
+
+func TestAFileIsKnownAsImportedUnderOtherCounters(t *testing.T) {
+	w := newWorld(t)
+	first, second := w.lines("/uncounted", 1), w.lines("/imported", 1)
+	w.write(first + second)
+	clear(w.want)
+	w.fleet.Imported = []client.ImportedFile{{
+		ID: 1, Head: xxh3.HashString(second[:len(second)-1]), Offset: int64(len(first + second)),
+		Tail: xxh3.HashString(second), TailBytes: int64(len(second)), Ended: window.Period{w.clock.Unix(), w.clock.Unix()},
+	}}
+	w.serve("/new", 3)
+	w.ship, _ = newShipper(w.config)
+	w.must(w.ship.greet(t.Context()))
+	w.expectExact()
 }

@@ -123,7 +123,7 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 		f.release(p)
 		return true, nil
 	}
-	if moved, err := f.skipImported(p); moved || err != nil {
+	if moved, err := f.skipImported(p, lines); moved || err != nil {
 		return moved, err
 	}
 	p.Origin = ""

@@ -254,7 +254,7 @@ func (r *reader) follow() (chunk, error) {
 	if r.at == (position{}) && r.FromEnd {
 		r.at.Began = time.Now().Unix()
 	}
-	r.at.Followed, r.at.Yielded = f.position(), false
+	r.at.Followed, r.at.Yielded, r.at.SkipsImport = f.position(), false, f.skipsImport()
 	if r.Once || r.stopping.Load() {
 		r.at.Followed.Boot = ""
 	}

@@ -38,5 +38,5 @@ func (r fleetRules) areKnown() bool { return r.HourSeconds != 0 && !r.Unheard }
 
 // suffice reports whether the keys of some lines are settled, by these rules or by the shipper's own.
 func (r fleetRules) suffice(lines []byte, own accesslog.Rules) bool {
-	return r.areKnown() || own.DropQuery || len(own.DropParams)+len(own.KeepParams) > 0 || bytes.IndexByte(lines, '?') < 0
+	return r.areKnown() || own.SettlesQueries() || bytes.IndexByte(lines, '?') < 0
 }

@@ -155,7 +155,13 @@ func (s *shipper) greet(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, greetingPatience)
 	defer cancel()
-	if _, err := s.sender.ask(brief); isFinal(err) {
+	_, err := s.sender.ask(brief)
+	if err == nil && s.outbox.current().isBlank() {
+		// No import begins after this report, and the second reply has any that began before.
+		s.report(brief)
+		_, err = s.sender.ask(brief)
+	}
+	if isFinal(err) {
 		return err
 	}
 	return nil

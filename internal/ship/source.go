@@ -7,6 +7,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // A cache with a spool writes each request there, and to its own log too. Only the branch sees the shippers
@@ -18,7 +19,7 @@ func (r *replay) source(number uint64) *client.LogSource {
 	if !slices.ContainsFunc(r.Rules.Counters, accesslog.IsMeasure) {
 		return nil
 	}
-	return &client.LogSource{Name: r.Name, Spool: r.isOfSpool(number), Live: !r.Once, ApartFrom: r.ApartFrom}
+	return &client.LogSource{Name: r.Name, Spool: r.isOfSpool(number), Live: !r.Once, ApartFrom: r.ApartFrom, SkipsImport: &r.state.Position.SkipsImport}
 }
 
 func (r *replay) isOfSpool(number uint64) bool {
@@ -27,7 +28,10 @@ func (r *replay) isOfSpool(number uint64) bool {
 
 // yield returns the gap that takes the place of a batch which a rival may have counted, or why the shipper must stop.
 func (r *replay) yield(number uint64, refused label, rival string) (*client.Batch, error) {
-	if !r.isOfSpool(number) {
+	reason := "the same requests may have been counted from the followed log " + rival
+	if rival == window.ImportRival {
+		reason = repeatsImport
+	} else if !r.isOfSpool(number) {
 		advice := "ship it no more"
 		if !r.Once {
 			advice += fmt.Sprintf(", and run 'treetop retire-feed %s'", r.Name)
@@ -35,7 +39,6 @@ func (r *replay) yield(number uint64, refused label, rival string) (*client.Batc
 		return nil, refusal{fmt.Errorf("the spool of %q may have this log's requests, which would count twice. If it has none of them, give --apart-from %s. Otherwise %s",
 			rival, rival, advice)}
 	}
-	reason := "the same requests may have been counted from the followed log " + rival
 	r.gapsFound.Inc()
 	r.warn("lines may be missing, so the answers that they could change are incomplete", "why", reason)
 	gap := client.NewLogBatch(0, r.branch.Counters[0])

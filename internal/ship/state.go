@@ -76,6 +76,8 @@ type position struct {
 	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	Memory string `json:"memory,omitzero"`
+	// SkipsImport is the end of the imports whose lines the follower has left out, or 0.
+	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.

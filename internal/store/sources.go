@@ -9,6 +9,8 @@ package store
 // if a rival has claimed any of them. The spool wins, because its empty batches claim the present too:
 // the follower can then add nothing more, and the spool soon has only lines that are later than the follower's.
 //
+// An import is the rival of every shipper that has not left out its lines, whichever of the two comes first.
+//
 // Shippers of one name are no rivals. They have their own rule (ship/takeover.go), and a move to the spool has a cut.
 
 import (
@@ -26,6 +28,9 @@ type source struct {
 	Followed  window.Period `json:"followed,omitzero"`
 	// LastLine is the time of the newest line that was counted.
 	LastLine int64 `json:"last_line,omitempty"`
+	// Counted spans the lines of those batches that gave a SkipsImport, which is that of the last.
+	Counted     window.Period `json:"counted,omitzero"`
+	SkipsImport int64         `json:"skips_import,omitempty"`
 }
 
 // A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
@@ -71,8 +76,10 @@ func (b *Batch) claim(now int64) (seconds window.Period) {
 // admit returns a batch's source as the batch leaves it, and the gaps of the followers that it stops.
 // It returns nil for a batch that names no source.
 func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
-	if b.source == nil || b.lines == nil {
+	if b.lines == nil {
 		return nil, nil, nil
+	} else if err := g.checkImports(b); err != nil || b.source == nil {
+		return nil, nil, err
 	}
 	now, sources := g.opts.Now().Unix(), g.manifest.Sources
 	own, seconds := source{Name: b.source.Name}, b.claim(now)
@@ -96,7 +103,30 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 	}
 	claimed := own.claimed(b.source.Spool)
 	*claimed, own.LastLine = claimed.Join(seconds), max(own.LastLine, min(b.lines.Ended[1], now))
+	if skips := b.source.SkipsImport; skips != nil && b.Len() > 0 {
+		own.Counted, own.SkipsImport = own.Counted.Join(b.lines.Ended), *skips
+	}
 	return &own, gaps, nil
+}
+
+// checkImports refuses a batch with which an import and a shipper would both have counted some second.
+func (g *group) checkImports(b *Batch) error {
+	ended := b.lines.Ended
+	if b.Len() == 0 || ended.IsZero() {
+		return nil
+	}
+	clash := func(imported, shipped window.Period, skips int64) bool {
+		return skips < imported[1] && shipped.Touches(imported[0], imported[1]+1)
+	}
+	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport) {
+		return &RivalError{window.ImportRival}
+	}
+	for _, s := range g.manifest.Sources {
+		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport) {
+			return &RivalError{s.Name}
+		}
+	}
+	return nil
 }
 
 // withSource returns a copy of a list, in which s takes the place of any that has its name.

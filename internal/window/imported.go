@@ -28,3 +28,14 @@ func WithImported(list []ImportedFile, files ...ImportedFile) []ImportedFile {
 	})
 	return append(list, files...)
 }
+
+// ImportRival is the rival of a shipper's batch whose lines an import may have counted. No shipper can have this name.
+const ImportRival = "~import"
+
+// ImportedSpan returns the shortest period that has all the lines of some files.
+func ImportedSpan(files []ImportedFile) (span Period) {
+	for _, f := range files {
+		span = span.Join(f.Ended)
+	}
+	return span
+}

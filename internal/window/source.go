@@ -8,6 +8,8 @@ type Source struct {
 	Spool bool `json:"spool,omitempty"`
 	// Live means that the shipper goes on reading as the log grows.
 	Live bool `json:"live,omitempty"`
+	// SkipsImport is the Unix time up to which the shipper has left out the imported lines, or 0. Earlier releases give none.
+	SkipsImport *int64 `json:"skips_import,omitempty"`
 	// ApartFrom names the shippers whose logs have none of this one's requests.
 	ApartFrom []string `json:"apart_from,omitempty"`
 }

@@ -99,6 +99,7 @@ func TestAnImportLosesNoLineInSilence(t *testing.T) {
 	text := oldLog("/a", pastNoon(-60), pastNoon(-32))
 	for cause, files := range map[string]map[string][]byte{
 		"would count twice": {"a.log.1": text, "a.log.1.gz": gzipped(text)},
+		"the shorter":       {"a.log.1": text, "a.log.bak": text[:len(text)/3]},
 		"no requests":       {"a.log.1": nil},
 		"no time":           {"a.log.1": text, "a.json": []byte(`{"url":"/a","status":200,"bytes":1,"cache":"HIT"}`)},
 		"notes.txt":         {"a.log.1": text, "notes.txt": []byte("these are not requests\n")},
@@ -240,4 +241,65 @@ func TestAnImportMendsABranchThatHasLostIt(t *testing.T) {
 	c.await("b1", client.StateBehind, "behind")
 	must(b.importLogs(files))(t)
 	c.awaitSummary("", "exact /a=60 /live=20")
+}
+
+func TestAnImportTellsLeadingZerosFromLostLines(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	zeros := make([]byte, 300<<10)
+	must(b.importLogs(map[string][]byte{
+		"a.log.2": slices.Concat(zeros, oldLog("/a", pastNoon(-60), pastNoon(-40))),
+		"a.log.1": slices.Concat(zeros, oldLog("/a", pastNoon(-40), pastNoon(-20)), zeros[:9], oldLog("/a", pastNoon(-10), pastNoon(0))),
+	}))(t)
+	c.want(inMinutes(-60, -25), "exact /a=35")
+	c.wantGap(inMinutes(-15, -5), "/a=5")
+}
+
+func TestNoOrderOfAnImportAndAShipperCountsALineTwice(t *testing.T) {
+	old, live := oldLog("/old", pastNoon(-120), pastNoon(-60)), oldLog("/live", pastNoon(-10), pastNoon(-9))
+	rotated := map[string][]byte{"a.log.1": old}
+	for name, story := range map[string]func(b node, loseBranch func() node) error{
+		"the live file is imported again": func(b node, _ func() node) error {
+			must(b.importLogs(map[string][]byte{"a.log": slices.Concat(bytes.Repeat([]byte{'\n'}, 300<<10), old)}))(b)
+			grown := slices.Concat(must(os.ReadFile(b.path("a.log")))(b), live)
+			b.check(b.shipOnce(grown))
+			_, err := b.importLogs(map[string][]byte{"a.log": grown})
+			return err
+		},
+		"a lost import follows a new outbox": func(b node, loseBranch func() node) error {
+			must(b.importLogs(rotated))(b)
+			b = loseBranch()
+			b.check(b.shipOnce(live))
+			_, err := b.importLogs(rotated)
+			return err
+		},
+		"an import comes before a replay": func(b node, loseBranch func() node) error {
+			b.check(errors.Join(os.WriteFile(b.path("a.log.1"), old, 0o600), b.shipOnce(live)))
+			_, err := loseBranch().importLogs(rotated)
+			return err
+		},
+		"an import begins as a new shipper reads": func(b node, _ func() node) error {
+			must(b.api.ReportLogFeed(b.Context(), "nginx", "0123abcd", time.Time{}, ""))(b)
+			_, err := b.importLogs(rotated)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			r.setMinute(1)
+			noted := func(config *branch.Config) { config.ProgressFile = r.path("b1" + branch.ProgressSuffix) }
+			c, b := r.coordinator(0), r.branch("b1", noted)
+			c.await("b1", client.StateUp)
+			err := story(b, func() node {
+				b.stop()
+				r.check(os.RemoveAll(r.path("b1")))
+				return r.branch("b1", noted)
+			})
+			if !errors.Is(err, oldlogs.ErrNotNew) {
+				t.Errorf("the import ended with %v", err)
+			}
+		})
+	}
 }

@@ -79,6 +79,8 @@
 | [895](895-a-slow-reading-overflowed-inotify.md) | A slow reading overflowed inotify |
 | [896](896-a-spools-disk-changed-lines-unseen.md) | A spool's disk changed lines unseen |
 | [897](897-lines-that-never-reached-a-spool-were-no-gap.md) | Lines that never reached a spool were no gap |
+| [898](898-an-import-and-a-shipper-counted-the-same-lines.md) | An import and a shipper counted the same lines |
+| [899](899-an-import-mistook-which-files-were-the-same.md) | An import mistook which files were the same |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
