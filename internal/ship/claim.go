@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -24,11 +25,10 @@ func claimLog(config Config) (*claim, error) {
 	}
 	c := &claim{folder}
 	isShared := func(parts ...string) bool {
-		at := int64(xxh3.HashString(strings.Join(append(parts, filepath.Base(config.Log)), "/")) >> 2)
-		rival := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
-		return unix.FcntlFlock(folder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1}) == nil &&
-			unix.FcntlFlock(folder.Fd(), unix.F_OFD_GETLK, &rival) == nil && rival.Type != unix.F_UNLCK
+		at := claimedByte(config.Log, parts...)
+		return unix.FcntlFlock(folder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1}) == nil && isHeld(folder, at)
 	}
+	isShared() // every shipper of the log holds this byte, for isOfNeighbour
 	isCounted := func(counter string) bool { return isShared(config.Branch, config.Rules.Pattern, counter) }
 	if isShared(config.Name) || slices.ContainsFunc(config.Rules.Counters, isCounted) {
 		c.release()
@@ -43,4 +43,39 @@ func (c *claim) release() {
 		_ = unix.FcntlFlock(c.folder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
 		c.folder.Close()
 	}
+}
+
+func claimedByte(log string, parts ...string) int64 {
+	return int64(xxh3.HashString(strings.Join(append(parts, filepath.Base(log)), "/")) >> 2)
+}
+
+// isHeld reports whether somebody else has locked a byte of a folder.
+func isHeld(folder *os.File, at int64) bool {
+	rival := unix.Flock_t{Type: unix.F_WRLCK, Start: at, Len: 1}
+	return unix.FcntlFlock(folder.Fd(), unix.F_OFD_GETLK, &rival) == nil && rival.Type != unix.F_UNLCK
+}
+
+// portSuffix matches a separator and a number from 80 to 99999, at the start of the rest of a name.
+var portSuffix = regexp.MustCompile(`^([._-](?:[89]\d|[1-9]\d{2,4}))(?:\D|$)`)
+
+// isOfNeighbour reports whether a file with one of the usual rotated names, such as access.log.8080
+// or access.log.8080.1, is of another log: one that a shipper follows, or a cache has open.
+func (f *follower) isOfNeighbour(path string) bool {
+	port := portSuffix.FindStringSubmatch(strings.TrimPrefix(path, f.Log))
+	if port == nil || len(f.Rotated) > 0 {
+		return false
+	}
+	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+		defer folder.Close()
+		if isHeld(folder, claimedByte(f.Log+port[1])) {
+			return true
+		}
+	}
+	other, err := openFile(f.Log + port[1])
+	if err != nil {
+		return false
+	}
+	defer other.disk.Close()
+	has, _ := f.hasWriter(other)
+	return has && f.HadLive
 }

@@ -70,6 +70,8 @@ type file struct {
 	ahead      []byte
 	ended      error
 	openedSize int64
+	// current is the last time at which the stream was known to have all of the file.
+	current time.Time
 	// notBefore spaces out the passes over an encoded file that keeps growing.
 	notBefore time.Time
 }
@@ -158,7 +160,7 @@ func (f *file) text(offset, size int64) ([]byte, error) {
 		return readUpTo(f.disk, offset, min(size, f.now.Size-offset))
 	}
 	if began := time.Now(); f.stream == nil || offset < f.start || f.isBehind() && began.After(f.notBefore) {
-		f.start, f.ahead, f.openedSize = 0, nil, f.now.Size
+		f.start, f.ahead, f.openedSize, f.current = 0, nil, f.now.Size, began
 		f.stream, f.ended = accesslog.Open(io.NewSectionReader(f.disk, 0, math.MaxInt64))
 		defer func() { f.notBefore = time.Now().Add(20*time.Since(began) - pollEvery) }()
 	}

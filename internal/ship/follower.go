@@ -68,6 +68,8 @@ type followed struct {
 	Search origin `json:"search,omitzero"`
 	// Forgotten is the newest Modified of the files whose marks were dropped. No file as old is read.
 	Forgotten int64 `json:"forgotten,omitzero"`
+	// ForgottenHeads has the low half of the Head of the last keptHeads of them. It is never changed in place.
+	ForgottenHeads []uint32 `json:"forgotten_heads,omitzero"`
 	// HadLive means that there has been a live file. Until then the cache may write to dated names.
 	HadLive bool `json:"had_live,omitzero"`
 	// Daemons identifies Squid's log daemons at the last check, if there was one (daemons.go).
@@ -427,7 +429,7 @@ func (f *follower) search() error {
 	for _, l := range files {
 		known := slices.ContainsFunc(f.parts, func(p *part) bool { return p.is(l.identity) && (!p.Done || p.version == l.version) })
 		inSpool := f.path != f.Log && live != nil && l.Modified > live.Modified
-		if known || inSpool || f.Forgotten != 0 && l.Modified <= f.Forgotten {
+		if known || inSpool || f.Forgotten != 0 && l.Modified <= f.Forgotten || f.isOfNeighbour(l.path) {
 			continue
 		}
 		opened, err := openFile(l.path)
@@ -484,10 +486,29 @@ func (f *follower) read() (c chunk, failures error) {
 	if c.more {
 		failures = nil // the end of the pass meets them again
 	} else {
-		c.stalled = f.finishPass(began, failures == nil)
+		var awaited error
+		c.copied, awaited = f.reached(began)
+		c.stalled = cmp.Or(f.finishPass(c.copied, failures == nil && awaited == nil), awaited)
 	}
 	c.gaps, f.gaps = f.gaps, nil
 	return c, failures
+}
+
+// reached returns the time by which a pass has had every line of the files, or why none is known.
+func (f *follower) reached(began time.Time) (time.Time, error) {
+	least := began
+	for i, p := range f.parts {
+		switch isWritten := p.Live || !f.HadLive && i == len(f.parts)-1; {
+		case p.file == nil:
+		case p.cutShort && !isWritten:
+			return began, fmt.Errorf("%s ends early, and may still be growing", p.disk.Name())
+		case !p.isBehind():
+			p.current = began
+		case p.current.Before(least):
+			least = p.current
+		}
+	}
+	return least, nil
 }
 
 // finishPass follows a reading of every file to its end. It says why new lines may not be coming.

@@ -23,6 +23,8 @@ const (
 	// A follower keeps this many closed files open, in case of a second writer, and the marks of
 	// this many that it has let go.
 	keptOpen, keptMarks = 4, 16
+	// keptHeads is how many older files it still knows by their first request.
+	keptHeads = 400
 )
 
 // A mark is how far the follower has got in one file.
@@ -58,6 +60,8 @@ type part struct {
 	written bool
 	// drained is the version at which the file had no more lines.
 	drained version
+	// cutShort means that it is compressed and ends early, and is given time to grow before that is a gap.
+	cutShort bool
 }
 
 // fits reports whether a file has the bytes that the mark ends with.
@@ -242,6 +246,10 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 			f.report("a line was read before its end had been written")
 		}
 	}
+	if old := p.SkipTo - (p.Offset - int64(len(lines))); old > 0 && len(lines) > 0 {
+		_, lines, _ = bytes.Cut(lines[min(old, int64(len(lines)))-1:], []byte{'\n'})
+		f.report(repeatsLines)
+	}
 	if p.Skip != 0 {
 		later := linesAfter(f.scout, lines, p.Skip)
 		if len(later) < len(lines) && p.Skip != skipAll {
@@ -262,12 +270,16 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 // reachEnd notes that a file has no more lines for now. broken says why its text ends early.
 func (f *follower) reachEnd(p *part, closed bool, broken error) {
 	// A compressed file that is being written ends early too.
-	if broken != nil && !f.once && (p.Live || time.Since(time.Unix(0, p.Modified)).Abs() < quietFor) && errors.Is(broken, io.ErrUnexpectedEOF) || p.isBehind() {
+	p.cutShort = !f.once && (p.Live || time.Since(time.Unix(0, p.Modified)).Abs() < quietFor) && errors.Is(broken, io.ErrUnexpectedEOF)
+	if p.cutShort || p.isBehind() {
 		return
 	} else if broken != nil {
 		f.report(fmt.Sprintf("%s cannot be read to its end: %v", filepath.Base(p.disk.Name()), broken))
 	}
 	p.drained, p.Closed = p.version, closed
+	if closed {
+		p.stream, p.ahead = nil, nil // each takes megabytes
+	}
 	if p.Skip > time.Now().Unix() { // it would hide lines that are yet to be written
 		p.Skip = 0
 	}
@@ -325,6 +337,7 @@ func (f *follower) tidy() {
 		}
 		done++
 		if done > keptMarks {
+			f.ForgottenHeads = append(slices.Clone(f.ForgottenHeads[max(0, len(f.ForgottenHeads)+1-keptHeads):]), uint32(p.Head))
 			f.parts, f.Forgotten = slices.Delete(f.parts, i, i+1), max(f.Forgotten, min(p.Modified, time.Now().UnixNano()))
 		}
 	}

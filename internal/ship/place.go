@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -42,6 +43,11 @@ type contents struct {
 	Last  int64  `json:"last,omitzero"`
 	// Skip, if not 0, passes over the lines before the first that is later than this Unix time.
 	Skip int64 `json:"skip,omitzero"`
+	// SkipTo passes over the lines that start before this offset.
+	SkipTo int64 `json:"skip_to,omitzero"`
+	// Opening is a digest of the keys of its first OpeningLines requests, which no change of their times alters.
+	Opening      uint64 `json:"opening,omitzero"`
+	OpeningLines int    `json:"opening_lines,omitzero"`
 	// Import is the ID under which the file was imported, or 0.
 	Import uint64 `json:"import,omitzero"`
 }
@@ -51,6 +57,8 @@ const (
 	skipAll = math.MaxInt64
 	// disorder is the seconds by which a cache's lines may be out of order around a rotation.
 	disorder = 60
+	// openingLines is the most requests that an Opening is made of.
+	openingLines = 256
 )
 
 func unplaced(o origin) mark { return mark{contents: contents{Origin: o}} }
@@ -103,6 +111,7 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	if p.Head == 0 {
 		return false, nil
 	}
+	p.Opening, p.OpeningLines = digestKeys(f.scout, lines, openingLines)
 	early := int64(f.scout.Earliness().Seconds())
 	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q, early) })
 	slices.SortStableFunc(repeated, func(a, b *part) int { return cmp.Compare(b.Offset, a.Offset) })
@@ -113,6 +122,17 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 			f.succeed(q, p)
 			return true, nil
 		}
+	}
+	if len(repeated) == 0 && f.isForgotten(p) {
+		if !slices.Contains(f.ForgottenHeads, uint32(p.Head)) {
+			f.report(filepath.Base(p.disk.Name()) + " is older than the files that the shipper remembers, so it may have been counted")
+		}
+		f.release(p)
+		p.contents = contents{} // it has no offset from which a copy could go on
+		return true, nil
+	}
+	if i := slices.IndexFunc(f.parts, func(q *part) bool { return f.isRedated(q, p, lines) }); i >= 0 {
+		p.SkipTo, repeated = f.parts[i].Offset, nil
 	}
 	for _, q := range repeated {
 		p.Skip = max(p.Skip, cmp.Or(q.Last, skipAll))
@@ -128,6 +148,42 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	}
 	p.Origin = ""
 	return false, nil
+}
+
+// isForgotten reports whether a new file is from the time of those whose marks were dropped.
+func (f *follower) isForgotten(p *part) bool {
+	if p.Live || p.First == 0 || p.Origin == atFirstRun || p.First > f.Forgotten/int64(time.Second) {
+		return false
+	}
+	return slices.Contains(f.ForgottenHeads, uint32(p.Head)) ||
+		!slices.ContainsFunc(f.parts, func(q *part) bool { return q != p && q.First != 0 && q.First <= p.First })
+}
+
+// isRedated reports whether a new file is a lost one whose times were edited: it starts with the
+// same requests, at another time, at which the cache cannot have begun a file unseen.
+func (f *follower) isRedated(lost, p *part, lines []byte) bool {
+	isGone := lost.Done && lost.identity == (identity{}) || lost.file != nil && lost.now.deleted
+	isNew := f.CaughtUp-disorder <= p.First && p.First <= time.Now().Unix()+disorder
+	if isSlow := lost.Last < lost.Modified/int64(time.Second)-disorder; isSlow { // its next file goes on from its own times
+		isNew = isNew || lost.Last <= p.First && p.First <= lost.Last+disorder
+	}
+	if lost == p || !isGone || isNew || lost.First == p.First || lost.OpeningLines == 0 || p.Origin == byRenaming {
+		return false
+	}
+	digest, n := digestKeys(f.scout, lines, lost.OpeningLines)
+	return digest == lost.Opening && n == lost.OpeningLines
+}
+
+// digestKeys returns a digest of the keys of the first requests, and how many those are.
+func digestKeys(p *accesslog.Parser, lines []byte, most int) (digest uint64, n int) {
+	for r := range p.Records(lines) {
+		if n == most {
+			break
+		} else if r.Kind == accesslog.Traffic {
+			digest, n = xxh3.HashStringSeed(r.Key, digest), n+1
+		}
+	}
+	return digest, n
 }
 
 const repeatsLines = "a log file repeats lines that were counted, as after an edit"

@@ -151,34 +151,6 @@ func TestAnEditIsAGapAndCountsNothingTwice(t *testing.T) {
 	play(t, stories)
 }
 
-// An edit that moves every time forwards leaves the bytes of a truncation and new requests.
-func TestLinesWhoseTimesAreMovedForwardsLookNew(t *testing.T) {
-	var left [2]string
-	for i := range left {
-		w := newWorld(t)
-		w.clock, w.tick = time.Date(1999, 1, 4, 9, 0, 0, 0, time.UTC), 0
-		w.serve("/a", 20)
-		w.expectExact()
-		if i == 0 {
-			w.truncate()
-			w.clock = w.clock.Add(time.Hour)
-			w.serve("/a", 20)
-			w.expectGap("truncated")
-			w.expectCounted()
-		} else {
-			w.put("", strings.ReplaceAll(w.content(""), "1999:09", "1999:10"))
-			w.must(w.poll())
-			if len(w.gaps()) == 0 {
-				t.Error("the edit is no gap")
-			}
-		}
-		left[i] = w.content("")
-	}
-	if left[0] != left[1] {
-		t.Error("the histories are no twins")
-	}
-}
-
 func TestACopyThatIsFoundBeforeTheTruncationCountsNothingTwice(t *testing.T) {
 	copyAfterAGap := func(w *world, lines int) {
 		w.truncate()

@@ -38,7 +38,7 @@ type chunk struct {
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
 	stalled error
-	// copied, if not zero, is how far the logger has come that stands between the cache and the log.
+	// copied, if not zero, is how far the slowest link has come between the cache and these lines.
 	copied time.Time
 }
 

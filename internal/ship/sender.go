@@ -51,7 +51,7 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 		case err != nil:
 			s.failed(err)
 			added, pause = nil, retryEvery
-		case reachedEnd != nil && time.Since(*reachedEnd) < heartbeatEvery:
+		case reachedEnd != nil:
 			s.feed.catchUp(*reachedEnd)
 		}
 		select {

@@ -81,6 +81,8 @@
 | [897](897-lines-that-never-reached-a-spool-were-no-gap.md) | Lines that never reached a spool were no gap |
 | [898](898-an-import-and-a-shipper-counted-the-same-lines.md) | An import and a shipper counted the same lines |
 | [899](899-an-import-mistook-which-files-were-the-same.md) | An import mistook which files were the same |
+| [900](900-a-follower-counted-copies-again.md) | A follower counted copies again |
+| [901](901-a-compressed-file-passed-for-read.md) | A compressed file passed for read |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
