@@ -88,6 +88,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 			}
 			defer config.Client.Close()
 			config.LogDaemons = setup.Machine{}.LogDaemons
+			config.LogDelay = setup.Machine{}.LogDelay
 			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return runShipper(cmd.Context(), config, listen)
 		},

@@ -174,6 +174,14 @@ func (f *feeds) report(id feedID, r feedReport) error {
 	if !known {
 		was.caughtUp = now
 	}
+	if r.caughtUp && r.log && was.passed == 0 {
+		// A new outbox has taken over from those that stopped before its first report, with a gap for their lines.
+		before := len(f.byID)
+		maps.DeleteFunc(f.byID, func(other feedID, old feed) bool {
+			return other.name == id.name && old.log && old.heard < was.caughtUp && now-old.caughtUp >= client.FeedPatience
+		})
+		f.unsaved = f.unsaved || len(f.byID) < before
+	}
 	if r.caughtUp {
 		if was.passed > r.at.Unix() { // the store's time has been put back
 			was.passed = 0
@@ -385,6 +393,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found.Batches = namesakes(name, maps.All(snap.Progress(0)))
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
 	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
+	found.CountedUntil = n.store.LastPlaced()
 	var newest uint64
 	for _, producer := range found.Producers {
 		if text, seq := snap.Bookmark(producer); seq > newest {

@@ -613,6 +613,7 @@ paths:
                   namesakes: {type: array, items: {type: string}, description: "The producers called NAME.RANDOM, as a shipper's are, that have sent more than a first batch."}
                   batches: {type: object, additionalProperties: {type: integer}, description: "The number of the last batch of each of those."}
                   bookmark: {type: string, description: "The Treetop-Bookmark of the newest of those batches."}
+                  counted_until: {type: integer, description: "The Unix time at which the newest counts were placed."}
                   senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
                   counters: {type: array, items: {type: string}, description: "The branch's counters."}
                   hour_seconds: {type: integer, description: "The length of the fleet's hour."}

@@ -63,6 +63,9 @@ type reader struct {
 	total   Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
+	// delay is what LogDelay gave at the time delayRead.
+	delay     time.Duration
+	delayRead time.Time
 	// newest is carried from one cutter to the next.
 	newest int64
 }
@@ -141,6 +144,7 @@ func (r *reader) catchUp(ctx context.Context) error {
 	for {
 		began := time.Now()
 		c, err := r.step()
+		r.allowForBuffer(&c, began)
 		switch {
 		case err != nil:
 			return err
@@ -287,6 +291,9 @@ func (r *reader) readSpool() (chunk, error) {
 	}
 	c := chunk{lines: read.Lines, more: read.Unread > 0}
 	for _, b := range read.Breaks {
+		if r.at == (position{}) {
+			b.Since = timeOf(wholeUntil(r.told.Load()))
+		}
 		c.gaps = append(c.gaps, gap{b.Since, b.Reason})
 	}
 	c.copied = read.Copied

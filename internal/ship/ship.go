@@ -49,6 +49,8 @@ type Config struct {
 	ApartFrom []string
 	// LogDaemons may be nil, if no log is Squid's.
 	LogDaemons LogDaemons
+	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
+	LogDelay func(log string) time.Duration
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64

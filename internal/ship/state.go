@@ -55,6 +55,8 @@ type sending struct {
 	// their Latest.
 	TookOver     int64 `json:"took_over,omitzero"`
 	OthersLatest int64 `json:"others_latest,omitzero"`
+	// GapSince is the Unix time at which the gap of that takeover starts, or 0.
+	GapSince int64 `json:"gap_since,omitzero"`
 	// Counters says which counters the branch had when each batch was first sent, oldest first.
 	Counters []countersFrom `json:"counters,omitzero"`
 	// Bridged means that the time between an import and Position.Began has been reported (imported.go).

@@ -36,11 +36,24 @@ func parseBookmark(text string) (l label, ok bool) {
 	return l, err == nil
 }
 
+// wholeUntil returns the Unix time up to which a branch, which may be nil, has the log's lines or
+// their gaps from earlier outboxes, or 0. The newest line may be from the future, but no count is placed there.
+func wholeUntil(branch *client.Namesakes) int64 {
+	if branch == nil {
+		return 0
+	}
+	theirs, marked := parseBookmark(branch.Bookmark)
+	if !marked {
+		return 0
+	}
+	return max(min(theirs.Latest, branch.CountedUntil)-disorder, 0)
+}
+
 // firstBatch has no lines, so any branch may be sent it.
 func (st sending) firstBatch(counter string) *client.Batch {
 	b := client.NewLogBatch(0, counter)
 	if st.TookOver != 0 {
-		b.AddGap(time.Time{}, timeOf(st.TookOver), "the shipper's outbox was lost, or does not match the branch")
+		b.AddGap(timeOf(st.GapSince), timeOf(st.TookOver), "the shipper's outbox was lost, or does not match the branch")
 	}
 	return b
 }
@@ -133,7 +146,7 @@ func (s *sender) takeOver(ctx context.Context) error {
 	err = s.outbox.update(func(next *sending) {
 		*next = sending{
 			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules,
-			Others: othersThan("", branch), OthersLatest: theirs.Latest, TookOver: time.Now().Unix(),
+			Others: othersThan("", branch), OthersLatest: theirs.Latest, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
 		}
 	})
 	if err != nil {

@@ -160,3 +160,26 @@ func TestAnyOrderOfRestoresCountsNothingTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestALostOutboxSpoilsNoTimeThatTheBranchHas(t *testing.T) {
+	for _, spooled := range []bool{false, true} {
+		w := newWorld(t)
+		if spooled {
+			w.useSpool()
+		}
+		w.serve("/a", 5)
+		w.expectExact()
+		want := w.clock.Unix() - disorder
+		w.fleet.CountedUntil = time.Now().Unix()
+		w.loseOutbox()
+		w.serve("/b", 5)
+		w.ship, _ = newShipper(w.config)
+		w.must(w.ship.greet(t.Context()))
+		w.expectGap("outbox was lost")
+		for _, gap := range w.gaps() {
+			if gap.Since != want {
+				t.Errorf("the gap %v does not start at %d", gap, want)
+			}
+		}
+	}
+}

@@ -88,6 +88,9 @@ func (s *Store) passedAt(now int64) (passed int64, shipped bool) {
 	return passed, s.passed != nil
 }
 
+// bootSlack is how long a cache may go on serving after its machine has saved the time for the next boot.
+const bootSlack = 10 * time.Second
+
 // place decides where the group's next batch goes. It returns nil for one that is not of a log.
 func (g *group) place(b *Batch) *placement {
 	if b.lines == nil {
@@ -103,8 +106,13 @@ func (g *group) place(b *Batch) *placement {
 	if p.Blank || ended.IsZero() {
 		return p
 	}
-	if abs(ended[1]-wallAhead-g.now) < window.Grace {
+	// A clock with no battery goes on from the shutdown, so lines from before the boot need not share its error.
+	beforeBoot := ended[0] <= g.opts.Now().Add(bootSlack-g.opts.Uptime().Elapsed).Unix()
+	if wallAhead != 0 && abs(ended[1]-wallAhead-g.now) < window.Grace {
 		ended = window.Period{ended[0] - wallAhead, ended[1] - wallAhead}
+		if beforeBoot {
+			p.Misplaced = append(p.Misplaced, ended.Join(b.lines.Ended))
+		}
 	}
 	g.mu.RLock()
 	passed, shipped := g.passedAt(g.now)
@@ -125,12 +133,15 @@ func (g *group) place(b *Batch) *placement {
 
 	prompt := g.now-ended[0] < window.Grace
 	switch {
-	case prompt && !l.Timeline.Known: // its arrival will be put right once the time is known
+	case prompt && !l.Timeline.Known && !beforeBoot: // its arrival will be put right once the time is known
 		earliest = g.now
 	case prompt: // a window that has been answered for stays as it was
 		earliest = max(earliest, min(g.answered.Load(), g.now))
 	case ended[1] <= passed-window.Grace: // the shipper had no such line then, so the log's time may be the wrong one
 		earliest = max(earliest, passed)
+		if passed <= g.now-window.Grace { // the requests are then from any time since
+			p.Misplaced = append(p.Misplaced, window.Period{passed, g.now})
+		}
 	}
 	end := max(earliest, min(ended[1], g.now))
 	start := min(max(earliest, grid.Floor(time.Unix(end, 0)), ended.Join(strays)[0]), end)

@@ -323,3 +323,40 @@ func TestLateLinesMarkTheOldHoursThatAQuietBranchKeeps(t *testing.T) {
 	m.wantLines(day+15*hour, day+16*hour, 21, item.LinesMisplaced)
 	m.wantLines(day, day+24*hour, 21, 0)
 }
+
+func TestABacklogWithSlowTimesMarksAllOfItsOutage(t *testing.T) {
+	m := newShop(t)
+	m.wait(1)
+	m.s.PassLogs(new(minutes(1)))
+	m.wait(21)
+	m.ship(endedAt(minutes(12-60)), one("/a", 7))
+	m.wait(31)
+	m.s.PassLogs(new(minutes(31)))
+	m.wantLines(minutes(10), minutes(15), 0, item.LinesMisplaced)
+	m.wantLines(minutes(25), minutes(30), 0, 0)
+}
+
+func TestLinesFromBeforeABootDoNotMoveUnmarkedWithItsClock(t *testing.T) {
+	for _, meetsFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(meetsFirst), func(t *testing.T) {
+			m := newShop(t)
+			m.ship(endedAt(minutes(0)), one("/a", 1))
+			m.wait(6)
+			m.wallError.Store(-hour)
+			m.reboot(hour)
+			m.Add(10)
+			if meetsFirst {
+				m.meet(0)
+			}
+			m.ship(endedAt(minutes(6)-1), one("/a", 7))
+			m.wait(80)
+			for since, want := range map[int64]uint64{minutes(5): 7, minutes(65): 0} {
+				p := m.s.PinFor(m.heard)
+				faults, _ := p.Unnamed(item.Selection{Since: since, Until: since + 5*minute})
+				if got, err := valueAt(p, "/a", since, since+5*minute); got != want && err == nil && faults[0] == 0 {
+					t.Errorf("a whole window has %d in place of %d", got, want)
+				}
+			}
+		})
+	}
+}

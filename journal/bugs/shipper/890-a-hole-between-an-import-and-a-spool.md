@@ -11,3 +11,5 @@
 **Test.** `ship.TestTheTimeBetweenAnImportAndASpoolIsOneGap`.
 
 **Cost, and what is left.** Such a branch needs one `accept-loss`, even if its cache was idle then.
+
+We weighed letting an import vouch up to its own end if the live log beside it is empty. That removes the gap only if the spool has requests which the live log lacks, and that shows that the cache does not write there. So the empty file proves nothing just where it would matter.

@@ -83,6 +83,9 @@
 | [899](899-an-import-mistook-which-files-were-the-same.md) | An import mistook which files were the same |
 | [900](900-a-follower-counted-copies-again.md) | A follower counted copies again |
 | [901](901-a-compressed-file-passed-for-read.md) | A compressed file passed for read |
+| [902](902-a-buffered-log-passed-for-caught-up.md) | A buffered log passed for caught up |
+| [903](903-lines-moved-to-another-window-unmarked.md) | Lines moved to another window unmarked |
+| [904](904-a-takeover-spoiled-too-much.md) | A takeover spoiled too much |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
