@@ -117,6 +117,14 @@ func (f *feeds) note(id feedID, r feedReport) error {
 	if !known {
 		was.caughtUp = now
 	}
+	if r.caughtUp && r.log && was.passed == 0 {
+		// A new outbox has taken over from those that stopped before its first report, with a gap for their lines.
+		before := len(f.byID)
+		maps.DeleteFunc(f.byID, func(other feedID, old feed) bool {
+			return other.name == id.name && old.log && old.heard < was.caughtUp && now-old.caughtUp >= client.FeedPatience
+		})
+		f.unsaved = f.unsaved || len(f.byID) < before
+	}
 	if r.caughtUp {
 		if was.passed > r.at.Unix() { // the store's time has been put back
 			was.passed = 0
@@ -258,6 +266,7 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
+	isKnown := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return f.Name == name })
 	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem, ago}); err != nil {
 		return err
 	}
@@ -265,6 +274,10 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	reply := client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second)}
 	if _, owed := n.store.Health().Owed[name]; !owed {
 		reply.CountedUntil = n.store.LastPlaced()
+		// A new shipper, too, reports first and then looks for the other. So at least one of them gives way.
+		if importName.MatchString(name) && !isKnown && n.awaitsShipper() {
+			reply.CountedUntil = n.store.Now().Unix()
+		}
 	}
 	return httpapi.WriteJSON(w, reply)
 }
@@ -280,6 +293,18 @@ func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
 	n.feeds.pass(n.store)
 	n.log.Warn("a feed was retired", "feed", name, "by", n.http.Caller(r))
 	return httpapi.WriteJSON(w, struct{}{})
+}
+
+// awaitsShipper reports whether a shipper may yet send lines of any age: it has never caught up, or must replay.
+func (n *Node) awaitsShipper() bool {
+	for producer := range n.store.Health().Owed {
+		if _, isShipper := client.ShipperOf(producer); isShipper {
+			return true
+		}
+	}
+	n.feeds.mu.Lock()
+	defer n.feeds.mu.Unlock()
+	return slices.ContainsFunc(n.feeds.ids(), func(id feedID) bool { return id.sender != "" && n.feeds.byID[id].log && n.feeds.byID[id].passed == 0 })
 }
 
 var importName = regexp.MustCompile("^" + client.ImportPrefix + "[0-9a-f]{12}$")
@@ -304,6 +329,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found.Batches = namesakes(name, maps.All(snap.Progress(0)))
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
 	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
+	found.CountedUntil = n.store.LastPlaced()
 	var newest uint64
 	for _, producer := range found.Producers {
 		if text, seq := snap.Bookmark(producer); seq > newest {
