@@ -25,19 +25,12 @@ func (q *Query) standIn(b int) (best *report.Report) {
 			best = r
 		}
 	}
-<<<<<<< HEAD
 	if !allowed {
 		// Nothing may be composed at a snapshot before a report that is refused.
 		if best != nil && best.Snapshot.Seq > forgotten.Seq {
 			forgotten = m.Record.Later(forgotten, best.Snapshot)
 		}
 		best = nil
-=======
-	forgotten := m.Forgotten
-	if !allowed && best != nil {
-		// It may be the newer of the two, so nothing before it will do either.
-		best, forgotten = nil, m.Record.Later(forgotten, best.Snapshot)
->>>>>>> main
 	}
 	if m.Record == nil {
 		return best

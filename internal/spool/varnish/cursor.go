@@ -16,7 +16,7 @@ type cursor struct {
 	place int64
 	// Those that ended before the place from are passed over.
 	from int64
-	// cut is the Note's, in microseconds.
+	// cut is when the last request ended that a move left to the old log, in Unix microseconds, or 0.
 	cut int64
 	memory
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
