@@ -51,6 +51,8 @@ type Config struct {
 	LogDaemons LogDaemons
 	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
 	LogDelay func(log string) time.Duration
+	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
+	LastDrop func(log string) time.Time
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64
