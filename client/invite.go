@@ -18,6 +18,8 @@ type Invitation struct {
 	// Text is the secret to give to 'treetop join', and Port the coordinator's UDP port. Only Invite returns them.
 	Text string `json:"text,omitempty"`
 	Port string `json:"port,omitempty"`
+	// Unwitnessed is as in a RosterChange. Only Invite sets it, if it has withdrawn an open invitation.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
 
 // Invitations is the reply to GET /v1/invitations.

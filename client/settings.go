@@ -14,6 +14,8 @@ type Settings struct {
 	// Coordinators are dialled by every branch, besides those of its own flags. Each is HOST:PORT.
 	Coordinators []string `json:"coordinators,omitempty"`
 	Params
+	// Unwitnessed is as in a RosterChange. Only SetSettings sets it.
+	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
 
 // Params trim the query of each key that a log gives, unless its shipper has such a flag of its own.

@@ -67,6 +67,7 @@ it over HTTP.`,
 			if err := f.http.SignIn.Check(); err != nil {
 				return usageError{err}
 			}
+			config.Etcd = strings.Fields(strings.Join(config.Etcd, " ")) // people put spaces after commas
 			config.EtcdTLS, err = etcdSecurity(config.Etcd, etcdFiles)
 			if err != nil {
 				return err

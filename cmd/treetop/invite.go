@@ -50,6 +50,7 @@ identity is revoked when the new invitation is used.`,
 				if err != nil {
 					return err
 				}
+				warnIfUnwitnessed(cmd, invitation.Unwitnessed)
 				if !invitation.OnRoster {
 					cmd.PrintErrf("%s is not on the roster. It can join, but is not counted until 'treetop roster' adds it.\n", name)
 				}

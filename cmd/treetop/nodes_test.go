@@ -157,6 +157,13 @@ func TestNodeFlagsAreChecked(t *testing.T) {
 	}
 }
 
+func TestEtcdsMembersMayHaveSpacesBetweenThem(t *testing.T) {
+	_, _, stderr := runAsking(t.Context(), "coordinator", "--data", t.TempDir(), "--identity", "none", "--etcd-ca", "ca", "--etcd", "https://a.invalid, http://b.invalid")
+	if !strings.Contains(stderr, "--etcd http://b.invalid would be used without TLS") {
+		t.Error(stderr)
+	}
+}
+
 func TestATokenThatCannotBeSavedIsNotAdded(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, c := range []struct {

@@ -41,6 +41,7 @@ A shipper's own --drop-query, --drop-param or --keep-param comes before the flee
 			if err == nil && len(changes) > 0 {
 				_ = changeSettings(settings, changes) // they were checked above
 				settings, err = c.SetSettings(cmd.Context(), *settings)
+				warnIfUnwitnessed(cmd, err == nil && settings.Unwitnessed)
 			}
 			for i := 0; i < len(settingNames) && err == nil; i++ {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", settingNames[i], display.Safe(strings.Join(*fleetSetting(settings, settingNames[i]), ",")))

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -75,6 +76,8 @@ type Node struct {
 	intake             atomic.Int64
 	certificateChecked atomic.Int64
 	certificateDoubted atomic.Bool
+	// disagreements says, for each session whose coordinator has other settings, how they differ.
+	disagreements sync.Map
 	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.
 	sessions, clockOffset atomic.Int64
 	pinSets               pinSets

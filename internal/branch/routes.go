@@ -37,11 +37,15 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 		Unheard            []string          `json:"unheard,omitempty"`
 		Feeds              []client.Feed     `json:"feeds,omitempty"`
 		Coordinators       *int64            `json:"coordinators,omitempty"`
+		Disagreement       string            `json:"disagreement,omitempty"`
 		ClockOffsetSeconds *float64          `json:"clock_offset_seconds,omitempty"`
 	}{Status: "ready", Behind: health.Behind}
 	if n.http.Authorize(r, httpapi.Ingest) == nil || n.http.Authorize(r, httpapi.Admin) == nil {
 		ready.Owed, ready.Unheard = health.Owed, health.Unheard
 		ready.Feeds, ready.Coordinators = n.feeds.list(), new(n.sessions.Load())
+		for _, why := range n.disagreements.Range {
+			ready.Disagreement = why.(string)
+		}
 		if *ready.Coordinators > 0 {
 			ready.ClockOffsetSeconds = new(time.Duration(n.clockOffset.Load()).Seconds())
 		}

@@ -58,6 +58,7 @@ func (n *Node) newSession() link.Handler {
 func (s *session) Close() {
 	s.node.knocker.forget(s)
 	s.node.pinSets.leave(s.pins)
+	s.node.disagreements.Delete(s)
 	s.node.sessions.Add(-1)
 }
 
@@ -260,6 +261,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	if hello := request.GetHello(); hello != nil {
 		if err := wire.Disagreement(hello, n.hello); err != nil {
 			n.log.Error("a coordinator will not count this branch", "error", err)
+			n.disagreements.Store(s, err.Error())
 		} else {
 			n.store.MatchFleet()
 		}

@@ -121,13 +121,15 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	}
 	n.log.Warn("a loss of data is accepted", "branch", name, "by", n.http.Caller(r), "reason", request.Reason, "last_batches_lost", anonymous.InWords(lost))
 	// The branch itself records the acceptance, so a store that fails only learns of it later.
-	if n.ledger.Unverified() == nil {
-		_ = n.ledger.Save(r.Context())
-	}
+	stored := n.ledger.Save(r.Context()) == nil && n.ledger.Outdated() == nil
 	if err := n.saveAccepted(); err != nil {
 		n.log.Error("cannot save an accepted loss", "error", err)
 		return httpapi.Problemf(http.StatusInternalServerError,
 			"%s has accepted the loss, but this coordinator cannot save that: mend its disk, and if it restarts first, empty its folder views", name)
+	}
+	if !stored {
+		return httpapi.Laterf(http.StatusServiceUnavailable,
+			"%s has accepted the loss, but the fleet's store does not have that yet, so other coordinators may still use its old reports: mend the store, and it is saved by itself", name)
 	}
 	after, _ := n.findBranch(func(b client.Branch) bool { return b.Name == name })
 	return httpapi.WriteJSON(w, client.AcceptedLoss{Branch: name, LastBatches: lost, State: cmp.Or(after.State, client.StateDown)})

@@ -45,10 +45,8 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return n.unsaved(err)
 	}
-	if n.rules() != before {
-		n.publish(r.Context())
-	}
 	made := n.describeInvitation(request.Branch)
+	made.Unwitnessed = n.rules() != before && n.publish(r.Context())
 	made.Text = invitation.String()
 	_, made.Port, _ = net.SplitHostPort(n.BranchAddr())
 	return httpapi.WriteJSON(w, made)

@@ -35,6 +35,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(r, &settings); err != nil {
 		return err
 	}
+	settings.Unwitnessed = false // an earlier reply may have been edited and sent back
 	if err := checkSettings(settings); err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "nothing was stored: %v", err)
 	}
@@ -46,7 +47,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 	}
 	n.http.Audit("settings", "who", n.http.Caller(r), "version", settings.Version,
 		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams)
-	n.publish(r.Context())
+	settings.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, settings)
 }
 

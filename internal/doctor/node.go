@@ -68,6 +68,7 @@ type state struct {
 	// A branch gives these only on loopback, or for a token.
 	Coordinators       *int          `json:"coordinators"`
 	ClockOffsetSeconds *float64      `json:"clock_offset_seconds"`
+	Disagreement       string        `json:"disagreement"`
 	Feeds              []client.Feed `json:"feeds"`
 }
 
@@ -151,6 +152,8 @@ func (s *state) findings(dialled int) (findings []Finding) {
 	const whyNot = "If UDP gets through, the coordinator has refused it, and the branch's log says why: it may be off the roster, revoked, of another fleet or of another version."
 	found := fmt.Sprintf("it is connected to %d of %d coordinators", min(*s.Coordinators, dialled), dialled)
 	switch {
+	case s.Disagreement != "":
+		findings = append(findings, connected.fail("a coordinator does not count it: "+s.Disagreement, "Mend the setting on whichever is wrong, and restart that node."))
 	case *s.Coordinators == 0:
 		findings = append(findings, connected.fail(found, whyNot))
 	case *s.Coordinators < dialled:

@@ -37,7 +37,7 @@ const maxVersionLeap = 1 << 32
 func (s *State) Recover(copies []*State, stolen []string, now time.Time, random Random) Recovery {
 	states, newest := append([]*State{s}, copies...), s
 	for _, c := range copies {
-		if c.isNewerThan(newest) {
+		if !s.Knows(c.Evidence()) && c.isNewerThan(newest) {
 			newest = c
 		}
 	}

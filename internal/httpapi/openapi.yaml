@@ -701,6 +701,7 @@ paths:
                   unheard: {type: array, items: {type: string}, description: The producers that have yet to show how far they had got.}
                   feeds: {$ref: "#/components/schemas/Feeds"}
                   coordinators: {type: integer, description: How many connections to coordinators the branch has.}
+                  disagreement: {type: string, description: The setting for which one of those does not count it.}
                   clock_offset_seconds: {type: number, description: Its clock less the time in a coordinator's last request.}
         "503": {$ref: "#/components/responses/Later"}
 
@@ -1254,6 +1255,7 @@ components:
         serial: {type: string, description: That of the identity that last joined under this name.}
         text: {type: string, description: The secret for `treetop join`. It is given only when the invitation is made.}
         port: {type: string, description: The coordinator's UDP port. It comes with `text`.}
+        unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 
     Settings:
       type: object
@@ -1262,6 +1264,7 @@ components:
         coordinators: {type: array, maxItems: 8, items: {type: string}, description: "Addresses that every branch dials besides its own, as HOST:PORT."}
         drop_params: {type: array, items: {type: string}, description: "Parameters that shippers take out of each key's query, such as `token` or `utm_*`."}
         keep_params: {type: array, items: {type: string}, description: The only ones that they leave in it.}
+        unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 
     Revocation:
       type: object

@@ -80,7 +80,8 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 				return nil, ErrSentMeanwhile
 			}
 			if !file.Asked || file.AskedAt != 0 && version > file.AskedAt {
-				if err := file.follows(v.roster, v.state.Files[file.Roster.Digest()]); err != nil {
+				applied := max(v.state.Files[file.Roster.Digest()], v.state.Files[file.Roster.exportDigest(file.From)])
+				if err := file.follows(v.roster, applied); err != nil {
 					return nil, err
 				}
 			}
@@ -100,7 +101,7 @@ func (l *Ledger) ApplyFile(ctx context.Context, file File) (change client.Roster
 
 // follows returns nil if the file was edited from the stored roster, and after that was stored. It can then undo no change but by intent.
 // The text alone does not show that: the edit may have been stored by other means, and taken back.
-// applied is the version at which a file with this text was last applied, or 0. Such a text may have come back from a backup.
+// applied is the version at which a file with this text was last applied, or could have been exported, or 0. Such a text may have come back from a backup.
 func (f File) follows(stored *Roster, applied int64) error {
 	switch {
 	case f.Last == 0 || f.Last == f.Roster.Digest():
@@ -116,6 +117,9 @@ func (l *Ledger) FromFile(r *Roster) bool { return l.state().Files[r.Digest()] =
 
 // Digest identifies what a roster says, whatever its version.
 func (r *Roster) Digest() uint64 { return fleetstate.Digest(r.CSV()) }
+
+// exportDigest identifies what a roster says together with its version line.
+func (r *Roster) exportDigest(version int64) uint64 { return r.Digest() + uint64(version) }
 
 // replaceRoster returns the view's own state if the roster says the same as the one in force.
 func (v *view) replaceRoster(roster *Roster, edit client.RosterEdit) (*fleetstate.State, client.RosterChange, error) {
@@ -133,7 +137,8 @@ func (v *view) replaceRoster(roster *Roster, edit client.RosterEdit) (*fleetstat
 	if len(packed) > maxPackedRoster {
 		return nil, change, fmt.Errorf("%w: compressed, it takes %d KiB, and may take %d", ErrTooLarge, len(packed)>>10, maxPackedRoster>>10)
 	}
-	return v.state.SetRoster(packed, rand.Uint64), change, permit(edit, v.roster.Version, change)
+	// The roster that is replaced may have been exported to a file, which could come back.
+	return v.state.NoteFile(v.roster.exportDigest(v.roster.Version)).SetRoster(packed, rand.Uint64), change, permit(edit, v.roster.Version, change)
 }
 
 // maxPackedRoster, in base64, is just within what etcd takes in one write.

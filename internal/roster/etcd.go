@@ -201,6 +201,13 @@ func (s *etcdStore) commit(ctx context.Context, txn fleetstate.Txn, size int, co
 		})
 		return err == nil && (done.Succeeded || done.Responses[0].GetResponseTxn().GetSucceeded()), err
 	}
+	// Tickets can be repeated too. One that is written again after its deletion only expires.
+	if len(txn.If) == 0 && len(fleetstate.Under(txn.Put, queueKey)) == len(txn.Put) {
+		_, err := atAnyMember(ctx, memberPatience, func(ctx context.Context) (*etcd.TxnResponse, error) {
+			return s.client.Txn(ctx).Then(writes...).Commit()
+		})
+		return err == nil, err
+	}
 	done, err := s.client.Txn(ctx).If(conditions...).Then(writes...).Commit()
 	return err == nil && done.Succeeded, err
 }

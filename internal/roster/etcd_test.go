@@ -126,3 +126,25 @@ func TestOneSilentMemberOfEtcdStopsNoChangeAndRepeatsNone(t *testing.T) {
 		})
 	}
 }
+
+func TestATicketDoesNotWaitForASilentMember(t *testing.T) {
+	healthy := etcdtest.Start(t)
+	var held atomic.Int64
+	silent := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, call grpc.ServerStream) error {
+		held.Add(1)
+		<-call.Context().Done()
+		return call.Context().Err()
+	}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	go silent.Serve(listener)
+	defer silent.Stop()
+	store, err := OpenEtcd([]string{healthy.URL, "http://" + listener.Addr().String()}, "test/", nil, quiet)
+	check(t, err)
+	defer store.Close()
+	for l := NewLedger(store, quiet); held.Load() < 3; {
+		ticket, err := l.joinQueue(t.Context())
+		check(t, err)
+		l.leaveQueue(t.Context(), ticket)
+	}
+}

@@ -295,3 +295,48 @@ func TestARecoveryThatFindsNoRosterLetsTheFileBecomeTheNext(t *testing.T) {
 		t.Errorf("the file gave %+v, %v", got, err)
 	}
 }
+
+// beginAfresh has a coordinator with an empty folder begin an empty etcd from a roster file, and then meet a branch of the true fleet.
+func beginAfresh(t *testing.T, folder, etcd Store, truth *Ledger) *Ledger {
+	l := started(t, folder, etcd)
+	setRosters(t, l, "stale")
+	show(l, truth)
+	check(t, l.Refresh(t.Context()))
+	return l
+}
+
+func TestARecoveryPrefersACopyToAStoreThatAFileHasBegun(t *testing.T) {
+	folder, etcd := newMemoryStore(), newMemoryStore()
+	truth := started(t, folder, newMemoryStore())
+	setRosters(t, truth, "true")
+	l := beginAfresh(t, newMemoryStore(), etcd, truth)
+	started(t, folder, etcd)
+	_, _, err := l.tryRecovery(t.Context(), nil, false)
+	check(t, err)
+	if _, kept := l.Roster().Find("true"); !kept {
+		t.Errorf("the roster is %s", l.Roster().CSV())
+	}
+}
+
+func TestAFalseStartDoesNotVetoTheStoreThatIsPutBack(t *testing.T) {
+	folder, etcd := newMemoryStore(), newMemoryStore()
+	truth := started(t, newMemoryStore(), etcd)
+	setRosters(t, truth, "true")
+	l := beginAfresh(t, folder, newMemoryStore(), truth)
+	_, _ = l.Revoke(t.Context(), client.Revocation{Serial: "abc"}) // it is outdated, and stores that all the same
+	l.writeCopy(t.Context())
+	l = started(t, folder, etcd)
+	check(t, errors.Join(l.Outdated(), truth.Refresh(t.Context()), truth.Outdated()))
+	if _, kept := l.Roster().Find("true"); !kept || !truth.Revoked("abc") {
+		t.Errorf("the roster is %s, and the revocations are %v", l.Roster().CSV(), truth.Revocations())
+	}
+}
+
+func TestAFileWithARosterThatWasOnceInForceIsNoEdit(t *testing.T) {
+	l, exported, edited := live(t, newMemoryStore(), "a b"), rosterOf(t, "b"), rosterOf(t, "c")
+	_, err := l.ApplyFile(t.Context(), File{Roster: edited, Asked: true})
+	check(t, err)
+	if _, err := l.ApplyFile(t.Context(), File{Roster: exported, From: 2, Last: edited.Digest(), Matched: 3}); !errors.Is(err, ErrMayUndo) {
+		t.Errorf("the start gave %v", err)
+	}
+}

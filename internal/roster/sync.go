@@ -53,7 +53,9 @@ func (l *Ledger) judge(shown []fleetstate.Veto) *fleetstate.State {
 }
 
 func (l *Ledger) vetoed(state *fleetstate.State, shown []fleetstate.Veto) *fleetstate.State {
-	state = state.Veto(fleetstate.Veto{Evidence: l.state().Evidence(), By: "a coordinator"})
+	if !state.Replaces(l.state()) {
+		state = state.Veto(fleetstate.Veto{Evidence: l.state().Evidence(), By: "a coordinator"})
+	}
 	for _, v := range shown {
 		state = state.Veto(v)
 	}
@@ -63,7 +65,7 @@ func (l *Ledger) vetoed(state *fleetstate.State, shown []fleetstate.Veto) *fleet
 // lacksView reports whether a state that was read must not replace the view, which may be the only one to have some change.
 func (l *Ledger) lacksView(state *fleetstate.State) bool {
 	ours := l.state()
-	return !state.Knows(ours.Evidence()) || state.Salvage(ours, time.Now(), rand.Uint64) != state
+	return !state.Replaces(ours) || state.Salvage(ours, time.Now(), rand.Uint64) != state
 }
 
 // adopt makes a state of the store the view, unless that would lose anything. The caller has the turn.

@@ -98,3 +98,8 @@
 | [964](964-a-roster-file-went-back.md) | A roster file that had gone back was applied |
 | [965](965-a-far-coordinator-starved.md) | A coordinator far from etcd lost every race |
 | [971](971-an-accepted-loss-came-back.md) | A returning coordinator revived an accepted loss |
+| [973](973-a-false-start.md) | A store that a file had just begun beat the true one |
+| [974](974-an-exported-roster-came-back.md) | An exported roster file came back and was applied |
+| [975](975-success-without-a-store.md) | A reply did not say that a change was not safe |
+| [976](976-members-of-etcd.md) | One member of etcd could stop the answers |
+| [977](977-doctor-passed-an-uncounted-branch.md) | The doctor passed a branch that was in no answer |
