@@ -145,6 +145,7 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 	if err != nil {
 		return nil, err
 	}
+	scout.Excerpts = true
 	f := &follower{followed: at, path: path, scout: scout, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
 	boot := uptime.Now().Boot
 	if f.Boot != "" && f.Boot != boot {

@@ -57,16 +57,21 @@ func unplaced(o origin) mark { return mark{contents: contents{Origin: o}} }
 
 // seemsToRepeat reports whether a new file, of which only the first request is known, seems to
 // start within an earlier one. A busy cache can write the same line twice, but only within a second.
-func (p *part) seemsToRepeat(earlier *part) bool {
+// A line may be dated up to early seconds before it was written.
+func (p *part) seemsToRepeat(earlier *part, early int64) bool {
 	sameLine, sameTime := p.Head == earlier.Head, p.First == earlier.First && earlier.First != 0 && earlier.Last > earlier.First+1
 	within := func(slack int64) bool {
 		return earlier.First != 0 && earlier.First <= p.First && p.First < earlier.Last-slack
 	}
 	switch p.Origin {
 	case atFirstRun:
+		if sameLine && !sameTime && earlier.Last > earlier.First {
+			fits, _ := earlier.fits(p.file) // a file that cannot be read fails at its next reading
+			return fits
+		}
 		return sameLine && sameTime
 	case byRenaming:
-		return sameTime
+		return sameTime && earlier.Last >= earlier.First+early
 	case byReplacing:
 		return sameLine && earlier.identity == (identity{}) || within(0)
 	}
@@ -98,7 +103,8 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	if p.Head == 0 {
 		return false, nil
 	}
-	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q) })
+	early := int64(f.scout.Earliness().Seconds())
+	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q, early) })
 	slices.SortStableFunc(repeated, func(a, b *part) int { return cmp.Compare(b.Offset, a.Offset) })
 	for _, q := range repeated {
 		if fits, err := q.fits(p.file); err != nil {

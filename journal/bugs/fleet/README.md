@@ -103,3 +103,4 @@
 | [975](975-success-without-a-store.md) | A reply did not say that a change was not safe |
 | [976](976-members-of-etcd.md) | One member of etcd could stop the answers |
 | [977](977-doctor-passed-an-uncounted-branch.md) | The doctor passed a branch that was in no answer |
+| [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
