@@ -38,9 +38,11 @@ type session struct {
 	pins *pinSet
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
-	feeds    feedTeller
-	debts    debtTeller
-	recaps   outline.Teller
+	// hidden is how many of its last counters the branch does not show it.
+	hidden atomic.Int64
+	feeds  feedTeller
+	debts  debtTeller
+	recaps outline.Teller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
 	// known is a seq that the coordinator has said that it has seen.
@@ -70,7 +72,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 		return fmt.Errorf("the request cannot be read: %w", err)
 	}
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
-	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, answering: answering, transmit: send, epoch: s.epoch.Load()}
+	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, answering: answering, transmit: send, epoch: s.epoch.Load(), hidden: int(s.hidden.Load())}
 	r.heard, r.clocks = s.node.hearTime(request)
 	s.known.Store(max(s.known.Load(), request.KnownSeq))
 	if reads := request.GetReads(); reads != nil {
@@ -218,7 +220,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 	}
 	// In a bulk load what rises says nothing, and each look would scan anew both memory and the tail.
 	if isWatch(read.Ask) && s.node.store.Flooded() {
-		if sum, known := p.KnownSum(selection); known {
+		if sum, known := p.KnownSum(s.own(selection)); known {
 			p.spent.Store(true) // only a branch that names risers is asked for their keys
 			return tell(&wire.Tell{Total: float32(sum)})
 		}
@@ -244,6 +246,10 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	case *wire.Request_Hello:
 		// A reverted machine may draw the same random numbers again, but it is not sent the same hello.
 		n.stretch.Store(rand.Uint32() ^ uint32(body.Hello.GetProcess()) ^ uint32(request.SentAtMillis)<<1 | 1)
+		reply.Hello = proto.CloneOf(n.hello)
+		reply.Hello.Counters = countersFor(n.config.Counters, body.Hello.GetCounters())
+		r.hidden = len(n.config.Counters) - len(reply.Hello.Counters)
+		s.hidden.Store(int64(r.hidden))
 	case *wire.Request_Owe:
 		err = n.losses.owe(body.Owe)
 	case *wire.Request_AcceptLoss:
@@ -259,7 +265,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 	defer snap.Close()
 	r.describe(snap)
 	if hello := request.GetHello(); hello != nil {
-		if err := wire.Disagreement(hello, n.hello); err != nil {
+		if err := wire.Disagreement(hello, reply.Hello); err != nil {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 			n.disagreements.Store(s, err.Error())
 		} else {
@@ -270,7 +276,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			s.pins = shared
 		}
 		s.epoch.Store(snap.Epoch())
-		r.snapshot.Epoch, reply.Hello = snap.Epoch(), proto.CloneOf(n.hello)
+		r.snapshot.Epoch = snap.Epoch()
 	}
 	if err != nil {
 		return err
@@ -289,11 +295,11 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 			values = append(values, 0)
 			continue
 		}
-		if sum, known := snap.KnownSum(selection); known && report.IsSums(id) {
+		if sum, known := snap.KnownSum(s.own(selection)); known && report.IsSums(id) {
 			values = append(values, sum)
 			continue
 		}
-		table, err := snap.Select(selection)
+		table, err := snap.Select(s.own(selection))
 		if err != nil {
 			return nil, err
 		}
@@ -322,6 +328,7 @@ type replier struct {
 	debts     *debtTeller
 	request   *wire.Request
 	epoch     uint64
+	hidden    int
 	heard     store.Heard
 	clocks    *wire.Clocks
 	answering *wire.Answering
@@ -350,7 +357,7 @@ func (r *replier) describe(snap snapshot) {
 	r.name(snap)
 	r.standing = &wire.Standing{
 		Progress: snap.Progress(r.request.KnownSeq), Generation: snap.accepted.Generation, Behind: snap.Behind(), Troubles: r.node.troubles(), Clocks: r.clocks,
-		Coverage: wire.NewCoverage(snap.Coverage()),
+		Coverage: wire.NewCoverage(withoutLast(r.hidden, snap.Coverage())),
 	}
 	r.gaps = snap.Gaps()
 	r.standing.Coverage.LogGaps = uint32(len(r.gaps))

@@ -33,7 +33,7 @@ func (s *session) openTables(t *tables, p *pin, selection item.Selection, ask *w
 			return nil
 		}
 		var table *store.Table
-		table, err = p.Select(selection)
+		table, err = p.Select(s.own(selection))
 		if err != nil {
 			return nil
 		}
@@ -41,12 +41,12 @@ func (s *session) openTables(t *tables, p *pin, selection item.Selection, ask *w
 		return s.byName(table, unnamed[selection.Counter])
 	}
 	counts, also := selection.Counts(), item.CounterSet(ask.GetAlso())
-	t.unnamed, err = p.Unnamed(counts)
+	t.unnamed, err = s.unnamed(p.Snapshot, counts)
 	t.now = add(counts, &t.unnamed)
 	t.ranked = t.now
 	if w, e := ask.GetBefore(), &t.earlier; w != nil && err == nil {
 		e.Window = item.Window{Since: w.Since, Until: w.Until}
-		e.Unnamed, err = p.Unnamed(selection.In(e.Window))
+		e.Unnamed, err = s.unnamed(p.Snapshot, selection.In(e.Window))
 		t.before = add(selection.In(e.Window), &e.Unnamed)
 	} else if selection.Rises() || also.Has(item.Before) {
 		return cmp.Or(err, errNoEarlierWindow)
