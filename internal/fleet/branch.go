@@ -110,7 +110,7 @@ func (b *branch) judge() judgement {
 		switch {
 		case silent:
 		case live == nil:
-			live = s
+			live, v.duplicate = s, s.twin.isAlive()
 		case s.answered.After(live.greeted):
 			// This older process answered a request that was sent after the newer one's hello, so both are alive.
 			v.duplicate = true

@@ -72,6 +72,7 @@ type session struct {
 	// serial is that of its certificate.
 	serial string
 	sender proof.Sender
+	twin   farTwin
 	// wake asks for a poll now.
 	wake chan struct{}
 
@@ -386,6 +387,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 		s.behind, s.whole = behind, len(unheld) == 0
 		s.measureClock(reply, instant{before.at, before.wall})
 	}
+	s.lookForTwin(before.at, before.mark.Epochs)
 	v := b.judge()
 	if s.foreign {
 		return unreachable(s.disagreement.Error())

@@ -130,6 +130,9 @@ func (s *State) Veto(v Veto) *State {
 // Random draws the ids of eras, changes and transactions.
 type Random func() uint64
 
+// Restamp returns s with a stamp that no other copy of it knows.
+func (s *State) Restamp(random Random) *State { return s.stamped(random) }
+
 // stamped returns s with one more change in its era.
 func (s State) stamped(random Random) *State {
 	for s.Stamp.Era <= v1Era {

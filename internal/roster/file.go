@@ -53,6 +53,9 @@ const ownFileKey = "own-file"
 // A file that may be old gains it as it is opened, so no write can make the file look sound without storing the doubt.
 const DoubtsKey = "doubts"
 
+// copiedDoubt is its value in a file that is not the original.
+const copiedDoubt = `{"copied":true}`
+
 // A coordinator that has any branch writes the file each minute. One that is older than staleAfter may be from a snapshot of the disk.
 const staleAfter = 3 * time.Minute
 
@@ -201,6 +204,9 @@ func doubted(records map[string][]byte) map[string][]byte {
 func disown(records map[string][]byte) {
 	// The process that had the original may still be running.
 	delete(records, lastSeatKey)
+	if len(records[DoubtsKey]) <= len("{}") { // format 1 kept stamps here
+		records[DoubtsKey] = []byte(copiedDoubt)
+	}
 	// The note may be of another machine's roster file, so that this one differs without having been edited.
 	if note := records[FileNoteKey]; len(note) >= sha256.Size {
 		records[FileNoteKey] = binary.LittleEndian.AppendUint64(note[:sha256.Size:sha256.Size], 0)

@@ -1,7 +1,9 @@
 package roster
 
 import (
+	"context"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/fernway/treetop/internal/fleetstate"
 )
@@ -62,4 +64,17 @@ func (l *Ledger) Outdated() error {
 		}
 	}
 	return nil
+}
+
+// PartFromOriginal stamps a lone coordinator's store if its file is a copy. The original may still be in use,
+// and each would miss the other's marks. Call it once the witnesses have had their time.
+func (l *Ledger) PartFromOriginal(ctx context.Context) error {
+	if l.copy != nil {
+		return nil
+	}
+	found, err := l.store.Read(ctx, DoubtsKey)
+	if err != nil || string(found[DoubtsKey]) != copiedDoubt {
+		return err
+	}
+	return l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Restamp(rand.Uint64), nil })
 }

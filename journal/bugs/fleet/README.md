@@ -104,4 +104,5 @@
 | [976](976-members-of-etcd.md) | One member of etcd could stop the answers |
 | [977](977-doctor-passed-an-uncounted-branch.md) | The doctor passed a branch that was in no answer |
 | [978](978-new-defaults-shut-a-branch-out.md) | New default counters shut a branch out |
+| [979](979-twins-apart.md) | Twins and clones that never met were both counted |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
