@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
@@ -57,6 +58,10 @@ func upgraded(t *testing.T, dirs ...string) string {
 			t.Fatal(err)
 		}
 	}
+	return runPostinst(t, root)
+}
+
+func runPostinst(t *testing.T, root string) string {
 	script := strings.NewReplacer("/etc/", root+"/etc/", "/var/", root+"/var/", "/run/", root+"/run/", "\nsystemd-", "\n: ").
 		Replace(read(t, "package/postinst"))
 	if out, err := exec.Command("sh", "-c", script, "postinst", "configure").CombinedOutput(); err != nil {
@@ -69,10 +74,19 @@ func TestAnUpgradeLeavesEachShipperOnItsLog(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	// nginx's shipper follows a log, Squid's has a spool, and Varnish has none.
-	root := upgraded(t, "lib/private/treetop-ship/nginx", "lib/private/treetop-ship/squid", "spool/treetop/squid.spool")
+	// nginx's has a pattern, and the file of a spool that was removed.
+	root := t.TempDir()
+	if err := os.CopyFS(root, fstest.MapFS{
+		"var/lib/private/treetop-ship/nginx/state": {}, "var/spool/treetop/nginx.spool": {},
+		"var/lib/private/treetop-ship/squid/state": {}, "etc/tmpfiles.d/treetop-spool-squid.conf": {},
+		"etc/treetop/ship-nginx.env": {Data: []byte("TREETOP_PATTERN='(?P<url>.*)'\n")},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	runPostinst(t, root)
 	written, _ := filepath.Glob(root + "/etc/systemd/system/*/*")
 	want := root + "/etc/systemd/system/treetop-ship@nginx.service.d/follow.conf"
-	if len(written) != 1 || !strings.Contains(read(t, want), "\nEnvironment=LOG="+root+"/var/log/nginx/access.log\n") {
+	if len(written) != 1 || strings.Contains(read(t, want), "TREETOP_FORMAT") || !strings.Contains(read(t, want), "\nEnvironment=LOG="+root+"/var/log/nginx/access.log\n") {
 		t.Errorf("it wrote %q, with:\n%s", written, read(t, want))
 	}
 }

@@ -333,6 +333,12 @@ func (n *Node) catchUp(ctx context.Context) error {
 }
 
 func (n *Node) load(ctx context.Context) error {
+	if n.shared != nil {
+		earliest := fmt.Sprintf("treetop/%016x/", n.config.Identity.Secret().ID([]byte("\x00etcd")).Hi)
+		if err := roster.MoveEarliest(ctx, roster.Beside(n.shared, earliest), n.shared); err != nil {
+			return err
+		}
+	}
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}

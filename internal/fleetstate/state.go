@@ -158,8 +158,8 @@ func (s *State) Records() Records {
 // since returns the records in which s differs from old, but for the head.
 func (s *State) since(old *State) Records {
 	records := Records{}
-	if !reflect.DeepEqual(s.Roster, old.Roster) || !maps.Equal(s.Files, old.Files) || !maps.Equal(s.Resent, old.Resent) {
-		records[rosterKey] = encode(record{Roster: &s.Roster, Files: s.Files, Resent: s.Resent})
+	if !reflect.DeepEqual(s.Roster, old.Roster) || !maps.Equal(s.Files, old.Files) || !maps.Equal(s.Resent, old.Resent) || old.IsV1() {
+		records[rosterKey] = encode(fenced{record{Roster: &s.Roster, Files: s.Files, Resent: s.Resent}, noSeats})
 	}
 	for n, shard := range changedShards(old.Revocations, s.Revocations, func(a, b client.Revocation) bool { return a == b }) {
 		records[fmt.Sprintf("%s/%02d", revocationsKey, n)] = encode(record{Revocations: shard})

@@ -176,3 +176,28 @@ func (s *State) EndSeats(ids ...string) Txn {
 	}
 	return Txn{If: Records{seatsKey: s.seats}, Put: Records{seatsKey: encode(all)}}
 }
+
+// A fenced record stops the earliest coordinators of format 1, which took no seat. They want an object in Marks.
+type fenced struct {
+	record
+	Marks string `json:"marks"`
+}
+
+// Move returns the transactions that copy a store of format 1 into an empty one, and the one that closes the
+// old store, which comes first. It returns none if the records have no roster.
+func Move(old Records) (closing Txn, copying []Txn) {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(old[rosterKey], &fields) != nil || fields == nil {
+		return Txn{}, nil
+	}
+	fields["marks"] = encode(noSeats)
+	closing = Txn{If: Records{rosterKey: old[rosterKey]}, Put: Records{rosterKey: encode(fields)}}
+	delete(fields, "marks")
+	rest := maps.Clone(old)
+	delete(rest, rosterKey)
+	// The roster comes last, since it shows that the copy is whole.
+	for _, put := range append(Batches(rest), Records{rosterKey: encode(fields)}) {
+		copying = append(copying, Txn{If: Records{HeadKey: nil, rosterKey: nil}, Put: put})
+	}
+	return closing, copying
+}

@@ -63,6 +63,13 @@ func OpenEtcd(endpoints []string, prefix string, security *tls.Config, log *slog
 	return &etcdStore{client: client, prefix: prefix, compactor: newCompactor(client, prefix+fleetstate.HeadKey, log)}, nil
 }
 
+// Beside returns the store under another prefix of the same etcd. It is closed with the first.
+func Beside(shared Store, prefix string) Store {
+	other := *shared.(*etcdStore)
+	other.prefix = prefix
+	return &other
+}
+
 // keepCause keeps gRPC's reason for a call that timed out, such as a certificate that it does not trust.
 // etcd's client replaces an error that has a gRPC status with the context's own, which says nothing.
 func keepCause(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {

@@ -4,6 +4,7 @@ package roster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -139,4 +140,25 @@ func (m *marks) absorbV1(old, found records) (err error) {
 		}
 	}
 	return nil
+}
+
+// movedKey, under the prefix that the earliest release used in etcd, says that its records are of no more use.
+const movedKey = "moved"
+
+// MoveEarliest copies the store of that release into the present one, if that is empty. It may be called again if it fails.
+func MoveEarliest(ctx context.Context, earliest, present Store) error {
+	old, err := earliest.Read(ctx, "")
+	closing, copying := fleetstate.Move(old)
+	if err != nil || copying == nil || old[movedKey] != nil {
+		return err
+	}
+	if applied, err := earliest.Commit(ctx, closing); !applied {
+		return cmp.Or(err, errors.New("another coordinator changed the roster while this one was converting it"))
+	}
+	for _, txn := range copying {
+		if _, err := present.Commit(ctx, txn); err != nil {
+			return err
+		}
+	}
+	return putAll(ctx, earliest, records{movedKey: []byte("{}")})
 }

@@ -160,3 +160,20 @@ func TestAFolderOfFormat1FillsAnEtcdThatWasLostInTheUpgrade(t *testing.T) {
 		wantWholeFixture(t, started(t, newMemoryStore(), l.store))
 	})
 }
+
+func TestTheEarliestEtcdIsMovedOnceAndClosedToItsCoordinators(t *testing.T) {
+	earliest, _ := fixtureEtcd(t)
+	delete(earliest.records, "seats")
+	present, wiped := newMemoryStore(), newMemoryStore()
+	check(t, MoveEarliest(t.Context(), earliest, present))
+	wantWholeFixture(t, started(t, newMemoryStore(), present))
+	for _, store := range []*memoryStore{earliest, present} {
+		if json.Unmarshal(store.records["roster"], &struct{ Marks map[string]Mark }{}) == nil {
+			t.Error("a coordinator that takes no seat can still change the roster")
+		}
+	}
+	check(t, MoveEarliest(t.Context(), earliest, wiped))
+	if len(wiped.records) > 0 {
+		t.Error("the old records have come back")
+	}
+}

@@ -100,6 +100,18 @@ type migration struct {
 	parsers map[uint32]*accesslog.Parser
 }
 
+// oldDigest returns the digest of the old outbox in a folder, or "" if it has none.
+func oldDigest(dir string) (string, error) {
+	f, err := os.Open(filepath.Join(dir, oldFile))
+	if err != nil {
+		return "", unlessAbsent(err)
+	}
+	defer f.Close()
+	hash := xxh3.New()
+	_, err = f.WriteTo(hash)
+	return fmt.Sprintf("%016x", hash.Sum64()), err
+}
+
 // migrate fills a new outbox from the old outbox in its folder, if there is one.
 func (o *outbox) migrate(config Config) (err error) {
 	path := filepath.Join(o.dir, oldFile)

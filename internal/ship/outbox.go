@@ -102,6 +102,10 @@ func newState(config Config) state {
 }
 
 func (o *outbox) load(config Config) (err error) {
+	old, err := oldDigest(o.dir)
+	if err != nil {
+		return err
+	}
 	o.state, err = loadState(o.dir)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && o.state.isBlank() {
 		o.state = newState(config)
@@ -109,6 +113,9 @@ func (o *outbox) load(config Config) (err error) {
 		if err == nil {
 			err = o.migrate(config)
 		}
+	} else if err == nil && old != "" && old != o.state.Converted {
+		return fmt.Errorf("it has both an outbox and the %s of an earlier release, as after a rollback: "+
+			"if that release ran last, move all the other files away, and otherwise move %[1]s away", oldFile)
 	}
 	if errors.Is(err, errDamaged) {
 		config.Logger.Error("the outbox is damaged, so a new one takes its place", "folder", o.dir, "error", err)
@@ -123,6 +130,7 @@ func (o *outbox) load(config Config) (err error) {
 	if err := o.dropUncommitted(); err != nil {
 		return err
 	}
+	o.state.Converted = old
 	// The two copies of the state must agree before anything is sent.
 	if err := errors.Join(o.save(o.state), syncData(o.folder)); err != nil {
 		return err

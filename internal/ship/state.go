@@ -25,7 +25,9 @@ var stateFiles = []string{"state.1", "state.2"}
 // Each stored batch has an index, which never repeats. The producer calls it Index - Base.
 // Base < Offered ≤ Last.
 type state struct {
-	Version int `json:"version"`
+	// Converted is the digest of an old outbox that has yet to be deleted. Any other in the folder may be newer than this state.
+	Converted string `json:"converted,omitzero"`
+	Version   int    `json:"version"`
 	// Sender tells this log's reports from those of another that is given the same name.
 	Sender string `json:"sender"`
 	sending

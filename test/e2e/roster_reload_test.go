@@ -5,12 +5,15 @@ package e2e
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
+
+	"github.com/fernway/treetop/internal/adminsocket"
 )
 
 // A heldContext stops the first caller of Done until it is released. A reload makes that call as it waits for the branches.
@@ -88,10 +91,15 @@ func TestAnEarlierEditThatChangedNothingCancelsNoReload(t *testing.T) {
 	defer sender.Close()
 	put := must(http.NewRequestWithContext(t.Context(), "PUT", running.URL()+"/v1/roster", body))(t)
 	put.Header.Set("Expect", "100-continue")
+	referral := must(http.Get(running.URL() + "/v1/revocations"))(t)
+	referral.Body.Close()
+	toSocket := func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("unix", referral.Header.Get(adminsocket.Header))
+	}
 	status := make(chan int, 1)
 	go func() {
 		defer close(status)
-		if reply, err := (&http.Transport{ExpectContinueTimeout: time.Hour, DisableKeepAlives: true}).RoundTrip(put); err == nil {
+		if reply, err := (&http.Transport{DialContext: toSocket, ExpectContinueTimeout: time.Hour, DisableKeepAlives: true}).RoundTrip(put); err == nil {
 			reply.Body.Close()
 			status <- reply.StatusCode
 		}

@@ -95,3 +95,4 @@
 | [944](944-times-were-passed-over-in-silence.md) | Times were passed over in silence |
 | [945](945-a-first-run-counted-a-short-copy-twice.md) | A first run counted a short copy twice |
 | [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool |
+| [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
