@@ -105,3 +105,4 @@
 | [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool |
 | [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
+| [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
