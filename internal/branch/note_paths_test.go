@@ -2,8 +2,9 @@ package branch
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
-	"reflect"
+	"path/filepath"
 	"testing"
 
 	"github.com/fernway/treetop/internal/lineage"
@@ -33,31 +34,42 @@ func (m *machine) lastNote() *noteFile {
 	return n
 }
 
-func TestFleetsInARowOnNewFoldersOweNothing(t *testing.T) {
+// setNoteAside leaves the note as 4b159d91 did before the first batch under a new path, and takes that path.
+func (m *machine) setNoteAside() {
+	n := &noteFile{identity: m.Identity, dir: m.TempDir(), log: slog.New(slog.DiscardHandler)}
+	n.ofFolder = birthmark(filepath.Join(m.TempDir(), BirthmarkFile))
+	check(m, n.open(m.ProgressFile))
+	defer n.close()
+	original, _, serial := n.ofNote.check()
+	last := store.Displaced{Note: n.last.Note, Dir: n.last.Dir, Original: original && n.last.Serial >= serial}
+	last.Aside = nil
+	check(m, n.save(store.Note{Aside: append([]store.Displaced{last}, n.last.Aside...)}))
+	m.Dir = n.dir
+}
+
+// inOldFleet is inNewFolder at 4b159d91.
+func (m *machine) inOldFleet(producers ...string) lineage.Tip {
+	m.setNoteAside()
+	return m.inNewFolder(producers...)
+}
+
+func TestFleetsInARowOweNothingIfEachDeletesTheNote(t *testing.T) {
 	m := newMachine(t)
 	for i := range 10 {
+		check(t, os.Remove(m.ProgressFile))
 		seen := m.inNewFolder("p", fmt.Sprint("only", i))
 		m.wantOwed(nil)
 		m.meetMark(seen)
 		m.send("p").stop()
 		m.wantOwed(nil)
 	}
-	if n := len(m.lastNote().last.Aside); n != 8 {
-		t.Errorf("the note carries %d others", n)
-	}
 	check(t, os.RemoveAll(m.Dir))
 	m.wantOwed(map[string]uint64{"p": 2, "only9": 1})
 }
 
-func TestANewFleetOwesNothingAfterACrashBeforeItsFirstBatchIsNoted(t *testing.T) {
+func TestAnUpgradeRevivesNoNoteThatWasSetAside(t *testing.T) {
 	m := newMachine(t)
-	m.inNewFolder("new")
-	n, text := m.lastNote(), m.read()
-	clear(text[n.start:n.end])
-	m.write(text)
-	if m.lastNote().last.Batches["new"] > 0 {
-		t.Fatal("the batch is still noted")
-	}
+	m.meetMark(m.inOldFleet("new"))
 	m.wantOwed(nil)
 }
 
@@ -68,7 +80,7 @@ func TestTheRightFolderOwesItsOwnNoteAndThoseOfWrongPaths(t *testing.T) {
 			right, restore := m.Dir, m.backUp()
 			m.copy(m.old, right)
 			m.send("own").stop()
-			m.inNewFolder("first")
+			m.inOldFleet("first")
 			m.inNewFolder("second")
 			m.Dir = right
 			owed, replay := map[string]uint64{"own": 1, "first": 1, "second": 1}, []string{"own", "first", "second"}
@@ -93,10 +105,10 @@ func TestTheRightFolderOwesItsOwnNoteAndThoseOfWrongPaths(t *testing.T) {
 
 func TestAWrongPathRecallsNoEarlierFleet(t *testing.T) {
 	m := newMachine(t)
-	seen := m.inNewFolder("own")
+	seen := m.inOldFleet("own")
 	right := m.Dir
-	m.inNewFolder("first")
-	m.inNewFolder("second")
+	m.inOldFleet("first")
+	m.inOldFleet("second")
 	m.meetMark(seen)
 	m.wantOwed(map[string]uint64{"own": 1, "first": 1})
 	m.Dir = right
@@ -127,7 +139,7 @@ func TestAnOldNoteExplainsNoRestoreAfterItWasSetAside(t *testing.T) {
 	earlier := m.read()
 	m.send("late").stop()
 	m.write(earlier)
-	m.inNewFolder("other")
+	m.inOldFleet("other")
 	m.Dir = right
 	restore()
 	if health := m.send("other").store.Health(); !health.Unconfirmed() {
@@ -135,26 +147,12 @@ func TestAnOldNoteExplainsNoRestoreAfterItWasSetAside(t *testing.T) {
 	}
 }
 
-// No coordinator has seen the first folder. Whether the second is a mistake is then known only to
-// the person who named it: the branch is given the same in both cases.
-func TestAWrongPathThatNoMarkShowsIsTheTwinOfANewFleet(t *testing.T) {
+// No coordinator has seen the right folder.
+func TestAWrongPathOwesTheNoteUntilTheRightFolderIsBack(t *testing.T) {
 	m := newMachine(t)
-	right, second, note := m.Dir, t.TempDir(), m.read()
-	start := func() (string, store.Health) {
-		m.Dir = second
-		check(t, os.RemoveAll(second))
-		b := m.send()
-		defer b.stop()
-		check(t, b.store.Owe(nil)) // an empty mark
-		return string(m.read()), b.store.Health()
-	}
-	wrongNote, wrong := start()
-	check(t, os.RemoveAll(right)) // the first fleet is given up
-	freshNote, fresh := start()
-	if wrongNote != string(note) || freshNote != wrongNote || !reflect.DeepEqual(wrong, fresh) {
-		t.Errorf("something shows the wrong path, so it must be noticed: %+v, not %+v", wrong, fresh)
-	}
-	if fresh.Behind {
-		t.Errorf("the new fleet is %+v", fresh)
-	}
+	right := m.Dir
+	m.inNewFolder()
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1})
+	m.Dir = right
+	m.wantOwed(nil)
 }

@@ -80,7 +80,7 @@ func TestAFolderThatGoesBackAloneOwesWhatItLacks(t *testing.T) {
 		"emptied after a start on another, empty folder": func(m *machine) {
 			first := m.Dir
 			m.Dir = m.TempDir()
-			m.wantOwed(nil)
+			m.wantOwed(map[string]uint64{"p": 3, "q": 1})
 			m.Dir = first
 			check(m, os.RemoveAll(m.Dir))
 		},
@@ -473,8 +473,7 @@ func TestANoteThatCanOnlyBeReadShowsALoss(t *testing.T) {
 	}
 }
 
-// An empty folder under another path may be the start of another fleet with the same identities.
-func TestTheNoteOfAnotherPathBindsOnceACoordinatorKnowsItsHistory(t *testing.T) {
+func TestANoteThatWasSetAsideBindsOnceACoordinatorKnowsItsHistory(t *testing.T) {
 	m := newMachine(t)
 	old, err := store.Open(store.Options{Dir: m.old, Branch: "b1", Secret: m.Identity.Secret()})
 	check(t, err)
@@ -483,7 +482,7 @@ func TestTheNoteOfAnotherPathBindsOnceACoordinatorKnowsItsHistory(t *testing.T) 
 	snap.Close()
 	check(t, old.Close())
 
-	m.Dir = t.TempDir()
+	m.setNoteAside()
 	m.wantOwed(nil)
 	b := m.send()
 	check(t, b.store.Owe(map[string]uint64{"p": 1}, seen))

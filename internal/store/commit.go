@@ -263,9 +263,6 @@ func (s *Store) write(g *group) error {
 		}
 		return nil
 	}
-	if err := c.displaceNote(g.manifest); err != nil {
-		return s.logFailed(g.manifest, err)
-	}
 	began := time.Now()
 	written, err := c.log.append(g.entries, func() error { return c.saveNote(g.manifest) })
 	if errors.Is(err, fs.ErrNotExist) { // only memory has what was in that segment

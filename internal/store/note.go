@@ -19,9 +19,6 @@ import (
 // notedRuns is how many runs a note has. A mark of an older one makes a repair wait for producers.
 const notedRuns = 64
 
-// maxAside is how many displaced notes a note carries. Each is written again with every batch.
-const maxAside = 8
-
 // A Note is what a store keeps outside its folder.
 type Note struct {
 	repair.Note
@@ -34,14 +31,14 @@ type Note struct {
 	// The note has listed every batch and doubt since then, so it can say what a backup of such a
 	// folder lacks. A note that knows a lineage only from a mark cannot.
 	Followed []uint64 `json:"followed,omitempty"`
-	// Aside has the notes that this one has displaced, newest first.
+	// Aside has the notes that an earlier release displaced, newest first.
 	Aside []Displaced `json:"aside,omitempty"`
 	// Seq is the store's, for the folder's birthmark.
 	Seq uint64 `json:"-"`
 }
 
-// A Displaced is a note that a new folder under another path has set aside, since it may be of
-// another fleet with the same identities. It has no Aside of its own.
+// A Displaced is a note that release 4b159d91 set aside for a new folder under another path. It may be of
+// another fleet with the same identities, so it binds only once it is shown to be ours. It has no Aside of its own.
 type Displaced struct {
 	Note
 	// Dir is its folder's path. Original is as in repair.Finding.
@@ -64,9 +61,8 @@ type noting struct {
 	// found has the notes that every group heeds, until one has been written. copied is the finding's.
 	found  []Displaced
 	copied bool
-	// aside is as in Note. displacing means that the file still has the first of them as its own.
-	aside      []Displaced
-	displacing bool
+	// aside is as in Note.
+	aside []Displaced
 	// lostTips are those of the note that was heeded.
 	lostTips []lineage.Tip
 	// followed is as in Note.
@@ -76,8 +72,7 @@ type noting struct {
 // KeepNote has a store that has just been opened owe what it lacks of the last note, and pass each
 // later one to save. After ErrDisk that holds all the same, and the next write that succeeds logs it.
 //
-// Only a folder that has never had a batch sets that note aside, and only if it has neither a path
-// nor a run in common with it, or with one that it displaced.
+// The last note binds any folder under any path, since an empty one may be a mistake.
 func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 	return s.alone(func(g *group) {
 		l, c := g.manifest, &g.committer
@@ -86,11 +81,9 @@ func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 			notes[i].Aside, notes[i].Original = nil, notes[i].Original && f.Original
 		}
 		n := binding(notes, func(d Displaced) bool { return d.Dir == f.Dir || slices.ContainsFunc(l.Runs, d.hasRun) })
-		if l.Seq > 0 {
-			n = max(n, 1)
-		}
+		n = max(n, 1)
 		c.save, c.copied = save, f.Copied
-		c.found, c.aside, c.displacing = notes[:n], notes[n:], n == 0
+		c.found, c.aside = notes[:n], notes[n:]
 		g.heed()
 	})
 }
@@ -106,7 +99,7 @@ func (g *group) recallNotes(tips []lineage.Tip) {
 		// All that came after those notes is in this folder, so together they list everything.
 		found[0].Batches = cloneMap(found[0].Batches)
 		raise(found[0].Batches, maps.Collect(l.Batches()))
-		c.found, c.aside, c.displacing = found, c.aside[n:], false
+		c.found, c.aside = found, c.aside[n:]
 		g.heed()
 	}
 }
@@ -126,21 +119,9 @@ func (n Note) hasRun(run uint64) bool {
 	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.Tip1))
 }
 
-// displaceNote records that a note is set aside, before a manifest with the folder's first run is
-// logged. After a crash, a folder with a batch would otherwise heed it. An unused folder displaces none.
-func (n *noting) displaceNote(l *manifest) error {
-	if !n.displacing || l.RunCount == 0 {
-		return nil
-	}
-	n.aside = n.aside[:min(len(n.aside), maxAside)]
-	err := n.save(Note{Aside: n.aside})
-	n.displacing = err != nil
-	return err
-}
-
 // saveNote saves the note of a manifest whose entries are durable.
 func (n *noting) saveNote(l *manifest) error {
-	if n.save == nil || n.displacing {
+	if n.save == nil {
 		return nil
 	}
 	confirmed := l.Unheard[repair.Unvouched] && !l.Unheard[repair.Unconfirmed]
