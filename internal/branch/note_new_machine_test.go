@@ -25,19 +25,27 @@ func (m *machine) restoreOnNewMachine() {
 	m.wantBehind(true)
 }
 
-func TestANoteThatBeganBesideAConfirmedRestoreExplainsTheNext(t *testing.T) {
+func TestAPersonsWordHoldsOnlyForItsOwnRestore(t *testing.T) {
 	m := newMachine(t)
 	restoreAgain := m.backUp()
 	m.restoreOnNewMachine()
 	restoreAgain()
-	b := m.send()
-	if health := b.store.Health(); !slices.Equal(health.Unheard, []string{"p", "q", "~coordinator"}) {
-		t.Fatalf("it should wait for just what the first restore did, but is %+v", health)
+	if health := m.send().store.Health(); !slices.Equal(health.Unheard, []string{"p", "q", "~administrator", "~coordinator"}) {
+		t.Fatalf("nobody has ruled out new producers, but it is %+v", health)
 	}
+}
+
+func TestANoteExplainsRestoresOnceTheFirstOnItsMachineIsRepaired(t *testing.T) {
+	m := newMachine(t)
+	restoreAgain := m.backUp()
+	m.restoreOnNewMachine()
+	b := m.send()
 	want(t, post(t, b.Node, "?producer=p&batch=5", oneUpdate), "409", "")
 	want(t, post(t, b.Node, "?producer=q&batch=3", oneUpdate), "409", "")
 	check(t, b.store.Vouch(nil))
 	b.stop()
+	m.send("p", "p", "q", "q").stop()
+	restoreAgain()
 	m.wantOwed(map[string]uint64{"p": 5, "q": 3})
 	m.send("p", "p", "q", "q").stop()
 	m.wantOwed(nil)

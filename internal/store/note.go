@@ -26,8 +26,7 @@ type Note struct {
 	Tips []lineage.Tip `json:"tips,omitempty"`
 	// Tip1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
 	Tip1 lineage.Tip `json:"history,omitzero"`
-	// Followed has the first run of each folder that has been beside this note since one was whole,
-	// or was restored with a person's word that it knows every producer.
+	// Followed has the first run of each folder that has been beside this note since one was whole.
 	// The note has listed every batch and doubt since then, so it can say what a backup of such a
 	// folder lacks. A note that knows a lineage only from a mark cannot.
 	Followed []uint64 `json:"followed,omitempty"`
@@ -124,8 +123,7 @@ func (n *noting) saveNote(l *manifest) error {
 	if n.save == nil {
 		return nil
 	}
-	confirmed := l.Unheard[repair.Unvouched] && !l.Unheard[repair.Unconfirmed]
-	if (!l.behind() || confirmed || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
+	if (!l.behind() || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
 		n.followed = append(n.followed[max(len(n.followed)+1-notedRuns, 0):], l.Runs[0])
 	}
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}

@@ -71,3 +71,4 @@
 | [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
 | [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
 | [1132](1132-a-wrong-path-passed-for-a-new-fleet.md) | A mistyped `--data` passed for a new fleet |
+| [1133](1133-a-persons-word-outlived-its-restore.md) | `--no-new-producers` outlived its restore |
