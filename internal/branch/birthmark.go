@@ -15,8 +15,6 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/fernway/treetop/internal/durable"
 )
 
 // BirthmarkFile is the name of the data folder's birthmark.
@@ -50,14 +48,6 @@ func (b birthmark) check() (original, copied bool, count uint64) {
 		copied = other
 	}
 	return err == nil && !other, copied, count
-}
-
-// withdraw keeps what the birthmark stands beside from passing for an original. One that shows a copy
-// stays. In a read-only folder this can leave no trace (docs/disks.md).
-func (b birthmark) withdraw() {
-	if _, copied, _ := b.check(); !copied && os.Remove(string(b)) == nil {
-		_ = durable.Sync(filepath.Dir(string(b))) // a folder that may not be listed cannot be synced
-	}
 }
 
 func (b birthmark) renew(count uint64) error {

@@ -37,6 +37,8 @@ const (
 	maxNoteBytes = 64 << 20
 )
 
+var errUnread = errors.New("cannot read the note beside the identity, which may list batches that the data folder lacks")
+
 // A noteLine is what one line of the file says.
 type noteLine struct {
 	// Serial is 0 in a file of version 1, which was never synced.
@@ -48,11 +50,12 @@ type noteLine struct {
 
 // A noteFile keeps the note and the birthmarks up to date. Only the store's committer calls save.
 type noteFile struct {
-	dir      string
-	identity *pki.Identity
-	log      *slog.Logger
+	// path is "" if no note is kept.
+	path, dir string
+	identity  *pki.Identity
+	log       *slog.Logger
 
-	file *os.File // nil if there can be none
+	file *os.File // nil until it can be written
 	// last is the newest line, which is in the file from start to end.
 	last       noteLine
 	start, end int
@@ -75,16 +78,15 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 			return nil, err
 		}
 	}
-	n := &noteFile{dir: dir, identity: identity, log: log, ofFolder: birthmark(filepath.Join(dir, BirthmarkFile))}
-	// A file that can only be read still shows a loss. It will lack later batches, so it must not pass for an original.
-	if err := n.open(path); err != nil {
-		log.Warn("cannot keep a note beside the identity, so an old data folder may show only when its producers call", "error", err)
-		birthmark(path + "." + BirthmarkFile).withdraw()
+	n := &noteFile{path: path, dir: dir, identity: identity, log: log, ofFolder: birthmark(filepath.Join(dir, BirthmarkFile))}
+	// A file that can only be read still shows a loss, and ready reports it.
+	if err := n.open(path); errors.Is(err, errUnread) {
+		return nil, err
 	}
 	_, folderCopied, seq := n.ofFolder.check()
 	original, noteCopied, serial := n.ofNote.check()
 	found := store.Finding{
-		Note: n.last.Note, Dir: dir, NoteDir: cmp.Or(n.last.Dir, dir),
+		Note: n.last.Note, Dir: dir, NoteDir: cmp.Or(n.last.Dir, dir), Ready: n.ready,
 		// A note that is older than its birthmark has been put back, or has lost its newest line.
 		Original: original && n.last.Serial >= max(serial, 1),
 		// A copy of a running branch may have taken the log before a batch, and the birthmark after it.
@@ -106,6 +108,22 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	return n, nil
 }
 
+// ready says why no note can be saved, after trying again to open a file that could not be written at the start.
+func (n *noteFile) ready() error {
+	if n.file != nil || n.path == "" {
+		return nil
+	}
+	again := &noteFile{identity: n.identity}
+	if err := again.open(n.path); err != nil {
+		return fmt.Errorf("the branch must be able to write its note beside its identity: %w", err)
+	} else if again.last.Serial != n.last.Serial && again.last.Serial != 0 {
+		again.close()
+		return fmt.Errorf("%s has changed since the branch read it: restart the branch", n.path)
+	}
+	n.file, n.start, n.end, n.ofNote = again.file, again.start, again.end, again.ofNote
+	return nil
+}
+
 // open follows no link and waits for no pipe, since others may write to the identity's folder.
 // It reads the note even if it fails because it cannot write to it.
 func (n *noteFile) open(path string) (err error) {
@@ -117,6 +135,9 @@ func (n *noteFile) open(path string) (err error) {
 	if unwritable != nil {
 		file, err = os.OpenFile(path, os.O_RDONLY|guarded, 0)
 		if err != nil {
+			if info, _ := os.Lstat(path); info != nil && info.Mode().IsRegular() {
+				return fmt.Errorf("%w: %w", errUnread, err)
+			}
 			return unwritable
 		}
 	}
@@ -133,8 +154,9 @@ func (n *noteFile) open(path string) (err error) {
 	}
 	text, err := io.ReadAll(io.LimitReader(file, maxNoteBytes))
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errUnread, err)
 	}
+	n.ofNote = birthmark(path + "." + BirthmarkFile)
 	_ = durable.Sync(filepath.Dir(path)) // a folder that may not be listed cannot be synced, and a lost file only shows less
 	for start := 0; start < len(text); start = max(notePage, 2*start) {
 		raw, _, _ := bytes.Cut(text[start:], []byte("\n"))
@@ -142,19 +164,16 @@ func (n *noteFile) open(path string) (err error) {
 			n.last, n.start, n.end = line, start, start+len(raw)+1
 		}
 	}
-	if unwritable == nil && n.last.Serial == 0 { // a note that has no room to begin would stop all updates
+	if unwritable == nil && n.last.Serial == 0 { // with its room set aside, a disk that fills stops no note
 		err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, 2*notePage)
 		if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
 			unwritable = fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	if unwritable != nil {
-		if len(n.last.Tips) == 0 && n.last.Tip1.Run == 0 {
-			n.last = noteLine{Dir: n.dir} // it names no lineage, so no acceptance could ever forgive it
-		}
 		return unwritable
 	}
-	n.file, n.ofNote = file, birthmark(path+"."+BirthmarkFile)
+	n.file = file
 	return nil
 }
 
@@ -196,8 +215,8 @@ func (n *noteFile) save(note store.Note) error {
 
 // write returns once the line is on the disk, since the file was opened with O_DSYNC.
 func (n *noteFile) write(line noteLine) error {
-	if n.file == nil {
-		return nil
+	if err := n.ready(); err != nil || n.file == nil {
+		return err
 	}
 	text, err := json.Marshal(line)
 	if err != nil {

@@ -204,7 +204,7 @@ func TestANoteOfAnotherNameIsNotHeeded(t *testing.T) {
 	}
 }
 
-func TestANoteThatCannotBeOpenedStopsNothing(t *testing.T) {
+func TestANoteThatCannotBeOpenedStopsUpdatesUntilItCan(t *testing.T) {
 	for name, spoil := range map[string]func(path, victim string) error{
 		"no folder": func(path, _ string) error { return os.RemoveAll(filepath.Dir(path)) },
 		"a folder":  func(path, _ string) error { return os.Mkdir(path, 0o700) },
@@ -216,7 +216,12 @@ func TestANoteThatCannotBeOpenedStopsNothing(t *testing.T) {
 			victim := filepath.Join(t.TempDir(), "victim")
 			check(t, os.Remove(m.ProgressFile))
 			check(t, spoil(m.ProgressFile, victim))
-			m.send("p").stop()
+			b := m.send()
+			m.wantRefusals(b)
+			check(t, os.RemoveAll(m.ProgressFile))
+			check(t, os.MkdirAll(filepath.Dir(m.ProgressFile), 0o700))
+			want(t, post(t, b.Node, "?producer=p&batch=4", oneUpdate), "200", `"seq":5`)
+			b.stop()
 			m.wantOwed(nil)
 			if _, err := os.Stat(victim); err == nil {
 				t.Error("it has followed the link")
@@ -276,42 +281,30 @@ func TestATornNoteLeavesTheOneBeforeIt(t *testing.T) {
 
 // The folder has no birthmark, as in a snapshot of its volume. It goes back past a start that took no batch, or past one that did.
 func TestAnOldFolderThatNoNoteShowsIsTheTwinOfARestart(t *testing.T) {
-	for _, name := range []string{"there can be no note", "the note goes back too", "the note is read-only"} {
-		t.Run(name, func(t *testing.T) {
-			m := newMachine(t)
-			note := m.read()
-			goBack := func() {
-				m.copy(m.Dir, m.old)
-				if name == "the note goes back too" {
-					m.write(note)
-					check(t, os.RemoveAll(m.ProgressFile+"."+BirthmarkFile))
-				}
-			}
-			switch name {
-			case "there can be no note":
-				m.ProgressFile = filepath.Join(t.TempDir(), "missing", "b1.pem"+ProgressSuffix)
-			case "the note is read-only":
-				m.lockNote()
-			}
-			survivors := func() map[string]string {
-				files := map[string]string{}
-				paths, _ := filepath.Glob(filepath.Join(m.Dir, "*"))
-				for _, path := range append(paths, m.ProgressFile, m.ProgressFile+"."+BirthmarkFile) {
-					text, _ := os.ReadFile(path)
-					files[path] = string(text)
-				}
-				return files
-			}
-			m.copy(m.old, m.Dir)
-			m.send().stop()
-			goBack()
-			harmless := survivors()
-			m.send("p").stop()
-			goBack()
-			if !maps.Equal(survivors(), harmless) {
-				t.Error("something shows the lost batch, so the loss must be noticed")
-			}
-		})
+	m := newMachine(t)
+	note := m.read()
+	goBack := func() {
+		m.copy(m.Dir, m.old)
+		m.write(note)
+		check(t, os.RemoveAll(m.ProgressFile+"."+BirthmarkFile))
+	}
+	survivors := func() map[string]string {
+		files := map[string]string{}
+		paths, _ := filepath.Glob(filepath.Join(m.Dir, "*"))
+		for _, path := range append(paths, m.ProgressFile, m.ProgressFile+"."+BirthmarkFile) {
+			text, _ := os.ReadFile(path)
+			files[path] = string(text)
+		}
+		return files
+	}
+	m.copy(m.old, m.Dir)
+	m.send().stop()
+	goBack()
+	harmless := survivors()
+	m.send("p").stop()
+	goBack()
+	if !maps.Equal(survivors(), harmless) {
+		t.Error("something shows the lost batch, so the loss must be noticed")
 	}
 }
 
@@ -443,10 +436,10 @@ func TestANoteThatIsOlderThanItsBirthmarkExplainsNoRestore(t *testing.T) {
 }
 
 // lockNote keeps the branch from writing to its note. A read-only folder would not stop root.
-func (m *machine) lockNote() {
+func (m *machine) lockNote() (unlock func()) {
 	holder := &noteFile{identity: m.Identity}
 	check(m, holder.open(m.ProgressFile))
-	m.Cleanup(holder.close)
+	return holder.close
 }
 
 func TestANoteThatCanOnlyBeReadShowsALoss(t *testing.T) {
@@ -463,11 +456,15 @@ func TestANoteThatCanOnlyBeReadShowsALoss(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
-			m.lockNote()
+			unlock := m.lockNote()
 			m.wantOwed(nil)
 			m.copy(m.Dir, m.old)
-			m.wantOwed(map[string]uint64{"p": 3, "q": 1})
-			mend(m, m.send())
+			b := m.send()
+			if debts := b.store.Debts(); !b.store.Health().Behind || !maps.Equal(debts, map[string]uint64{"p": 3, "q": 1}) {
+				t.Errorf("it owes %v, and is %+v", debts, b.store.Health())
+			}
+			unlock()
+			mend(m, b)
 			m.wantOwed(nil)
 		})
 	}

@@ -2,8 +2,6 @@ package branch
 
 import (
 	"errors"
-	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,66 +12,45 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-// whileReadOnly runs f while nobody, not even root, may write to a path from the test's thread.
-func (m *machine) whileReadOnly(path string, f func()) {
-	runtime.LockOSThread() // the thread ends with the test
-	check(m, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0]))
-	check(m, os.Chmod(path, 0o500))
-	defer func() { check(m, os.Chmod(path, 0o700)) }()
-	f()
+// wantRefusals has a branch refuse every kind of update, and name its note.
+func (m *machine) wantRefusals(b running) {
+	m.Helper()
+	for _, query := range []string{"", "?producer=p&batch=3", "?producer=late&batch=1"} {
+		want(m.T, post(m, b.Node, query, oneUpdate), "503", ProgressSuffix)
+	}
+	want(m.T, call(m, b.Node, "GET", "/readyz", "", nil), "503", "")
 }
 
-func TestANoteThatWasNotKeptUpExplainsNoRestore(t *testing.T) {
+func TestARefusalBesideAReadOnlyNoteLeavesNothingBehind(t *testing.T) {
 	m := newMachine(t)
 	restore := m.backUp()
-	m.whileReadOnly(m.ProgressFile, func() { m.send("late").stop() })
-	restore()
-	m.wantBehind(true)
-	m.wantBehind(true)
-}
-
-func TestANoteThatIsKeptUpAgainExplainsARestore(t *testing.T) {
-	m := newMachine(t)
-	restore := m.backUp()
-	m.whileReadOnly(m.ProgressFile, func() { m.send("late").stop() })
-	m.wantOwed(nil)
+	unlock := m.lockNote()
+	b := m.send()
+	m.wantRefusals(b)
+	b.stop()
+	unlock()
+	b = m.send("late")
+	if seq := b.store.Seq(); seq != 5 {
+		t.Errorf("it has %d batches", seq)
+	}
+	b.stop()
 	restore()
 	m.wantOwed(map[string]uint64{"late": 1})
-	m.send("late").stop()
-	m.wantOwed(nil)
 }
 
-// The data folder is then lost, so only the identity's folder and an earlier backup survive.
-func TestARunBesideAReadOnlyIdentityFolderIsTheTwinOfNone(t *testing.T) {
+func TestANoteThatAnotherHasWrittenSinceTheStartIsNotOverwritten(t *testing.T) {
 	m := newMachine(t)
-	restore := m.backUp()
-	folder := filepath.Dir(m.ProgressFile)
-	survivors := func() map[string]string {
-		files := map[string]string{}
-		names, err := fs.Glob(os.DirFS(folder), "*")
-		check(t, err)
-		for _, name := range names {
-			path := filepath.Join(folder, name)
-			text, err := os.ReadFile(path)
-			check(t, err)
-			files[name] = birthOf(path) + " " + string(text)
-		}
-		return files
-	}
-	m.whileReadOnly(folder, func() {
-		m.whileReadOnly(m.ProgressFile, func() {
-			harmless := survivors()
-			m.send("late").stop()
-			if len(harmless) != 2 || !maps.Equal(survivors(), harmless) {
-				t.Error("something shows the lost batch, so the loss must be noticed")
-			}
-		})
-	})
-	restore()
-	m.wantOwed(nil)
+	first := m.send()
+	m.Dir = m.old
+	second := m.send()
+	want(t, post(t, first.Node, "?producer=late&batch=1", oneUpdate), "200", "")
+	first.stop()
+	want(t, post(t, second.Node, "?producer=p&batch=2", oneUpdate), "503", "restart")
+	second.stop()
+	m.wantOwed(map[string]uint64{"p": 3, "q": 1, "late": 1})
 }
 
-func TestAFullIdentityFolderStopsNoUpdates(t *testing.T) {
+func TestANoteBeginsOnceItsFolderHasRoom(t *testing.T) {
 	m := newMachine(t)
 	folder := t.TempDir()
 	runtime.LockOSThread() // only this thread has the mount, and it ends with the test
@@ -90,14 +67,12 @@ func TestAFullIdentityFolderStopsNoUpdates(t *testing.T) {
 	if err := os.WriteFile(filler, make([]byte, 1<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
 		t.Fatalf("the disk is not full: %v", err)
 	}
-	m.ProgressFile = filepath.Join(folder, "b1.pem"+ProgressSuffix)
-	m.send("p").stop()
-	m.send("p").stop()
-	m.wantOwed(nil)
-
-	// The first start with room begins the note.
+	n := &noteFile{identity: m.Identity, path: filepath.Join(folder, "b1.pem"+ProgressSuffix)}
+	defer n.close()
+	if err := n.ready(); !errors.Is(err, unix.ENOSPC) {
+		t.Errorf("on a full disk, ready = %v", err)
+	}
 	check(t, os.Remove(filler))
-	m.wantOwed(nil)
-	check(t, os.RemoveAll(m.Dir))
-	m.wantOwed(map[string]uint64{"p": 5, "q": 1})
+	check(t, n.ready())
+	check(t, n.write(noteLine{Serial: 1}))
 }

@@ -28,7 +28,7 @@ func (n *Node) addRoutes() {
 func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	health := n.store.Health()
 	if health.DiskError != nil {
-		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch's disk is full or failing: see its log")
+		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch's disk is full, read-only or failing: see its log")
 	}
 	ready := struct {
 		Status             string            `json:"status"`

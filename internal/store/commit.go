@@ -263,6 +263,11 @@ func (s *Store) write(g *group) error {
 		}
 		return nil
 	}
+	if c.ready != nil {
+		if err := c.ready(); err != nil {
+			return s.logFailed(g.manifest, err)
+		}
+	}
 	began := time.Now()
 	written, err := c.log.append(g.entries, func() error { return c.saveNote(g.manifest) })
 	if errors.Is(err, fs.ErrNotExist) { // only memory has what was in that segment

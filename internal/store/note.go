@@ -52,11 +52,14 @@ type Finding struct {
 	Original, Copied bool
 	// Dir is the folder's path, and NoteDir the one that the note was written for.
 	Dir, NoteDir string
+	// Ready, if set, says why no note can be saved now. Nothing is then logged, so a restart finds no refused batch.
+	Ready func() error
 }
 
 // noting is the committer's state for the note.
 type noting struct {
-	save func(Note) error
+	save  func(Note) error
+	ready func() error
 	// found has the notes that every group heeds, until one has been written. copied is the finding's.
 	found  []Displaced
 	copied bool
@@ -81,7 +84,7 @@ func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 		}
 		n := binding(notes, func(d Displaced) bool { return d.Dir == f.Dir || slices.ContainsFunc(l.Runs, d.hasRun) })
 		n = max(n, 1)
-		c.save, c.copied = save, f.Copied
+		c.save, c.ready, c.copied = save, f.Ready, f.Copied
 		c.found, c.aside = notes[:n], notes[n:]
 		g.heed()
 	})

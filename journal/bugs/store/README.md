@@ -72,3 +72,4 @@
 | [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
 | [1132](1132-a-wrong-path-passed-for-a-new-fleet.md) | A mistyped `--data` passed for a new fleet |
 | [1133](1133-a-persons-word-outlived-its-restore.md) | `--no-new-producers` outlived its restore |
+| [1134](1134-batches-beside-a-read-only-note.md) | Batches were acknowledged beside a read-only note |
