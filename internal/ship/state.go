@@ -73,8 +73,9 @@ type position struct {
 	Followed *followed      `json:"followed,omitzero"`
 	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
 	Began int64 `json:"began,omitzero"`
-	// Layout is the parser's.
+	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
+	Memory string `json:"memory,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.

@@ -131,6 +131,7 @@ func (n *noting) saveNote(l *manifest) error {
 	}
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}
 	if own := l.tip(0); own.Run != 0 {
+		own.Held = l.held(own)
 		note.Tips = append(note.Tips, own)
 	}
 	// Until the repair is over, only the lost lineages say what the owed batches held.
@@ -213,15 +214,17 @@ func (g *group) heed() {
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
 	newest := anonymous.Newest(l.Producers)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })
+	news := slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) })
 	change := c.process.Heed(&l.State, l, repair.Finding{
-		Note: note.Note, Original: original, Copied: c.copied, Related: l.hasAnyRun(note.Followed),
-		News: slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.knows(t) }),
+		Note: note.Note, Original: original, Copied: c.copied, Related: l.hasAnyRun(note.Followed), News: news,
 	})
 	if original {
 		c.followed = note.Followed
 	}
 	c.lostTips = slices.DeleteFunc(slices.Clone(note.Tips), l.hasAllOf)
-	g.change(change, shared)
+	if !change.Empty() {
+		g.addEvent(event{Change: change, OweAfter: shared, Whole: change.Explained && !news})
+	}
 	g.owe(note.Batches, c.lostTips, shared)
 }
 

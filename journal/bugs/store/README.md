@@ -66,10 +66,23 @@
 | [612](612-a-stale-note-on-a-former-machine.md) | A stale note on a former machine undoes an accepted loss |
 | [673](673-an-inherited-counter.md) | What a slot had inherited counted against its next key |
 | [674](674-a-backup-of-a-shipped-branch.md) | A backup's log was misread if a shipper had written to it |
+| [850](850-a-loss-after-blank-batches.md) | A loss after blank batches |
+| [851](851-a-write-off-erased-late-lines.md) | A write-off erased late lines |
+| [852](852-a-replay-counted-in-a-later-window.md) | A replay counted in a later window |
+| [853](853-a-restore-always-counted-as-a-replayed-loss.md) | A restore always counted as a replayed loss |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
+| [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
+| [1003](1003-a-tree-for-each-depth.md) | Ten questions by path took a branch to 800 MB |
+| [1004](1004-directories-above-groups.md) | 450,000 groups were too many |
+| [1005](1005-a-tally-from-before-the-horizon.md) | A large count in a reused slot crashed a branch |
+| [1006](1006-pauses-that-outlasted-a-fault.md) | A branch refused updates for minutes after its disk was mended |
+| [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
 | [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
 | [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
 | [1132](1132-a-wrong-path-passed-for-a-new-fleet.md) | A mistyped `--data` passed for a new fleet |
 | [1133](1133-a-persons-word-outlived-its-restore.md) | `--no-new-producers` outlived its restore |
 | [1134](1134-batches-beside-a-read-only-note.md) | Batches were acknowledged beside a read-only note |
+| [1038](1038-a-backup-with-fillers-passed-for-whole-and-a-sound-one-failed-for-ever.md) | A backup with fillers passed for whole, and a sound one failed for ever |
+| [1039](1039-a-branch-below-its-limit-was-full-during-a-move.md) | A branch below its limit was full during a move |
+| [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
