@@ -29,7 +29,8 @@ type Claim struct {
 	Batch uint64 `json:"batch"`
 	After uint64 `json:"after,omitempty"`
 	Sum   uint64 `json:"sum"`
-	// Later has digests of the counters that Sum leaves out, in base64 without padding. Only a store reads them.
+	// Later has digests of the counters that Sum leaves out, and which run took the last batches as new.
+	// It is in base64 without padding. Only a store reads it.
 	Later string `json:"later,omitempty"`
 }
 

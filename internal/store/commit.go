@@ -437,6 +437,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.offers = append(g.offers, offer)
 	g.noteBookmark(b)
+	g.noteOrigin(offer)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
 	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil

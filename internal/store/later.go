@@ -100,7 +100,8 @@ func (p progress) matchLater(number uint64, d digests) repair.Match {
 }
 
 // laterClaim returns a claim's Later. For each counter that is the uvarint 0 if it was never named, or else After+1 and the sum.
-func (p progress) laterClaim() string {
+// An origin may follow, where coordinators pass it on unread and older stores do not look.
+func (p progress) laterClaim(withOrigin bool) string {
 	var raw []byte
 	used := 0
 	for _, sums := range p.Later {
@@ -110,6 +111,11 @@ func (p progress) laterClaim() string {
 		}
 		raw = binary.LittleEndian.AppendUint32(binary.AppendUvarint(raw, sums.After+1), sums.Sums.last())
 		used = len(raw)
+	}
+	if withOrigin && len(p.Origins) > 0 {
+		if longer := p.withOrigin(raw); len(longer) <= lineage.MaxLaterBytes {
+			raw, used = longer, len(longer)
+		}
 	}
 	return base64.RawStdEncoding.EncodeToString(raw[:used])
 }

@@ -182,7 +182,7 @@ func (l *manifest) BearsOut(producer string, c lineage.Claim) bool {
 	p := l.Producers[producer]
 	before, keptBefore := p.sumAt(c.After)
 	sum, kept := p.sumAt(c.Batch)
-	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c)
+	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c) && !p.retakes(c)
 }
 
 // addDigest records the digest of a batch that is being applied, and returns its producer's new progress.
@@ -194,6 +194,7 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	last := l.Producers[h.producer]
 	next.LastLine = last.lastLineAfter(h)
 	next.After, next.Rest, next.Start = last.after(), h.digests.rest, last.Start
+	next.Origins = last.nextOrigins(l.originRun())
 	most := min(longestTrail, max(Comparable+1, trailsShared/(1+len(l.Producers))))
 	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), most)
 	if l.Naming != nil {
@@ -258,7 +259,7 @@ func (l *manifest) tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
+			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim(len(l.Producers) <= mostClaimedOrigins)}
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {

@@ -64,6 +64,8 @@ type progress struct {
 	Later []laterSums `json:"later,omitempty"`
 	// LastLine is the second that a log's producer had reached, or 1 if it has sent no line. It is 0 for any other producer.
 	LastLine int64 `json:"last_line,omitempty"`
+	// Origins are the oldest first. They are replaced and never changed.
+	Origins []origin `json:"taken_as_new,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }
@@ -89,6 +91,9 @@ type event struct {
 
 	// Damaged has those of Retire's baselines that are dropped for damage.
 	Damaged []lostEdge `json:"lost_edges,omitempty"`
+
+	// Origin is a producer whose last batch was its first new one in this run (origins.go).
+	Origin string `json:"taken_as_new,omitempty"`
 
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
@@ -145,6 +150,7 @@ func (l *manifest) addEvent(e *event) {
 		l.Losses[len(l.Losses)-1].Ongoing = true // so that it ends now
 	case e.Excused != nil:
 		l.Excused[e.Excused.Producer] = *e.Excused
+		l.closeOrigin(e.Excused.Producer)
 	case e.Judged != nil:
 		for _, producer := range e.Judged {
 			delete(l.Excused, producer)
@@ -153,6 +159,8 @@ func (l *manifest) addEvent(e *event) {
 		l.setNaming(e.Naming)
 	case e.Bookmark != nil:
 		l.setBookmark(e.Bookmark)
+	case e.Origin != "":
+		l.openOrigin(e.Origin)
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/lineage"
-	"github.com/fernway/treetop/internal/repair"
 )
 
 // wantTwins plays both histories. Each returns the store that survives, and the tips that coordinators
@@ -69,25 +68,6 @@ func TestAnUnknownProducerIsTheTwinOfNone(t *testing.T) {
 		replayJob(t, s, 3, 5)
 		return s, []lineage.Tip{seen}
 	})
-}
-
-// The job has gone back with the machine, and runs three more times. Or it has not, and replays.
-func TestNewBatchesThatEqualLostOnesAreTheTwinOfTheirReplay(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		wantTwins(t, func(t *testing.T, harmful bool) (*Store, []lineage.Tip) {
-			lost, s := forkedJob(t)
-			for n := uint64(3); n <= 5; n++ {
-				// A process remembers which batches were called new, but the folder does not.
-				must(sendNumbered(t, s, repair.Newest, harmful && restarts, "job", n, 1))
-			}
-			if restarts {
-				s = reopen(t, s)
-			}
-			wantError(t, s.Owe(nil, tipOf(lost)), nil)
-			runJob(t, s, true, 6, 6)
-			return s, []lineage.Tip{tipOf(lost)}
-		})
-	}
 }
 
 // The machine is reverted with its memory, and loses batches 2 and 3. Or it is only paused, and p

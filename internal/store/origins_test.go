@@ -1,0 +1,48 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/repair"
+)
+
+// The job has gone back with the disk, and runs again. Either disk restarts after any of its batches.
+func TestNewBatchesDoNotPassForAReplayAfterRestarts(t *testing.T) {
+	for restarts := range 1 << 6 {
+		_, s := forkedJob(t)
+		lost := copyOf(t, s)
+		for n := uint64(3); n <= 5; n++ {
+			for i, disk := range []**Store{&lost, &s} {
+				runJob(t, *disk, true, n, n)
+				if restarts>>(2*int(n-3)+i)&1 == 1 {
+					*disk = reopen(t, *disk)
+				}
+			}
+		}
+		// The last batch reaches each only in a retry.
+		runJob(t, lost, false, 6, 6)
+		runJob(t, s, false, 6, 6)
+		s = reopen(t, s)
+		wantError(t, s.Owe(nil, tipOf(lost)), nil)
+		if !s.Health().BeyondReplay() {
+			t.Fatalf("with the restarts %06b it is %+v", restarts, s.Health())
+		}
+	}
+}
+
+func BenchmarkNewBatches(b *testing.B) {
+	s := must(Open(testOptions(vfs.NewMem(), newClock())))
+	defer s.Close()
+	for n := uint64(1); b.Loop(); n++ {
+		batch := s.NewBatch("job", n)
+		batch.Numbered(repair.Newest, true)
+		if err := batch.Add([]byte("/a"), slices.Repeat([]uint64{1}, batch.counters)); err != nil {
+			b.Fatal(err)
+		}
+		must(s.Apply(b.Context(), batch))
+		s.published().tip(0)
+	}
+}
