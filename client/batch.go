@@ -37,6 +37,8 @@ type Batch struct {
 
 	mayOverflow, lacksKeys bool
 	reportedLoss           uint64 // see LossHeader
+	// history is that of a Producer's receipt from a disk that was known to have all of its earlier batches, or "".
+	history string
 }
 
 // NewBatch returns an empty batch for some or all of the fleet's counters.

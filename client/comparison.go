@@ -9,6 +9,9 @@ import (
 
 // A comparison finds out whether the branch has come back with a disk that has an earlier run's batches under numbers
 // that another disk acknowledged to this one. It holds up no batch: what a Flush has no time for, the next one does.
+//
+// It repeats the kept batches, newest first. It stops early at one that still has its Receipt.History,
+// which after a plain restart is the first.
 type comparison struct {
 	epoch     string // of the last receipt
 	counted   uint64 // the newest acknowledged batch that had increments
@@ -37,17 +40,18 @@ func (p *Producer) noteEpoch(epoch string, hasOthers bool) {
 	p.epoch, p.replaying = epoch, false
 }
 
-// suspect chooses the newest acknowledged batch before next that has increments, unless one is due already.
+// suspect chooses the newest acknowledged batch before next that has increments, if one is kept.
 func (p *Producer) suspect(next uint64) {
 	oldest := p.last + 1 - uint64(len(p.kept))
-	for number := min(next-1, p.counted); p.due == nil && number >= max(oldest, p.reported+1); number-- {
+	for number := min(next-1, p.counted); number >= max(oldest, p.reported+1); number-- {
 		if batch := p.kept[number-oldest]; batch.Len() > 0 {
 			p.due, p.dueNumber = batch, number
+			return
 		}
 	}
 }
 
-// compare repeats the batch that is due, and reports a loss if the branch has another. What fails stays due.
+// compare repeats the batch that is due and those before it, and reports a loss if the branch has another. What fails stays due.
 func (p *Producer) compare(ctx context.Context) {
 	began := time.Now()
 	if p.lost == 0 && began.Before(p.notBefore) {
@@ -65,13 +69,18 @@ func (p *Producer) compare(ctx context.Context) {
 				p.reported, p.lost, p.due = p.lost, 0, nil
 			}
 		} else {
-			_, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "", epoch, nil)
+			var receipt Receipt
+			receipt, err = p.client.post(ctx, p.name, p.dueNumber, p.due, false, NumberRemembered, "", "", epoch, nil)
 			taken, isTaken := errors.AsType[*TakenError](err)
 			if isTaken && !taken.TooOld {
 				p.lost = p.counted
 			}
+			goOn := err == nil && (receipt.History == "" || receipt.History != p.due.history)
 			if err == nil || isTaken {
 				p.due, err = nil, nil
+			}
+			if goOn {
+				p.suspect(p.dueNumber)
 			}
 		}
 		// After any other failure the branch may have another disk, which must see the newest batch first.

@@ -74,6 +74,8 @@ type Receipt struct {
 	LastBatch uint64 `json:"last_batch,omitempty"`
 	// OwedBatch, if not 0, is a later batch of this producer that the branch once had and has lost.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
+	// History is a digest of the producer's batches up to this one. A duplicate has the same, unless the branch has other batches by then.
+	History string `json:"history,omitempty"`
 }
 
 // A TakenError says that a batch was not applied, because the branch has a batch under its number

@@ -174,8 +174,11 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 		return p.giveWay()
 	}
 	p.confirmed, p.asked = p.last, false
-	if p.kept[len(p.kept)-1].Len() > 0 {
+	if newest := p.kept[len(p.kept)-1]; newest.Len() > 0 {
 		p.counted = p.last
+		if p.due == nil && p.lost == 0 {
+			newest.history = receipt.History
+		}
 	}
 	if fresh && receipt.Duplicate {
 		// It may be this very request, repeated on its way, so it must not be sent under another number.

@@ -44,7 +44,7 @@ func TestBatchesOfAnInterimDiskAreReportedAsLost(t *testing.T) {
 		"it has as many":     {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => another anew", "p.lost-3 2 [] => lost", "p.lost-3 2 [] => 1"}},
 		"it has more":        {true, []string{"p 3 [c 1] => another anew", "p.lost-2 2 [] => 1"}},
 		"it has many more":   {true, []string{"p 3 [c 1] => further anew", "p.lost-2 2 [] => 1"}},
-		"it only restarted":  {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => duplicate anew"}},
+		"it only restarted":  {false, []string{"p 3 [c 1] => ok anew", "p 2 [b 1] => duplicate anew", "p 1 [a 1] => duplicate anew"}},
 		"the name is shared": {true, []string{"p 3 [c 1] => another"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,7 +77,8 @@ func TestAReplayIsForTheProcessThatSawTheGap(t *testing.T) {
 		flush(t, p, 3, "c")
 		flush(t, p, 4, "d")
 	}, "p? => 1", "p 1 [] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok", "p 4 [d 1] => gap to 2", "p 2 [b 1] => ok anew",
-		"p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew", "p 3 [c 1] => duplicate anew")
+		"p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew", "p 3 [c 1] => duplicate anew",
+		"p 2 [b 1] => duplicate anew")
 }
 
 func TestAReplayGoesOnBehindALimitOnTheRate(t *testing.T) {
@@ -128,7 +129,7 @@ func TestAComparisonStaysDueThroughARestart(t *testing.T) {
 			flush(t, p, uint64(i+1), key)
 		}
 	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok", "p 3 [c 1] => ok", "p 4 [d 1] => gap to 2", "p 1 [a 1] => lost", "p 2 [b 1] => ok", "p 3 [c 1] => lost",
-		"p 4 [d 1] => 3", "p 1 [a 1] => another anew", "p.lost-3 2 [] => 1", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew")
+		"p 4 [d 1] => 3", "p 2 [b 1] => duplicate anew", "p 1 [a 1] => another anew", "p.lost-3 2 [] => 1", "p 3 [c 1] => ok anew", "p 4 [d 1] => ok anew")
 }
 
 func TestNothingIsComparedAfterAFailedDelivery(t *testing.T) {
@@ -140,4 +141,31 @@ func TestNothingIsComparedAfterAFailedDelivery(t *testing.T) {
 			t.Error("a refused batch was flushed")
 		}
 	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok anew", "p 1 [a 1] => lost", "p 3 [c 1] => bad")
+}
+
+// The real disk has an earlier run's batches, of which the last equals this run's.
+func TestBatchesAreComparedUntilAHistoryVouchesForTheRest(t *testing.T) {
+	for name, lines := range map[string][]string{
+		"another disk":       {"p 2 [b 1] => duplicate anew i", "p 1 [a 1] => another anew", "p.lost-3 2 [] => 1"},
+		"an older release":   {"p 2 [b 1] => duplicate anew", "p 1 [a 1] => another anew", "p.lost-3 2 [] => 1"},
+		"a restart":          {"p 2 [b 1] => duplicate anew h"},
+		"too old to compare": {"p 2 [b 1] => 4"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, 0, func(t *testing.T, p *Producer) {
+				flush(t, p, 1, "a")
+				flush(t, p, 2, "b")
+				flush(t, p, 3, "c")
+			}, append([]string{"p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok h", "p 3 [c 1] => ok anew"}, lines...)...)
+		})
+	}
+}
+
+func TestTheHistoryOfADiskInDoubtVouchesForNothing(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		flush(t, p, 1, "a")
+		flush(t, p, 2, "b")
+		flush(t, p, 3, "c")
+	}, "p? => 1", "p 1 [a 1] => ok", "p 2 [b 1] => ok anew h", "p 1 [a 1] => lost",
+		"p 3 [c 1] => ok", "p 2 [b 1] => duplicate h", "p 1 [a 1] => another", "p.lost-3 2 [] => 1")
 }

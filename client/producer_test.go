@@ -36,6 +36,12 @@ var scriptReplies = map[string]struct {
 	"another anew":   {412, `{"epoch":"f","last_batch":9}`},
 	"further anew":   {200, `{"epoch":"f","seq":900,"duplicate":true,"last_batch":900}`},
 
+	"ok h":             {200, `{"epoch":"e","seq":1,"history":"h"}`},
+	"ok anew h":        {200, `{"epoch":"f","seq":1,"history":"h"}`},
+	"duplicate h":      {200, `{"epoch":"e","seq":1,"duplicate":true,"history":"h"}`},
+	"duplicate anew h": {200, `{"epoch":"f","seq":1,"duplicate":true,"history":"h"}`},
+	"duplicate anew i": {200, `{"epoch":"f","seq":1,"duplicate":true,"history":"i"}`},
+
 	"gap to 2":    {409, `{"expected_batch":2,"epoch":"e"}`},
 	"owed 9":      {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
 	"not new":     {412, `{"owed_batch":4}`},

@@ -111,3 +111,19 @@ func TestOnlyTheSameContentsGet200UnderAnOldNumber(t *testing.T) {
 		t.Errorf("it has %d batches, and is %+v", n.store.Seq(), health)
 	}
 }
+
+func TestAHistoryCoversEveryCounterOfEveryEarlierBatch(t *testing.T) {
+	t.Parallel()
+	histories := map[string]bool{}
+	for _, first := range []string{"1\t1", "2\t1", "1\t2"} {
+		n := start(t)
+		want(t, post(t, n, "?producer=p&batch=1", "key\trequests\tmisses\n/a\t"+first+"\n"), "200", "")
+		_, history, _ := strings.Cut(post(t, n, "?producer=p&batch=2", oneUpdate), `"history"`)
+		want(t, post(t, n, "?producer=p&batch=3", "key\terrors_5xx\n/a\t1\n"), "200", "")
+		want(t, post(t, n, "?producer=p&batch=2", oneUpdate), "200", `"history"`+history)
+		histories[history] = true
+	}
+	if len(histories) != 3 {
+		t.Errorf("three disks have the histories %v", histories)
+	}
+}

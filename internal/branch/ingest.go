@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -166,6 +167,9 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	receipt := client.Receipt{
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,
 		OwedBatch: n.store.Health().Owed[producer],
+	}
+	if history := n.store.History(producer, number); history != 0 {
+		receipt.History = strconv.FormatUint(history, 16)
 	}
 	if applied.Duplicate {
 		if last := n.store.NextBatch(producer) - 1; last > number {

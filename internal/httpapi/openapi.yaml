@@ -560,6 +560,7 @@ paths:
                   duplicate: {type: boolean, description: These very contents had been applied under this number. `seq` is then the branch's present one.}
                   last_batch: {type: integer, format: int64, description: "With a duplicate, the producer's last batch, if that is a later one."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
+                  history: {type: string, description: "A digest of the producer's batches up to this one. A duplicate has the same, unless the branch has other batches by then."}
         "408": {$ref: "#/components/responses/Problem"}
         "409":
           description: The batch skips a number, so send again from `expected_batch`. Or its number is below that and too old to compare, which none of a producer's last 1,024 is.

@@ -155,6 +155,25 @@ func (p progress) sumAt(number uint64) (_ uint64, kept bool) {
 	return p.Sums.back(p.Batch - number)
 }
 
+// History returns a digest of all that a producer's batches up to a number added, or 0 if that is not kept.
+func (s *Store) History(producer string, number uint64) uint64 {
+	s.mu.RLock()
+	p := s.manifest.Producers[producer]
+	s.mu.RUnlock()
+	history, kept := p.sumAt(number)
+	for i := 0; kept && i < len(p.Later); i++ {
+		var sum uint32
+		sum, kept = p.laterAt(i, number)
+		if sum != 0 {
+			history = mix(history, uint64(i)<<32|uint64(sum))
+		}
+	}
+	if !kept {
+		return 0
+	}
+	return history
+}
+
 // after returns how many of the producer's first batches have no digest.
 func (p progress) after() uint64 {
 	if len(p.Sums) == 0 {
