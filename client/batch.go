@@ -37,6 +37,7 @@ type Batch struct {
 
 	mayOverflow, lacksKeys bool
 	reportedLoss           uint64 // see LossHeader
+	goneThrough            uint64 // see GoneHeader
 	// history is that of a Producer's receipt from a disk that was known to have all of its earlier batches, or "".
 	history string
 }

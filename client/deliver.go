@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -44,6 +45,13 @@ const PartialHeader = "Treetop-Partial-Counters"
 // so that a branch whose disk has gone back since that report cannot take the empty batch for the real one.
 const LossHeader = "Treetop-Reported-Loss"
 
+// GoneHeader goes with LossHeader. It has the last of the numbers, from the batch's own on, whose batches are all gone.
+// The branch applies an empty batch for each, but no more than MaxStandIns, and its Receipt says how far it got.
+const (
+	GoneHeader  = "Treetop-Gone-Through"
+	MaxStandIns = 1 << 14
+)
+
 // LossReport is the producer in whose batches a skip reports that one of producer's is gone.
 func LossReport(producer string, number uint64) string {
 	return fmt.Sprintf("%s.lost-%d", producer, number)
@@ -70,7 +78,7 @@ type Receipt struct {
 	Seq uint64 `json:"seq"`
 	// Duplicate means that the branch already had these very contents under this number.
 	Duplicate bool `json:"duplicate"`
-	// LastBatch, if not 0, is a later batch of this producer that the branch has. Only a duplicate gets it.
+	// LastBatch, if not 0, is a later batch of this producer that the branch has. Only a duplicate gets it, or a batch with GoneHeader.
 	LastBatch uint64 `json:"last_batch,omitempty"`
 	// OwedBatch, if not 0, is a later batch of this producer that the branch once had and has lost.
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
@@ -145,6 +153,9 @@ type Delivery struct {
 
 	// replaying, if set, is called before a replay from next.
 	replaying func(next uint64, epoch string)
+	// reportedAs keeps the number under which batches were reported as gone, or 0, over the calls that deliver
+	// one batch. A report under another number would undo an acceptance of the loss.
+	reportedAs *uint64
 }
 
 // Deliver returns once the branch holds the producer's batches 1 to Number. It
@@ -171,11 +182,13 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		confessed uint64 // the batch whose loss the branch knows of, if it has not failed since
 		epoch     string // of the process that has seen the skip, if it is known
 		retry     = backoff{tell: d.Retrying}
+		ahead     lookahead
 	)
+	d.reportedAs = cmp.Or(d.reportedAs, new(uint64))
 	for {
 		var receipt Receipt
 		isNew := d.New && number == d.Number && !sent
-		batch, err := d.batch(number)
+		batch, err := ahead.batch(&d, number)
 		if err != nil && !errors.Is(err, ErrGone) {
 			return Receipt{}, fmt.Errorf("making batch %d again: %w", number, err)
 		}
@@ -193,11 +206,12 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		if errors.Is(err, ErrGone) {
 			err = nil
 			if confessed == 0 {
-				err, confessed = c.confess(ctx, d, number), number
+				confessed = min(cmp.Or(*d.reportedAs, number), number)
+				err, *d.reportedAs = c.confess(ctx, d, confessed), confessed
 			}
 			if err == nil {
 				standIn := NewBatch(d.Batch.counters...)
-				standIn.reportedLoss = confessed
+				standIn.reportedLoss, standIn.goneThrough = confessed, ahead.goneThrough(&d, number)
 				receipt, err = c.post(ctx, d.Producer, number, standIn, false, NumberRemembered, "", "", d.onlyIn(number, epoch), nil)
 			}
 		}
@@ -232,7 +246,7 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		case err == nil && (receipt.Duplicate || epoch != "" && epoch != receipt.Epoch):
 			number = d.Number
 		case err == nil:
-			number, epoch, retry.pause = number+1, receipt.Epoch, 0
+			number, epoch, retry.pause = min(max(number, receipt.LastBatch)+1, d.Number), receipt.Epoch, 0
 		default:
 			overtaken := refused && p.Overtaken // the batch was not applied, so it is as new as before
 			sent, confessed = sent || offered && number == d.Number && !overtaken, 0
@@ -356,6 +370,7 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	}
 	if batch.reportedLoss > 0 {
 		header.Set(LossHeader, strconv.FormatUint(batch.reportedLoss, 10))
+		header.Set(GoneHeader, strconv.FormatUint(batch.goneThrough, 10))
 	}
 	if batch.lacksKeys {
 		header.Set(LacksKeysHeader, "true")

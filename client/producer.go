@@ -34,6 +34,7 @@ type Producer struct {
 	confirmed  uint64 // the newest batch that is known to have arrived
 	unnumbered *Batch // a batch whose number another had taken
 	dropped    error  // says which increments the branch refused, until a Flush reports it
+	goneAs     uint64 // see Delivery.reportedAs
 	comparison
 
 	adding sync.Mutex
@@ -114,6 +115,7 @@ func (p *Producer) cut() bool {
 // keep gives a batch the next number.
 func (p *Producer) keep(batch *Batch) {
 	p.last, p.kept, p.keptSize, p.unnumbered = p.last+1, append(p.kept, batch), p.keptSize+batch.size, nil
+	p.goneAs = 0
 	for p.keptSize > keptBytes && len(p.kept) > 1 {
 		p.keptSize -= p.kept[0].size
 		p.kept[0], p.kept = nil, p.kept[1:]
@@ -148,6 +150,7 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 			}
 			return p.kept[number-oldest], nil
 		},
+		reportedAs: &p.goneAs,
 		replaying: func(next uint64, epoch string) {
 			// The branch compares only recent batches, so this cannot wait for the replay's end.
 			if !p.replaying || p.replayEpoch != epoch {

@@ -172,7 +172,7 @@ func TestALossIsConfessedBeforeItIsPaperedOver(t *testing.T) {
 	scripted(t, 4, func(t *testing.T, p *Producer) {
 		flush(t, p, 5, "a")
 	}, "p? => 2", "p 5 [a 1] => 2", "p.lost-2 2 [] => lost", "p 5 [a 1] => 2", "p.lost-2 2 [] => 1", "p 2 [] => ok", "p 3 [] => lost",
-		"p 5 [a 1] => 3", "p.lost-3 2 [] => 1", "p 3 [] => ok", "p 4 [] => ok", "p 5 [a 1] => ok")
+		"p 5 [a 1] => 3", "p.lost-2 2 [] => 1", "p 3 [] => ok", "p 4 [] => ok", "p 5 [a 1] => ok")
 }
 
 func TestNewBatchesDoNotPassForLostOnes(t *testing.T) {

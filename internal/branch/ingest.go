@@ -166,7 +166,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	receipt := client.Receipt{
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,
-		OwedBatch: n.store.Health().Owed[producer],
+		OwedBatch: n.store.Health().Owed[producer], LastBatch: applied.Through,
 	}
 	if history := n.store.History(producer, number); history != 0 {
 		receipt.History = strconv.FormatUint(history, 16)

@@ -19,6 +19,13 @@ func (n *Node) noteReportedLoss(r *http.Request, producer string, number uint64,
 	if text == "" {
 		return nil
 	}
+	if gone := r.Header.Get(client.GoneHeader); gone != "" {
+		last, err := strconv.ParseUint(gone, 10, 63)
+		if err != nil || last < number {
+			return httpapi.Problemf(http.StatusBadRequest, "%s must be the number of this batch, or of a later one", client.GoneHeader)
+		}
+		standIn.RepeatThrough(min(last, number+client.MaxStandIns-1))
+	}
 	lost, err := strconv.ParseUint(text, 10, 64)
 	name := client.LossReport(producer, lost)
 	if err != nil || lost == 0 || lost > number || store.CheckProducer(name) != nil {

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,5 +56,66 @@ func TestACopyWaitsForProducersThatAreNamedLikeReports(t *testing.T) {
 	check(t, b.store.Owe(map[string]uint64{"p": 4}))
 	if unheard := b.store.Health().Unheard; !slices.Equal(unheard, []string{"p", "q", "shop.lost-1", "shop.lost-and-found"}) {
 		t.Errorf("it waits for %v", unheard)
+	}
+}
+
+// Each Flush gets only a few requests, and the loss is accepted after the first.
+func TestAnOldProducerSoonCountsAgainAtANewDisk(t *testing.T) {
+	t.Parallel()
+	const last = 100_000
+	n := start(t)
+	var giveUp func()
+	requests := 0
+	c, err := client.New(client.Config{Servers: []string{n.URL()}, Transport: transport(func(r *http.Request) (*http.Response, error) {
+		requests++
+		if requests%6 == 0 {
+			giveUp()
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	})})
+	check(t, err)
+	p := c.NewProducer("p", last, "requests")
+	check(t, p.Add("/new", 7))
+	flush := func() error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		giveUp = cancel
+		_, err := p.Flush(ctx)
+		return err
+	}
+	if flush() == nil || !n.store.Health().BeyondReplay() {
+		t.Fatalf("after the first Flush it is %+v", n.store.Health())
+	}
+	check(t, n.store.AcceptLoss())
+	for flush() != nil && requests < 60 {
+	}
+	if next := n.store.NextBatch("p"); next <= last+1 || n.store.Health().Behind {
+		t.Errorf("after %d requests it expects batch %d, and is %+v", requests, next, n.store.Health())
+	}
+}
+
+func TestStandInsCoverOnlyWhatIsGone(t *testing.T) {
+	m := newMachine(t)
+	b := m.send()
+	c, err := client.New(client.Config{Servers: []string{b.URL()}})
+	check(t, err)
+	defer c.Close()
+	one := client.NewBatch("requests")
+	check(t, one.Add("/kept", 1))
+	var asked uint64
+	_, err = c.Deliver(t.Context(), client.Delivery{Producer: "r", Number: 40_000, Batch: one, Earlier: func(number uint64) (*client.Batch, error) {
+		asked++
+		if number != asked {
+			t.Fatalf("call %d is for batch %d", asked, number)
+		} else if number == 3 || number == 30_000 {
+			return one, nil
+		}
+		return nil, client.ErrGone
+	}})
+	check(t, err)
+	b.stop()
+	b = m.send()
+	if got := (&faultyLine{T: t, node: b.Node, config: m.Config}).count("/kept"); got != 3 || !b.store.Health().BeyondReplay() {
+		t.Errorf("it has counted %d, and is %+v", got, b.store.Health())
 	}
 }

@@ -508,6 +508,7 @@ paths:
         - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
         - {name: Treetop-Replay-Epoch, in: header, schema: {type: string}, description: "For a batch that is not the producer's newest: the `epoch` of the reply to the newest. In any other epoch the batch is refused with 412 and `overtaken`, and the producer must send its newest again."}
         - {name: Treetop-Reported-Loss, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "The batch must be empty and not new. It stands in for one that the producer cannot make again. The producer has reported that as a gap in the batches of `PRODUCER.lost-NUMBER`, with this number. The branch records that gap again before it applies the batch, in case its disk has gone back since."}
+        - {name: Treetop-Gone-Through, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "With `Treetop-Reported-Loss`, the later batches up to this one are gone too. The branch applies an empty batch for up to 16,384 of these numbers. Go on after the reply's `last_batch`, or after this batch if it has none."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys without their names, instead of refusing it with 507. Answers that hold such a batch are `incomplete`, and list the branch as `full`."}
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
@@ -558,7 +559,7 @@ paths:
                   epoch: {$ref: "#/components/schemas/Epoch"}
                   seq: {$ref: "#/components/schemas/Seq"}
                   duplicate: {type: boolean, description: These very contents had been applied under this number. `seq` is then the branch's present one.}
-                  last_batch: {type: integer, format: int64, description: "With a duplicate, the producer's last batch, if that is a later one."}
+                  last_batch: {type: integer, format: int64, description: "With a duplicate or `Treetop-Gone-Through`, the producer's last batch, if that is a later one."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
                   history: {type: string, description: "A digest of the producer's batches up to this one. A duplicate has the same, unless the branch has other batches by then."}
         "408": {$ref: "#/components/responses/Problem"}

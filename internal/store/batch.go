@@ -34,6 +34,7 @@ type Batch struct {
 	counters  int
 	producer  string
 	number    uint64
+	through   uint64 // see RepeatThrough
 	came      time.Time
 	numbering repair.Numbering
 	isNew     bool
@@ -80,6 +81,8 @@ type update struct {
 type Receipt struct {
 	Epoch, Seq uint64
 	Duplicate  bool
+	// Through is the last number that RepeatThrough has used, or 0.
+	Through uint64
 }
 
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
@@ -172,6 +175,24 @@ func roomFor[T any](s []T, more int) []T {
 		return s
 	}
 	return append(make([]T, 0, 2*len(s)+more), s...)
+}
+
+// RepeatThrough has an empty batch, if it is the next, applied under each later number up to last as well.
+// They share one sync.
+func (b *Batch) RepeatThrough(last uint64) { b.through = last }
+
+// addRepeated is addBatch, for each of the batch's numbers until one is refused.
+func (g *group) addRepeated(b *Batch) (Receipt, error) {
+	receipt, err := g.addBatch(b)
+	for more := err == nil && !receipt.Duplicate && b.Len() == 0; more && b.number < b.through; {
+		b.number++
+		next, refusal := g.addBatch(b)
+		more = refusal == nil
+		if more {
+			receipt.Seq, receipt.Through = next.Seq, b.number
+		}
+	}
+	return receipt, err
 }
 
 // Len returns how many updates add something.

@@ -94,7 +94,7 @@ func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 		b.Discard()
 		return Receipt{}, err
 	}
-	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
+	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addRepeated(b) }})
 }
 
 // alone runs plan on the committer as a group of its own, and waits until what

@@ -88,3 +88,4 @@
 | [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
 | [1135](1135-new-batches-were-forgotten-at-a-restart.md) | A restart forgot which batches were new |
 | [1136](1136-the-client-compared-one-batch.md) | The Go client compared only one batch |
+| [1137](1137-an-old-producer-at-a-new-disk.md) | An old producer needed hours at a new disk |
