@@ -82,11 +82,13 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
+var errRedirected = errors.New("the request was redirected")
+
 // checkRedirect refuses a redirect that turns a change into a GET, whose success
 // would pass for that of the change.
 func checkRedirect(next *http.Request, via []*http.Request) error {
 	if next.Method != via[0].Method || len(via) >= 10 {
-		return fmt.Errorf("the request was redirected to %s, and not carried out: name that server instead", next.URL.Redacted())
+		return fmt.Errorf("%w to %s, and not carried out: name that server instead", errRedirected, next.URL.Redacted())
 	}
 	return nil
 }

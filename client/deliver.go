@@ -420,7 +420,8 @@ func Permanent(err error) bool {
 		return !p.Temporary()
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted || errors.Is(err, errNotBranch) || errors.Is(err, errSeveralBranches)
+	return untrusted || errors.Is(err, errNotBranch) || errors.Is(err, errSeveralBranches) ||
+		errors.Is(err, errRedirected) || errors.Is(err, http.ErrSchemeMismatch)
 }
 
 // A backoff spaces out the attempts at one request.

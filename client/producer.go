@@ -33,12 +33,14 @@ type Producer struct {
 	doubtful   bool   // batch last may not have arrived
 	confirmed  uint64 // the newest batch that is known to have arrived
 	unnumbered *Batch // a batch whose number another had taken
-	dropped    error  // says which increments the branch refused, until a Flush reports it
+	dropped    error  // says which increments the branch refused or may have mistaken, until a Flush reports it
 	goneAs     uint64 // see Delivery.reportedAs
 	comparison
 
 	adding sync.Mutex
 	open   *Batch
+	// calls has each Flush under way, with what another has reported meanwhile. Its increments may be among those.
+	calls map[*error]bool
 }
 
 // NewProducer returns a Producer of the given counters. It does not connect.
@@ -48,7 +50,7 @@ type Producer struct {
 // pass it here. With 0 it cannot tell a branch what that has lost, so a branch that
 // comes back with an old disk while the program is down waits for 'treetop accept-loss'.
 func (c *Client) NewProducer(name string, last uint64, counters ...string) *Producer {
-	return &Producer{client: c, name: name, counters: counters, flushing: make(chan struct{}, 1), last: last, open: NewBatch(counters...)}
+	return &Producer{client: c, name: name, counters: counters, flushing: make(chan struct{}, 1), last: last, open: NewBatch(counters...), calls: map[*error]bool{}}
 }
 
 // Add adds one increment for each counter to key. It is not safe on disk until a later Flush succeeds.
@@ -62,9 +64,27 @@ func (p *Producer) Add(key string, values ...uint64) error {
 // the number of the newest batch. It tries until ctx ends. After an error
 // nothing need be added again: the next Flush carries on. If a key's counter at
 // the branch is full, the rest is sent without that key, and the error names each such key.
+// Every Flush that is under way when that is first reported returns it, and no later one.
 //
 // Call it on a timer, even when idle: a branch with an old disk waits to hear from every producer.
 func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
+	var dropped error
+	p.adding.Lock()
+	p.calls[&dropped] = true
+	p.adding.Unlock()
+
+	last, err = p.flush(ctx)
+
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	delete(p.calls, &dropped)
+	if dropped != nil {
+		err = errors.Join(err, dropped)
+	}
+	return last, err
+}
+
+func (p *Producer) flush(ctx context.Context) (uint64, error) {
 	select {
 	case p.flushing <- struct{}{}:
 		defer func() { <-p.flushing }()
@@ -95,8 +115,17 @@ func (p *Producer) Flush(ctx context.Context) (last uint64, err error) {
 	if err := p.deliver(ctx, p.cut()); err != nil {
 		return 0, err
 	}
-	err, p.dropped = p.dropped, nil
-	return p.last, err
+	p.reportDropped()
+	return p.last, nil
+}
+
+func (p *Producer) reportDropped() {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	for call := range p.calls {
+		*call = errors.Join(*call, p.dropped)
+	}
+	p.dropped = nil
 }
 
 // cut numbers the open batch, unless it and the newest one are both empty.
@@ -185,8 +214,8 @@ func (p *Producer) deliver(ctx context.Context, fresh bool) error {
 	}
 	if fresh && receipt.Duplicate {
 		// It may be this very request, repeated on its way, so it must not be sent under another number.
-		return fmt.Errorf("the branch already had batch %d from producer %q, with the same increments, and has counted them once. "+
-			"If another program also sends under the name, give each its own name", p.last, p.name)
+		p.dropped = errors.Join(p.dropped, fmt.Errorf("the branch already had batch %d from producer %q, with the same increments, and has counted them once. "+
+			"If another program also sends under the name, give each its own name", p.last, p.name))
 	}
 	return nil
 }

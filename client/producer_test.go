@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -258,4 +259,22 @@ func TestBatchRefusesWhatABranchWould(t *testing.T) {
 	if n := len(b.encode()); !errors.Is(err, ErrBatchFull) || n > maxBatchBytes || n < maxBatchBytes-4096 {
 		t.Errorf("at %d bytes, Add = %v", n, err)
 	}
+}
+
+// The first Flush has cut the batch that holds what the second's caller added.
+func TestEachFlushThatWaitedForABatchHearsWhatWasLeftOut(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		_ = p.Add("a", 1)
+		var both sync.WaitGroup
+		for range 2 {
+			both.Go(func() {
+				if _, err := p.Flush(t.Context()); err == nil || strings.Count(err.Error(), `"a" were left out`) != 1 {
+					t.Errorf("Flush = %v", err)
+				}
+			})
+			synctest.Wait()
+		}
+		both.Wait()
+		flush(t, p, 2, "c")
+	}, "p? => 1", "p 1 [a 1] => busy", "p 1 [a 1] => a is full", "p 1 [] => ok", "p 1 [] => duplicate", "p 2 [c 1] => ok")
 }

@@ -89,3 +89,5 @@
 | [1135](1135-new-batches-were-forgotten-at-a-restart.md) | A restart forgot which batches were new |
 | [1136](1136-the-client-compared-one-batch.md) | The Go client compared only one batch |
 | [1137](1137-an-old-producer-at-a-new-disk.md) | An old producer needed hours at a new disk |
+| [1138](1138-a-flush-missed-anothers-error.md) | A `Flush` returned nil for increments that were left out |
+| [1139](1139-a-flush-to-a-wrong-address.md) | A `Flush` to a wrong address never ended |
