@@ -19,7 +19,7 @@ import (
 const updateTimeout = time.Minute
 
 // NewBatchHeader, set to "true", says that no batch of this number has been sent before.
-// A branch that has lost one of that number refuses it with 412.
+// A branch that has lost one of that number refuses it with 412, and one that has the same increments under it with 422.
 const NewBatchHeader = "Treetop-New-Batch"
 
 // NumberingHeader says how the producer came by the batch's number.
@@ -308,6 +308,8 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 		case isNew && p.Status == http.StatusPreconditionFailed:
 			// The loss is recorded first, so that no answer sees the new batch in place of the lost one.
 			err, isNew = c.confess(ctx, *d, p.OwedBatch), false
+		case isNew && p.Status == http.StatusUnprocessableEntity:
+			err, isNew = nil, false // the receipt will say Duplicate
 		case d.Refused != nil && (p.Status == http.StatusBadRequest || p.Status == http.StatusRequestEntityTooLarge):
 			keys := batch.Len()
 			batch, err = d.Refused(batch, p)

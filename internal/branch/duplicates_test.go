@@ -127,3 +127,22 @@ func TestAHistoryCoversEveryCounterOfEveryEarlierBatch(t *testing.T) {
 		t.Errorf("three disks have the histories %v", histories)
 	}
 }
+
+func TestABatchThatIsCalledNewIsNoDuplicate(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	for _, c := range []struct {
+		isNew  string
+		status int
+	}{{"true", 200}, {"true", 422}, {"false", 200}} {
+		request, err := http.NewRequest("POST", n.URL()+"/v1/updates?producer=p&batch=1", strings.NewReader(oneUpdate))
+		check(t, err)
+		request.Header = http.Header{"Content-Type": {typeTSV}, client.NewBatchHeader: {c.isNew}}
+		reply, err := http.DefaultClient.Do(request)
+		check(t, err)
+		check(t, reply.Body.Close())
+		if reply.StatusCode != c.status || n.store.Seq() != 1 {
+			t.Errorf("%+v got %d, and the branch has %d batches", c, reply.StatusCode, n.store.Seq())
+		}
+	}
+}

@@ -145,6 +145,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if marks.lacksKeys {
 		batch.LacksKeys()
 	}
+	mustBeNew := marks.isNew && batch.Len() > 0
 	// A sender that has closed its half of the connection counts as gone, but still waits to hear whether the batch applied.
 	applied, err := n.store.Apply(context.WithoutCancel(r.Context()), batch)
 	if ofLog && (err == nil || errors.As(err, new(*store.SkipError))) {
@@ -163,6 +164,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return problem
 	} else if err != nil {
 		return explain(err)
+	} else if applied.Duplicate && mustBeNew {
+		// Not 412, after which a producer takes another number: this may be one request, repeated on its way.
+		return httpapi.Problemf(http.StatusUnprocessableEntity, "this batch is called new, but the branch has the same increments under its number, "+
+			"and has not added them again. If it is a retry, leave out %s. If it is another batch, send it as batch %d", client.NewBatchHeader, n.store.NextBatch(producer))
 	}
 	receipt := client.Receipt{
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,

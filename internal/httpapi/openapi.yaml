@@ -569,6 +569,9 @@ paths:
         "412":
           description: With `last_batch`, the branch has other contents under this number. With `owed_batch`, the batch was sent as new, but the branch has lost this producer's batches up to that one. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: The batch was sent as new, but the branch has the same increments under its number. Repeat a retry without `Treetop-New-Batch`, and give any other batch the next number.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "426":
           description: The batch is from a shipper that is too old to give its lines' times. Those are known by a producer called NAME.RANDOM, Go's default `User-Agent`, no `Treetop-Lines`, and either `Treetop-Seen-Namesakes` or exactly one batch under the bare NAME.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}

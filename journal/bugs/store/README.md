@@ -91,3 +91,4 @@
 | [1137](1137-an-old-producer-at-a-new-disk.md) | An old producer needed hours at a new disk |
 | [1138](1138-a-flush-missed-anothers-error.md) | A `Flush` returned nil for increments that were left out |
 | [1139](1139-a-flush-to-a-wrong-address.md) | A `Flush` to a wrong address never ended |
+| [1140](1140-a-new-batch-passed-for-a-duplicate.md) | A batch that was called new passed for a duplicate |
