@@ -351,6 +351,7 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 func (c *Client) post(ctx context.Context, producer string, number uint64, batch *Batch, isNew bool, numbering, bookmark, seen, epoch string, source *LogSource) (receipt Receipt, err error) {
 	query := url.Values{"producer": {producer}, "batch": {strconv.FormatUint(number, 10)}}
 	header := http.Header{"Content-Type": {"text/tab-separated-values"}, NumberingHeader: {numbering}}
+	header.Set("User-Agent", "treetop") // with Go's own, some names would pass for those of old shippers
 	if isNew {
 		header.Set(NewBatchHeader, "true")
 	}

@@ -365,7 +365,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
 	snap := n.store.Pin()
 	defer snap.Close()
-	found.Batches = namesakes(name, maps.All(snap.Progress(0)))
+	found.Batches = namesakes(name, snap.PossibleShippers())
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
 	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
 	var newest uint64

@@ -27,13 +27,6 @@ func (m *machine) meetMark(seen lineage.Tip) {
 	check(m, b.store.Owe(nil, seen))
 }
 
-func (m *machine) lastNote() *noteFile {
-	n := &noteFile{identity: m.Identity}
-	check(m, n.open(m.ProgressFile))
-	n.close()
-	return n
-}
-
 // setNoteAside leaves the note as 4b159d91 did before the first batch under a new path, and takes that path.
 func (m *machine) setNoteAside() {
 	n := &noteFile{identity: m.Identity, dir: m.TempDir(), log: slog.New(slog.DiscardHandler)}

@@ -25,3 +25,28 @@ func TestOnlyAShippersBatchEndsTheWaitForIt(t *testing.T) {
 		t.Error("the shipper has not ended the wait")
 	}
 }
+
+// A shipper that is told of a namesake goes on after a gap, and stops if that sends again.
+func TestAProducerWithANameLikeAShippersIsNoNamesake(t *testing.T) {
+	m := newMachine(t)
+	m.send("nginx.requests", "nginx.requests", "nginx").stop()
+	b := m.send()
+	c, err := client.New(client.Config{Servers: []string{b.URL()}})
+	check(t, err)
+	defer c.Close()
+	found, err := c.Namesakes(t.Context(), "nginx")
+	if err != nil || len(found.Producers) > 0 {
+		t.Errorf("the namesakes are %v (%v)", found.Producers, err)
+	}
+	p := c.NewProducer("nginx.frontend", 0, "requests")
+	for range 2 {
+		check(t, p.Add("/a", 1))
+		_, err = p.Flush(t.Context())
+		check(t, err)
+	}
+	_, err = c.Deliver(t.Context(), client.Delivery{
+		Producer: "nginx.k3v7x2ab", Number: 1, Batch: client.NewLogBatch(0, "requests"),
+		Seen: func() string { return found.Seen("") }, Retrying: func(err error) { t.Fatal(err) },
+	})
+	check(t, err)
+}

@@ -396,7 +396,7 @@ func (g *group) addEvent(e event) {
 }
 
 func (g *group) addBatch(b *Batch) (Receipt, error) {
-	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digests: b.digests, digested: true}
+	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digests: b.digests, digested: true, trimmed: true}
 	offer := g.manifest.offer(b)
 	if b.producer == "" {
 		h.producer, h.number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
@@ -405,7 +405,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	} else if receipt, err := g.checkNumber(offer); receipt.Duplicate || err != nil {
 		g.duplicates = g.duplicates || receipt.Duplicate
 		return receipt, err
-	} else if b.condition != nil && !b.condition(g.manifest.Batches()) {
+	} else if b.condition != nil && !b.condition(g.manifest.possibleShippers) {
 		return Receipt{}, ErrCondition
 	} else {
 		h.laterCounters = max(b.counters-leadingCounters, 0)

@@ -213,6 +213,7 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	last := l.Producers[h.producer]
 	next.LastLine = last.lastLineAfter(h)
 	next.After, next.Rest, next.Start = last.after(), h.digests.rest, last.Start
+	next.Plain = h.placement == nil && (last.Plain || h.trimmed && h.digests != digests{})
 	next.Origins = last.nextOrigins(l.originRun())
 	most := min(longestTrail, max(Comparable+1, trailsShared/(1+len(l.Producers))))
 	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), most)

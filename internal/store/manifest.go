@@ -64,6 +64,8 @@ type progress struct {
 	Later []laterSums `json:"later,omitempty"`
 	// LastLine is the second that a log's producer had reached, or 1 if it has sent no line. It is 0 for any other producer.
 	LastLine int64 `json:"last_line,omitempty"`
+	// Plain means that it sends counts that are of no log. No shipper has done so since format 8.
+	Plain bool `json:"plain,omitempty"`
 	// Origins are the oldest first. They are replaced and never changed.
 	Origins []origin `json:"taken_as_new,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
