@@ -2,6 +2,7 @@ package console
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -86,7 +87,7 @@ func TestOtherCountersSourcesAndHistory(t *testing.T) {
 	b.see("#sources tbody", "b0000")
 	b.click("#sources tbody a")
 	b.see("#ranking-scope", "name=b0000")
-	if q := p.questions()[1].URL.Query(); q.Get("last") != "15m" || !slices.Equal(q["also"], []string{"requests", "misses"}) {
+	if q := p.questions()[1].URL.Query(); q.Has("last") || !strings.HasSuffix(q.Get("since"), ":00:00Z") || !slices.Equal(q["also"], []string{"requests", "misses"}) {
 		t.Errorf("asked %v", q)
 	}
 

@@ -146,9 +146,11 @@ func (p *pretend) top(r *http.Request) any {
 	}
 	a.Snapshots = map[string]client.Snapshot{}
 	for _, b := range p.branches {
-		a.Snapshots[b.Name] = client.Snapshot{Epoch: "first", Seq: 1000}
+		a.Snapshots[b.Name] = client.Snapshot{Epoch: "first", Seq: 1000, TakenAt: time.Now()}
 	}
 	switch mood {
+	case "dated":
+		a.Snapshots = map[string]client.Snapshot{"b0000": {TakenAt: time.Date(2020, 1, 4, 9, 17, 5, 0, time.UTC)}}
 	case "unfed":
 		a.NotFed = map[string][]string{"misses": {"b0009"}, "requests": {"b0002", "b0009"}}[a.By]
 	case "statusless":

@@ -11,6 +11,11 @@ func (b tab) choose(selector, value string) {
 	b.eval(`Object.assign(document.querySelector("` + selector + `"), {value: "` + value + `"}).onchange()`)
 }
 
+func (b tab) filterFleet(text string) {
+	b.Helper()
+	b.eval(`Object.assign(document.querySelector("#fleet-filter"), {value: "` + text + `"}).oninput()`)
+}
+
 func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
@@ -21,6 +26,8 @@ func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 		t.Error("the branches were asked for traffic that nobody wanted")
 	}
 	b.choose("#fleet-colour", "link_share")
+	b.see("#branches tbody tr", "b0007 down r07 unknown")
+	b.filterFleet("up")
 	b.see("#branches tbody tr", "b0042 up r42 93.0% 90.0%")
 	b.see("#fleet-notes", "63 of 2,400 branches are missing")
 	b.await(`document.querySelector('[title^="b0042"]').style.getPropertyValue("--shade")`, "0.93")
@@ -31,10 +38,12 @@ func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 	if n := len(p.questions()); n != 1 {
 		t.Errorf("two figures of one window took %d questions", n)
 	}
-	b.eval(`Object.assign(document.querySelector("#fleet-filter"), {value: "b0007"}).oninput()`)
+	b.filterFleet("b0007")
 	b.see("#branches tbody tr", "b0007 down r07 unknown unknown unknown unknown")
 
 	b.open(p.url + "?view=fleet&colour=link_share")
+	b.see("#fleet-notes", "missing")
+	b.filterFleet("up")
 	b.see("#branches tbody tr", "b0042 up r42 93.0%")
 	b.await(`document.querySelector("#branches tbody a").search`, "by=bytes_missed&where=name%3Db0042&last=10m")
 	b.click(`[title^="b0042"]`)

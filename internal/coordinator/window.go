@@ -63,7 +63,7 @@ func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
 	switch {
 	case since > now.Unix():
 		query.Failf("since is in the future: it is %s at the coordinator", formatTime(now.Unix()))
-	case until != 0 && (until <= since || last == 0 && to.Before(from)):
+	case until != 0 && (until <= since || to.Before(from)):
 		query.Failf("until must be after since")
 	}
 	return since, until

@@ -132,6 +132,9 @@ func (p Page) scope(q client.Question, since, until *time.Time) string {
 	case until != nil:
 		s += ", until " + moment(*until, p.Now)
 	}
+	if until != nil && until.After(p.Now) {
+		s += " so far"
+	}
 	if since != nil && q.Since.IsZero() && q.Last == 0 {
 		s += " (all that is kept)"
 	}

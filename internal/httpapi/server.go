@@ -147,6 +147,8 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 	s.mountDebug()
 	if config.SignIn.Issuer != "" {
 		s.mountSignIn(config.SignIn)
+	} else {
+		s.Handle("GET /auth/session", Public, serveNoSignIn)
 	}
 	return s, nil
 }

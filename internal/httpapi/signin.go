@@ -46,6 +46,12 @@ func (s *Server) mountSignIn(config signin.Config) {
 	})
 }
 
+// serveNoSignIn tells the console that there is no provider. A browser would log a 404 as an error.
+func serveNoSignIn(w http.ResponseWriter, _ *http.Request) error {
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 // begin sends the browser to the provider.
 func (in *signIn) begin(w http.ResponseWriter, r *http.Request) error {
 	flow, err := in.flow(r)

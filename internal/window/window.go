@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -17,9 +18,10 @@ import (
 // must still end where today begins. An empty text is an open end, and gives the zero time.
 //
 // An end before the hours that are kept is widened to a midnight UTC, even if it is a local midnight.
+// A time that is written in UTC is never taken for a local midnight, so it gives the same window in every zone.
 func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
-	round := func(t time.Time, up bool) time.Time {
-		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0))
+	round := func(t time.Time, text string, up bool) time.Time {
+		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0)) && !strings.HasSuffix(text, "Z")
 		if !isMidnight && t.Unix() >= At(now, hourSeconds).scales[0].from {
 			step = Step(hourSeconds)
 		} else if t.Unix() < (now.Unix()/step-KeptHours)*step {
@@ -31,6 +33,7 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		}
 		return rounded
 	}
+	var start time.Time
 	if sinceText != "" {
 		t, err := Parse(sinceText, now)
 		if err != nil {
@@ -39,15 +42,15 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		if t.After(now) {
 			return since, until, fmt.Errorf("the window starts in the future, at %s", sinceText)
 		}
-		since = round(t, false)
+		start, since = t, round(t, sinceText, false)
 	}
 	if untilText != "" {
 		t, err := Parse(untilText, now)
 		if err != nil {
 			return since, until, err
 		}
-		until = round(t, true)
-		if !until.After(since) {
+		until = round(t, untilText, true)
+		if !until.After(since) || t.Before(start) {
 			return since, until, errors.New("the window must end after it starts: all of yesterday is since yesterday, until today")
 		}
 	}

@@ -56,3 +56,16 @@ func TestResolve(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndBeforeTheStartIsRefusedThoughWideningWouldHideIt(t *testing.T) {
+	if since, until, err := Resolve("09:40", "09:20", time.Date(2027, 1, 4, 15, 0, 0, 0, time.UTC), 3600); err == nil {
+		t.Errorf("got %v to %v", since, until)
+	}
+}
+
+func TestATimeInUTCIsNoLocalMidnight(t *testing.T) {
+	now := time.Date(2027, 1, 4, 0, 20, 0, 0, time.FixedZone("IST", 5*3600+1800))
+	if since, _, err := Resolve("2027-01-03T18:30:00Z", "", now, 3600); err != nil || now.Sub(since) != 20*time.Minute {
+		t.Errorf("got %v: %v", since, err)
+	}
+}

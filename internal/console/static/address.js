@@ -20,6 +20,9 @@ export const link = (changes) => `?${query({ ...read(), ...changes })}`;
 // afresh returns the changes that lead to a view, with nothing left of any question that was asked before.
 export const afresh = (state) => ({ ...Object.fromEntries(Object.keys(read()).map((name) => [name, ""])), ...state });
 
+// windowOf returns the changes that name the window of an answer, whenever and in whichever time zone they are read.
+export const windowOf = ({ since = "", until = "" }) => ({ since, until, last: "" });
+
 // go moves to another address without loading the page again.
 export function go(changes) {
   const target = link(changes);

@@ -82,3 +82,12 @@ export async function poll(path, signal, late) {
     clearTimeout(timer);
   }
 }
+
+// keepFresh calls refresh now, and then every so often. While the page cannot be seen, it waits until it can.
+export async function keepFresh(signal, millis, refresh) {
+  for (let first = true; !signal.aborted; first = false) {
+    await refresh(first);
+    await new Promise((wake) => setTimeout(wake, millis));
+    if (document.hidden) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
+  }
+}

@@ -1,26 +1,34 @@
 // The history of a key, a prefix or all traffic, as a column for each period.
-import { watched } from "./api.js";
+import { keepFresh, watched } from "./api.js";
 import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
-import { amount, counted, figure, isPartly, moment, safe, words } from "./format.js";
+import { amount, asOf, counted, figure, isPartly, moment, safe, words } from "./format.js";
 
 const periods = { "5m": "5 minutes", hour: "By hour", day: "By day" };
 const points = { "5m": "24", hour: "24", day: "14" };
+// A history asks every branch about each of its points, and no other console shares the answer.
+const renewMillis = 60_000;
 
 // historySection returns a section that fetches the history of a key or a prefix, for whichever period the reader picks.
 // Without a first one it asks the branches nothing until then.
-export function historySection(subject, { by, where, wait }, signal, first) {
+export function historySection(subject, { by, where, wait }, signal, { first, renews } = {}) {
   const body = el("div.history", el("p.note", "Pick a period to see how this has changed."));
   const late = (error) => fill(body, banner("problem", "No answer yet", error.message));
   const buttons = Object.entries(periods).map(([period, text]) => set(el("button.quiet", text), { value: period, onclick: () => show(period) }));
   let leave = new AbortController();
-  async function show(period) {
+  function show(period) {
     leave.abort();
     leave = new AbortController();
     const asking = AbortSignal.any([signal, leave.signal]);
     for (const button of buttons) button.ariaPressed = String(button.value === period);
     fill(body, el("p.note", "Waiting for the branches…"));
+    if (renews) keepFresh(asking, renewMillis, () => ask(period, asking));
+    else ask(period, asking);
+  }
+  async function ask(period, asking) {
     try {
-      fill(body, chart(await watched("history", { ...subject, by, where, wait, period, points: points[period], snapshots: "false" }, asking, late), by));
+      const history = await watched("history", { ...subject, by, where, wait, period, points: points[period], snapshots: "false" }, asking, late);
+      const focused = [...body.querySelectorAll(".column")].indexOf(document.activeElement);
+      fill(body, chart(history, by)).querySelectorAll(".column")[focused]?.focus({ preventScroll: true });
     } catch (error) {
       if (!asking.aborted) fill(body, banner("problem", "No answer", error.message));
     }
@@ -58,5 +66,5 @@ function chart({ points, period }, by) {
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or did not count it all, or the answer is unverified, so there may be more.",
   ];
-  return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", "now")), el("p.note", notes.filter(Boolean).join(" "))];
+  return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", asOf(new Date()))), el("p.note", notes.filter(Boolean).join(" "))];
 }

@@ -1,8 +1,8 @@
 // The fleet: every branch in a cell, grouped by a label, above a list that puts trouble first.
 import * as address from "./address.js";
-import { get, poll } from "./api.js";
+import { get, keepFresh, poll } from "./api.js";
 import { arrowKeys, banner, byId, caveat, el, fill, option, paged, refill, set, styled, tally } from "./dom.js";
-import { ageOf, counted, grouped, rate, safe, regionAmong, windowUsed } from "./format.js";
+import { ageOf, asOf, counted, grouped, rate, safe, regionAmong, takenAt, windowUsed } from "./format.js";
 import { splitWhere } from "./terms.js";
 import { trafficScales } from "./traffic.js";
 import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
@@ -36,6 +36,7 @@ const period = byId("fleet-period");
 // traffic has each branch's by name, and figures has the scales of that.
 let traffic = new Map();
 let figures = {};
+let trafficIsExact = false;
 const scaleInUse = () => linkScales[colour.value] ?? figures[colour.value];
 
 export async function showFleet(fleet, state, signal) {
@@ -51,12 +52,20 @@ export async function showFleet(fleet, state, signal) {
   for (const [select, value] of [[colour, state.colour], [period, state.period]]) select.selectedIndex = Math.max(0, [...select.options].findIndex((o) => o.value === value));
   period.parentElement.hidden = !figures[colour.value];
   if (branches.length > 0) draw();
-  if (figures[colour.value]) followTraffic(fleet, signal);
+  let following;
+  const followAnew = () => {
+    following?.abort();
+    following = new AbortController();
+    trafficIsExact = false;
+    followTraffic(fleet, AbortSignal.any([signal, following.signal]));
+  };
+  if (figures[colour.value]) followAnew();
   else fill(byId("fleet-notes"));
   while (!signal.aborted) {
     try {
       ({ branches } = await poll("branches", signal, showOutdated));
       byId("problem").hidden = true;
+      if (trafficIsExact && countOut(branches) > 0) followAnew();
       draw();
     } catch (error) {
       if (!signal.aborted) showOutdated(error);
@@ -66,11 +75,12 @@ export async function showFleet(fleet, state, signal) {
 }
 
 function setTraffic({ counters }, answer) {
+  trafficIsExact = answer?.status === "exact";
   traffic = new Map(answer?.groups.map((g) => [g.name, g]));
   figures = trafficScales(counters, answer, (b) => traffic.get(b.name));
 }
 
-async function followTraffic(fleet, signal) {
+function followTraffic(fleet, signal) {
   const notes = byId("fleet-notes");
   if ("fromElsewhere" in document.body.dataset) {
     const waiting = banner("waiting", "Shared link", "This link came from another site. Traffic is asked of every branch.");
@@ -79,7 +89,7 @@ async function followTraffic(fleet, signal) {
     return;
   }
   fill(notes, banner("waiting", "Asking", "Waiting for the branches…"));
-  while (!signal.aborted) {
+  keepFresh(signal, trafficMillis, async () => {
     try {
       const question = { last: period.value };
       const answer = await get("traffic", question, signal);
@@ -87,7 +97,7 @@ async function followTraffic(fleet, signal) {
       setTraffic(fleet, answer);
       fill(notes,
         answer.status === "exact"
-          ? banner("exact", "Exact", `Traffic ${windowUsed(answer, question)}, as of ${new Date().toLocaleTimeString("en-GB")}.`)
+          ? banner("exact", "Exact", `Traffic ${windowUsed(answer, question)}, ${asOf(takenAt(answer))}.`)
           : banner("incomplete", "Incomplete", `Traffic ${windowUsed(answer, question)}. `, whoIsMissing(answer.missing, all, new Date()), lackNotes(answer.missing), unverifiedNote(answer.unverified)),
         caveat(coverageNotes(answer, all)));
     } catch (error) {
@@ -96,9 +106,7 @@ async function followTraffic(fleet, signal) {
       fill(notes, banner("problem", "No answer", error.message));
     }
     if (branches.length > 0) draw();
-    await new Promise((wake) => setTimeout(wake, trafficMillis));
-    if (document.hidden) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
-  }
+  });
 }
 
 function draw() {
@@ -214,21 +222,22 @@ function matcher(text) {
   };
 }
 
-// drawList has the traffic's columns while the fleet is coloured by one of them, and is then sorted by that. If again, it is as long as before.
+// drawList has the traffic's columns while the fleet is coloured by one of them, and then sorts those in each state by that. If again, it is as long as before.
 function drawList(again) {
   const chosen = figures[colour.value];
-  const found = branches.filter(matcher(filter.value.trim()))
-    .sort(chosen ? worstFirst(chosen) : (a, b) => conditions.indexOf(condition(a)) - conditions.indexOf(condition(b)));
+  const urgency = (b) => conditions.indexOf(chosen ? b.state : condition(b));
+  const found = branches.filter(matcher(filter.value.trim())).sort((a, b) => urgency(a) - urgency(b) || (chosen ? worstFirst(chosen)(a, b) : 0));
   const link = (b) => set(el("a", b.name), { href: address.link(topKeysOf(b)), onclick: (event) => address.follow(event, topKeysOf(b)) });
   const row = (b) => el("tr",
     el("td", link(b)),
     el("td", el(`span.tag.${b.state}`, b.state)),
     el("td.soft", Object.values(b.labels ?? {}).filter((value) => value !== b.name).join(", ")),
-    chosen ? Object.values(figures).map((scale) => el("td.number", figureOf(scale, b))) : healthCells(b));
+    chosen ? Object.values(figures).map((scale) => el(scale === chosen ? "td.number.chosen" : "td.number", figureOf(scale, b))) : healthCells(b));
   const sortBy = ([value, { title }]) => set(el("th.number", set(el("button.quiet", title), { onclick: () => choose(value) })), { ariaSort: value === colour.value ? "other" : null });
   const head = el("thead", el("tr",
     ["Name", "State", "Labels"].map((name) => el("th", name)),
     chosen ? Object.entries(figures).map(sortBy) : [["Last contact", "Link", "Measured", "Round trip", "Loss"].map((name) => el("th.number", name)), el("th", "Version"), el("th", "Warnings")]));
+  byId("branches").classList.toggle("traffic", Boolean(chosen));
   fill(byId("list-title"), counted(found.length, "branch", "branches"));
   (again ? refill : fill)(byId("branches"), head, paged(el("tbody"), byId("branches-more"), found, row, rowsPerPage));
 }

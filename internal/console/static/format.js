@@ -10,6 +10,9 @@ export const grouped = (n) => BigInt(n).toLocaleString("en-US");
 
 export const counted = (n, one, many) => `${grouped(n)} ${n === 1 ? one : many}`;
 
+// hasAnswered reports whether a missing branch counts with what it has.
+export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost || m.unproven);
+
 // someNames joins the names of the first few missing branches.
 export const someNames = (missing, most, between) =>
   missing.slice(0, most).map((m) => m.branch).join(between) + (missing.length > most ? ` and ${grouped(missing.length - most)} more` : "");
@@ -91,12 +94,23 @@ export function moment(text) {
   }).replaceAll(",", "").replace(/\s/g, " ");
 }
 
+// takenAt returns the time of an answer's snapshots, or else the present. It goes by the middle one, since a branch may have a wrong clock.
+export function takenAt({ snapshots, missing }) {
+  const away = new Set(missing?.filter((m) => !hasAnswered(m)).map((m) => m.branch));
+  const times = Object.entries(snapshots ?? {}).filter(([name]) => !away.has(name)).map(([, s]) => Date.parse(s.taken_at)).sort((a, b) => a - b);
+  return new Date(times[times.length >> 1] ?? Date.now());
+}
+
+export const asOf = (time) => `as of ${time.toLocaleTimeString("en-GB")}`;
+
 // windowUsed describes the window that an answer says it covers.
-export function windowUsed({ kept_since, since = kept_since, until }, question) {
+export function windowUsed(answer, question) {
+  const { kept_since, since = kept_since, until } = answer;
+  const end = until && `${moment(until)}${new Date(until) > takenAt(answer) ? " so far" : ""}`;
   const kept = since && !question.since && !question.last ? " (all that is kept)" : "";
-  if (since && until) return `from ${moment(since)} to ${moment(until)}${kept}`;
+  if (since && until) return `from ${moment(since)} to ${end}${kept}`;
   if (since) return `since ${moment(since)}${kept}`;
-  return until ? `until ${moment(until)}` : "all time";
+  return until ? `until ${end}` : "all time";
 }
 
 // measure names what an answer ranks by.

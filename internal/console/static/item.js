@@ -1,11 +1,11 @@
 // The drawer that shows where one key's counts come from.
 import * as address from "./address.js";
-import { watched } from "./api.js";
+import { get, watched } from "./api.js";
 import { historySection } from "./chart.js";
-import { banner, byId, caveat, el, fill, paged, shareFigure, tally } from "./dom.js";
-import { counted, figure, ratios, regionAmong, sentence, share, windowUsed, words } from "./format.js";
+import { banner, byId, caveat, el, fill, paged, set, shareFigure, tally } from "./dom.js";
+import { asOf, counted, figure, hasAnswered, ratios, regionAmong, sentence, share, takenAt, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
-import { coverageNotes, hasAnswered, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
+import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const dialog = byId("item");
 const rowsPerPage = 8;
@@ -22,14 +22,32 @@ export async function showItem(fleet, key, question, scope, signal) {
   if (!dialog.open) dialog.showModal();
   const late = (error) => fill(byId("item-body"), banner("problem", "No answer yet", error.message));
   try {
-    fill(byId("item-body"), describe(await watched("item", { key, ...scope }, signal, late), question, fleet, signal));
+    fill(byId("item-body"), describe(await watched("item", { key, also: question.by, ...scope }, signal, late), question, fleet, signal));
   } catch (error) {
     if (!signal.aborted) fill(byId("item-body"), banner("problem", "No answer", error.message));
   }
 }
 
+// total writes one of a key's counters. An answer leaves out those that no branch counts.
+const total = (counter, answer) => (Object.hasOwn(answer.lower, counter) ? figure(counter, { lower: answer.lower[counter], upper: answer.totals?.[counter] }, answer) : "unknown");
+
+// showBarePath completes a list of one path's keys. Their prefix ends in the question mark, which leaves out the key that has no query.
+export async function showBarePath({ prefix, by }, scope, signal) {
+  const key = /^([^?]+)\?$/.exec(prefix)?.[1];
+  const line = set(byId("bare-path"), { hidden: !key });
+  if (!key) return;
+  const link = set(el("a", key), { href: address.link({ key }), onclick: (event) => address.follow(event, { key }) });
+  const show = (text) => signal.aborted || fill(line, "Beside these, ", link, " without a query: ", el("strong", text));
+  show("…");
+  try {
+    show(total(by, await get("item", { key, also: by, ...scope }, signal)));
+  } catch (error) {
+    show(`unknown. ${error.message}`);
+  }
+}
+
 function describe(answer, question, { counters }, signal) {
-  const { holders, missing, lower } = answer;
+  const { holders, missing } = answer;
   const exact = answer.status === "exact";
   const covered = new Set([...Object.keys(answer.snapshots), ...missing.map((m) => m.branch)]).size;
   const labels = [...new Set(holders.flatMap((h) => Object.keys(h.labels ?? {})))].filter((label) => label !== "name").sort();
@@ -38,15 +56,15 @@ function describe(answer, question, { counters }, signal) {
   return [
     el("p.note", `Counted at ${exact ? "" : "≥ "}${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
     exact
-      ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, at fresh snapshots.`)
+      ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, ${asOf(takenAt(answer))}.`)
       : banner("incomplete", "Incomplete",
         missing.length > 0 && `${whoIsMissing(missing, covered)} ${missing.some(hasAnswered) ? "Some of their" : "Their"} counts are left out, so the true totals may be higher.`,
         lackNotes(missing), unverifiedNote(answer.unverified)),
     caveat(coverageNotes(answer, covered)),
     el("div.tallies",
-      counters.map((counter) => tally(sentence(words(counter)), figure(counter, { lower: lower[counter], upper: exact ? lower[counter] : null }, answer))),
+      counters.map((counter) => tally(sentence(words(counter)), total(counter, answer))),
       ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact ? "" : "≈ "}${share(answer[field], 1)}`))),
-    historySection({ key: answer.key }, question, signal, "hour"),
+    historySection({ key: answer.key }, question, signal, { first: "hour" }),
     // The answer does not have the labels of a missing branch, so it may belong to any group.
     group && breakdown(group, answer, exact, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
     holders.length > 0 && breakdown("branch", answer, true, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),

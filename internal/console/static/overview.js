@@ -1,12 +1,12 @@
 // The first page: a few standard questions, asked unprompted and kept fresh.
 import * as address from "./address.js";
-import { get, poll } from "./api.js";
+import { get, keepFresh, poll } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, refill, set, tally } from "./dom.js";
-import { age, counted, grouped, isPartly, sentence, trafficFigure, windowUsed, words } from "./format.js";
+import { age, asOf, counted, grouped, hasAnswered, isPartly, sentence, takenAt, trafficFigure, windowUsed, words } from "./format.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
-import { coverageNotes, hasAnswered, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
+import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const rows = "8";
 const refreshMillis = 30_000;
@@ -56,25 +56,16 @@ export function showOverview(fleet, state, signal) {
   const page = { label, panels, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
   if (["requests", "misses"].every((counter) => fleet.counters.includes(counter))) page.ratio = { question: { ...ratioQuestion, last } };
   fill(byId("panels"), panels.map((panel) => panel.card), page.sources,
-    el("section.card.over-time", historySection({}, { by: fleet.counters.includes("bytes_missed") ? "bytes_missed" : fleet.counters[0] }, signal)), page.standing);
+    el("section.card.over-time", historySection({}, { by: fleet.counters.includes("bytes_missed") ? "bytes_missed" : fleet.counters[0] }, signal, { renews: true })), page.standing);
   panels.forEach(drawPanel);
   drawSummary(page);
   // The questions leave together, so they share their calls to each branch, and mostly their snapshots.
-  keepFresh(signal, (first) => Promise.all(panels.concat(page.ratio ?? []).map(async (panel) => {
+  keepFresh(signal, refreshMillis, (first) => Promise.all(panels.concat(page.ratio ?? []).map(async (panel) => {
     await ask(panel, page, first ? recent : shared, signal);
     if (panel.updating) await ask(panel, page, "", signal);
   })));
   // A question may wait for ever, and must not keep the fleet's health from being renewed.
-  keepFresh(signal, () => askOfFleet(page, signal));
-}
-
-// keepFresh calls refresh now, and then every so often. While the page cannot be seen, it waits until it can.
-async function keepFresh(signal, refresh) {
-  for (let first = true; !signal.aborted; first = false) {
-    await refresh(first);
-    await new Promise((wake) => setTimeout(wake, refreshMillis));
-    if (document.hidden) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
-  }
+  keepFresh(signal, refreshMillis, () => askOfFleet(page, signal));
 }
 
 async function askOfFleet(page, signal) {
@@ -97,7 +88,7 @@ async function ask(panel, page, max_age, signal) {
       set(panel, { otherwise: null, question: { ...question, by: otherwise } });
       return ask(panel, page, max_age, signal);
     }
-    set(panel, { answer, asOf: new Date(askedAt - 1000 * answer.age_seconds), error: null, updating: max_age === recent && answer.age_seconds > 0 });
+    set(panel, { answer, firstAsked: new Date(askedAt - 1000 * answer.age_seconds), error: null, updating: max_age === recent && answer.age_seconds > 0 });
   } catch (error) {
     set(panel, { error, updating: false });
   }
@@ -106,9 +97,9 @@ async function ask(panel, page, max_age, signal) {
   drawSummary(page);
 }
 
-function status({ answer, asOf, updating, error }) {
+function status({ answer, firstAsked, updating, error }) {
   if (!answer) return [];
-  const when = updating || error ? `${age((Date.now() - asOf) / 1000)} old${updating ? ", updating…" : ""}` : `as of ${asOf.toLocaleTimeString("en-GB")}`;
+  const when = updating || error ? `${age((Date.now() - firstAsked) / 1000)} old${updating ? ", updating…" : ""}` : asOf(takenAt(answer));
   return [el("span.note", when), answer.status === "exact" ? el("span.tag.up", "exact") : el("span.tag", "incomplete")];
 }
 

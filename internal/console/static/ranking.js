@@ -2,7 +2,7 @@
 import * as address from "./address.js";
 import { change, earlierNote, isUnproven } from "./compare.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
-import { amount, figure, grouped, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
+import { amount, figure, grouped, hasAnswered, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
 const rowsPerPage = 200;
@@ -23,8 +23,9 @@ function keyLink(key, href, first) {
 }
 
 // ratioOf returns an item's ratio, or else that over the branches that answered, which is marked. It may have neither.
-function ratioOf(item, field) {
-  if (item[field] !== undefined) return share(item[field], 1);
+// While a branch is away only the second will do, since the first may rest on that branch's old snapshot.
+function ratioOf(answer, item, field) {
+  if (item[field] !== undefined && answer.missing.every(hasAnswered)) return share(item[field], 1);
   const answered = item.answered?.[field];
   return answered !== undefined && set(el("span", `≈ ${share(answered, 1)}`), { title: "Over the branches that answered" });
 }
@@ -42,9 +43,9 @@ function figureColumns({ also }, answer, brief) {
   const atMost = (upper, sign = "") => (isPartly(by, answer) ? soft("unknown") : upper === null ? soft("unbounded") : sign + amount(by, upper, "up"));
   const others = [...new Set(also)].filter((counter) => counter !== by);
   const asked = [by, ...others];
-  const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(item, field)));
+  const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(answer, item, field)));
   return [
-    answered && { title: "Answered", of: (item) => figure(by, item.among_answered, sort ? {} : answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
+    answered && { title: brief ? sentence(words(by)) : "Answered", of: (item) => figure(by, item.among_answered, sort ? {} : answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
     answered && !brief && !sort && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
     !answered && !bounds && { title: sentence(sort ?? words(by)), of: (item) => figure(by, item, sort ? {} : answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
@@ -54,22 +55,23 @@ function figureColumns({ also }, answer, brief) {
     sort && { title: "Now", of: (item) => figure(by, item.now, answer) },
     before && [{ title: "Before", of: (item) => figure(by, item.before, before) }, { title: "Change", of: (item) => change(answer, item) }],
     !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
-    ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(item, field) || soft("unknown") })),
+    ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(answer, item, field) || soft("unknown") })),
     (answered ? !brief || answer.items.some((item) => !item.certain_among_answered) : bounds || sort && !exact) && { title: `In top ${grouped(answer.k)}`, of: certainty },
   ].flat().filter(Boolean);
 }
 
 // ratioNote explains the mark on some answers' ratios, or is empty.
-export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item) => item.answered?.before && !isUnproven(a) || ratios.some(({ field }) => ratioOf(item, field) instanceof Node)))
+export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item) => item.answered?.before && !isUnproven(a) || ratios.some(({ field }) => ratioOf(a, item, field) instanceof Node)))
   ? " A ratio with ≈ is over the branches that answered." : "");
 
 // isGroup reports whether an item stands for all the keys that start with its text.
 const isGroup = ({ prefix = "", depth }, key) => depth > 0 && key.slice(prefix.length).split("/").length > depth;
 
 // opening returns what a click on a row changes: it opens a key, goes one level down in a group, or lists the keys of a path.
-function opening(question, key) {
-  if (isGroup(question, key)) return { prefix: key, depth: "1", key: "" };
-  return question.group ? { prefix: key, depth: "", group: "", contains: [], exclude: [], suffix: [], sort: "", key: "" } : { key };
+function opening(question, answer, key) {
+  if (isGroup(question, key)) return { ...address.windowOf(answer), prefix: key, depth: "1", key: "" };
+  // A key that starts with a question mark is a path by itself.
+  return question.group && !key.startsWith("?") ? { ...address.windowOf(answer), prefix: `${key}?`, depth: "", group: "", contains: [], exclude: [], suffix: [], sort: "", key: "" } : { key };
 }
 
 // drawRanking fills a table. Each row links to the address with some changes, and with that row opened.
@@ -88,10 +90,10 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
   // Unbounded bars need room in which to fade out.
   const scale = Math.max(...items.map(plotted).map((item) => Number(item.upper ?? 1.15 * item.lower)), Number(rest));
   const row = (item) => {
-    const target = { ...changes, ...opening(question, item.key) };
+    const target = { ...changes, ...opening(question, answer, item.key) };
     return set(el("tr",
       el("td.number.soft.rank", String(item.rank)),
-      el("td.name", keyLink(item.key, address.link(target), item === items[0])),
+      el("td.name", keyLink(item.key, address.link({ ...target, ...address.windowOf(answer) }), item === items[0])),
       !brief && el("td.plot", bar(plotted(item).lower, plotted(item).upper, scale)),
       columns.map((column) => cell(column, column.of(item))),
     ), { onclick: (event) => address.follow(event, target) });
@@ -111,7 +113,7 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
 export function rankingTable(question, answer, changes) {
   const table = el("table.ranking.brief");
   arrowKeys(table, "a");
-  return drawRanking(table, el("footer", el("button")), question, answer, { brief: true, changes });
+  return drawRanking(table, el("footer", el("button")), question, answer, { brief: true, changes: { ...changes, ...address.windowOf(answer) } });
 }
 
 export function showRanking(question, answer) {

@@ -4,7 +4,7 @@ import { byId, fill } from "./dom.js";
 // offerSignIn shows the buttons, if the coordinator has a provider.
 export async function offerSignIn() {
   const reply = await fetch("auth/session").catch(() => null);
-  if (!reply?.ok) return;
+  if (reply?.status !== 200) return;
   const { name } = await reply.json();
   byId("sign-in").hidden = false;
   byId("sign-in").onclick = () => {

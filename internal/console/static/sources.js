@@ -1,9 +1,8 @@
 // Which regions and branches carry the most of a selection.
 import * as address from "./address.js";
 import { el, fill, paged, set, shareFigure } from "./dom.js";
-import { grouped, regionAmong, trafficFigure } from "./format.js";
+import { grouped, hasAnswered, regionAmong, trafficFigure } from "./format.js";
 import { bar } from "./ranking.js";
-import { hasAnswered } from "./verdict.js";
 
 const rowsAtFirst = 8;
 const rowsPerPage = 50;
@@ -23,7 +22,7 @@ export function sourceTable(question, answer, label) {
   // The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
   const lacks = (value) => answer.missing.some((m) => hasAnswered(m) && (label !== "name" || m.branch === value));
   const row = ({ value, missing, traffic }) => {
-    const changes = { ...question, view: "top", key: "", where: [...question.where.filter((w) => !w.startsWith(`${label}=`)), `${label}=${value}`] };
+    const changes = { ...question, ...address.windowOf(answer), view: "top", key: "", where: [...question.where.filter((w) => !w.startsWith(`${label}=`)), `${label}=${value}`] };
     const sum = BigInt(Math.round(traffic));
     const name = value ? set(el("a", value), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }) : "(none)";
     return el("tr",

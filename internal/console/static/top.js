@@ -4,23 +4,25 @@ import { get, poll } from "./api.js";
 import { historySection } from "./chart.js";
 import { isUnproven } from "./compare.js";
 import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
-import { age, counted, csv, grouped, size, words } from "./format.js";
-import { showItem } from "./item.js";
+import { age, asOf, counted, csv, grouped, size, takenAt, words } from "./format.js";
+import { showBarePath, showItem } from "./item.js";
 import { ratioNote, showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
 import { groupLabel, showSources } from "./sources.js";
 import { joinTexts, splitTexts, splitWhere } from "./terms.js";
 import { outsiders, turnout } from "./turnout.js";
 import { coverageNotes, doubts } from "./verdict.js";
-import { resolve } from "./window.js";
+import { anchored, inLocalTime, resolve } from "./window.js";
 
 const form = byId("question");
-const fields = ["k", "by", "prefix", "depth", "group", "last", "since", "until", "compare", "sort", "wait"];
+const fields = ["k", "by", "prefix", "depth", "group", "last", "compare", "sort", "wait"];
+const ends = ["since", "until"];
 const filters = ["contains", "exclude", "suffix"];
 
 // The question last put, kept so that opening a row does not ask it again.
 let current;
-let labels = {};
+// The fleet that the form was filled for.
+let formFleet;
 
 // leaveTop forgets the answer. On a return it would pass for the present state of the fleet.
 export function leaveTop() {
@@ -51,7 +53,7 @@ export function showTop(fleet, state, signal) {
 }
 
 function fillForm(fleet, question) {
-  ({ labels } = fleet);
+  formFleet = fleet;
   fill(form.elements.by, fleet.counters.map((counter) => option(counter, words(counter))));
   fill(byId("labels"), Object.entries(fleet.labels).flatMap(([label, values]) => values.slice(0, 200).map((value) => option(`${label}=${value}`))));
   const choices = new Map([["", "Nothing"], [fleet.counters.join(), "Every counter"], ...fleet.counters.map((counter) => [counter, words(counter)])]);
@@ -59,6 +61,7 @@ function fillForm(fleet, question) {
   fill(form.elements.also, [...choices].map(([value, text]) => option(value, text)));
   form.elements.also.value = question.also.join();
   for (const name of fields) form.elements[name].value = question[name];
+  for (const name of ends) form.elements[name].value = inLocalTime(question[name]);
   for (const name of filters) form.elements[name].value = joinTexts(question[name]);
   form.elements.where.value = question.where.join(", ");
 }
@@ -78,7 +81,8 @@ form.onsubmit = (event) => {
   const given = address.read();
   const texts = (name) => (form.elements[name].value === joinTexts(given[name]) ? given[name] : splitTexts(text(name)));
   const values = [...fields.map((name) => [name, text(name)]), ...filters.map((name) => [name, texts(name)])];
-  submit({ ...Object.fromEntries(values), also: text("also").split(","), where: splitWhere(text("where"), labels) });
+  const times = ends.map((name) => (text(name) === inLocalTime(given[name]) ? given[name] : text(name)));
+  submit({ ...Object.fromEntries(values), ...anchored(...times, new Date(), formFleet), also: text("also").split(","), where: splitWhere(text("where"), formFleet.labels) });
 };
 
 // A window starts either since a time or so long ago, so writing one clears the other.
@@ -101,12 +105,14 @@ async function ask(fleet, question, asking) {
   const answered = new AbortController();
   fill(byId("verdict"), banner("waiting", "Asking", "Waiting for the branches…"));
   byId("answer").ariaBusy = "true";
-  byId("export").disabled = true;
+  byId("export").disabled = byId("copy-link").disabled = true;
   followProgress(tag, AbortSignal.any([signal, answered.signal]));
   try {
     asking.scope = { where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
     const answer = await get("top", { ...question, ...asking.scope, sources: question.sort !== "rise" && [groupLabel(fleet), "name"], explain: "true", tag }, signal);
+    set(asking.scope, address.windowOf(answer));
     showAnswer(question, answer, askedAt, signal);
+    showBarePath(question, asking.scope, signal);
   } catch (error) {
     if (signal.aborted) return;
     fill(byId("verdict"), banner("problem", "No answer", error.message));
@@ -144,7 +150,7 @@ function exportName(question, answer) {
 
 function showAnswer(question, answer, askedAt, signal) {
   const verdict = answer.status === "exact"
-    ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, as of ${askedAt.toLocaleTimeString("en-GB")}.`)
+    ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, ${asOf(takenAt(answer))}.`)
     : banner("incomplete", "Incomplete", answer.answered && el("span.lead", `${turnout(answer)} `),
       doubts(answer, new Date()), answer.outsiders && ` ${outsiders(answer)}`, ratioNote(answer));
   if (answer.wait_needed_seconds) {
@@ -162,7 +168,8 @@ function showAnswer(question, answer, askedAt, signal) {
   byId("answer").hidden = false;
   // A reader who came from far down the last list would otherwise start in the middle of this one.
   if (byId("verdict").getBoundingClientRect().top < 0) byId("verdict").scrollIntoView();
-  byId("export").disabled = false;
+  byId("export").disabled = byId("copy-link").disabled = false;
+  byId("copy-link").onclick = () => copyLink(answer);
   byId("export").onclick = () => {
     // Without the byte order mark, some spreadsheets misread UTF-8.
     const href = URL.createObjectURL(new Blob(["\ufeff", csv(answer, question.also, askedAt)], { type: "text/csv" }));
@@ -171,7 +178,8 @@ function showAnswer(question, answer, askedAt, signal) {
   };
 }
 
-byId("copy-link").onclick = async ({ currentTarget: button }) => {
-  fill(button, await navigator.clipboard.writeText(location.href).then(() => "Copied", () => "Copy it from the address bar"));
+async function copyLink(answer) {
+  const [button, { href }] = [byId("copy-link"), new URL(address.link(address.windowOf(answer)), location)];
+  fill(button, await navigator.clipboard.writeText(href).then(() => "Copied", () => "Copy it from the address bar"));
   setTimeout(() => fill(button, "Copy link"), 2000);
-};
+}

@@ -19,7 +19,7 @@ export function trafficScales(counters, traffic, groupOf) {
   for (const counter of counters) {
     const most = Math.max(1, ...(traffic?.groups ?? []).map((g) => Number(g.counters[counter]?.lower ?? 0)));
     const coverage = (g) => ({ late_start: traffic.late_start, partly_counted: Object.fromEntries((g.partly_counted ?? []).map((name) => [name, {}])) });
-    const cell = (g) => (g.answered > 0 && g.counters[counter] ? figure(counter, g.counters[counter], coverage(g)) : "unknown");
+    const cell = (g) => (g.answered > 0 && !g.nothing_counted && g.counters[counter] ? figure(counter, g.counters[counter], coverage(g)) : "unknown");
     scales[`counter:${counter}`] = {
       title: sentence(words(counter)), by: counter, cell, shade: (v) => v / most, stops: [0, most / 2, most], text: (v) => amount(counter, Math.round(v)),
       of: (b) => (groupOf(b) && cell(groupOf(b)) !== "unknown" ? Number(groupOf(b).counters[counter].lower) : undefined),

@@ -1,7 +1,6 @@
 // What an incomplete answer leads with, as in turnout.go of the Go package display.
 import { isUnproven } from "./compare.js";
-import { amount, counted, grouped, share, someNames } from "./format.js";
-import { hasAnswered } from "./verdict.js";
+import { amount, counted, grouped, hasAnswered, share, someNames } from "./format.js";
 
 const named = 3;
 const headRows = 10;

@@ -1,13 +1,10 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
 import { isUnproven, riseOutlook } from "./compare.js";
-import { age, ageOf, counted, grouped, moment, share, words } from "./format.js";
+import { age, ageOf, counted, grouped, hasAnswered, moment, share, words } from "./format.js";
 
 const namedMissing = 3;
 
 const whyMissing = (m) => (m.gap ? "gap" : m.unproven ? "unproven" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
-
-// hasAnswered reports whether a missing branch counts with what it has.
-export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost || m.unproven);
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));

@@ -26,10 +26,10 @@ function parse(text, now) {
 // resolve returns since and until in RFC 3339, widened to the times that a fleet keeps, or "" for an open end.
 export function resolve(sinceText, untilText, now, { hour_seconds, step_seconds }) {
   const [hour, recentStep] = [1000 * hour_seconds, 1000 * step_seconds];
-  const round = (time, widen) => {
+  const round = (time, text, widen) => {
     const old = time < (Math.floor(now / hour) - keptHours) * hour;
     const recent = time >= Math.ceil((now - stepHours * hour) / recentStep) * recentStep;
-    const isMidnight = +time === +midnight(time, 0);
+    const isMidnight = +time === +midnight(time, 0) && !text.endsWith("Z");
     const step = recent && !isMidnight ? recentStep : old ? 24 * hour : hour;
     const how = old || !isMidnight ? widen : Math.floor;
     return how(time / step) * step;
@@ -38,13 +38,32 @@ export function resolve(sinceText, untilText, now, { hour_seconds, step_seconds 
   if (sinceText) {
     const time = parse(sinceText, now);
     if (time > now) throw new Error(`the window starts in the future, at ${sinceText}`);
-    since = round(time, Math.floor);
+    since = round(time, sinceText, Math.floor);
   }
   if (untilText) {
     const time = parse(untilText, now);
-    until = round(time, Math.ceil);
-    if (until <= since) throw new Error("the window must end after it starts: all of yesterday is since yesterday, until today");
+    until = round(time, untilText, Math.ceil);
+    if (until <= since || sinceText && time < parse(sinceText, now)) throw new Error("the window must end after it starts: all of yesterday is since yesterday, until today");
   }
   const stamp = (time) => (time === undefined ? "" : new Date(time).toISOString().replace(".000", ""));
   return { since: stamp(since), until: stamp(until) };
+}
+
+// anchored returns the ends for an address, which may be read on another day or in another zone. A length of time
+// means the same there, and stays as it is. So does a mistake, which the question will report.
+export function anchored(since, until, now, fleet) {
+  const isRelative = (text) => /^(now|[\d.hmsd]+)$/.test(text);
+  try {
+    const times = resolve(since, until, now, fleet);
+    return { since: isRelative(since) ? since : times.since, until: isRelative(until) ? until : times.until };
+  } catch {
+    return { since, until };
+  }
+}
+
+// inLocalTime writes a time in UTC as the reader would type it, and leaves any other text.
+export function inLocalTime(text) {
+  const time = new Date(text);
+  if (time.toJSON()?.replace(".000", "") !== text) return text;
+  return new Date(time - 60_000 * time.getTimezoneOffset()).toISOString().replace("T", " ").replace(/(:00)?\.000Z/, "");
 }

@@ -25,3 +25,8 @@
 | [1037](1037-lookups-were-not-counted-and-dropped-a-named-counter.md) | Lookups were not counted, and dropped a named counter |
 | [1012](1012-one-answer-passed-the-memory.md) | One answer took twice the memory |
 | [1013](1013-stalled-uploads.md) | Two stalled uploads kept all updates out |
+| [1050](1050-a-path-opened-every-key-that-starts-like-it.md) | A path opened every key that starts like it |
+| [1051](1051-a-link-or-a-row-lost-its-window.md) | A link or a row lost its window |
+| [1052](1052-the-overview-and-the-fleet-showed-old-figures-as-new.md) | The overview and the fleet showed old figures as new |
+| [1053](1053-an-end-before-the-start-was-widened-into-a-window.md) | An end before the start was widened into a window |
+| [1054](1054-the-console-hid-a-figure-or-made-one-up.md) | The console hid a figure or made one up |
