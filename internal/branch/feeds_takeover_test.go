@@ -10,10 +10,10 @@ import (
 func TestANewSenderReplacesOnlyOneThatStoppedBeforeIt(t *testing.T) {
 	for overlaps, want := range map[bool]int{false: 1, true: 2} {
 		var now uptime.Reading
-		f := &feeds{dir: t.TempDir(), now: time.Now, uptime: func() uptime.Reading { return now }, byID: map[feedID]feed{}}
+		f := &feeds{now: time.Now, uptime: func() uptime.Reading { return now }, byID: map[feedID]feed{}}
 		report := func(sender string, caughtUp bool) {
 			now.Elapsed += time.Minute
-			if err := f.report(feedID{"nginx", sender}, feedReport{at: time.Now(), log: true, caughtUp: caughtUp}); err != nil {
+			if err := f.note(feedID{"nginx", sender}, feedReport{at: time.Now(), log: true, caughtUp: caughtUp}); err != nil {
 				t.Fatal(err)
 			}
 		}
