@@ -123,7 +123,7 @@ func (f *feeds) note(id feedID, r feedReport) error {
 		maps.DeleteFunc(f.byID, func(other feedID, old feed) bool {
 			return other.name == id.name && old.log && old.heard < was.caughtUp && now-old.caughtUp >= client.FeedPatience
 		})
-		f.unsaved = f.unsaved || len(f.byID) < before
+		f.changes += before - len(f.byID)
 	}
 	if r.caughtUp {
 		if was.passed > r.at.Unix() { // the store's time has been put back
@@ -326,7 +326,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
 	snap := n.store.Pin()
 	defer snap.Close()
-	found.Batches = namesakes(name, maps.All(snap.Progress(0)))
+	found.Batches = namesakes(name, snap.PossibleShippers())
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
 	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
 	found.CountedUntil = n.store.LastPlaced()

@@ -75,6 +75,13 @@ func (s *State) Knows(e Evidence) bool {
 	return s.descendsFrom(e) || e.Number <= s.past.WrittenOff[e.Era] || s.past.Void[e.Authority]
 }
 
+// Replaces reports whether a copy may give way to s, once s has its revocations. Besides one that s knows, that is a
+// false start: a roster file began it in an empty store, and the witnesses of s's own past then vetoed it.
+func (s *State) Replaces(c *State) bool {
+	unknown := func(v Veto) bool { return !s.Knows(v.Evidence) }
+	return s.Knows(c.Evidence()) || c.Stamp.Number == 1 && c.past.V1 == nil && len(c.Vetoes) > 0 && !slices.ContainsFunc(c.Vetoes, unknown)
+}
+
 func (s *State) descendsFrom(e Evidence) bool {
 	switch {
 	case e.Number == 0 || e.Stamp == s.Stamp:
@@ -122,6 +129,9 @@ func (s *State) Veto(v Veto) *State {
 
 // Random draws the ids of eras, changes and transactions.
 type Random func() uint64
+
+// Restamp returns s with a stamp that no other copy of it knows.
+func (s *State) Restamp(random Random) *State { return s.stamped(random) }
 
 // stamped returns s with one more change in its era.
 func (s State) stamped(random Random) *State {

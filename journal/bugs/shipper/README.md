@@ -106,3 +106,4 @@
 | [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
 | [949](949-an-odd-host-joins-the-path-in-varnishs-own-log-open.md) | An odd Host joins the path in Varnish's own log (open) |
+| [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
