@@ -56,6 +56,7 @@ func (v Verdict) ByRise(k int) Verdict {
 	q := v.question
 	rest, whole := cmp.Or(v.answered, &v).rival.Upper, v.complete
 	var floors uint64
+	blind := false // some earlier counts are lacking, so any rise may be smaller by any amount
 	for _, p := range v.parts {
 		if p.Missing {
 			continue
@@ -63,9 +64,11 @@ func (v Verdict) ByRise(k int) Verdict {
 			return Verdict{}
 		}
 		floors = saturate(floors, p.Source.Before.Floor)
-		whole = whole && !p.Source.HasUnnamed(item.CounterSet(0).With(q.Selection.Counter))
+		_, bounded := p.Source.Before.Unnamed.Most(q.Selection.Counter)
+		blind = blind || !bounded || p.Source.Before.Lost.Any()
+		whole = whole && !blind && !p.Source.HasUnnamed(item.CounterSet(0).With(q.Selection.Counter))
 	}
-	known := Verdict{question: q, parts: v.parts, k: k, bounded: true, complete: v.complete, rival: Row{Upper: saturate(rest, floors)}}
+	known := Verdict{question: q, parts: v.parts, k: k, bounded: !blind, complete: v.complete, rival: Row{Upper: saturate(rest, floors)}}
 	rises, places := make([]Row, len(v.rows)), []int{}
 	for i, row := range v.rows {
 		now, hasNow := v.answeredTotal(item.Now, i)
@@ -98,6 +101,9 @@ func (v Verdict) ByRise(k int) Verdict {
 	for i, row := range known.rows {
 		// What a full branch has not named may have been this item's, in either window. Share adds it to the upper bound.
 		row.Lower -= min(row.Lower, v.overflow)
+		if blind {
+			row.Lower = 0
+		}
 		result.rows[i].Key, result.shares[row.Key] = row.Key, row
 	}
 	return result

@@ -44,6 +44,12 @@ func drawShop(r *rand.Rand, q *proof.Question, names *proof.Names, keyOf map[ite
 	case 1:
 		e.Unnamed[0] = 3
 		s.before[pick(r, shopKeys...)] += 3
+	case 2:
+		e.Lost = item.Loss{Until: 1}
+		s.before[pick(r, shopKeys...)] += 30
+	case 3:
+		e.Unnamed.Unbound(0, item.LinesLost)
+		s.before[pick(r, shopKeys...)] += 30
 	}
 	if s.missing && r.IntN(2) == 0 {
 		e.Until, b.Also[item.Before] = e.Until+1, values(now...)

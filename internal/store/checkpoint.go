@@ -420,7 +420,8 @@ func (cp *checkpoint) mergedKeys() keySource {
 		})
 		sources = append(sources, func() ([]byte, uint32, error) {
 			key, slot, err := next()
-			if isDamage(err) {
+			// A disk that fails every read must not use up the 256 homes.
+			if isDamage(err) || isUnreadable(err) && len(cp.state.KeyFiles) < len(cp.homes)/2 {
 				k.unmergeable, cp.planFailed = true, true
 			}
 			return key, slot, err

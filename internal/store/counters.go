@@ -11,10 +11,8 @@ package store
 // A counter that no batch has used can get another name in the same way, and then counts as added.
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/fernway/treetop/internal/item"
 )
@@ -233,7 +231,7 @@ func (s *Store) addCounters() error {
 		cp.plan()
 		err = cp.write()
 	}
-	if errors.Is(err, syscall.ENOSPC) {
+	if lacksRoom(err) {
 		s.committer.unfinished = cp
 		return nil
 	}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -277,4 +279,47 @@ func TestDamageToTheHorizonsBaselineStopsNoBackups(t *testing.T) {
 	x := spoiled{T: t, s: m.s, k: &keyFile{blockFile: &blockFile{name: fileName(baselineKind, m.s.published().Horizon)}}}
 	x.flip(headerBytes)
 	x.backup()
+}
+
+// A deadBlockFS fails each read of the blocks of one file, once that is named.
+type deadBlockFS struct {
+	vfs.FS
+	name *atomic.Value
+}
+
+type deadBlockFile struct {
+	vfs.File
+	isBad func() bool
+}
+
+func (fs deadBlockFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, opts...)
+	return deadBlockFile{f, func() bool { return fs.name.Load() == fs.PathBase(name) }}, err
+}
+
+func (f deadBlockFile) ReadAt(b []byte, at int64) (int, error) {
+	if f.isBad() && at <= headerBytes && headerBytes < at+int64(len(b)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, at)
+}
+
+func TestABadSectorInAKeyFileStopsNoUpdates(t *testing.T) {
+	fs := deadBlockFS{vfs.NewMem(), new(atomic.Value)}
+	s := mustOpen(t, testOptions(fs, newClock()))
+	for number := uint64(1); number <= 30; number++ {
+		var lines []line
+		for i := range 50 {
+			lines = append(lines, one(fmt.Sprintf("/some/object/%d/%d", number, i), 1))
+		}
+		_, err := send(s, "p", number, lines...)
+		for end := time.Now().Add(5 * time.Second); errors.Is(err, ErrDisk) && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			_, err = send(s, "p", number, lines...)
+		}
+		wantError(t, err, nil)
+		if number == 1 {
+			settle(s)
+			fs.name.Store(s.keyFiles[0].name)
+		}
+	}
 }

@@ -10,6 +10,10 @@ import (
 
 func isDamage(err error) bool { return err != nil && errors.As(err, new(*DamageError)) }
 
+func lacksRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, syscall.EIO) }
 
 // mend drops the baselines that are damaged, and those that build on them, and has the counts saved again.

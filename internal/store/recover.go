@@ -58,9 +58,9 @@ func (s *Store) open() (err error) {
 	unsure := newest.renewWatermark() != nil && sameBoot
 	s.committer.log = newest.resume(s.saved.Segment)
 	err = s.committer.log.moveStranded()
-	if errors.Is(err, syscall.ENOSPC) && newest.conclusive {
+	if lacksRoom(err) && newest.conclusive {
 		return errPastWatermark
-	} else if errors.Is(err, syscall.ENOSPC) {
+	} else if lacksRoom(err) {
 		// They may have been acknowledged, so they stay. Until they are sure to last, nothing is acknowledged, and no answer counts them.
 		_ = s.logFailed(nil, err) // s.logErr has it
 		s.unsure = sameBoot

@@ -74,6 +74,9 @@
 | [855](855-a-branch-forgot-its-stopped-shipper.md) | A branch forgot its stopped shipper |
 | [856](856-settings-were-damaged-or-lost-unseen.md) | Settings were damaged or lost unseen |
 | [857](857-lines-that-were-left-out-marked-the-wrong-window.md) | Lines that were left out marked the wrong window |
+| [858](858-a-loss-passed-for-a-rise.md) | A loss passed for a rise |
+| [859](859-a-start-over-a-quota.md) | A start over a quota |
+| [860](860-a-bad-sector-stopped-all-updates.md) | A bad sector stopped all updates |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
 | [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
