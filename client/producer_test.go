@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +36,12 @@ var scriptReplies = map[string]struct {
 	"duplicate anew": {200, `{"epoch":"f","seq":1,"duplicate":true}`},
 	"another anew":   {412, `{"epoch":"f","last_batch":9}`},
 	"further anew":   {200, `{"epoch":"f","seq":900,"duplicate":true,"last_batch":900}`},
+
+	"ok h":             {200, `{"epoch":"e","seq":1,"history":"h"}`},
+	"ok anew h":        {200, `{"epoch":"f","seq":1,"history":"h"}`},
+	"duplicate h":      {200, `{"epoch":"e","seq":1,"duplicate":true,"history":"h"}`},
+	"duplicate anew h": {200, `{"epoch":"f","seq":1,"duplicate":true,"history":"h"}`},
+	"duplicate anew i": {200, `{"epoch":"f","seq":1,"duplicate":true,"history":"i"}`},
 
 	"gap to 2":    {409, `{"expected_batch":2,"epoch":"e"}`},
 	"owed 9":      {200, `{"epoch":"e","seq":1,"owed_batch":9}`},
@@ -166,7 +173,7 @@ func TestALossIsConfessedBeforeItIsPaperedOver(t *testing.T) {
 	scripted(t, 4, func(t *testing.T, p *Producer) {
 		flush(t, p, 5, "a")
 	}, "p? => 2", "p 5 [a 1] => 2", "p.lost-2 2 [] => lost", "p 5 [a 1] => 2", "p.lost-2 2 [] => 1", "p 2 [] => ok", "p 3 [] => lost",
-		"p 5 [a 1] => 3", "p.lost-3 2 [] => 1", "p 3 [] => ok", "p 4 [] => ok", "p 5 [a 1] => ok")
+		"p 5 [a 1] => 3", "p.lost-2 2 [] => 1", "p 3 [] => ok", "p 4 [] => ok", "p 5 [a 1] => ok")
 }
 
 func TestNewBatchesDoNotPassForLostOnes(t *testing.T) {
@@ -252,4 +259,22 @@ func TestBatchRefusesWhatABranchWould(t *testing.T) {
 	if n := len(b.encode()); !errors.Is(err, ErrBatchFull) || n > maxBatchBytes || n < maxBatchBytes-4096 {
 		t.Errorf("at %d bytes, Add = %v", n, err)
 	}
+}
+
+// The first Flush has cut the batch that holds what the second's caller added.
+func TestEachFlushThatWaitedForABatchHearsWhatWasLeftOut(t *testing.T) {
+	scripted(t, 0, func(t *testing.T, p *Producer) {
+		_ = p.Add("a", 1)
+		var both sync.WaitGroup
+		for range 2 {
+			both.Go(func() {
+				if _, err := p.Flush(t.Context()); err == nil || strings.Count(err.Error(), `"a" were left out`) != 1 {
+					t.Errorf("Flush = %v", err)
+				}
+			})
+			synctest.Wait()
+		}
+		both.Wait()
+		flush(t, p, 2, "c")
+	}, "p? => 1", "p 1 [a 1] => busy", "p 1 [a 1] => a is full", "p 1 [] => ok", "p 1 [] => duplicate", "p 2 [c 1] => ok")
 }

@@ -25,7 +25,9 @@ var stateFiles = []string{"state.1", "state.2"}
 // Each stored batch has an index, which never repeats. The producer calls it Index - Base.
 // Base < Offered ≤ Last.
 type state struct {
-	Version int `json:"version"`
+	// Converted is the digest of an old outbox that has yet to be deleted. Any other in the folder may be newer than this state.
+	Converted string `json:"converted,omitzero"`
+	Version   int    `json:"version"`
 	// Sender tells this log's reports from those of another that is given the same name.
 	Sender string `json:"sender"`
 	sending
@@ -55,6 +57,8 @@ type sending struct {
 	// their Latest.
 	TookOver     int64 `json:"took_over,omitzero"`
 	OthersLatest int64 `json:"others_latest,omitzero"`
+	// GapSince is the Unix time at which the gap of that takeover starts, or 0.
+	GapSince int64 `json:"gap_since,omitzero"`
 	// Counters says which counters the branch had when each batch was first sent, oldest first.
 	Counters []countersFrom `json:"counters,omitzero"`
 	// Bridged means that the time between an import and Position.Began has been reported (imported.go).
@@ -76,6 +80,8 @@ type position struct {
 	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	Memory string `json:"memory,omitzero"`
+	// SkipsImport is the end of the imports whose lines the follower has left out, or 0.
+	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.

@@ -94,7 +94,7 @@ func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 		b.Discard()
 		return Receipt{}, err
 	}
-	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addBatch(b) }})
+	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addRepeated(b) }})
 }
 
 // alone runs plan on the committer as a group of its own, and waits until what
@@ -263,8 +263,10 @@ func (s *Store) write(g *group) error {
 		}
 		return nil
 	}
-	if err := c.displaceNote(g.manifest); err != nil {
-		return s.logFailed(g.manifest, err)
+	if c.ready != nil {
+		if err := c.ready(); err != nil {
+			return s.logFailed(g.manifest, err)
+		}
 	}
 	began := time.Now()
 	written, err := c.log.append(g.entries, func() error { return c.saveNote(g.manifest) })
@@ -395,7 +397,7 @@ func (g *group) addEvent(e event) {
 }
 
 func (g *group) addBatch(b *Batch) (Receipt, error) {
-	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digests: b.digests, digested: true}
+	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digests: b.digests, digested: true, trimmed: true}
 	offer := g.manifest.offer(b)
 	if b.producer == "" {
 		h.producer, h.number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
@@ -404,7 +406,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	} else if receipt, err := g.checkNumber(offer); receipt.Duplicate || err != nil {
 		g.duplicates = g.duplicates || receipt.Duplicate
 		return receipt, err
-	} else if b.condition != nil && !b.condition(g.manifest.Batches()) {
+	} else if b.condition != nil && !b.condition(g.manifest.possibleShippers) {
 		return Receipt{}, ErrCondition
 	} else {
 		h.laterCounters = max(b.counters-leadingCounters, 0)
@@ -436,6 +438,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.offers = append(g.offers, offer)
 	g.noteBookmark(b)
+	g.noteOrigin(offer)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
 	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil

@@ -78,6 +78,14 @@
 | [894](894-the-newest-dated-file-passed-for-closed.md) | The newest dated file passed for closed |
 | [895](895-a-slow-reading-overflowed-inotify.md) | A slow reading overflowed inotify |
 | [896](896-a-spools-disk-changed-lines-unseen.md) | A spool's disk changed lines unseen |
+| [897](897-lines-that-never-reached-a-spool-were-no-gap.md) | Lines that never reached a spool were no gap |
+| [898](898-an-import-and-a-shipper-counted-the-same-lines.md) | An import and a shipper counted the same lines |
+| [899](899-an-import-mistook-which-files-were-the-same.md) | An import mistook which files were the same |
+| [900](900-a-follower-counted-copies-again.md) | A follower counted copies again |
+| [901](901-a-compressed-file-passed-for-read.md) | A compressed file passed for read |
+| [902](902-a-buffered-log-passed-for-caught-up.md) | A buffered log passed for caught up |
+| [903](903-lines-moved-to-another-window-unmarked.md) | Lines moved to another window unmarked |
+| [904](904-a-takeover-spoiled-too-much.md) | A takeover spoiled too much |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
@@ -95,3 +103,6 @@
 | [944](944-times-were-passed-over-in-silence.md) | Times were passed over in silence |
 | [945](945-a-first-run-counted-a-short-copy-twice.md) | A first run counted a short copy twice |
 | [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool |
+| [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
+| [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
+| [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
