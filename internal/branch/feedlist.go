@@ -110,6 +110,24 @@ func (f *feeds) presume() {
 	}
 }
 
+// unpresume expects no feed of a shipper that says it stops at the end of its log, unless one has reported.
+func (f *feeds) unpresume(name string) {
+	f.mu.Lock()
+	id := feedID{name: name}
+	was := f.presumed[name] && f.byID[id].log && f.byID[id].passed == 0
+	if was {
+		delete(f.byID, id)
+		f.changes++
+	} else if len(f.named(name)) == 0 && len(f.presumed) < client.MaxFeeds {
+		f.presumed[name] = false
+	}
+	f.mu.Unlock()
+	if was {
+		f.pass(f.store)
+		f.saveSoon()
+	}
+}
+
 func (f *feeds) saveSoon() {
 	f.scribe.write(func() { _ = f.save() }) // the next report tries again
 }
@@ -121,15 +139,15 @@ func (f *feeds) addPresumed(producers []string) (added bool) {
 	defer f.mu.Unlock()
 	for _, producer := range awaited {
 		name, ok := client.ShipperOf(producer)
-		if !ok || f.presumed[name] || !slices.Contains(awaited, name) || checkFeedName(name) != nil {
+		if _, dealt := f.presumed[name]; !ok || dealt || !slices.Contains(awaited, name) || checkFeedName(name) != nil {
 			continue
 		}
 		// A list lacks only a shipper that began after it, in a loss that the note does not account for.
 		if f.listed && (health.Owed[name] == 0 || !slices.Contains(health.Unheard, producer)) {
 			continue
 		}
-		f.presumed[name] = true
-		if len(f.named(name)) == 0 && len(f.byID) < client.MaxFeeds {
+		f.presumed[name] = len(f.named(name)) == 0 && len(f.byID) < client.MaxFeeds
+		if f.presumed[name] {
 			now := f.uptime().Elapsed
 			f.byID[feedID{name: name}] = feed{heard: now, caughtUp: now, log: true}
 			f.changes++

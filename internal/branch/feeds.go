@@ -39,7 +39,8 @@ type feeds struct {
 	byID map[feedID]feed
 	// changes counts those to what feedsFile is to hold, and savedChanges those that it has.
 	changes, savedChanges int
-	// presumed has the names that presume has dealt with. listed means that the start found a sound list of feeds.
+	// presumed has the names that presume has dealt with, and whether it made their feeds.
+	// listed means that the start found a sound list of feeds.
 	presumed map[string]bool
 	listed   bool
 }

@@ -19,6 +19,9 @@ func (n *Node) noteSource(header http.Header, batch *store.Batch) error {
 	if len(text) > client.MaxSourceBytes || json.Unmarshal([]byte(text), &source) != nil || checkFeedName(source.Name) != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%s must be a JSON object of at most %d bytes, with a shipper's name; nothing was applied", client.SourceHeader, client.MaxSourceBytes)
 	}
+	if !source.Live {
+		n.feeds.unpresume(source.Name)
+	}
 	var feeds []string
 	for _, feed := range n.feeds.list() {
 		feeds = append(feeds, feed.Name)

@@ -202,7 +202,11 @@ func TestAStoppedShipperHoldsUpNoOtherProducer(t *testing.T) {
 	b.send("job", 2, "/job", 4)
 	b.catchUp()
 	c.wantGap(inMinutes(0, 5))
-	c.wantGap(inMinutes(10, 15), "/hot=500", "/job=3")
+	for _, row := range c.want(inMinutes(10, 15), "incomplete b1:behind").Items {
+		if row.Key != "/job" || row.Lower > 3 {
+			t.Errorf("the window had only /job=3, and the answer has %+v", row)
+		}
+	}
 	c.want(inMinutes(5, 10), "exact")
 	c.want(inMinutes(15, 20), "exact /job=4")
 	c.want(inMinutes(0, 15), "exact /hot=500 /job=3")

@@ -131,7 +131,7 @@ var plantedBugs = []struct {
 		{"repair/offer.go", "return p.judgeSkip(s, d, o)", "_, c := p.judgeSkip(s, d, o)\nreturn KnownSkip, Change{Heard: c.Heard}"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
-		{"store/window.go", "			return 0, 0, writtenOff, ErrWindowLost\n", ""},
+		{"store/losses.go", "			return item.Loss{}, ErrWindowLost\n", ""},
 	}},
 	{"begins each hour late", Windows, []Kind{kill}, []edit{
 		{"store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},

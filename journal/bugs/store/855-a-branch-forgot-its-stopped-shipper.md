@@ -6,7 +6,7 @@
 
 **Cause.** The list of feeds was a plain file, in no backup. A damaged line was skipped, and a presumed feed held up no window.
 
-**Fix.** The store keeps the list as a text in its log and state, and the note repeats it, so a feed that began after the backup is known too. With no sound list, each shipper that the folder waits for is presumed to have a log. `feeds-heard` has a checksum. An acceptance covers the possible backlog of each feed that has not called (851).
+**Fix.** The store keeps the list as a text in its log and state, and the note repeats it, so a feed that began after the backup is known too. With no sound list, each shipper that the folder waits for is presumed to have a log, until it says that it runs only once (`TestAReplayWithMoreRoomDoesNotVouchForAnEarlierSnapshot` showed that need). `feeds-heard` has a checksum. An acceptance covers the possible backlog of each feed that has not called (851).
 
 **Test.** `branch/feedlist_test.go`, and `TestAnAcceptanceCoversTheBacklogOfALogThatWasNeverHeard`.
 
