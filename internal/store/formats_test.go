@@ -213,3 +213,20 @@ func TestAFolderOfFormat7WithATailOpensAndGainsTheErrors(t *testing.T) {
 		t.Error("the oldest run has not been merged")
 	}
 }
+
+// 4b159d91 wrote this folder. It would pass over the events and fields of format 9, so it must refuse a folder that has any.
+func TestAFolderOfFormat8OpensAndIsThenOfALaterOne(t *testing.T) {
+	d, c := newDisk(readImage("testdata/format8")), newClock()
+	c.Store(at(2) + 20)
+	opts := testOptions(d, c)
+	opts.limits = defaultLimits
+	s := mustOpen(t, opts)
+	wantError(t, s.Keep("feeds", "nginx"), nil)
+	newest := d.files()[fileName(logKind, s.logEnd.segment)]
+	if format := newest[len(magic)]; format <= 8 {
+		t.Errorf("a text is in a log of format %d", format)
+	}
+	s = reopen(t, s)
+	wantValue(t, s, "/a", 0, 0, 15)
+	wantValue(t, s, "/a", at(1), at(2), 2)
+}

@@ -77,6 +77,7 @@
 | [858](858-a-loss-passed-for-a-rise.md) | A loss passed for a rise |
 | [859](859-a-start-over-a-quota.md) | A start over a quota |
 | [860](860-a-bad-sector-stopped-all-updates.md) | A bad sector stopped all updates |
+| [861](861-an-older-release-would-drop-new-records.md) | An older release would drop new records |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
 | [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
