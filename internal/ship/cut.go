@@ -40,6 +40,8 @@ type cutter struct {
 	newest int64
 	// The bad lines are of requests that ended between these Unix times. 0 is unknown.
 	badSince, badUntil int64
+	// unbounded means that badUntil awaits the next line with a time. It is carried from one cutter to the next.
+	unbounded bool
 
 	sealed []storedBatch
 	open   storedBatch
@@ -66,8 +68,8 @@ func (c *cutter) addAll(parser *accesslog.Parser, text []byte) {
 func (c *cutter) add(r accesslog.Record) {
 	at := unixOf(r)
 	c.lastLine = cmp.Or(at, c.lastLine)
-	if c.Bad > 0 && c.badUntil == 0 {
-		c.badUntil = at
+	if c.unbounded && at != 0 {
+		c.badSince, c.badUntil, c.unbounded = min(c.badSince, at), max(c.badUntil, at), false
 	}
 	switch r.Kind {
 	case accesslog.NoTraffic:
@@ -122,12 +124,10 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 func (c *cutter) reject(r accesslog.Record, cause error) {
 	c.Bad++
 	if c.Bad == 1 {
-		c.FirstBad, c.WhyBad, c.badSince = string(r.Line[:min(len(r.Line), sampleBytes)]), cause, c.lastLine
+		c.FirstBad, c.WhyBad, c.badSince = string(r.Line[:min(len(r.Line), sampleBytes)]), cause, cmp.Or(c.badSince, c.lastLine)
 	}
 	c.badSince, c.badUntil = min(c.badSince, c.lastLine), max(c.badUntil, c.lastLine)
-	if r.Ended.IsZero() {
-		c.badUntil = 0 // until a later line bounds it
-	}
+	c.unbounded = r.Ended.IsZero()
 }
 
 // seal finishes the open batch. It names only the counters that its lines say something of. If

@@ -424,6 +424,7 @@ func (f *follower) openArrivals() (arrived []*file, current *file, _ error) {
 // search opens the rotated files that no mark accounts for, and puts those that are due before
 // the live one. They stay due until it has opened them all.
 func (f *follower) search() error {
+	f.Forgotten = min(f.Forgotten, time.Now().UnixNano()) // a clock that was ahead must hide no new file
 	files, failures := f.rotated()
 	live := f.live()
 	for _, l := range files {
@@ -460,6 +461,11 @@ func (f *follower) read() (c chunk, failures error) {
 	failures = f.look()
 	if !f.HadLive {
 		f.Search = cmp.Or(f.Search, afterGap)
+		// Dated files go oldest first, so none has come and gone unless the last one read has gone.
+		wentUnread := func(p *part) bool { return p.file != nil && !p.Closed && p.now.deleted }
+		if time.Since(f.searched) >= searchEvery && slices.ContainsFunc(f.parts, wentUnread) {
+			f.report(rotatedUnseen)
+		}
 	}
 	if f.Search != "" {
 		failures = errors.Join(failures, f.search())

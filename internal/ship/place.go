@@ -155,8 +155,9 @@ func (f *follower) isForgotten(p *part) bool {
 	if p.Live || p.First == 0 || p.Origin == atFirstRun || p.First > f.Forgotten/int64(time.Second) {
 		return false
 	}
-	return slices.Contains(f.ForgottenHeads, uint32(p.Head)) ||
-		!slices.ContainsFunc(f.parts, func(q *part) bool { return q != p && q.First != 0 && q.First <= p.First })
+	isOlder := func(q *part) bool { return q != p && q.First != 0 && q.First <= p.First }
+	isNewer := func(q *part) bool { return q.First > p.First }
+	return slices.Contains(f.ForgottenHeads, uint32(p.Head)) || slices.ContainsFunc(f.parts, isNewer) && !slices.ContainsFunc(f.parts, isOlder)
 }
 
 // isRedated reports whether a new file is a lost one whose times were edited: it starts with the

@@ -332,6 +332,9 @@ func (r *reader) cut(c chunk) {
 	hour := time.Duration(heard.HourSeconds) * time.Second
 	r.parser.UseParams(rules.OrParams(heard.Params.DropParams, heard.Params.KeepParams))
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
+	if r.at.Unbounded {
+		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
+	}
 	lines.addAll(r.parser, c.lines)
 	lines.seal()
 	r.newest = lines.newest
@@ -349,8 +352,14 @@ func (r *reader) cut(c chunk) {
 		r.gapsFound.Inc()
 		r.Logger.Warn("lines may be missing, so the answers that they could change are incomplete", "why", g.reason, "since", g.since)
 	}
-	if lines.Bad > 0 {
-		gaps.AddGap(timeOf(lines.badSince), timeOf(cmp.Or(lines.badUntil, time.Now().Unix())), "lines could not be understood: "+lines.WhyBad.Error())
+	if lines.Bad > 0 || r.at.Unbounded {
+		// In a backlog the next reading gives the gap its end. At the log's end, it lasts until now.
+		r.at.Unbounded = lines.unbounded && c.more && lines.lastLine != 0
+		if lines.unbounded && !r.at.Unbounded {
+			lines.badUntil = time.Now().Unix()
+		}
+		why := cmp.Or(lines.WhyBad, r.total.WhyBad, errors.New("they have no time"))
+		gaps.AddGap(timeOf(lines.badSince), timeOf(lines.badUntil), "lines could not be understood: "+why.Error())
 		r.gapsFound.Inc()
 	}
 	if gaps.HasGap() {

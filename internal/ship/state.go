@@ -82,6 +82,8 @@ type position struct {
 	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
+	// Unbounded means that bad lines have followed that one, and that their gap lasts until the next.
+	Unbounded bool `json:"unbounded,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.
 	Skip int64 `json:"skip,omitzero"`
 	// Yielded, which only earlier builds set, means that the followed log was given up for a spool.

@@ -146,3 +146,34 @@ func TestAFinishedFileKeepsNoText(t *testing.T) {
 		t.Errorf("it keeps %d bytes until the pass ends", cap(p.ahead))
 	}
 }
+
+func TestADatedFileThatComesAndGoesDuringAPauseIsAGap(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		w := newWorld(t)
+		w.rename("", "-20270101")
+		w.serve("/a", 3)
+		w.expectExact()
+		for _, day := range []string{"-20270102", "-20270103"} {
+			time.Sleep(24 * time.Hour)
+			w.writeTo(w.path(day), os.O_APPEND)
+			w.serve("/a", 3)
+		}
+		w.remove("-20270101")
+		w.remove("-20270102")
+		w.expectGap("not watching")
+	})(t)
+}
+
+func TestAClockThatWasAheadAtFromEndHidesNoLaterFile(t *testing.T) {
+	w := newWorld(t)
+	w.rename("", "-20270101")
+	w.config.FromEnd = true
+	w.expectExact()
+	w.ship.reader.follower.Forgotten += int64(time.Hour)
+	w.must(w.poll())
+	w.writeTo(w.path("-20270102"), os.O_APPEND)
+	w.serve("/a", 3)
+	w.must(os.Chtimes(w.path("-20270102"), time.Time{}, time.Now()))
+	w.must(w.poll())
+	w.expectCounted()
+}

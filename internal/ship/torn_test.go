@@ -1,10 +1,14 @@
 package ship
 
 import (
+	"cmp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/spool"
+
+	"github.com/fernway/treetop/internal/window"
 )
 
 func TestAPieceOfALineIsAGapOnlyIfAWholeLineFollowsIt(t *testing.T) {
@@ -68,4 +72,29 @@ func TestAPowerCutUnderAFollowedLogIsAGap(t *testing.T) {
 			w.expectExact()
 		},
 	})
+}
+
+func TestABadLineOfAnOldLogSpoilsOnlyTheTimeBetweenItsNeighbours(t *testing.T) {
+	for name, story := range map[string]func(w *world){
+		"before an older line": func(w *world) {
+			older := w.lines("/a", 1)
+			w.write(w.lines("/a", 9) + "10.0.0.17 - - [06/Ja\n" + older)
+		},
+		"at the end of a reading": func(w *world) {
+			w.put(".1", w.lines("/a", 1)+"10.0.0.17 - - [06/Ja\n")
+			w.clock = w.clock.Add(8 * time.Second)
+			w.serve("/a", 1)
+		},
+	} {
+		w := newWorld(t)
+		story(w)
+		w.expectGap("could not be understood")
+		var span window.Period
+		for _, gap := range w.gaps() {
+			span = span.Join(window.Period{gap.Since, cmp.Or(gap.Until, time.Now().Unix())})
+		}
+		if want := (window.Period{w.clock.Unix() - 9, w.clock.Unix()}); span != want {
+			t.Errorf("%s: the gaps span %v, want %v", name, span, want)
+		}
+	}
 }
