@@ -70,6 +70,8 @@ type followed struct {
 	Forgotten int64 `json:"forgotten,omitzero"`
 	// ForgottenHeads has the low half of the Head of the last keptHeads of them. It is never changed in place.
 	ForgottenHeads []uint32 `json:"forgotten_heads,omitzero"`
+	// Neighbours are the suffixes that have been seen to name other logs (claim.go).
+	Neighbours []string `json:"neighbours,omitzero"`
 	// HadLive means that there has been a live file. Until then the cache may write to dated names.
 	HadLive bool `json:"had_live,omitzero"`
 	// Daemons identifies Squid's log daemons at the last check, if there was one (daemons.go).

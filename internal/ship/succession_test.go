@@ -98,6 +98,10 @@ func TestAnotherPortsLogIsNoRotatedFile(t *testing.T) {
 		}
 		w.serve("/own", 3)
 		w.expectExact()
+		other.kill() // as at a boot
+		other.closeWriter()
+		w.kill()
+		w.expectExact()
 	}
 }
 

@@ -98,3 +98,10 @@ func TestABadLineOfAnOldLogSpoilsOnlyTheTimeBetweenItsNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestZerosThatStartAFileOfTheFirstRunAreNoGap(t *testing.T) {
+	w := newWorld(t)
+	w.put(".1", string(make([]byte, 100))+w.lines("/a", 3))
+	w.write(string(make([]byte, chunkBytes+100)) + w.lines("/a", 3))
+	w.expectExact()
+}
