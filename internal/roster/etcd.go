@@ -63,6 +63,13 @@ func OpenEtcd(endpoints []string, prefix string, security *tls.Config, log *slog
 	return &etcdStore{client: client, prefix: prefix, compactor: newCompactor(client, prefix+fleetstate.HeadKey, log)}, nil
 }
 
+// Beside returns the store under another prefix of the same etcd. It is closed with the first.
+func Beside(shared Store, prefix string) Store {
+	other := *shared.(*etcdStore)
+	other.prefix = prefix
+	return &other
+}
+
 // keepCause keeps gRPC's reason for a call that timed out, such as a certificate that it does not trust.
 // etcd's client replaces an error that has a gRPC status with the context's own, which says nothing.
 func keepCause(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
@@ -200,6 +207,13 @@ func (s *etcdStore) commit(ctx context.Context, txn fleetstate.Txn, size int, co
 			return s.client.Txn(ctx).If(conditions...).Then(writes...).Else(isApplied).Commit()
 		})
 		return err == nil && (done.Succeeded || done.Responses[0].GetResponseTxn().GetSucceeded()), err
+	}
+	// Tickets can be repeated too. One that is written again after its deletion only expires.
+	if len(txn.If) == 0 && len(fleetstate.Under(txn.Put, queueKey)) == len(txn.Put) {
+		_, err := atAnyMember(ctx, memberPatience, func(ctx context.Context) (*etcd.TxnResponse, error) {
+			return s.client.Txn(ctx).Then(writes...).Commit()
+		})
+		return err == nil, err
 	}
 	done, err := s.client.Txn(ctx).If(conditions...).Then(writes...).Commit()
 	return err == nil && done.Succeeded, err

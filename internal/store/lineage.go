@@ -155,6 +155,25 @@ func (p progress) sumAt(number uint64) (_ uint64, kept bool) {
 	return p.Sums.back(p.Batch - number)
 }
 
+// History returns a digest of all that a producer's batches up to a number added, or 0 if that is not kept.
+func (s *Store) History(producer string, number uint64) uint64 {
+	s.mu.RLock()
+	p := s.manifest.Producers[producer]
+	s.mu.RUnlock()
+	history, kept := p.sumAt(number)
+	for i := 0; kept && i < len(p.Later); i++ {
+		var sum uint32
+		sum, kept = p.laterAt(i, number)
+		if sum != 0 {
+			history = mix(history, uint64(i)<<32|uint64(sum))
+		}
+	}
+	if !kept {
+		return 0
+	}
+	return history
+}
+
 // after returns how many of the producer's first batches have no digest.
 func (p progress) after() uint64 {
 	if len(p.Sums) == 0 {
@@ -182,7 +201,7 @@ func (l *manifest) BearsOut(producer string, c lineage.Claim) bool {
 	p := l.Producers[producer]
 	before, keptBefore := p.sumAt(c.After)
 	sum, kept := p.sumAt(c.Batch)
-	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c)
+	return keptBefore && kept && sum-before == c.Sum && !l.laterFails(p, c) && !p.retakes(c)
 }
 
 // addDigest records the digest of a batch that is being applied, and returns its producer's new progress.
@@ -194,6 +213,8 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	last := l.Producers[h.producer]
 	next.LastLine = last.lastLineAfter(h)
 	next.After, next.Rest, next.Start = last.after(), h.digests.rest, last.Start
+	next.Plain = h.placement == nil && (last.Plain || h.trimmed && h.digests != digests{})
+	next.Origins = last.nextOrigins(l.originRun())
 	most := min(longestTrail, max(Comparable+1, trailsShared/(1+len(l.Producers))))
 	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), most)
 	if l.Naming != nil {
@@ -258,7 +279,7 @@ func (l *manifest) tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
+			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim(len(l.Producers) <= mostClaimedOrigins)}
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {
