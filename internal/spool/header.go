@@ -33,8 +33,6 @@ type header struct {
 	Dropped bool `json:"dropped,omitzero"`
 	// Taken says that some of the lines may have been counted.
 	Taken bool `json:"taken,omitzero"`
-	// Off says that the spool is out of the cache's settings.
-	Off bool `json:"off,omitzero"`
 	// Reserved is where the allocated room ends. It is 0 before the first reserve.
 	Reserved int64 `json:"reserved"`
 	// Synced is where the lines end that a Keeper has read and synced: Synced <= the spool's end.

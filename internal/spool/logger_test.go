@@ -78,7 +78,7 @@ func TestTheLargestHeaderFitsASector(t *testing.T) {
 	const century = 1e16 - 1 // bytes, at 3 MB a second
 	name := strings.Repeat("x", 16)
 	_, err := header{
-		name, century, century, true, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
+		name, century, century, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
 		&Note{name, name[:8], century, 1e13 - 1, true, true}, &intent{century, century, math.MaxUint32, century}, checks{},
 	}.encode()
 	if err != nil {

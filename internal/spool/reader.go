@@ -300,7 +300,7 @@ func (r *reading) checkWriter() {
 	if r.loggerIsAbsent() {
 		r.Stalled = "Varnish's logger is not running"
 	}
-	if r.header.Off {
+	if r.header.Checks.Off {
 		r.Stalled = Removed.String() + ": run 'treetop spool setup', or stop the shipper and run 'treetop retire-feed'"
 	} else if r.end+slack > r.header.Reserved {
 		r.Stalled = ReserveUsedUp.String()

@@ -141,10 +141,10 @@ func RecordLoss(path string, cause Cause) error {
 // between them the reader is stalled.
 func SetOff(path string, off bool) error {
 	return change(path, func(f *file) error {
-		if f.header.Off == off {
+		if f.header.Checks.Off == off {
 			return nil
 		}
-		f.header.Off = off
+		f.header.Checks.Off = off
 		return f.recordLoss(Removed)
 	})
 }

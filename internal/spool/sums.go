@@ -28,6 +28,8 @@ type checks struct {
 	// Excused is the offset before which zeros need no further Break: they are from before that
 	// boot, or have been recorded as a loss.
 	Excused int64 `json:"excused"`
+	// Off says that the spool is out of the cache's settings.
+	Off bool `json:"off,omitzero"`
 	// Sums are in the order of their offsets, each of which ends a line.
 	Sums []sum `json:"sums,omitzero"`
 }
