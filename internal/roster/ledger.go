@@ -59,6 +59,8 @@ type Ledger struct {
 	stored      *fleetstate.State
 	storedMarks records
 	queue       queue
+	// wroteMarks is when the marks were last stored, or the start.
+	wroteMarks time.Time
 	// isCopy means that the store is a folder's copy of etcd, so that only a recovery can put it in force.
 	isCopy bool
 
@@ -81,7 +83,7 @@ type view struct {
 // NewLedger returns an empty ledger over the fleet's store. Call Load, then Run.
 func NewLedger(store Store, log *slog.Logger) *Ledger {
 	l := &Ledger{
-		store: store, log: log, process: rand.Text(),
+		store: store, log: log, process: rand.Text(), wroteMarks: time.Now(),
 		readDue: make(chan struct{}, 1), saveDue: make(chan struct{}, 1), turn: make(chan struct{}, 1),
 		reads:  health{what: "read the fleet's store", log: log},
 		writes: health{what: "save how far its branches have got", log: log},
@@ -138,7 +140,7 @@ func (l *Ledger) Run(ctx context.Context) {
 		running.Go(func() { l.keepCopy(copying) })
 	}
 	for await(ctx, l.saveDue, seenEvery) {
-		rest, _ := l.flush(context.WithoutCancel(ctx), l.marks.changes.Load())
+		rest, _ := l.flush(context.WithValue(context.WithoutCancel(ctx), unawaited{}, true), l.marks.changes.Load())
 		sleep(ctx, max(minRest, rest))
 	}
 	// An etcd that is down must not hold up the stop.

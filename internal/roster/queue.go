@@ -25,7 +25,12 @@ const (
 	ticketPatience = 3 * time.Second
 	// lookAtQueueEvery is the pause between the reads of one who waits.
 	lookAtQueueEvery = 10 * time.Millisecond
+	// yieldFor is how long marks that nobody waits for may stay unsaved, before their write takes a ticket too.
+	yieldFor = time.Minute
 )
+
+// unawaited is the key that marks the context of such a write. If that gives way, its last read asks for another.
+type unawaited struct{}
 
 // A queue has the time at which this process first read each ticket that is in the store, by its key.
 type queue map[string]time.Time

@@ -63,3 +63,28 @@ func TestTheTicketOfADeadCoordinatorExpires(t *testing.T) {
 		}
 	})
 }
+
+func TestASaveThatNobodyAwaitsHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := newMemoryStore()
+		near, far := started(t, newMemoryStore(), etcd), started(t, newMemoryStore(), distantStore{etcd})
+		running, stop := context.WithCancel(t.Context())
+		go far.Run(running)
+		defer time.Sleep(time.Second)
+		defer stop()
+		for batch := uint64(1); batch <= 100 && sleep(running, 7*time.Millisecond); batch++ {
+			far.Raise("b", Mark{Progress: Progress{"p": batch}})
+			near.Raise("a", Mark{Progress: Progress{"p": batch}})
+			began := time.Now()
+			check(t, near.Refresh(running))
+			check(t, near.Save(running))
+			if waited := time.Since(began); waited > 0 {
+				t.Fatalf("a save waited %v", waited)
+			}
+		}
+		time.Sleep(time.Second)
+		if got := started(t, newMemoryStore(), etcd).Mark("b"); got.Progress["p"] != 100 {
+			t.Errorf("the store has %v", got)
+		}
+	})
+}

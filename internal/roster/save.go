@@ -66,6 +66,10 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 			l.leaveQueue(ctx, ticket)
 		}
 	}()
+	yields := ctx.Value(unawaited{}) != nil && time.Since(l.wroteMarks) < yieldFor
+	if yields && l.queue.holdsBack(ticket) {
+		return 0, l.sync(ctx)
+	}
 	// Without a ticket of its own, it could wait for ever behind others that take turns.
 	if l.queue.holdsBack(ticket) {
 		ticket, err = l.joinQueue(ctx)
@@ -85,6 +89,7 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 		if err != nil {
 			return 0, err
 		} else if applied {
+			l.wroteMarks = time.Now()
 			if !outdated {
 				l.marks.noteStored(changes)
 				l.saved.Store(changes)
@@ -95,6 +100,9 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 			first = l.marks.lastAttempt(changes)
 		}
 		if ticket == "" && losses >= lossesBeforeTicket {
+			if yields {
+				return 0, l.sync(ctx)
+			}
 			ticket, err = l.joinQueue(ctx)
 			if err != nil {
 				return 0, err
@@ -104,6 +112,7 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 			return 0, err
 		}
 		if first != nil && l.view.Load().outdated == nil && first.isIn(l.storedMarks) {
+			l.wroteMarks = time.Now()
 			l.marks.noteOvertaken(first.changes)
 			l.saved.Store(first.changes)
 			return min(time.Duration(count)*restPerMark, maxRest), nil
@@ -113,6 +122,11 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 
 // putMarks writes those of some records that the store lacks, and returns their size. The caller has the turn.
 func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applied bool, err error) {
+	if l.frozen() != nil && l.view.Load().outdated == nil {
+		if applied, err := l.putV1Marks(ctx); !applied {
+			return 0, false, err
+		}
+	}
 	groups := writeOrder(packed, l.storedMarks)
 	if !l.stored.IsV1() {
 		for key := range fleetstate.Under(l.storedMarks, v1MarksKey) {

@@ -162,3 +162,36 @@ func MoveEarliest(ctx context.Context, earliest, present Store) error {
 	}
 	return putAll(ctx, earliest, records{movedKey: []byte("{}")})
 }
+
+// putV1Marks gives the marks to the coordinators of format 1 that still have a seat, since they read no others.
+// It reports false if one of them wrote first. The caller has the turn.
+func (l *Ledger) putV1Marks(ctx context.Context) (applied bool, _ error) {
+	found, err := l.store.Read(ctx, v1MarksKey)
+	if err := cmp.Or(err, l.marks.absorbV1(l.storedMarks, found)); err != nil {
+		return false, err
+	}
+	shards, put := map[string]map[string]Mark{}, records{}
+	for branch, mark := range l.Marks() {
+		key := fmt.Sprintf("%s%02d", v1MarksKey, fleetstate.Shard(branch))
+		if shards[key] == nil {
+			shards[key] = map[string]Mark{}
+		}
+		shards[key][branch] = mark
+	}
+	for key, marks := range shards {
+		text, _ := json.Marshal(map[string]any{"marks": marks}) // strings and numbers cannot fail
+		if packed := compress(text); !bytes.Equal(packed, found[key]) {
+			put[key] = packed
+		}
+	}
+	for _, batch := range fleetstate.Batches(put) {
+		txn := fleetstate.Txn{If: l.stored.Condition(), Put: batch}
+		for key := range batch {
+			txn.If[key] = found[key]
+		}
+		if applied, err := l.store.Commit(ctx, txn); !applied {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -127,6 +127,13 @@ func TestEtcdIsUpgradedOnceNoCoordinatorOfFormat1HasASeat(t *testing.T) {
 		// The other coordinator confirms a change, and is then killed for good.
 		etcd.records["revocations"] = bytes.Replace(etcd.records["revocations"], []byte(`{"abc"`), []byte(`{"abd":{"serial":"abd"},"abc"`), 1)
 		wantAnswer(t, "during the upgrade", ask(t, l, "q", 1), "exact")
+		var theirs marks
+		check(t, theirs.absorbV1(nil, etcd.records))
+		for branch, mark := range l.Marks() {
+			if !theirs.placeOf(branch).get().Covers(mark) {
+				t.Errorf("the other cannot read the mark of %s", branch)
+			}
+		}
 		if !l.Revoked("abd") {
 			t.Error("it has missed the other's change")
 		}

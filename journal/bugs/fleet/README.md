@@ -106,4 +106,5 @@
 | [978](978-new-defaults-shut-a-branch-out.md) | New default counters shut a branch out |
 | [979](979-twins-apart.md) | Twins and clones that never met were both counted |
 | [980](980-the-earliest-stores.md) | An upgrade missed what the earliest coordinators had in etcd |
+| [982](982-marks-and-other-coordinators.md) | One coordinator's marks held up another, or were hidden from it |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
