@@ -42,9 +42,7 @@ func (r *Record) Allows(s *proof.Source, forgotten Point) bool {
 	if s.Snapshot.Epoch == forgotten.Epoch {
 		return s.Snapshot.Seq >= forgotten.Seq
 	}
-	// A process between those two counts by the batches that it shares with the head. A point at the start of a process has no such number.
-	numbered := s.Snapshot.Epoch == r.Head.Snapshot.Epoch || forgotten.Seq > 0 && forgotten.Epoch != r.Head.Snapshot.Epoch
-	return numbered && r.Shares(s.Snapshot) >= min(forgotten.Seq, r.Head.Snapshot.Seq)
+	return s.Snapshot.Epoch == r.Head.Snapshot.Epoch && s.Snapshot.Seq >= min(forgotten.Seq, r.Head.Snapshot.Seq)
 }
 
 // Known is what a query has of a branch, beside its record. Any part may be nil.

@@ -60,13 +60,3 @@ func BenchmarkBound(b *testing.B) {
 		}
 	}
 }
-
-func TestAReportOfAProcessInBetweenIsAllowedByWhatItShares(t *testing.T) {
-	r := &Record{History: proof.History{Head: proof.Source{Snapshot: proof.Snapshot{Epoch: 3, Seq: 30}}, Earlier: map[uint64]uint64{1: 10, 2: 20}}}
-	between := &proof.Source{Snapshot: proof.Snapshot{Epoch: 2, Seq: 22}}
-	for forgotten, want := range map[Point]bool{{1, 10}: true, {1, 21}: false, {4, 0}: false, {3, 0}: false, {3, 25}: false} {
-		if r.Allows(between, forgotten) != want {
-			t.Errorf("with %+v forgotten, it is allowed: %v", forgotten, !want)
-		}
-	}
-}

@@ -15,7 +15,6 @@ func (q *Query) standIn(b int) (best *report.Report) {
 	m := &q.members[b]
 	reports := []*report.Report{m.Last, m.Other, q.Catalogue.report(m.Number, q.Selection.Prefix)}
 	allowed := false // any that is newer than an allowed one is allowed too
-	forgotten := m.Forgotten
 	for _, r := range reports {
 		if !q.admits(b, r) {
 			continue
@@ -25,19 +24,10 @@ func (q *Query) standIn(b int) (best *report.Report) {
 			best = r
 		}
 	}
-<<<<<<< HEAD
-	if !allowed {
-		// Nothing may be composed at a snapshot before a report that is refused.
-		if best != nil && best.Snapshot.Seq > forgotten.Seq {
-			forgotten = m.Record.Later(forgotten, best.Snapshot)
-		}
-		best = nil
-=======
 	forgotten := m.Forgotten
 	if !allowed && best != nil {
 		// It may be the newer of the two, so nothing before it will do either.
 		best, forgotten = nil, m.Record.Later(forgotten, best.Snapshot)
->>>>>>> main
 	}
 	if m.Record == nil {
 		return best

@@ -51,7 +51,6 @@
 | [1009](1009-a-named-wait-was-too-short.md) | A named wait was too short |
 | [1010](1010-a-list-that-could-not-end.md) | A list that could not end filled the links, and emptied the answer |
 | [1011](1011-a-history-needed-all-its-pins-at-once.md) | A history was refused for minutes |
-| [1019](1019-a-report-of-a-process-in-between.md) | Restarts revived an old bound |
 | [1020](1020-a-list-that-lacked-a-leader.md) | A list that contradicted its report gave an exact answer |
 | [1021](1021-a-defect-in-one-plan.md) | A defect in one plan would end the coordinator |
 | [1022](1022-a-failed-save-counted-as-done.md) | A failed save counted as done |
