@@ -25,8 +25,7 @@ func TestAHungWriteHoldsUpOnlyTheRepliesOfOneSecond(t *testing.T) {
 }
 
 func TestFeedsAreListedWhileTheirFileHangs(t *testing.T) {
-	f, err := openFeeds(t.TempDir(), time.Now, nil)
-	check(t, err)
+	f := start(t).feeds
 	// A write to a pipe waits for its reader.
 	path, reported, listed := filepath.Join(f.dir, heardFile), make(chan error), make(chan struct{})
 	check(t, syscall.Mkfifo(path, 0o600))
@@ -42,7 +41,7 @@ func TestFeedsAreListedWhileTheirFileHangs(t *testing.T) {
 	case <-time.After(10 * time.Second):
 		t.Error("the list waits for the disk")
 	}
-	_, err = os.ReadFile(path)
+	_, err := os.ReadFile(path)
 	check(t, err)
 	check(t, <-reported)
 }

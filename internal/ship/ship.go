@@ -49,6 +49,10 @@ type Config struct {
 	ApartFrom []string
 	// LogDaemons may be nil, if no log is Squid's.
 	LogDaemons LogDaemons
+	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
+	LogDelay func(log string) time.Duration
+	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
+	LastDrop func(log string) time.Time
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64
@@ -155,7 +159,13 @@ func (s *shipper) greet(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, greetingPatience)
 	defer cancel()
-	if _, err := s.sender.ask(brief); isFinal(err) {
+	_, err := s.sender.ask(brief)
+	if err == nil && s.outbox.current().isBlank() {
+		// No import begins after this report, and the second reply has any that began before.
+		s.report(brief)
+		_, err = s.sender.ask(brief)
+	}
+	if isFinal(err) {
 		return err
 	}
 	return nil
