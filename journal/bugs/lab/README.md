@@ -8,3 +8,4 @@
 | [291](291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [561](561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
 | [562](562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |
+| [1024](1024-large-tests-passed-real-deadlines.md) | Three large tests failed on a busy machine |
