@@ -119,3 +119,17 @@ func TestStandInsCoverOnlyWhatIsGone(t *testing.T) {
 		t.Errorf("it has counted %d, and is %+v", got, b.store.Health())
 	}
 }
+
+// The producer's first attempt ends between its skip and its report.
+func TestALateReportUndoesNoAcceptanceOfItsLoss(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	want(t, post(t, n, "?producer=p&batch=9", oneUpdate), "409", "")
+	check(t, n.store.AcceptLoss())
+	for _, lost := range []uint64{1, 9, 10} {
+		want(t, post(t, n, "?batch=2&producer="+client.LossReport("p", lost), "key\trequests\n"), "409", "")
+		if n.store.Health().Behind != (lost > 9) {
+			t.Errorf("after the report of batch %d it is %+v", lost, n.store.Health())
+		}
+	}
+}

@@ -118,7 +118,7 @@ func (p *Process) judgeSkip(s *State, d Disk, o Offer) (Verdict, Change) {
 		return Early, Change{}
 	case lost <= s.Owed[o.Producer]:
 		verdict = KnownSkip
-	case lost <= p.accepted[o.Producer] && !s.Unheard[o.Producer]:
+	case lost <= p.accepted[o.Producer] && !s.Unheard[o.Producer], p.reportsAccepted(o.Producer):
 		return KnownSkip, Change{}
 	case o.NoRoom:
 		return Lost, p.Learn(s, d, Evidence{Batches: map[string]uint64{Nameless: 1}})
@@ -140,6 +140,12 @@ func (p *Process) judgeSkip(s *State, d Disk, o Offer) (Verdict, Change) {
 		p.suspect(s, d, &c, seq)
 	}
 	return verdict, c
+}
+
+// reportsAccepted reports whether a name is the report of a batch whose loss this process has accepted.
+func (p *Process) reportsAccepted(name string) bool {
+	producer, number, ok := parseReport(name)
+	return ok && 0 < number && number <= p.accepted[producer]
 }
 
 // needs returns the last batch that a lost disk may have acknowledged, if the offer is the newest.

@@ -272,12 +272,17 @@ const lostInfix = ".lost-"
 
 // Reporter returns the producer that has reported a loss under this name, if it is such a name.
 func Reporter(name string) (producer string, ok bool) {
+	producer, _, ok = parseReport(name)
+	return producer, ok
+}
+
+func parseReport(name string) (producer string, number uint64, ok bool) {
 	i := strings.LastIndex(name, lostInfix)
 	if i <= 0 {
-		return "", false
+		return "", 0, false
 	}
-	_, err := strconv.ParseUint(name[i+len(lostInfix):], 10, 64)
-	return name[:i], err == nil
+	number, err := strconv.ParseUint(name[i+len(lostInfix):], 10, 64)
+	return name[:i], number, err == nil
 }
 
 // mayCall is Replayable, but also for a producer that an earlier release took under a report's name.

@@ -99,3 +99,4 @@
 | [1139](1139-a-flush-to-a-wrong-address.md) | A `Flush` to a wrong address never ended |
 | [1140](1140-a-new-batch-passed-for-a-duplicate.md) | A batch that was called new passed for a duplicate |
 | [1141](1141-a-producer-passed-for-a-shippers-outbox.md) | A producer passed for another outbox of a shipper |
+| [1142](1142-a-late-report-undid-an-acceptance.md) | A late report undid the acceptance of its loss |
