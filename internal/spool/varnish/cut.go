@@ -3,7 +3,10 @@ package varnish
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"strings"
+
+	"github.com/google/renameio/v2"
 )
 
 // Before a move, a miss counts the bytes that its request was sent. After it, those that its fetch
@@ -12,6 +15,23 @@ import (
 
 // straddle is the most microseconds by which a fetch is taken to begin after its request.
 const straddle = 2_000_000
+
+// cutSuffix, after a spool's path, names the file with a move's ring and time. The header has no room for them.
+const cutSuffix = ".cut"
+
+func (c *copier) saveCut(micros int64) error {
+	return renameio.WriteFile(c.Spool+cutSuffix, fmt.Appendln(nil, c.ring.name, micros), 0o644, renameio.IgnoreUmask())
+}
+
+// loadCut returns 0 unless there was a move during this run of Varnish.
+func (c *copier) loadCut() (micros int64) {
+	text, _ := os.ReadFile(c.Spool + cutSuffix) // most spools have none
+	var ring string
+	if _, err := fmt.Sscan(string(text), &ring, &micros); err != nil || ring != c.ring.name {
+		return 0
+	}
+	return micros
+}
 
 // text returns the first of some records that has a tag and a prefix, without that prefix.
 func (d dialect) text(records []byte, tag uint32, prefix string) string {
