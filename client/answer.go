@@ -105,15 +105,6 @@ type Earlier struct {
 	BytesServed   *BytesServed            `json:"bytes_served,omitempty"`
 }
 
-// Traffic turns an item's bounds on what was counted in the earlier window into bounds on its traffic then.
-// Those have no upper end if some batches left the counter out, or counting had not begun.
-func (e *Earlier) Traffic(counter string, counted Bounds) Bounds {
-	if _, partly := e.PartlyCounted[counter]; partly || e.LateStart != nil && e.LateStart.NothingCounted {
-		counted.Upper = nil
-	}
-	return counted
-}
-
 // A Turnout tells of the branches that answered. One that is Missing.Answered counts with what it has.
 type Turnout struct {
 	Branches int `json:"branches"`

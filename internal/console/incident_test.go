@@ -112,7 +112,9 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.see("#ranking tbody tr", "/kept/a") // no one signed URL stands out
 	b.eval(`document.querySelector("[name=group]").value = "path"`)
 	b.choose("[name=sort]", "rise")
-	b.click("#question .primary")
+	// An hour ago is 60 of this fleet's, of which it keeps no steps.
+	b.eval(fmt.Sprintf(`Object.assign(document.querySelector("[name=since]"), {value: %q}).oninput()`, began.UTC().Format(time.RFC3339)))
+	b.ask("compare", "5s")
 	b.see("#ranking-title", "by rise in bytes missed")
 	b.see("#ranking tbody tr", failing)
 	b.see("#ranking tbody tr", "0 B new")

@@ -146,6 +146,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
 		answer.Before = n.comparison(q, answer.Snapshots(), answer.Seconds)
+		if err := checkRises(answer.Answer); err != nil {
+			return nil, err
+		}
 	}
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {

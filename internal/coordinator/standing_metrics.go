@@ -216,7 +216,11 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 	gauge(gapDesc, gaps)
 	gauge(servedDesc, float64(cmp.Or(a.BytesServed, &client.BytesServed{}).Branches))
 	gauge(notFedDesc, float64(len(a.NotFed)))
-	gauge(unlistedDesc, atMost(a.UnlistedUpper))
+	if a.RisesUnknown() {
+		gauge(unlistedDesc, atMost(nil))
+	} else {
+		gauge(unlistedDesc, atMost(a.UnlistedUpper))
+	}
 	if a.Sort != client.ByRise {
 		gauge(trafficDesc, a.AllTraffic)
 	}
@@ -242,7 +246,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 			gauge(sourceMissingDesc, float64(source.Missing), by, source.Value)
 		}
 	}
-	for _, it := range a.Items {
+	for _, it := range a.ComparedItems() {
 		key := label(it.Key)
 		gauge(rankDesc, float64(it.Rank), key)
 		gauge(certainDesc, oneIf(it.Certain), key)
@@ -252,7 +256,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 		}
 		if it.Before != nil {
 			gauge(beforeLowerDesc, toFloat(it.Before.Lower, big.ToNegativeInf), key)
-			gauge(beforeUpperDesc, atMost(a.Before.Traffic(a.By, *it.Before).Upper), key)
+			gauge(beforeUpperDesc, atMost(it.Before.Upper), key)
 		}
 		ratios := cmp.Or(it.Answered, &client.Answered{})
 		if len(a.Missing) == 0 {

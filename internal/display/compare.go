@@ -22,6 +22,18 @@ func earlierCoverage(e *client.Earlier) client.Coverage {
 	return client.Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart, BytesServed: e.BytesServed}
 }
 
+const unknownRises = "The two windows were not counted alike, so the rises and their order are unknown."
+
+// compared returns an answer with its ComparedItems.
+func compared(a *client.Answer) *client.Answer {
+	shown := *a
+	shown.Items = a.ComparedItems()
+	if a.RisesUnknown() {
+		shown.UnlistedUpper = nil
+	}
+	return &shown
+}
+
 // compareColumns returns the columns of an answer that compares two windows.
 func compareColumns(a *client.Answer) (columns []column) {
 	if a.Before == nil {
@@ -37,11 +49,9 @@ func compareColumns(a *client.Answer) (columns []column) {
 
 // change compares an item's rates in the two windows, or else those at the branches that answered, which is marked.
 func change(a *client.Answer, it client.Item) string {
-	_, partly := a.PartlyCounted[a.By]
-	_, wasPartly := a.Before.PartlyCounted[a.By]
 	now, before, mark := it.Count().Lower, it.Before.Lower, ""
 	switch {
-	case partly || wasPartly || nothingCounted(earlierCoverage(a.Before)) || len(a.Missing) > 0 && it.Answered == nil:
+	case !a.Comparable() || len(a.Missing) > 0 && it.Answered == nil:
 		return unknown
 	case len(a.Missing) > 0 && !a.Unproven():
 		now, before, mark = it.Answered.Values[a.By], *it.Answered.Before, about
@@ -105,7 +115,7 @@ func withComparison(rows [][]string, a *client.Answer) [][]string {
 	for i := 1; i < len(rows); i++ {
 		own := make([]string, 4)
 		if i <= len(a.Items) {
-			now, before := a.Items[i-1].Count(), a.Before.Traffic(a.By, *a.Items[i-1].Before)
+			now, before := a.Items[i-1].Count(), a.Items[i-1].Before
 			own = []string{decimal(&now.Lower), decimal(now.Upper), decimal(&before.Lower), decimal(before.Upper)}
 		}
 		rows[i] = slices.Concat(rows[i], own, common)

@@ -16,20 +16,24 @@ const sampleNote = "Shares and sources are estimates: a branch has put the filte
 // Top writes an answer as a table of at most limit rows. An incomplete answer says so above and below. It leads
 // with the branches that answered, and its totals and shares are theirs. Beside them are bounds over all branches.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
+	verdict := Verdict(a, p.Now)
+	a = compared(a)
 	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), measure(a), p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
 	all, style := allCounted(a.By, a.Status, a.Coverage) && !a.TrafficIsEstimate, good
 	columns := []column{
 		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
 		{"SHARE", func(it client.Item) string { return shareOf(float64(it.Lower), a.AllTraffic, all) }},
 	}
-	if a.Sort == client.ByRise {
+	if a.RisesUnknown() {
+		columns, style = []column{{"RISE", func(client.Item) string { return unknown }}}, warning
+	} else if a.Sort == client.ByRise {
 		columns = []column{{"RISE", func(it client.Item) string { return amount(a.By, it.Lower, nearest) }}}
 	}
 	align := strings.Repeat("r", 1+len(columns))
 	if a.Status != client.Exact {
 		if a.Sort != client.ByRise {
 			columns = incompleteColumns(a)
-		} else if a.Answered != nil && !a.Unproven() {
+		} else if a.Answered != nil && !a.Unproven() && !a.RisesUnknown() {
 			columns = []column{{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, client.Coverage{}) }}}
 		}
 		title, style, columns = "INCOMPLETE: "+title, warning, append(columns, column{"CERTAIN", certainty})
@@ -104,7 +108,7 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 	if !all && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
 		s += p.paragraph(plain, shareNote)
 	}
-	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, Verdict(a, p.Now))
+	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, verdict)
 }
 
 // Explanation writes one line for each round of a question about counter.
@@ -148,6 +152,7 @@ func (p Page) Progress(q client.Progress) string {
 // without items is one row of nothing else. The counters of also follow, then the ratios, the caveats, the turnout, and any comparison.
 // An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
+	a = compared(a)
 	askedAt = askedAt.Add(-time.Duration(a.AgeSeconds * float64(time.Second)))
 	rows := [][]string{append([]string{"rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at"}, coverageHeader...)}
 	common := append([]string{string(a.Status), measure(a), stamp(cmp.Or(a.Since, a.KeptSince)), stamp(a.Until), stamp(&askedAt)}, coverageCells(a.Coverage)...)

@@ -62,6 +62,7 @@ paths:
           in: query
           description: >-
             `rise`, with `compare`, ranks by how much more an item has than before, and leaves out those that have not risen. `k` is then at most 1,000.
+            It gets 400 if the earlier window would have to be widened by more than the rest of the present step, or if no branch had counted by its end.
             Unless three rounds have proven every row, the branches that leave it open are listed as `unproven`. If a branch does not answer, only the figures of those that answered are bounded.
           schema: {type: string, enum: [total, rise], default: total}
         - $ref: "#/components/parameters/where"

@@ -223,7 +223,8 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/item?key=/a&wait=30s"+window, 200)
 	a.get("coordinator", "/v1/item?key=/nothing", 200)
 	a.get("coordinator", "/v1/top?sources=region&sources=name&also=misses", 200)
-	a.get("coordinator", "/v1/top?last=10m&compare=1d&sort=rise", 200)
+	a.get("coordinator", "/v1/top?last=10m&compare=1d&sort=rise", 400)
+	a.get("coordinator", "/v1/top?last=10m&compare=1d", 200)
 	a.get("coordinator", "/v1/top?depth=1&group=path&contains=a&exclude=b&suffix=a&suffix=c", 200)
 	a.get("coordinator", "/v1/history?key=/a&period=day&points=2", 200)
 	a.get("coordinator", "/v1/history?prefix=/&period=5m", 200)
@@ -248,6 +249,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 		t.Fatal(err)
 	}
 	a.await("/v1/top", `"gap":true`)
+	a.get("coordinator", "/v1/top?last=10m&compare=1h&sort=rise", 200)
 	a.await("/v1/history?key=/a", `"bytes_served"`)
 	a.await("/v1/branches", `"newest_gaps"`)
 	a.call("coordinator", "POST", "/v1/branches/"+branch.Name+"/accept-loss", "application/json", `{"only_gaps": true}`, 200)

@@ -58,6 +58,11 @@ func TestComparingWithYesterday(t *testing.T) {
 	if got := want("k=3&compare=23h&max_age=1m", "exact /steady=1005 /moved=290 /new=60", "/steady=11 /moved=0 /new=0"); got.Rounds != 1 {
 		t.Errorf("a familiar question took %d rounds", got.Rounds)
 	}
+	// Half an hour cannot be held against all of yesterday's hour, nor an hour against one before any counting.
+	c.wantReply("GET", "/v1/top?last=15m&compare=1d&sort=rise&widen=true", "", 400, "windows of one length")
+	c.wantReply("GET", "/v1/top?last=30m&compare=1d&sort=rise", "", 400, "windows of one length")
+	r.clock.Add(29 * 60)
+	c.wantReply("GET", "/v1/top?last=59m&compare=30h&sort=rise", "", 400, "the rises are unknown")
 	want("k=2&compare=1d&sort=rise", "exact /new=60 /fw?2=40", "/new=0 /fw?2=0")
 	for range 2 {
 		got = want("compare=1d&sort=rise&group=path&also=bytes_saved", "exact /fw=119 /new=60 /steady=5", "/fw=1 /new=0 /steady=1000")
@@ -66,7 +71,7 @@ func TestComparingWithYesterday(t *testing.T) {
 		t.Errorf("in %d rounds, the last row is %+v", got.Rounds, it)
 	}
 	for query, part := range map[string]string{
-		"compare=1d": "needs a window", "last=1h&compare=7m": "multiple of 5m", "last=1h&sort=rise": "needs compare", "last=1h&compare=1d&sort=rise&k=1001": "at most 1000",
+		"compare=1d": "needs a window", "last=1h&compare=7m": "multiple of 5m", "last=1h&sort=rise": "needs compare", "last=5m&compare=1h&sort=rise&k=1001": "at most 1000",
 		"last=1h&compare=1d&plan=tput": "leave out", "compare=1d&since=" + noon.Add(24*time.Hour+5*time.Minute).Format(time.RFC3339): "widen=true", "group=host": "must be path",
 		"last=4h&widen=true&until=" + noon.Add(20*time.Hour+10*time.Minute).Format(time.RFC3339): "until must be after since",
 	} {

@@ -1,5 +1,8 @@
 // Comparing two windows, as in compare.go of the Go package display.
-import { amount, counted, grouped, isPartly, moment } from "./format.js";
+import { isComparable } from "./earlier.js";
+import { amount, counted, grouped, moment } from "./format.js";
+
+export const unknownRises = "The two windows were not counted alike, so the rises and their order are unknown.";
 
 // isUnproven reports whether every branch answered, and some are listed only because they leave a ranking by rise open.
 export const isUnproven = ({ missing }) => Boolean(missing[0]?.unproven);
@@ -8,7 +11,7 @@ export const isUnproven = ({ missing }) => Boolean(missing[0]?.unproven);
 export function change(answer, item) {
   const { by, before: earlier } = answer;
   const some = answer.missing.length > 0 && !isUnproven(answer);
-  if (isPartly(by, answer) || isPartly(by, earlier) || earlier.late_start?.nothing_counted || some && !item.answered) return "unknown";
+  if (!isComparable(answer) || some && !item.answered) return "unknown";
   const [now, before] = (some ? [item.answered.values[by], item.answered.before] : [(item.now ?? item).lower, item.before.lower]).map(Number);
   const mark = some ? "≈ " : "";
   if (before === 0) return now === 0 ? "unknown" : `${mark}new`;

@@ -1,5 +1,6 @@
 // Figures and text for people, as in the Go package display. Counts stay
 // strings or BigInts, since they pass 2^53.
+import { compared } from "./earlier.js";
 
 // safe spells out every character that would not simply show as itself.
 export const safe = (text) =>
@@ -117,7 +118,8 @@ export function windowUsed(answer, question) {
 export const measure = ({ by, sort }) => (sort ? `rise in ${by}` : by);
 
 // csv gives the same file as `treetop top --output csv`.
-export function csv(answer, also, askedAt) {
+export function csv(given, also, askedAt) {
+  const answer = compared(given);
   const stamp = (time) => (time ? new Date(time).toISOString().replace(/\.\d+/, "") : "");
   const about = [answer.status, measure(answer), stamp(answer.since ?? answer.kept_since), stamp(answer.until), stamp(askedAt - 1000 * answer.age_seconds), Object.keys(answer.partly_counted ?? {}).sort().join(" "), answer.not_fed?.length ?? 0];
   const fields = also.length > 0 ? ratios.map((ratio) => ratio.field) : [];
@@ -139,8 +141,7 @@ export function csv(answer, also, askedAt) {
     const pair = (bounds) => [bounds?.lower, bounds?.upper];
     rows[0].push("now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until", "before_partly_counted", "before_late_start", "before_bytes_served");
     const { since, until, partly_counted: partly = {}, late_start: late, bytes_served: served } = answer.before;
-    const bounded = !(answer.by in partly) && !late?.nothing_counted;
-    rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), item?.before.lower, bounded ? item?.before.upper : "",
+    rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), ...pair(item?.before),
       stamp(since), stamp(until), Object.keys(partly).sort().join(" "), late?.branches ?? 0, served?.branches ?? 0));
   }
   rows.forEach((row, i) => row.push(i === 0 ? "late_start" : answer.late_start?.branches ?? 0));

@@ -19,7 +19,7 @@ func (j *judge) exchange(i int) []*reading {
 		if took := x.Received.Sub(x.Sent); x.Refused {
 			j.ofExchange(i, RefusesSoon, took <= refusalTime, "it was refused after %v", took)
 		} else {
-			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.clockInDoubt(x) || j.refusedByRogue(x) || j.notAskedYet(x) || j.outdated(x), "%s", x.Failure)
+			j.ofExchange(i, Available, x.Failure == "" || j.outOfReach(x) || j.hasNoRises(x) || j.clockInDoubt(x) || j.refusedByRogue(x) || j.notAskedYet(x) || j.outdated(x), "%s", x.Failure)
 		}
 	}
 	j.deadline(i)

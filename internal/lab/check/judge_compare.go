@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -20,6 +21,8 @@ func (j *judge) comparison(i int, readings []*reading) {
 		return
 	}
 	j.ofExchange(i, Last, !j.clockIsRight(x) || j.isNear(a.Since.Add(-shift), a.Before.Since, x.Received), "its earlier window, %+v, starts too early", a.Before)
+	like := a.Before.Since.Equal(a.Since.Add(-shift)) && !a.Before.Until.After(end.Add(j.step()-shift))
+	j.ofExchange(i, Compared, !x.Question.ByRise || !j.clockIsRight(x) || like, "it takes rises from a longer window, %+v", a.Before)
 	// Each choice is of a branch's spans in the two windows, in one order of the batches in doubt.
 	choices, worlds := make([][][2]span, len(readings)), 1
 	for b, r := range readings {
@@ -44,6 +47,25 @@ func (j *judge) comparison(i int, readings []*reading) {
 		flaw = j.comparisonFlaw(x, spans, len(readings) == a.Branches && !slices.ContainsFunc(readings, func(r *reading) bool { return r.Before == nil }))
 	}
 	j.ofExchange(i, Compared, flaw == "", "%s", flaw)
+}
+
+// hasNoRises reports whether a question by rise was fairly refused: its earlier window
+// starts before the steps that branches keep, or ends before any of them had counted.
+func (j *judge) hasNoRises(x *Exchange) bool {
+	q := x.Question
+	if !q.ByRise {
+		return false
+	}
+	if strings.Contains(x.Failure, "windows of one length") {
+		start := j.floor(cmp.Or(q.Since, x.Sent.Add(-q.Last)), j.step()).Add(-q.Compare)
+		return x.Received.Add(time.Second).Sub(start) > stepHours*j.Hour
+	}
+	_, named, _ := strings.Cut(x.Failure, "nothing had been counted by ")
+	end, err := time.Parse(time.RFC3339, strings.SplitAfter(named, "Z")[0])
+	// A branch that has restarted may have lost its batches, and counted them again later.
+	return err == nil && !slices.ContainsFunc(j.askedLives(x), func(h *history) bool {
+		return len(j.lives[h.Branch]) == 1 && j.times[h.Branch].ackedBefore(end.Add(-h.fastest-j.Hour)) != Progress{}
+	})
 }
 
 // earlierReadings returns the earlier windows of some readings, so that their edges can be checked.

@@ -6,3 +6,5 @@
 | [292](292-joining-again-copied-a-typo.md) | Joining again copied a mistyped retention |
 | [356](356-an-old-midnight-moved-inwards.md) | An old local midnight was moved inwards |
 | [1033](1033-local-days-overlapped-or-left-an-hour-out.md) | Local days overlapped or left an hour out |
+| [1055](1055-a-rise-took-sixty-minutes-from-fifteen.md) | A rise took sixty minutes from fifteen |
+| [1056](1056-traffic-from-before-counting-began-was-taken-for-none.md) | Traffic from before counting began was taken for none |
