@@ -105,8 +105,7 @@ func (r *Request) MostBytes() int {
 		// The pager leaves out the framing, which triples the shortest key.
 		return size + 3*PageBytes + each + key
 	}
-	// Ids are hashes, and the fullest branch has two under a fingerprint on average.
-	under := func(packed []byte) int { return (4*wire.Count(packed) + 32) << ask.SpareBits }
+	under := func(packed []byte) int { return (r.mostUnderOne()*wire.Count(packed) + 32) << ask.SpareBits }
 	if ask.List != nil {
 		size += each * under(ask.List.Under)
 	}
@@ -114,6 +113,17 @@ func (r *Request) MostBytes() int {
 		size += key * under(ask.Keys.Under)
 	}
 	return size
+}
+
+// mostUnderOne bounds the mean number of the branch's items under a fingerprint. Ids are hashes, so
+// that is at most one for the keys in memory, and 120 for a branch that is full of keys on disk.
+func (r *Request) mostUnderOne() int {
+	if said := r.Earlier; said != nil {
+		if items, _ := said.Report.Items(); items >= spilledItems || said.Leaders != nil && said.Leaders.Spilled {
+			return 160
+		}
+	}
+	return 4
 }
 
 // A Page is one page of a branch's reply to one read, with what its carrier knows of it.
