@@ -111,3 +111,38 @@ func TestOnlyTheSameContentsGet200UnderAnOldNumber(t *testing.T) {
 		t.Errorf("it has %d batches, and is %+v", n.store.Seq(), health)
 	}
 }
+
+func TestAHistoryCoversEveryCounterOfEveryEarlierBatch(t *testing.T) {
+	t.Parallel()
+	histories := map[string]bool{}
+	for _, first := range []string{"1\t1", "2\t1", "1\t2"} {
+		n := start(t)
+		want(t, post(t, n, "?producer=p&batch=1", "key\trequests\tmisses\n/a\t"+first+"\n"), "200", "")
+		_, history, _ := strings.Cut(post(t, n, "?producer=p&batch=2", oneUpdate), `"history"`)
+		want(t, post(t, n, "?producer=p&batch=3", "key\terrors_5xx\n/a\t1\n"), "200", "")
+		want(t, post(t, n, "?producer=p&batch=2", oneUpdate), "200", `"history"`+history)
+		histories[history] = true
+	}
+	if len(histories) != 3 {
+		t.Errorf("three disks have the histories %v", histories)
+	}
+}
+
+func TestABatchThatIsCalledNewIsNoDuplicate(t *testing.T) {
+	t.Parallel()
+	n := start(t)
+	for _, c := range []struct {
+		isNew  string
+		status int
+	}{{"true", 200}, {"true", 422}, {"false", 200}} {
+		request, err := http.NewRequest("POST", n.URL()+"/v1/updates?producer=p&batch=1", strings.NewReader(oneUpdate))
+		check(t, err)
+		request.Header = http.Header{"Content-Type": {typeTSV}, client.NewBatchHeader: {c.isNew}}
+		reply, err := http.DefaultClient.Do(request)
+		check(t, err)
+		check(t, reply.Body.Close())
+		if reply.StatusCode != c.status || n.store.Seq() != 1 {
+			t.Errorf("%+v got %d, and the branch has %d batches", c, reply.StatusCode, n.store.Seq())
+		}
+	}
+}

@@ -509,6 +509,7 @@ paths:
         - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
         - {name: Treetop-Replay-Epoch, in: header, schema: {type: string}, description: "For a batch that is not the producer's newest: the `epoch` of the reply to the newest. In any other epoch the batch is refused with 412 and `overtaken`, and the producer must send its newest again."}
         - {name: Treetop-Reported-Loss, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "The batch must be empty and not new. It stands in for one that the producer cannot make again. The producer has reported that as a gap in the batches of `PRODUCER.lost-NUMBER`, with this number. The branch records that gap again before it applies the batch, in case its disk has gone back since."}
+        - {name: Treetop-Gone-Through, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "With `Treetop-Reported-Loss`, the later batches up to this one are gone too. The branch applies an empty batch for up to 16,384 of these numbers. Go on after the reply's `last_batch`, or after this batch if it has none."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys without their names, instead of refusing it with 507. Answers that hold such a batch are `incomplete`, and list the branch as `full`."}
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
@@ -559,14 +560,18 @@ paths:
                   epoch: {$ref: "#/components/schemas/Epoch"}
                   seq: {$ref: "#/components/schemas/Seq"}
                   duplicate: {type: boolean, description: These very contents had been applied under this number. `seq` is then the branch's present one.}
-                  last_batch: {type: integer, format: int64, description: "With a duplicate, the producer's last batch, if that is a later one."}
+                  last_batch: {type: integer, format: int64, description: "With a duplicate or `Treetop-Gone-Through`, the producer's last batch, if that is a later one."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
+                  history: {type: string, description: "A digest of the producer's batches up to this one. A duplicate has the same, unless the branch has other batches by then."}
         "408": {$ref: "#/components/responses/Problem"}
         "409":
           description: The batch skips a number, so send again from `expected_batch`. Or its number is below that and too old to compare, which none of a producer's last 1,024 is.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
           description: With `last_batch`, the branch has other contents under this number. With `owed_batch`, the batch was sent as new, but the branch has lost this producer's batches up to that one. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: The batch was sent as new, but the branch has the same increments under its number. Repeat a retry without `Treetop-New-Batch`, and give any other batch the next number.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "426":
           description: The batch is from a shipper that is too old to give its lines' times. Those are known by a producer called NAME.RANDOM, Go's default `User-Agent`, no `Treetop-Lines`, and either `Treetop-Seen-Namesakes` or exactly one batch under the bare NAME.
@@ -703,6 +708,7 @@ paths:
                   unheard: {type: array, items: {type: string}, description: The producers that have yet to show how far they had got.}
                   feeds: {$ref: "#/components/schemas/Feeds"}
                   coordinators: {type: integer, description: How many connections to coordinators the branch has.}
+                  disagreement: {type: string, description: The setting for which one of those does not count it.}
                   clock_offset_seconds: {type: number, description: Its clock less the time in a coordinator's last request.}
         "503": {$ref: "#/components/responses/Later"}
 
@@ -1256,6 +1262,7 @@ components:
         serial: {type: string, description: That of the identity that last joined under this name.}
         text: {type: string, description: The secret for `treetop join`. It is given only when the invitation is made.}
         port: {type: string, description: The coordinator's UDP port. It comes with `text`.}
+        unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 
     Settings:
       type: object
@@ -1264,6 +1271,7 @@ components:
         coordinators: {type: array, maxItems: 8, items: {type: string}, description: "Addresses that every branch dials besides its own, as HOST:PORT."}
         drop_params: {type: array, items: {type: string}, description: "Parameters that shippers take out of each key's query, such as `token` or `utm_*`."}
         keep_params: {type: array, items: {type: string}, description: The only ones that they leave in it.}
+        unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 
     Revocation:
       type: object

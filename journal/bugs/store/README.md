@@ -84,8 +84,18 @@
 | [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
 | [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
 | [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
+| [1132](1132-a-wrong-path-passed-for-a-new-fleet.md) | A mistyped `--data` passed for a new fleet |
+| [1133](1133-a-persons-word-outlived-its-restore.md) | `--no-new-producers` outlived its restore |
+| [1134](1134-batches-beside-a-read-only-note.md) | Batches were acknowledged beside a read-only note |
 | [1038](1038-a-backup-with-fillers-passed-for-whole-and-a-sound-one-failed-for-ever.md) | A backup with fillers passed for whole, and a sound one failed for ever |
 | [1039](1039-a-branch-below-its-limit-was-full-during-a-move.md) | A branch below its limit was full during a move |
 | [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
 | [1014](1014-replies-waited-for-a-hung-disk.md) | A hung disk stopped a branch's answers |
 | [1015](1015-millions-of-new-keys-in-a-batch.md) | Batches of millions of new keys passed the memory |
+| [1135](1135-new-batches-were-forgotten-at-a-restart.md) | A restart forgot which batches were new |
+| [1136](1136-the-client-compared-one-batch.md) | The Go client compared only one batch |
+| [1137](1137-an-old-producer-at-a-new-disk.md) | An old producer needed hours at a new disk |
+| [1138](1138-a-flush-missed-anothers-error.md) | A `Flush` returned nil for increments that were left out |
+| [1139](1139-a-flush-to-a-wrong-address.md) | A `Flush` to a wrong address never ended |
+| [1140](1140-a-new-batch-passed-for-a-duplicate.md) | A batch that was called new passed for a duplicate |
+| [1141](1141-a-producer-passed-for-a-shippers-outbox.md) | A producer passed for another outbox of a shipper |
