@@ -153,3 +153,11 @@ func readBody(reply *http.Response) ([]byte, error) {
 	}
 	return content, nil
 }
+
+// segment escapes a name for a path. A server would take a bare . or .. for a step in the path.
+func segment(name string) string {
+	if name == "." || name == ".." {
+		return strings.Repeat("%2E", len(name))
+	}
+	return url.PathEscape(name)
+}

@@ -341,7 +341,7 @@ func (c *Client) ExpectedBatch(ctx context.Context, producer string) (uint64, er
 	var reply struct {
 		Expected uint64 `json:"expected_batch"`
 	}
-	err := c.callBranch(ctx, http.MethodGet, "/v1/producers/"+url.PathEscape(producer), http.Header{}, nil, &reply)
+	err := c.callBranch(ctx, http.MethodGet, "/v1/producers/"+segment(producer), http.Header{}, nil, &reply)
 	if err == nil && reply.Expected == 0 {
 		err = errNotBranch
 	}

@@ -116,7 +116,7 @@ func (c *Client) reportFeed(ctx context.Context, query url.Values, name, sender 
 	if problem != "" {
 		query.Set("problem", problem[:min(len(problem), MaxFeedText)])
 	}
-	err = c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+url.PathEscape(name)+"?"+query.Encode(), http.Header{}, nil, &reply)
+	err = c.callBranch(ctx, http.MethodPut, "/v1/feeds/"+segment(name)+"?"+query.Encode(), http.Header{}, nil, &reply)
 	return reply, err
 }
 
@@ -127,5 +127,5 @@ func (c *Client) AcceptGaps(ctx context.Context, branch, reason string) (*Accept
 
 // RetireFeed has a branch stop expecting a feed. Its counts stay.
 func (c *Client) RetireFeed(ctx context.Context, name string) error {
-	return c.callBranch(ctx, http.MethodDelete, "/v1/feeds/"+url.PathEscape(name), http.Header{}, nil, new(struct{}))
+	return c.callBranch(ctx, http.MethodDelete, "/v1/feeds/"+segment(name), http.Header{}, nil, new(struct{}))
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/url"
 	"regexp"
 	"slices"
 )
@@ -63,7 +62,7 @@ func (n Namesakes) Seen(own string) string {
 
 // Namesakes asks a branch about a name. It makes one attempt.
 func (c *Client) Namesakes(ctx context.Context, name string) (found Namesakes, _ error) {
-	err := c.callBranch(ctx, http.MethodGet, "/v1/shippers/"+url.PathEscape(name), http.Header{}, nil, &found)
+	err := c.callBranch(ctx, http.MethodGet, "/v1/shippers/"+segment(name), http.Header{}, nil, &found)
 	if err == nil && len(found.Counters) == 0 {
 		err = errNotBranch
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -66,6 +67,10 @@ func (b *branchesCommand) run(cmd *cobra.Command) error {
 		return len(b.states) > 0 && !slices.Contains(b.states, string(branch.State))
 	})
 
+	// The table says this itself.
+	if doubt := display.RosterDoubt(list, time.Now()); doubt != "" && (b.output == outputCSV || len(list.Branches) == 0) {
+		cmd.PrintErrln(display.Safe(doubt))
+	}
 	switch out := cmd.OutOrStdout(); b.output {
 	case outputJSON:
 		return display.JSON(out, list, true)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -97,8 +98,25 @@ func execute(ctx context.Context, root *cobra.Command) int {
 }
 
 // readEnvironment fills each flag that the command line left out from its
-// TREETOP_* variable. A flag that can be repeated takes a list with commas.
+// TREETOP_* variable.
 func readEnvironment(flags *pflag.FlagSet) error { return readVariables(flags, os.Getenv) }
+
+// valuesIn splits a variable into the values of its flag. Where the flag keeps commas, as a
+// filter does, there is one on each line. In --where, a comma that a LABEL= follows starts a value too.
+func valuesIn(text string, f *pflag.Flag) []string {
+	if _, repeatable := f.Value.(pflag.SliceValue); !repeatable {
+		return []string{text}
+	}
+	if f.Value.Type() != "stringArray" {
+		return strings.Split(text, ",")
+	}
+	if f.Name == "where" {
+		text = nextLabel.ReplaceAllString(text, "\n$1")
+	}
+	return strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == '\r' })
+}
+
+var nextLabel = regexp.MustCompile(`,([^,=\n]+=)`)
 
 func readVariables(flags *pflag.FlagSet, getenv func(string) string) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
@@ -107,11 +125,7 @@ func readVariables(flags *pflag.FlagSet, getenv func(string) string) (err error)
 		if text == "" || f.Changed {
 			return
 		}
-		values := []string{text}
-		if _, repeatable := f.Value.(pflag.SliceValue); repeatable {
-			values = strings.Split(text, ",")
-		}
-		for _, value := range values {
+		for _, value := range valuesIn(text, f) {
 			if e := flags.Set(f.Name, value); e != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", name, e))
 			}

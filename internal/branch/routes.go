@@ -10,12 +10,12 @@ import (
 )
 
 func (n *Node) addRoutes() {
-	n.http.Handle("GET /readyz", httpapi.Public, n.serveReady)
+	n.http.Handle("GET /readyz", httpapi.Public, httpapi.NoParameters(n.serveReady))
 	n.http.Handle("POST /v1/updates", httpapi.Ingest, n.serveUpdates)
-	n.http.Handle("GET /v1/producers/{name}", httpapi.Ingest, n.serveProducer)
-	n.http.Handle("GET /v1/shippers/{name}", httpapi.Ingest, n.serveNamesakes)
-	n.http.Handle("PUT /v1/feeds/{name}", httpapi.Ingest, n.serveFeed)
-	n.http.Handle("DELETE /v1/feeds/{name}", httpapi.Ingest, n.serveRetireFeed)
+	n.http.Handle("GET /v1/producers/{name...}", httpapi.Ingest, n.serveProducer)
+	n.http.Handle("GET /v1/shippers/{name...}", httpapi.Ingest, n.serveNamesakes)
+	n.http.Handle("PUT /v1/feeds/{name...}", httpapi.Ingest, n.serveFeed)
+	n.http.Handle("DELETE /v1/feeds/{name...}", httpapi.Ingest, n.serveRetireFeed)
 	n.http.Handle("GET /v1/backup", httpapi.Admin, n.serveBackup)
 	n.http.Debug("progress", "the last batch of each producer", func() any {
 		snap := n.store.Pin()

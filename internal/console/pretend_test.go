@@ -72,7 +72,13 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 		"standing": func(*http.Request) any {
 			return map[string]any{"questions": []client.StandingQuestion{{Name: "hot", Query: "by=requests&last=15m&k=7", Status: client.Exact, AgeSeconds: new(12.0)}}}
 		},
-		"branches": func(*http.Request) any { return client.Branches{Branches: p.branches} },
+		"branches": func(*http.Request) any {
+			list := client.Branches{Branches: p.branches}
+			if p.mood.Load() == "unverified" {
+				list.Unverified = &client.Unverified{Since: time.Now(), Reason: "this coordinator cannot reach etcd"}
+			}
+			return list
+		},
 		"fleet": func(*http.Request) any {
 			counters := []string{"requests", "bytes_saved", "misses"}
 			if p.mood.Load() == "incident" {

@@ -81,7 +81,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	seed := rand.Uint64()
 	t.Logf("seed %d", seed)
 	random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1_800_000_000, 0).UTC()
-	keys := append([]string{"/a;-b", ` "x",y`, "＝1", "/café ❤️\u00a0\u3164\U000e0041"}, hostileKeys...)
+	keys := append([]string{"/a;-b", ` "x",y`, "＝1", "/café ❤️\u00a0\u3164\u2800\U000e0041"}, hostileKeys...)
 	reasons := []client.Reason{client.Unreachable, client.Unreachable, client.Late, client.OverBudget}
 	for range 100 {
 		a := client.Answer{Status: client.Incomplete, By: "bytes_saved", K: 1 + random.IntN(3) + 20*random.IntN(2), Branches: 2400, Items: []client.Item{}, UncountedEstimate: new(random.Float64() / 50)}

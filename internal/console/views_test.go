@@ -192,3 +192,11 @@ func TestTheConsoleLoadsWithoutARefusal(t *testing.T) {
 	b.see("#summary", "1 of 1")
 	b.await(`(await fetch("auth/session")).ok && document.querySelector("#sign-in").hidden`, "true")
 }
+
+func TestTheFleetSaysThatItsRosterIsUnverified(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("unverified")
+	b.open(p.url + "?view=fleet")
+	b.see("#problem", "this coordinator cannot reach etcd")
+}

@@ -99,3 +99,13 @@ func BenchmarkLengthSoFar(b *testing.B) {
 		lengthSoFar(item.Selection{Since: 1}, parts, time.Time{})
 	}
 }
+
+func TestNoSeriesGivesTheTrafficOfAFleetThatHasNotCounted(t *testing.T) {
+	a := &client.Answer{Status: client.Exact, Branches: 1, UnlistedUpper: new(client.Count(0))}
+	a.LateStart = &client.LateStart{Branches: 1, Never: 1, NothingCounted: true}
+	collectAnswer(&engine.Answer{Answer: a}, func(desc *prometheus.Desc, value float64, _ ...string) {
+		if desc == trafficDesc {
+			t.Errorf("its traffic is given as %v", value)
+		}
+	}, nil)
+}

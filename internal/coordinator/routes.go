@@ -28,7 +28,7 @@ const (
 
 func (n *Node) addRoutes() {
 	s := n.http
-	s.Handle("GET /readyz", httpapi.Public, n.serveReady)
+	s.Handle("GET /readyz", httpapi.Public, httpapi.NoParameters(n.serveReady))
 	s.Mount("GET /{$}", httpapi.Public, console.Handler())
 	s.Mount("GET /static/", httpapi.Public, console.Handler())
 
@@ -39,7 +39,7 @@ func (n *Node) addRoutes() {
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
 	s.Handle("GET /metrics/standing", httpapi.Ask, n.attended(n.serveStandingMetrics))
-	s.Handle("GET /metrics/branches", httpapi.Ask, n.attended(n.serveBranchMetrics))
+	s.Handle("GET /metrics/branches", httpapi.Ask, n.attended(httpapi.NoParameters(n.serveBranchMetrics)))
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.listing(n.serveFleet)))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.listing(n.serveBranches)))
 	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
@@ -72,15 +72,12 @@ func (n *Node) listing(handler httpapi.Handler) httpapi.Handler {
 
 // plain wraps a route that takes no parameters and needs only the ledger.
 func (n *Node) plain(handler httpapi.Handler) httpapi.Handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if err := httpapi.ParseQuery(r).Err(); err != nil {
-			return err
-		}
+	return httpapi.NoParameters(func(w http.ResponseWriter, r *http.Request) error {
 		if !n.caughtUp.Load() {
 			return errNotCaughtUp
 		}
 		return handler(w, r)
-	}
+	})
 }
 
 var (

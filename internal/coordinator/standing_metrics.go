@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -120,8 +121,14 @@ func (c undescribed) Collect(metrics chan<- prometheus.Metric) { c(metrics) }
 func (n *Node) serveStandingMetrics(w http.ResponseWriter, r *http.Request) error {
 	label := func(key string) string { return maskTokens(n.config.Identity.Secret(), key) }
 	// Whole keys are off because Prometheus would keep and show signed URLs. Ask for them where queries hold no secrets (journal 502).
-	if r.URL.Query().Get("keys") == "whole" {
+	query := httpapi.ParseQuery(r)
+	if keys := query.Text("keys"); keys == "whole" {
 		label = func(key string) string { return key }
+	} else if query.Has("keys") {
+		query.Failf("keys must be whole, or be left out, not %q", keys)
+	}
+	if err := query.Err(); err != nil {
+		return err
 	}
 	file, series := n.standing.Load(), 1
 	for _, s := range file.questions {
@@ -221,7 +228,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 	} else {
 		gauge(unlistedDesc, atMost(a.UnlistedUpper))
 	}
-	if a.Sort != client.ByRise {
+	if a.Sort != client.ByRise && (a.LateStart == nil || !a.LateStart.NothingCounted) {
 		gauge(trafficDesc, a.AllTraffic)
 	}
 	if a.Before != nil {

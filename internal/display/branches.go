@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -48,8 +49,16 @@ func (p Page) Branches(list *client.Branches) string {
 	if states[client.StateUp] < len(rows) {
 		style = warning
 	}
+	if doubt := RosterDoubt(list, p.Now); doubt != "" {
+		s, style = s+p.paragraph(warning, doubt), warning
+	}
 	return s + p.paragraph(style, fmt.Sprintf("%s: %s up, %s down, %s behind. Roster version %d.", counted(len(rows), "branch", "branches"),
 		grouped(states[client.StateUp]), grouped(states[client.StateDown]), grouped(states[client.StateBehind]), list.RosterVersion))
+}
+
+// RosterDoubt says why a list may not be the fleet's newest roster, or is empty.
+func RosterDoubt(list *client.Branches, now time.Time) string {
+	return strings.TrimSpace(unverifiedNote(list.Unverified, now))
 }
 
 // BranchRows returns the branches for CSV, header first.

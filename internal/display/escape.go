@@ -14,12 +14,15 @@ import (
 	"unicode/utf16"
 )
 
+// blankBraille is a symbol to Unicode, and a space to a reader.
+const blankBraille = '\u2800'
+
 // Safe spells out, as \uXXXX, every character that would not simply show as
 // itself: controls, bidirectional overrides, and the invisible.
 func Safe(text string) string {
 	var b strings.Builder
 	for _, r := range text {
-		if unicode.IsPrint(r) && !unicode.Is(unicode.Other_Default_Ignorable_Code_Point, r) {
+		if unicode.IsPrint(r) && r != blankBraille && !unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector) {
 			b.WriteRune(r)
 			continue
 		}

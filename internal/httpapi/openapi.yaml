@@ -834,7 +834,7 @@ components:
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
     Seq: {type: integer, format: int64, minimum: 0, description: "How many batches a branch has applied, across restarts."}
-    Producer: {type: string, minLength: 1, maxLength: 128, example: nginx-1}
+    Producer: {type: string, minLength: 1, maxLength: 256, description: At most 256 bytes., example: nginx-1}
     BatchNumbers: {type: object, description: By producer., additionalProperties: {type: integer, format: int64}}
     Labels: {type: object, additionalProperties: {type: string}}
     Roster: {type: string, description: "A header of name, kbps and any labels; then a line for each branch.", example: "name,kbps,region\nb0000,512,r00\n"}

@@ -39,10 +39,10 @@ func (q *Query) Failf(format string, args ...any) {
 func (q *Query) Err() error {
 	for name := range q.values {
 		if len(q.known) == 0 {
-			q.Failf("unknown parameter %q: this route takes none", name)
+			q.Failf("unknown parameter %.100q: this route takes none", name)
 		} else if !slices.Contains(q.known, name) {
 			// The misspelling may be the cause of another mistake, so it goes first.
-			return Problemf(http.StatusBadRequest, "unknown parameter %q: this route takes %s", name, strings.Join(q.known, ", "))
+			return Problemf(http.StatusBadRequest, "unknown parameter %.100q: this route takes %s", name, strings.Join(q.known, ", "))
 		}
 	}
 	return q.err
@@ -124,4 +124,14 @@ func (q *Query) Time(name string) time.Time {
 		t, err := time.Parse(time.RFC3339, strings.ReplaceAll(text, " ", "+"))
 		return t, err == nil && t.Unix() > 0
 	})
+}
+
+// NoParameters wraps a route that takes none.
+func NoParameters(handler Handler) Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if err := ParseQuery(r).Err(); err != nil {
+			return err
+		}
+		return handler(w, r)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -138,12 +139,12 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		Name: "treetop_http_request_seconds", Help: "How long HTTP requests took, by route.",
 		Buckets: []float64{.001, .005, .025, .1, .5, 1, 1.5, 2.5, 6, 15, 60},
 	}, []string{"route"})
-	s.Handle("GET /healthz", Public, func(w http.ResponseWriter, _ *http.Request) error {
+	s.Handle("GET /healthz", Public, NoParameters(func(w http.ResponseWriter, _ *http.Request) error {
 		return WriteJSON(w, map[string]string{"status": "ok"})
-	})
+	}))
 	// A compressor would cost a branch more memory than the page itself.
-	s.Mount("GET /metrics", Ask, whole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})))
-	s.Handle("GET /openapi.yaml", Public, serveOpenAPI)
+	s.Handle("GET /metrics", Ask, NoParameters(whole(promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))))
+	s.Handle("GET /openapi.yaml", Public, NoParameters(serveOpenAPI))
 	s.mountDebug()
 	if config.SignIn.Issuer != "" {
 		s.mountSignIn(config.SignIn)
@@ -171,12 +172,13 @@ func FewAtOnce(handler Handler) Handler {
 }
 
 // whole lets a handler finish before its reply is written, so that a slow reader keeps only the page alive, and not what it was made from.
-func whole(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+func whole(handler http.Handler) Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
 		held := &heldReply{ResponseWriter: w}
 		handler.ServeHTTP(held, r)
 		_, _ = w.Write(held.body) // if it fails, the caller has gone
-	})
+		return nil
+	}
 }
 
 type heldReply struct {
@@ -204,6 +206,7 @@ func (s *Server) URL() string {
 
 // Handle adds a route, in the syntax of http.ServeMux, for callers that have the right.
 func (s *Server) Handle(pattern string, right Right, handler Handler) {
+	route := strings.Replace(pattern, "...}", "}", 1)
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		started, reply := time.Now(), w.(*replyWriter)
 		// This runs for a reply that is cut short, too.
@@ -221,8 +224,8 @@ func (s *Server) Handle(pattern string, right Right, handler Handler) {
 		if err != nil {
 			s.fail(reply, r, right, err)
 		}
-		s.requests.WithLabelValues(pattern, strconv.Itoa(max(reply.status, http.StatusOK))).Inc()
-		s.seconds.WithLabelValues(pattern).Observe(time.Since(started).Seconds())
+		s.requests.WithLabelValues(route, strconv.Itoa(max(reply.status, http.StatusOK))).Inc()
+		s.seconds.WithLabelValues(route).Observe(time.Since(started).Seconds())
 	})
 }
 

@@ -74,6 +74,10 @@ func (s *Scheduler) refreshViews(now time.Time) {
 		if busy[v] || s.awaitsCensus(now, v) || now.Before(v.notBefore) || v.slides && v.selection != v.key.at(now) {
 			continue
 		}
+		// So is a view by rise that has been loaded, since its file does not have the earlier window.
+		if v.selection.Rises() && v.before == (item.Window{}) {
+			continue
+		}
 		next, sliding := s.isAboutToSlide(now, v)
 		anew := s.needsGuess(now, v)
 		// A guess that is unsettled needs only a few keys.

@@ -63,8 +63,9 @@ export async function showFleet(fleet, state, signal) {
   else fill(byId("fleet-notes"));
   while (!signal.aborted) {
     try {
-      ({ branches } = await poll("branches", signal, showOutdated));
-      byId("problem").hidden = true;
+      const list = await poll("branches", signal, showOutdated);
+      ({ branches } = list);
+      fill(byId("problem"), unverifiedNote(list.unverified)).hidden = !list.unverified;
       if (trafficIsExact && countOut(branches) > 0) followAnew();
       draw();
     } catch (error) {

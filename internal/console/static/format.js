@@ -4,8 +4,8 @@ import { compared } from "./earlier.js";
 
 // safe spells out every character that would not simply show as itself.
 export const safe = (text) =>
-  String(text).replace(/(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, (found) =>
-    /\p{Variation_Selector}/u.test(found) ? found : found.split("").map((unit) => "\\u" + unit.charCodeAt(0).toString(16).padStart(4, "0")).join(""));
+  String(text).replace(/(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}\u2800]/gu, (found) =>
+    found.split("").map((unit) => "\\u" + unit.charCodeAt(0).toString(16).padStart(4, "0")).join(""));
 
 export const grouped = (n) => BigInt(n).toLocaleString("en-US");
 

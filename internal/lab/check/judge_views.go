@@ -85,6 +85,21 @@ func (j *judge) notAskedYet(x *Exchange) bool {
 // clockTolerance allows for the time between two readings of a clock, on a busy machine.
 const clockTolerance = 250 * time.Millisecond
 
+// middleSnapshot returns the median time of the snapshots of the branches that answered, if any did.
+func middleSnapshot(x *Exchange) (_ time.Time, answered bool) {
+	var times []time.Time
+	for name, s := range x.Answer.Snapshots {
+		if !x.lacks(name) {
+			times = append(times, s.TakenAt)
+		}
+	}
+	if len(times) == 0 {
+		return time.Time{}, false
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)/2], true
+}
+
 // scrape checks that a standing question's series say just what its answer does.
 func (j *judge) scrape(i int) {
 	x := j.Exchanges[i]
@@ -96,10 +111,13 @@ func (j *judge) scrape(i int) {
 	delete(got, "treetop_standing_age_seconds{")
 	delete(got, "treetop_standing_up{")
 	if since := x.Answer.Since; since != nil {
-		// The window ended when the question was asked, which was at x.Sent or as much later as the reading took.
+		// If no branch answered, the window ended when the question was asked: at x.Sent, or as much later as the reading took.
 		length, err := strconv.ParseFloat(got["treetop_standing_window_seconds{"], 64)
 		late := since.Add(seconds(length)).Sub(x.Sent)
 		right := err == nil && (!j.clockIsRight(x) || late > -clockTolerance && late < x.Received.Sub(x.read)+clockTolerance)
+		if middle, answered := middleSnapshot(x); answered {
+			right = err == nil && (seconds(length)-max(0, middle.Sub(*since))).Abs() <= 2*time.Millisecond
+		}
 		j.ofExchange(i, Scraped, right, "its window is scraped as %g s from %v, and it was asked at %v", length, since, x.Sent)
 		delete(got, "treetop_standing_window_seconds{")
 	}
@@ -142,7 +160,9 @@ func seriesOf(a *client.Answer) map[string]float64 {
 	add("not_fed_branches", float64(len(a.NotFed)))
 	add("unlisted_upper", outwards(a.UnlistedUpper, big.Above))
 	add("late_start_branches", float64(cmp.Or(a.LateStart, new(client.LateStart)).Branches))
-	add("traffic", a.AllTraffic)
+	if a.LateStart == nil || !a.LateStart.NothingCounted {
+		add("traffic", a.AllTraffic)
+	}
 	for counter, partly := range a.PartlyCounted {
 		add("partly_counted_branches", float64(partly.Branches), "counter", counter)
 	}

@@ -30,3 +30,7 @@
 | [1052](1052-the-overview-and-the-fleet-showed-old-figures-as-new.md) | The overview and the fleet showed old figures as new |
 | [1053](1053-an-end-before-the-start-was-widened-into-a-window.md) | An end before the start was widened into a window |
 | [1054](1054-the-console-hid-a-figure-or-made-one-up.md) | The console hid a figure or made one up |
+| [1057](1057-some-input-was-ignored-or-split.md) | Some input was ignored or split |
+| [1058](1058-three-keys-looked-the-same.md) | Three keys looked the same |
+| [1060](1060-an-unverified-list-of-branches-looked-sure.md) | An unverified list of branches looked sure |
+| [1062](1062-a-standing-question-gave-0-for-traffic-that-nobody-counted.md) | A standing question gave 0 for traffic that nobody counted |

@@ -8,3 +8,4 @@
 | [291](291-an-edit-that-changed-nothing.md) | The lab's judge took an edit that changed nothing for the maker of its version |
 | [561](561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
 | [562](562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |
+| [1061](1061-the-check-ended-a-scraped-window-at-its-asking.md) | The check ended a scraped window at its asking |
