@@ -9,3 +9,4 @@
 | [561](561-trials-on-late-links.md) | The check took a busy machine for a hidden round |
 | [562](562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |
 | [1024](1024-large-tests-passed-real-deadlines.md) | Three large tests failed on a busy machine |
+| [1061](1061-the-check-ended-a-scraped-window-at-its-asking.md) | The check ended a scraped window at its asking |
