@@ -96,10 +96,13 @@ func (j *judge) scrape(i int) {
 	delete(got, "treetop_standing_age_seconds{")
 	delete(got, "treetop_standing_up{")
 	if since := x.Answer.Since; since != nil {
-		// The window ended when the question was asked, which was at x.Sent or as much later as the reading took.
+		// The window ends at the middle snapshot. With none, it ended when the question was asked, which was at x.Sent or as much later as the reading took.
 		length, err := strconv.ParseFloat(got["treetop_standing_window_seconds{"], 64)
 		late := since.Add(seconds(length)).Sub(x.Sent)
 		right := err == nil && (!j.clockIsRight(x) || late > -clockTolerance && late < x.Received.Sub(x.read)+clockTolerance)
+		if taken := snapshotTimes(x.Answer); len(taken) > 0 {
+			right = err == nil && (seconds(length) - max(taken[len(taken)/2].Sub(*since), 0)).Abs() <= time.Millisecond
+		}
 		j.ofExchange(i, Scraped, right, "its window is scraped as %g s from %v, and it was asked at %v", length, since, x.Sent)
 		delete(got, "treetop_standing_window_seconds{")
 	}
@@ -173,4 +176,15 @@ func outwards(bound *client.Count, side big.Accuracy) float64 {
 		return math.Nextafter(nearest, math.Inf(int(side)))
 	}
 	return nearest
+}
+
+// snapshotTimes returns, in order, when the branches that answered took their snapshots.
+func snapshotTimes(a *client.Answer) (taken []time.Time) {
+	for name, s := range a.Snapshots {
+		if !slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Branch == name && !m.Answered() }) {
+			taken = append(taken, s.TakenAt)
+		}
+	}
+	slices.SortFunc(taken, time.Time.Compare)
+	return taken
 }

@@ -11,3 +11,5 @@
 **Test.** `coordinator.TestAWindowLastsUntilItsSnapshots`.
 
 **Cost, and what is left.** An answer with a window sorts one number for each branch: 50 µs for 2,400 (`BenchmarkLengthSoFar`).
+
+The lab's rule `scraped` held `window_seconds` to the time of asking, within a tolerance. It now holds it to the snapshots, within a millisecond. A model checking records against the promises found the same fault in a held comparison (+460%), which this mends too.
