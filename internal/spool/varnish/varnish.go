@@ -159,9 +159,10 @@ func (c *copier) moveAfter(id uint64) error {
 	if err := c.findRing(); err != nil {
 		return err
 	}
+	var cut int64
 	note, found, skips := spool.Note{Ended: true}, false, false
 	if c.ring != nil {
-		scan, cut := newCursor(c.ring, 0), int64(0)
+		scan := newCursor(c.ring, 0)
 		for more := true; more && !found; {
 			got, records, err := scan.next()
 			if err != nil {
@@ -173,11 +174,13 @@ func (c *copier) moveAfter(id uint64) error {
 				skips = skips || cut != 0 && scan.place <= c.note.Place
 			}
 		}
-		note = spool.Note{Source: c.ring.name, Place: scan.place, Cut: (cut + 999) / 1000}
+		note = spool.Note{Source: c.ring.name, Place: scan.place}
 	}
 	switch {
-	case id == 0 || found:
+	case id == 0:
 		return c.save(note)
+	case found:
+		return errors.Join(c.saveCut(cut), c.save(note))
 	case skips:
 		return c.out.Lost(spool.MoveUnproven)
 	}
@@ -248,7 +251,7 @@ func (c *copier) attach() error {
 				return err
 			}
 		}
-		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Cut: next.Cut, Ended: true}, now
+		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Ended: true}, now
 		if c.ring != nil {
 			next = spool.Note{Source: c.ring.name}
 		}
@@ -261,7 +264,7 @@ func (c *copier) attach() error {
 	}
 	if c.ring != nil {
 		c.cursor = newCursor(c.ring, next.Place)
-		c.cursor.cut = next.Cut * 1000
+		c.cursor.cut = c.loadCut()
 		c.cursor.recall(c.memoryFile())
 	}
 	return nil
@@ -286,7 +289,7 @@ func (c *copier) dropLeftRing() error {
 			return err
 		}
 	}
-	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before), Cut: c.note.Cut})
+	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before)})
 }
 
 func (c *copier) lose(cause spool.Cause) error {

@@ -6,7 +6,7 @@
 
 **Cause.** The old log has a miss's bytes in its request's line, and the spool in its fetch's. The two can end on either side of the cut. A request that was not found was taken to mean an idle cache.
 
-**Fix.** The spool notes the cut's time. A miss that began before it counts what it was sent, and its fetch is left out. Holding the fetch back for its request would fail for a download that outlasts the ring. A move that passes over any request records a loss.
+**Fix.** A file beside the spool has the cut's time, which made the largest header outgrow its sector. A miss that began before it counts what it was sent, and its fetch is left out. Holding the fetch back for its request would fail for a download that outlasts the ring. A move that passes over any request records a loss.
 
 **Test.** `deploy.TestAMissUnderWayAtAMoveCountsItsBytesOnce` and `TestAMoveThatCannotFindItsPlaceInVarnishsLogIsAGap`.
 
