@@ -21,7 +21,7 @@ type RosterChange struct {
 	Removed  []string `json:"removed"`
 	// Changed lists the branches that have a new rate or new labels.
 	Changed []string `json:"changed"`
-	// Unwitnessed means that the only coordinator has no etcd, and no branch has heard of the change. Until one does, it would be lost with that disk, unnoticed.
+	// Unwitnessed means that no branch has heard of the change. Until one does, it would be lost with the fleet's store, unnoticed.
 	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
 

@@ -28,7 +28,7 @@ type Config struct {
 	// go to the first that answers, and stay with it until it fails or an earlier
 	// one is well again. An answer is unverified only if no other server could do better.
 	Servers []string
-	// Token is sent as a bearer token. A server on loopback needs none: an administrator's
+	// Token is sent as a bearer token. A server on loopback without --tokens needs none: an administrator's
 	// calls then go to its Unix socket, which serves root and the node's own user.
 	Token string
 	// RootCAs vouch for the servers' certificates. Nil means the system's.

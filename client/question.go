@@ -49,7 +49,7 @@ type Question struct {
 	// Three rounds often prove only the first rows: see Missing.Unproven.
 	ByRise bool
 	// Wait is how long to wait for slow branches and large transfers. With
-	// zero, each branch gets a deadline that fits its link.
+	// zero, the question has a deadline of 30 s.
 	// It gains an exact answer where a branch would be late or over budget; how often was not measured. It is off because one slow branch then
 	// holds up the answer. Set it when an answer quotes a wait (journal 06 and 07).
 	Wait time.Duration

@@ -23,7 +23,7 @@ func newSpoolCommand() *cobra.Command {
 		Long: `Give a cache a log that only its shipper frees.
 
 A spool is never rotated, so no line can slip past the shipper, and the cache never waits for it.
-'treetop join --ship CACHE' sets one up. The cache's own log stays as it is.`,
+'treetop join --ship CACHE' sets one up. The cache goes on writing its own log too.`,
 		Example: "  sudo treetop spool setup nginx",
 	}
 	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
@@ -78,8 +78,8 @@ func newSpoolKeepCommand() *cobra.Command {
 		Short: "Make a spool, and look after its room while its shipper is stopped",
 		Long: `Make a spool, and look after its room while its shipper is stopped.
 
-It reserves room beyond the spool's end, so that a full disk refuses no line. If the disk is nearly
-full, it drops the oldest unread lines, and answers then say so. The package runs it as a service.`,
+It reserves room beyond the spool's end, which takes about ten minutes of lines on a full disk. If the
+disk is nearly full, it drops the oldest unread lines, and answers then say so. The package runs it as a service.`,
 		Example: "  treetop spool keep /var/spool/treetop/nginx.spool\n  treetop spool keep --every 10s /var/spool/treetop/nginx.spool",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

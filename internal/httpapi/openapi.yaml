@@ -5,7 +5,7 @@ info:
   description: |
     Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
 
-    A node on a loopback address needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
+    A node on a loopback address without `--tokens` needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     A node without tokens gives `admin` on its Unix socket, which a 403 names in the header `Treetop-Admin-Socket`, to root and its own user.
@@ -204,7 +204,7 @@ paths:
       summary: The newest answers to the standing questions, for Prometheus
       description: Needs `ask`.
       parameters:
-        - {name: keys, in: query, description: "Without `whole`, each value of over 8 bytes in a key's query is replaced by a hash, since it may be a token.", schema: {type: string, enum: [whole]}}
+        - {name: keys, in: query, description: "Without `whole`, each value of over 8 bytes in a key's query or path is replaced by a hash, since it may be a token.", schema: {type: string, enum: [whole]}}
       responses:
         "200": {description: "At most 15,000 series, named `treetop_standing_*`.", content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -763,12 +763,12 @@ components:
     wait:
       name: wait
       in: query
-      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, each branch gets a deadline that fits its link.
+      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, the question has a deadline of 30 s.
       schema: {$ref: "#/components/schemas/Duration"}
 
   responses:
     Problem:
-      description: A refusal. Nothing was changed if the status is below 500.
+      description: A refusal. No count was changed if the status is below 500, but a skipped batch number can show the branch a loss.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Later:
       description: The node is busy or not ready. Try again after the pause, or at another coordinator.
