@@ -123,7 +123,7 @@ func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count in
 			return err
 		})
 	}
-	return explain(askInTurns(ctx, points, q.Wait+turnsPatience))
+	return askInTurns(ctx, points, q.Wait+turnsPatience)
 }
 
 // A request's later turns start within turnsPatience, beyond its wait. One that gets nowhere is followed by a turnPause.

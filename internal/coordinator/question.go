@@ -49,6 +49,7 @@ func (n *Node) attended(handler httpapi.Handler) httpapi.Handler {
 		}
 		ctx, done, err := n.engine.Attend(ctx, n.http.Asker(r), len(r.RequestURI), hangUp)
 		if err != nil {
+			n.engine.CountFailure(err)
 			return explain(err)
 		}
 		defer done()

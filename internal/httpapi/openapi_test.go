@@ -65,7 +65,7 @@ func TestEveryRouteIsDocumented(t *testing.T) {
 			}
 			for _, m := range route.FindAllStringSubmatch(string(text), -1) {
 				if !strings.HasSuffix(file, "_test.go") && !forPeople.MatchString(m[1]) {
-					served = append(served, m[1]+" at "+node)
+					served = append(served, strings.Replace(m[1], "...}", "}", 1)+" at "+node)
 				}
 			}
 		}

@@ -34,3 +34,4 @@
 | [1058](1058-three-keys-looked-the-same.md) | Three keys looked the same |
 | [1060](1060-an-unverified-list-of-branches-looked-sure.md) | An unverified list of branches looked sure |
 | [1062](1062-a-standing-question-gave-0-for-traffic-that-nobody-counted.md) | A standing question gave 0 for traffic that nobody counted |
+| [1063](1063-refused-histories-went-uncounted-again.md) | Refused histories went uncounted again |
