@@ -240,7 +240,7 @@ func (c *Client) tryEach(ctx context.Context, path string, first int32, stay fun
 				return o.body, o.server, nil
 			case ctx.Err() != nil:
 				return nil, 0, []error{ctx.Err()}
-			case refused && !p.Temporary():
+			case refused && !p.Temporary() && !p.Unverified:
 				return nil, 0, []error{o.err}
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", c.servers[o.server], o.err))

@@ -32,6 +32,8 @@ type Problem struct {
 	FullKey string `json:"full_key,omitempty"`
 	// Rival is a shipper that may have counted the batch's requests, when that is why Status is 400. See SourceHeader.
 	Rival string `json:"rival,omitempty"`
+	// Unverified means that Status is 400 by a roster that the coordinator cannot confirm. The next one is then asked too.
+	Unverified bool `json:"unverified,omitempty"`
 	// RetryAfter is the reply's Retry-After header, or 0.
 	RetryAfter time.Duration `json:"-"`
 }

@@ -149,7 +149,7 @@ func printCoverage(cmd *cobra.Command, coverage client.Coverage, branches int) {
 // blameUsage counts a question that the coordinator found wrong, such as an
 // unknown counter, as a mistake on the command line.
 func blameUsage(err error) error {
-	if p, ok := errors.AsType[*client.Problem](err); ok && p.Status == http.StatusBadRequest {
+	if p, ok := errors.AsType[*client.Problem](err); ok && p.Status == http.StatusBadRequest && !p.Unverified {
 		return usageError{err}
 	}
 	return err

@@ -89,7 +89,15 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 	rules := n.rules()
 	got, err := ask(asking, &q)
 	if errors.Is(err, answer.ErrWhere) {
-		err = cmp.Or(n.confirmRefusal(asking, rules, err), err)
+		switch doubt, failure := n.confirm(asking); {
+		case failure != nil:
+			err = failure
+		case doubt != nil:
+			err = unverifiedRefusal(err)
+		case n.rules() != rules:
+			q.Hold = nil
+			return verified(ctx, n, q, ask)
+		}
 	}
 	if q.Admitted && errors.Is(err, schedule.ErrBusy) {
 		// It has waited, and a 429 comes at once.
@@ -103,13 +111,11 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 	return got, doubt, cmp.Or(outdated(err), ctx.Err())
 }
 
-// confirmRefusal returns nil if the rules by whose roster a question was refused are the fleet's newest. Otherwise the question may be right.
-func (n *Node) confirmRefusal(ctx context.Context, rules roster.Rules, refusal error) error {
-	doubt, err := n.confirm(ctx)
-	if err == nil && (doubt != nil || n.rules() != rules) {
-		return httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator's roster may be old, so ask another or see that etcd is up. By that roster, %v", refusal)
-	}
-	return err
+// unverifiedRefusal is that of a question by a roster which may be old. Another coordinator may take it.
+func unverifiedRefusal(err error) error {
+	problem := httpapi.Problemf(http.StatusBadRequest, "%v. But this coordinator's roster may be old: ask another, or see that etcd is up", err)
+	problem.Unverified = true
+	return problem
 }
 
 // markUnverified takes from an answer all that says exact or certain, unless doubt is nil. Its items may be shared, so they are copied.

@@ -873,6 +873,7 @@ components:
         owed_batch: {type: integer, format: int64}
         overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again. Or the epoch of a replay is over."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
+        unverified: {type: boolean, description: "The refusal rests on a roster that this coordinator cannot confirm, so another may take the question."}
         rival: {type: string, description: A shipper that may have counted the batch's requests from another log.}
 
     Answer:

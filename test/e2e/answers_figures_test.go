@@ -47,7 +47,7 @@ func TestALookupHasTheCounterThatItNamesAndIsCounted(t *testing.T) {
 func TestAnUnverifiedRosterRefusesNoQuestionForGood(t *testing.T) {
 	r := newRig(t, 2, "b")
 	r.branch("b")
-	_, far, cut := r.twoWithOneLineToEtcd()
+	near, far, cut := r.twoWithOneLineToEtcd()
 	far.awaitReady()
 	far.wantReply("GET", "/v1/top?where=name=new", "", http.StatusBadRequest, "no branch")
 	cut()
@@ -57,7 +57,13 @@ func TestAnUnverifiedRosterRefusesNoQuestionForGood(t *testing.T) {
 		}
 		return nil
 	})
-	far.wantReply("GET", "/v1/top?where=name=new", "", http.StatusServiceUnavailable, "may be old")
+	far.wantReply("GET", "/v1/top?where=name=new", "", http.StatusBadRequest, `"unverified":true`)
+	must(near.api.SetRoster(t.Context(), rosterOf("b", "new"), client.RosterEdit{}))(t)
+	both := must(client.New(client.Config{Servers: []string{far.url, near.url}}))(t)
+	defer both.Close()
+	if a := must(both.Top(t.Context(), client.Question{Where: []string{"name=new"}}))(t); a.Branches != 1 {
+		t.Errorf("got %s", summary(a))
+	}
 }
 
 func TestAHeaderThatIsTrueOrFalseIsUnderstoodOrRefused(t *testing.T) {

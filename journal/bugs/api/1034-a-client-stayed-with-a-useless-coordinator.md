@@ -6,8 +6,8 @@
 
 **Cause.** Only `unreachable` counted as a flaw. Probes take other connections than the reply. And a 400, or the list of branches, rested on a roster that nobody had confirmed.
 
-**Fix.** `late` counts too. A reply that stands still for 30 s is given up. A `where` is refused for good only by a confirmed roster, and the list of branches has `unverified`.
+**Fix.** `late` counts too. A reply that stands still for 30 s is given up. A refusal by an unconfirmed roster has `unverified`, as has the list of branches, and the client then asks the next.
 
 **Test.** `client.TestAnAnswerWithOnlyLateBranchesIsWorthAskingElsewhere`, `TestOnlyAReplyThatStandsStillIsGivenUp`; `e2e.TestAnUnverifiedRosterRefusesNoQuestionForGood`.
 
-**Cost, and what is left.** While etcd is down, a misspelt value gets 503. A proxy that swallows one request before any reply, and passes on the probes, still holds a client that has no deadline.
+**Cost, and what is left.** We first gave 503 there, which the outside checker rightly called a failure of a healthy coordinator. A proxy that swallows one request before any reply, and passes on the probes, still holds a client that has no deadline.
