@@ -337,6 +337,12 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 			found.Bookmark, newest = text, seq
 		}
 	}
+	coverage := snap.Coverage()
+	for counter, name := range n.config.Counters {
+		if gap := coverage.Omission(counter); newest > 0 && (gap.Named.Overlaps(0, newest) || !gap.LeftOut.Overlaps(0, newest)) {
+			found.Counted = append(found.Counted, name)
+		}
+	}
 	return httpapi.WriteJSON(w, found)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -144,7 +145,9 @@ func (o *outbox) migrate(config Config) (err error) {
 				f.disk.Close()
 			}
 		}()
-		return m.run()
+		err := m.run()
+		o.state.NewDefaults = item.ErrorCounters()
+		return err
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
@@ -157,5 +158,19 @@ func TestAnOutboxOfVersion5GoesOn(t *testing.T) {
 	w.expectCounted()
 	if w.confessed {
 		t.Error("a stored batch could not be read")
+	}
+}
+
+func TestAConvertedOutboxLeavesErrorsToTheProducerThatHadThem(t *testing.T) {
+	w := oldWorld(t, 4)
+	w.config.Optional = true
+	w.must(w.read())
+	// By the second reply the shipper itself has counted the other.
+	for _, counted := range [][]string{{"requests", "errors_4xx"}, {"requests", "errors_4xx", "errors_5xx"}} {
+		branch := client.Namesakes{Counters: []string{"requests", "errors_4xx", "errors_5xx"}, Counted: counted}
+		w.must(w.ship.sender.shunOthersCounters(&branch))
+		if got := fmt.Sprint(branch.Counters); got != "[requests errors_5xx]" {
+			t.Errorf("it would send %s", got)
+		}
 	}
 }

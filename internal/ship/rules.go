@@ -40,3 +40,20 @@ func (r fleetRules) areKnown() bool { return r.HourSeconds != 0 && !r.Unheard }
 func (r fleetRules) suffice(lines []byte, own accesslog.Rules) bool {
 	return r.areKnown() || own.SettlesQueries() || bytes.IndexByte(lines, '?') < 0
 }
+
+// shunOthersCounters takes from a branch's counters those that became defaults after another producer had begun to count them.
+func (s *sender) shunOthersCounters(branch *client.Namesakes) error {
+	if gained := s.outbox.current().NewDefaults; gained != nil {
+		shunned := lacking(lacking(branch.Counted, gained), gained)
+		if err := s.outbox.update(func(next *sending) { next.Shunned, next.NewDefaults = shunned, nil }); err != nil {
+			return err
+		}
+		if len(shunned) > 0 && s.Optional {
+			s.Logger.Warn("leaving some counters to the producer that has them already; if that has stopped, name them in --counters", "counters", shunned)
+		}
+	}
+	if s.Optional {
+		branch.Counters = lacking(s.outbox.current().Shunned, branch.Counters)
+	}
+	return nil
+}

@@ -138,6 +138,9 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	if unknown := lacking(branch.Counters, s.Rules.Counters); len(unknown) == len(s.Rules.Counters) || len(unknown) > 0 && !s.Optional {
 		return branch, refusal{fmt.Errorf("the branch has no counter %q: give --counters from among %s", unknown[0], strings.Join(branch.Counters, ", "))}
 	}
+	if err := s.shunOthersCounters(&branch); err != nil {
+		return branch, err
+	}
 	s.told.Store(&branch)
 	if had := s.outbox.current().fleetRules; !reflect.DeepEqual(had, had.after(branch)) {
 		err = s.outbox.update(func(next *sending) { next.fleetRules = next.after(branch) })

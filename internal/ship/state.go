@@ -63,6 +63,10 @@ type sending struct {
 	Counters []countersFrom `json:"counters,omitzero"`
 	// Bridged means that the time between an import and Position.Began has been reported (imported.go).
 	Bridged bool `json:"bridged,omitzero"`
+	// Shunned are default counters that the shipper leaves to another producer. NewDefaults are those that an
+	// outbox has gained by its conversion, until the branch has said whether it had them from elsewhere.
+	Shunned     []string `json:"shunned,omitzero"`
+	NewDefaults []string `json:"new_defaults,omitzero"`
 	fleetRules
 }
 
