@@ -5,6 +5,7 @@ package branch
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/uptime"
 )
@@ -126,6 +128,16 @@ func (f *feeds) unpresume(name string) {
 		f.pass(f.store)
 		f.saveSoon()
 	}
+}
+
+// logsOf returns the names of the logs that some producers may ship. An import is left out, since it is a feed until it ends.
+func logsOf(producers []string) (logs []string) {
+	for _, producer := range producers {
+		if name, _ := client.ShipperOf(producer); repair.Replayable(producer) && !importName.MatchString(producer) {
+			logs = append(logs, cmp.Or(name, producer))
+		}
+	}
+	return logs
 }
 
 func (f *feeds) saveSoon() {

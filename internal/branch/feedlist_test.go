@@ -132,3 +132,10 @@ func TestDamagedSettingsAreNotBelieved(t *testing.T) {
 	m.damage(settingsFile, "token", "uoken")
 	m.wantSettings()
 }
+
+func TestAnyProducerButAFinishedImportMayHaveLostLines(t *testing.T) {
+	got := logsOf([]string{"own", "nginx.abcdefgh", "import-0123456789ab", "~coordinator"})
+	if want := []string{"own", "nginx"}; !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

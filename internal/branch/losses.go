@@ -171,7 +171,7 @@ func (l *losses) acceptLoss(debt *wire.Debt) error {
 		return err
 	}
 	l.feeds.presume()
-	if err := l.store.AcceptLoss(l.feeds.logs()...); err != nil {
+	if err := l.store.AcceptLoss(append(l.feeds.logs(), logsOf(l.store.Health().Unheard)...)...); err != nil {
 		return err
 	}
 	if err := l.store.AcceptGaps(); err != nil {

@@ -46,7 +46,7 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 }
 
 // AcceptLoss gives up on all that is owed. Windows that overlap the loss then have what is left, and say so.
-// The names are those of the shippers and imports that the branch still expects.
+// The names are those of the logs that may not have ended.
 func (s *Store) AcceptLoss(logs ...string) error {
 	return s.alone(func(g *group) {
 		if l := g.manifest; l.behind() {

@@ -28,6 +28,8 @@ type loss struct {
 	LinesFrom int64 `json:"lines_from,omitempty"`
 	// Moved spans the batches that may be replays, and count at their second arrival.
 	Moved item.Span `json:"moved,omitzero"`
+	// Older means that some of those may have been written off in an earlier loss.
+	Older bool `json:"older,omitempty"`
 }
 
 // lose records that the batches after fromSeq may be lost. It starts a new loss, or extends the ongoing one. If
@@ -44,6 +46,7 @@ func (l *manifest) lose(fromSeq uint64) {
 		l.Losses[1].Replayed = l.Losses[0].Replayed || l.Losses[1].Replayed
 		l.Losses[1].LinesFrom = earlierOf(l.Losses[0].LinesFrom, l.Losses[1].LinesFrom)
 		l.Losses[1].Moved = l.Losses[0].Moved.Join(l.Losses[1].Moved)
+		l.Losses[1].Older = false // no loss is earlier now
 		l.Losses = l.Losses[1:]
 	}
 	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true})
@@ -75,26 +78,49 @@ func (l *manifest) dropBareLoss() {
 }
 
 // loseLines has the ongoing loss cover the lines and gaps that a producer's lost batches may have had.
-// One that the store has no batch of may have shipped a log of any age.
 func (l *manifest) loseLines(producer string) {
-	last, known := l.Producers[producer]
-	if !known && repair.Replayable(producer) {
-		last.LastLine = 1
-	}
 	if lost := l.lastLoss(); lost.Ongoing {
-		lost.LinesFrom = earlierOf(lost.LinesFrom, last.LastLine)
+		lost.LinesFrom = earlierOf(lost.LinesFrom, l.lineReached(producer))
 	}
 }
 
+// lineReached returns a second that a producer's log had reached, or 0 if it is known to have none.
+// One of which the store has no counts, or none since format 8, may have shipped a log of any age.
+func (l *manifest) lineReached(producer string) int64 {
+	if last := l.Producers[producer]; last.LastLine > 0 || last.Plain || !repair.Replayable(producer) {
+		return last.LastLine
+	}
+	if i := slices.IndexFunc(l.Sources, func(s source) bool { return sendsLog(producer, s.Name) }); i >= 0 && !l.hasLaterOutbox(l.Sources[i].Name) {
+		return max(l.Sources[i].LastLine, 1)
+	}
+	return 1
+}
+
+// hasLaterOutbox reports whether a log's last line may be from after format 8, and so from after what an older producer lost.
+func (l *manifest) hasLaterOutbox(log string) bool {
+	for producer, last := range l.Producers {
+		if last.LastLine > 1 && sendsLog(producer, log) {
+			return true
+		}
+	}
+	return false
+}
+
+// sendsLog reports whether a producer has a log's name, or that and a suffix.
+func sendsLog(producer, log string) bool {
+	return producer == log || producer == log+path.Ext(producer)
+}
+
 // unheardLines returns the earliest last line of those of some logs whose producers may have lost batches
-// that nothing lists, or 0. A log's producers have its name, or that and a suffix, and each goes on where the last ended.
+// that nothing lists, or 0. Each of a log's producers goes on where the last ended.
 func (l *manifest) unheardLines(logs []string) (from int64) {
 	for _, log := range logs {
 		var reached int64
 		for producer := range l.Unheard {
 			// A shipper only announces itself under its bare name.
-			if last := l.Producers[producer]; producer == log && last.LastLine > 1 || producer != log && producer == log+path.Ext(producer) {
-				reached = max(reached, last.LastLine)
+			last := l.Producers[producer]
+			if announces := producer == log && last.Batch == 1 && last.LastLine == 1; sendsLog(producer, log) && !announces {
+				reached = max(reached, l.lineReached(producer))
 			}
 		}
 		from = earlierOf(from, reached)
@@ -136,6 +162,7 @@ func (l *manifest) noteMoved(h batchHeader) {
 	if repeats && !timed && h.digests != (digests{}) {
 		lost := l.lastLoss()
 		lost.Moved = lost.Moved.Join(item.Span{h.seq, h.seq})
+		lost.Older = lost.Older || h.number <= l.WrittenOff[h.producer] && len(l.Losses) > 1
 	}
 }
 
@@ -170,7 +197,7 @@ func (p *Snapshot) lossIn(sel item.Selection, since, until uint64) (writtenOff i
 		case startsAfter && lost.To.provisional && !p.confirmed:
 			return item.Loss{}, ErrTimeUnknown
 		case startsAfter:
-		case replayed, sel.Since != 0 && lost.Moved.Overlaps(since, until) && !l.placedAfter(since, lost.FromSeq):
+		case replayed, sel.Since != 0 && lost.Moved.Overlaps(since, until) && (lost.Older || !l.placedAfter(since, lost.FromSeq)):
 			return item.Loss{}, ErrWindowLost
 		default:
 			from := p.earliestArrival(lost.FromSeq)

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -253,5 +255,31 @@ func TestWindowsHoldTheirOwnRequestsThroughAnyLoss(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAReplayFromAnEarlierLossCountsInNoWindowOfALaterOne(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	wantError(t, s.Owe(map[string]uint64{"p": 1}), nil)
+	wantError(t, s.AcceptLoss(), nil)
+	c.Store(at(2) + 10)
+	mustSend(t, s, "q", 1, one("/b", 1))
+	wantError(t, s.Owe(map[string]uint64{"q": 2}), nil)
+	mustSend(t, s, "p", 1, one("/a", 999))
+	wantError(t, s.AcceptLoss(), nil)
+	wantRefusal(t, reopen(t, s), at(2), 0, ErrWindowLost)
+}
+
+func TestAProducerOfFormat8MayHaveLostABacklog(t *testing.T) {
+	const state = `{"seq":3,"producers":{"p":{"batch":1,"seq":1},"nginx.a":{"batch":2,"seq":3}},"sources":[{"name":"nginx","last_line":77}]}`
+	for producer, want := range map[string]int64{"p": 1, "nginx.a": 77} {
+		l := new(manifest)
+		wantError(t, json.Unmarshal([]byte(state), l), nil)
+		l = l.clone()
+		l.addEvent(&event{Change: repair.Change{Owe: map[string]uint64{producer: 9}}})
+		if got := l.lastLoss().LinesFrom; got != want {
+			t.Errorf("the lost lines of %s are taken to be from %d on, want %d", producer, got, want)
+		}
 	}
 }

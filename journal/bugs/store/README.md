@@ -78,6 +78,8 @@
 | [859](859-a-start-over-a-quota.md) | A start over a quota |
 | [860](860-a-bad-sector-stopped-all-updates.md) | A bad sector stopped all updates |
 | [861](861-an-older-release-would-drop-new-records.md) | An older release would drop new records |
+| [862](862-more-late-lines-were-written-off.md) | More late lines were written off |
+| [863](863-a-replay-during-a-second-loss.md) | A replay during a second loss |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
 | [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
