@@ -78,6 +78,7 @@ func TestTheLargestHeaderFitsASector(t *testing.T) {
 	const century = 1e16 - 1 // bytes, at 3 MB a second
 	name := strings.Repeat("x", 16)
 	_, err := header{
+		name, century, century, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
 		&Note{name, name[:8], century, true, true}, &intent{century, century, math.MaxUint32, century}, checks{},
 		name, century, century, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
 	}.encode()
