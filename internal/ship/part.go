@@ -205,6 +205,8 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 		lines = body
 	}
 	if len(lines) > 0 {
+		// Zeros at an old file's start are what copytruncate leaves of lines that are in the file before.
+		mayStartBlank := p.Origin == atFirstRun && len(bytes.TrimLeft(text[:known], "\x00")) == 0
 		if p.Origin != "" {
 			if moved, err := f.place(p, lines); moved || err != nil {
 				return nil, err == nil, err
@@ -215,6 +217,9 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 			return nil, false, err
 		}
 		p.moveTo(p.Offset+int64(len(lines)), text[:known+int64(len(lines))])
+		if mayStartBlank {
+			lines = bytes.TrimLeft(lines, "\x00")
+		}
 		wasFed := p.Fed
 		lines = f.newLines(p, text[:known], lines)
 		if p.Fed != wasFed {
