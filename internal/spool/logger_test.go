@@ -80,7 +80,6 @@ func TestTheLargestHeaderFitsASector(t *testing.T) {
 	_, err := header{
 		name, century, century, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
 		&Note{name, name[:8], century, true, true}, &intent{century, century, math.MaxUint32, century}, checks{},
-		name, century, century, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
 	}.encode()
 	if err != nil {
 		t.Error(err)
