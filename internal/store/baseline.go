@@ -32,10 +32,10 @@ type baseline struct {
 	// Those two batches were placed so many seconds before they arrived (placing.go), and windows go by that. Blank batches are passed over.
 	AfterLate   int64 `json:"after_late,omitempty"`
 	ThroughLate int64 `json:"through_late,omitempty"`
-	// Blank is how many blank batches came between those two.
-	Blank uint64 `json:"blank,omitempty"`
 	// Step is the seconds at whose multiples the batches after it were cut. It is 0 if only hours were.
 	Step int64 `json:"step,omitempty"`
+	// Blank is how many blank batches came after batch Seq, before the next was placed.
+	Blank uint32 `json:"blank,omitempty"`
 	// The file has so many slots and counters.
 	Slots    uint32 `json:"slots"`
 	Counters int    `json:"counters"`

@@ -180,7 +180,7 @@ func (l *manifest) movedFrom(t lineage.Tip, shared uint64) (moved item.Span) {
 // that came after seq known to be later than the edge: a blank batch shows nothing.
 func (l *manifest) placedAfter(edge, seq uint64) bool {
 	b, _ := l.baselineAt(edge)
-	return edge+b.Blank < min(seq, l.Seq-l.Blank)
+	return edge+uint64(b.Blank) < min(seq, l.Seq-l.Blank)
 }
 
 // lossIn returns the losses that were written off in a selection's window, which has the batches since+1 to until.

@@ -215,7 +215,7 @@ func (l *manifest) placeBatch(h batchHeader) {
 	}
 	// The baseline may be much older than its batch, as when a crash came between them.
 	if b := l.unendedBaseline(); b != nil {
-		b.Through, b.ThroughLate, b.Blank = l.stamp(h.at), p.StartLate, l.Seq-b.Seq
+		b.Through, b.ThroughLate, b.Blank = l.stamp(h.at), p.StartLate, uint32(l.Seq-b.Seq)
 	}
 	l.placing = placing{}
 	if p.Late > 0 {

@@ -10,4 +10,4 @@
 
 **Test.** The model `TestWindowsHoldTheirOwnRequestsThroughAnyLoss`, and `TestALossAfterBlankBatchesSpoilsItsWindows`.
 
-**Cost, and what is left.** One binary search for each loss in a windowed question, and none without a loss. A baseline that an earlier build had ended lacks the count.
+**Cost, and what is left.** One binary search for each loss in a windowed question, and none without a loss. A baseline that an earlier build had ended lacks the count. As 64 bits the count took `TestWholeLives` up to 2 KB over its memory limit, so it has 32, which fit in the padding.
