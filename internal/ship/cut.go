@@ -67,9 +67,12 @@ func (c *cutter) addAll(parser *accesslog.Parser, text []byte) {
 
 func (c *cutter) add(r accesslog.Record) {
 	at := unixOf(r)
-	c.lastLine = cmp.Or(at, c.lastLine)
-	if c.unbounded && at != 0 {
-		c.badSince, c.badUntil, c.unbounded = min(c.badSince, at), max(c.badUntil, at), false
+	// A time in the future is wrong, and bounds no gap.
+	if at != 0 && (at <= c.lastLine || at <= time.Now().Unix()+disorder) {
+		c.lastLine = at
+		if c.unbounded {
+			c.badSince, c.badUntil, c.unbounded = min(c.badSince, at), max(c.badUntil, at), false
+		}
 	}
 	switch r.Kind {
 	case accesslog.NoTraffic:

@@ -202,6 +202,10 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 		p.moveTo(p.Offset+chunkBytes, text)
 		return nil, true, p.sync()
 	case !more && !isBroken && len(lines) < len(body) && (closed || f.once && f.endsWhole(p, text)):
+		// A cache ends each line, though an editor of a first run's file may not. A bad line is a gap anyway.
+		if !f.once && f.CaughtUp != 0 && !startsBadly(f.scout, body[len(lines):]) {
+			f.report(leftUnfinished)
+		}
 		lines = body
 	}
 	if len(lines) > 0 {
@@ -241,7 +245,7 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 	}
 	p.Last = max(p.Last, last)
 	if beginsAnew(f.scout, before, lines, p.Unfinished) {
-		f.report("the cache left a line unfinished, as when its disk is full")
+		f.report(leftUnfinished)
 	}
 	p.Unfinished = 0
 	if n := len(before); n > 0 && before[n-1] != '\n' && before[n-1] != 0 {

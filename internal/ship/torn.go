@@ -12,6 +12,8 @@ import (
 // But no visitor can make the file end there, so the follower remembers where it did. A buffered
 // writer also stops inside lines, and is told apart by what comes next: the rest, and no whole line.
 
+const leftUnfinished = "the cache left a line unfinished, as when its disk is full"
+
 // beginsAnew reports whether a whole line follows the piece with which some lines start. They follow the text before.
 func beginsAnew(scout *accesslog.Parser, before, lines []byte, piece int) bool {
 	line, after, _ := bytes.Cut(lines, []byte{'\n'})

@@ -105,3 +105,50 @@ func TestZerosThatStartAFileOfTheFirstRunAreNoGap(t *testing.T) {
 	w.write(string(make([]byte, chunkBytes+100)) + w.lines("/a", 3))
 	w.expectExact()
 }
+
+func TestALineThatIsCutAfterItsTimeIsAGapWhateverFollows(t *testing.T) {
+	t.Parallel()
+	for cut := 44; cut < 85; cut++ {
+		for _, rotates := range []bool{false, true} {
+			w := newWorld(t)
+			w.serve("/a", 1)
+			w.expectExact()
+			piece := w.lines("/b", 2)[:cut]
+			w.write(piece)
+			if rotates {
+				w.rotate(".1")
+			}
+			w.serve("/c", 1)
+			w.must(w.poll())
+			if len(w.gaps()) == 0 {
+				t.Errorf("%q is no gap; rotated: %t", piece, rotates)
+			}
+			w.kill()
+		}
+	}
+}
+
+func TestAWrongTimeBoundsNoGap(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 1)
+	since := w.clock.Unix()
+	w.clock = time.Now().Add(time.Hour)
+	w.write(w.lines("/a", 1) + "\x00" + w.lines("/a", 1))
+	w.expectGap("zeros")
+	if gap := w.gaps()[0]; gap.Since != since || gap.Until > time.Now().Unix() {
+		t.Errorf("the gap is %v", gap)
+	}
+}
+
+func TestANewOutboxSkipsNoLineAfterASpoolsZeros(t *testing.T) {
+	w := newWorld(t)
+	w.useSpool()
+	w.serve("/a", 1)
+	w.expectExact()
+	w.loseOutbox()
+	w.write("\x00")
+	w.expectGap("outbox")
+	w.serve("/b", 2)
+	w.must(w.poll())
+	w.expectCounted()
+}

@@ -155,6 +155,7 @@ func (r *reading) locate() error {
 			r.report("the outbox is new, and cannot tell which of the spool's lines were counted")
 		}
 		if h.Taken {
+			r.Next.Unmarked = true // no line has shown otherwise, so none after zeros may be skipped
 			return r.moveTo(r.end)
 		}
 		if h.Dropped {

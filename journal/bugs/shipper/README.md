@@ -88,6 +88,7 @@
 | [904](904-a-takeover-spoiled-too-much.md) | A takeover spoiled too much |
 | [905](905-one-bad-line-spoiled-every-window-since.md) | One bad line spoiled every window since |
 | [906](906-dated-files-were-missed.md) | Dated files were missed |
+| [907](907-random-histories-lost-lines-unmarked.md) | Random histories lost lines unmarked |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
