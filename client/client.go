@@ -28,7 +28,7 @@ type Config struct {
 	// go to the first that answers, and stay with it until it fails or an earlier
 	// one is well again. An answer is unverified only if no other server could do better.
 	Servers []string
-	// Token is sent as a bearer token. A server on loopback needs none: an administrator's
+	// Token is sent as a bearer token. A server on loopback without --tokens needs none: an administrator's
 	// calls then go to its Unix socket, which serves root and the node's own user.
 	Token string
 	// RootCAs vouch for the servers' certificates. Nil means the system's.
@@ -152,4 +152,12 @@ func readBody(reply *http.Response) ([]byte, error) {
 		return nil, fmt.Errorf("reading the reply: %w", err)
 	}
 	return content, nil
+}
+
+// segment escapes a name for a path. A server would take a bare . or .. for a step in the path.
+func segment(name string) string {
+	if name == "." || name == ".." {
+		return strings.Repeat("%2E", len(name))
+	}
+	return url.PathEscape(name)
 }
