@@ -98,7 +98,7 @@ func (a Invitation) OpenAt(now time.Time) bool { return !a.Used && now.Before(a.
 
 // JoinedAt returns the earliest that the last join can have been, in Unix nanoseconds, or 0 if none is known.
 func (a Invitation) JoinedAt() int64 {
-	if a.Joined == 0 && (a.Used || a.Serial != "") {
+	if a.Joined == 0 && a.Used {
 		return a.Version
 	}
 	return a.Joined

@@ -6,8 +6,8 @@
 
 **Cause.** It was refused by a comparison of times, and never revoked. Each of those steps lost one of the two times.
 
-**Fix.** A coordinator that had admitted it now revokes it. A missing time counts against it. A joined machine whose join is not on record puts its time back there.
+**Fix.** A coordinator that had admitted it now revokes it. A renewal without the time of issue counts against it. A joined machine puts the time of its join back on record if that is missing. We first took the newest invitation's time for it, and a model testing upgrades showed that this shut out an identity issued after the join.
 
-**Test.** `fleet.TestAJoinRevokesTheIdentityThatWasIssuedByHand`, `pki.TestARenewalDoesNotMoveAnIdentityPastAJoin` and `fleetstate.TestAnInvitationFromAnEarlierReleaseKeepsTheJoinBeforeIt`.
+**Test.** `fleet.TestAJoinRevokesTheIdentityThatWasIssuedByHand`, `pki.TestARenewalDoesNotMoveAnIdentityPastAJoin` and `fleetstate.TestOnlyTheJoinedMachineSaysWhenAnUndatedJoinWas`.
 
 **Cost, and what is left.** If every coordinator restarts between that machine's last connection and the join, it is refused but not revoked, and its reports hold until `accept-loss`. `pki renew` after a join makes a new identity on purpose, which is admitted.
