@@ -384,7 +384,12 @@ func TestAFolderOfFormat1Opens(t *testing.T) {
 		wantRefusal(t, m.s, at(21), at(22), ErrWindowLost)
 		wantRefusal(t, m.s, at(22), 0, ErrWindowLost)
 		for h := int64(23); h <= 29; h++ {
-			m.want(h, h+1, 1<<(h-20))
+			// Its only key doubles each hour, so the first release could have left the same bytes for other counts.
+			if 25 <= h && h < 29 {
+				wantRefusal(t, m.s, at(h), at(h+1), ErrTimeUnknown)
+			} else {
+				m.want(h, h+1, 1<<(h-20))
+			}
 		}
 		wantValue(t, m.s, "/b", 0, 0, 1)
 	}

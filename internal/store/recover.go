@@ -147,6 +147,9 @@ func (s *Store) recover() (*segment, error) {
 			return nil, s.folder.damage(name, 0, "the file is missing")
 		}
 	}
+	if err := s.settleSixths(); err != nil {
+		return nil, err
+	}
 	s.fresh = &freshKeys{home: s.unusedHome()}
 	return s.replay()
 }

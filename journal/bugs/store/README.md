@@ -73,6 +73,7 @@
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
 | [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
+| [983](983-two-kinds-of-format-1.md) | Folders of the first release gave wrong windows |
 | [1003](1003-a-tree-for-each-depth.md) | Ten questions by path took a branch to 800 MB |
 | [1004](1004-directories-above-groups.md) | 450,000 groups were too many |
 | [1005](1005-a-tally-from-before-the-horizon.md) | A large count in a reused slot crashed a branch |
