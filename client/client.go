@@ -28,7 +28,7 @@ type Config struct {
 	// go to the first that answers, and stay with it until it fails or an earlier
 	// one is well again. An answer is unverified only if no other server could do better.
 	Servers []string
-	// Token is sent as a bearer token. A server on loopback needs none: an administrator's
+	// Token is sent as a bearer token. A server on loopback without --tokens needs none: an administrator's
 	// calls then go to its Unix socket, which serves root and the node's own user.
 	Token string
 	// RootCAs vouch for the servers' certificates. Nil means the system's.
@@ -82,11 +82,13 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
+var errRedirected = errors.New("the request was redirected")
+
 // checkRedirect refuses a redirect that turns a change into a GET, whose success
 // would pass for that of the change.
 func checkRedirect(next *http.Request, via []*http.Request) error {
 	if next.Method != via[0].Method || len(via) >= 10 {
-		return fmt.Errorf("the request was redirected to %s, and not carried out: name that server instead", next.URL.Redacted())
+		return fmt.Errorf("%w to %s, and not carried out: name that server instead", errRedirected, next.URL.Redacted())
 	}
 	return nil
 }
@@ -150,4 +152,12 @@ func readBody(reply *http.Response) ([]byte, error) {
 		return nil, fmt.Errorf("reading the reply: %w", err)
 	}
 	return content, nil
+}
+
+// segment escapes a name for a path. A server would take a bare . or .. for a step in the path.
+func segment(name string) string {
+	if name == "." || name == ".." {
+		return strings.Repeat("%2E", len(name))
+	}
+	return url.PathEscape(name)
 }

@@ -10,12 +10,12 @@ import (
 )
 
 func (n *Node) addRoutes() {
-	n.http.Handle("GET /readyz", httpapi.Public, n.serveReady)
+	n.http.Handle("GET /readyz", httpapi.Public, httpapi.NoParameters(n.serveReady))
 	n.http.Handle("POST /v1/updates", httpapi.Ingest, n.serveUpdates)
-	n.http.Handle("GET /v1/producers/{name}", httpapi.Ingest, n.serveProducer)
-	n.http.Handle("GET /v1/shippers/{name}", httpapi.Ingest, n.serveNamesakes)
-	n.http.Handle("PUT /v1/feeds/{name}", httpapi.Ingest, n.serveFeed)
-	n.http.Handle("DELETE /v1/feeds/{name}", httpapi.Ingest, n.serveRetireFeed)
+	n.http.Handle("GET /v1/producers/{name...}", httpapi.Ingest, n.serveProducer)
+	n.http.Handle("GET /v1/shippers/{name...}", httpapi.Ingest, n.serveNamesakes)
+	n.http.Handle("PUT /v1/feeds/{name...}", httpapi.Ingest, n.serveFeed)
+	n.http.Handle("DELETE /v1/feeds/{name...}", httpapi.Ingest, n.serveRetireFeed)
 	n.http.Handle("GET /v1/backup", httpapi.Admin, n.serveBackup)
 	n.http.Debug("progress", "the last batch of each producer", func() any {
 		snap := n.store.Pin()
@@ -28,7 +28,7 @@ func (n *Node) addRoutes() {
 func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	health := n.store.Health()
 	if health.DiskError != nil {
-		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch's disk is full or failing: see its log")
+		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch's disk is full, read-only or failing: see its log")
 	}
 	ready := struct {
 		Status             string            `json:"status"`

@@ -94,7 +94,7 @@ func (n *Node) refusal(err error) *wire.Refusal {
 	switch {
 	case errors.Is(err, errPinLost), errors.Is(err, store.ErrSnapshotLost):
 		refusal.Code = wire.Refusal_PIN_LOST
-	case errors.Is(err, errBehind), errors.Is(err, store.ErrWindowLost), errors.Is(err, store.ErrTimeUnknown):
+	case errors.Is(err, errBehind), errors.Is(err, store.ErrWindowLost), errors.Is(err, store.ErrWindowMisplaced), errors.Is(err, store.ErrTimeUnknown):
 		refusal.Code = wire.Refusal_BEHIND
 	case errors.Is(err, store.ErrWindowNotKept):
 		refusal.Code = wire.Refusal_WINDOW_NOT_KEPT
@@ -381,7 +381,7 @@ func (r *replier) describe(snap snapshot) {
 
 func (r *replier) send(reply *wire.Reply) error {
 	if r.standing != nil {
-		r.node.feeds.presume(r.node.store)
+		r.node.feeds.presume()
 		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.gaps, r.request.GetReads() != nil)
 	}
 	reply.Snapshot, reply.Standing, r.snapshot, r.standing = r.snapshot, r.standing, nil, nil

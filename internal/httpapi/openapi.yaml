@@ -5,7 +5,7 @@ info:
   description: |
     Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
 
-    A node on a loopback address needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
+    A node on a loopback address without `--tokens` needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     A node without tokens gives `admin` on its Unix socket, which a 403 names in the header `Treetop-Admin-Socket`, to root and its own user.
@@ -62,6 +62,7 @@ paths:
           in: query
           description: >-
             `rise`, with `compare`, ranks by how much more an item has than before, and leaves out those that have not risen. `k` is then at most 1,000.
+            It gets 400 if the earlier window would have to be widened by more than the rest of the present step, or if no branch had counted by its end.
             Unless three rounds have proven every row, the branches that leave it open are listed as `unproven`. If a branch does not answer, only the figures of those that answered are bounded.
           schema: {type: string, enum: [total, rise], default: total}
         - $ref: "#/components/parameters/where"
@@ -204,7 +205,7 @@ paths:
       summary: The newest answers to the standing questions, for Prometheus
       description: Needs `ask`.
       parameters:
-        - {name: keys, in: query, description: "Without `whole`, each value of over 8 bytes in a key's query is replaced by a hash, since it may be a token.", schema: {type: string, enum: [whole]}}
+        - {name: keys, in: query, description: "Without `whole`, each value of over 8 bytes in a key's query or path is replaced by a hash, since it may be a token.", schema: {type: string, enum: [whole]}}
       responses:
         "200": {description: "At most 15,000 series, named `treetop_standing_*`.", content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -508,11 +509,12 @@ paths:
         - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
         - {name: Treetop-Replay-Epoch, in: header, schema: {type: string}, description: "For a batch that is not the producer's newest: the `epoch` of the reply to the newest. In any other epoch the batch is refused with 412 and `overtaken`, and the producer must send its newest again."}
         - {name: Treetop-Reported-Loss, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "The batch must be empty and not new. It stands in for one that the producer cannot make again. The producer has reported that as a gap in the batches of `PRODUCER.lost-NUMBER`, with this number. The branch records that gap again before it applies the batch, in case its disk has gone back since."}
+        - {name: Treetop-Gone-Through, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "With `Treetop-Reported-Loss`, the later batches up to this one are gone too. The branch applies an empty batch for up to 16,384 of these numbers. Go on after the reply's `last_batch`, or after this batch if it has none."}
         - {name: Treetop-Allow-Overflow, in: header, schema: {type: boolean}, description: "A branch that is full may count the batch's new keys without their names, instead of refusing it with 507. Answers that hold such a batch are `incomplete`, and list the branch as `full`."}
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
         - {name: Treetop-Seen-Namesakes, in: header, schema: {type: string}, description: "A shipper's digest of the `batches` that it last read from `/v1/shippers/{name}`, without its own. If those have changed, the batch is refused with 412 and `overtaken`."}
-        - {name: Treetop-Source, in: header, schema: {type: string, maxLength: 2048}, description: "Beside Treetop-Lines, a JSON object with a shipper's `name`, whether its log is a `spool` and is read `live`, and the names that it is `apart_from`. A batch that would count one second from both a spool and a followed log that are not apart is refused with 400 and `rival`."}
+        - {name: Treetop-Source, in: header, schema: {type: string, maxLength: 2048}, description: "Beside Treetop-Lines, a JSON object with a shipper's `name`, whether its log is a `spool` and is read `live`, and the names that it is `apart_from`. A batch that would count one second from both a spool and a followed log that are not apart is refused with 400 and `rival`. So is one with lines from the time of an import, if it gives a `skips_import` (Unix seconds) before that time's end."}
         - name: Treetop-Lines
           in: header
           description: |
@@ -558,14 +560,18 @@ paths:
                   epoch: {$ref: "#/components/schemas/Epoch"}
                   seq: {$ref: "#/components/schemas/Seq"}
                   duplicate: {type: boolean, description: These very contents had been applied under this number. `seq` is then the branch's present one.}
-                  last_batch: {type: integer, format: int64, description: "With a duplicate, the producer's last batch, if that is a later one."}
+                  last_batch: {type: integer, format: int64, description: "With a duplicate or `Treetop-Gone-Through`, the producer's last batch, if that is a later one."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
+                  history: {type: string, description: "A digest of the producer's batches up to this one. A duplicate has the same, unless the branch has other batches by then."}
         "408": {$ref: "#/components/responses/Problem"}
         "409":
           description: The batch skips a number, so send again from `expected_batch`. Or its number is below that and too old to compare, which none of a producer's last 1,024 is.
           content: {application/problem+json: {schema: {allOf: [{$ref: "#/components/schemas/Problem"}, {required: [expected_batch]}]}}}
         "412":
           description: With `last_batch`, the branch has other contents under this number. With `owed_batch`, the batch was sent as new, but the branch has lost this producer's batches up to that one. With `overtaken`, it is `Treetop-Seen-Namesakes` or `Treetop-Replay-Epoch` that is out of date.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        "422":
+          description: The batch was sent as new, but the branch has the same increments under its number. Repeat a retry without `Treetop-New-Batch`, and give any other batch the next number.
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
         "426":
           description: The batch is from a shipper that is too old to give its lines' times. Those are known by a producer called NAME.RANDOM, Go's default `User-Agent`, no `Treetop-Lines`, and either `Treetop-Seen-Namesakes` or exactly one batch under the bare NAME.
@@ -613,6 +619,7 @@ paths:
                   namesakes: {type: array, items: {type: string}, description: "The producers called NAME.RANDOM, as a shipper's are, that have sent more than a first batch."}
                   batches: {type: object, additionalProperties: {type: integer}, description: "The number of the last batch of each of those."}
                   bookmark: {type: string, description: "The Treetop-Bookmark of the newest of those batches."}
+                  counted_until: {type: integer, description: "The Unix time at which the newest counts were placed."}
                   senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
                   counters: {type: array, items: {type: string}, description: "The branch's counters."}
                   hour_seconds: {type: integer, description: "The length of the fleet's hour."}
@@ -620,6 +627,7 @@ paths:
                   importing: {type: boolean, description: "An import is unfinished, and the name has no namesakes yet."}
                   params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
                   settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
+                  counted: {type: array, items: {type: string}, description: The counters that some producer had named by the newest batch of these producers.}
                   settings_unheard: {type: boolean, description: "The branch has no settings, and has not heard a coordinator since it started. A new shipper then makes no key of a URL with a query."}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -757,12 +765,12 @@ components:
     wait:
       name: wait
       in: query
-      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, each branch gets a deadline that fits its link.
+      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, the question has a deadline of 30 s.
       schema: {$ref: "#/components/schemas/Duration"}
 
   responses:
     Problem:
-      description: A refusal. Nothing was changed if the status is below 500.
+      description: A refusal. No count was changed if the status is below 500, but a skipped batch number can show the branch a loss.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Later:
       description: The node is busy or not ready. Try again after the pause, or at another coordinator.
@@ -827,7 +835,7 @@ components:
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
     Seq: {type: integer, format: int64, minimum: 0, description: "How many batches a branch has applied, across restarts."}
-    Producer: {type: string, minLength: 1, maxLength: 128, example: nginx-1}
+    Producer: {type: string, minLength: 1, maxLength: 256, description: At most 256 bytes., example: nginx-1}
     BatchNumbers: {type: object, description: By producer., additionalProperties: {type: integer, format: int64}}
     Labels: {type: object, additionalProperties: {type: string}}
     Roster: {type: string, description: "A header of name, kbps and any labels; then a line for each branch.", example: "name,kbps,region\nb0000,512,r00\n"}
@@ -866,6 +874,7 @@ components:
         owed_batch: {type: integer, format: int64}
         overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again. Or the epoch of a replay is over."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
+        unverified: {type: boolean, description: "The refusal rests on a roster that this coordinator cannot confirm, so another may take the question."}
         rival: {type: string, description: A shipper that may have counted the batch's requests from another log.}
 
     Answer:

@@ -45,6 +45,7 @@ type follower struct {
 	looked, reported time.Time
 	searched         time.Time
 	checked          daemonCheck
+	lastDrop         func(log string) time.Time
 	// absent means that the last look found no file under the live name.
 	absent bool
 	// told has what the branch last said, if it has been reached.
@@ -68,6 +69,10 @@ type followed struct {
 	Search origin `json:"search,omitzero"`
 	// Forgotten is the newest Modified of the files whose marks were dropped. No file as old is read.
 	Forgotten int64 `json:"forgotten,omitzero"`
+	// ForgottenHeads has the low half of the Head of the last keptHeads of them. It is never changed in place.
+	ForgottenHeads []uint32 `json:"forgotten_heads,omitzero"`
+	// Neighbours are the suffixes that have been seen to name other logs (claim.go).
+	Neighbours []string `json:"neighbours,omitzero"`
 	// HadLive means that there has been a live file. Until then the cache may write to dated names.
 	HadLive bool `json:"had_live,omitzero"`
 	// Daemons identifies Squid's log daemons at the last check, if there was one (daemons.go).
@@ -76,6 +81,8 @@ type followed struct {
 	Astray bool `json:"astray,omitzero"`
 	// AfterImport means that one of the log's files was imported (imported.go).
 	AfterImport bool `json:"after_import,omitzero"`
+	// ImportEnd is the end of the imports that the branch had when the first file was placed, or nil.
+	ImportEnd *int64 `json:"import_end,omitzero"`
 	// MayRepeatImport means that some other file was read whole, and may have imported lines.
 	MayRepeatImport bool `json:"may_repeat_import,omitzero"`
 }
@@ -146,7 +153,7 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 		return nil, err
 	}
 	scout.Excerpts = true
-	f := &follower{followed: at, path: path, scout: scout, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
+	f := &follower{followed: at, path: path, scout: scout, lastDrop: config.LastDrop, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
 	boot := uptime.Now().Boot
 	if f.Boot != "" && f.Boot != boot {
 		f.report("the machine went down under the shipper, which may have taken the log's last lines")
@@ -420,12 +427,13 @@ func (f *follower) openArrivals() (arrived []*file, current *file, _ error) {
 // search opens the rotated files that no mark accounts for, and puts those that are due before
 // the live one. They stay due until it has opened them all.
 func (f *follower) search() error {
+	f.Forgotten = min(f.Forgotten, time.Now().UnixNano()) // a clock that was ahead must hide no new file
 	files, failures := f.rotated()
 	live := f.live()
 	for _, l := range files {
 		known := slices.ContainsFunc(f.parts, func(p *part) bool { return p.is(l.identity) && (!p.Done || p.version == l.version) })
 		inSpool := f.path != f.Log && live != nil && l.Modified > live.Modified
-		if known || inSpool || f.Forgotten != 0 && l.Modified <= f.Forgotten {
+		if known || inSpool || f.Forgotten != 0 && l.Modified <= f.Forgotten || f.isOfNeighbour(l.path) {
 			continue
 		}
 		opened, err := openFile(l.path)
@@ -456,6 +464,11 @@ func (f *follower) read() (c chunk, failures error) {
 	failures = f.look()
 	if !f.HadLive {
 		f.Search = cmp.Or(f.Search, afterGap)
+		// Dated files go oldest first, so none has come and gone unless the last one read has gone.
+		wentUnread := func(p *part) bool { return p.file != nil && !p.Closed && p.now.deleted }
+		if time.Since(f.searched) >= searchEvery && slices.ContainsFunc(f.parts, wentUnread) {
+			f.report(rotatedUnseen)
+		}
 	}
 	if f.Search != "" {
 		failures = errors.Join(failures, f.search())
@@ -482,10 +495,29 @@ func (f *follower) read() (c chunk, failures error) {
 	if c.more {
 		failures = nil // the end of the pass meets them again
 	} else {
-		c.stalled = f.finishPass(began, failures == nil)
+		var awaited error
+		c.copied, awaited = f.reached(began)
+		c.stalled = cmp.Or(f.finishPass(c.copied, failures == nil && awaited == nil), awaited)
 	}
 	c.gaps, f.gaps = f.gaps, nil
 	return c, failures
+}
+
+// reached returns the time by which a pass has had every line of the files, or why none is known.
+func (f *follower) reached(began time.Time) (time.Time, error) {
+	least := began
+	for i, p := range f.parts {
+		switch isWritten := p.Live || !f.HadLive && i == len(f.parts)-1; {
+		case p.file == nil:
+		case p.cutShort && !isWritten:
+			return began, fmt.Errorf("%s ends early, and may still be growing", p.disk.Name())
+		case !p.isBehind():
+			p.current = began
+		case p.current.Before(least):
+			least = p.current
+		}
+	}
+	return least, nil
 }
 
 // finishPass follows a reading of every file to its end. It says why new lines may not be coming.

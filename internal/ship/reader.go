@@ -38,7 +38,7 @@ type chunk struct {
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
 	stalled error
-	// copied, if not zero, is how far the logger has come that stands between the cache and the log.
+	// copied, if not zero, is how far the slowest link has come between the cache and these lines.
 	copied time.Time
 }
 
@@ -63,6 +63,9 @@ type reader struct {
 	total   Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
+	// delay is what LogDelay gave at the time delayRead.
+	delay     time.Duration
+	delayRead time.Time
 	// newest is carried from one cutter to the next.
 	newest int64
 }
@@ -141,6 +144,7 @@ func (r *reader) catchUp(ctx context.Context) error {
 	for {
 		began := time.Now()
 		c, err := r.step()
+		r.allowForBuffer(&c, began)
 		switch {
 		case err != nil:
 			return err
@@ -254,7 +258,7 @@ func (r *reader) follow() (chunk, error) {
 	if r.at == (position{}) && r.FromEnd {
 		r.at.Began = time.Now().Unix()
 	}
-	r.at.Followed, r.at.Yielded = f.position(), false
+	r.at.Followed, r.at.Yielded, r.at.SkipsImport = f.position(), false, f.skipsImport()
 	if r.Once || r.stopping.Load() {
 		r.at.Followed.Boot = ""
 	}
@@ -287,6 +291,9 @@ func (r *reader) readSpool() (chunk, error) {
 	}
 	c := chunk{lines: read.Lines, more: read.Unread > 0}
 	for _, b := range read.Breaks {
+		if r.at == (position{}) {
+			b.Since = timeOf(wholeUntil(r.told.Load()))
+		}
 		c.gaps = append(c.gaps, gap{b.Since, b.Reason})
 	}
 	c.copied = read.Copied
@@ -325,6 +332,9 @@ func (r *reader) cut(c chunk) {
 	hour := time.Duration(heard.HourSeconds) * time.Second
 	r.parser.UseParams(rules.OrParams(heard.Params.DropParams, heard.Params.KeepParams))
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
+	if r.at.Unbounded {
+		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
+	}
 	lines.addAll(r.parser, c.lines)
 	lines.seal()
 	r.newest = lines.newest
@@ -342,8 +352,14 @@ func (r *reader) cut(c chunk) {
 		r.gapsFound.Inc()
 		r.Logger.Warn("lines may be missing, so the answers that they could change are incomplete", "why", g.reason, "since", g.since)
 	}
-	if lines.Bad > 0 {
-		gaps.AddGap(timeOf(lines.badSince), timeOf(cmp.Or(lines.badUntil, time.Now().Unix())), "lines could not be understood: "+lines.WhyBad.Error())
+	if lines.Bad > 0 || r.at.Unbounded {
+		// In a backlog the next reading gives the gap its end. At the log's end, it lasts until now.
+		r.at.Unbounded = lines.unbounded && c.more && lines.lastLine != 0
+		if lines.unbounded && !r.at.Unbounded {
+			lines.badUntil = time.Now().Unix()
+		}
+		why := cmp.Or(lines.WhyBad, r.total.WhyBad, errors.New("they have no time"))
+		gaps.AddGap(timeOf(lines.badSince), timeOf(lines.badUntil), "lines could not be understood: "+why.Error())
 		r.gapsFound.Inc()
 	}
 	if gaps.HasGap() {

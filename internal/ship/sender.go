@@ -51,7 +51,7 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 		case err != nil:
 			s.failed(err)
 			added, pause = nil, retryEvery
-		case reachedEnd != nil && time.Since(*reachedEnd) < heartbeatEvery:
+		case reachedEnd != nil:
 			s.feed.catchUp(*reachedEnd)
 		}
 		select {
@@ -137,6 +137,9 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	}
 	if unknown := lacking(branch.Counters, s.Rules.Counters); len(unknown) == len(s.Rules.Counters) || len(unknown) > 0 && !s.Optional {
 		return branch, refusal{fmt.Errorf("the branch has no counter %q: give --counters from among %s", unknown[0], strings.Join(branch.Counters, ", "))}
+	}
+	if err := s.shunOthersCounters(&branch); err != nil {
+		return branch, err
 	}
 	s.told.Store(&branch)
 	if had := s.outbox.current().fleetRules; !reflect.DeepEqual(had, had.after(branch)) {

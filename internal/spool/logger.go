@@ -128,3 +128,6 @@ func (l *Logger) locked(work func() error) error {
 }
 
 func (f *file) loggerIsAbsent() bool { return f.header.Logger != nil && !isLocked(f.fd, loggerLock) }
+
+// VarnishLoggers starts the text that identifies the varnishncsa processes of a followed log.
+const VarnishLoggers = "varnishncsa "

@@ -36,6 +36,8 @@ type manifest struct {
 	Policy policy `json:"policy,omitzero"`
 	// FirstPolicy is the one that the folder was made with, unless that was before format 6.
 	FirstPolicy policy `json:"first_policy,omitzero"`
+	// Texts is replaced and never changed (texts.go).
+	Texts map[string]Text `json:"texts,omitempty"`
 
 	leaping
 	descent
@@ -64,6 +66,10 @@ type progress struct {
 	Later []laterSums `json:"later,omitempty"`
 	// LastLine is the second that a log's producer had reached, or 1 if it has sent no line. It is 0 for any other producer.
 	LastLine int64 `json:"last_line,omitempty"`
+	// Plain means that it sends counts that are of no log. No shipper has done so since format 8.
+	Plain bool `json:"plain,omitempty"`
+	// Origins are the oldest first. They are replaced and never changed.
+	Origins []origin `json:"taken_as_new,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }
@@ -90,6 +96,10 @@ type event struct {
 	// Damaged has those of Retire's baselines that are dropped for damage.
 	Damaged []lostEdge `json:"lost_edges,omitempty"`
 
+	Texts map[string]Text `json:"texts,omitempty"`
+	// Origin is a producer whose last batch was its first new one in this run (origins.go).
+	Origin string `json:"taken_as_new,omitempty"`
+
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
 	repair.Change
@@ -99,6 +109,8 @@ type event struct {
 	OweAfter uint64 `json:"owe_after,omitempty"`
 	// Moved is added to that of the loss.
 	Moved item.Span `json:"moved,omitzero"`
+	// LinesFrom is that of the logs whose producers had not shown how far they had got when a loss was accepted.
+	LinesFrom int64 `json:"lines_from,omitempty"`
 	// Whole says that the note knows of nothing after the backup from which the folder was restored.
 	Whole bool `json:"whole,omitempty"`
 
@@ -145,6 +157,7 @@ func (l *manifest) addEvent(e *event) {
 		l.Losses[len(l.Losses)-1].Ongoing = true // so that it ends now
 	case e.Excused != nil:
 		l.Excused[e.Excused.Producer] = *e.Excused
+		l.closeOrigin(e.Excused.Producer)
 	case e.Judged != nil:
 		for _, producer := range e.Judged {
 			delete(l.Excused, producer)
@@ -153,6 +166,8 @@ func (l *manifest) addEvent(e *event) {
 		l.setNaming(e.Naming)
 	case e.Bookmark != nil:
 		l.setBookmark(e.Bookmark)
+	case e.Origin != "":
+		l.openOrigin(e.Origin)
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:
@@ -163,6 +178,8 @@ func (l *manifest) addEvent(e *event) {
 		l.Unpairing = *e.Unpairing
 	case e.Clock != nil:
 		l.changeClockUnderPlaces(e.Clock, e.At)
+	case e.Texts != nil:
+		l.Texts = e.Texts
 	case e.AcceptGaps:
 		l.acceptGaps()
 	}

@@ -19,9 +19,6 @@ import (
 // notedRuns is how many runs a note has. A mark of an older one makes a repair wait for producers.
 const notedRuns = 64
 
-// maxAside is how many displaced notes a note carries. Each is written again with every batch.
-const maxAside = 8
-
 // A Note is what a store keeps outside its folder.
 type Note struct {
 	repair.Note
@@ -29,19 +26,20 @@ type Note struct {
 	Tips []lineage.Tip `json:"tips,omitempty"`
 	// Tip1 is what a note of version 1 has in place of Tips and Runs. It has no claims.
 	Tip1 lineage.Tip `json:"history,omitzero"`
-	// Followed has the first run of each folder that has been beside this note since one was whole,
-	// or was restored with a person's word that it knows every producer.
+	// Followed has the first run of each folder that has been beside this note since one was whole.
 	// The note has listed every batch and doubt since then, so it can say what a backup of such a
 	// folder lacks. A note that knows a lineage only from a mark cannot.
 	Followed []uint64 `json:"followed,omitempty"`
-	// Aside has the notes that this one has displaced, newest first.
+	// Aside has the notes that an earlier release displaced, newest first.
 	Aside []Displaced `json:"aside,omitempty"`
+	// Texts are those that the store keeps for its branch.
+	Texts map[string]Text `json:"texts,omitempty"`
 	// Seq is the store's, for the folder's birthmark.
 	Seq uint64 `json:"-"`
 }
 
-// A Displaced is a note that a new folder under another path has set aside, since it may be of
-// another fleet with the same identities. It has no Aside of its own.
+// A Displaced is a note that release 4b159d91 set aside for a new folder under another path. It may be of
+// another fleet with the same identities, so it binds only once it is shown to be ours. It has no Aside of its own.
 type Displaced struct {
 	Note
 	// Dir is its folder's path. Original is as in repair.Finding.
@@ -56,17 +54,19 @@ type Finding struct {
 	Original, Copied bool
 	// Dir is the folder's path, and NoteDir the one that the note was written for.
 	Dir, NoteDir string
+	// Ready, if set, says why no note can be saved now. Nothing is then logged, so a restart finds no refused batch.
+	Ready func() error
 }
 
 // noting is the committer's state for the note.
 type noting struct {
-	save func(Note) error
+	save  func(Note) error
+	ready func() error
 	// found has the notes that every group heeds, until one has been written. copied is the finding's.
 	found  []Displaced
 	copied bool
-	// aside is as in Note. displacing means that the file still has the first of them as its own.
-	aside      []Displaced
-	displacing bool
+	// aside is as in Note.
+	aside []Displaced
 	// lostTips are those of the note that was heeded.
 	lostTips []lineage.Tip
 	// followed is as in Note.
@@ -76,8 +76,7 @@ type noting struct {
 // KeepNote has a store that has just been opened owe what it lacks of the last note, and pass each
 // later one to save. After ErrDisk that holds all the same, and the next write that succeeds logs it.
 //
-// Only a folder that has never had a batch sets that note aside, and only if it has neither a path
-// nor a run in common with it, or with one that it displaced.
+// The last note binds any folder under any path, since an empty one may be a mistake.
 func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 	return s.alone(func(g *group) {
 		l, c := g.manifest, &g.committer
@@ -86,11 +85,9 @@ func (s *Store) KeepNote(f Finding, save func(Note) error) error {
 			notes[i].Aside, notes[i].Original = nil, notes[i].Original && f.Original
 		}
 		n := binding(notes, func(d Displaced) bool { return d.Dir == f.Dir || slices.ContainsFunc(l.Runs, d.hasRun) })
-		if l.Seq > 0 {
-			n = max(n, 1)
-		}
-		c.save, c.copied = save, f.Copied
-		c.found, c.aside, c.displacing = notes[:n], notes[n:], n == 0
+		n = max(n, 1)
+		c.save, c.ready, c.copied = save, f.Ready, f.Copied
+		c.found, c.aside = notes[:n], notes[n:]
 		g.heed()
 	})
 }
@@ -106,7 +103,7 @@ func (g *group) recallNotes(tips []lineage.Tip) {
 		// All that came after those notes is in this folder, so together they list everything.
 		found[0].Batches = cloneMap(found[0].Batches)
 		raise(found[0].Batches, maps.Collect(l.Batches()))
-		c.found, c.aside, c.displacing = found, c.aside[n:], false
+		c.found, c.aside = found, c.aside[n:]
 		g.heed()
 	}
 }
@@ -126,25 +123,12 @@ func (n Note) hasRun(run uint64) bool {
 	return run > lineage.Root && (slices.Contains(n.Runs, run) || slices.ContainsFunc(n.Tips, has) || has(n.Tip1))
 }
 
-// displaceNote records that a note is set aside, before a manifest with the folder's first run is
-// logged. After a crash, a folder with a batch would otherwise heed it. An unused folder displaces none.
-func (n *noting) displaceNote(l *manifest) error {
-	if !n.displacing || l.RunCount == 0 {
-		return nil
-	}
-	n.aside = n.aside[:min(len(n.aside), maxAside)]
-	err := n.save(Note{Aside: n.aside})
-	n.displacing = err != nil
-	return err
-}
-
 // saveNote saves the note of a manifest whose entries are durable.
 func (n *noting) saveNote(l *manifest) error {
-	if n.save == nil || n.displacing {
+	if n.save == nil {
 		return nil
 	}
-	confirmed := l.Unheard[repair.Unvouched] && !l.Unheard[repair.Unconfirmed]
-	if (!l.behind() || confirmed || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
+	if (!l.behind() || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
 		n.followed = append(n.followed[max(len(n.followed)+1-notedRuns, 0):], l.Runs[0])
 	}
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}
@@ -152,6 +136,7 @@ func (n *noting) saveNote(l *manifest) error {
 		own.Held = l.held(own)
 		note.Tips = append(note.Tips, own)
 	}
+	note.Texts = l.Texts
 	// Until the repair is over, only the lost lineages say what the owed batches held.
 	for _, t := range n.lostTips {
 		if l.behind() && l.hasAdopted(t) && !l.hasForgiven(t) && !l.hasAllOf(t) && len(note.Tips) < lineage.MaxTips {
@@ -229,6 +214,9 @@ func (g *group) heed() {
 		return
 	}
 	note, original, shared := l.joinNotes(c.found)
+	for _, found := range c.found {
+		g.keepNewer(found.Texts)
+	}
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
 	newest := anonymous.Newest(l.Producers)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })

@@ -51,4 +51,9 @@
 | [1009](1009-a-named-wait-was-too-short.md) | A named wait was too short |
 | [1010](1010-a-list-that-could-not-end.md) | A list that could not end filled the links, and emptied the answer |
 | [1011](1011-a-history-needed-all-its-pins-at-once.md) | A history was refused for minutes |
+| [1020](1020-a-list-that-lacked-a-leader.md) | A list that contradicted its report gave an exact answer |
+| [1021](1021-a-defect-in-one-plan.md) | A defect in one plan would end the coordinator |
+| [1022](1022-a-failed-save-counted-as-done.md) | A failed save counted as done |
 | [1042](1042-restarts-brought-back-an-old-bound.md) | Restarts brought back an old bound |
+| [1023](1023-many-keys-under-a-fingerprint.md) | A large branch's honest list could count as too long |
+| [1059](1059-upkeep-asked-for-rises-with-no-earlier-window.md) | Upkeep asked for rises with no earlier window |

@@ -8,6 +8,6 @@
 
 **Fix.** Misfit lines and zeros are bad lines, and so gaps. A follower reports a new boot after a stop that was not orderly. It also remembers where a file ended inside a line, and reports a whole line that starts there.
 
-**Test.** The three in `ship/torn_test.go`.
+**Test.** Those in `ship/torn_test.go`.
 
-**Cost, and what is left.** A piece that is written and followed while the shipper is stopped still passes for an odd user's name.
+**Cost, and what is left.** Zeros that start a file at the first run are taken for what `copytruncate` leaves. A piece that is written and followed while the shipper is stopped still passes for an odd user's name.

@@ -70,6 +70,14 @@
 | [851](851-a-write-off-erased-late-lines.md) | A write-off erased late lines |
 | [852](852-a-replay-counted-in-a-later-window.md) | A replay counted in a later window |
 | [853](853-a-restore-always-counted-as-a-replayed-loss.md) | A restore always counted as a replayed loss |
+| [854](854-late-lines-raised-lower-bounds.md) | Late lines raised lower bounds |
+| [855](855-a-branch-forgot-its-stopped-shipper.md) | A branch forgot its stopped shipper |
+| [856](856-settings-were-damaged-or-lost-unseen.md) | Settings were damaged or lost unseen |
+| [857](857-lines-that-were-left-out-marked-the-wrong-window.md) | Lines that were left out marked the wrong window |
+| [858](858-a-loss-passed-for-a-rise.md) | A loss passed for a rise |
+| [859](859-a-start-over-a-quota.md) | A start over a quota |
+| [860](860-a-bad-sector-stopped-all-updates.md) | A bad sector stopped all updates |
+| [861](861-an-older-release-would-drop-new-records.md) | An older release would drop new records |
 | [960](960-a-backup-after-damage.md) | A backup after damage replaced a good one |
 | [961](961-a-partial-backup-on-standard-output.md) | A partial backup succeeded on standard output |
 | [970](970-a-second-loss.md) | An old tip made a replayed loss count twice |
@@ -81,6 +89,19 @@
 | [1007](1007-below-a-read-only-image.md) | A branch did not start below a read-only image |
 | [1130](1130-a-producer-named-like-a-report.md) | A producer's name passed for the report of a loss |
 | [1131](1131-a-producer-ended-the-wait-for-a-shipper.md) | Another producer ended the wait for a shipper |
+| [1132](1132-a-wrong-path-passed-for-a-new-fleet.md) | A mistyped `--data` passed for a new fleet |
+| [1133](1133-a-persons-word-outlived-its-restore.md) | `--no-new-producers` outlived its restore |
+| [1134](1134-batches-beside-a-read-only-note.md) | Batches were acknowledged beside a read-only note |
 | [1038](1038-a-backup-with-fillers-passed-for-whole-and-a-sound-one-failed-for-ever.md) | A backup with fillers passed for whole, and a sound one failed for ever |
 | [1039](1039-a-branch-below-its-limit-was-full-during-a-move.md) | A branch below its limit was full during a move |
 | [1040](1040-a-restore-by-root-left-files-that-the-branch-could-not-open.md) | A restore by root left files that the branch could not open |
+| [1014](1014-replies-waited-for-a-hung-disk.md) | A hung disk stopped a branch's answers |
+| [1015](1015-millions-of-new-keys-in-a-batch.md) | Batches of millions of new keys passed the memory |
+| [1135](1135-new-batches-were-forgotten-at-a-restart.md) | A restart forgot which batches were new |
+| [1136](1136-the-client-compared-one-batch.md) | The Go client compared only one batch |
+| [1137](1137-an-old-producer-at-a-new-disk.md) | An old producer needed hours at a new disk |
+| [1138](1138-a-flush-missed-anothers-error.md) | A `Flush` returned nil for increments that were left out |
+| [1139](1139-a-flush-to-a-wrong-address.md) | A `Flush` to a wrong address never ended |
+| [1140](1140-a-new-batch-passed-for-a-duplicate.md) | A batch that was called new passed for a duplicate |
+| [1141](1141-a-producer-passed-for-a-shippers-outbox.md) | A producer passed for another outbox of a shipper |
+| [1142](1142-a-late-report-undid-an-acceptance.md) | A late report undid the acceptance of its loss |
