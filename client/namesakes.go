@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"net/url"
 	"regexp"
 	"slices"
 )
@@ -28,6 +27,8 @@ type Namesakes struct {
 	// Batches has the number of the last batch of each, and Bookmark is that of the newest of those batches, if it had one.
 	Batches  map[string]uint64 `json:"batches,omitempty"`
 	Bookmark string            `json:"bookmark,omitempty"`
+	// Counted are the counters that some producer had named by the newest batch of the Producers.
+	Counted []string `json:"counted,omitempty"`
 	// CountedUntil is as in a FeedReply.
 	CountedUntil int64 `json:"counted_until,omitempty"`
 	// Senders are those that report as the feed NAME, and keep up.
@@ -63,7 +64,7 @@ func (n Namesakes) Seen(own string) string {
 
 // Namesakes asks a branch about a name. It makes one attempt.
 func (c *Client) Namesakes(ctx context.Context, name string) (found Namesakes, _ error) {
-	err := c.callBranch(ctx, http.MethodGet, "/v1/shippers/"+url.PathEscape(name), http.Header{}, nil, &found)
+	err := c.callBranch(ctx, http.MethodGet, "/v1/shippers/"+segment(name), http.Header{}, nil, &found)
 	if err == nil && len(found.Counters) == 0 {
 		err = errNotBranch
 	}

@@ -39,7 +39,8 @@ type feeds struct {
 	byID map[feedID]feed
 	// changes counts those to what feedsFile is to hold, and savedChanges those that it has.
 	changes, savedChanges int
-	// presumed has the names that presume has dealt with. listed means that the start found a sound list of feeds.
+	// presumed has the names that presume has dealt with, and whether it made their feeds.
+	// listed means that the start found a sound list of feeds.
 	presumed map[string]bool
 	listed   bool
 }
@@ -334,6 +335,12 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	for _, producer := range found.Producers {
 		if text, seq := snap.Bookmark(producer); seq > newest {
 			found.Bookmark, newest = text, seq
+		}
+	}
+	coverage := snap.Coverage()
+	for counter, name := range n.config.Counters {
+		if gap := coverage.Omission(counter); newest > 0 && (gap.Named.Overlaps(0, newest) || !gap.LeftOut.Overlaps(0, newest)) {
+			found.Counted = append(found.Counted, name)
 		}
 	}
 	return httpapi.WriteJSON(w, found)

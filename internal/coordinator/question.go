@@ -49,6 +49,7 @@ func (n *Node) attended(handler httpapi.Handler) httpapi.Handler {
 		}
 		ctx, done, err := n.engine.Attend(ctx, n.http.Asker(r), len(r.RequestURI), hangUp)
 		if err != nil {
+			n.engine.CountFailure(err)
 			return explain(err)
 		}
 		defer done()
@@ -146,6 +147,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
 		answer.Before = n.comparison(q, answer.Snapshots(), answer.Seconds)
+		if err := checkRises(answer.Answer); err != nil {
+			return nil, err
+		}
 	}
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {

@@ -5,7 +5,7 @@ info:
   description: |
     Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
 
-    A node on a loopback address needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
+    A node on a loopback address without `--tokens` needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     A node without tokens gives `admin` on its Unix socket, which a 403 names in the header `Treetop-Admin-Socket`, to root and its own user.
@@ -62,6 +62,7 @@ paths:
           in: query
           description: >-
             `rise`, with `compare`, ranks by how much more an item has than before, and leaves out those that have not risen. `k` is then at most 1,000.
+            It gets 400 if the earlier window would have to be widened by more than the rest of the present step, or if no branch had counted by its end.
             Unless three rounds have proven every row, the branches that leave it open are listed as `unproven`. If a branch does not answer, only the figures of those that answered are bounded.
           schema: {type: string, enum: [total, rise], default: total}
         - $ref: "#/components/parameters/where"
@@ -204,7 +205,7 @@ paths:
       summary: The newest answers to the standing questions, for Prometheus
       description: Needs `ask`.
       parameters:
-        - {name: keys, in: query, description: "Without `whole`, each value of over 8 bytes in a key's query is replaced by a hash, since it may be a token.", schema: {type: string, enum: [whole]}}
+        - {name: keys, in: query, description: "Without `whole`, each value of over 8 bytes in a key's query or path is replaced by a hash, since it may be a token.", schema: {type: string, enum: [whole]}}
       responses:
         "200": {description: "At most 15,000 series, named `treetop_standing_*`.", content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -626,6 +627,7 @@ paths:
                   importing: {type: boolean, description: "An import is unfinished, and the name has no namesakes yet."}
                   params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
                   settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
+                  counted: {type: array, items: {type: string}, description: The counters that some producer had named by the newest batch of these producers.}
                   settings_unheard: {type: boolean, description: "The branch has no settings, and has not heard a coordinator since it started. A new shipper then makes no key of a URL with a query."}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -763,12 +765,12 @@ components:
     wait:
       name: wait
       in: query
-      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, each branch gets a deadline that fits its link.
+      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, the question has a deadline of 30 s.
       schema: {$ref: "#/components/schemas/Duration"}
 
   responses:
     Problem:
-      description: A refusal. Nothing was changed if the status is below 500.
+      description: A refusal. No count was changed if the status is below 500, but a skipped batch number can show the branch a loss.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Later:
       description: The node is busy or not ready. Try again after the pause, or at another coordinator.
@@ -833,7 +835,7 @@ components:
     Duration: {type: string, example: 30s}
     Epoch: {type: string, description: New at every start of a branch.}
     Seq: {type: integer, format: int64, minimum: 0, description: "How many batches a branch has applied, across restarts."}
-    Producer: {type: string, minLength: 1, maxLength: 128, example: nginx-1}
+    Producer: {type: string, minLength: 1, maxLength: 256, description: At most 256 bytes., example: nginx-1}
     BatchNumbers: {type: object, description: By producer., additionalProperties: {type: integer, format: int64}}
     Labels: {type: object, additionalProperties: {type: string}}
     Roster: {type: string, description: "A header of name, kbps and any labels; then a line for each branch.", example: "name,kbps,region\nb0000,512,r00\n"}
@@ -872,6 +874,7 @@ components:
         owed_batch: {type: integer, format: int64}
         overtaken: {type: boolean, description: "The batches of the shipper's namesakes have changed since it looked. It must look again before it sends the batch again. Or the epoch of a replay is over."}
         full_key: {type: string, description: A key that the batch would take to 2^50. The batch can be sent again without it.}
+        unverified: {type: boolean, description: "The refusal rests on a roster that this coordinator cannot confirm, so another may take the question."}
         rival: {type: string, description: A shipper that may have counted the batch's requests from another log.}
 
     Answer:

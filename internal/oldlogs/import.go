@@ -132,7 +132,7 @@ func (im *importer) begin(ctx context.Context, files []*file) error {
 		return err
 	}
 	if first := files[0].first; expected == 1 && first < branch.CountedUntil {
-		return errors.Join(fmt.Errorf("nothing was imported: the branch has counts up to %s, and %s starts at %s; %w",
+		return errors.Join(fmt.Errorf("nothing was imported: the branch has counts up to %s, or awaits them from a shipper, and %s starts at %s; %w",
 			formatTime(branch.CountedUntil), files[0].path, formatTime(first), ErrNotNew), im.Client.RetireFeed(ctx, im.name))
 	}
 	im.had, im.hour, im.reported, im.told = expected-1, branch.Hour(), time.Now(), time.Now()

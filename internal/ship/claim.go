@@ -65,17 +65,30 @@ func (f *follower) isOfNeighbour(path string) bool {
 	if port == nil || len(f.Rotated) > 0 {
 		return false
 	}
-	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+	if !slices.Contains(f.Neighbours, port[1]) && f.isInUse(f.Log+port[1]) {
+		f.Neighbours = append(slices.Clip(f.Neighbours), port[1])
+		f.logger.Warn("leaving out a file that seems to be another log; if it is not, give --rotated", "file", f.Log+port[1])
+	}
+	return slices.Contains(f.Neighbours, port[1])
+}
+
+func (f *follower) isInUse(log string) bool {
+	if folder, err := os.Open(filepath.Dir(log)); err == nil {
 		defer folder.Close()
-		if isHeld(folder, claimedByte(f.Log+port[1])) {
+		if isHeld(folder, claimedByte(log)) {
 			return true
 		}
 	}
-	other, err := openFile(f.Log + port[1])
+	other, err := openFile(log)
 	if err != nil {
 		return false
 	}
 	defer other.disk.Close()
 	has, _ := f.hasWriter(other)
-	return has && f.HadLive
+	// A cache that has not yet reopened its log has only the rotated file open.
+	if live := f.live(); has && live != nil && live.file != nil {
+		has, _ = f.hasWriter(live.file)
+		return has
+	}
+	return false
 }

@@ -63,6 +63,10 @@ type sending struct {
 	Counters []countersFrom `json:"counters,omitzero"`
 	// Bridged means that the time between an import and Position.Began has been reported (imported.go).
 	Bridged bool `json:"bridged,omitzero"`
+	// Shunned are default counters that the shipper leaves to another producer. NewDefaults are those that an
+	// outbox has gained by its conversion, until the branch has said whether it had them from elsewhere.
+	Shunned     []string `json:"shunned,omitzero"`
+	NewDefaults []string `json:"new_defaults,omitzero"`
 	fleetRules
 }
 
@@ -84,6 +88,8 @@ type position struct {
 	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
+	// Unbounded means that bad lines have followed that one, and that their gap lasts until the next.
+	Unbounded bool `json:"unbounded,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.
 	Skip int64 `json:"skip,omitzero"`
 	// Yielded, which only earlier builds set, means that the followed log was given up for a spool.

@@ -86,6 +86,8 @@
 | [902](902-a-buffered-log-passed-for-caught-up.md) | A buffered log passed for caught up |
 | [903](903-lines-moved-to-another-window-unmarked.md) | Lines moved to another window unmarked |
 | [904](904-a-takeover-spoiled-too-much.md) | A takeover spoiled too much |
+| [905](905-one-bad-line-spoiled-every-window-since.md) | One bad line spoiled every window since |
+| [906](906-dated-files-were-missed.md) | Dated files were missed |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
@@ -107,3 +109,4 @@
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
 | [949](949-an-odd-host-joins-the-path-in-varnishs-own-log-open.md) | An odd Host joins the path in Varnish's own log (open) |
 | [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
+| [1043](1043-an-upgrade-doubled-the-errors.md) | An upgrade doubled the errors |
