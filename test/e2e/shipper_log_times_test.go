@@ -355,7 +355,7 @@ func TestLateLinesAreInNoBoundOfABranchThatIsAway(t *testing.T) {
 	late.AddGap(pastNoon(11), pastNoon(11), "a gap must not hide them")
 	b.deliver(1, late)
 	for range 2 {
-		if got := c.want(inMinutes(10, 15), "incomplete b1:behind"); got.Items[0].Lower > 4 || got.UnlistedUpper != nil {
+		if got := c.want(inMinutes(10, 15), "incomplete b1:behind"); got.Items[0].Lower > 4 || got.Items[0].Upper != nil || got.Items[0].Certain || got.UnlistedUpper != nil {
 			t.Errorf("the window had 4, and the answer is %+v", got)
 		}
 	}
