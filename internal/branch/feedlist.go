@@ -22,6 +22,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/window"
 )
 
 const (
@@ -80,8 +81,12 @@ func (f *feeds) read(list string, heard map[string]savedFeed) (sound bool) {
 			sound = false
 			continue
 		}
-		was := heard[id.String()]
-		f.byID[id] = feed{heard: f.uptimeAt(was.Heard), caughtUp: f.uptimeAt(was.CaughtUp), problem: was.Problem, log: log, passed: was.Passed}
+		was, wasHeard := heard[id.String()]
+		one := feed{heard: f.uptimeAt(was.Heard), caughtUp: f.uptimeAt(was.CaughtUp), problem: was.Problem, log: log, passed: was.Passed}
+		if !wasHeard {
+			one.restored = max(f.store.LastLineOf(id.name)-window.Grace, 0)
+		}
+		f.byID[id] = one
 		delete(heard, id.String())
 	}
 	return sound && len(heard) == 0
@@ -166,7 +171,9 @@ func (f *feeds) save() error {
 	saved, boot := map[string]savedFeed{}, f.now().Add(-f.uptime().Elapsed)
 	for _, id := range f.ids() {
 		one := f.byID[id]
-		saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed}
+		if one.restored == 0 {
+			saved[id.String()] = savedFeed{boot.Add(one.heard), boot.Add(one.caughtUp), one.problem, one.passed}
+		}
 		names.WriteString(id.String())
 		if one.log {
 			names.WriteString(ofLog)

@@ -56,6 +56,8 @@ type feed struct {
 	// If it ships a log, it has sent every line from before passed, which is in Unix seconds by the store's time.
 	log    bool
 	passed int64
+	// restored stands in for a passed that was lost, until the next report. The store has the lines before it.
+	restored int64
 }
 
 // uptimeAt converts a time in the past. Any other, or none, gives one that is just long enough ago for a warning.
@@ -132,7 +134,7 @@ func (f *feeds) note(id feedID, r feedReport) error {
 		}
 		was.passed, was.caughtUp = max(was.passed, r.at.Add(-r.ago).Unix()), max(was.caughtUp, now-r.ago)
 	}
-	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed}
+	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, 0}
 	return nil
 }
 
@@ -147,6 +149,7 @@ func (f *feeds) pass(st *store.Store) {
 		if !one.log && shippersSender.MatchString(id.sender) {
 			one.log, one.passed = true, now.Add(one.caughtUp-f.uptime().Elapsed).Unix()
 		}
+		one.passed = cmp.Or(one.passed, one.restored)
 		if one.log && (passed == nil || one.passed < *passed) {
 			passed = &one.passed
 		}

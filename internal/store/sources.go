@@ -133,3 +133,13 @@ func (g *group) checkImports(b *Batch) error {
 func withSource(list []source, s source) []source {
 	return append(slices.DeleteFunc(slices.Clone(list), func(old source) bool { return old.Name == s.Name }), s)
 }
+
+// LastLineOf returns the Unix time of the newest line that was counted from a shipper, or 0.
+func (s *Store) LastLineOf(shipper string) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if i := slices.IndexFunc(s.manifest.Sources, func(one source) bool { return one.Name == shipper }); i >= 0 {
+		return s.manifest.Sources[i].LastLine
+	}
+	return 0
+}

@@ -89,6 +89,7 @@
 | [905](905-one-bad-line-spoiled-every-window-since.md) | One bad line spoiled every window since |
 | [906](906-dated-files-were-missed.md) | Dated files were missed |
 | [907](907-random-histories-lost-lines-unmarked.md) | Random histories lost lines unmarked |
+| [908](908-a-restored-feed-held-up-every-window.md) | A restored feed held up every window |
 | [930](930-varnish-saved-the-whole-of-an-abandoned-download.md) | Varnish saved the whole of an abandoned download |
 | [931](931-cut-urls-merged-in-varnishs-default-format.md) | Cut URLs merged in Varnish's default format |
 | [932](932-requests-bypassed-the-spool-unseen.md) | Requests bypassed the spool unseen |
