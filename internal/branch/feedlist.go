@@ -118,8 +118,14 @@ func (f *feeds) presume() {
 }
 
 // unpresume expects no feed of a shipper that says it stops at the end of its log, unless one has reported.
+// A whole store that has no list then gets one, or a restore would presume that feed.
 func (f *feeds) unpresume(name string) {
+	_, kept := f.store.Kept(feedsFile)
+	needsList := !kept && !f.store.Health().Behind
 	f.mu.Lock()
+	if needsList {
+		f.changes++
+	}
 	id := feedID{name: name}
 	was := f.presumed[name] && f.byID[id].log && f.byID[id].passed == 0
 	if was {
@@ -129,7 +135,7 @@ func (f *feeds) unpresume(name string) {
 		f.presumed[name] = false
 	}
 	f.mu.Unlock()
-	if was {
+	if was || needsList {
 		f.pass(f.store)
 		f.saveSoon()
 	}

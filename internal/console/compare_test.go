@@ -15,6 +15,7 @@ func TestOnlyLikeWindowsGiveARiseOrAChange(t *testing.T) {
 	b, args := openTab(t), []string{"--hour=1m"}
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
 	const step = 5 * time.Second
+	time.Sleep(time.Until(time.Now().Truncate(step).Add(step))) // the first batch must not miss its step
 	since := time.Now().Truncate(step).Add(step)
 	post(t, fleet.Branches[0].URL, "key\tbytes_saved\n/a\t1\n")
 	time.Sleep(step)

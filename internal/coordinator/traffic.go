@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
@@ -72,9 +71,9 @@ func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic,
 		}
 		byValue[value] = append(byValue[value], s)
 	}
-	t.Total = n.group(q.Selection, asked, all)
+	t.Total = n.group(q.Selection, t.Seconds, all)
 	for value, members := range byValue {
-		g := n.group(q.Selection, asked, members)
+		g := n.group(q.Selection, t.Seconds, members)
 		g.Name = value
 		if q.label == nameLabel {
 			g.Labels = members[0].Labels
@@ -120,8 +119,8 @@ func sharesOf(found answer.Lookup) []*share {
 	return shares
 }
 
-// group adds up some branches. The sums cannot overflow: see answer.Outcome.Look.
-func (n *Node) group(selection item.Selection, asked time.Time, members []*share) client.Group {
+// group adds up some branches, over a window of so many seconds. The sums cannot overflow: see answer.Outcome.Look.
+func (n *Node) group(selection item.Selection, seconds float64, members []*share) client.Group {
 	g := client.Group{Branches: len(members), Counters: map[string]client.Bounds{}}
 	sums, bounded := map[string]client.Count{}, true
 	var parts []part
@@ -150,7 +149,6 @@ func (n *Node) group(selection item.Selection, asked time.Time, members []*share
 	g.PartlyCounted = slices.Sorted(maps.Keys(coverage.PartlyCounted))
 	g.HitRatio, g.ByteHitRatio = ratios(sums, coverage)
 	g.NothingCounted = coverage.LateStart != nil && coverage.LateStart.NothingCounted
-	seconds := lengthSoFar(selection, parts, asked)
 	if fetched, counted := sums[fetchedCounter]; counted && !g.NothingCounted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
 		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
 	}

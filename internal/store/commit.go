@@ -211,10 +211,11 @@ func (s *Store) commitLoop() {
 		s.logTime()
 		held, refusal := s.paceCheckpoints()
 		patience = nil
-		if delay := s.delay(); delay > 0 && !held {
+		delay, known := s.delay()
+		if delay > 0 && !held {
 			held, patience, c.waited = true, time.After(delay), true
 		}
-		if requests := s.queue.next(held); len(requests) > 0 {
+		if requests := s.queue.next(held || !known); len(requests) > 0 {
 			began := time.Now()
 			s.commit(requests, refusal)
 			c.groupTime = max(time.Since(began), c.groupTime*3/4)

@@ -37,13 +37,14 @@ func (s *Store) charge(updates int) {
 }
 
 // delay returns how much longer the batches in the queue should wait. On a slow machine that is less, so that they still end in time.
-func (s *Store) delay() time.Duration {
+// It knows nothing of a batch that is not yet at the head of the queue.
+func (s *Store) delay() (_ time.Duration, known bool) {
 	c := &s.committer
 	waited, ended, any := s.queue.longestWait(c.groupTime)
 	if !any {
-		return 0
+		return 0, false
 	}
-	return min(time.Until(c.paidAt), c.patience-waited, s.opts.limits.patience*5/4-ended)
+	return min(time.Until(c.paidAt), c.patience-waited, s.opts.limits.patience*5/4-ended), true
 }
 
 // Flooded reports whether batches have lately waited for memory to be freed.

@@ -13,3 +13,5 @@
 **Cost, and what is left.** An answer with a window sorts one number for each branch: 50 µs for 2,400 (`BenchmarkLengthSoFar`).
 
 The lab's rule `scraped` held `window_seconds` to the time of asking, within a tolerance. It now holds it to the snapshots, within 2 ms. A model checking records against the promises found the same fault in a held comparison (+460%), which this mends too.
+
+We first gave each group of branches its own length. Its `link_share` then did not follow from the answer's `seconds`, as the outside checker noticed.

@@ -11,3 +11,5 @@
 **Test.** The three themselves.
 
 **Cost.** The race detector no longer sees these three runs.
+
+A second reader found no cause for taking the test of a sample from the race detector, so it is back there.

@@ -11,3 +11,4 @@
 **Test.** `TestRisesAgreeWithBruteForce` now draws such windows.
 
 **Cost, and what is left.** Two comparisons for each branch in a ranking by rise.
+Such an answer has no finite upper bounds, and is not proven among the branches that answered. The outside checker demands both (P21, P22, P36), since it takes written-off batches to be no traffic. We tried to keep those figures: the brute-force test then finds bounds above the true rise. A true bound matters more.

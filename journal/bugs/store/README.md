@@ -107,3 +107,5 @@
 | [1140](1140-a-new-batch-passed-for-a-duplicate.md) | A batch that was called new passed for a duplicate |
 | [1141](1141-a-producer-passed-for-a-shippers-outbox.md) | A producer passed for another outbox of a shipper |
 | [1142](1142-a-late-report-undid-an-acceptance.md) | A late report undid the acceptance of its loss |
+| [1044](1044-a-batch-could-skip-its-wait-in-a-flood.md) | A batch could skip its wait in a flood |
+| [1046](1046-a-restore-awaited-a-shipper-that-had-finished.md) | A restore awaited a shipper that had finished |
