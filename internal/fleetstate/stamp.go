@@ -13,6 +13,7 @@
 package fleetstate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -138,7 +139,22 @@ func (s State) stamped(random Random) *State {
 	for s.Stamp.Era <= v1Era {
 		s.Stamp.Era = random()
 	}
-	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = uint64(len(s.ids))+1, random(), s.Roster.Version
+	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = uint64(len(s.ids))+1, random()&^hintBits|s.lastRevocationHint(), s.Roster.Version
 	s.ids = append(slices.Clip(s.ids), s.Stamp.ID)
 	return &s
+}
+
+// hintBits, of a change's id, hint at the newest revocation. A witness thus keeps that one, though the store loses it.
+const hintBits uint64 = 0xffffff << 40
+
+func hint(serial string) uint64 { return Digest([]byte(serial)) & hintBits }
+
+func (s *State) lastRevocationHint() uint64 {
+	var last string
+	for serial, r := range s.Revocations {
+		if cmp.Or(r.At.Compare(s.Revocations[last].At), cmp.Compare(serial, last)) > 0 {
+			last = serial
+		}
+	}
+	return hint(last)
 }

@@ -340,3 +340,22 @@ func TestAFileWithARosterThatWasOnceInForceIsNoEdit(t *testing.T) {
 		t.Errorf("the start gave %v", err)
 	}
 }
+
+func TestARecoveryMakesTheLastLostRevocationOfAJoinAgain(t *testing.T) {
+	join := func(l *Ledger, branch, serial string) {
+		check(t, l.Invite(t.Context(), branch, []byte(serial), time.Now().Add(time.Hour)))
+		check(t, l.Redeem(t.Context(), branch, []byte(serial), serial))
+	}
+	old := live(t, newMemoryStore(), "a")
+	join(old, "york", "aa")
+	join(old, "leeds", "bb")
+	lost := live(t, old.store.(*memoryStore), "")
+	join(lost, "york", "cc")
+	setRosters(t, lost, "b")
+	show(old, lost)
+	_, err := old.Recover(t.Context(), nil, false)
+	check(t, err)
+	if !old.Revoked("aa") || old.Revoked("bb") {
+		t.Errorf("the revocations are %v", old.Revocations())
+	}
+}
