@@ -342,6 +342,7 @@ func (n *Node) load(ctx context.Context) error {
 	if err := n.ledger.Load(ctx); err != nil {
 		return err
 	}
+	_ = n.ledger.PartFromOriginal(ctx) // a disk that takes no write must not stop the start
 	return n.applyRosterFile(ctx, 0, nil)
 }
 

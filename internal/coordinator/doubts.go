@@ -17,7 +17,7 @@ func (n *Node) mayBeOld() bool { return n.doubted }
 func (n *Node) clearDoubts(ctx context.Context) {
 	for {
 		// The ledger reports a disk that fails.
-		if !n.fleet.AwaitsWitnesses() && n.ledger.Outdated() == nil && n.ledger.PartFromOriginal(ctx) == nil &&
+		if !n.fleet.AwaitsWitnesses() && n.ledger.Outdated() == nil &&
 			roster.Update(ctx, n.local, roster.DoubtsKey, func([]byte) ([]byte, error) { return nil, nil }) == nil {
 			return
 		}

@@ -16,3 +16,11 @@ func TestOnlyTheJoinedMachineSaysWhenAnUndatedJoinWas(t *testing.T) {
 		t.Errorf("the invitation is %+v", in)
 	}
 }
+
+func TestACopysStampOutdatesOnlyItsUnchangedOriginal(t *testing.T) {
+	original := new(State).SetRoster(nil, rand.Uint64)
+	parted := original.Parted().Evidence()
+	if original.Knows(parted) || !original.Parted().Knows(parted) || !original.SetRoster(nil, rand.Uint64).Knows(parted) {
+		t.Error("it must be known to a second restore and to a newer store, and to no other")
+	}
+}

@@ -90,7 +90,8 @@ func (s *State) descendsFrom(e Evidence) bool {
 	case e.Era == v1Era:
 		return s.past.V1.covers(e.V1, s.Revocations)
 	}
-	return slices.Contains(s.ids, e.ID)
+	before := e.ID - partingStep
+	return slices.Contains(s.ids, e.ID) || before != s.Stamp.ID && slices.Contains(s.ids, before)
 }
 
 // A Veto is evidence that a store did not know when it was read afresh.
@@ -131,8 +132,16 @@ func (s *State) Veto(v Veto) *State {
 // Random draws the ids of eras, changes and transactions.
 type Random func() uint64
 
-// Restamp returns s with a stamp that no other copy of it knows.
-func (s *State) Restamp(random Random) *State { return s.stamped(random) }
+// Parted returns s with a stamp that s does not know, though nothing else has changed.
+// It follows from the one before, so any later state knows it, and so does another copy once that has parted.
+func (s State) Parted() *State {
+	s.Stamp.Number, s.Stamp.ID = s.Stamp.Number+1, s.Stamp.ID+partingStep
+	s.ids = append(slices.Clip(s.ids), s.Stamp.ID)
+	return &s
+}
+
+// partingStep is small enough to leave an id's hintBits alone, nearly always.
+const partingStep = 1_000_003
 
 // stamped returns s with one more change in its era.
 func (s State) stamped(random Random) *State {

@@ -148,3 +148,13 @@ func TestATicketDoesNotWaitForASilentMember(t *testing.T) {
 		l.leaveQueue(t.Context(), ticket)
 	}
 }
+
+type forbiddenStore struct{ Store }
+
+func (forbiddenStore) Read(context.Context, ...string) (records, error) {
+	return nil, fmt.Errorf("read from etcd: %w", rpctypes.ErrPermissionDenied)
+}
+
+func TestAStartNeedsNoRightToTheEarliestPrefix(t *testing.T) {
+	check(t, MoveEarliest(t.Context(), forbiddenStore{}, newMemoryStore()))
+}

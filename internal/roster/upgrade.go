@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/fernway/treetop/internal/fleetstate"
 )
 
@@ -148,6 +150,9 @@ const movedKey = "moved"
 // MoveEarliest copies the store of that release into the present one, if that is empty. It may be called again if it fails.
 func MoveEarliest(ctx context.Context, earliest, present Store) error {
 	old, err := earliest.Read(ctx, "")
+	if errors.Is(err, rpctypes.ErrPermissionDenied) {
+		return nil // a user that may not read that prefix has stored nothing there
+	}
 	closing, copying := fleetstate.Move(old)
 	if err != nil || copying == nil || old[movedKey] != nil {
 		return err

@@ -3,7 +3,6 @@ package roster
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/fernway/treetop/internal/fleetstate"
 )
@@ -67,14 +66,17 @@ func (l *Ledger) Outdated() error {
 }
 
 // PartFromOriginal stamps a lone coordinator's store if its file is a copy. The original may still be in use,
-// and each would miss the other's marks. Call it once the witnesses have had their time.
+// and each would miss the other's marks. Call it before any witness comes.
 func (l *Ledger) PartFromOriginal(ctx context.Context) error {
-	if l.copy != nil {
+	if l.copy != nil || l.state().IsEmpty() || l.Outdated() != nil {
 		return nil
 	}
 	found, err := l.store.Read(ctx, DoubtsKey)
 	if err != nil || string(found[DoubtsKey]) != copiedDoubt {
 		return err
 	}
-	return l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Restamp(rand.Uint64), nil })
+	if err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Parted(), nil }); err != nil {
+		return err
+	}
+	return putAll(ctx, l.store, doubted(records{}))
 }

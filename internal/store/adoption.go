@@ -73,6 +73,11 @@ func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 		c.process.Revert(l)
 	}
 	a := &adoption{adopted: adopted{Point: t.Point, Digest: t.Digest, Shared: lostAfter(t, shared), Earlier: slices.Concat(t.Past, t.Held)}}
+	// Only the points that are news are kept, in an array of their own size.
+	a.Earlier = slices.Concat(slices.DeleteFunc(a.Earlier, func(p lineage.Point) bool {
+		has := func(old adopted) bool { return old.includes(p) && old.Shared <= a.Shared }
+		return l.leadsThrough(lineage.Tip{Point: p}) || slices.ContainsFunc(l.Adopted, has)
+	}))
 	own := func(p lineage.Point) bool { return slices.Contains(c.runs, p.Run) }
 	e := event{Adopt: a, OweAfter: a.Shared, Change: c.process.Learn(&l.State, l, repair.Evidence{
 		Claims: cloneMap(t.Claims), Run: t.Run, Shared: a.Shared, Own: own(t.Point) || slices.ContainsFunc(t.Past, own),

@@ -10,4 +10,4 @@
 
 **Test.** `roster.TestTheEarliestEtcdIsMovedOnceAndClosedToItsCoordinators`.
 
-**Cost, and what is left.** One more read at a start. Those releases call the record damaged.
+**Cost, and what is left.** One more read at a start. A model testing headquarters found that this stopped a user with no right to the old prefix, so a denial now counts as empty. Those releases call the record damaged.
