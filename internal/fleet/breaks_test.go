@@ -130,7 +130,7 @@ var defects = []defect{
 	{"a debt that cannot be saved is confirmed", "branch/losses.go", "err = l.store.Owe(progress, tips...)", "_ = l.store.Owe(progress, tips...)"},
 	{"an accepted loss is not owed first", "branch/losses.go", "if err := l.oweLocked(debt); err != nil {", "if err := l.oweLocked(&wire.Debt{Generation: debt.Generation}); err != nil {"},
 	{"an accepted loss starts no generation", "branch/losses.go", "l.save(l.accepted.Accept(debt.GetEpochs()))", "l.save(l.accepted)"},
-	{"an accepted loss is still owed", "branch/losses.go", "if err := l.store.AcceptLoss(); err != nil {", "if err := error(nil); err != nil {"},
+	{"an accepted loss is still owed", "branch/losses.go", "l.store.AcceptLoss(", "(func(...string) error { return nil })("},
 	{"debts are cleared before the generation is saved", "branch/losses.go", "l.save(l.accepted.Accept(debt.GetEpochs()))", "errors.Join(l.store.AcceptLoss(), l.save(l.accepted.Accept(debt.GetEpochs())))"},
 	{"the generation is not saved", "branch/losses.go", "replaceFile(l.path, formatGeneration(accepted))", "error(nil)"},
 	{"the forgiven epochs are not saved", "branch/losses.go", "\t\tline += fmt", "\t\t_ = fmt"},
