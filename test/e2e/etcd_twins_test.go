@@ -7,6 +7,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestTwinsAtDifferentCoordinatorsAreNoticed(t *testing.T) {
@@ -31,4 +32,24 @@ func TestALoneCoordinatorAndItsCloneAreNotBothInForce(t *testing.T) {
 	c = r.coordinator(0)
 	r.coordinator(1)
 	c.awaitReply("/readyz", "outdated")
+}
+
+func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
+	if knownbug.Open(t, 985, "exact without the lost batch") {
+		return
+	}
+	r := newRig(t, 2, "b1")
+	old, b := r.coordinator(1), r.branch("b1")
+	b.send("p", 1, "/a", 10)
+	old.awaitTop("", "exact /a=10")
+	old.stop()
+	b.stop()
+	r.wipe("b1")
+	r.useEtcd()
+	c := r.coordinator(0)
+	r.branch("b1")
+	c.awaitConnected("b1")
+	if c.top("").Status == client.Exact {
+		t.Error("the answer is exact without the lost batch")
+	}
 }

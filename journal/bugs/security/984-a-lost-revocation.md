@@ -1,4 +1,4 @@
-# Bug 984: a replaced machine was counted again after a recovery (in part)
+# Bug 984: a replaced machine was counted again after a recovery (open)
 
 **How it showed.** In `replaced-machine-counted-again`, a second join was written off while its machine was off. The first machine then entered an exact answer.
 
