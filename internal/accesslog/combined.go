@@ -44,7 +44,7 @@ func (p *Parser) readCombined(line string) error {
 	if e.ended.IsZero() {
 		e.hasOddTime = clockTime.MatchString(line[:fields[c.request].start]) && strings.Contains(line[:fields[c.request].start], "[")
 	}
-	if c.isOfFetch() {
+	if p.isOfFetch(&c) {
 		return errNoTraffic
 	}
 	afterSize, err := p.findSize(&c)
@@ -336,7 +336,7 @@ func (p *Parser) findOutcome(c *combinedLine) {
 	case disagree:
 		e.outcome, e.whyNoOutcome, p.unsure = unknown, errWhichCache, true
 	case best == 0:
-		p.unsure = hasDash && p.trait(cachePlace) == 0 && len(c.fields) > max(c.agent, c.status+1)+1
+		p.unsure = p.unsure || hasDash && p.trait(cachePlace) == 0 && len(c.fields) > max(c.agent, c.status+1)+1
 	case best != ofOtherCache:
 		p.setTrait(cachePlace, c.place(bestAt))
 		if forwarded > 0 && !isCacheWord(c.fields[forwarded].text) && isCacheWord(c.fields[bestAt].text) {

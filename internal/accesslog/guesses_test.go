@@ -17,7 +17,7 @@ func TestNoHostOrRequestIsGuessed(t *testing.T) {
 	}{
 		{"", "\x1b[0;36;1mweb.1 | \x1b[0mshop.example " + plainRequest, map[string]uint64{"shop.example/a": 1}},
 		{"HTTPS://shop.example/", plainRequest, map[string]uint64{"shop.example/a": 1}},
-		{"", plainRequest + ` "-" "cdn.example" sn="shop.example"`, map[string]uint64{"cdn.example/a": 1}},
+		{"", plainRequest + ` "-" "cdn.example" sn="shop.example"` + "\n" + plainRequest + ` "-" "shop.example" sn="shop.example"`, map[string]uint64{"cdn.example/a": 1, "shop.example/a": 1}},
 		{"", plainRequest + ` "odd.example" sn="shop.example"` + "\n" + plainRequest + ` "-" sn="shop.example"`, map[string]uint64{"shop.example/a": 2}},
 		{"", `{"host":"192.0.2.1","path":"/a","code":"200"}`, map[string]uint64{"/a": 1}},
 		{"", `{"host":"192.0.2.1","remote_addr":"192.0.2.2","path":"/a"}`, map[string]uint64{"192.0.2.1/a": 1}},
@@ -77,6 +77,55 @@ func TestAZoneMayBeARule(t *testing.T) {
 		for i, month := range []time.Month{time.January, time.July} {
 			if _, got := time.Date(2027, month, 9, 0, 0, 0, 0, zoneOf(tz)).Zone(); got != 3600*want[i] {
 				t.Errorf("%s is %d s ahead in %v", tz, got, month)
+			}
+		}
+	}
+}
+
+// Each line comes alone, so that no later one helps to read it.
+func TestAFieldThatOnlyLooksLikeAHostOrASideIsNone(t *testing.T) {
+	after := func(start string, ends ...string) (lines []string) {
+		for _, end := range ends {
+			lines = append(lines, start+" "+end)
+		}
+		return lines
+	}
+	probed := func(beside, name string) []string {
+		usual := `"shop.example" "` + beside + `"`
+		return after(plainRequest, append(slices.Repeat([]string{usual}, 25), `"-" "`+name+`"`, usual)...)
+	}
+	ncsa := strings.Replace(plainRequest, " /a", " http://shop.example/a", 1)
+	for want, logs := range map[string][][]string{
+		"shop.example/a": {
+			probed("-", "proxy.example"), probed("192.0.2.7", "proxy.example"),
+			append(probed("_", "_"), probed("www.example", "www.example")...),
+			after(plainRequest, `"-" "origin.example" sn="shop.example"`),
+			after(plainRequest, `"-" "origin.example" "www.example" sn="www.example"`, `"-" "origin.example" "shop.example" sn="www.example"`),
+			after(ncsa, "b"), after(ncsa, "c hit", "b hit"), after(ncsa, "a", "c", "b"),
+			{`{"side":"b","url":"http://shop.example/a","handling":"hit"}`},
+		},
+		"10.0.0.5/a": {{`{"src":"192.0.2.1","host":"10.0.0.5","path":"/a"}`}, {`{"host":"10.0.0.5","request":"GET /a HTTP/1.1"}`}},
+		"/a":         {{`{"host":"192.0.2.1","path":"/a","agent":"192.0.2.2","forwarded_for":"192.0.2.3"}`}},
+	} {
+		for _, log := range logs {
+			p, got := newParser(t, Rules{}), ""
+			for _, line := range log {
+				for r := range p.Records([]byte(line)) {
+					got = r.Key
+				}
+			}
+			if got != want {
+				t.Errorf("%s has the key %q, want %s", log[len(log)-1], got, want)
+			}
+		}
+	}
+}
+
+func TestTheDateOfSomethingElseIsNotTheLines(t *testing.T) {
+	for _, name := range []string{"build_date", "deployed_at", "cert_end_date", "session_start_time", "format"} {
+		for r := range newParser(t, Rules{}).Records([]byte(`{"` + name + `":"2026-01-01T00:00:00Z","url":"/a","status":200}`)) {
+			if !r.Ended.IsZero() {
+				t.Errorf("%s dates the line", name)
 			}
 		}
 	}

@@ -20,7 +20,7 @@ func (p *Parser) findHost(c *combinedLine) {
 		e.host = host
 		return
 	} else if host, ok := c.labelled(serverRole); ok && isDomain(host) {
-		e.host = cmp.Or(p.hostBesideServer(c), host)
+		e.host = cmp.Or(p.hostBesideServer(c, host), host)
 		return
 	}
 	first := 0 // the first field after any prefix that ends in a tag, as "web-1 |" or "gate nginx:"
@@ -47,20 +47,19 @@ func (p *Parser) findHost(c *combinedLine) {
 	}
 	sure = sure && (at > c.clock || !c.fields[at].quoted)
 	p.noteHeaders(c)
-	// The first lines may have been one client's. $host is never empty, so such a place was a header's.
-	if was := c.request + int(p.trait(hostPlace)); c.agent != 0 && was == c.agent+1 && at > was && !several && c.fields[at].quoted &&
-		c.fields[was].quoted && isEmpty(c.fields[was].text) {
-		p.setTrait(hostPlace, c.place(at))
-	}
 	usual := c.request + int(p.trait(hostPlace))
 	hasUsual := usual >= first && usual < len(c.fields) && c.isExtra(usual) && c.fields[usual].label == ""
 	if hasUsual && !sure && isDomain(hostIn(c.fields[usual])) {
 		at, several = usual, false
 	}
+	rival := p.rivalOf(c, usual)
+	if rival != 0 && !sure {
+		at, several = rival, false
+	}
 	if at != c.request {
 		// The host has moved if its place holds something else, as when nginx lists two upstreams.
 		moved := usual != c.request && at > c.status && !(hasUsual && (isEmpty(c.fields[usual].text) || isOtherHost(c.fields[usual])))
-		trusted := sure || moved || !p.mayBeHeader(c, at)
+		trusted := sure || moved || at == rival || !p.mayBeHeader(c, at)
 		if !several {
 			p.voteForHost(c.place(at), trusted)
 		}
@@ -94,22 +93,46 @@ func (p *Parser) findHost(c *combinedLine) {
 	}
 }
 
-// hostBesideServer returns the one quoted domain name after the agent in a place that is no header's, or "".
-// A server's name stands for all the sites of its block, so that is the better host.
-func (p *Parser) hostBesideServer(c *combinedLine) (host string) {
+// rivalOf returns a later field that is the host in spite of the usual one, or 0. The usual place may be
+// X-Forwarded-For's, if the first lines were of one client who sent a name there and an address as the host.
+// So the later place must have had only addresses, until a line had a name there and none in the usual one.
+// A line with no name in the later place keeps its host, so that one request cannot change the keys of others.
+func (p *Parser) rivalOf(c *combinedLine, usual int) int {
+	if c.agent == 0 || usual != c.agent+1 || usual >= len(c.fields) || !c.fields[usual].quoted {
+		return 0
+	}
+	for i := usual + 1; i < len(c.fields); i++ {
+		f, bit, contested := c.fields[i], int8(1)<<(c.place(i)%8), p.trait(hostHasRival) != 0
+		switch {
+		case !f.quoted || f.label != "" || p.trait(noRivalPlaces)&bit != 0:
+		case isEmpty(f.text) || !contested && isDomain(f.text) && isDomain(c.fields[usual].text):
+			p.setTrait(noRivalPlaces, p.trait(noRivalPlaces)|bit)
+		case isDomain(f.text) && (contested || isEmpty(c.fields[usual].text)):
+			p.setTrait(hostHasRival, 1)
+			return i
+		}
+	}
+	return 0
+}
+
+// hostBesideServer returns the quoted domain name after the agent whose place has once had the server's own name, or "".
+// A server's name stands for all the sites of its block, so that is the better host. Any other may be an origin's.
+func (p *Parser) hostBesideServer(c *combinedLine, server string) string {
 	for i := c.agent + 1; c.agent != 0 && i < len(c.fields); i++ {
 		switch f := c.fields[i]; {
 		case !f.quoted || f.label != "":
 		case isEmpty(f.text) || i == c.agent+1 && !isDomain(f.text): // that is X-Forwarded-For's usual place
 			p.noteHeader(c, i)
 		case !isDomain(f.text) || p.mayBeHeader(c, i):
-		case host != "" && !strings.EqualFold(host, f.text):
-			return ""
+		case strings.EqualFold(f.text, server) || c.place(i) == p.trait(serverPlace):
+			p.setTrait(serverPlace, c.place(i))
+			p.unsure = p.unsure || p.trait(headerPlaces) == 0
+			return f.text
 		default:
-			host, p.unsure = f.text, p.unsure || p.trait(headerPlaces) == 0
+			p.unsure = p.unsure || p.trait(serverPlace) == 0
 		}
 	}
-	return host
+	return ""
 }
 
 func (p *Parser) noteHeader(c *combinedLine, i int) {

@@ -31,7 +31,7 @@ type jsonReader struct {
 	errorCodes, notStatuses int8
 	// otherTime is the first time under an unknown name.
 	otherTime string
-	// hasClient says that some name is that of the client's address.
+	// hasClient says that some field with no role may be the client's address.
 	hasClient bool
 }
 
@@ -56,7 +56,7 @@ func (p *Parser) readJSON(line string) error {
 		}
 	}
 	e.key = found[keyRole].text
-	if e.key == "" && found[sideRole].text == "b" {
+	if e.key == "" && found[sideRole].text == "b" && !isHandling(found[cacheRole].text) {
 		return errNoTraffic
 	}
 	e.method, e.url = j.request()
@@ -78,7 +78,7 @@ func (p *Parser) readJSON(line string) error {
 	// Collectors put the name or the address of the machine in "host".
 	server, mayBeMachine := found[serverRole], found[hostRole].rank >= rankOfHost
 	// Their parsers of the combined format put the client's address there.
-	if mayBeMachine && !j.hasClient && !found[targetRole].given && !found[urlRole].given && isAddress(e.host) {
+	if mayBeMachine && !j.hasClient && !found[targetRole].given && !found[urlRole].given && !found[requestRole].given && isAddress(e.host) {
 		e.host = ""
 	}
 	if isDomain(server.text) && (isEmpty(e.host) || mayBeMachine && (!isDomain(e.host) || server.rank <= rankOfSite)) {
@@ -207,16 +207,22 @@ func (j *jsonReader) offer(raw string) {
 
 var (
 	timeName = regexp.MustCompile(`time|date|stamp|epoch|iso8601|when|(?:at|ts)$`)
-	// otherTimeName is in the name of a header, which a client or an origin chooses, or of an object's time.
-	otherTimeName = regexp.MustCompile(`http|header|cookie|arg|query|modified|expir|upstream`)
-	durationName  = regexp.MustCompile(`(?:request|response|total|elapsed)time(?:[nu]s)?$|taken`)
+	// ownTimeName has only words for a time, a request or its line. With any other, it is the time of something else.
+	ownTimeName = regexp.MustCompile(`^(?:time|date|stamp|epoch|when|at|ts|iso|rfc|unix|utc|gmt|local|[mun]s|(?:m|milli|micro|nano)?(?:s|secs?|seconds)?|` +
+		`access(?:ed)?|req(?:uest(?:ed)?)?|resp(?:onse)?|visit|hit|log(?:ged)?|line|entry|event|record(?:ed)?|msg|message|meta|` +
+		`created?|generated|received?|recv|served?|sent|occurred|start(?:ed)?|begin|end(?:ed)?|finish(?:ed)?|completed?|` +
+		`server|edge|proxy|nginx|varnish|squid|of|[^a-z])+$`)
+	// chosenName is in the name of a field that a client fills in.
+	chosenName   = regexp.MustCompile(`forward|xff|agent|refer|user$`)
+	durationName = regexp.MustCompile(`(?:request|response|total|elapsed)time(?:[nu]s)?$|taken`)
 )
 
 // noteUnknown looks at a value whose name has no role.
 func (j *jsonReader) noteUnknown(text string) {
 	j.hasClient = j.hasClient || bytes.HasPrefix(j.path, []byte("remote")) && !bytes.HasSuffix(j.path, []byte("user")) ||
-		bytes.HasPrefix(j.path, []byte("client")) || bytes.HasSuffix(j.path, []byte("ip"))
-	if j.otherTime == "" && !j.found[endRole].given && len(text) >= secondsDigits && timeName.Match(j.path) && !otherTimeName.Match(j.path) &&
+		bytes.HasPrefix(j.path, []byte("client")) || bytes.HasSuffix(j.path, []byte("ip")) ||
+		strings.ContainsAny(text, ".:") && isAddress(text) && !chosenName.Match(j.path)
+	if j.otherTime == "" && !j.found[endRole].given && len(text) >= secondsDigits && timeName.Match(j.path) && ownTimeName.Match(j.path) &&
 		(clockTime.MatchString(text) || !parseTime(text).IsZero() && !durationName.Match(j.path)) {
 		j.otherTime = text
 	}

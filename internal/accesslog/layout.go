@@ -9,16 +9,21 @@ package accesslog
 type trait int
 
 const (
-	isSpool      trait = 0  // a line of a spool has been seen
-	keepsQueries trait = 1  // Squid has logged a query
-	hasForwarded trait = 2  // the field after the user agent is a header, not a cache status
-	logsPaths    trait = 3  // a request has had a bare path, so the format adds no host to it
-	hostCameLate trait = 4  // hostPlace was set after the vote, so only a domain name counts there
-	cachePlace   trait = 8  // the place of the last unlabelled cache status
-	hostPlace    trait = 16 // the place of the unlabelled host, or 0
-	hostVotes    trait = 24 // by how many lines hostPlace leads
-	headerPlaces trait = 32 // the places, modulo 8, that have looked like a header
-	notStatuses  trait = 40 // which unknown numbers of JSON lines have been no status code
+	isSpool       trait = 0  // a line of a spool has been seen
+	keepsQueries  trait = 1  // Squid has logged a query
+	hasForwarded  trait = 2  // the field after the user agent is a header, not a cache status
+	logsPaths     trait = 3  // a request has had a bare path, so the format adds no host to it
+	hostCameLate  trait = 4  // hostPlace was set after the vote, so only a domain name counts there
+	hostHasRival  trait = 5  // a line has had nothing in hostPlace, and a name where others had addresses
+	hasSideC      trait = 6  // a line has had a bare c, as for Varnish's client side
+	hasLetters    trait = 7  // a line has had a bare letter that is no side
+	cachePlace    trait = 8  // the place of the last unlabelled cache status
+	hostPlace     trait = 16 // the place of the unlabelled host, or 0
+	hostVotes     trait = 24 // by how many lines hostPlace leads
+	headerPlaces  trait = 32 // the places, modulo 8, that have looked like a header
+	notStatuses   trait = 40 // which unknown numbers of JSON lines have been no status code
+	noRivalPlaces trait = 48 // the places, modulo 8, that have been empty, or had a name beside the host's
+	serverPlace   trait = 56 // the place that has had the same name as the labelled server, or 0
 )
 
 func (t trait) mask() uint64 {

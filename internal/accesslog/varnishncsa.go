@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -117,14 +118,27 @@ func (p *Parser) splitAtHost(host string, asSent bool) error {
 }
 
 // isOfFetch reports whether a line has "b" for %{Varnish:side}x. The fetch's request has a line too.
-func (c *combinedLine) isOfFetch() bool {
+// A bare b may as well be a group of visitors, unless other lines have c and none has another letter.
+func (p *Parser) isOfFetch(c *combinedLine) bool {
+	labelled, bare := false, false
 	for i, f := range c.fields {
-		if f.text != "b" || !c.isExtra(i) || c.userStart() <= i && i < c.clock {
-			continue
-		}
-		if meaningOf(f.label).role == sideRole || f.bare() && strings.Contains(c.fields[c.request].text, " http://") {
-			return true
+		switch {
+		case len(f.text) != 1 || f.text < "a" || f.text > "z" || !c.isExtra(i) || c.userStart() <= i && i < c.clock:
+		case !f.bare():
+			labelled = labelled || f.text == "b" && meaningOf(f.label).role == sideRole
+		case f.text == "b":
+			bare = strings.Contains(c.fields[c.request].text, " http://")
+		case f.text == "c":
+			p.setTrait(hasSideC, 1)
+		default:
+			p.setTrait(hasLetters, 1)
 		}
 	}
-	return false
+	if !labelled && !bare || slices.ContainsFunc(c.fields[c.status:], func(f field) bool { return !f.quoted && isHandling(f.text) }) {
+		return false
+	}
+	return labelled || p.trait(hasLetters) == 0 && p.shows(hasSideC)
 }
+
+// isHandling reports whether text is a cache status as Varnish writes it, which it gives no fetch.
+func isHandling(text string) bool { return text >= "a" && isCacheWord(text) }
