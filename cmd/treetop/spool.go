@@ -116,7 +116,15 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 // watchBypasses runs beside the keeper, so that settings which are slow to read never delay the reserve.
 func watchBypasses(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
 	watch := setup.Watch{Spool: path}
-	for said := ""; ctx.Err() == nil; time.Sleep(every) {
+	began := time.Now()
+	pause := func() time.Duration {
+		if watch.HasSettings() {
+			return every
+		}
+		// The cache may be starting too, and its first settings are those that later ones are held to.
+		return min(every, 100*time.Millisecond+time.Since(began)/4)
+	}
+	for said := ""; ctx.Err() == nil; time.Sleep(pause()) {
 		found, err := watch.Look()
 		news := fmt.Sprint(found, err)
 		if news != said && (len(found) > 0 || err != nil) {

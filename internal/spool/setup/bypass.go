@@ -27,8 +27,8 @@ type Bypass struct {
 	// Subrequests says that only those go unlogged, so that what they fetch passes for saved.
 	Subrequests bool
 
-	// place names it and the blocks around it. Unlike Line, it outlasts changes to other blocks.
-	place string
+	// places name it and the blocks around it, once for each name of its server. Unlike Line, they outlast other changes.
+	places []string
 	// instead has each log that gets any of the requests which bypass, even under a condition.
 	instead []string
 }
@@ -78,26 +78,58 @@ func Bypasses(settings, log string) ([]Bypass, error) {
 }
 
 func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
-	var walk func(block *crossplane.Directive, logs []string, on switches, place string)
-	walk = func(block *crossplane.Directive, logs []string, on switches, place string) {
+	var walk func(block *crossplane.Directive, logs []string, on switches, places []string)
+	walk = func(block *crossplane.Directive, logs []string, on switches, places []string) {
 		logs, on = logsOf(block, logs), on.in(block)
 		logged := slices.Contains(logs, filepath.Clean(log))
-		if block.Directive != "http" && (!logged || spool.Is(log) && on.hideSubrequests()) {
-			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, fetches(block), logged, place, logsInstead(block, log)})
+		if block.Directive != "http" && (!logged && !leavesAllToLocations(block, log) || logged && spool.Is(log) && on.hideSubrequests()) {
+			passes := fetchesUnlogged(block, logs, on, log)
+			instead := logsInstead(block, log)
+			if !logged {
+				for _, inherited := range logs {
+					instead = append(instead, resolved(inherited))
+				}
+			}
+			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, passes, logged, places, instead})
 			return
 		}
 		for _, d := range block.Block {
 			if slices.Contains([]string{"server", "location", "if", "limit_except"}, d.Directive) {
-				walk(d, logs, on, fmt.Sprintf("%s%s %q ", place, d.Directive, nameOf(d)))
+				walk(d, logs, on, placesOf(d, places))
 			}
 		}
 	}
 	for _, d := range top {
 		if d.Directive == "http" {
-			walk(d, nil, switches{}, "")
+			walk(d, nil, switches{}, []string{""})
 		}
 	}
 	return found
+}
+
+func placesOf(block *crossplane.Directive, around []string) (places []string) {
+	names := []string{nameOf(block)}
+	if block.Directive == "server" {
+		names = strings.Split(names[0], " ")
+	}
+	for _, place := range around {
+		for _, name := range names {
+			places = append(places, fmt.Sprintf("%s%s %q ", place, block.Directive, name))
+		}
+	}
+	return places
+}
+
+// leavesAllToLocations reports whether a server answers nothing itself, and its location of last resort names log.
+func leavesAllToLocations(block *crossplane.Directive, log string) (leaves bool) {
+	for _, d := range block.Block {
+		if slices.Contains([]string{"return", "rewrite", "if"}, d.Directive) {
+			return false
+		} else if d.Directive == "location" && strings.TrimPrefix(nameOf(d), "^~ ") == "/" {
+			leaves = slices.Contains(logsOf(d, nil), filepath.Clean(log))
+		}
+	}
+	return leaves
 }
 
 // switches says which of the directives that make or log subrequests are in force.
@@ -170,6 +202,11 @@ func nameOf(block *crossplane.Directive) string {
 	return strings.Join(block.Args, " ")
 }
 
-func fetches(d *crossplane.Directive) bool {
-	return strings.HasSuffix(d.Directive, "_pass") || slices.ContainsFunc(d.Block, fetches)
+// fetchesUnlogged reports whether a directive, or one within it, passes on requests or subrequests that log does not get.
+func fetchesUnlogged(d *crossplane.Directive, logs []string, on switches, log string) bool {
+	logs, on = logsOf(d, logs), on.in(d)
+	if strings.HasSuffix(d.Directive, "_pass") {
+		return !slices.Contains(logs, filepath.Clean(log)) || spool.Is(log) && on.hideSubrequests()
+	}
+	return slices.ContainsFunc(d.Block, func(inner *crossplane.Directive) bool { return fetchesUnlogged(inner, logs, on, log) })
 }

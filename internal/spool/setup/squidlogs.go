@@ -95,7 +95,7 @@ func SquidsBypasses(settings, log string) ([]Bypass, error) {
 func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
 	for _, l := range lines {
 		b := Bypass{Name: strings.Join(l.words, " "), File: l.file, Line: l.number, Fetches: true}
-		b.place = b.Name + " "
+		b.places = []string{b.Name + " "}
 		isACL := func(word string) bool { return !strings.Contains(word, "=") }
 		if l.logsTo("none") || l.logsTo(log) && len(l.words) > 3 && slices.ContainsFunc(l.words[3:], isACL) {
 			found = append(found, b)

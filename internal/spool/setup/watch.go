@@ -16,6 +16,9 @@ import (
 // acceptedSuffix, after a spool's path, names the list of the bypasses that the last set-up reported.
 const acceptedSuffix = ".accepted"
 
+// unloggedSuffix names the list of what no log got when a keeper first read the settings, for a spool with no other list.
+const unloggedSuffix = ".unlogged"
+
 // A watchedCache is one whose settings can keep requests out of its spool.
 type watchedCache struct {
 	name string
@@ -40,21 +43,34 @@ var watchedCaches = []watchedCache{
 		}},
 }
 
-func (b Bypass) entry() string {
+// entries returns the lines of a list, of which any one stands for the bypass.
+func (b Bypass) entries() (entries []string) {
+	kind := "serves"
 	if b.Subrequests {
-		return b.place + "subrequests"
+		kind = "subrequests"
 	} else if b.Fetches {
-		return b.place + "fetches"
+		kind = "fetches"
 	}
-	return b.place + "serves"
+	for _, place := range b.places {
+		entries = append(entries, place+kind+"\n")
+	}
+	return entries
+}
+
+func (b Bypass) isIn(list string) bool {
+	return slices.ContainsFunc(b.entries(), func(entry string) bool { return strings.Contains("\n"+list, "\n"+entry) })
+}
+
+func listOf(bypasses []Bypass) string {
+	var entries []string
+	for _, b := range bypasses {
+		entries = append(entries, b.entries()...)
+	}
+	return strings.Join(entries, "")
 }
 
 func accept(path string, bypasses []Bypass) error {
-	var list strings.Builder
-	for _, b := range bypasses {
-		list.WriteString(b.entry() + "\n")
-	}
-	return write(path+acceptedSuffix, list.String())
+	return write(path+acceptedSuffix, listOf(bypasses))
 }
 
 // A Watch notices when a cache's settings come to let requests bypass a spool.
@@ -63,6 +79,27 @@ type Watch struct {
 
 	// settings are the files from which a cache starts that has been seen to name the spool.
 	settings map[string][]string
+	// unlogged is the list of that name, once it has been read or made.
+	unlogged *string
+}
+
+// HasSettings reports whether a look has found settings that name the spool.
+func (w *Watch) HasSettings() bool { return len(w.settings) > 0 }
+
+// noteUnlogged reads or makes the list of what the site has always kept out of its logs, such as a health check.
+func (w *Watch) noteUnlogged(path string, bypasses []Bypass) error {
+	saved, err := os.ReadFile(path + unloggedSuffix)
+	list := string(saved)
+	w.unlogged = &list
+	if !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	isOtherLog := func(log string) bool { return log != "off" && log != os.DevNull && log != resolved(path) }
+	list = listOf(slices.DeleteFunc(slices.Clone(bypasses), func(b Bypass) bool { return b.Subrequests || slices.ContainsFunc(b.instead, isOtherLog) }))
+	if err := write(path+unloggedSuffix, list); !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return nil // a keeper need not own the folder, and then remembers the list while it runs
 }
 
 // Look returns the bypasses that nobody has accepted, and records a loss if there are any.
@@ -87,8 +124,11 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 			case !named && err == nil && (isKnown || exists(path+acceptedSuffix)):
 				found = append(found, Bypass{File: settings})
 			}
+			if named && err == nil && w.unlogged == nil && !exists(path+acceptedSuffix) {
+				err = w.noteUnlogged(path, bypasses)
+			}
 			failures = errors.Join(failures, err)
-			found = append(found, slices.DeleteFunc(bypasses, acceptedFor(path, c.conf))...)
+			found = append(found, slices.DeleteFunc(bypasses, w.acceptedFor(path, c.conf))...)
 		}
 	}
 	if len(found) > 0 {
@@ -117,16 +157,15 @@ func namesLog(block crossplane.Directives, log string) bool {
 }
 
 // acceptedFor returns the test of whether a bypass of a spool is accepted. A spool that was made by
-// hand or by an earlier release has no list. That excuses the blocks which fetch nothing, and those
-// whose file has not changed since a set-up reported them and wrote conf.
-func acceptedFor(path, conf string) func(Bypass) bool {
+// hand or by an earlier release has no list. That excuses the blocks which fetch nothing, those that never
+// had a log, and those whose file has not changed since a set-up reported them and wrote conf.
+func (w *Watch) acceptedFor(path, conf string) func(Bypass) bool {
 	if list, err := os.ReadFile(path + acceptedSuffix); err == nil {
-		entries := strings.Split(string(list), "\n")
-		return func(b Bypass) bool { return slices.Contains(entries, b.entry()) }
+		return func(b Bypass) bool { return b.isIn(string(list)) }
 	}
 	ours, absent := os.Stat(conf)
 	return func(b Bypass) bool {
 		theirs, err := os.Stat(b.File)
-		return !b.Fetches || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime())
+		return !b.Fetches || w.unlogged != nil && b.isIn(*w.unlogged) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime())
 	}
 }

@@ -62,3 +62,42 @@ func TestOnlyABypassThatWasNotAcceptedIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
+	t.Parallel()
+	const health = "location /health { access_log off; proxy_pass http://a; }"
+	const inner = "access_log /own.log; location / { SPOOL proxy_pass http://a; }"
+	const own = "location /a { access_log /own.log; proxy_pass http://a; }"
+	for _, c := range []struct {
+		setUp         bool
+		first, second string
+		want          int
+	}{
+		{false, health, health, 0},
+		{false, "", health, 1},
+		{false, own, own, 1},
+		{false, "", "access_log /own.log; location /a { SPOOL proxy_pass http://a; }", 0},
+		{true, "", inner, 0},
+		{true, "", inner + " location /a { proxy_pass http://a; }", 1},
+		{true, "server_name a;" + health, "server_name b a c;" + health, 0},
+		{true, "server_name a;" + health, "server_name b;" + health, 1},
+	} {
+		m := Machine{Root: t.TempDir()}
+		path := m.spool("nginx")
+		look := func() ([]Bypass, error) { // as a keeper that has just started
+			return (&Watch{Spool: path, settings: map[string][]string{"nginx": {m.Root + NginxSettings}}}).Look()
+		}
+		writeServer(t, m, c.first)
+		_, err := spool.Keep(path, 1<<20)
+		if c.setUp {
+			known, unread := Bypasses(m.Root+NginxSettings, path)
+			err = errors.Join(err, unread, accept(path, known))
+		}
+		_, first := look()
+		writeServer(t, m, c.second)
+		found, second := look()
+		if err := errors.Join(err, first, second); err != nil || len(found) != c.want {
+			t.Errorf("%+v: found %v (%v)", c, found, err)
+		}
+	}
+}

@@ -109,5 +109,6 @@
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
 | [949](949-an-odd-host-joins-the-path-in-varnishs-own-log-open.md) | An odd Host joins the path in Varnish's own log (open) |
 | [950](950-other-fields-passed-for-hosts-and-sides-and-times.md) | Other fields passed for hosts and sides and times |
+| [951](951-harmless-settings-passed-for-new-bypasses.md) | Harmless settings passed for new bypasses |
 | [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
 | [1043](1043-an-upgrade-doubled-the-errors.md) | An upgrade doubled the errors |
