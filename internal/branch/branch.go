@@ -74,6 +74,7 @@ type Node struct {
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
 	intake             atomic.Int64
+	intakeRefusals     atomic.Int64
 	certificateChecked atomic.Int64
 	certificateDoubted atomic.Bool
 	// disagreements says, for each session whose coordinator has other settings, how they differ.

@@ -19,6 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/textfile"
+	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -32,7 +33,7 @@ const (
 	requestCost = 16 << 10
 	// Bodies of over smallBody leave smallRoom of the intake to the others.
 	smallBody, smallRoom = 64 << 10, 2 << 20
-	// stallPatience is how long such a body may stand still while it could be in another's way.
+	// stallPatience is how long such a body may stand still in another's way.
 	stallPatience = 10 * time.Second
 )
 
@@ -44,7 +45,7 @@ const (
 var numberings = map[string]repair.Numbering{"": repair.Unstated, client.NumberRemembered: repair.Newest, client.NumberAsked: repair.Asked}
 
 func (n *Node) serveUpdates(w http.ResponseWriter, r *http.Request) error {
-	body := &meteredBody{source: r.Body, intake: &n.intake}
+	body := &meteredBody{source: r.Body, intake: &n.intake, refused: &n.intakeRefusals}
 	body.hangUp = func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) } // every real connection has deadlines
 	err := n.ingest(w, r, body)
 	body.release()
@@ -254,6 +255,8 @@ type meteredBody struct {
 	source         io.Reader
 	intake         *atomic.Int64
 	read, reserved int64
+	// refused counts the bodies for which the intake has had no room.
+	refused *atomic.Int64
 	// hangUp makes a read of the source fail.
 	hangUp func()
 	// err is what the caller must be told, whatever the decoder makes of it.
@@ -272,6 +275,7 @@ func (b *meteredBody) reserve(length int64) error {
 	case more <= 0:
 	case b.intake.Add(more) > limit:
 		b.intake.Add(-more)
+		b.refused.Add(1)
 		return errOverloaded
 	default:
 		b.reserved += more
@@ -281,26 +285,25 @@ func (b *meteredBody) reserve(length int64) error {
 
 func (b *meteredBody) release() { b.intake.Add(-b.reserved) }
 
-// readSource hangs up on a sender that stalls while the intake has no room for the largest body.
+// readSource hangs up on a sender that stalls, once another has been refused meanwhile. A pause of the branch itself is no stall.
 func (b *meteredBody) readSource(p []byte) (int, error) {
 	if b.reserved <= requestCost+smallBody {
 		return b.source.Read(p)
 	}
-	done, watched := make(chan struct{}), make(chan struct{})
-	watch := time.AfterFunc(stallPatience, func() {
+	reading, done := context.WithCancel(context.Background())
+	refused, watched := b.refused.Load(), make(chan struct{})
+	watch := time.AfterFunc(time.Second, func() {
 		defer close(watched)
-		for b.intake.Load()+requestCost+maxBody <= intakeLimit-smallRoom {
-			select {
-			case <-done:
+		for wait := stallPatience - time.Second; uptime.SleepAwake(reading, wait); wait = time.Second {
+			if b.refused.Load() > refused {
+				b.hangUp()
 				return
-			case <-time.After(time.Second):
 			}
 		}
-		b.hangUp()
 	})
 	n, err := b.source.Read(p)
+	done()
 	if !watch.Stop() {
-		close(done)
 		<-watched
 	}
 	return n, err

@@ -5,7 +5,9 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/fernway/treetop/internal/testkit/tier"
@@ -32,8 +34,21 @@ func TestStalledSendersKeepNobodyOut(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	want(t, post(t, n, "", oneUpdate), "200", `"seq":1`)
+	large := oneUpdate + strings.Repeat("\n", intakeLimit-maxBody)
+	want(t, post(t, n, "", large), "429 1", "again")
 	if reply := <-replies; !strings.HasPrefix(reply, "HTTP/1.1 408") {
 		t.Errorf("a stalled sender got %q", reply)
 	}
-	want(t, post(t, n, "", oneUpdate+strings.Repeat("\n", intakeLimit-maxBody)), "200", `"seq":2`)
+	want(t, post(t, n, "", large), "200", `"seq":2`)
+}
+
+func TestAStalledSenderInNobodysWayIsLeftAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, sender := io.Pipe()
+		body := &meteredBody{source: source, intake: new(atomic.Int64), refused: new(atomic.Int64), hangUp: func() { source.Close() }}
+		check(t, body.reserve(maxBody))
+		time.AfterFunc(time.Minute, func() { io.WriteString(sender, "key") })
+		_, err := body.Read(make([]byte, 3))
+		check(t, err)
+	})
 }

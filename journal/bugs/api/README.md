@@ -35,3 +35,4 @@
 | [1060](1060-an-unverified-list-of-branches-looked-sure.md) | An unverified list of branches looked sure |
 | [1062](1062-a-standing-question-gave-0-for-traffic-that-nobody-counted.md) | A standing question gave 0 for traffic that nobody counted |
 | [1063](1063-refused-histories-went-uncounted-again.md) | Refused histories went uncounted again |
+| [1025](1025-a-paused-branch-dropped-an-upload.md) | A paused branch dropped its only upload |
