@@ -10,17 +10,25 @@ import (
 )
 
 // openBugs returns the numbers of those that the known issues list.
-func openBugs(t *testing.T) (bugs []string) {
-	page, err := os.ReadFile("../../docs/known-issues.md")
+func openBugs(t *testing.T) []string { return bugsUnder(t, "docs/known-issues.md", "Open bugs") }
+
+func bugsUnder(t *testing.T, path, heading string) (bugs []string) {
+	page, err := os.ReadFile("../../" + path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(page), "\n## Open bugs\n")
+	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, m := range regexp.MustCompile(`(?m)^\| \[(\d+)\]`).FindAllStringSubmatch(section, -1) {
 		bugs = append(bugs, m[1])
 	}
 	return bugs
+}
+
+func TestTheReadmeHasALineForEachOpenBug(t *testing.T) {
+	if got, want := bugsUnder(t, "README.md", "Known issues"), openBugs(t); !slices.Equal(got, want) {
+		t.Errorf("README.md lists %v, and docs/known-issues.md %v", got, want)
+	}
 }
 
 func TestTheJournalCallsJustTheKnownIssuesOpen(t *testing.T) {
