@@ -84,3 +84,4 @@
 | [810](810-breaking-the-speed-work.md) | The speed work since `410c2c12`, read and run: no wrong answer seen, but a race that could give one, and bounds lost after a late request. A second reading of the tests. | |
 | [790](790-against-others.md) | Against ClickHouse, TPUT and the baseline, singly and under load, and a setting of ours that had slowed ClickHouse. | |
 | [820](820-the-sixteenth-check.md) | The speed work, from outside: no loss or wrong answer, two mends to the bounds of missing branches, and one open fault. | |
+| [1070](1070-testing-the-mends.md) | The mends since `4b159d91`: 32 new bugs, half of them caused by a mend, and the second readings. | |
