@@ -62,9 +62,11 @@ func upgraded(t *testing.T, dirs ...string) string {
 }
 
 func runPostinst(t *testing.T, root string) string {
-	script := strings.NewReplacer("/etc/", root+"/etc/", "/var/", root+"/var/", "/run/", root+"/run/", "\nsystemd-", "\n: ").
+	script := strings.NewReplacer("/etc/", root+"/etc/", "/var/", root+"/var/", "/run/", root+"/run/", "\nsystemd-", "\n: ", "/lib/systemd/systemd-", ": ").
 		Replace(read(t, "package/postinst"))
-	if out, err := exec.Command("sh", "-c", script, "postinst", "configure").CombinedOutput(); err != nil {
+	cmd := exec.Command("sh", "-c", script, "postinst", "configure")
+	cmd.Env = append(cmd.Environ(), "PATH="+root+"/bin:"+os.Getenv("PATH"))
+	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return root
@@ -105,6 +107,28 @@ func TestAnUpgradeLetsOnlySquidsFollowerSeeProcesses(t *testing.T) {
 		text := read(t, root+"/etc/systemd/system/treetop-ship@"+cache+".service.d/follow.conf")
 		if strings.Contains(text, "\nProtectProc=default\n") != (cache == "squid") {
 			t.Errorf("%s's has:\n%s", cache, text)
+		}
+	}
+}
+
+func TestAnUpgradeHasVarnishLogFailedWrites(t *testing.T) {
+	tier.Slow(t)
+	const dir, set = "etc/systemd/system/varnish.service.d", "varnishadm param.set vsl_mask +Debug"
+	// The last is a file where the folder belongs, so the drop-in cannot be written.
+	for file, hooked := range map[string]bool{dir + "/treetop.conf": true, dir + "/override.conf": true, dir + "/00-treetop.conf": false, dir: false} {
+		root := t.TempDir()
+		if err := os.CopyFS(root, fstest.MapFS{
+			"etc/tmpfiles.d/treetop-spool-varnish.conf": {}, "run/systemd/system/unit": {}, file: {Data: []byte("as it was")},
+			"bin/systemctl":  {Mode: 0o755, Data: []byte("#!/bin/sh\n")},
+			"bin/varnishadm": {Mode: 0o755, Data: []byte("#!/bin/sh\necho varnishadm \"$@\" >>\"$0.ran\"; exit 1\n")},
+		}); err != nil {
+			t.Fatal(err)
+		}
+		runPostinst(t, root)
+		ran, _ := os.ReadFile(root + "/bin/varnishadm.ran")
+		hook, _ := os.ReadFile(root + "/" + dir + "/00-treetop.conf")
+		if string(ran) != set+"\n" || strings.Contains(string(hook), set) != hooked || read(t, root+"/"+file) != "as it was" {
+			t.Errorf("with %s, it ran %q and left the drop-in %q", file, ran, hook)
 		}
 	}
 }

@@ -71,7 +71,11 @@ func (v varnishd) renameOldDropIn(ctx context.Context) error {
 	if err != nil || !isStock(commandIn(string(theirs)), commandIn(ours)) {
 		return err
 	}
-	return errors.Join(os.Rename(old, v.dropIn()), v.systemctl(ctx, "daemon-reload"))
+	// This replaces the file by which postinst tunes each start.
+	if err := write(v.dropIn(), string(theirs)+"\n[Service]\n"+tuneAtStart); err != nil {
+		return err
+	}
+	return errors.Join(remove(old), v.systemctl(ctx, "daemon-reload"))
 }
 
 // install gives Varnish the parameters that log whole URLs and failed writes, now and at each start.
