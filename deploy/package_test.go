@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -130,5 +131,19 @@ func TestAnUpgradeHasVarnishLogFailedWrites(t *testing.T) {
 		if string(ran) != set+"\n" || strings.Contains(string(hook), set) != hooked || read(t, root+"/"+file) != "as it was" {
 			t.Errorf("with %s, it ran %q and left the drop-in %q", file, ran, hook)
 		}
+	}
+}
+
+func TestAnUpgradeChangesNoCachesSettings(t *testing.T) {
+	if knownbug.Open(t, 1101, "has given Varnish") {
+		return
+	}
+	root := t.TempDir()
+	if err := os.CopyFS(root, fstest.MapFS{"etc/tmpfiles.d/treetop-spool-varnish.conf": {}}); err != nil {
+		t.Fatal(err)
+	}
+	runPostinst(t, root)
+	if added, _ := filepath.Glob(root + "/etc/systemd/system/varnish.service.d/*"); added != nil {
+		t.Errorf("the upgrade has given Varnish %v", added)
 	}
 }
