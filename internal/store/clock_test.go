@@ -392,6 +392,7 @@ func TestAFolderOfFormat1Opens(t *testing.T) {
 			}
 		}
 		wantValue(t, m.s, "/b", 0, 0, 1)
+		m.want(25, 29, 480)
 	}
 	m.Store(at(30))
 	m.reboot(0)

@@ -24,9 +24,14 @@ HTTPS, tokens, IPv6, and etcd with TLS or split members were tried under faults,
 | `TestATotalThatRestsOnASampleIsMarked` | It had left the race detector with no cause shown, and is back. Two tests of long keys stay out of it. |
 | The lab's wrong rates stop at 128 Kb/s | Lower ones used to be ignored, so the links carry what they did. No lab run has such a roster now, though it is obeyed. |
 | The lab's judge accepts two refusals of rises | That is fair, but by reading over half of its questions by rise are now refused, and so go unchecked. |
+| `TestAFolderOfFormat1Opens` | Its four refused hours fit both readings. Their sum is checked again. |
+| `TestOnlyLikeWindowsGiveARiseOrAChange` | It failed once, by inference because its first batch missed its step. It now starts with a step, and passed 12 of 12 under load. |
 | The others | As strict as before, or looser only where the behaviour has changed. |
 
-## Where the outside tests disagree
+## The outside tests
+
+A seventh model ran them on `aa0c08b9`, and found no new bug. Of 215 cases, 208 passed with their controls. Two more passed once their container was mended, four are the open bugs 946, 949, 985 and 986, and one is below.
+The checker ran with one coordinator and with three: 255 faults and 5,424 answers, with no false count or bound. Both runs failed, on 8 rankings by rise.
 
 - `no-drop-param-during-import` stores no token, but it and its control demand `exact` across a day between an import and a spool. That is now a gap.
 - The outside checker demands finite, proven rises beside a loss that was written off. Bug 858 says why they are not given.
