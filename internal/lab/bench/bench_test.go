@@ -201,8 +201,8 @@ func TestTrafficIsAnsweredAndChecked(t *testing.T) {
 	}
 }
 
+// This process carries the links, and beside its simulations they are late.
 func TestAnalystsAreAnsweredAndChecked(t *testing.T) {
-	t.Parallel()
 	phases := mustParse(t, "load,operators=1,analysts=40,first=0.5,speed=100,incidents=0s,rushes=0s,dashboards=0,questions=120,wait=1m")
 	setup := smallSetup(t)
 	setup.Hour = 12 * time.Second

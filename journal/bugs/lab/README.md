@@ -10,3 +10,4 @@
 | [562](562-last-was-counted-from-the-sending.md) | The check counted `last` from when a question was sent |
 | [1024](1024-large-tests-passed-real-deadlines.md) | Three large tests failed on a busy machine |
 | [1061](1061-the-check-ended-a-scraped-window-at-its-asking.md) | The check ended a scraped window at its asking |
+| [1072](1072-the-test-of-analysts-shared-its-process-with-simulations.md) | The test of analysts shared its process with simulations |
