@@ -1,6 +1,7 @@
 package console
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,25 +11,32 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
+// shortStep is the "five minutes" of a fleet whose hour is a minute.
+const shortStep = 5 * time.Second
+
+func nextStep() time.Time { return time.Now().Truncate(shortStep).Add(shortStep) }
+
 func TestOnlyLikeWindowsGiveARiseOrAChange(t *testing.T) {
 	t.Parallel()
 	b, args := openTab(t), []string{"--hour=1m"}
 	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
-	const step = 5 * time.Second
-	time.Sleep(time.Until(time.Now().Truncate(step).Add(step))) // the first batch must not miss its step
-	since := time.Now().Truncate(step).Add(step)
+	began := time.Now().Truncate(shortStep)
 	post(t, fleet.Branches[0].URL, "key\tbytes_saved\n/a\t1\n")
-	time.Sleep(step)
+	since := nextStep()
+	time.Sleep(time.Until(since))
 	post(t, fleet.Branches[0].URL, "key\tbytes_saved\n/a\t85\n")
-	open := func(since time.Time, rest string) {
-		b.open(fleet.CoordinatorURLs[0] + "?wait=10s&sort=rise&since=" + since.UTC().Format(time.RFC3339) + rest)
+	// Each window holds one batch. With no end, the earlier one would grow until it had both.
+	length := max(since.Sub(began), nextStep().Sub(since))
+	open := func(start time.Time, compare time.Duration) {
+		b.open(fmt.Sprintf("%s?wait=10s&sort=rise&since=%s&until=%s&compare=%v",
+			fleet.CoordinatorURLs[0], start.UTC().Format(time.RFC3339), since.Add(length).UTC().Format(time.RFC3339), compare))
 	}
 
-	open(since.Truncate(time.Minute).Add(-3*step), "&compare=24m")
+	open(since.Truncate(time.Minute).Add(-3*shortStep), 24*time.Minute)
 	b.see("#verdict", "No answer a rise needs windows of one length")
-	open(since, "&compare=30s")
+	open(since, 2*length)
 	b.see("#verdict", "No answer the rises are unknown")
-	open(since, "&compare=5s")
+	open(since, length)
 	b.see("#ranking tbody", "/a unknown ")
 	b.see("#ranking tbody", "≥ 1 B unknown")
 	if verdict := b.eval(`document.querySelector("#verdict").innerText`); strings.Contains(verdict, "Exact") {

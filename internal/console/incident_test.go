@@ -48,13 +48,12 @@ func TestWorkingAnIncident(t *testing.T) {
 			get(shops[i], path)
 		}
 	}
-	// The fleet's hour is a minute, so its "five minutes" are five seconds.
-	began := time.Now().Truncate(5 * time.Second).Add(5 * time.Second)
+	began := nextStep()
 	time.Sleep(time.Until(began))
 	for sent := 0; sent < retries || caches["hull"].Origin.Sent()[failing] < 2*cachetest.ObjectBytes; sent++ {
 		get("hull", fmt.Sprint(failing, "?sig=", sent))
 	}
-	failures := client.Count(caches["hull"].Origin.Fetches()[failing])
+	failures, ended := client.Count(caches["hull"].Origin.Fetches()[failing]), nextStep()
 
 	manual, err := os.ReadFile("../../docs/asking.md")
 	if err != nil {
@@ -114,7 +113,9 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.choose("[name=sort]", "rise")
 	// An hour ago is 60 of this fleet's, of which it keeps no steps.
 	b.eval(fmt.Sprintf(`Object.assign(document.querySelector("[name=since]"), {value: %q}).oninput()`, began.UTC().Format(time.RFC3339)))
-	b.ask("compare", "5s")
+	// With no end, the earlier window would grow into the incident.
+	b.eval(fmt.Sprintf(`document.querySelector("[name=until]").value = %q`, ended.UTC().Format(time.RFC3339)))
+	b.ask("compare", ended.Sub(began).String())
 	b.see("#ranking-title", "by rise in bytes missed")
 	b.see("#ranking tbody tr", failing)
 	b.see("#ranking tbody tr", "0 B new")

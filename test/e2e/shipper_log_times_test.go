@@ -346,14 +346,16 @@ func TestLinesThatASecondWorkerFlushesAfterAnEdgeSpoilNoWindow(t *testing.T) {
 func TestLateLinesAreInNoBoundOfABranchThatIsAway(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2")
 	r.setMinute(12)
-	c, b := r.coordinator(0), r.branch("b1")
+	b := r.branch("b1")
 	r.branch("b2").send("job", 1, "/job", 1)
-	c.await("b1", client.StateUp)
-	c.await("b2", client.StateUp)
 	b.send("job", 1, "/job", 3)
 	late := r.logBatch(4, "/job", 500)
 	late.AddGap(pastNoon(11), pastNoon(11), "a gap must not hide them")
 	b.deliver(1, late)
+	// A coordinator that had met the branch between the two batches would name that snapshot, and bound it.
+	c := r.coordinator(0)
+	c.await("b1", client.StateBehind, "gap")
+	c.await("b2", client.StateUp)
 	for range 2 {
 		if got := c.want(inMinutes(10, 15), "incomplete b1:behind"); got.Items[0].Lower > 4 || got.Items[0].Upper != nil || got.Items[0].Certain || got.UnlistedUpper != nil {
 			t.Errorf("the window had 4, and the answer is %+v", got)
@@ -363,6 +365,22 @@ func TestLateLinesAreInNoBoundOfABranchThatIsAway(t *testing.T) {
 	c.await("b1", client.StateDown, "gap")
 	if got := c.want(inMinutes(10, 15), "incomplete b1:unreachable"); got.Items[0].Lower > 4 || got.UnlistedUpper != nil {
 		t.Errorf("the window had 4, and the answer is %+v", got)
+	}
+}
+
+func TestASnapshotFromBeforeLateLinesKeepsItsBounds(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.setMinute(12)
+	c, b := r.coordinator(0), r.branch("b1")
+	r.branch("b2").send("job", 1, "/job", 1)
+	c.await("b1", client.StateUp)
+	c.await("b2", client.StateUp)
+	b.send("job", 1, "/job", 3)
+	c.want(inMinutes(10, 15), "exact /job=4")
+	b.deliver(1, r.logBatch(4, "/job", 500))
+	got := c.want(inMinutes(10, 15), "incomplete b1:behind")
+	if row := got.Items[0]; got.Snapshots["b1"].Seq != 1 || row.Lower != 4 || row.Upper == nil || *row.Upper != 4 {
+		t.Errorf("the first batch makes it 4, and the answer is %+v", got)
 	}
 }
 
