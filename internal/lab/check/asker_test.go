@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // TestTrialsCountEveryWaitAsRounds times stand-ins for a coordinator, which all own to two rounds.
@@ -165,7 +166,9 @@ func TestATrialDoesNotCountAskingsOnLateLinks(t *testing.T) {
 
 // A coordinator that has learned its costs on such links lets the timed questions take turns.
 func TestTrialsDoNotQueueAfterARunOnSlowLinks(t *testing.T) {
-	t.Parallel()
+	if tier.Alone(t) {
+		return
+	}
 	config := Config{Fleet: QuickFleet(*seed), Kinds: []Kind{slow}, Faults: 1, Answers: 20, Hour: 12 * time.Second}
 	config.Fleet.Binary, config.Fleet.Branches, config.Fleet.Links = launchtest.Binary(t), 4, "64kbps/600ms"
 	record, _, _ := mustKeepPromises(t, config, quietDisk())

@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // quietDisk returns a folder in memory, if there is a fit one. An answer waits for two syncs, and on a disk that
@@ -26,12 +27,14 @@ func quietDisk() string {
 	return os.TempDir()
 }
 
-// The two fleets run in turn, since this process carries their links, and one's judge would make the other's late.
+// Each fleet has a process of its own to carry its links, since one's judge would make the other's late.
 func TestFleetKeepsItsPromisesInEachSequence(t *testing.T) {
 	t.Parallel()
 	for coordinators := 1; coordinators <= 2; coordinators++ {
 		t.Run(fmt.Sprint(coordinators), func(t *testing.T) {
-			t.Parallel()
+			if tier.Alone(t) {
+				return
+			}
 			if coordinators > 1 {
 				launchtest.Need(t, "etcd")
 			}
