@@ -126,7 +126,7 @@ func (c *Client) offerWithin(ctx context.Context, patience time.Duration, method
 	for _, server := range c.servers {
 		attempt, cancel := context.WithTimeout(ctx, patience)
 		var content []byte
-		reply, err := c.open(attempt, method, server+path, header, body)
+		reply, err := c.openOnce(attempt, method, server, path, header, body)
 		if err == nil {
 			content, err = readBody(reply)
 		}

@@ -9,6 +9,7 @@ info:
     operation names: `ask`, `ingest` or `admin`. None implies another.
 
     A node without tokens gives `admin` on its Unix socket, which a 403 names in the header `Treetop-Admin-Socket`, to root and its own user.
+    A call that needs `admin` may have the header `Treetop-Deadline`, a time in RFC 3339 by the node's clock, after which it changes nothing and gets 503. Give it if you will try another coordinator.
 
     An unknown parameter is an error. Replies may gain fields, and a long one is in gzip if the caller accepts that and is on another machine.
     Keys are chosen by outsiders: escape them before showing them.

@@ -207,6 +207,9 @@ func (s *Server) URL() string {
 // Handle adds a route, in the syntax of http.ServeMux, for callers that have the right.
 func (s *Server) Handle(pattern string, right Right, handler Handler) {
 	route := strings.Replace(pattern, "...}", "}", 1)
+	if right == Admin {
+		handler = inTime(handler)
+	}
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		started, reply := time.Now(), w.(*replyWriter)
 		// This runs for a reply that is cut short, too.

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
+
+// DeadlineHeader has the time, in RFC 3339 and by the server's clock, after which an administrator's call is not carried out.
+const DeadlineHeader = "Treetop-Deadline"
+
+// openOnce is open for a request that is offered elsewhere when ctx ends. A change says when that is,
+// or a server that had stalled would make it later, on top of whatever came since.
+func (c *Client) openOnce(ctx context.Context, method, server, path string, header http.Header, body []byte) (*http.Response, error) {
+	if deadline, set := ctx.Deadline(); set && method != http.MethodGet {
+		now, err := c.timeAt(ctx, server)
+		if err != nil {
+			return nil, err
+		}
+		if !now.IsZero() {
+			header = header.Clone()
+			header.Set(DeadlineHeader, now.Add(time.Until(deadline)).Format(time.RFC3339Nano))
+		}
+	}
+	return c.open(ctx, method, server+path, header, body)
+}
+
+// timeAt returns a server's time, rounded up to a second, or zero if a proxy hides it.
+func (c *Client) timeAt(ctx context.Context, server string) (time.Time, error) {
+	reply, err := c.open(ctx, http.MethodHead, server+"/healthz", nil, nil)
+	if _, refused := errors.AsType[*Problem](err); refused {
+		return time.Time{}, nil
+	} else if err != nil {
+		return time.Time{}, err
+	}
+	reply.Body.Close()
+	date, err := http.ParseTime(reply.Header.Get("Date"))
+	if err != nil {
+		return time.Time{}, nil
+	}
+	return date.Add(time.Second), nil
+}
