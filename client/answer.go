@@ -313,7 +313,8 @@ type Missing struct {
 	// Unproven is set, with the reason OverBudget, if the branch answered a question by rise in full, but has too many small rises to rule them all out.
 	// Every figure counts it. Branches are listed so only if none is missing in another way.
 	Unproven bool `json:"unproven,omitempty"`
-	// Silent is set beside Gap or Lost if the branch did not answer to the end. Those then speak of the snapshot that bounds it.
+	// Silent is set beside Gap or Lost if the branch did not answer to the end, or is left out of a ranking by rise.
+	// Those then speak of the snapshot that bounds it.
 	Silent bool `json:"silent,omitempty"`
 	// Detail is for people, and may change between versions.
 	Detail string `json:"detail,omitempty"`

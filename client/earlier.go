@@ -5,9 +5,10 @@ import "slices"
 // Comparable reports whether an answer's two windows were counted alike, so that a difference between them is one in the
 // traffic. They were not if some batches left the counter out, or a branch began to count after the earlier window's start.
 // A branch that has counted in neither window makes no difference. The answer must have a Before.
+// A ranking by rise is always comparable, since it lists such branches as missing.
 func (a *Answer) Comparable() bool {
 	_, partly := a.PartlyCounted[a.By]
-	return !partly && !a.lacksBefore()
+	return a.Sort == ByRise || !partly && !a.lacksBefore()
 }
 
 func (a *Answer) lacksBefore() bool {
@@ -20,26 +21,15 @@ func (a *Answer) lacksBefore() bool {
 	return partly || late != nil && (late.Branches > idle || late.NothingCounted)
 }
 
-// RisesUnknown reports whether the answer is by rise, and its windows are not Comparable.
-func (a *Answer) RisesUnknown() bool { return a.Sort == ByRise && a.Before != nil && !a.Comparable() }
-
-// ComparedItems returns the Items with only those bounds on the earlier window and on rises that hold for
+// ComparedItems returns the Items with only those bounds on the earlier window that hold for
 // the traffic. The answer's own are on what was counted, which may be far less.
 func (a *Answer) ComparedItems() []Item {
-	if a.Before == nil || a.Comparable() {
+	if a.Before == nil || !a.lacksBefore() {
 		return a.Items
 	}
 	items := slices.Clone(a.Items)
 	for i := range items {
-		it := &items[i]
-		if a.lacksBefore() {
-			it.Before = &Bounds{Lower: it.Before.Lower}
-		}
-		if a.RisesUnknown() {
-			it.Now = new(it.Count())
-			it.Total, it.Lower, it.Upper, it.AmongAnswered = nil, 0, nil, nil
-			it.Certain, it.CertainAmongAnswered, it.NeededToDisplace = false, false, nil
-		}
+		items[i].Before = &Bounds{Lower: items[i].Before.Lower}
 	}
 	return items
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/report"
 )
 
 // column returns the i-th row's bounds in one of the verdict's other counters.
@@ -55,6 +56,24 @@ func (q Question) answered(it *client.Item, verdict *proof.Verdict, i int, count
 			a.Values[counters[counter]] = client.Count(total)
 		}
 	}
+	return a
+}
+
+// Unlike says why a branch whose source is Unlike takes no part in a ranking by rise.
+func Unlike(s *proof.Source) *report.Absence {
+	a, why := &report.Absence{Reason: client.Behind}, "some of its batches left this counter out"
+	if lost := s.Lost.Or(s.Before.Lost); lost.Any() {
+		a.Lost = loss(lost)
+	}
+	switch _, bounded := s.Before.Unnamed.Most(s.Selection.Counter); {
+	case !bounded:
+		a.Gap, why = logFaults[s.Before.Unnamed[0]] != "", "the earlier window lacks lines of its log"
+	case s.Before.Lost.Any():
+		why = "batches of the earlier window were lost and written off"
+	case s.Before.SinceSeq == 0:
+		why = "it began to count after the earlier window's start"
+	}
+	a.Detail = "its rises are unknown, since " + why + ": compare other windows, or sort by total"
 	return a
 }
 

@@ -26,24 +26,21 @@ func TestOnlyLikeWindowsGiveARiseOrAChange(t *testing.T) {
 
 	open(since.Truncate(time.Minute).Add(-3*step), "&compare=24m")
 	b.see("#verdict", "No answer a rise needs windows of one length")
-	open(since, "&compare=30s")
-	b.see("#verdict", "No answer the rises are unknown")
-	open(since, "&compare=5s")
-	b.see("#ranking tbody", "/a unknown ")
-	b.see("#ranking tbody", "≥ 1 B unknown")
-	if verdict := b.eval(`document.querySelector("#verdict").innerText`); strings.Contains(verdict, "Exact") {
-		t.Errorf("above unknown rises: %s", verdict)
+	for _, compare := range []string{"30s", "5s"} {
+		open(since, "&compare="+compare)
+		b.see("#verdict", "Incomplete")
+		b.see("main", "its rises are unknown, since it began to count after the earlier window's start")
 	}
 }
 
-func TestTheExportBoundsNoRiseFromALateStart(t *testing.T) {
+func TestTheExportBoundsNoEarlierCountAfterALateStart(t *testing.T) {
 	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	exactly := func(n client.Count) *client.Bounds { return &client.Bounds{Lower: n, Upper: &n} }
-	a := client.Answer{Status: client.Exact, By: "requests", Sort: client.ByRise, Before: &client.Earlier{LateStart: &client.LateStart{Branches: 1}},
-		Items: []client.Item{{Rank: 1, Key: "/a", Total: exactly(84).Upper, Lower: 84, Upper: exactly(84).Upper, Certain: true, Now: exactly(85), Before: exactly(1)}}}
-	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,,0,,false,") || !strings.Contains(file, ",85,85,1,,") {
+	a := client.Answer{Status: client.Exact, By: "requests", Before: &client.Earlier{LateStart: &client.LateStart{Branches: 1}},
+		Items: []client.Item{{Rank: 1, Key: "/a", Total: exactly(84).Upper, Lower: 84, Upper: exactly(84).Upper, Certain: true, Before: exactly(1)}}}
+	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",1,,") {
 		t.Error(file)
 	}
 }

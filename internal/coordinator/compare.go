@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"net/http"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -32,7 +31,7 @@ func (n *Node) readComparison(query *httpapi.Query, q *question) {
 		case q.Selection.Since == 0:
 			query.Failf("compare needs a window with a start: give last or since")
 		default:
-			q.Before, q.Also = n.earlierWindow(query, q.Selection, shift, order == client.ByRise), q.Also.With(item.Before)
+			q.Before, q.Also = n.earlierWindow(query, q.Selection, q.read, shift, order == client.ByRise), q.Also.With(item.Before)
 		}
 	}
 	switch {
@@ -54,9 +53,10 @@ func (n *Node) readComparison(query *httpapi.Query, q *question) {
 // earlierWindow moves a window back. An open end is taken to be now. Branches keep fewer edges the older those are, so
 // the result is widened. A time that the asker has named is moved only with widen, as in the question's own window.
 // A rise is a plain difference, so its earlier window may not be widened, but to the end of the step that is still open.
-func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, shift time.Duration, byRise bool) item.Window {
-	now := n.config.Now()
-	grid, end := window.At(now, n.hourSeconds()), now
+func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, now time.Time, shift time.Duration, byRise bool) item.Window {
+	// The two hours of steps count from the start of the present one, so that the last hour can be held against the one before.
+	step := window.Step(n.hourSeconds())
+	grid, end := window.At(time.Unix(now.Unix()/step*step, 0), n.hourSeconds()), now
 	ended := s.Until != 0 && s.Until <= now.Unix()
 	if ended {
 		end = time.Unix(s.Until, 0)
@@ -69,7 +69,7 @@ func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, shift time.
 	switch moved := w.Since != from.Unix() && !query.Has("last") || w.Until != to.Unix() && ended; {
 	case w.Since <= 0 || w.Since < n.oldestKept():
 		query.Failf("the fleet keeps nothing before %s: compare with a later window", formatTime(n.oldestKept()))
-	case byRise && (w.Since != from.Unix() || w.Until-to.Unix() >= window.Step(n.hourSeconds())):
+	case byRise && (w.Since != from.Unix() || w.Until-to.Unix() >= step):
 		query.Failf("a rise needs windows of one length, and branches keep the earlier one only as %s to %s. "+
 			"Let it start within the last two hours, or give since and until in whole hours that have ended (whole days UTC, beyond 48 hours), "+
 			"or sort by total, whose change compares rates", formatTime(w.Since), formatTime(w.Until))
@@ -92,13 +92,4 @@ func (n *Node) comparison(q *question, snapshots answer.Snapshots, length float6
 		Since: *windowEnd(q.Before.Since), Until: *windowEnd(q.Before.Until), PartlyCounted: coverage.PartlyCounted, LateStart: coverage.LateStart,
 		BytesServed: coverage.BytesServed, LengthRatio: float64(q.Before.Until-q.Before.Since) / length,
 	}
-}
-
-// checkRises refuses an exact ranking by rise from a window in which nobody counted. It would call all traffic new.
-func checkRises(a *client.Answer) error {
-	if late := a.Before.LateStart; a.Sort == client.ByRise && a.Status == client.Exact && late != nil && late.NothingCounted {
-		return httpapi.Problemf(http.StatusBadRequest, "the rises are unknown, since nothing had been counted by %s: compare with a later window, or sort by total",
-			formatTime(a.Before.Until.Unix()))
-	}
-	return nil
 }

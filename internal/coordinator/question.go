@@ -32,6 +32,8 @@ type question struct {
 	schedule.Question
 	// plan is "" for the coordinator's own.
 	plan string
+	// read is the one instant from which both of its windows are worked out.
+	read time.Time
 	// fromNow means that the window's start was worked out from the coordinator's clock.
 	fromNow bool
 	// sources has the labels by which to break down the traffic.
@@ -147,9 +149,6 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
 		answer.Before = n.comparison(q, answer.Snapshots(), answer.Seconds)
-		if err := checkRises(answer.Answer); err != nil {
-			return nil, err
-		}
 	}
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
@@ -265,7 +264,8 @@ func (n *Node) findCounter(query *httpapi.Query, parameter, name string) int {
 // readScope reads the branches and the window of a question.
 func (n *Node) readScope(query *httpapi.Query) *question {
 	q := n.readBranches(query)
-	q.Selection.Since, q.Selection.Until = n.readWindow(query)
+	q.read = n.config.Now()
+	q.Selection.Since, q.Selection.Until = n.readWindow(query, q.read)
 	q.fromNow = query.Has("last")
 	return q
 }

@@ -223,11 +223,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 	gauge(gapDesc, gaps)
 	gauge(servedDesc, float64(cmp.Or(a.BytesServed, &client.BytesServed{}).Branches))
 	gauge(notFedDesc, float64(len(a.NotFed)))
-	if a.RisesUnknown() {
-		gauge(unlistedDesc, atMost(nil))
-	} else {
-		gauge(unlistedDesc, atMost(a.UnlistedUpper))
-	}
+	gauge(unlistedDesc, atMost(a.UnlistedUpper))
 	if a.Sort != client.ByRise && (a.LateStart == nil || !a.LateStart.NothingCounted) {
 		gauge(trafficDesc, a.AllTraffic)
 	}

@@ -15,8 +15,7 @@ const latestUntil = 253402300799
 
 // readWindow returns the window to use, in Unix seconds, with 0 for an open end.
 // It rounds only if it is asked to: only the asker knows whether that is harmless.
-func (n *Node) readWindow(query *httpapi.Query) (since, until int64) {
-	now := n.config.Now()
+func (n *Node) readWindow(query *httpapi.Query, now time.Time) (since, until int64) {
 	grid := window.At(now, n.hourSeconds())
 	from, to := query.Time("since"), query.Time("until")
 	// client.Question.Widen says what this gains, why it is off, and when to use it.

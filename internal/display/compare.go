@@ -22,15 +22,10 @@ func earlierCoverage(e *client.Earlier) client.Coverage {
 	return client.Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart, BytesServed: e.BytesServed}
 }
 
-const unknownRises = "The two windows were not counted alike, so the rises and their order are unknown."
-
 // compared returns an answer with its ComparedItems.
 func compared(a *client.Answer) *client.Answer {
 	shown := *a
 	shown.Items = a.ComparedItems()
-	if a.RisesUnknown() {
-		shown.UnlistedUpper = nil
-	}
 	return &shown
 }
 

@@ -24,16 +24,14 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
 		{"SHARE", func(it client.Item) string { return shareOf(float64(it.Lower), a.AllTraffic, all) }},
 	}
-	if a.RisesUnknown() {
-		columns, style = []column{{"RISE", func(client.Item) string { return unknown }}}, warning
-	} else if a.Sort == client.ByRise {
+	if a.Sort == client.ByRise {
 		columns = []column{{"RISE", func(it client.Item) string { return amount(a.By, it.Lower, nearest) }}}
 	}
 	align := strings.Repeat("r", 1+len(columns))
 	if a.Status != client.Exact {
 		if a.Sort != client.ByRise {
 			columns = incompleteColumns(a)
-		} else if a.Answered != nil && !a.Unproven() && !a.RisesUnknown() {
+		} else if a.Answered != nil && !a.Unproven() {
 			columns = []column{{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, client.Coverage{}) }}}
 		}
 		title, style, columns = "INCOMPLETE: "+title, warning, append(columns, column{"CERTAIN", certainty})

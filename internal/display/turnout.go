@@ -21,7 +21,7 @@ const (
 // those, and what it would take for the others to change that. It is empty if no branch is missing.
 func Turnout(a *client.Answer) string {
 	t := a.Answered
-	if t == nil || a.Unproven() || a.RisesUnknown() {
+	if t == nil || a.Unproven() {
 		return ""
 	}
 	away := absent(a.Missing)

@@ -16,9 +16,6 @@ const namedMissing = 3
 // Verdict says how far an answer can be trusted: that it is exact, or else who
 // is missing, since when, and whether the ranking could change.
 func Verdict(a *client.Answer, now time.Time) string {
-	if a.Status == client.Exact && a.RisesUnknown() {
-		return "UNKNOWN: " + unknownRises
-	}
 	if a.Status == client.Exact {
 		s := fmt.Sprintf("EXACT: proven over %s in %s.", counted(a.Branches, "branch", "branches"), counted(a.Rounds, "round", "rounds"))
 		if a.AgeSeconds > 0 {
@@ -155,9 +152,6 @@ func absence(m client.Missing, now time.Time) string {
 // outlook says whether the ranking of an incomplete answer could change. Even
 // a ranking that the bounds prove is proven only for the snapshots named.
 func outlook(a *client.Answer) string {
-	if a.RisesUnknown() {
-		return unknownRises
-	}
 	if a.UnlistedUpper == nil {
 		return "There is no upper bound on what is missing, so the ranking could change."
 	}

@@ -1158,7 +1158,7 @@ components:
               since: {type: string, format: date-time}
               until: {type: string, format: date-time}
           unproven: {type: boolean, description: "With `over_budget` and `sort=rise`. The branch answered and counts in every figure, but has too many small rises to rule them all out."}
-          silent: {type: boolean, description: "Present beside `gap` or `lost` if the branch did not answer to the end. Those then speak of the snapshot that bounds it."}
+          silent: {type: boolean, description: "Present beside `gap` or `lost` if the branch did not answer to the end, or is left out of a ranking by rise. Those then speak of the snapshot that bounds it."}
           violation:
             type: string
             description: |

@@ -52,7 +52,7 @@ func (r riser) answer(t *testing.T, d *desk, job Job, b int, read *Read) {
 		if d.rand.Float64() < d.lossRate {
 			return errLost
 		}
-		tell.Unnamed, tell.Before = report.TellUnnamed(r.levels[1]), report.TellEarlier(proof.Earlier{Unnamed: r.levels[0], Floor: risen.Floor}, len(now)+len(before))
+		tell.Unnamed, tell.Before = report.TellUnnamed(r.levels[1]), report.TellEarlier(proof.Earlier{SinceSeq: 1, Seq: 1, Unnamed: r.levels[0], Floor: risen.Floor}, len(now)+len(before))
 		reply, err := read.Read(d.Secret, report.Page{
 			Branch: s.name, Read: &wire.Read{Selection: wire.NewSelection(item.Selection{Depth: item.ByRise}), Ask: read.Ask},
 			Snapshot: report.Snapshot{Epoch: s.epoch, Seq: uint64(s.seq())}, Asked: d.now, Number: number, Tell: reporttest.Recode(tell),

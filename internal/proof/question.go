@@ -87,7 +87,7 @@ type Part struct {
 }
 
 // parts returns each branch's part. A branch is missing if it has been given up, has no
-// bounds from a snapshot that was asked for since the question's start, or has not finished the list.
+// bounds from a snapshot that was asked for since the question's start, is Unlike, or has not finished the list.
 func (s *Sum) parts(list *List, givenUp []int) []Part {
 	q, parts := s.question, make([]Part, len(s.branches))
 	for _, b := range givenUp {
@@ -98,7 +98,7 @@ func (s *Sum) parts(list *List, givenUp []int) []Part {
 	for b, bounds := range s.branches {
 		prefetchAfter(s.branches, b)
 		p := &parts[b]
-		p.Missing = p.Missing || bounds == nil || bounds.Asked.Before(q.Start) || list.readers[b].finished < list.passes
+		p.Missing = p.Missing || bounds == nil || bounds.Asked.Before(q.Start) || bounds.Unlike() || list.readers[b].finished < list.passes
 		if bounds != nil && !(p.Missing && bounds.precedesWindow()) {
 			sources[b] = bounds.in(q)
 			p.Source = &sources[b]

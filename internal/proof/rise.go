@@ -49,26 +49,40 @@ func (s *Source) in(q *Question) Source {
 	return own
 }
 
+// Unlike reports whether the source is of a selection by rise, and the branch did not count the two windows alike. It did not if the
+// earlier one has a loss or a gap, if it had no batch before that, or if batches of either left the counter out.
+// What it lacks could undo a rise at any other branch. So it counts as missing, and the others' rises keep their meaning.
+func (s *Source) Unlike() bool {
+	e, counter := s.Before, s.Selection.Counter
+	if e == nil || !s.Selection.Rises() {
+		return false
+	}
+	var leftOut item.Span
+	if s.Coverage != nil {
+		leftOut = s.Coverage.Omission(counter).LeftOut
+	}
+	_, bounded := e.Unnamed.Most(counter)
+	return !bounded || e.Lost.Any() || e.SinceSeq == 0 && s.Snapshot.Seq > 0 ||
+		leftOut.Overlaps(e.SinceSeq, e.Seq) || leftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
+}
+
 // ByRise turns a verdict on excesses into one on the k highest rises. If a branch is missing, or has unnamed traffic, any
 // item may have risen or fallen there. The verdict then speaks only of the branches that answered.
-// It returns the zero Verdict unless each of those has compared the question's windows.
+// It returns the zero Verdict unless each of those has compared the question's windows, and counted them alike.
 func (v Verdict) ByRise(k int) Verdict {
 	q := v.question
 	rest, whole := cmp.Or(v.answered, &v).rival.Upper, v.complete
 	var floors uint64
-	blind := false // some earlier counts are lacking, so any rise may be smaller by any amount
 	for _, p := range v.parts {
 		if p.Missing {
 			continue
-		} else if !p.Source.Compares(q.Before) {
+		} else if !p.Source.Compares(q.Before) || p.Source.Unlike() {
 			return Verdict{}
 		}
 		floors = saturate(floors, p.Source.Before.Floor)
-		_, bounded := p.Source.Before.Unnamed.Most(q.Selection.Counter)
-		blind = blind || !bounded || p.Source.Before.Lost.Any()
-		whole = whole && !blind && !p.Source.HasUnnamed(item.CounterSet(0).With(q.Selection.Counter))
+		whole = whole && !p.Source.HasUnnamed(item.CounterSet(0).With(q.Selection.Counter))
 	}
-	known := Verdict{question: q, parts: v.parts, k: k, bounded: !blind, complete: v.complete, rival: Row{Upper: saturate(rest, floors)}}
+	known := Verdict{question: q, parts: v.parts, k: k, bounded: true, complete: v.complete, rival: Row{Upper: saturate(rest, floors)}}
 	rises, places := make([]Row, len(v.rows)), []int{}
 	for i, row := range v.rows {
 		now, hasNow := v.answeredTotal(item.Now, i)
@@ -101,9 +115,6 @@ func (v Verdict) ByRise(k int) Verdict {
 	for i, row := range known.rows {
 		// What a full branch has not named may have been this item's, in either window. Share adds it to the upper bound.
 		row.Lower -= min(row.Lower, v.overflow)
-		if blind {
-			row.Lower = 0
-		}
 		result.rows[i].Key, result.shares[row.Key] = row.Key, row
 	}
 	return result

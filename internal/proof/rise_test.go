@@ -15,15 +15,17 @@ import (
 type shop struct {
 	now, before map[string]uint64
 	missing     bool
+	// unlike means that it answers, but has not counted all of the earlier window.
+	unlike bool
 }
 
 var shopKeys = []string{"a", "b", "c", "d", "e", "f", "g"}
 
 // drawShop returns true bounds on a shop's excesses, unless it is missing. Those may be on another earlier window.
 func drawShop(r *rand.Rand, q *proof.Question, names *proof.Names, keyOf map[item.ID]string) (shop, *proof.Bounds) {
-	s := shop{map[string]uint64{}, map[string]uint64{}, r.IntN(8) == 0}
+	s := shop{map[string]uint64{}, map[string]uint64{}, r.IntN(8) == 0, false}
 	e := &proof.Earlier{Window: q.Before, Floor: pick[uint64](r, 0, 0, 0, 1, 4)}
-	b := &proof.Bounds{Source: proof.Source{Before: e}, Names: names, Bits: q.Bits}
+	b := &proof.Bounds{Source: proof.Source{Before: e, Selection: q.Selection}, Names: names, Bits: q.Bits}
 	excess := func(key string) uint64 { return s.now[key] - min(s.now[key], s.before[key]+e.Floor) }
 	for _, key := range shopKeys {
 		s.now[key], s.before[key] = pick[uint64](r, 0, 1, 2, 5, 6, 40), pick[uint64](r, 0, 0, 1, 5, 38)
@@ -37,7 +39,8 @@ func drawShop(r *rand.Rand, q *proof.Question, names *proof.Names, keyOf map[ite
 	}
 	b.Values, b.Also = values(excesses...), make([]proof.Values, item.MaxColumns)
 	b.Also[item.Now], b.Also[item.Before] = values(now...), values(before...)
-	switch r.IntN(24) {
+	fault := r.IntN(32)
+	switch fault {
 	case 0:
 		b.Unnamed[0] = 3
 		s.now[pick(r, shopKeys...)] += 3
@@ -46,9 +49,16 @@ func drawShop(r *rand.Rand, q *proof.Question, names *proof.Names, keyOf map[ite
 		s.before[pick(r, shopKeys...)] += 3
 	case 2:
 		e.Lost = item.Loss{Until: 1}
-		s.before[pick(r, shopKeys...)] += 30
 	case 3:
 		e.Unnamed.Unbound(0, item.LinesLost)
+	case 4:
+		b.Snapshot.Seq = 1 // its first batch
+	case 5:
+		e.SinceSeq, e.Seq, b.Coverage = 1, 2, &item.Coverage{Counters: 1}
+		b.Coverage.AddOmission(0, item.Omission{LeftOut: item.Span{2, 2}})
+	}
+	s.unlike = 2 <= fault && fault <= 5
+	if s.unlike {
 		s.before[pick(r, shopKeys...)] += 30
 	}
 	if s.missing && r.IntN(2) == 0 {
@@ -76,7 +86,7 @@ func risesAt(shops []shop, k int) (rises map[string]uint64, top []string, before
 // refuteRises returns the first claim of a verdict that the shops' counts refute, or nil.
 func refuteRises(v proof.Verdict, shops []shop) error {
 	rises, top, before := risesAt(shops, v.K())
-	answered, topAnswered, _ := risesAt(slices.DeleteFunc(slices.Clone(shops), func(s shop) bool { return s.missing }), v.K())
+	answered, topAnswered, _ := risesAt(slices.DeleteFunc(slices.Clone(shops), func(s shop) bool { return s.missing || s.unlike }), v.K())
 	whole, among := v.WithUnnamed(), v.CertainAmongAnswered(v.Question().Also)
 	rest, bounded := whole.Rest()
 	var listed []string
@@ -113,6 +123,7 @@ func TestRisesAgreeWithBruteForce(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 50))
 		q := anonymous(1+r.IntN(3), 24)
 		q.Also, q.Before = item.CounterSet(0).With(item.Before).With(item.Now), item.Window{Since: 1, Until: 2}
+		q.Selection.Depth = item.ByRise
 		var ids []item.ID
 		for _, key := range shopKeys[r.IntN(2)*r.IntN(4):] {
 			ids = append(ids, idOf(key))
@@ -126,7 +137,7 @@ func TestRisesAgreeWithBruteForce(t *testing.T) {
 			if shops[b].missing {
 				e.GivenUp = append(e.GivenUp, b)
 			}
-			told = told && !shops[b].missing && *all[b].Before == proof.Earlier{Window: q.Before} && all[b].Unnamed[0] == 0
+			told = told && !shops[b].missing && !shops[b].unlike && *all[b].Before == proof.Earlier{Window: q.Before} && all[b].Unnamed[0] == 0
 		}
 		v := proof.Add(q, names, all).Judge(candidates, e).ByRise(1 + r.IntN(4))
 		if err := refuteRises(v, shops); err != nil || told && !v.Exact() {

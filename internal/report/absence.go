@@ -10,6 +10,9 @@ type Absence struct {
 	Violation client.Violation
 	// NotKept means that it is there, but does not keep the window that was asked for.
 	NotKept bool
+	// Gap and Lost say what its windows lack, if it is left out of a ranking by rise.
+	Gap  bool
+	Lost *client.Loss
 }
 
 func (a *Absence) Error() string { return string(a.Reason) + ": " + a.Detail }

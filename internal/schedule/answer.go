@@ -120,7 +120,7 @@ func newOutcome(now time.Time, j *job, explain client.Explanation) (*answer.Outc
 		if absence == nil {
 			continue
 		}
-		m := client.Missing{Branch: b.Name, Reason: absence.Reason, Violation: absence.Violation, Detail: absence.Detail}
+		m := client.Missing{Branch: b.Name, Reason: absence.Reason, Violation: absence.Violation, Detail: absence.Detail, Gap: absence.Gap, Lost: absence.Lost}
 		// It may have been found to be down since it was given up.
 		if absence.Reason == client.Late && b.Absence != nil {
 			m.Reason, m.Detail = b.Absence.Reason, b.Absence.Detail

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -187,6 +188,9 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		if c.branch.Absence != offRoster {
 			s.out.Reject = append(s.out.Reject, Rejection{c.branch.place, got.invalid})
 		}
+	}
+	if got.Absence == nil && got.Reply.Unlike() {
+		got.Absence = answer.Unlike(&got.Reply.Source)
 	}
 	if got.Absence == nil && got.Reply.More {
 		if listed := got.Reply.Listed; len(listed) > 0 {

@@ -33,6 +33,7 @@ func TestComparingWithYesterday(t *testing.T) {
 		n.post("key\tbytes_saved\n" + strings.NewReplacer("=", "\t", " ", "\n").Replace(lines))
 	}
 	post(a, "/older=9")
+	post(b, "/older=9")
 	r.setHour(0)
 	post(a, "/steady=500 /moved=300 /gone=70")
 	post(b, "/steady=500 /fw?1=1")
@@ -51,7 +52,7 @@ func TestComparingWithYesterday(t *testing.T) {
 		return got
 	}
 	got := want("k=3&compare=1d", "exact /steady=1005 /moved=290 /new=60", "/steady=1000 /moved=300 /new=0")
-	if e := got.Before; !e.Since.Equal(noon) || e.Until.Sub(noon) != time.Hour || e.LateStart.Branches != 1 || *got.Snapshots["a"].Before != (client.Batches{SinceSeq: 1, Seq: 2}) {
+	if e := got.Before; !e.Since.Equal(noon) || e.Until.Sub(noon) != time.Hour || e.LateStart != nil || *got.Snapshots["a"].Before != (client.Batches{SinceSeq: 1, Seq: 2}) {
 		t.Errorf("the earlier window is %+v, and at a %+v", e, got.Snapshots["a"].Before)
 	}
 	// Neither a kept answer nor the base of a difference may lend its figures to another window.
@@ -62,7 +63,7 @@ func TestComparingWithYesterday(t *testing.T) {
 	c.wantReply("GET", "/v1/top?last=15m&compare=1d&sort=rise&widen=true", "", 400, "windows of one length")
 	c.wantReply("GET", "/v1/top?last=30m&compare=1d&sort=rise", "", 400, "windows of one length")
 	r.clock.Add(29 * 60)
-	c.wantReply("GET", "/v1/top?last=59m&compare=30h&sort=rise", "", 400, "the rises are unknown")
+	c.want("last=59m&compare=30h&sort=rise", "incomplete a:behind b:behind")
 	want("k=2&compare=1d&sort=rise", "exact /new=60 /fw?2=40", "/new=0 /fw?2=0")
 	for range 2 {
 		got = want("compare=1d&sort=rise&group=path&also=bytes_saved", "exact /fw=119 /new=60 /steady=5", "/fw=1 /new=0 /steady=1000")
@@ -96,10 +97,13 @@ func TestComparingWithYesterday(t *testing.T) {
 // Traffic that moves from one branch to another is a rise at each key of the second, and none in all.
 func TestARiseThatCannotBeProvenListsTheBranchesThatLeaveItOpen(t *testing.T) {
 	r := newRig(t, 1, "a", "b")
-	r.setHour(0)
+	r.setHour(-1)
 	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
 	c.await("a", client.StateUp)
 	c.await("b", client.StateUp)
+	a.post("key\tbytes_saved\n/older\t9\n")
+	b.post("key\tbytes_saved\n/older\t9\n")
+	r.setHour(0)
 	moved := "key\tbytes_saved\n"
 	for i := range 400 {
 		moved += fmt.Sprintf("/%d\t%d\n", i, 1000+i)
@@ -130,5 +134,46 @@ func TestARiseThatCannotBeProvenListsTheBranchesThatLeaveItOpen(t *testing.T) {
 	b.post("key\tbytes_saved\n/largest\t5001\n")
 	if got := summary(ask(3)); got != "exact /largest=5001 /large=5000 /middling=2000" {
 		t.Errorf("it is %s", got)
+	}
+}
+
+func TestRisesAreOfTheBranchesThatCountedBothWindows(t *testing.T) {
+	r := newRig(t, 1, "a", "late", "partly")
+	r.setHour(-3)
+	c, a, late, partly := r.coordinator(0), r.branch("a"), r.branch("late"), r.branch("partly")
+	for _, name := range []string{"a", "late", "partly"} {
+		c.await(name, client.StateUp)
+	}
+	a.post("key\tbytes_saved\n/older\t9\n")
+	partly.post("key\tbytes_saved\n/older\t9\n")
+	// The clock is a minute into each step, and every step has a batch, so that the branch retires all the edges that it may.
+	r.clock.Add(60)
+	for step := range 36 {
+		r.clock.Add(5 * 60)
+		a.post("key\tbytes_saved\n/steady\t10\n")
+		if step == 18 {
+			late.post("key\tbytes_saved\n/flat\t1\n")
+			partly.post("key\trequests\n/level\t1\n")
+		}
+	}
+	a.post("key\tbytes_saved\n/new\t7\n")
+	late.post("key\tbytes_saved\n/flat\t85\n")
+	partly.post("key\tbytes_saved\n/level\t85\n")
+
+	for range 2 { // the second question is familiar
+		got := must(c.api.Top(t.Context(), client.Question{Last: time.Hour, Compare: time.Hour, ByRise: true, Wait: time.Minute}))(t)
+		if m := got.Missing; got.Status != client.Incomplete || len(m) != 2 || !strings.Contains(m[0].Detail, "began to count") || !strings.Contains(m[1].Detail, "left this counter out") {
+			t.Fatalf("it is %s, and lists %+v", summary(got), m)
+		}
+		if it := got.Items[0]; len(got.Items) != 1 || it.Certain || it.Lower != 0 || it.AmongAnswered.Lower != 7 || !it.CertainAmongAnswered || !got.Answered.Proven {
+			t.Errorf("the rises are %+v", got.Items)
+		}
+	}
+	got := c.want("last=1h&compare=1h&sort=rise&where=name%3Da", "exact /new=7")
+	if got.Since.Sub(got.Before.Since) != time.Hour || got.Before.Until.Sub(*got.Since) != 5*time.Minute {
+		t.Errorf("the window since %v is compared with %+v", got.Since, got.Before)
+	}
+	if got := c.want("last=1h&compare=1h&k=1", "exact /steady=130"); got.Before.LateStart.Branches != 1 || got.Comparable() {
+		t.Errorf("by total, the earlier window is %+v", got.Before)
 	}
 }

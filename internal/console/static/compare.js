@@ -2,8 +2,6 @@
 import { isComparable } from "./earlier.js";
 import { amount, counted, grouped, moment } from "./format.js";
 
-export const unknownRises = "The two windows were not counted alike, so the rises and their order are unknown.";
-
 // isUnproven reports whether every branch answered, and some are listed only because they leave a ranking by rise open.
 export const isUnproven = ({ missing }) => Boolean(missing[0]?.unproven);
 

@@ -2,7 +2,7 @@
 import * as address from "./address.js";
 import { change, earlierNote, isUnproven } from "./compare.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
-import { compared, risesUnknown } from "./earlier.js";
+import { compared } from "./earlier.js";
 import { amount, figure, grouped, hasAnswered, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
@@ -35,7 +35,7 @@ function ratioOf(answer, item, field) {
 function figureColumns({ also }, answer, brief) {
   const { by, sort, before } = answer;
   const exact = answer.status === "exact";
-  const answered = answer.answered?.branches > 0 && !isUnproven(answer) && !risesUnknown(answer) && answer.answered;
+  const answered = answer.answered?.branches > 0 && !isUnproven(answer) && answer.answered;
   const saysMore = ({ lower, upper, among_answered }) => lower !== among_answered.lower || (upper ?? lower) !== lower;
   const bounds = !exact && !sort && (answered ? !brief && answer.items.some(saysMore) : !(brief && answer.unlisted_upper === null));
   const certainty = (item) => (item.certain ? soft("certain") : item.certain_among_answered ? soft("among answered") : el("span.tag", "unsure"));
@@ -48,7 +48,7 @@ function figureColumns({ also }, answer, brief) {
   return [
     answered && { title: brief ? sentence(words(by)) : "Answered", of: (item) => figure(by, item.among_answered, sort ? {} : answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
     answered && !brief && !sort && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
-    !answered && !bounds && { title: sentence(sort ?? words(by)), of: (item) => (risesUnknown(answer) ? soft("unknown") : figure(by, item, sort ? {} : answer)), rest: (upper) => atMost(upper, "≤ ") },
+    !answered && !bounds && { title: sentence(sort ?? words(by)), of: (item) => figure(by, item, sort ? {} : answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
     bounds && { title: "At most", of: (item) => atMost(item.upper), rest: atMost },
     // The rows of an incomplete answer may hold a missing branch's counts where its sum over all keys does not.
@@ -79,7 +79,7 @@ function opening(question, answer, key) {
 function drawRanking(table, more, question, answer, { brief, changes }) {
   const { items } = answer;
   // With a branch missing, only the others' rises are known.
-  const partial = answer.sort && !risesUnknown(answer) && answer.answered;
+  const partial = answer.sort && answer.answered;
   const [rest, plotted] = [(partial || answer).unlisted_upper, (item) => (partial ? item.among_answered : item)];
   const columns = figureColumns(question, answer, brief);
   // A narrow screen has no room for the header, so each figure carries its column's title.

@@ -2,9 +2,8 @@
 import * as address from "./address.js";
 import { get, poll } from "./api.js";
 import { historySection } from "./chart.js";
-import { isUnproven, unknownRises } from "./compare.js";
+import { isUnproven } from "./compare.js";
 import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
-import { risesUnknown } from "./earlier.js";
 import { age, asOf, counted, csv, grouped, size, takenAt, words } from "./format.js";
 import { showBarePath, showItem } from "./item.js";
 import { ratioNote, showRanking } from "./ranking.js";
@@ -150,9 +149,8 @@ function exportName(question, answer) {
 }
 
 function showAnswer(question, answer, askedAt, signal) {
-  const whole = () => risesUnknown(answer) ? banner("incomplete", "Unknown", unknownRises)
-    : banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, ${asOf(takenAt(answer))}.`);
-  const verdict = answer.status === "exact" ? whole()
+  const verdict = answer.status === "exact"
+    ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, ${asOf(takenAt(answer))}.`)
     : banner("incomplete", "Incomplete", answer.answered && el("span.lead", `${turnout(answer)} `),
       doubts(answer, new Date()), answer.outsiders && ` ${outsiders(answer)}`, ratioNote(answer));
   if (answer.wait_needed_seconds) {

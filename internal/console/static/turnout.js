@@ -1,6 +1,5 @@
 // What an incomplete answer leads with, as in turnout.go of the Go package display.
 import { isUnproven } from "./compare.js";
-import { risesUnknown } from "./earlier.js";
 import { amount, counted, grouped, hasAnswered, share, someNames } from "./format.js";
 
 const named = 3;
@@ -8,7 +7,7 @@ const headRows = 10;
 
 export function turnout(answer) {
   const { answered, missing, items, k } = answer;
-  if (!answered || isUnproven(answer) || risesUnknown(answer)) return "";
+  if (!answered || isUnproven(answer)) return "";
   const away = missing.filter((m) => !hasAnswered(m));
   const partial = missing.length > away.length ? `, ${grouped(missing.length - away.length)} of them with only part of the traffic` : "";
   const who = `${grouped(answered.branches)} of ${counted(answer.branches, "branch", "branches")} answered${partial}${away.length > 0 ? ` (not ${someNames(away, named, ", ")})` : ""}.`;

@@ -1,6 +1,5 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
-import { isUnproven, riseOutlook, unknownRises } from "./compare.js";
-import { risesUnknown } from "./earlier.js";
+import { isUnproven, riseOutlook } from "./compare.js";
 import { age, ageOf, counted, grouped, hasAnswered, moment, share, words } from "./format.js";
 
 const namedMissing = 3;
@@ -31,7 +30,6 @@ export const unverifiedNote = (unverified, now) => (unverified
 
 export function outlook(answer) {
   const { items, missing, k, unlisted_upper, unverified } = answer;
-  if (risesUnknown(answer)) return unknownRises;
   if (unlisted_upper === null) return "There is no upper bound on what is missing, so the ranking could change.";
   if (unverified) return "No row is certain.";
   if (answer.sort) return riseOutlook(answer);

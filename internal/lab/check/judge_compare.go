@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -49,23 +48,11 @@ func (j *judge) comparison(i int, readings []*reading) {
 	j.ofExchange(i, Compared, flaw == "", "%s", flaw)
 }
 
-// hasNoRises reports whether a question by rise was fairly refused: its earlier window
-// starts before the steps that branches keep, or ends before any of them had counted.
+// hasNoRises reports whether a question by rise was fairly refused: its earlier window starts before the steps that branches keep.
 func (j *judge) hasNoRises(x *Exchange) bool {
 	q := x.Question
-	if !q.ByRise {
-		return false
-	}
-	if strings.Contains(x.Failure, "windows of one length") {
-		start := j.floor(cmp.Or(q.Since, x.Sent.Add(-q.Last)), j.step()).Add(-q.Compare)
-		return x.Received.Add(time.Second).Sub(start) > stepHours*j.Hour
-	}
-	_, named, _ := strings.Cut(x.Failure, "nothing had been counted by ")
-	end, err := time.Parse(time.RFC3339, strings.SplitAfter(named, "Z")[0])
-	// A branch that has restarted may have lost its batches, and counted them again later.
-	return err == nil && !slices.ContainsFunc(j.askedLives(x), func(h *history) bool {
-		return len(j.lives[h.Branch]) == 1 && j.times[h.Branch].ackedBefore(end.Add(-h.fastest-j.Hour)) != Progress{}
-	})
+	start := j.floor(cmp.Or(q.Since, x.Sent.Add(-q.Last)), j.step()).Add(-q.Compare)
+	return q.ByRise && strings.Contains(x.Failure, "windows of one length") && j.floor(x.Received, j.step()).Sub(start) > stepHours*j.Hour
 }
 
 // earlierReadings returns the earlier windows of some readings, so that their edges can be checked.

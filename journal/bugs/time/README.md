@@ -8,3 +8,5 @@
 | [1033](1033-local-days-overlapped-or-left-an-hour-out.md) | Local days overlapped or left an hour out |
 | [1055](1055-a-rise-took-sixty-minutes-from-fifteen.md) | A rise took sixty minutes from fifteen |
 | [1056](1056-traffic-from-before-counting-began-was-taken-for-none.md) | Traffic from before counting began was taken for none |
+| [1200](1200-rises-from-a-window-counted-in-part.md) | Rises were exact from a window that was counted in part |
+| [1201](1201-the-last-hour-could-not-be-compared.md) | The last hour could not be ranked by rise against the one before |
