@@ -86,7 +86,7 @@ func (f *feeds) read(list string, heard map[string]savedFeed) (sound bool) {
 		was, wasHeard := heard[id.String()]
 		one := feed{heard: f.uptimeAt(was.Heard), caughtUp: f.uptimeAt(was.CaughtUp), problem: was.Problem, log: log, passed: was.Passed}
 		if !wasHeard {
-			one.restored = max(f.store.LastLineOf(id.name)-window.Grace, 0)
+			one.restored = max(f.store.LastLineOf(id.name)-window.Grace, 1)
 		}
 		f.byID[id] = one
 		delete(heard, id.String())

@@ -139,3 +139,27 @@ func TestAnyProducerButAFinishedImportMayHaveLostLines(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestABranchWithNoCoordinatorDialsNoneOfItsBackups(t *testing.T) {
+	m := newMachine(t)
+	b := m.send()
+	b.settings.hear([]byte(`{"version":7,"coordinators":["127.0.0.1:1"]}`))
+	b.stop()
+	m.restoreOnNewMachine()
+	if got := m.send().settings.coordinators(); len(got) > 0 {
+		t.Errorf("it dials %q", got)
+	}
+}
+
+func TestLosingTheTimesOfFeedsDropsNoNamesake(t *testing.T) {
+	m := newMachine(t)
+	m.callFeeds(http.MethodPut, "nginx?log=true&caught_up=true&sender=a")
+	m.callFeeds(http.MethodPut, "nginx?log=true&caught_up=true&sender=b")
+	check(t, os.Remove(filepath.Join(m.Dir, heardFile)))
+	b := m.send()
+	for _, caughtUp := range []string{"false", "true"} {
+		want(t, call(m, b.Node, http.MethodPut, "/v1/feeds/nginx?log=true&sender=b&caught_up="+caughtUp, "", nil), "200", "")
+	}
+	b.stop()
+	m.wantLogs("nginx", "nginx")
+}

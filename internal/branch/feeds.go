@@ -56,7 +56,7 @@ type feed struct {
 	// If it ships a log, it has sent every line from before passed, which is in Unix seconds by the store's time.
 	log    bool
 	passed int64
-	// restored stands in for a passed that was lost, until the next report. The store has the lines before it.
+	// restored stands in for a passed that was lost, until it next catches up. The store has the lines before it.
 	restored int64
 }
 
@@ -120,7 +120,7 @@ func (f *feeds) note(id feedID, r feedReport) error {
 	if !known {
 		was.caughtUp = now
 	}
-	if r.caughtUp && r.log && was.passed == 0 {
+	if r.caughtUp && r.log && was.passed == 0 && was.restored == 0 {
 		// A new outbox has taken over from those that stopped before its first report, with a gap for their lines.
 		before := len(f.byID)
 		maps.DeleteFunc(f.byID, func(other feedID, old feed) bool {
@@ -133,8 +133,9 @@ func (f *feeds) note(id feedID, r feedReport) error {
 			was.passed = 0
 		}
 		was.passed, was.caughtUp = max(was.passed, r.at.Add(-r.ago).Unix()), max(was.caughtUp, now-r.ago)
+		was.restored = 0
 	}
-	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, 0}
+	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, was.restored}
 	return nil
 }
 

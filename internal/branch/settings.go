@@ -109,7 +109,11 @@ func (s *settings) unheard() bool {
 }
 
 // learned returns the fleet's coordinators that are not among the branch's own.
+// A branch with none of its own is in no fleet, whatever its folder says: it may be the rehearsal of a restore.
 func (s *settings) learned() []string {
+	if len(s.own) == 0 {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(s.current().Coordinators), func(addr string) bool { return slices.Contains(s.own, addr) })
 }
 

@@ -381,3 +381,18 @@ func TestLinesFromBeforeABootDoNotMoveUnmarkedWithItsClock(t *testing.T) {
 		})
 	}
 }
+
+func TestBlankBatchesAreNotFromBeforeTheFirstOfThem(t *testing.T) {
+	m := newShop(t)
+	m.wait(11)
+	m.ship(window.Lines{})
+	m.ship(window.Lines{})
+	m.wait(16)
+	for edge, want := range map[int64]uint64{5: 0, 10: 0, 15: 2} {
+		p := m.s.PinFor(m.heard)
+		if got, err := p.seqAt(minutes(edge)); got != want || err != nil {
+			t.Errorf("%d batches (%v) came before minute %d, want %d", got, err, edge, want)
+		}
+		p.Close()
+	}
+}

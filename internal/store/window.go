@@ -76,7 +76,10 @@ func (p *Snapshot) seqAt(t int64) (uint64, error) {
 	l, step := p.manifest, p.store.stepSeconds()
 	trusted := func(m moment) bool { return p.confirmed || !m.provisional }
 	if t%step == 0 {
-		if last := l.lastPlaced(); t > last.unix && trusted(last) {
+		// With only blank batches nothing is placed, but the first baseline still says when they began.
+		first, found := l.baselineAt(0)
+		notBegun := l.Seq > 0 && l.Blank == l.Seq && found && t <= first.through().unix
+		if last := l.lastPlaced(); t > last.unix && trusted(last) && !notBegun {
 			return l.Seq, nil
 		}
 		for _, b := range l.Baselines {

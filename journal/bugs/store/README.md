@@ -109,3 +109,6 @@
 | [1142](1142-a-late-report-undid-an-acceptance.md) | A late report undid the acceptance of its loss |
 | [1044](1044-a-batch-could-skip-its-wait-in-a-flood.md) | A batch could skip its wait in a flood |
 | [1046](1046-a-restore-awaited-a-shipper-that-had-finished.md) | A restore awaited a shipper that had finished |
+| [1202](1202-a-rehearsal-dialled-the-fleet.md) | The rehearsal of a restore dialled the fleet |
+| [1203](1203-blank-batches-hid-a-late-start.md) | Blank batches hid a late start |
+| [1204](1204-lost-times-dropped-a-feed.md) | Losing the feeds' times dropped a stopped shipper |

@@ -18,6 +18,6 @@ So an answer that counts that branch can give no lower bound above 0, while P114
 | Keep it in, with lower bounds of 0 and finite upper ones | True, but one shop leaves 2,400 with no proven row. By reading, the checker fails it on P22. Not built. |
 | Leave it out | True, and the others' rows are exact and proven. Chosen. |
 
-**Test.** `e2e.TestRisesAreOfTheBranchesThatCountedBothWindows`, and `TestRisesAgreeWithBruteForce`, which draws all four ways.
+**Test.** `e2e.TestRisesAreOfTheBranchesThatCountedBothWindows`, and `TestRisesAgreeWithBruteForce`, which draws all four ways. The outside checker then passed with a seed that had failed: 123 faults, 3,561 answers.
 
 **Cost, and what is left.** One test for nil in each reply of other questions. The fleet's rises have no upper bound beside such a branch, as beside any missing one, though a finite one would be true when only the earlier window lacks counts.
