@@ -222,6 +222,9 @@ func (n *Node) openLedger() (err error) {
 	}
 	n.ledger = roster.NewLedger(n.shared, n.log)
 	n.ledger.KeepCopy(n.local, n.setRosterAside)
+	if n.mayHaveHadAStore() {
+		n.ledger.AwaitFormerStore()
+	}
 	return nil
 }
 
@@ -356,6 +359,10 @@ func (n *Node) work(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.clearDoubts(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		n.noteFirstProgress(ctx)
 		return nil
 	})
 	group.Go(func() error {

@@ -36,6 +36,8 @@ func outdated(err error) error {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "%v", err)
 	case errors.Is(err, roster.ErrOvertaken):
 		advice = "Nothing needs mending"
+	case errors.Is(err, roster.ErrNotBegun):
+		advice = "If the fleet has had a coordinator, start that one on its own folder with the same --etcd. If not, run 'treetop accept-roster' once"
 	case errors.Is(err, roster.ErrOnlyACopy):
 		advice = "Start it with --etcd again. To leave etcd for good, stop the other coordinators and run 'treetop accept-roster'"
 	}

@@ -16,16 +16,16 @@ type Txn struct {
 // By default etcd takes 128 operations and 1.5 MiB in a transaction. These leave room for the head.
 const (
 	maxPuts     = 100
-	maxPutBytes = 1400 << 10
+	MaxPutBytes = 1400 << 10
 )
 
 // Batches divides records into batches that each fit one transaction, in order of key.
 func Batches(records Records) []Records {
-	return BatchGroups(records, slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(records)), 1)))
+	return BatchGroups(records, slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(records)), 1)), MaxPutBytes)
 }
 
-// BatchGroups is Batches for some groups of keys, in their order. It divides no group.
-func BatchGroups(records Records, groups [][]string) (batches []Records) {
+// BatchGroups is Batches for some groups of keys, in their order. It divides no group, even one of over maxBytes.
+func BatchGroups(records Records, groups [][]string, maxBytes int) (batches []Records) {
 	room := 0
 	for _, keys := range groups {
 		size := 0
@@ -33,7 +33,7 @@ func BatchGroups(records Records, groups [][]string) (batches []Records) {
 			size += len(key) + len(records[key])
 		}
 		if size > room || len(batches[len(batches)-1])+len(keys) > maxPuts {
-			batches, room = append(batches, Records{}), maxPutBytes
+			batches, room = append(batches, Records{}), maxBytes
 		}
 		room -= size
 		for _, key := range keys {

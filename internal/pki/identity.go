@@ -54,6 +54,9 @@ func newIdentity(path string, b bundle) *Identity {
 	return id
 }
 
+// Path returns where the bundle is.
+func (id *Identity) Path() string { return id.path }
+
 // Name returns the branch's name, or Coordinator.
 func (id *Identity) Name() string { return id.first.cert.Subject.CommonName }
 
@@ -73,6 +76,12 @@ func (id *Identity) NotAfter() time.Time { return id.Certificate().NotAfter }
 func (id *Identity) Lifetime() time.Duration {
 	cert := id.Certificate()
 	return cert.NotAfter.Sub(cert.NotBefore) - backdating
+}
+
+// Founded returns when the oldest authority in the bundle was made.
+func (id *Identity) Founded() time.Time {
+	authorities := id.latest().authorities()
+	return SignedAt(authorities[len(authorities)-1].Certificate)
 }
 
 // Changed returns a channel that is closed once the identity has taken up another certificate.

@@ -55,6 +55,12 @@ func (l *Ledger) KeepCopy(own Store, setAside func(*Roster)) {
 	}
 }
 
+// AwaitFormerStore keeps a roster file from beginning an empty etcd, which would lack the marks of the fleet's former store.
+// The ledger is outdated until that store is handed over, or a person calls for a recovery. Call it before Load.
+func (l *Ledger) AwaitFormerStore() { l.notNew = true }
+
+func (l *Ledger) awaitsFormer(stored *fleetstate.State) bool { return l.notNew && stored.IsEmpty() }
+
 // loadFolder takes what the coordinator's own store has, before the first sync. The caller has the turn.
 func (l *Ledger) loadFolder(ctx context.Context) error {
 	own := l.store

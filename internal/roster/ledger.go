@@ -35,7 +35,9 @@ type Ledger struct {
 	store Store
 	// copy is nil unless KeepCopy was called.
 	copy *folderCopy
-	log  *slog.Logger
+	// notNew is set by AwaitFormerStore.
+	notNew bool
+	log    *slog.Logger
 	// process tells this ledger from all others.
 	process string
 

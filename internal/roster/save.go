@@ -14,6 +14,10 @@ import (
 // transaction that writes a still record, and the other eight by each that writes any mark.
 const marksTxnKey = packedKey + "txn"
 
+// maxSharedPut bounds one write of marks to etcd. A member keeps its last 5,000 writes in memory,
+// whatever is compacted, and takes up to twice their size: 1.6 GB. The marks of 3,000 fed branches fit in one.
+const maxSharedPut = 160_000
+
 var marksPrefixes = []string{packedKey, v1MarksKey}
 
 func stillTxn(marksTxn []byte) []byte { return marksTxn[:min(len(marksTxn), 8)] }
@@ -133,7 +137,11 @@ func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applie
 			groups = append(groups, []string{key}) // packed has no value for it, so it is deleted
 		}
 	}
-	for _, put := range fleetstate.BatchGroups(packed, groups) {
+	maxBytes := fleetstate.MaxPutBytes
+	if l.copy != nil {
+		maxBytes = maxSharedPut
+	}
+	for _, put := range fleetstate.BatchGroups(packed, groups, maxBytes) {
 		txn, last := fleetstate.Txn{If: l.stored.Condition(), Put: put}, l.storedMarks[marksTxnKey]
 		still := slices.Clip(stillTxn(last))
 		if len(still) == 0 || len(fleetstate.Under(put, stillKey, v1MarksKey)) > 0 {

@@ -19,6 +19,9 @@ var ErrOutdated = errors.New("this coordinator's roster or revocations are out o
 // ErrOnlyACopy is the reason for ErrOutdated in a folder that was last used with etcd, and is now used without.
 var ErrOnlyACopy = errors.New("its folder has only a copy of what was in etcd")
 
+// ErrNotBegun is the reason for ErrOutdated at an empty etcd, in a fleet that may have its store elsewhere.
+var ErrNotBegun = errors.New("etcd has nothing of this fleet, which may have had another store")
+
 var errFilling = errors.New("a coordinator has begun to move its fleet.db into this etcd, and must be started again to finish")
 
 // sync reads the store, holds it against all that the ledger has seen or been shown, and records
@@ -78,6 +81,8 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 		next.outdated = fmt.Errorf("%w, or may be: %w", ErrOutdated, ErrOnlyACopy)
 	case len(state.Vetoes) > 0:
 		next.outdated = fmt.Errorf("%w: %v", ErrOutdated, state.Vetoes[0])
+	case l.awaitsFormer(state):
+		next.outdated = fmt.Errorf("%w, or may be: %w", ErrOutdated, ErrNotBegun)
 	case lacks:
 		next.outdated = fmt.Errorf("%w: its copy has revocations or joins that it cannot write to the fleet's store", ErrOutdated)
 	}

@@ -136,6 +136,7 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 			newFolder := strings.Contains(fault, "new folder")
 			if newFolder {
 				r.wipe("coordinator1")
+				r.wipe("pki/coordinator.pem.progress") // or it would not begin etcd
 			}
 			other = r.coordinator(1)
 			other.awaitLoaded()

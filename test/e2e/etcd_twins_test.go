@@ -7,7 +7,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestTwinsAtDifferentCoordinatorsAreNoticed(t *testing.T) {
@@ -35,9 +34,6 @@ func TestALoneCoordinatorAndItsCloneAreNotBothInForce(t *testing.T) {
 }
 
 func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
-	if knownbug.Open(t, 985, "exact without the lost batch") {
-		return
-	}
 	r := newRig(t, 2, "b1")
 	old, b := r.coordinator(1), r.branch("b1")
 	b.send("p", 1, "/a", 10)
@@ -48,8 +44,23 @@ func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
 	r.useEtcd()
 	c := r.coordinator(0)
 	r.branch("b1")
-	c.awaitConnected("b1")
-	if c.top("").Status == client.Exact {
-		t.Error("the answer is exact without the lost batch")
-	}
+	c.awaitReply("/readyz", "etcd has nothing of this fleet")
+	r.coordinator(1)
+	c.await("b1", client.StateBehind, "behind")
+}
+
+func TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	old, b := r.coordinator(1), r.branch("b1")
+	b.send("p", 1, "/a", 10)
+	old.awaitTop("", "exact /a=10")
+	old.stop()
+	b.stop()
+	r.wipe("b1")
+	r.useEtcd()
+	c := r.coordinator(0)
+	r.branch("b1").send("p", 1, "/b", 3)
+	c.awaitReply("/readyz", "accept-roster")
+	c.accept()
+	c.awaitTop("", "exact /b=3")
 }

@@ -1,13 +1,16 @@
-# Bug 985: a move to etcd in the wrong order can hide a loss (open)
+# Bug 985: a move to etcd in the wrong order could hide a loss
 
 **How it showed.** In `move-to-etcd-new-first`, a new coordinator started first, and a branch came back with no data and no note. An answer was exact without its batches.
 
 **Found by** a model testing the known bugs.
 
-**Cause.** An empty etcd passes for a new fleet. Only the stopped coordinator's folder has the mark.
+**Cause.** An empty etcd passed for a new fleet. Only the stopped coordinator's folder had the mark.
 
-**Fix.** None was built. Only a refusal to begin an empty etcd without a person's word would do, and new fleets that follow the manual of `4b159d91` would then not start.
+**Fix.** A roster file begins an empty etcd only if the fleet's first authority is under a day old, and `coordinator.pem.progress` does not say that the identity has seen batches.
+Otherwise the coordinator is outdated until the old one hands its store over, or a person runs `accept-roster`.
+We did not refuse every empty etcd, since a new fleet must start with the manual's commands. The note alone would not do, since the package keeps the identity in a read-only folder.
 
-**Test.** `TestAMoveToEtcdInTheWrongOrderHidesNoLoss` is expected to fail.
+**Test.** `TestAMoveToEtcdInTheWrongOrderHidesNoLoss`, `TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed` and `coordinator.TestAFleetIsNewOnlyOnItsFirstDay`.
 
-**Cost, and what is left.** Any branch that still has its stamp makes the new coordinator `outdated`.
+**Cost, and what is left.** A fleet that first starts on etcd over a day after `pki init` needs one `accept-roster`.
+On a fleet's first day, a coordinator whose identity has no note still has the very bytes of a new fleet's, and begins etcd.

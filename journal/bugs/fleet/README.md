@@ -107,6 +107,6 @@
 | [979](979-twins-apart.md) | Twins and clones that never met were both counted |
 | [980](980-the-earliest-stores.md) | An upgrade missed what the earliest coordinators had in etcd |
 | [982](982-marks-and-other-coordinators.md) | One coordinator's marks held up another, or were hidden from it |
-| [985](985-a-move-to-etcd-in-the-wrong-order.md) | A move to etcd in the wrong order can hide a loss (open) |
-| [986](986-etcds-memory.md) | Etcd outgrows the manual's 2 GB (open) |
+| [985](985-a-move-to-etcd-in-the-wrong-order.md) | A move to etcd in the wrong order can hide a loss |
+| [986](986-etcds-memory.md) | Etcd outgrows the manual's 2 GB |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |

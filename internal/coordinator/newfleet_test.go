@@ -1,0 +1,32 @@
+package coordinator
+
+import (
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/internal/pki"
+)
+
+func TestAFleetIsNewOnlyOnItsFirstDay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		if _, err := pki.Init(dir); err != nil {
+			t.Fatal(err)
+		}
+		identity, err := pki.Load(filepath.Join(dir, "coordinator.pem"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		n := &Node{config: Config{Identity: identity}}
+		time.Sleep(23 * time.Hour)
+		if n.mayHaveHadAStore() {
+			t.Error("a fleet that is being set up needs a person's word")
+		}
+		time.Sleep(2 * time.Hour)
+		if !n.mayHaveHadAStore() {
+			t.Error("an old fleet may begin an empty etcd")
+		}
+	})
+}
