@@ -14,6 +14,8 @@ type AcceptedRoster struct {
 	Revocations int   `json:"revocations"`
 	// FromCopy means that the roster is from a coordinator's copy, which was newer than the fleet's store.
 	FromCopy bool `json:"from_copy"`
+	// Settings are those that only a branch still had, and that are in force again. It is nil if the store had the newest.
+	Settings *Settings `json:"settings,omitempty"`
 	// WrittenOff describes each change that is known to be lost. Its words may change between versions.
 	WrittenOff []string `json:"written_off,omitempty"`
 	// EndedInvitations names the branches whose open invitations end, since a lost change may have used them.

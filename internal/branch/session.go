@@ -362,6 +362,7 @@ func (r *replier) describe(snap snapshot) {
 	r.gaps = snap.Gaps()
 	r.standing.Coverage.LogGaps = uint32(len(r.gaps))
 	r.node.settings.hear(r.request.Settings)
+	r.standing.Receipts = r.node.witness.hearReceipts(r.request)
 	r.standing.Stamp = r.node.witness.hear(r.request)
 	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
 	r.standing.Tip.Seq = 0 // the snapshot has it

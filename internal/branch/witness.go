@@ -16,20 +16,23 @@ const stampFile = "stamp"
 // A witness keeps the stamp of the roster and revocations that a coordinator last left with the branch, and shows
 // it to every coordinator. The branch cannot read it. A damaged one fails its signature, and is replaced.
 type witness struct {
-	path   string
-	log    *slog.Logger
-	scribe scribe
+	path, receiptsPath string
+	log                *slog.Logger
+	scribe             scribe
 
 	mu    sync.Mutex
 	stamp []byte
 	id    uint32
+	// receipts is replaced, never changed.
+	receipts map[string]*wire.Receipt
 	// failing means that the last stamp could not be saved.
 	failing bool
 }
 
 // openWitness starts with the folder's stamp or, if that has none, with that of the branch's join.
 func openWitness(dir string, joined []byte, log *slog.Logger) *witness {
-	w := &witness{path: filepath.Join(dir, stampFile), log: log, stamp: []byte{}}
+	w := &witness{path: filepath.Join(dir, stampFile), receiptsPath: filepath.Join(dir, receiptsFile), log: log, stamp: []byte{}}
+	w.receipts = readReceipts(w.receiptsPath)
 	if stamp, err := os.ReadFile(w.path); err == nil && len(stamp) <= wire.MaxStampBytes {
 		w.stamp = stamp
 	}

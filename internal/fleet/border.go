@@ -131,6 +131,9 @@ func checkStanding(s *wire.Standing, before basis) *Absence {
 	if n := len(s.GetTip().GetLosses()); n > lineage.MaxLosses {
 		return violation(client.ViolationStanding, "its tip names %d losses", n)
 	}
+	if r := s.GetReceipts(); len(r.GetIds()) > wire.MaxReceipts || len(r.GetWhole()) > wire.MaxShownReceipts {
+		return violation(client.ViolationStanding, "it names %d receipts, and shows %d", len(r.Ids), len(r.Whole))
+	}
 	owed := s.GetOwed().GetProgress()
 	for _, progress := range [...]map[string]uint64{s.GetProgress(), owed} {
 		for producer, batch := range progress {

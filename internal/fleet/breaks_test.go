@@ -158,7 +158,7 @@ var defects = []defect{
 	{"producers are limited only in each reply", "fleet/border.go", "before.progress.Join(s.GetProgress())", "roster.Progress(s.GetProgress())"},
 	{"a later page's snapshot is believed", "fleet/border.go", "reply.Snapshot, reply.Standing = nil, nil", "_ = reply"},
 	{"a hello may lack an epoch", "fleet/border.go", " || reply.Snapshot.Epoch == 0", ""},
-	{"an unknown stamp is replaced", "fleet/witness.go", "shown.by.Stolen, holder) {", "shown.by.Stolen, holder) && false {"},
+	{"an unknown stamp is replaced", "fleet/witness.go", "if !known {", "if !known && false {"},
 	{"a stamp in a dial is not heard", "fleet/witness.go", "\tif early {\n\t\treturn", "\tif true {\n\t\treturn"},
 	{"any join is admitted", "fleet/fleet.go", "case f.joinedAnother(name, cert):", "case false:"},
 	{"a revoked sender's reports stand", "fleet/member.go", "revoked[0] = true, true", "revoked[0] = false, true"},

@@ -83,6 +83,7 @@ type Fleet struct {
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
 	seals        seals
+	receipts     ownReceipts
 
 	// mu is never held together with a branch's.
 	mu sync.Mutex
@@ -129,7 +130,7 @@ func New(config Config) (*Fleet, error) {
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory,
 		Outdated:     func(name string, why error) { f.branch(name).turnAway(warnSettings, why) },
-		Applications: config.Applications, Witness: f.hearDial,
+		Applications: config.Applications, Witness: f.hearDial, RefusalStamp: f.refusalStamp,
 		Invitations: func() (hashes [][]byte) {
 			for _, invitation := range config.Ledger.Invitations() {
 				hashes = append(hashes, invitation.Hash)

@@ -93,8 +93,9 @@ type session struct {
 	// rules are those under which its certificate was last admitted.
 	rules roster.Rules
 	// stamp is the one that the branch has last shown, and offered the last that it was polled for.
-	stamp   shownStamp
-	offered string
+	stamp    shownStamp
+	offered  string
+	receipts heldReceipts
 }
 
 // A basis is what was known before a request was sent. The reply is checked against that, and not against what is known when it arrives.
@@ -205,8 +206,8 @@ func (s *session) end(reason string) {
 }
 
 func (s *session) greet(ctx context.Context) error {
-	b, ours := s.branch, s.branch.fleet.config.Hello
-	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_Hello{Hello: ours}}, link.Urgent)
+	b, ours, named := s.branch, s.branch.fleet.config.Hello, s.branch.fleet.nameReceipts()
+	reply, before, err := s.exchange(ctx, &wire.Request{Body: &wire.Request_Hello{Hello: ours}, Receipts: named}, link.Urgent)
 	if err != nil {
 		return err
 	}
@@ -221,6 +222,8 @@ func (s *session) greet(ctx context.Context) error {
 	if s.disagreement != nil {
 		b.fleet.log.Warn("a branch has connected, but cannot be counted", "branch", b.name, "why", s.disagreement)
 	}
+	s.hearStamp(reply.Standing)
+	s.hearReceipts(named, reply.Standing.GetReceipts())
 	b.add(s)
 	s.observe(reply, before)
 	if s.dueStamp() != nil {
@@ -232,14 +235,14 @@ func (s *session) greet(ctx context.Context) error {
 // poll asks how far the branch has got, tells it any debt, and reports whether its seq moved.
 func (s *session) poll(ctx context.Context, priority link.Priority) (moved bool, err error) {
 	s.branch.mu.Lock()
-	debt := s.debt
+	debt, receipts := s.debt, s.dueReceipts()
 	s.polled = time.Now()
 	select {
 	case <-s.wake: // whoever asked for a poll has one now
 	default:
 	}
 	s.branch.mu.Unlock()
-	request := &wire.Request{}
+	request := &wire.Request{Receipts: receipts}
 	if debt != nil {
 		request.Body, priority = &wire.Request_Owe{Owe: debt}, link.Urgent
 	}
@@ -253,6 +256,9 @@ func (s *session) poll(ctx context.Context, priority link.Priority) (moved bool,
 		s.confirm(debt)
 	}
 	s.observe(reply, before)
+	if receipts != nil {
+		s.hearReceipts(receipts, reply.Standing.GetReceipts())
+	}
 	if reply.Refusal != nil {
 		return false, errors.New(printable(reply.Refusal.Detail))
 	}

@@ -9,11 +9,14 @@ package fleet
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -21,11 +24,15 @@ import (
 // publishPatience bounds how long a confirmation waits for branches, so that none can hold it up.
 const publishPatience = 3 * time.Second
 
+const revokedTag = "\x00revoked\x00"
+
 // A shownStamp is what a branch keeps.
 type shownStamp struct {
 	// stamp is empty if the branch has none, or if no coordinator has sealed it.
 	stamp string
-	by    pki.Sealer
+	// revoked is the serial number that follows a stamp which a revoked machine got with its refusal. That is the only receipt that it can be given.
+	revoked string
+	by      pki.Sealer
 	// id is 0 until the branch has said what it keeps.
 	id uint32
 }
@@ -74,7 +81,8 @@ func (f *Fleet) unseal(sealed []byte) shownStamp {
 		return f.seals.opened
 	}
 	if stamp, by, ok := f.config.Identity.Unseal(sealed); ok {
-		shown.stamp, shown.by = string(stamp), by
+		shown.by = by
+		shown.stamp, shown.revoked, _ = strings.Cut(string(stamp), revokedTag)
 		f.seals.opened, f.seals.openedOf = shown, string(sealed)
 	}
 	return shown
@@ -88,7 +96,11 @@ func (f *Fleet) replacement(shown shownStamp, holder string) []byte {
 		return nil
 	}
 	if shown.stamp != "" {
-		if !f.ledger.Witness([]byte(shown.stamp), shown.by.Authority, shown.by.Stolen, holder) {
+		known := f.ledger.Witness([]byte(shown.stamp), shown.by.Authority, shown.by.Stolen, holder)
+		if shown.revoked != "" && !shown.by.Stolen {
+			f.ledger.ShowReceipt(fleetstate.Receipt{Revoked: []string{shown.revoked}})
+		}
+		if !known {
 			return nil
 		}
 		// The ledger may have caught up with the branch's stamp only just now.
@@ -122,6 +134,14 @@ func (f *Fleet) hearDial(sealed []byte, from string) (newer []byte) {
 	return nil
 }
 
+// refusalStamp returns the seal that goes with a refusal, given the one from hearDial.
+func (f *Fleet) refusalStamp(sealed []byte, cert *x509.Certificate) []byte {
+	if serial := pki.Serial(cert); f.ledger.Revoked(serial) {
+		return f.config.Identity.Seal([]byte(f.unseal(sealed).stamp + revokedTag + serial))
+	}
+	return sealed
+}
+
 // hearEarlyDials shows the ledger, which is now loaded, the stamps that came before it was.
 func (f *Fleet) hearEarlyDials() {
 	f.mu.Lock()
@@ -137,8 +157,13 @@ func (f *Fleet) hearEarlyDials() {
 // the branch's mu, as for the other methods of a session here.
 func (s *session) hearStamp(standing *wire.Standing) {
 	if standing != nil && standing.Stamp != nil {
+		before := s.stamp
 		s.stamp = s.branch.fleet.unseal(standing.Stamp)
 		s.dueStamp()
+		if ours, _ := s.branch.fleet.ledger.Stamp(); s.receipts.kept && s.stamp != before && !s.stamp.is(ours) {
+			s.receipts.unseen = true
+			signal(s.wake)
+		}
 	}
 }
 
@@ -147,7 +172,11 @@ func (s *session) dueStamp() []byte {
 	if s.stamp.id == 0 {
 		return nil
 	}
-	return s.branch.fleet.replacement(s.stamp, "the branch "+s.branch.name)
+	due := s.branch.fleet.replacement(s.stamp, "the branch "+s.branch.name)
+	if due != nil && s.branch.fleet.ledger.Revoked(s.serial) {
+		return nil // its refusal will bring one that says so
+	}
+	return due
 }
 
 // tellStamp adds to a request which stamp the branch is known to keep, and any that replaces it.
@@ -193,9 +222,9 @@ func (b *branch) offerStamp() (holds, awaited bool) {
 	ours, current := b.fleet.ledger.Stamp()
 	for _, s := range b.sessions {
 		holds = holds || current && s.stamp.is(ours)
-		if due := s.dueStamp(); due != nil {
-			if s.offered != string(due) {
-				s.offered = string(due)
+		if s.dueStamp() != nil || !s.receipts.failing && s.dueReceipts() != nil && s.mayReplaceReceipts() {
+			if s.offered != string(ours) {
+				s.offered = string(ours)
 				signal(s.wake)
 			}
 			_, silent := s.conn.Pulse()

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/fernway/treetop/client"
 )
 
 // A Recovery begins a new era from the states at hand: the store's, and the copies of coordinators.
@@ -61,7 +59,6 @@ func (s *State) Recover(copies []*State, stolen []string, now time.Time, random 
 	for _, v := range s.Vetoes {
 		if !slices.ContainsFunc(states, func(c *State) bool { return c.Knows(v.Evidence) }) {
 			r.Lost = append(r.Lost, Loss{v, next.changesLost(v.Evidence)})
-			next.revokeHinted(v.Evidence, now)
 			if v.Version < newest.Roster.Version+maxVersionLeap {
 				next.Roster.Version = max(next.Roster.Version, newest.Roster.Version+1, v.Version+1)
 			}
@@ -85,15 +82,6 @@ func (s *State) Recover(copies []*State, stolen []string, now time.Time, random 
 	next.Stamp.Era = 0
 	r.Next = next.stamped(random)
 	return r
-}
-
-// revokeHinted adds to a state that is being made the revocation at which a lost stamp hints, if that is of a join on record.
-func (s *State) revokeHinted(lost Evidence, now time.Time) {
-	for branch, in := range s.Invitations {
-		if in.Serial != "" && !lost.Stolen && hint(in.Serial) == lost.ID&hintBits && !s.Revoked(in.Serial) {
-			s.Revocations = with(s.Revocations, in.Serial, client.Revocation{Serial: in.Serial, Branch: branch, Reason: "the fleet's store lost its revocation", At: now.UTC()})
-		}
-	}
 }
 
 // isNewerThan goes by descent. Between states that were changed apart it goes by the roster's

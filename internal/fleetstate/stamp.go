@@ -13,7 +13,6 @@
 package fleetstate
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -140,7 +139,7 @@ func (s State) Parted() *State {
 	return &s
 }
 
-// partingStep is small enough to leave an id's hintBits alone, nearly always.
+// partingStep takes a change's id to that of the parting after it.
 const partingStep = 1_000_003
 
 // stamped returns s with one more change in its era.
@@ -148,22 +147,7 @@ func (s State) stamped(random Random) *State {
 	for s.Stamp.Era <= v1Era {
 		s.Stamp.Era = random()
 	}
-	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = uint64(len(s.ids))+1, random()&^hintBits|s.lastRevocationHint(), s.Roster.Version
+	s.Stamp.Number, s.Stamp.ID, s.Stamp.Version = uint64(len(s.ids))+1, random(), s.Roster.Version
 	s.ids = append(slices.Clip(s.ids), s.Stamp.ID)
 	return &s
-}
-
-// hintBits, of a change's id, hint at the newest revocation. A witness thus keeps that one, though the store loses it.
-const hintBits uint64 = 0xffffff << 40
-
-func hint(serial string) uint64 { return Digest([]byte(serial)) & hintBits }
-
-func (s *State) lastRevocationHint() uint64 {
-	var last string
-	for serial, r := range s.Revocations {
-		if cmp.Or(r.At.Compare(s.Revocations[last].At), cmp.Compare(serial, last)) > 0 {
-			last = serial
-		}
-	}
-	return hint(last)
 }

@@ -1250,6 +1250,7 @@ components:
         branches: {type: integer}
         revocations: {type: integer}
         from_copy: {type: boolean, description: "The roster is from a coordinator's copy, which was newer than the fleet's store."}
+        settings: {$ref: "#/components/schemas/Settings", description: "Those that only a branch still had, and that are in force again."}
         written_off: {type: array, items: {type: string}, description: "Each change that is known to be lost, for people."}
         ended_invitations: {type: array, items: {type: string}, description: "The branches whose open invitations end, since a lost change may have used them."}
 

@@ -32,6 +32,8 @@ type ListenConfig struct {
 	// Witness, if set, is shown the stamp in each dial, and the address that it came from. It
 	// returns any that should replace it if the branch is refused. It must not block.
 	Witness func(stamp []byte, from string) (newer []byte)
+	// RefusalStamp, if set, returns what to send in place of that newer stamp to a branch that Admit has refused.
+	RefusalStamp func(newer []byte, cert *x509.Certificate) []byte
 	// Share is the part of each link that all coordinators together may take
 	// over any 20 s, each way; 0 means DefaultShare.
 	Share float64
@@ -153,7 +155,7 @@ func (l *Listener) admit(q *quic.Conn) {
 	if err != nil {
 		l.metrics.failures.Inc()
 		l.config.Logger.Debug("refused a branch", "branch", cert.Subject.CommonName, "address", q.RemoteAddr(), "error", err)
-		refuse(q, err)
+		l.refuse(q, cert, err)
 		return
 	}
 	slotOf(q).free()

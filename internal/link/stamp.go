@@ -11,6 +11,7 @@ package link
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"slices"
@@ -69,9 +70,12 @@ func (l *Listener) hearStamp(hello *tls.ClientHelloInfo) {
 }
 
 // refuse ends a handshake with a reason, and with any stamp that should replace the branch's.
-func refuse(q *quic.Conn, why error) {
+func (l *Listener) refuse(q *quic.Conn, cert *x509.Certificate, why error) {
 	reason := why.Error()
 	if stamp := slotOf(q).newerStamp; stamp != nil {
+		if l.config.RefusalStamp != nil {
+			stamp = l.config.RefusalStamp(stamp, cert)
+		}
 		reason += newerStamp + base64.StdEncoding.EncodeToString(stamp)
 	}
 	q.CloseWithError(protocol.CodeRefused, reason)

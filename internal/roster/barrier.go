@@ -76,10 +76,16 @@ func (l *Ledger) startRead() *reading {
 	return r
 }
 
+// mayLag reports whether a read could change the rules. Nobody else writes to a lone coordinator's store, so there it takes a receipt.
+func (l *Ledger) mayLag() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.copy != nil || len(l.receipt.Revoked) > 0
+}
+
 // Refresh returns nil once the ledger has all that the store had at the call.
 func (l *Ledger) Refresh(ctx context.Context) error {
-	// Nobody else writes to a lone coordinator's store.
-	if l.copy == nil {
+	if !l.mayLag() {
 		return nil
 	}
 	return l.startRead().wait(ctx)
@@ -107,8 +113,7 @@ type Footing struct {
 // or has failed. Use the ledger for the question only after it.
 func (l *Ledger) Begin(ctx context.Context) *Footing {
 	f := &Footing{ledger: l}
-	// Nobody else writes to a lone coordinator's store.
-	if l.copy != nil {
+	if l.mayLag() {
 		f.unread = l.readAfresh(ctx)
 	}
 	f.began, f.retractions = l.view.Load(), l.retractions.Load()

@@ -69,6 +69,8 @@ type Ledger struct {
 	mu sync.Mutex
 	// shown has the evidence that the view did not know when it was shown, and who showed it.
 	shown map[fleetstate.Evidence]string
+	// receipt is what lackingReceipt last returned.
+	receipt fleetstate.Receipt
 	// nextRead is a reading that has not begun, or nil.
 	nextRead *reading
 }

@@ -110,6 +110,9 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 	}
 	recovery := l.vetoed(l.stored, l.shownSoFar()).Recover(append(wholeOffers(offers), l.state()), stolen, time.Now(), rand.Uint64)
 	report, err = describe(recovery)
+	if kept := l.lackingReceipt().Settings; kept.Version > recovery.Next.Settings.Version {
+		recovery.Next.Settings, report.Settings = kept, &kept
+	}
 	if err != nil || dryRun {
 		return report, true, err
 	}

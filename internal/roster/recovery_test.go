@@ -2,6 +2,7 @@ package roster
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"reflect"
 	"slices"
@@ -341,21 +342,34 @@ func TestAFileWithARosterThatWasOnceInForceIsNoEdit(t *testing.T) {
 	}
 }
 
-func TestARecoveryMakesTheLastLostRevocationOfAJoinAgain(t *testing.T) {
+func TestARecoveryMakesEveryLostRevocationAgainAndNoOther(t *testing.T) {
 	join := func(l *Ledger, branch, serial string) {
 		check(t, l.Invite(t.Context(), branch, []byte(serial), time.Now().Add(time.Hour)))
 		check(t, l.Redeem(t.Context(), branch, []byte(serial), serial))
 	}
-	old := live(t, newMemoryStore(), "a")
-	join(old, "york", "aa")
-	join(old, "leeds", "bb")
-	lost := live(t, old.store.(*memoryStore), "")
-	join(lost, "york", "cc")
-	setRosters(t, lost, "b")
-	show(old, lost)
-	_, err := old.Recover(t.Context(), nil, false)
-	check(t, err)
-	if !old.Revoked("aa") || old.Revoked("bb") {
-		t.Errorf("the revocations are %v", old.Revocations())
+	for _, late := range []bool{false, true} {
+		old := live(t, newMemoryStore(), "a !kept")
+		join(old, "york", "aa")
+		join(old, "leeds", "bb")
+		lost := live(t, old.store.(*memoryStore), "")
+		join(lost, "york", "cc")
+		for i := range 150 {
+			revoke(t, lost, fmt.Sprint(i))
+		}
+		show(old, lost)
+		if late {
+			accept(t, old)
+		}
+		for _, receipt := range lost.Receipts() {
+			old.ShowReceipt(receipt)
+		}
+		if !late {
+			accept(t, old)
+		}
+		check(t, old.Refresh(t.Context()))
+		got := live(t, old.store.(*memoryStore), "").Revocations()
+		if !slices.EqualFunc(got, lost.Revocations(), func(a, b client.Revocation) bool { return a.Serial == b.Serial }) {
+			t.Errorf("with late receipts %t, the store has %d revocations, not the 152 that were made", late, len(got))
+		}
 	}
 }

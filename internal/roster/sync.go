@@ -27,14 +27,14 @@ var errFilling = errors.New("a coordinator has begun to move its fleet.db into t
 // sync reads the store, holds it against all that the ledger has seen or been shown, and records
 // there what follows from that. It fails only if it cannot read. The caller has the turn.
 func (l *Ledger) sync(ctx context.Context) error {
-	shown := l.shownSoFar()
+	receipt, shown := l.lackingReceipt(), l.shownSoFar()
 	for {
 		if err := l.read(ctx); err != nil {
 			return err
 		} else if l.stored.Filling {
 			return errFilling
 		}
-		next := l.judge(shown)
+		next := l.judge(shown, receipt)
 		if next == l.stored && !next.IsV1() || l.frozen() != nil {
 			defer l.offerCopy(ctx)
 			return l.adopt(next)
@@ -47,12 +47,17 @@ func (l *Ledger) sync(ctx context.Context) error {
 }
 
 // judge returns the state that the store should have, given the view and some evidence from before the last read.
-func (l *Ledger) judge(shown []fleetstate.Veto) *fleetstate.State {
+func (l *Ledger) judge(shown []fleetstate.Veto, receipt fleetstate.Receipt) *fleetstate.State {
 	next := l.vetoed(l.stored, shown)
 	if len(next.Vetoes) == 0 {
 		next = next.Salvage(l.state(), time.Now(), rand.Uint64)
 	}
-	return next
+	if l.frozen() != nil {
+		return next
+	} else if !l.isCopy {
+		next = next.OutbidSettings(receipt, rand.Uint64)
+	}
+	return next.RevokeAgain(receipt, time.Now(), rand.Uint64)
 }
 
 func (l *Ledger) vetoed(state *fleetstate.State, shown []fleetstate.Veto) *fleetstate.State {

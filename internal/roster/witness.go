@@ -48,6 +48,24 @@ func (l *Ledger) shownSoFar() (shown []fleetstate.Veto) {
 	return shown
 }
 
+// Receipts returns what to leave with branches besides the stamp.
+func (l *Ledger) Receipts() map[string]fleetstate.Receipt { return l.state().Receipts() }
+
+// ShowReceipt has the next read hold a receipt against the store. Show its holder's stamp first.
+func (l *Ledger) ShowReceipt(r fleetstate.Receipt) {
+	if lacking := l.lackingReceipt(r); len(lacking.Revoked) > 0 || lacking.Settings.Version != 0 {
+		signal(l.readDue)
+	}
+}
+
+// lackingReceipt returns what the view lacks of all receipts that have been shown, with some more.
+func (l *Ledger) lackingReceipt(more ...fleetstate.Receipt) fleetstate.Receipt {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.receipt = l.state().Lacks(append(more, l.receipt)...)
+	return l.receipt
+}
+
 // Outdated returns nil, or ErrOutdated with the evidence. A stamp that the view lacks is usual just after
 // another coordinator's change, so with a shared store it counts only once a later read has lacked it too.
 func (l *Ledger) Outdated() error {

@@ -150,7 +150,7 @@ func (x Refusal_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Code.Descriptor instead.
 func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{16, 0}
+	return file_session_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // A Request with no body is a poll: it asks only for a fresh Snapshot and its Standing.
@@ -182,7 +182,9 @@ type Request struct {
 	// The id of the last Owed on this connection that the coordinator has added to its mark, or 0.
 	KnownOwed uint64 `protobuf:"varint,16,opt,name=known_owed,json=knownOwed,proto3" json:"known_owed,omitempty"`
 	// The fleet's settings, as the JSON of GET /v1/settings. They come with the hello and with each stamp.
-	Settings      []byte `protobuf:"bytes,125,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings []byte `protobuf:"bytes,125,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Whole ones for the branch to keep, if its stamp is still known_stamp. Or else, as with the hello, the ids of the coordinator's.
+	Receipts      *Receipts `protobuf:"bytes,126,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Request) GetSettings() []byte {
 	return nil
 }
 
+func (x *Request) GetReceipts() *Receipts {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -370,6 +379,114 @@ func (*Request_AcceptLoss) isRequest_Body() {}
 
 func (*Request_AcceptGaps) isRequest_Body() {}
 
+// Receipts are sealed copies of the fleet's revocations and settings, which branches keep in case its store loses them.
+type Receipts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ReceiptID of each that the sender has.
+	Ids []uint64 `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// By name. Each replaces any other of that name.
+	Whole         map[string]*Receipt `protobuf:"bytes,2,rep,name=whole,proto3" json:"whole,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipts) Reset() {
+	*x = Receipts{}
+	mi := &file_session_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipts) ProtoMessage() {}
+
+func (x *Receipts) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipts.ProtoReflect.Descriptor instead.
+func (*Receipts) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Receipts) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Receipts) GetWhole() map[string]*Receipt {
+	if x != nil {
+		return x.Whole
+	}
+	return nil
+}
+
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The JSON of a fleetstate.Receipt.
+	Text          []byte `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Seal          []byte `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_session_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Receipt) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *Receipt) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // Clocks is a branch's uptime, and the time of day at the same instant.
 type Clocks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -381,7 +498,7 @@ type Clocks struct {
 
 func (x *Clocks) Reset() {
 	*x = Clocks{}
-	mi := &file_session_proto_msgTypes[1]
+	mi := &file_session_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +510,7 @@ func (x *Clocks) String() string {
 func (*Clocks) ProtoMessage() {}
 
 func (x *Clocks) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[1]
+	mi := &file_session_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +523,7 @@ func (x *Clocks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clocks.ProtoReflect.Descriptor instead.
 func (*Clocks) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{1}
+	return file_session_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Clocks) GetUptimeMillis() int64 {
@@ -440,7 +557,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +569,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[2]
+	mi := &file_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +582,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{2}
+	return file_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reply) GetSnapshot() *Snapshot {
@@ -519,7 +636,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +648,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[3]
+	mi := &file_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +661,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{3}
+	return file_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Part) GetSinceSeq() uint64 {
@@ -603,7 +720,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +732,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[4]
+	mi := &file_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +745,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{4}
+	return file_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hello) GetBuild() string {
@@ -711,14 +828,16 @@ type Standing struct {
 	// Debts that this connection has not confirmed in this generation.
 	Owed *Owed `protobuf:"bytes,16,opt,name=owed,proto3" json:"owed,omitempty"`
 	// As in lineage.Tip. It comes with the hello, and whenever the request names a tip. Without it, the last on this connection stands.
-	Stretch       uint32 `protobuf:"fixed32,17,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	Stretch uint32 `protobuf:"fixed32,17,opt,name=stretch,proto3" json:"stretch,omitempty"`
+	// It comes if the request had receipts. If none of those was whole, those that it did not name are whole here.
+	Receipts      *Receipts `protobuf:"bytes,126,opt,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +849,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +862,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{5}
+	return file_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standing) GetProgress() map[string]uint64 {
@@ -844,6 +963,13 @@ func (x *Standing) GetStretch() uint32 {
 	return 0
 }
 
+func (x *Standing) GetReceipts() *Receipts {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 // Owed is batches that the branch knows itself to lack. If they are many it has only some, and the next Owed has more.
 type Owed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -855,7 +981,7 @@ type Owed struct {
 
 func (x *Owed) Reset() {
 	*x = Owed{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +993,7 @@ func (x *Owed) String() string {
 func (*Owed) ProtoMessage() {}
 
 func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1006,7 @@ func (x *Owed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owed.ProtoReflect.Descriptor instead.
 func (*Owed) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Owed) GetId() uint64 {
@@ -912,7 +1038,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1050,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1063,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tip) GetRun() uint64 {
@@ -993,7 +1119,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1131,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1144,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Loss) GetFrom() uint64 {
@@ -1046,7 +1172,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1184,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1197,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Point) GetRun() uint64 {
@@ -1101,7 +1227,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1239,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1252,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Claim) GetBatch() uint64 {
@@ -1177,7 +1303,7 @@ type Debt struct {
 
 func (x *Debt) Reset() {
 	*x = Debt{}
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1315,7 @@ func (x *Debt) String() string {
 func (*Debt) ProtoMessage() {}
 
 func (x *Debt) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[11]
+	mi := &file_session_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1328,7 @@ func (x *Debt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debt.ProtoReflect.Descriptor instead.
 func (*Debt) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{11}
+	return file_session_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Debt) GetGeneration() uint64 {
@@ -1263,7 +1389,7 @@ type Reads struct {
 
 func (x *Reads) Reset() {
 	*x = Reads{}
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1401,7 @@ func (x *Reads) String() string {
 func (*Reads) ProtoMessage() {}
 
 func (x *Reads) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[12]
+	mi := &file_session_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1414,7 @@ func (x *Reads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reads.ProtoReflect.Descriptor instead.
 func (*Reads) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{12}
+	return file_session_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reads) GetReads() []*Read {
@@ -1336,7 +1462,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1474,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[13]
+	mi := &file_session_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1487,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{13}
+	return file_session_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Read) GetPin() uint64 {
@@ -1417,7 +1543,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1555,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[14]
+	mi := &file_session_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1568,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{14}
+	return file_session_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Selection) GetCounter() uint32 {
@@ -1514,7 +1640,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1652,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[15]
+	mi := &file_session_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1665,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{15}
+	return file_session_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Snapshot) GetEpoch() uint64 {
@@ -1573,7 +1699,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1711,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[16]
+	mi := &file_session_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1724,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{16}
+	return file_session_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Refusal) GetCode() Refusal_Code {
@@ -1619,7 +1745,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xb6\x04\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xea\x04\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -1640,8 +1766,19 @@ const file_session_proto_rawDesc = "" +
 	"\x05stamp\x18\r \x01(\fR\x05stamp\x12\x1d\n" +
 	"\n" +
 	"known_owed\x18\x10 \x01(\x04R\tknownOwed\x12\x1a\n" +
-	"\bsettings\x18} \x01(\fR\bsettingsB\x06\n" +
-	"\x04bodyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"N\n" +
+	"\bsettings\x18} \x01(\fR\bsettings\x122\n" +
+	"\breceipts\x18~ \x01(\v2\x16.treetop.wire.ReceiptsR\breceiptsB\x06\n" +
+	"\x04bodyJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xa6\x01\n" +
+	"\bReceipts\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x127\n" +
+	"\x05whole\x18\x02 \x03(\v2!.treetop.wire.Receipts.WholeEntryR\x05whole\x1aO\n" +
+	"\n" +
+	"WholeEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.treetop.wire.ReceiptR\x05value:\x028\x01\"1\n" +
+	"\aReceipt\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text\x12\x12\n" +
+	"\x04seal\x18\x02 \x01(\fR\x04seal\"N\n" +
 	"\x06Clocks\x12#\n" +
 	"\ruptime_millis\x18\x01 \x01(\x03R\fuptimeMillis\x12\x1f\n" +
 	"\vtime_millis\x18\x02 \x01(\x03R\n" +
@@ -1665,7 +1802,7 @@ const file_session_proto_rawDesc = "" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b \x10!\"\xa7\x05\n" +
+	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b \x10!\"\xdb\x05\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1683,7 +1820,8 @@ const file_session_proto_rawDesc = "" +
 	"\x05feeds\x18\b \x01(\v2\x13.treetop.wire.FeedsR\x05feeds\x12\x19\n" +
 	"\x05stamp\x18\x0f \x01(\fH\x00R\x05stamp\x88\x01\x01\x12&\n" +
 	"\x04owed\x18\x10 \x01(\v2\x12.treetop.wire.OwedR\x04owed\x12\x18\n" +
-	"\astretch\x18\x11 \x01(\aR\astretch\x1a;\n" +
+	"\astretch\x18\x11 \x01(\aR\astretch\x122\n" +
+	"\breceipts\x18~ \x01(\v2\x16.treetop.wire.ReceiptsR\breceipts\x1a;\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a;\n" +
@@ -1792,77 +1930,84 @@ func file_session_proto_rawDescGZIP() []byte {
 }
 
 var file_session_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_session_proto_goTypes = []any{
 	(Trouble)(0),      // 0: treetop.wire.Trouble
 	(Refusal_Code)(0), // 1: treetop.wire.Refusal.Code
 	(*Request)(nil),   // 2: treetop.wire.Request
-	(*Clocks)(nil),    // 3: treetop.wire.Clocks
-	(*Reply)(nil),     // 4: treetop.wire.Reply
-	(*Part)(nil),      // 5: treetop.wire.Part
-	(*Hello)(nil),     // 6: treetop.wire.Hello
-	(*Standing)(nil),  // 7: treetop.wire.Standing
-	(*Owed)(nil),      // 8: treetop.wire.Owed
-	(*Tip)(nil),       // 9: treetop.wire.Tip
-	(*Loss)(nil),      // 10: treetop.wire.Loss
-	(*Point)(nil),     // 11: treetop.wire.Point
-	(*Claim)(nil),     // 12: treetop.wire.Claim
-	(*Debt)(nil),      // 13: treetop.wire.Debt
-	(*Reads)(nil),     // 14: treetop.wire.Reads
-	(*Read)(nil),      // 15: treetop.wire.Read
-	(*Selection)(nil), // 16: treetop.wire.Selection
-	(*Snapshot)(nil),  // 17: treetop.wire.Snapshot
-	(*Refusal)(nil),   // 18: treetop.wire.Refusal
-	nil,               // 19: treetop.wire.Standing.ProgressEntry
-	nil,               // 20: treetop.wire.Standing.ForgivenEntry
-	nil,               // 21: treetop.wire.Owed.ProgressEntry
-	nil,               // 22: treetop.wire.Tip.ClaimsEntry
-	nil,               // 23: treetop.wire.Debt.ProgressEntry
-	nil,               // 24: treetop.wire.Debt.ForgivenEntry
-	(*Tell)(nil),      // 25: treetop.wire.Tell
-	(*Coverage)(nil),  // 26: treetop.wire.Coverage
-	(*Feeds)(nil),     // 27: treetop.wire.Feeds
-	(*Ask)(nil),       // 28: treetop.wire.Ask
+	(*Receipts)(nil),  // 3: treetop.wire.Receipts
+	(*Receipt)(nil),   // 4: treetop.wire.Receipt
+	(*Clocks)(nil),    // 5: treetop.wire.Clocks
+	(*Reply)(nil),     // 6: treetop.wire.Reply
+	(*Part)(nil),      // 7: treetop.wire.Part
+	(*Hello)(nil),     // 8: treetop.wire.Hello
+	(*Standing)(nil),  // 9: treetop.wire.Standing
+	(*Owed)(nil),      // 10: treetop.wire.Owed
+	(*Tip)(nil),       // 11: treetop.wire.Tip
+	(*Loss)(nil),      // 12: treetop.wire.Loss
+	(*Point)(nil),     // 13: treetop.wire.Point
+	(*Claim)(nil),     // 14: treetop.wire.Claim
+	(*Debt)(nil),      // 15: treetop.wire.Debt
+	(*Reads)(nil),     // 16: treetop.wire.Reads
+	(*Read)(nil),      // 17: treetop.wire.Read
+	(*Selection)(nil), // 18: treetop.wire.Selection
+	(*Snapshot)(nil),  // 19: treetop.wire.Snapshot
+	(*Refusal)(nil),   // 20: treetop.wire.Refusal
+	nil,               // 21: treetop.wire.Receipts.WholeEntry
+	nil,               // 22: treetop.wire.Standing.ProgressEntry
+	nil,               // 23: treetop.wire.Standing.ForgivenEntry
+	nil,               // 24: treetop.wire.Owed.ProgressEntry
+	nil,               // 25: treetop.wire.Tip.ClaimsEntry
+	nil,               // 26: treetop.wire.Debt.ProgressEntry
+	nil,               // 27: treetop.wire.Debt.ForgivenEntry
+	(*Tell)(nil),      // 28: treetop.wire.Tell
+	(*Coverage)(nil),  // 29: treetop.wire.Coverage
+	(*Feeds)(nil),     // 30: treetop.wire.Feeds
+	(*Ask)(nil),       // 31: treetop.wire.Ask
 }
 var file_session_proto_depIdxs = []int32{
-	9,  // 0: treetop.wire.Request.tips:type_name -> treetop.wire.Tip
-	14, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
-	6,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
-	13, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
-	13, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
-	3,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
-	17, // 6: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
-	18, // 7: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
-	6,  // 8: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
-	7,  // 9: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
-	5,  // 10: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
-	18, // 11: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
-	25, // 12: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
-	17, // 13: treetop.wire.Part.snapshot:type_name -> treetop.wire.Snapshot
-	19, // 14: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
-	20, // 15: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
-	3,  // 16: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
-	26, // 17: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
-	9,  // 18: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
-	27, // 19: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
-	8,  // 20: treetop.wire.Standing.owed:type_name -> treetop.wire.Owed
-	21, // 21: treetop.wire.Owed.progress:type_name -> treetop.wire.Owed.ProgressEntry
-	11, // 22: treetop.wire.Tip.past:type_name -> treetop.wire.Point
-	22, // 23: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
-	10, // 24: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
-	23, // 25: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
-	24, // 26: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
-	9,  // 27: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
-	15, // 28: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
-	16, // 29: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
-	28, // 30: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
-	1,  // 31: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
-	12, // 32: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 0: treetop.wire.Request.tips:type_name -> treetop.wire.Tip
+	16, // 1: treetop.wire.Request.reads:type_name -> treetop.wire.Reads
+	8,  // 2: treetop.wire.Request.hello:type_name -> treetop.wire.Hello
+	15, // 3: treetop.wire.Request.owe:type_name -> treetop.wire.Debt
+	15, // 4: treetop.wire.Request.accept_loss:type_name -> treetop.wire.Debt
+	5,  // 5: treetop.wire.Request.correction:type_name -> treetop.wire.Clocks
+	3,  // 6: treetop.wire.Request.receipts:type_name -> treetop.wire.Receipts
+	21, // 7: treetop.wire.Receipts.whole:type_name -> treetop.wire.Receipts.WholeEntry
+	19, // 8: treetop.wire.Reply.snapshot:type_name -> treetop.wire.Snapshot
+	20, // 9: treetop.wire.Reply.refusal:type_name -> treetop.wire.Refusal
+	8,  // 10: treetop.wire.Reply.hello:type_name -> treetop.wire.Hello
+	9,  // 11: treetop.wire.Reply.standing:type_name -> treetop.wire.Standing
+	7,  // 12: treetop.wire.Reply.parts:type_name -> treetop.wire.Part
+	20, // 13: treetop.wire.Part.refusal:type_name -> treetop.wire.Refusal
+	28, // 14: treetop.wire.Part.tell:type_name -> treetop.wire.Tell
+	19, // 15: treetop.wire.Part.snapshot:type_name -> treetop.wire.Snapshot
+	22, // 16: treetop.wire.Standing.progress:type_name -> treetop.wire.Standing.ProgressEntry
+	23, // 17: treetop.wire.Standing.forgiven:type_name -> treetop.wire.Standing.ForgivenEntry
+	5,  // 18: treetop.wire.Standing.clocks:type_name -> treetop.wire.Clocks
+	29, // 19: treetop.wire.Standing.coverage:type_name -> treetop.wire.Coverage
+	11, // 20: treetop.wire.Standing.tip:type_name -> treetop.wire.Tip
+	30, // 21: treetop.wire.Standing.feeds:type_name -> treetop.wire.Feeds
+	10, // 22: treetop.wire.Standing.owed:type_name -> treetop.wire.Owed
+	3,  // 23: treetop.wire.Standing.receipts:type_name -> treetop.wire.Receipts
+	24, // 24: treetop.wire.Owed.progress:type_name -> treetop.wire.Owed.ProgressEntry
+	13, // 25: treetop.wire.Tip.past:type_name -> treetop.wire.Point
+	25, // 26: treetop.wire.Tip.claims:type_name -> treetop.wire.Tip.ClaimsEntry
+	12, // 27: treetop.wire.Tip.losses:type_name -> treetop.wire.Loss
+	26, // 28: treetop.wire.Debt.progress:type_name -> treetop.wire.Debt.ProgressEntry
+	27, // 29: treetop.wire.Debt.forgiven:type_name -> treetop.wire.Debt.ForgivenEntry
+	11, // 30: treetop.wire.Debt.tips:type_name -> treetop.wire.Tip
+	17, // 31: treetop.wire.Reads.reads:type_name -> treetop.wire.Read
+	18, // 32: treetop.wire.Read.selection:type_name -> treetop.wire.Selection
+	31, // 33: treetop.wire.Read.ask:type_name -> treetop.wire.Ask
+	1,  // 34: treetop.wire.Refusal.code:type_name -> treetop.wire.Refusal.Code
+	4,  // 35: treetop.wire.Receipts.WholeEntry.value:type_name -> treetop.wire.Receipt
+	14, // 36: treetop.wire.Tip.ClaimsEntry.value:type_name -> treetop.wire.Claim
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1879,14 +2024,14 @@ func file_session_proto_init() {
 		(*Request_AcceptLoss)(nil),
 		(*Request_AcceptGaps)(nil),
 	}
-	file_session_proto_msgTypes[5].OneofWrappers = []any{}
+	file_session_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

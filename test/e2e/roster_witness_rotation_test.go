@@ -78,7 +78,7 @@ func TestARevokedBranchWitnessesItsOwnRevocation(t *testing.T) {
 	c.stop()
 	r.wipe("coordinator0")
 	c = r.coordinator(0)
-	c.await("b1", client.StateUp)
+	c.await("b1", client.StateDown, "certificate_refused")
 	c.wantReply("GET", "/v1/top", "", 503, "out of date")
 }
 

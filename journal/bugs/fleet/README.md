@@ -110,3 +110,4 @@
 | [985](985-a-move-to-etcd-in-the-wrong-order.md) | A move to etcd in the wrong order can hide a loss |
 | [986](986-etcds-memory.md) | Etcd outgrows the manual's 2 GB |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
+| [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |

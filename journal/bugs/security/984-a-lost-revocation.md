@@ -1,4 +1,4 @@
-# Bug 984: a replaced machine was counted again after a recovery (open)
+# Bug 984: a replaced machine was counted again after a recovery
 
 **How it showed.** In `replaced-machine-counted-again`, a second join was written off while its machine was off. The first machine then entered an exact answer.
 
@@ -6,8 +6,12 @@
 
 **Cause.** A stamp did not say what had been lost.
 
-**Fix.** 24 bits of each change's id are now a digest of the newest revocation's serial number. A recovery revokes a join on record that matches a lost stamp. Stamps keep their size, so `4b159d91` still reads them.
+**What failed.** We first put a digest of the newest revocation in 24 bits of each stamp. That brought back only one revocation, and about one recovery in 7,000 revoked an innocent machine. It is gone.
 
-**Test.** `roster.TestARecoveryMakesTheLastLostRevocationOfAJoinAgain`.
+**Fix.** Each branch keeps *receipts*: every revoked serial number, 64 to a receipt, under a coordinator's seal. It shows any that a coordinator lacks, and the store takes those revocations at once.
+A machine that is refused as revoked gets its own serial number with its stamp.
 
-**Cost, and what is left.** Only the newest of several lost revocations comes back, and only for a machine that joined. The others must still be made again from the audit log. Ids have 40 random bits, not 64. With 2,400 branches, about one recovery in 7,000 revokes an innocent machine, which must join again.
+**Test.** `roster.TestARecoveryMakesEveryLostRevocationAgainAndNoOther`, and those of `test/e2e/roster_receipts_test.go`.
+
+**Cost, and what is left.** A revocation sends each branch 0.7 to 3 KB more, and a hello has 8 bytes more each way for each receipt. A question takes one more lock, and carries nothing new.
+Branches of `4b159d91` keep no receipts, and those under a stolen authority count for nothing. A revocation that no admitted branch, no copy and not the revoked machine has must still be made again by hand.

@@ -30,5 +30,5 @@
 | [968](968-the-port-and-the-socket.md) | A relay could change the roster, and any user could use the socket |
 | [969](969-plain-etcd.md) | A plain etcd off loopback was accepted |
 | [972](972-what-a-join-replaces.md) | An identity that a join had replaced kept some of its rights |
-| [984](984-a-lost-revocation.md) | A replaced machine was counted again after a recovery (open) |
+| [984](984-a-lost-revocation.md) | A replaced machine was counted again after a recovery |
 | [1036](1036-more-tokens-reached-labels.md) | More tokens reached labels |

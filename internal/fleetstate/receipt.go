@@ -1,0 +1,82 @@
+package fleetstate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// A Receipt is a part of the state that branches keep under a seal. A stamp shows only that a store has lost something, and a receipt says what.
+type Receipt struct {
+	// Revoked has serial numbers.
+	Revoked  []string        `json:"revoked,omitempty"`
+	Settings client.Settings `json:"settings,omitzero"`
+}
+
+const revokedPerReceipt = 64
+
+// Receipts returns all those of s, by name. Revocations are in order of time, so a new one changes only the last.
+func (s *State) Receipts() map[string]Receipt {
+	all := map[string]Receipt{}
+	serials := slices.SortedFunc(maps.Keys(s.Revocations), func(a, b string) int {
+		return cmp.Or(s.Revocations[a].At.Compare(s.Revocations[b].At), cmp.Compare(a, b))
+	})
+	for some := range slices.Chunk(serials, revokedPerReceipt) {
+		all[revocationsKey+"/"+strconv.Itoa(len(all))] = Receipt{Revoked: some}
+	}
+	if s.Settings.Version != 0 {
+		all[settingsKey] = Receipt{Settings: s.Settings}
+	}
+	return all
+}
+
+// Lacks returns what some receipts have and s does not.
+func (s *State) Lacks(receipts ...Receipt) (lacking Receipt) {
+	for _, r := range receipts {
+		lacking.Revoked = append(lacking.Revoked, r.Revoked...)
+		if r.Settings.Version > max(s.Settings.Version, lacking.Settings.Version) {
+			lacking.Settings = r.Settings
+		}
+	}
+	slices.Sort(lacking.Revoked)
+	lacking.Revoked = slices.DeleteFunc(slices.Compact(lacking.Revoked), s.Revoked)
+	return lacking
+}
+
+// RevokeAgain returns s with a receipt's revocations, or s itself if it has them. None is ever lifted, so that needs no person.
+// As for a veto, s must have been read after the receipt was shown.
+func (s *State) RevokeAgain(shown Receipt, now time.Time, random Random) *State {
+	lost := s.Lacks(shown).Revoked
+	if len(lost) == 0 || s.IsEmpty() {
+		return s
+	}
+	holders := map[string]string{}
+	for branch, in := range s.Invitations {
+		holders[in.Serial] = branch
+	}
+	next := *s
+	next.Revocations = map[string]client.Revocation{}
+	maps.Copy(next.Revocations, s.Revocations)
+	for _, serial := range lost {
+		next.Revocations[serial] = client.Revocation{Serial: serial, Branch: holders[serial], Reason: "the fleet's store lost its revocation", At: now.UTC()}
+	}
+	if len(s.Vetoes) > 0 {
+		return &next
+	}
+	return next.stamped(random)
+}
+
+// OutbidSettings returns s with its settings under a version above a receipt's, so that the branch which has those gives them up.
+// That is for settings which a recovery has written off unseen. While there is a veto, the recovery to come takes them instead.
+func (s *State) OutbidSettings(shown Receipt, random Random) *State {
+	if shown.Settings.Version <= s.Settings.Version || len(s.Vetoes) > 0 || s.IsEmpty() {
+		return s
+	}
+	next := *s
+	next.Settings.Version = shown.Settings.Version + 1
+	return next.stamped(random)
+}

@@ -1,0 +1,130 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+func (r *rig) awaitInFile(path, text string, has bool) {
+	r.Helper()
+	r.eventually(func() error {
+		if data, _ := os.ReadFile(r.path(path)); bytes.Contains(data, []byte(text)) != has {
+			return fmt.Errorf("%s has %q: want %t", path, text, has)
+		}
+		return nil
+	})
+}
+
+// backedUp starts a lone coordinator and some branches, and returns a function that restarts it on a backup from now.
+func (r *rig) backedUp(names ...string) (c node, branches map[string]node, putBack func() node) {
+	r.startAndStopCoordinator()
+	backup := must(os.ReadFile(r.path("coordinator0/fleet.db")))(r)
+	c, branches = r.coordinator(0), map[string]node{}
+	for _, name := range names {
+		branches[name] = r.branch(name)
+		r.awaitStamp(name)
+	}
+	return c, branches, func() node {
+		c.stop()
+		r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
+		old := r.coordinator(0)
+		old.awaitReply("/readyz", "outdated")
+		return old
+	}
+}
+
+func TestBranchesBringBackEveryLostRevocation(t *testing.T) {
+	r := newRig(t, 1, "a1", "a2", "b1")
+	c, _, putBack := r.backedUp("b1")
+	for _, name := range []string{"a1", "a2"} {
+		c.wantReply("POST", "/v1/revocations", revoking(r.serialOf(name)), 200, "")
+	}
+	r.awaitInFile("b1/receipts", r.serialOf("a2"), true)
+	c = putBack()
+	if got := c.accept(); got.Revocations != 2 {
+		t.Errorf("accept-roster gave %+v", got)
+	}
+	for _, name := range []string{"a1", "a2"} {
+		r.branch(name)
+		c.await(name, client.StateDown, "certificate_refused")
+	}
+}
+
+func TestARefusedMachineBringsBackItsOwnRevocation(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, _, putBack := r.backedUp("b1")
+	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("b1")), 200, "")
+	r.awaitInFile("b1/stamp", r.serialOf("b1"), true)
+	c = putBack()
+	c.accept()
+	c.await("b1", client.StateDown, "certificate_refused")
+	c.want("", "incomplete b1:unreachable")
+}
+
+func TestABranchThatStaysConnectedBringsBackAnotherCoordinatorsRevocation(t *testing.T) {
+	r := newRig(t, 2, "a1", "b1")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
+	r.branch("b1")
+	near.await("b1", client.StateUp)
+	far.await("b1", client.StateUp)
+	snapshot := r.etcdRecords()
+	stalled.Store(true)
+	far.awaitReply("/readyz", "unverified")
+	near.wantReply("POST", "/v1/revocations", revoking(r.serialOf("a1")), 200, "")
+	r.awaitInFile("b1/receipts", r.serialOf("a1"), true)
+	near.stop()
+	r.restoreEtcd(snapshot)
+	stalled.Store(false)
+	far.awaitReply("/readyz", "outdated")
+	far.accept()
+	far.awaitReply("/v1/revocations", r.serialOf("a1"))
+}
+
+func TestAfterARecoveryBranchesHaveTheSettingsThatAreShown(t *testing.T) {
+	t.Parallel()
+	for _, away := range []bool{false, true} {
+		t.Run(fmt.Sprint("away=", away), func(t *testing.T) {
+			r := newRig(t, 1, "b1", "b2")
+			c, branches, putBack := r.backedUp("b1", "b2")
+			r.changeSettings(c, func(s *client.Settings) { s.DropParams = []string{"token"} })
+			for name := range branches {
+				r.awaitInFile(name+"/receipts", "token", true)
+				r.awaitInFile(name+"/fleet-settings", "token", true)
+			}
+			// b2 is left with only the stamp.
+			c.stop()
+			branches["b2"].stop()
+			r.wipe("b2/receipts")
+			r.branch("b2")
+			want := []string{"token"}
+			if away {
+				branches["b1"].stop()
+				want = nil
+			}
+			c = putBack()
+			if !away {
+				c.awaitConnected("b1")
+			}
+			c.accept()
+			if away {
+				r.branch("b1")
+			}
+			for name := range branches {
+				r.awaitInFile(name+"/fleet-settings", "token", !away)
+			}
+			if got := must(c.api.Settings(t.Context()))(t); !slices.Equal(got.DropParams, want) {
+				t.Errorf("the settings are %+v", got)
+			}
+		})
+	}
+}
