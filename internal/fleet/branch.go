@@ -44,8 +44,10 @@ type branch struct {
 	changed atomic.Bool
 	// lostJoin is the last certificate that has shown a join which the store lacks, or nil.
 	lostJoin atomic.Pointer[x509.Certificate]
-	// lostFirstJoin has come from a join while none was on record. issued is the last admitted that was issued by hand.
-	lostFirstJoin, issued atomic.Pointer[x509.Certificate]
+	// lostFirstJoin has come from a join while none was on record.
+	lostFirstJoin atomic.Pointer[x509.Certificate]
+	// offRecord has, by serial number, each certificate that was admitted though it is not of the join on record.
+	offRecord sync.Map
 
 	// mu also guards what changes in the branch's sessions. The ledger's lock comes after it.
 	mu sync.Mutex

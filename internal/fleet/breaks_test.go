@@ -161,7 +161,7 @@ var defects = []defect{
 	{"an unknown stamp is replaced", "fleet/witness.go", "if !known {", "if !known && false {"},
 	{"a stamp in a dial is not heard", "fleet/witness.go", "\tif early {\n\t\treturn", "\tif true {\n\t\treturn"},
 	{"any join is admitted", "fleet/fleet.go", "case f.joinedAnother(name, cert):", "case false:"},
-	{"a revoked sender's reports stand", "fleet/member.go", "revoked[0] = true, true", "revoked[0] = false, true"},
+	{"a revoked sender's reports stand", "fleet/member.go", "Listed[0] = true, true", "Listed[0] = false, true"},
 	{"polls need no pause", "fleet/session.go", "pause := pollPause", "pause := 0 * pollPause"},
 }
 

@@ -230,8 +230,8 @@ func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int,
 			signal(f.lostJoins)
 		}
 		kbps, err = f.admit(name, cert)
-		if err == nil && !pki.IsJoin(cert) {
-			f.branch(name).issued.Store(cert)
+		if err == nil {
+			f.noteAdmitted(f.branch(name), cert)
 		}
 		if err == nil && !f.branch(name).connections.Allow() {
 			err = errors.New("this identity connects too often")

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -20,10 +22,9 @@ func (f *Fleet) joinedAnother(name string, cert *x509.Certificate) bool {
 
 // isLostJoin reports whether a certificate shows a join after the one on record. Each join revokes the
 // one before, so the store has lost any other that is not revoked. Such a certificate is not renewed
-// any more, so it is older than the invitation that mends this. A rotation ends any that a thief made.
+// any more, so it is older than the join that mends this. A rotation ends any that a thief made.
 func (f *Fleet) isLostJoin(name string, cert *x509.Certificate) bool {
-	invitation := f.ledger.Invitation(name)
-	mended := invitation.Used && time.Unix(0, invitation.Version).Truncate(time.Second).After(pki.SignedAt(cert))
+	mended := time.Unix(0, f.ledger.Invitation(name).JoinedAt()).After(cmp.Or(pki.IssuedAt(cert), pki.SignedAt(cert).Add(time.Second)))
 	return f.joinedAnother(name, cert) && !f.ledger.Revoked(pki.Serial(cert)) && !f.config.Identity.Superseded(cert) && !mended
 }
 
@@ -74,8 +75,33 @@ func (f *Fleet) revokeReplaced(ctx context.Context) (failed error) {
 	return failed
 }
 
-// revokeIssued revokes the identity that was issued by hand and last admitted, if a join has replaced it.
-// It is refused in any case, but only a revocation voids its reports.
+// noteAdmitted remembers an identity that is not the join on record: it was issued by hand, or its join was lost.
+func (f *Fleet) noteAdmitted(b *branch, cert *x509.Certificate) {
+	in, serial := f.ledger.Invitation(b.name), pki.Serial(cert)
+	if serial == in.Serial {
+		return
+	}
+	if _, known := b.offRecord.Swap(serial, cert); !known && in.HasJoin() && !slices.Contains(in.Beside, serial) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.members = nil
+		signal(f.lostJoins)
+	}
+}
+
+// sortOffRecord returns the serial numbers of those identities: the ones that a join has replaced, and the ones that are admitted beside it.
+func (b *branch) sortOffRecord(join fleetstate.Invitation) (replaced, beside []string) {
+	for _, value := range b.offRecord.Range {
+		if cert := value.(*x509.Certificate); pki.PredatesJoin(cert, join.JoinedAt()) {
+			replaced = append(replaced, pki.Serial(cert))
+		} else if !pki.IsJoin(cert) || join.Serial == "" {
+			beside = append(beside, pki.Serial(cert))
+		}
+	}
+	return replaced, beside
+}
+
+// revokeIssued revokes those identities that a join has replaced. Any that is admitted beside a join goes on record, for the next join to revoke.
 func (f *Fleet) revokeIssued(ctx context.Context, b *branch) error {
 	if joined := b.lostFirstJoin.Load(); joined != nil {
 		if err := f.ledger.Outdated(); err != nil {
@@ -85,12 +111,24 @@ func (f *Fleet) revokeIssued(ctx context.Context, b *branch) error {
 		}
 		b.lostFirstJoin.CompareAndSwap(joined, nil)
 	}
-	cert := b.issued.Load()
-	if cert == nil || !pki.PredatesJoin(cert, f.ledger.Invitation(b.name).JoinedAt()) || f.ledger.Revoked(pki.Serial(cert)) {
+	join := f.ledger.Invitation(b.name)
+	if !join.HasJoin() {
 		return nil
 	}
-	_, err := f.ledger.Revoke(ctx, client.Revocation{Serial: pki.Serial(cert), Branch: b.name, Reason: "another machine joined as the branch", At: time.Now().UTC()})
-	return err
+	replaced, beside := b.sortOffRecord(join)
+	for _, serial := range slices.DeleteFunc(replaced, f.ledger.Revoked) {
+		if _, err := f.ledger.Revoke(ctx, client.Revocation{Serial: serial, Branch: b.name, Reason: "another machine joined as the branch", At: time.Now().UTC()}); err != nil {
+			return err
+		}
+	}
+	for _, serial := range beside {
+		if slices.Contains(join.Beside, serial) {
+			continue
+		} else if err := f.ledger.NoteBeside(ctx, b.name, join, serial); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // isReplaced reports whether a certificate is on record only because a later join was lost.

@@ -75,11 +75,23 @@ func senderOf(serial string) proof.Sender {
 	return proof.Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
 }
 
+// revokedSenders has those whose reports are void. Under a name that has joined, that is every identity
+// but the one on record and any that have been admitted beside it. The caller holds mu.
 func (f *Fleet) revokedSenders() proof.Senders {
-	revoked := proof.Senders{}
+	revoked := proof.Senders{Listed: map[proof.Sender]bool{}, AllOthersOf: map[string]bool{}}
+	for name, in := range f.ledger.Invitations() {
+		if !in.HasJoin() {
+			continue
+		}
+		revoked.AllOthersOf[name] = true
+		_, beside := f.branchLocked(name).sortOffRecord(in)
+		for _, serial := range slices.Concat(in.Beside, beside, []string{in.Serial}) {
+			revoked.Listed[senderOf(serial)] = false
+		}
+	}
 	for _, r := range f.ledger.Revocations() {
 		// A report that was saved without its sender has 0, and may be from any of them.
-		revoked[senderOf(r.Serial)], revoked[0] = true, true
+		revoked.Listed[senderOf(r.Serial)], revoked.Listed[0] = true, true
 	}
 	return revoked
 }

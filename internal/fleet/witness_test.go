@@ -113,7 +113,7 @@ func TestARevocationNamesItsSenderAndAnyThatIsUnknown(t *testing.T) {
 	r := newRig(t, 1)
 	before := r.Members()
 	must(r.ledger.Revoke(t.Context(), client.Revocation{Serial: "c1"}))
-	if now := r.Members().Revoked; len(before.Revoked) > 0 || !now[senderOf("c1")] || !now[0] || now[senderOf("c2")] {
+	if now := r.Members().Revoked.Listed; len(before.Revoked.Listed) > 0 || !now[senderOf("c1")] || !now[0] || now[senderOf("c2")] {
 		t.Errorf("%v were revoked, and now %v", before.Revoked, now)
 	}
 }
@@ -132,12 +132,30 @@ func TestAJoinRevokesTheIdentityThatWasIssuedByHand(t *testing.T) {
 			must(0, r.ledger.Redeem(t.Context(), first, []byte("hash"), pki.Serial(joined)))
 		}
 		must(r.admitOnceRunning(first, joined))
-		for began := time.Now(); !r.Members().Revoked[senderOf(pki.Serial(old))]; time.Sleep(time.Millisecond) {
+		for began := time.Now(); !r.Members().Revoked.Listed[senderOf(pki.Serial(old))]; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 20*time.Second {
 				t.Fatalf("the replaced machine's reports still hold; the join was lost: %t", lost)
 			}
 		}
 		must(r.admit(first, joined))
 		must(r.admit(first, issue()))
+	}
+}
+
+func TestAnInvitationDoesNotMakeAnEarlierJoinPassForALaterOne(t *testing.T) {
+	r := newRig(t, 1)
+	certify := func() *x509.Certificate {
+		key := must(pki.Load(must(r.authority.Issue(first, time.Hour)))).Certificate()
+		return must(x509.ParseCertificate(must(r.config.Identity.Certify(key, first, pki.KeySerial(key), time.Hour)).Certificate))
+	}
+	unrecorded, live := certify(), certify()
+	must(0, r.ledger.Invite(t.Context(), first, []byte("used"), time.Now().Add(time.Hour)))
+	must(0, r.ledger.Redeem(t.Context(), first, []byte("used"), pki.Serial(live)))
+	must(0, r.ledger.Invite(t.Context(), first, []byte("open"), time.Now().Add(time.Hour)))
+	if _, err := r.admitOnceRunning(first, unrecorded); err == nil {
+		t.Error("the replaced machine is admitted")
+	}
+	if _, err := r.admitOnceRunning(first, live); err != nil {
+		t.Error(err)
 	}
 }

@@ -89,6 +89,8 @@ type Invitation struct {
 	Serial string `json:"serial,omitempty"`
 	// Joined is when that identity joined, in Unix nanoseconds, or 0 if its coordinator did not record that.
 	Joined int64 `json:"joined,omitempty"`
+	// Beside has the serial numbers of other identities that have been admitted since: those issued by hand later, or that of a join which the store has lost.
+	Beside []string `json:"beside,omitempty"`
 	// Closed is when format 1 last had one of the branch's invitations used or withdrawn, in Unix nanoseconds.
 	Closed int64 `json:"closed,omitempty"`
 }
@@ -104,15 +106,18 @@ func (a Invitation) JoinedAt() int64 {
 	return a.Joined
 }
 
+// HasJoin reports whether any machine is known to have joined under the name.
+func (a Invitation) HasJoin() bool { return a.Serial != "" || a.JoinedAt() != 0 }
+
 func (a Invitation) equal(b Invitation) bool {
-	return a.Version == b.Version && bytes.Equal(a.Hash, b.Hash) && a.Expires.Equal(b.Expires) && a.Used == b.Used && a.Serial == b.Serial && a.Joined == b.Joined
+	return a.Version == b.Version && bytes.Equal(a.Hash, b.Hash) && a.Expires.Equal(b.Expires) && a.Used == b.Used && a.Serial == b.Serial && a.Joined == b.Joined && slices.Equal(a.Beside, b.Beside)
 }
 
 // Invite returns s with a branch's invitation in place of any earlier one. Only the withdrawal of
 // an open one is stamped, since a store that loses an invitation admits nobody that it should not.
 func (s *State) Invite(branch string, hash []byte, now, expires time.Time, random Random) *State {
 	old, next := s.Invitations[branch], *s
-	next.Invitations = with(s.Invitations, branch, Invitation{Version: max(now.UnixNano(), old.Version+1), Hash: hash, Expires: expires, Serial: old.Serial, Joined: old.JoinedAt()})
+	next.Invitations = with(s.Invitations, branch, Invitation{Version: max(now.UnixNano(), old.Version+1), Hash: hash, Expires: expires, Serial: old.Serial, Joined: old.JoinedAt(), Beside: old.Beside})
 	if old.OpenAt(now) {
 		return next.stamped(random)
 	}
@@ -132,9 +137,13 @@ func (s *State) Redeem(branch string, hash []byte, serial string, now time.Time,
 		return s, nil
 	case !in.OpenAt(now):
 		return nil, ErrInvitationExpired
-	case in.Serial != "" && in.Serial != serial && !s.Revoked(in.Serial):
-		next.Revocations = with(s.Revocations, in.Serial, client.Revocation{Serial: in.Serial, Branch: branch, Reason: "the branch joined again", At: now.UTC()})
 	}
+	for _, earlier := range append([]string{in.Serial}, in.Beside...) {
+		if earlier != "" && earlier != serial && !s.Revoked(earlier) {
+			next.Revocations = with(next.Revocations, earlier, client.Revocation{Serial: earlier, Branch: branch, Reason: "the branch joined again", At: now.UTC()})
+		}
+	}
+	in.Beside = nil
 	in.Version, in.Used, in.Serial, in.Joined = in.Version+1, true, serial, now.UnixNano()
 	next.Invitations = with(s.Invitations, branch, in)
 	return next.stamped(random), nil
@@ -147,7 +156,18 @@ func (s *State) NoteLostJoin(branch string, at time.Time, random Random) *State 
 	if in.JoinedAt() != 0 {
 		return s
 	}
-	in.Joined = at.UnixNano()
+	in.Joined, in.Beside = at.UnixNano(), nil
 	next.Invitations = with(s.Invitations, branch, in)
 	return next.stamped(random)
+}
+
+// NoteBeside returns s with one more identity beside a branch's join, or s itself if another join has followed. A store that loses this admits nobody more.
+func (s *State) NoteBeside(branch string, join Invitation, serial string) *State {
+	in, next := s.Invitations[branch], *s
+	if in.Serial != join.Serial || in.JoinedAt() != join.JoinedAt() || slices.Contains(in.Beside, serial) {
+		return s
+	}
+	in.Beside = append(slices.Clip(in.Beside), serial)
+	next.Invitations = with(s.Invitations, branch, in)
+	return &next
 }

@@ -59,7 +59,7 @@ func newPast(seed uint64) *past {
 			Prefix: pick(p.Rand, "", "", "a", "a/", "a/x/", "b/y"), Filter: item.Filter{Suffix: pick[item.Texts](p.Rand, "", "", "1")},
 			Depth: pick(p.Rand, 0, 0, 0, 1, 2, item.ByPath, item.ByPath+2), Since: window[0], Until: window[1],
 		},
-		Branches: []string{"here", "away"}, Generations: []uint64{0, 1}, Revoked: proof.Senders{9: true}, Start: time.Unix(1, 0), Bits: pick(p.Rand, 1, 3, 24),
+		Branches: []string{"here", "away"}, Generations: []uint64{0, 1}, Revoked: proof.Senders{Listed: map[proof.Sender]bool{9: true}}, Start: time.Unix(1, 0), Bits: pick(p.Rand, 1, 3, 24),
 	}
 	return p
 }

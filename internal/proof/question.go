@@ -39,7 +39,18 @@ type Snapshot struct {
 type Sender uint64
 
 // Senders is a set, which never changes once it is shared.
-type Senders map[Sender]bool
+type Senders struct {
+	// Listed says of some senders whether they are in it.
+	Listed map[Sender]bool
+	// AllOthersOf names the branches whose unlisted senders are in it.
+	AllOthersOf map[string]bool
+}
+
+// Has reports whether the sender of a reply is in the set.
+func (s Senders) Has(reply *Source) bool {
+	in, listed := s.Listed[reply.Sender]
+	return in || !listed && s.AllOthersOf[reply.Branch]
+}
 
 // A Source says what a reply speaks for. It is noted where the reply arrives, from
 // the connection and from the request that was really sent, and stays with all that is made of the reply.
@@ -69,7 +80,8 @@ func (q *Question) Admits(b int, bounds *Bounds) bool {
 	if bounds == nil || bounds.Branch != q.Branches[b] || bounds.Bits != q.Bits || q.Generations != nil && bounds.Generation < q.Generations[b] {
 		return false
 	}
-	if q.Revoked[bounds.Sender] {
+	// An unlisted machine may have been admitted since the question began.
+	if q.Revoked.Has(&bounds.Source) && (q.Revoked.Listed[bounds.Sender] || bounds.Asked.Compare(q.Start) < 0) {
 		return false
 	}
 	// Late lines can put a window's counts above the truth. Only a branch that answers is listed with that warning.

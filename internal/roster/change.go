@@ -92,6 +92,11 @@ func (l *Ledger) NoteLostJoin(ctx context.Context, branch string, at time.Time) 
 	return l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.NoteLostJoin(branch, at, rand.Uint64), nil })
 }
 
+// NoteBeside records that an identity was admitted beside a branch's join, if that is still the one on record.
+func (l *Ledger) NoteBeside(ctx context.Context, branch string, join fleetstate.Invitation, serial string) error {
+	return l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.NoteBeside(branch, join, serial), nil })
+}
+
 // Settings returns the newest of those that branches are told.
 func (l *Ledger) Settings() client.Settings { return l.state().Settings }
 

@@ -109,7 +109,7 @@ type fleet struct {
 // stands reports whether something that a branch has said, if not nil, can still bound it: no loss
 // has been accepted since, and the certificate under which it came is not revoked.
 func (f *fleet) stands(b *branch, said *proof.Source) bool {
-	return said != nil && said.Generation >= b.Generation && !f.Revoked[said.Sender]
+	return said != nil && said.Generation >= b.Generation && !f.Revoked.Has(said)
 }
 
 var offRoster = &Absence{Reason: client.Unreachable, Detail: "it has been taken off the roster"}

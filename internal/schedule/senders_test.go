@@ -39,7 +39,7 @@ func TestAReportStandsOnlyWhileItsSenderIsNotRevoked(t *testing.T) {
 	want("while it is away", w, true, true)
 	saved := append(w.unsavedHeads(), w.Unsaved(w.now, true)...)
 
-	w.revoked, w.published = proof.Senders{1: true}, new(*w.published)
+	w.revoked, w.published = proof.Senders{Listed: map[proof.Sender]bool{1: true}}, new(*w.published)
 	w.observe()
 	want("once it is revoked", w, false, false)
 	next := w.restart(t, saved)

@@ -10,4 +10,4 @@
 
 **Test.** `fleet.TestAJoinRevokesTheIdentityThatWasIssuedByHand`, `pki.TestARenewalDoesNotMoveAnIdentityPastAJoin` and `fleetstate.TestOnlyTheJoinedMachineSaysWhenAnUndatedJoinWas`.
 
-**Cost, and what is left.** If every coordinator restarts between that machine's last connection and the join, it is refused but not revoked, and its reports hold until `accept-loss`. `pki renew` after a join makes a new identity on purpose, which is admitted.
+**Cost, and what is left.** If every coordinator restarts between that machine's last connection and the join, it is refused but not revoked, and its reports held until [1351](1351-a-replaced-identity-was-on-no-list.md). `pki renew` after a join makes a new identity on purpose, which is admitted.

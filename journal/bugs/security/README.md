@@ -32,3 +32,4 @@
 | [972](972-what-a-join-replaces.md) | An identity that a join had replaced kept some of its rights |
 | [984](984-a-lost-revocation.md) | A replaced machine was counted again after a recovery |
 | [1036](1036-more-tokens-reached-labels.md) | More tokens reached labels |
+| [1351](1351-a-replaced-identity-was-on-no-list.md) | The reports of a replaced identity that was on no list still held |
