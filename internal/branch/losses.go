@@ -40,10 +40,14 @@ type losses struct {
 	path  string
 	log   *slog.Logger
 
-	// mu makes a snapshot and its debts agree with accepted.
+	// changing lets one change run at a time. It is held over I/O, so no question takes it.
+	changing sync.Mutex
+	// mu makes a snapshot and its debts agree with the rest, which change only under both locks.
 	mu sync.RWMutex
 	// accepted has only a generation and the forgiven epochs.
 	accepted roster.Mark
+	// owedIn is, while a loss is being accepted, the generation to which the store's debts belong.
+	owedIn *roster.Mark
 }
 
 // A snapshot is the store's, with the losses that had been accepted when it was pinned.
@@ -96,6 +100,9 @@ func (l *losses) pin(heard store.Heard) snapshot {
 	snap := snapshot{Snapshot: l.store.PinFor(heard), accepted: l.accepted}
 	if snap.Behind() {
 		snap.debts = l.store.Debts()
+		if l.owedIn != nil {
+			snap.accepted = *l.owedIn
+		}
 	}
 	return snap
 }
@@ -103,8 +110,8 @@ func (l *losses) pin(heard store.Heard) snapshot {
 // owe records a debt, unless it is from an earlier generation and so may have been forgiven.
 // If it was not, the coordinator tells it again once it knows the branch's generation.
 func (l *losses) owe(debt *wire.Debt) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.changing.Lock()
+	defer l.changing.Unlock()
 	return l.oweLocked(debt)
 }
 
@@ -161,12 +168,14 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 
 // acceptLoss writes off every debt. After a crash halfway the branch is still behind.
 func (l *losses) acceptLoss(debt *wire.Debt) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	l.changing.Lock()
+	defer l.changing.Unlock()
 	// Owing it first makes the store remember the loss, for the windows that overlap it.
 	if err := l.oweLocked(debt); err != nil {
 		return err
 	}
+	l.publish(func() { l.owedIn = new(l.accepted) })
+	defer l.publish(func() { l.owedIn = nil })
 	if err := l.save(l.accepted.Accept(debt.GetEpochs())); err != nil {
 		return err
 	}
@@ -189,8 +198,15 @@ func (l *losses) save(accepted roster.Mark) error {
 	if err := replaceFile(l.path, formatGeneration(accepted)); err != nil {
 		return fmt.Errorf("save the generation: %w", err)
 	}
-	l.accepted = accepted
+	l.publish(func() { l.accepted = accepted })
 	return nil
+}
+
+// publish makes a change to what snapshots are pinned with.
+func (l *losses) publish(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
 }
 
 const temporarySuffix = ".new"

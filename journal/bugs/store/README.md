@@ -109,3 +109,4 @@
 | [1142](1142-a-late-report-undid-an-acceptance.md) | A late report undid the acceptance of its loss |
 | [1044](1044-a-batch-could-skip-its-wait-in-a-flood.md) | A batch could skip its wait in a flood |
 | [1046](1046-a-restore-awaited-a-shipper-that-had-finished.md) | A restore awaited a shipper that had finished |
+| [1400](1400-a-hung-disk-while-a-loss-was-saved.md) | A disk that hung while a loss was saved stopped every reply |
