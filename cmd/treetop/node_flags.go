@@ -86,7 +86,7 @@ func (f *nodeFlags) prepare(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return fmt.Errorf("--identity: %w", err)
 	}
-	f.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	f.log = daemonLog(cmd, level)
 	f.registry = prometheus.NewRegistry()
 	f.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	f.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{

@@ -89,7 +89,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 			defer config.Client.Close()
 			config.LogDelay = setup.Machine{}.LogDelay
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
-			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			config.Logger = daemonLog(cmd, slog.LevelInfo)
 			return runShipper(cmd.Context(), config, listen)
 		},
 	}

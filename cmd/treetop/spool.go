@@ -83,7 +83,7 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 		Example: "  treetop spool keep /var/spool/treetop/nginx.spool\n  treetop spool keep --every 10s /var/spool/treetop/nginx.spool",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			logger := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			logger := daemonLog(cmd, slog.LevelInfo)
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
 			if every > 0 && spool.Is(keeper.Path) {
 				go watchBypasses(cmd.Context(), keeper.Path, every, logger)
@@ -169,7 +169,7 @@ answers say so.`,
 			}
 		}
 		slices.Sort(config.Format[2:])
-		config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		config.Logger = daemonLog(cmd, slog.LevelInfo)
 		return varnish.Run(cmd.Context(), config)
 	}
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("spool"), cmd.MarkFlagRequired("line")))

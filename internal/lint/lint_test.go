@@ -44,7 +44,7 @@ var layers = [][]string{
 	{"internal/anonymous", "internal/item", "internal/testkit/knownbug", "internal/testkit/mutation", "internal/peeraddr", "internal/prefetch", "internal/testkit/poison", "internal/testkit/testlog", "internal/window"},
 	{"internal/testkit/tier"},
 	{"internal/spool"},
-	{"internal/adminsocket", "internal/cores", "internal/crew", "internal/durable", "internal/offheap", "internal/textfile", "internal/uptime"},
+	{"internal/adminsocket", "internal/cores", "internal/crew", "internal/durable", "internal/logqueue", "internal/offheap", "internal/textfile", "internal/uptime"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.
