@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -34,6 +35,8 @@ type undoLog struct {
 	// stands in for newest, which would take several times the memory.
 	spills []spill
 	bySlot []uint32
+	// unreadable is the highest position whose spilled entry was found damaged. The snapshots that may need it are lost.
+	unreadable atomic.Uint64
 }
 
 const (
@@ -47,11 +50,16 @@ func (h *undoLog) nextPosition() uint64 { return h.made + 1 }
 
 func (h *undoLog) entry(position uint64) []uint64 {
 	page := h.pages[(position-1)/pageEntries-h.dropped/pageEntries]
-	entry := page[int((position-1)%pageEntries)*h.width:][:h.width]
-	if len(h.spills) > 0 && position <= h.spilledTo()*pageEntries && entry[0] != sealEntry(position, entry) {
-		panic("store: the disk has changed a snapshot's undo log") // a restart costs time, and going on might cost an answer
+	return page[int((position-1)%pageEntries)*h.width:][:h.width]
+}
+
+// follow returns one word of an entry, and the position of its slot's entry before it. It fails only for a damaged spill.
+func (h *undoLog) follow(position uint64, i int) (word, previous uint64, ok bool) {
+	if len(h.spills) > 0 && position <= h.spilledTo()*pageEntries {
+		return h.followSpilled(position, i)
 	}
-	return entry
+	entry := h.entry(position)
+	return entry[i], entry[1], true
 }
 
 // last returns the position of a slot's last entry, or 0.
@@ -136,16 +144,32 @@ func (h *undoLog) trim() {
 		h.dropAll()
 		return
 	}
+	h.unindex(h.pins[0].position)
 	for h.dropped+1 < h.pins[0].position {
-		if slot := uint32(h.entry(h.dropped + 1)[0]); h.last(slot) == h.dropped+1 {
-			h.setLast(slot, 0)
-		}
 		h.dropped++
 		if h.dropped%pageEntries == 0 {
 			h.pages = slices.Delete(h.pages, 0, 1)
 		}
 	}
 	h.freeSpills()
+}
+
+// unindex forgets each slot's last entry if that is before end.
+func (h *undoLog) unindex(end uint64) {
+	for position := h.dropped + 1; position < end; position++ {
+		word, _, ok := h.follow(position, 0)
+		if !ok {
+			for slot := range uint32(len(h.bySlot)) {
+				if last := h.last(slot); last > 0 && last < end {
+					h.setLast(slot, 0)
+				}
+			}
+			return
+		}
+		if slot := uint32(word); h.last(slot) == position {
+			h.setLast(slot, 0)
+		}
+	}
 }
 
 func (h *undoLog) dropAll() {
@@ -356,7 +380,7 @@ func (p *Snapshot) usable() error {
 	switch {
 	case p.store.closed:
 		return ErrClosed
-	case p.closed:
+	case p.closed, p.position <= p.store.undo.unreadable.Load():
 		return ErrSnapshotLost
 	}
 	return nil
@@ -370,6 +394,7 @@ func (p *Snapshot) read(f func()) error {
 	err := p.usable()
 	if err == nil {
 		f()
+		err = p.usable() // f may have met a damaged spill
 	}
 	return err
 }
@@ -412,8 +437,7 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 			slot, counter = sparseRow+slot, counter-dense
 		}
 		for position := h.last(slot); position >= p.position; {
-			entry := h.entry(position)
-			position, stamped = entry[1], entry[2+counter]
+			stamped, position, _ = h.follow(position, 2+counter) // read reports a failure
 		}
 	}
 	return stamped & valueMask

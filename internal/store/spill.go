@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/fernway/treetop/internal/offheap"
 )
 
 // A spill holds the undo log's pages from first to before end. Pages are numbered from the first that was ever made.
@@ -26,6 +28,26 @@ func sealEntry(position uint64, entry []uint64) uint64 {
 		sum = mix(sum, word)
 	}
 	return sum<<32 | slot
+}
+
+// followSpilled is follow for an entry that the disk may have changed, or may fail to read.
+func (h *undoLog) followSpilled(position uint64, i int) (word, previous uint64, ok bool) {
+	_ = offheap.ReadMapped(func() error { // a fault leaves ok false
+		if entry := h.entry(position); entry[0] == sealEntry(position, entry) {
+			word, previous, ok = entry[i], entry[1], true
+		}
+		return nil
+	})
+	if ok {
+		return word, previous, true
+	}
+	if slices.ContainsFunc(h.pins, func(p *Snapshot) bool { return p.internal && p.position <= position }) {
+		panic("store: the disk has damaged counts that are not in a checkpoint yet: a restart reads them from the log")
+	}
+	for was := h.unreadable.Load(); was < position; was = h.unreadable.Load() {
+		h.unreadable.CompareAndSwap(was, position)
+	}
+	return 0, 0, false
 }
 
 var errNoRoomToSpill = errors.New("the disk has too little room")

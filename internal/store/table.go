@@ -258,13 +258,13 @@ func (t *Table) hotValue(id item.ID) uint64 {
 		return t.summarize().groups.of(number)
 	}
 	var g gathered
-	t.ok(t.snapshot.read(func() {
+	read := t.ok(t.snapshot.read(func() {
 		slot, found := t.snapshot.store.rows.find(id)
 		if found && t.tally.isItem(slot) {
 			t.gather(&g, []uint32{slot})
 		}
 	}))
-	if len(g.slots) == 0 || !t.inWindow(&g) {
+	if !read || len(g.slots) == 0 || !t.inWindow(&g) {
 		return 0
 	}
 	return g.values[0]
@@ -322,7 +322,9 @@ func (t *Table) eachValue(slots []uint32, f func(slot uint32, id item.ID, value 
 		g.empty()
 		for chunk := range slices.Chunk(part, readSlots) {
 			t.Pace(len(chunk))
-			t.ok(t.snapshot.read(func() { t.gather(&g, chunk) }))
+			if !t.ok(t.snapshot.read(func() { t.gather(&g, chunk) })) {
+				return
+			}
 		}
 		if !t.inWindow(&g) {
 			return

@@ -1,10 +1,8 @@
 package varnish
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"os/exec"
 )
 
 // A dialect is what differs between versions of Varnish.
@@ -41,9 +39,7 @@ func (d *dialect) learnTags() error {
 		"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts,
 		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime, "PipeAcct": &d.tagPiped,
 	} {
-		cmd := exec.Command("varnishlog", "-r", "-", "-g", "raw", "-i", name)
-		cmd.Stdin = bytes.NewReader(file)
-		shown, err := cmd.Output()
+		shown, err := runTool(toolPatience, file, "varnishlog", "-r", "-", "-g", "raw", "-i", name)
 		if err == nil {
 			_, err = fmt.Sscan(string(shown), tag)
 		}

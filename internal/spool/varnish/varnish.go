@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -81,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer c.runs.close()
 	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
-	if flags, err := exec.Command("varnishncsa", "--optstring").Output(); err == nil && !bytes.ContainsRune(flags, 'E') {
+	if flags, err := runTool(toolPatience, nil, "varnishncsa", "--optstring"); err == nil && !bytes.ContainsRune(flags, 'E') {
 		c.Format = slices.DeleteFunc(slices.Clone(c.Format), func(arg string) bool { return arg == "-E" })
 	}
 	for said := ""; ; time.Sleep(retryEvery) {
@@ -333,13 +332,11 @@ func (c *copier) format(chunk []byte) ([]byte, error) {
 	if len(chunk) == 0 {
 		return nil, nil
 	}
-	var complaint bytes.Buffer
 	// On a signal it would stop short, and yet exit with 0.
-	cmd := exec.Command("env", append([]string{"--block-signal", "varnishncsa", "-r", "-"}, c.Format...)...)
-	cmd.Stdin, cmd.Stderr = bytes.NewReader(append([]byte(c.ring.fileStart), chunk...)), &complaint
-	lines, err := cmd.Output()
+	args := append([]string{"--block-signal", "varnishncsa", "-r", "-"}, c.Format...)
+	lines, err := runTool(toolPatience, append([]byte(c.ring.fileStart), chunk...), "env", args...)
 	if err != nil {
-		return nil, fmt.Errorf("varnishncsa: %w: %s", err, bytes.TrimSpace(complaint.Bytes()))
+		return nil, fmt.Errorf("varnishncsa: %w", err)
 	}
 	return lines, nil
 }

@@ -110,3 +110,4 @@
 | [1044](1044-a-batch-could-skip-its-wait-in-a-flood.md) | A batch could skip its wait in a flood |
 | [1046](1046-a-restore-awaited-a-shipper-that-had-finished.md) | A restore awaited a shipper that had finished |
 | [1400](1400-a-hung-disk-while-a-loss-was-saved.md) | A disk that hung while a loss was saved stopped every reply |
+| [1402](1402-a-damaged-spill.md) | A damaged spill of the undo log ended the branch |
