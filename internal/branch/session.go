@@ -157,7 +157,7 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 			continue
 		}
 		s.node.reads.WithLabelValues(roundLabels[min(int(p.rounds.Add(1)), len(roundLabels))-1]).Inc()
-		err := s.read(ctx, p, read, func(part *wire.Part) error {
+		send := func(part *wire.Part) error {
 			if p.sharers != pins[leader].sharers {
 				part.Snapshot = nameOf(p.snapshot)
 			}
@@ -166,7 +166,8 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 			}
 			reply.Parts = append(reply.Parts, part)
 			return nil
-		})
+		}
+		err := confined(s.node.log, func() error { return s.read(ctx, p, read, send) })
 		if r.broken || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		} else if err != nil {
@@ -380,6 +381,7 @@ func (r *replier) describe(snap snapshot) {
 }
 
 func (r *replier) send(reply *wire.Reply) error {
+	r.broken = true // if this panics
 	if r.standing != nil {
 		r.node.feeds.presume()
 		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.gaps, r.request.GetReads() != nil)

@@ -2,11 +2,14 @@ package engine
 
 import (
 	"context"
+	"log/slog"
+	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -109,7 +112,7 @@ type desk struct {
 var desks = sync.Pool{New: func() any { return new(desk) }}
 
 // decode adds a reply's parts.
-func (d *desk) decode(r reply) {
+func (d *desk) decode(r reply, log *slog.Logger) {
 	told, absence := r.Parts(&d.room)
 	if absence != nil {
 		d.parts = append(d.parts, r.call.Failed(absence)...)
@@ -117,11 +120,22 @@ func (d *desk) decode(r reply) {
 	for i := range told {
 		part := schedule.Part{Absence: told[i].Absence}
 		if part.Absence == nil {
-			part = r.call.Read(i, told[i].Page, r.Len()/len(told))
+			part = r.call.readPart(i, told[i].Page, r.Len()/len(told), log)
 		}
 		d.parts = append(d.parts, part)
 	}
 	d.ends = append(d.ends, len(d.parts))
+}
+
+// readPart reads one part of a reply. That changes nothing that questions share, so a panic need cost no more than its job.
+func (c *call) readPart(i int, page report.Page, bytes int, log *slog.Logger) (part schedule.Part) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			log.Error("the reader of a reply has a defect, so its questions have failed", "panic", cause, "stack", string(debug.Stack()))
+			part = schedule.Part{Defect: true}
+		}
+	}()
+	return c.Read(i, page, bytes)
 }
 
 // read decodes replies, and then tells the scheduler of them all at once.
@@ -133,7 +147,7 @@ func (e *Engine) read(ctx context.Context, replies []reply) {
 	}()
 	d.parts, d.ends = d.parts[:0], append(d.ends[:0], 0)
 	for _, r := range replies {
-		d.decode(r)
+		d.decode(r, e.config.Logger)
 	}
 	e.locked(func(now time.Time) {
 		// Shutting down says nothing about the branch.

@@ -75,6 +75,8 @@ type Part struct {
 	Reply   *report.Reply
 	Absence *Absence
 	Bytes   int
+	// Defect means that reading it has panicked. That fails its job, and is no evidence against the branch.
+	Defect bool
 	// invalid is why the reply cannot be an answer to the read.
 	invalid error
 }

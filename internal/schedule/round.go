@@ -174,6 +174,10 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	if r.calls[p.member] != c {
 		return
 	}
+	if got.Defect {
+		s.fail(now, j)
+		return
+	}
 	r.describe().BytesReceived += int64(got.Bytes)
 	if r.open > r.asked/stragglers {
 		r.heard = now

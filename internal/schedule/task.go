@@ -68,7 +68,7 @@ func (t *Task) next(i int) {
 // Err returns the panics of a task that has been run, with their stacks.
 func (t *Task) Err() error { return errors.Join(t.defects...) }
 
-// fail ends a job whose plan has a defect. Its view goes too, since that may be the cause, and would be saved.
+// fail ends a job that has met a defect. Its view goes too, since that may be the cause, and would be saved.
 func (s *Scheduler) fail(now time.Time, j *job) {
 	s.answer(j, nil, fmt.Errorf("%w: see its log", answer.ErrDefect))
 	if j.view != nil && s.all[j.view.key] == j.view {

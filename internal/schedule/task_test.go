@@ -7,6 +7,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 )
 
@@ -43,5 +44,25 @@ func TestAVoidVerdictIsNotKept(t *testing.T) {
 	w.run(time.Second)
 	if !w.answerTo(Question{K: 10, MaxAge: time.Minute}).exact() {
 		t.Error("the next answer is not exact")
+	}
+}
+
+func TestADefectInReadingAReplyFailsOnlyItsOwnQuestion(t *testing.T) {
+	w := newWorld(Config{NoUpkeep: true})
+	w.add(100*time.Millisecond, 1000, "west", 100)
+	all, q, other := w.record(), w.put(Question{K: 10}), w.put(Question{K: 10, Selection: item.Selection{Prefix: "/"}})
+	for q.job.round == nil || q.job.round.calls[0] == nil {
+		w.run(time.Millisecond)
+	}
+	c := q.job.round.calls[0]
+	for _, p := range c.parts {
+		if p.round.job == q.job {
+			w.accept(w.now, c, p, Part{Defect: true})
+			break
+		}
+	}
+	w.run(5 * time.Second)
+	if !errors.Is(all[q].err, answer.ErrDefect) || !all[other].exact() || !w.answerTo(Question{K: 10}).exact() {
+		t.Errorf("the question got %v, and the other %v", all[q].err, all[other].err)
 	}
 }

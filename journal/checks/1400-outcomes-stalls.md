@@ -8,3 +8,4 @@
 | A changed or unreadable spill of the undo log ends the branch. | Fixed: bug 1402. A spilled page that the system has evicted is still read back under the store's lock; to move that out was not tried. |
 | A fault in Varnish's mapped ring ends its logger. | Not tried. By reading it is like a kill: the logger resumes at its saved place, or reports a gap. |
 | A hung `varnishncsa` stops the logger. | Fixed: bug 1403. |
+| A panic in a reply's reader, or in a branch's read, ends the node. | Fixed: bug 1404. One that may have changed shared state still does, on purpose. |

@@ -58,3 +58,4 @@
 | [1023](1023-many-keys-under-a-fingerprint.md) | A large branch's honest list could count as too long |
 | [1059](1059-upkeep-asked-for-rises-with-no-earlier-window.md) | Upkeep asked for rises with no earlier window |
 | [1401](1401-a-blocked-log.md) | A blocked log could freeze a node |
+| [1404](1404-a-defect-in-one-read.md) | A defect in one read would end a node |
