@@ -326,7 +326,13 @@ func (s *Store) write(g *group) error {
 
 // growIndex makes room for more keys. Readers go on with the old index meanwhile.
 func (s *Store) growIndex(more int) {
-	index := s.rows.largerIndex(more, s.pace.step)
+	s.mu.RLock() // a checkpoint may be changing the slots' homes
+	index := s.rows.largerIndex(more, func() {
+		s.mu.RUnlock()
+		s.pace.step()
+		s.mu.RLock()
+	})
+	s.mu.RUnlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	free(&s.rows.index)

@@ -11,3 +11,4 @@
 | [1024](1024-large-tests-passed-real-deadlines.md) | Three large tests failed on a busy machine |
 | [1061](1061-the-check-ended-a-scraped-window-at-its-asking.md) | The check ended a scraped window at its asking |
 | [1072](1072-the-test-of-analysts-shared-its-process-with-simulations.md) | The test of analysts shared its process with simulations |
+| [1405](1405-the-race-detector-missed-the-large-arrays.md) | The race detector could not see the store's large arrays |
