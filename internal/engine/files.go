@@ -98,14 +98,17 @@ func (e *Engine) Load() error {
 		e.config.LimitMemory(schedule.CollectorLimit(e.config.Memory))
 	}
 	files, err := os.ReadDir(e.viewsDir())
-	if !e.loadDeed() || e.load(filepath.Join(e.viewsDir(), schedule.HeadsFile)) != nil {
+	if !e.loadDeed() || e.loadHeads() != nil {
 		if len(files) > 0 {
 			e.config.Logger.Warn("dropping all saved views, since they are from another version or may be older than the last answers: branches that are away are unbounded until they are back")
 		}
 		e.dropAll(files)
 		files = nil
 	}
-	for _, file := range slices.DeleteFunc(files, func(file os.DirEntry) bool { return file.Name() == schedule.HeadsFile }) {
+	for _, file := range files {
+		if file.Name() == headsRoom || slices.Contains(headFiles, file.Name()) {
+			continue
+		}
 		path := filepath.Join(e.viewsDir(), file.Name())
 		if err := e.load(path); err != nil {
 			e.config.Logger.Warn("dropping a saved view, which will be learned again", "file", path, "error", err)
@@ -132,6 +135,11 @@ func (e *Engine) readFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return e.verify(data)
+}
+
+// verify takes the checksum off a file's contents.
+func (e *Engine) verify(data []byte) ([]byte, error) {
 	body := data[:max(0, len(data)-8)]
 	// It may be from before some counters were added.
 	for n := len(e.config.Counters); n > 0; n-- {

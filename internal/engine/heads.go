@@ -38,6 +38,9 @@ type headKeeper struct {
 	forGood bool
 	// settled is the number of the last turn that made all the answers before it safe.
 	settled uint64
+	// uncopied has the heads that were saved at stored, until they have a copy.
+	uncopied *schedule.File
+	stored   time.Time
 
 	// These guard themselves. turns counts those that have begun.
 	deed  deed
@@ -121,11 +124,7 @@ func (e *Engine) writeHeads(stopping bool) error {
 	e.locked(func(time.Time) { file, due = e.scheduler.UnsavedHeads(!k.saved) })
 	if due {
 		k.gone = false
-		err := e.save(file)
-		if err == nil {
-			err = durable.Sync(e.viewsDir())
-		}
-		if err != nil {
+		if err := e.storeHeads(file); err != nil {
 			if k.saved {
 				e.config.Logger.Warn("cannot save an answer's snapshots: after a crash, branches that are away will be unbounded", "error", err)
 			}
@@ -138,6 +137,7 @@ func (e *Engine) writeHeads(stopping bool) error {
 		e.saveDeed(number)
 	}
 	e.firstDeed()
+	e.copyHeadsAtRest(stopping)
 	return nil
 }
 
@@ -146,10 +146,8 @@ func (e *Engine) removeHeads() error {
 	if e.heads.gone {
 		return nil
 	}
-	for _, err := range []error{os.Remove(filepath.Join(e.viewsDir(), schedule.HeadsFile)), durable.Sync(e.viewsDir())} {
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return ErrDisk
-		}
+	if e.remove(headFiles...) != nil {
+		return ErrDisk
 	}
 	e.heads.gone = true
 	return nil

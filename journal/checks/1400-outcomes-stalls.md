@@ -9,3 +9,5 @@
 | A fault in Varnish's mapped ring ends its logger. | Not tried. By reading it is like a kill: the logger resumes at its saved place, or reports a gap. |
 | A hung `varnishncsa` stops the logger. | Fixed: bug 1403. |
 | A panic in a reply's reader, or in a branch's read, ends the node. | Fixed: bug 1404. One that may have changed shared state still does, on purpose. |
+| The race detector cannot see the arrays outside the heap. | Fixed: bug 1405. |
+| A missing branch has no bounds after the coordinator's disk has failed (bug 224). | Fixed for a damaged file and a full disk: bug 1406. Open for a disk that hangs. |

@@ -8,14 +8,9 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-// The damaged file may have had a newer snapshot than all the others, so the coordinator uses none of them.
 func TestAMissingBranchStaysBoundedAfterItsSavedHeadsAreDamaged(t *testing.T) {
-	if knownbug.Open(t, 224, "want seq 1 and room for 1000") {
-		return
-	}
 	r := newRig(t, 1, "a", "b")
 	c, _, b := r.coordinator(0), r.branch("a"), r.branch("b")
 	b.send("p", 1, "/b", 1000)

@@ -59,3 +59,4 @@
 | [1059](1059-upkeep-asked-for-rises-with-no-earlier-window.md) | Upkeep asked for rises with no earlier window |
 | [1401](1401-a-blocked-log.md) | A blocked log could freeze a node |
 | [1404](1404-a-defect-in-one-read.md) | A defect in one read would end a node |
+| [1406](1406-one-file-of-heads.md) | One damaged file, or a full disk, lost every bound at a restart |
