@@ -112,3 +112,5 @@
 | [1202](1202-a-rehearsal-dialled-the-fleet.md) | The rehearsal of a restore dialled the fleet |
 | [1203](1203-blank-batches-hid-a-late-start.md) | Blank batches hid a late start |
 | [1204](1204-lost-times-dropped-a-feed.md) | Losing the feeds' times dropped a stopped shipper |
+| [1400](1400-a-hung-disk-while-a-loss-was-saved.md) | A disk that hung while a loss was saved stopped every reply |
+| [1402](1402-a-damaged-spill.md) | A damaged spill of the undo log ended the branch |
