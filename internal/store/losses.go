@@ -10,6 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/window"
 )
 
 const maxLosses = 64
@@ -187,8 +188,18 @@ func (l *manifest) placedAfter(edge, seq uint64) bool {
 // It refuses a window that may have a batch of another time, or that overlaps a loss which was replayed.
 func (p *Snapshot) lossIn(sel item.Selection, since, until uint64) (writtenOff item.Loss, _ error) {
 	l := p.manifest
+	add := func(lost window.Period) {
+		if writtenOff.Any() {
+			lost[0] = min(lost[0], writtenOff.Since)
+		}
+		writtenOff = item.Loss{Since: lost[0], Until: max(lost[1], writtenOff.Until)}
+	}
+	for _, lost := range l.EarlierLosses {
+		if lost.Touches(sel.Since, sel.Until) {
+			add(lost)
+		}
+	}
 	for _, lost := range l.Losses {
-		replayed := lost.Ongoing || lost.Replayed || !l.hasWrittenOff()
 		lacksLines := lost.LinesFrom != 0
 		endsBefore := sel.Until != 0 && l.placedAfter(until, lost.FromSeq) && !(lacksLines && lost.LinesFrom < sel.Until)
 		startsAfter := !lost.Ongoing && sel.Since > lost.To.unix
@@ -197,29 +208,36 @@ func (p *Snapshot) lossIn(sel item.Selection, since, until uint64) (writtenOff i
 		case startsAfter && lost.To.provisional && !p.confirmed:
 			return item.Loss{}, ErrTimeUnknown
 		case startsAfter:
-		case replayed, sel.Since != 0 && lost.Moved.Overlaps(since, until) && (lost.Older || !l.placedAfter(since, lost.FromSeq)):
+		case l.isReplayed(lost), sel.Since != 0 && lost.Moved.Overlaps(since, until) && (lost.Older || !l.placedAfter(since, lost.FromSeq)):
 			return item.Loss{}, ErrWindowLost
 		default:
-			from := p.earliestArrival(lost.FromSeq)
-			if lacksLines {
-				from = min(from, lost.LinesFrom-1)
-			}
-			if writtenOff.Any() {
-				from = min(from, writtenOff.Since)
-			}
-			writtenOff = item.Loss{Since: from, Until: max(1, from, lost.To.unix, writtenOff.Until)}
+			add(l.periodOf(lost, p.confirmed))
 		}
 	}
 	return writtenOff, nil
+}
+
+// isReplayed reports whether a loss has not been written off.
+func (l *manifest) isReplayed(lost loss) bool {
+	return lost.Ongoing || lost.Replayed || !l.hasWrittenOff()
+}
+
+// periodOf returns the seconds that the batches of a loss which has ended can be from.
+func (l *manifest) periodOf(lost loss, trustProvisional bool) window.Period {
+	from := l.earliestArrival(lost.FromSeq, trustProvisional)
+	if lost.LinesFrom != 0 {
+		from = min(from, lost.LinesFrom-1)
+	}
+	return window.Period{from, max(1, from, lost.To.unix)}
 }
 
 // hasWrittenOff reports whether any loss was ever accepted. That is all that tells of the losses of earlier releases, which lack Replayed.
 func (l *manifest) hasWrittenOff() bool { return l.ForgivenRuns > 0 || len(l.WrittenOff) > 0 }
 
 // earliestArrival returns a time before which batch seq cannot have come, or 0.
-func (p *Snapshot) earliestArrival(seq uint64) int64 {
-	for _, b := range slices.Backward(p.manifest.Baselines) {
-		if p.manifest.placedAfter(b.Seq, seq) && (p.confirmed || !b.Through.provisional) {
+func (l *manifest) earliestArrival(seq uint64, trustProvisional bool) int64 {
+	for _, b := range slices.Backward(l.Baselines) {
+		if l.placedAfter(b.Seq, seq) && (trustProvisional || !b.Through.provisional) {
 			return max(0, b.through().unix)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // A manifest is all that a store knows besides its rows. A published manifest never
@@ -24,6 +25,8 @@ type manifest struct {
 	// Losses are in order of their ends. The last is ongoing iff behind().
 	Losses    []loss `json:"lost,omitempty"`
 	LossCount uint64 `json:"loss_count,omitempty"`
+	// EarlierLosses has the times of those that other disks wrote off (flaws.go). It is replaced and never changed.
+	EarlierLosses []window.Period `json:"earlier_losses,omitempty"`
 
 	// Baselines are in order of Seq.
 	Baselines []baseline `json:"baselines,omitempty"`
@@ -97,6 +100,7 @@ type event struct {
 	Damaged []lostEdge `json:"lost_edges,omitempty"`
 
 	Texts map[string]Text `json:"texts,omitempty"`
+	Flaws *Flaws          `json:"flaws,omitempty"`
 	// Origin is a producer whose last batch was its first new one in this run (origins.go).
 	Origin string `json:"taken_as_new,omitempty"`
 
@@ -180,6 +184,8 @@ func (l *manifest) addEvent(e *event) {
 		l.changeClockUnderPlaces(e.Clock, e.At)
 	case e.Texts != nil:
 		l.Texts = e.Texts
+	case e.Flaws != nil:
+		l.addFlaws(e.Flaws)
 	case e.AcceptGaps:
 		l.acceptGaps()
 	}

@@ -34,6 +34,7 @@ type Note struct {
 	Aside []Displaced `json:"aside,omitempty"`
 	// Texts are those that the store keeps for its branch.
 	Texts map[string]Text `json:"texts,omitempty"`
+	Flaws Flaws           `json:"flaws,omitzero"`
 	// Seq is the store's, for the folder's birthmark.
 	Seq uint64 `json:"-"`
 }
@@ -136,7 +137,7 @@ func (n *noting) saveNote(l *manifest) error {
 		own.Held = l.held(own)
 		note.Tips = append(note.Tips, own)
 	}
-	note.Texts = l.Texts
+	note.Texts, note.Flaws = l.Texts, l.flaws()
 	// Until the repair is over, only the lost lineages say what the owed batches held.
 	for _, t := range n.lostTips {
 		if l.behind() && l.hasAdopted(t) && !l.hasForgiven(t) && !l.hasAllOf(t) && len(note.Tips) < lineage.MaxTips {
@@ -216,6 +217,7 @@ func (g *group) heed() {
 	note, original, shared := l.joinNotes(c.found)
 	for _, found := range c.found {
 		g.keepNewer(found.Texts)
+		g.inherit(found.Note)
 	}
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
 	newest := anonymous.Newest(l.Producers)

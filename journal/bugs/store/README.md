@@ -112,3 +112,4 @@
 | [1202](1202-a-rehearsal-dialled-the-fleet.md) | The rehearsal of a restore dialled the fleet |
 | [1203](1203-blank-batches-hid-a-late-start.md) | Blank batches hid a late start |
 | [1204](1204-lost-times-dropped-a-feed.md) | Losing the feeds' times dropped a stopped shipper |
+| [1205](1205-flaws-died-with-the-disk.md) | A restore forgot gaps, late lines and write-offs |

@@ -1,0 +1,94 @@
+package store
+
+// Flaws outlive the disk. A batch can tell of a gap or of late lines at any earlier time, and a loss that was written off
+// can reach back as far. A backup from before then would call those times exact again. So the note lists them,
+// and a folder that heeds it takes over those that it does not know.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fernway/treetop/internal/window"
+)
+
+// notedFlaws bounds each list of a Flaws. Beyond it the nearest periods are joined.
+const notedFlaws = 64
+
+const inheritedGap = "batches that were lost told of a gap or of late lines"
+
+// Flaws are the times that a lineage knows to lack counts. Each list is in order, and its periods are apart.
+type Flaws struct {
+	// Lines has those of gaps and of misplaced lines, and Losses those of losses that were written off.
+	Lines  []window.Period `json:"lines,omitempty"`
+	Losses []window.Period `json:"losses,omitempty"`
+}
+
+func (l *manifest) flaws() Flaws {
+	f := Flaws{Losses: slices.Clone(l.EarlierLosses)}
+	for _, gap := range l.LogGaps {
+		f.Lines = append(f.Lines, gap.period())
+	}
+	for _, m := range l.Misplaced {
+		f.Lines = append(f.Lines, m.period())
+	}
+	for _, lost := range l.Losses {
+		if !l.isReplayed(lost) {
+			f.Losses = append(f.Losses, l.periodOf(lost, false))
+		}
+	}
+	return Flaws{unite(f.Lines), unite(f.Losses)}
+}
+
+// unite returns at most notedFlaws periods that cover the given ones, which it reorders.
+func unite(periods []window.Period) (united []window.Period) {
+	slices.SortFunc(periods, func(a, b window.Period) int { return cmp.Compare(a[0], b[0]) })
+	for near := int64(1); ; near *= 2 {
+		united = united[:0]
+		for _, p := range periods {
+			if n := len(united); n > 0 && p[0]-united[n-1][1] <= near {
+				united[n-1][1] = max(united[n-1][1], p[1])
+			} else {
+				united = append(united, p)
+			}
+		}
+		if len(united) <= notedFlaws {
+			return united
+		}
+	}
+}
+
+// beyond returns those of some periods that no known one covers, from a second on.
+func beyond(periods, known []window.Period, from int64) (news []window.Period) {
+	for _, p := range periods {
+		p[0] = max(p[0], from)
+		if p[0] <= p[1] && !slices.ContainsFunc(known, func(k window.Period) bool { return k[0] <= p[0] && p[1] <= k[1] }) {
+			news = append(news, p)
+		}
+	}
+	return news
+}
+
+// inherit logs the flaws of a note that the store does not know.
+func (g *group) inherit(n Note) {
+	l := g.manifest
+	if len(n.Tips) == 0 || l.leadsThrough(n.Tips[0]) {
+		return // the store has that lineage's own records, whose times it may have corrected since
+	}
+	own, from := l.flaws(), int64(0)
+	// A folder that has more than the note's had, such as a newer backup, did not lose what that one wrote off up to then.
+	if l.ownBatches(n.Tips[0]) > 0 {
+		from = l.lastPlaced().unix
+	}
+	news := Flaws{beyond(n.Flaws.Lines, own.Lines, 0), beyond(n.Flaws.Losses, own.Losses, from)}
+	if len(news.Lines)+len(news.Losses) > 0 {
+		g.addEvent(event{Flaws: &news})
+	}
+}
+
+func (l *manifest) addFlaws(f *Flaws) {
+	for _, p := range f.Lines {
+		// A question without a window has the loss itself to warn it.
+		l.LogGaps = addRecord(l.LogGaps, logGap{Since: p[0], Until: moment{unix: p[1]}, Reason: inheritedGap, Seq: l.Seq, Accepted: true})
+	}
+	l.EarlierLosses = unite(slices.Concat(l.EarlierLosses, f.Losses))
+}

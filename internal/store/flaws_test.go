@@ -1,0 +1,123 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
+)
+
+// A notedStore is a store beside its note.
+type notedStore struct {
+	*testing.T
+	clock *clock
+	s     *Store
+	note  Note
+}
+
+func newNotedStore(t *testing.T) *notedStore {
+	n := &notedStore{T: t, clock: newClock()}
+	n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock)))
+	return n
+}
+
+func (n *notedStore) start(s *Store) {
+	n.s = s
+	wantError(n.T, s.KeepNote(Finding{Note: n.note, Original: true}, func(note Note) error { n.note = note; return nil }), nil)
+}
+
+// backUp returns what restores the backup, any number of times.
+func (n *notedStore) backUp() (restore func()) {
+	var backup bytes.Buffer
+	wantError(n.T, n.s.Backup(context.Background(), &backup), nil)
+	return func() {
+		opts := testOptions(vfs.NewMem(), n.clock)
+		must(RestoreUnconfirmed(opts.FS, opts.Dir, bytes.NewReader(backup.Bytes())))
+		n.start(mustOpen(n.T, opts))
+	}
+}
+
+func (n *notedStore) wantExact(since, until int64, want bool) {
+	n.Helper()
+	p, sel := n.s.Pin(), item.Selection{Since: since, Until: until}
+	defer p.Close()
+	_, _, lost, err := p.window(sel)
+	if exact := err == nil && !lost.Any() && must(p.Unnamed(sel))[0] == 0; exact != want {
+		n.Errorf("the window from hour %d is exact: %t (%v, %v, %+v)", (since-at(0))/hour, exact, err, lost, p.manifest.flaws())
+	}
+}
+
+func TestALostBatchStillSpoilsTheEarlierTimesThatItToldOf(t *testing.T) {
+	withGap := endedAt(at(4) + 20)
+	withGap.Gaps = []window.Gap{{Since: at(1) + 20, Until: at(1) + 30, Reason: "truncated"}}
+	for form, told := range map[string]window.Lines{"late": endedAt(at(1) + 20), "plain": endedAt(at(1) + 20), "gap": withGap} {
+		t.Run(form, func(t *testing.T) {
+			n := newNotedStore(t)
+			n.clock.Store(at(4) + 20)
+			if form == "plain" {
+				mustSend(t, n.s, "p", 1, one("/a", 1))
+			} else {
+				shipAs(t, n.s, "p", 1, endedAt(at(4)+20), one("/a", 1))
+			}
+			restore := n.backUp()
+			shipAs(t, n.s, "p", 2, told, one("/late", 99))
+			for round := range 2 {
+				restore()
+				wantError(t, n.s.AcceptLoss(), nil)
+				n.start(reopen(t, n.s))
+				n.wantExact(at(1), at(2), false)
+				if round == 0 && form != "gap" { // with no time agreed, a gap has no end and a noted loss no start
+					n.wantExact(at(2), at(3), true)
+				}
+			}
+		})
+	}
+}
+
+func TestAWriteOffOutlivesFurtherRestores(t *testing.T) {
+	n := newNotedStore(t)
+	n.clock.Store(at(1) + 10)
+	mustSend(t, n.s, "p", 1, one("/a", 1))
+	restore := n.backUp()
+	n.clock.Store(at(2) + 10)
+	mustSend(t, n.s, "", 0, one("/lost", 99))
+	restore()
+	wantError(t, n.s.AcceptLoss(), nil)
+	restore()
+	n.backUp()()
+	n.wantExact(at(2), at(3), false)
+	n.wantExact(at(0), at(1), true)
+}
+
+func TestANewerBackupKeepsTheWindowsThatAnOlderOneLost(t *testing.T) {
+	n := newNotedStore(t)
+	var restores []func()
+	for h := range int64(3) {
+		n.clock.Store(at(h) + 10)
+		mustSend(t, n.s, "p", uint64(h+1), one("/a", 1))
+		restores = append(restores, n.backUp())
+	}
+	restores[0]()
+	wantError(t, n.s.AcceptLoss(), nil)
+	restores[2]()
+	n.wantExact(at(1), at(2), true)
+}
+
+func BenchmarkFlaws(b *testing.B) {
+	for _, records := range []int64{0, 8, maxLogRecords} {
+		b.Run(fmt.Sprint(records), func(b *testing.B) {
+			l := new(manifest)
+			for i := range records {
+				l.LogGaps = append(l.LogGaps, logGap{Since: i * i * 60, Until: moment{unix: i*i*60 + 9}})
+			}
+			for b.Loop() {
+				l.flaws()
+			}
+		})
+	}
+}
