@@ -114,3 +114,4 @@
 | [1204](1204-lost-times-dropped-a-feed.md) | Losing the feeds' times dropped a stopped shipper |
 | [1400](1400-a-hung-disk-while-a-loss-was-saved.md) | A disk that hung while a loss was saved stopped every reply |
 | [1402](1402-a-damaged-spill.md) | A damaged spill of the undo log ended the branch |
+| [1205](1205-flaws-died-with-the-disk.md) | A restore forgot gaps, late lines and write-offs |
