@@ -66,12 +66,15 @@ const (
 	MoveUnproven    Cause = "move"
 	Shortened       Cause = "short"
 	Bypassed        Cause = "bypass"
+	UnfitDisk       Cause = "disk"
 )
 
 func (c Cause) String() string {
 	switch c {
 	case ReserveUsedUp:
 		return "the spool's reserve was used up, so a full disk may have refused lines"
+	case UnfitDisk:
+		return ErrUnfitDisk.Error()
 	case Damaged:
 		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:

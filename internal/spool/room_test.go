@@ -3,6 +3,7 @@
 package spool
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"testing"
@@ -52,18 +53,23 @@ func (s *shop) isStalled() bool {
 	return c.Stalled != ""
 }
 
-func TestAFullDiskIsABreakWhereTheReserveDoesNotHold(t *testing.T) {
-	holds, room := holdsReserve, diskRoom
-	defer func() { holdsReserve, diskRoom = holds, room }()
-	holdsReserve = func(*os.File) bool { return false }
+// The disk has room at each look, and may have been full between them.
+func TestNoTimeIsWholeWhereTheReserveDoesNotHold(t *testing.T) {
 	s := newShop(t, t.TempDir())
 	s.expect(s.write(lines("before", 3)))
-	diskRoom = func(*os.File) (int64, int64, error) { return 1 << 20, 1 << 30, nil }
-	s.expect("", "full disk")
+	holds := holdsReserve
+	defer func() { holdsReserve = holds }()
+	holdsReserve = func(*os.File) bool { return false }
+	s.expect(s.write(lines("during", 3)), "ext4 or XFS")
 	if !s.isStalled() {
 		t.Error("it passes for caught up")
 	}
-	diskRoom = room
+	_, err := Keep(s.path, testReserve)
+	s.check(err)
+	if _, err := Keep(t.TempDir()+"/new"+Suffix, testReserve); !errors.Is(err, ErrUnfitDisk) {
+		t.Errorf("making a spool there gives %v", err)
+	}
+	holdsReserve = holds
 	s.expect(s.write(lines("after", 3)), "full disk")
 	s.expect(s.write(lines("later", 3)))
 }

@@ -36,8 +36,7 @@ func collapses(f *os.File) bool {
 }
 
 // diskRoom returns how many bytes of a file's disk any user may still take, and its size.
-// It is a variable for tests.
-var diskRoom = func(f *os.File) (free, size int64, _ error) {
+func diskRoom(f *os.File) (free, size int64, _ error) {
 	var disk unix.Statfs_t
 	err := os.NewSyscallError("fstatfs", unix.Fstatfs(int(f.Fd()), &disk))
 	block := uint64(disk.Bsize)
@@ -86,8 +85,14 @@ func isLocked(f *os.File, lock int64) bool {
 // It is a variable for tests.
 var holdsReserve = func(f *os.File) bool {
 	var disk unix.Statfs_t
-	return unix.Fstatfs(int(f.Fd()), &disk) == nil &&
-		(disk.Type == unix.EXT4_SUPER_MAGIC || disk.Type == unix.XFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC)
+	if unix.Fstatfs(int(f.Fd()), &disk) != nil {
+		return false
+	}
+	// An overlay passes on all figures of the disk below but its type. btrfs counts no inodes, and ZFS has large blocks.
+	if disk.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		return disk.Files != 0 && disk.Bsize <= headerSize
+	}
+	return disk.Type == unix.EXT4_SUPER_MAGIC || disk.Type == unix.XFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC
 }
 
 // A writeWatch notices writes to files without holding them open, so a deleted one takes no room.
