@@ -28,6 +28,10 @@ type Position struct {
 	FedBeyond int64 `json:"fed_beyond,omitzero"`
 	// Strays counts the Breaks for later writes to such a file.
 	Strays int64 `json:"strays,omitzero"`
+	// Earlier is the inode of the last such file, until nothing has it open. Unwatched is the Unix
+	// time of the last Break for writes to it that the reader could not have seen.
+	Earlier   uint64 `json:"earlier,omitzero"`
+	Unwatched int64  `json:"unwatched,omitzero"`
 	// Gone is the Unix time of the last Break for a spool that could not be opened again.
 	Gone int64 `json:"gone,omitzero"`
 	// Logged says that a Logger writes the spool, and not the cache itself.

@@ -30,6 +30,8 @@ type Spool struct {
 	audit audit
 	// earlier watches the files that had the path before. An old worker of the cache may still log there.
 	earlier writeWatch
+	// watched says that it has every such file that may be open.
+	watched bool
 }
 
 // Open opens a spool for reading and freeing. It creates one that is missing, if it may.
@@ -67,7 +69,7 @@ func (s *Spool) Read(at Position, limit int) (Chunk, error) {
 	}
 	old := s.file
 	s.file = successor
-	_ = s.earlier.add(old.fd) // without inotify, only the Break up to the first new line remains
+	s.watched = s.earlier.add(old.fd) == nil && (s.watched || at.Earlier == 0)
 	c, err = s.read(at, limit)
 	return c, errors.Join(err, old.fd.Close())
 }
@@ -104,12 +106,16 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 				return err
 			}
 		}
+		// The last write of a worker comes before its end, so this comes before the watch is read.
+		if err := r.forgetEarlier(); err != nil {
+			return err
+		}
 		if s.earlier.written() {
 			r.report(unfed)
 			r.Next.Strays++
 		}
-		r.checkWriter()
-		return nil
+		r.checkEarlier(s.watched)
+		return r.checkWriter()
 	})
 	if err != nil {
 		return Chunk{Next: at}, err
@@ -141,6 +147,9 @@ func (r *reading) report(reason string) {
 func (r *reading) locate() error {
 	h, at := r.header, r.Next
 	r.Next.ID, r.Next.Inode, r.Next.Logged = h.ID, r.inode, h.Logger != nil
+	if at.ID != "" && at.Inode != r.inode && !at.Logged {
+		r.Next.Earlier = at.Inode
+	}
 	if at.ID != "" && (at.Inode != r.inode || at.ID != h.ID && (at.Logged || at.Unfed != 0)) {
 		r.Next.Unfed, r.Next.FedBeyond = r.now.Unix(), r.end
 		if at.ID != h.ID && !h.Taken {
@@ -289,7 +298,7 @@ func isTorn(line []byte) bool {
 const unfed = "the cache may have gone on writing to an earlier spool, until it was reloaded"
 
 // checkWriter reports what may have kept lines from reaching the file.
-func (r *reading) checkWriter() {
+func (r *reading) checkWriter() (err error) {
 	if r.Next.Losses != r.header.Losses {
 		r.report(r.header.Cause.String())
 		if b := &r.Breaks[len(r.Breaks)-1]; r.header.Cause == Bypassed && !b.Since.IsZero() {
@@ -313,6 +322,7 @@ func (r *reading) checkWriter() {
 		if len(r.Lines) > 0 && r.end > r.Next.FedBeyond {
 			r.report(unfed)
 			r.Next.Unfed = 0
+			err = r.noteEarlier()
 		} else {
 			r.Stalled = "the spool was replaced, and has had no line since: reload the cache"
 			if r.now.Sub(time.Unix(r.Next.Unfed, 0)).Abs() >= repeatEvery {
@@ -325,4 +335,5 @@ func (r *reading) checkWriter() {
 	if r.Unread == 0 && r.Stalled == "" && (len(r.Lines) > 0 || r.Next.CaughtUp == 0) {
 		r.Next.CaughtUp = r.now.Unix()
 	}
+	return err
 }

@@ -210,7 +210,7 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 		if err := f.renewReserve(k.Reserve); err != nil {
 			return err
 		}
-		return f.noteSynced()
+		return errors.Join(f.forgetEarlier(), f.noteSynced())
 	})
 	return dropped, errors.Join(err, f.fd.Close())
 }

@@ -30,6 +30,8 @@ type checks struct {
 	Excused int64 `json:"excused"`
 	// Off says that the spool is out of the cache's settings.
 	Off bool `json:"off,omitzero"`
+	// Earlier is a file to which old workers of the cache may still write (workers.go).
+	Earlier earlierFile `json:"earlier,omitzero"`
 	// Sums are in the order of their offsets, each of which ends a line.
 	Sums []sum `json:"sums,omitzero"`
 }

@@ -117,3 +117,4 @@
 | [1100](1100-an-upgraded-varnish-logged-no-failed-write.md) | An upgraded Varnish logged no failed write |
 | [1101](1101-an-upgrade-sets-a-parameter-of-varnish-open.md) | An upgrade sets a parameter of Varnish (open) |
 | [1250](1250-a-disk-filled-and-emptied-between-two-looks.md) | A disk filled and emptied between two looks |
+| [1251](1251-an-old-worker-wrote-to-a-deleted-spool-unwatched.md) | An old worker wrote to a deleted spool unwatched |

@@ -1,0 +1,62 @@
+//go:build linux
+
+package spool
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+)
+
+// startWorker starts a process that has the cache's file open, and is named as a worker of nginx.
+func (s *shop) startWorker() (stop func()) {
+	worker := exec.Command("sh", "-c", "echo; read line")
+	worker.Args[0], worker.ExtraFiles = "nginx: worker process", []*os.File{s.cache}
+	input, err := worker.StdinPipe()
+	s.check(err)
+	output, err := worker.StdoutPipe()
+	s.check(err)
+	s.check(worker.Start())
+	_, err = output.Read(make([]byte, 1))
+	s.check(err)
+	stop = func() { input.Close(); _ = worker.Wait() }
+	s.Cleanup(stop)
+	return stop
+}
+
+func TestAnOldWorkerIsABreakForAReaderThatCannotWatchItsFile(t *testing.T) {
+	t.Parallel()
+	for _, sawDeletion := range []bool{true, false} {
+		s := newShop(t, t.TempDir())
+		stop := s.startWorker()
+		s.check(os.Remove(s.path))
+		if !sawDeletion {
+			s.start()
+		}
+		s.expect("", "replaced")
+		s.reloadCache()
+		if sawDeletion {
+			s.expect(s.write(lines("watched", 1)), "until it was reloaded")
+			s.start()
+			s.expect("", "old worker")
+		} else {
+			s.expect(s.write(lines("unwatched", 1)), "until it was reloaded", "old worker")
+		}
+		if !s.isStalled() {
+			t.Error("it passes for caught up")
+		}
+		stop()
+		s.expect("", "old worker")
+		s.start()
+		s.expect(s.write(lines("later", 1)))
+		if s.isStalled() {
+			t.Error("the doubt outlasts the worker")
+		}
+	}
+}
+
+func TestHiddenProcessesMayHaveAnEarlierFileOpen(t *testing.T) {
+	if !(earlierFile{Inode: 1}).mayBeOpen(t.TempDir(), "/cache.spool") {
+		t.Error("an empty list of processes shows that no worker is left")
+	}
+}
