@@ -228,11 +228,14 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 	}
 	err := f.chunks(ctx, func(text []byte, read int64) error {
 		lines := make([]line, 0, len(text)/100)
-		start := 0
+		start, cuts := 0, accesslog.PageCuts(text, offset)
 		for r := range parser.Records(text) {
 			whole := text[start:r.End]
 			start = r.End
 			checkZeros(whole)
+			for ; len(cuts) > 0 && cuts[0] < r.End; cuts = cuts[1:] {
+				unread.cause, unread.unreadable = cmp.Or(unread.cause, accesslog.ErrCut), unread.unreadable+1
+			}
 			hasLines = true
 			switch r.Kind {
 			case accesslog.Unreadable:

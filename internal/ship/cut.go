@@ -65,6 +65,18 @@ func (c *cutter) addAll(parser *accesslog.Parser, text []byte) {
 	checkUpTo(len(text))
 }
 
+// addAround is addAll for a text with pieces of lines, which end at some places. Each is a bad line.
+func (c *cutter) addAround(parser *accesslog.Parser, text []byte, cuts []int) {
+	start := 0
+	for _, end := range cuts {
+		piece := start + bytes.LastIndexByte(text[start:end], '\n') + 1
+		c.addAll(parser, text[start:piece])
+		c.reject(accesslog.Record{Line: text[piece:end]}, accesslog.ErrCut)
+		start = end
+	}
+	c.addAll(parser, text[start:])
+}
+
 func (c *cutter) add(r accesslog.Record) {
 	at := unixOf(r)
 	// A time in the future is wrong, and bounds no gap.

@@ -41,9 +41,12 @@ type follower struct {
 	logger  *slog.Logger
 	once    bool
 	gaps    []gap
+	// cuts are the pageCuts of the lines that readPart has just returned.
+	cuts []int
 	// looked is when the last look began, and reported when the last gap was found.
 	looked, reported time.Time
-	searched         time.Time
+	// passed is when every file had last been read to its end.
+	searched, passed time.Time
 	checked          daemonCheck
 	lastDrop         func(log string) time.Time
 	// absent means that the last look found no file under the live name.
@@ -487,6 +490,10 @@ func (f *follower) read() (c chunk, failures error) {
 		} else if len(lines) > 0 {
 			c.lines = slices.Concat(c.lines, []byte{'\n'}, lines) // a closed file need not end in a newline
 		}
+		for _, rest := range f.cuts {
+			c.cuts = append(c.cuts, len(c.lines)-rest)
+		}
+		f.cuts = nil
 		failures, c.more = errors.Join(failures, err), more || len(c.lines) >= chunkBytes || len(f.gaps) > gaps
 		if c.more {
 			break
@@ -523,6 +530,7 @@ func (f *follower) reached(began time.Time) (time.Time, error) {
 // finishPass follows a reading of every file to its end. It says why new lines may not be coming.
 func (f *follower) finishPass(began time.Time, whole bool) (stalled error) {
 	f.tidy()
+	f.passed = time.Now()
 	switch {
 	case f.Astray:
 		if time.Since(f.reported) >= astrayEvery {

@@ -244,7 +244,8 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 		last = now // or the next file would seem to start within this one
 	}
 	p.Last = max(p.Last, last)
-	if beginsAnew(f.scout, before, lines, p.Unfinished) {
+	seenCut := beginsAnew(f.scout, before, lines, p.Unfinished)
+	if seenCut {
 		f.report(leftUnfinished)
 	}
 	p.Unfinished = 0
@@ -272,6 +273,9 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 			f.Astray = false
 			f.report(wasAstray)
 		}
+	}
+	if !seenCut && time.Since(f.passed) > closeLooks {
+		f.cuts = pageCuts(before, lines, p.Offset)
 	}
 	return lines
 }

@@ -33,7 +33,9 @@ type gap struct {
 // A chunk is what one reading of the log has found.
 type chunk struct {
 	lines []byte
-	gaps  []gap
+	// cuts are the places in lines at which a piece of a line ends.
+	cuts []int
+	gaps []gap
 	// more means that the log may have further lines already.
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
@@ -335,7 +337,7 @@ func (r *reader) cut(c chunk) {
 	if r.at.Unbounded {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
 	}
-	lines.addAll(r.parser, c.lines)
+	lines.addAround(r.parser, c.lines, c.cuts)
 	lines.seal()
 	r.newest = lines.newest
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {

@@ -152,3 +152,28 @@ func TestANewOutboxSkipsNoLineAfterASpoolsZeros(t *testing.T) {
 	w.must(w.poll())
 	w.expectCounted()
 }
+
+// fillPage returns a line after which so many bytes are left of the log's page.
+func (w *world) fillPage(line string, left int) string {
+	padding := (2*4096 - (len(w.content(""))+len(line))%4096 - left) % 4096
+	return strings.Replace(line, "curl", "curl"+strings.Repeat("x", padding), 1)
+}
+
+func TestALineThatAFullDiskCutsWhileNoShipperRunsIsAGap(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serve("/a", 1)
+	w.expectExact()
+	// After one byte, the joined line starts with another valid address.
+	for cut := 2; cut < 85; cut++ {
+		w.kill()
+		w.write(w.fillPage(w.lines("/a", 1), cut))
+		before, since := len(w.gaps()), w.clock.Unix()
+		w.write(w.lines("/refused", 9)[:cut])
+		w.serve("/a", 2)
+		w.must(w.poll())
+		if gaps := w.gaps()[before:]; len(gaps) != 1 || gaps[0].Since > since+1 || gaps[0].Until < since+9 {
+			t.Errorf("a cut after %d bytes at %d gives the gaps %v", cut, since, gaps)
+		}
+	}
+}

@@ -257,6 +257,18 @@ func TestAnImportTellsLeadingZerosFromLostLines(t *testing.T) {
 	c.wantGap(inMinutes(-15, -5), "/a=5")
 }
 
+func TestAnImportNoticesALineThatAFullDiskCutBeforeItsRequest(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	page := oldLog("/a", pastNoon(-60), pastNoon(-20))
+	page = slices.Concat(bytes.Repeat([]byte{'\n'}, 4096-len(page)-12), page, page[:12])
+	must(b.importLogs(map[string][]byte{"a.log.1": slices.Concat(page, oldLog("/a", pastNoon(-10), pastNoon(0)))}))(t)
+	c.want(inMinutes(-60, -25), "exact /a=35")
+	c.wantGap(inMinutes(-15, -5), "/a=5")
+}
+
 func TestNoOrderOfAnImportAndAShipperCountsALineTwice(t *testing.T) {
 	old, live := oldLog("/old", pastNoon(-120), pastNoon(-60)), oldLog("/live", pastNoon(-10), pastNoon(-9))
 	rotated := map[string][]byte{"a.log.1": old}
