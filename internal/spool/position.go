@@ -70,15 +70,15 @@ const (
 	MoveUnproven    Cause = "move"
 	Shortened       Cause = "short"
 	Bypassed        Cause = "bypass"
-	UnfitDisk       Cause = "disk"
+	DiskFilled      Cause = "filled"
 )
 
 func (c Cause) String() string {
 	switch c {
 	case ReserveUsedUp:
 		return "the spool's reserve was used up, so a full disk may have refused lines"
-	case UnfitDisk:
-		return ErrUnfitDisk.Error()
+	case DiskFilled:
+		return "the spool's disk may have filled and emptied unseen, and its file system then refuses lines"
 	case Damaged:
 		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:

@@ -312,8 +312,6 @@ func (r *reading) checkWriter() (err error) {
 	}
 	if r.header.Checks.Off {
 		r.Stalled = Removed.String() + ": run 'treetop spool setup', or stop the shipper and run 'treetop retire-feed'"
-	} else if !holdsReserve(r.fd) {
-		r.Stalled = UnfitDisk.String()
 	} else if r.end+slack > r.header.Reserved {
 		r.Stalled = ReserveUsedUp.String()
 	}

@@ -12,11 +12,9 @@ const (
 	slack = 64 << 10
 	// Keep leaves a twentieth of the disk free, or this much if that is less.
 	diskFloor = 1 << 30
+	// Where a reserve does not hold, a disk with less free room than this may refuse lines.
+	copyRoom = 64 << 20
 )
-
-// ErrUnfitDisk says that a spool's file system may refuse lines in spite of a reserve. It can fill and
-// empty between two looks, so no time is known to be whole there.
-var ErrUnfitDisk = errors.New("the spool's file system may refuse lines unseen when it is full: put its folder on ext4 or XFS")
 
 // steps are the sizes in which a spool is freed.
 type steps struct {
@@ -96,11 +94,13 @@ func (f *file) renewReserve(reserve int64) error {
 	if err != nil {
 		return err
 	}
+	if err := f.checkRoomSince(free); err != nil {
+		return err
+	}
 	was := f.header.Reserved
 	held := max(was-f.end, 0)
-	cause := ReserveUsedUp
-	if !holdsReserve(f.fd) {
-		f.header.Reserved, cause = min(was, f.end), UnfitDisk
+	if free < copyRoom && !holdsReserve(f.fd) {
+		f.header.Reserved = min(was, f.end)
 	} else if want := min(reserve, (held+free)/2); want > 2*slack && want-held > want/16 {
 		if err := allocate(f.fd, f.end-f.header.Base, want); err == nil {
 			// The header must not claim room that a power cut could take back.
@@ -118,7 +118,7 @@ func (f *file) renewReserve(reserve int64) error {
 	renewed := f.header.Reserved != was
 	usedUp := f.end+slack > min(was, f.header.Reserved) && (was != 0 || !renewed)
 	if f.wasFull || usedUp && (renewed || time.Since(time.Unix(f.header.LostAt, 0)).Abs() >= repeatEvery) {
-		err := f.recordLoss(cause)
+		err := f.recordLoss(ReserveUsedUp)
 		f.wasFull = err != nil
 		return err
 	}
@@ -126,6 +126,25 @@ func (f *file) renewReserve(reserve int64) error {
 		return f.save()
 	}
 	return nil
+}
+
+// checkRoomSince records a loss if a disk whose reserve does not hold has room now, but may have been
+// full since the last look. So it may if the machine has written as much as was free then.
+func (f *file) checkRoomSince(free int64) error {
+	if holdsReserve(f.fd) || free < copyRoom {
+		return nil
+	}
+	c, written, room := &f.header.Checks, machineWrites(), free-copyRoom
+	left := c.RoomUntil - written
+	if room/2 <= left && left <= room {
+		return nil // so an idle disk costs no writes
+	}
+	mayHaveFilled := c.RoomUntil != 0 && left < 0
+	c.RoomUntil = written + room/4*3
+	if mayHaveFilled {
+		return f.recordLoss(DiskFilled)
+	}
+	return f.save()
 }
 
 // recordLoss notes a loss in the header, where it needs no room on the disk.
@@ -187,9 +206,6 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 	f.wasFull = k.wasFull
 	defer func() { k.wasFull = f.wasFull }()
 	err = f.locked(func() error {
-		if f.end == headerSize && !holdsReserve(f.fd) {
-			return fmt.Errorf("%s: %w", k.Path, ErrUnfitDisk) // one that is in use must still be kept
-		}
 		free, size, err := diskRoom(f.fd)
 		if err != nil {
 			return err

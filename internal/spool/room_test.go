@@ -3,10 +3,11 @@
 package spool
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"testing"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestFreeKeepsTheFileSmall(t *testing.T) {
@@ -53,25 +54,54 @@ func (s *shop) isStalled() bool {
 	return c.Stalled != ""
 }
 
-// The disk has room at each look, and may have been full between them.
-func TestNoTimeIsWholeWhereTheReserveDoesNotHold(t *testing.T) {
+func TestAFullDiskIsABreakWhereTheReserveDoesNotHold(t *testing.T) {
+	holds, room := holdsReserve, diskRoom
+	defer func() { holdsReserve, diskRoom = holds, room }()
+	holdsReserve = func(*os.File) bool { return false }
 	s := newShop(t, t.TempDir())
 	s.expect(s.write(lines("before", 3)))
-	holds := holdsReserve
-	defer func() { holdsReserve = holds }()
-	holdsReserve = func(*os.File) bool { return false }
-	s.expect(s.write(lines("during", 3)), "ext4 or XFS")
+	diskRoom = func(*os.File) (int64, int64, error) { return 1 << 20, 1 << 30, nil }
+	s.expect("", "full disk")
 	if !s.isStalled() {
 		t.Error("it passes for caught up")
 	}
-	_, err := Keep(s.path, testReserve)
-	s.check(err)
-	if _, err := Keep(t.TempDir()+"/new"+Suffix, testReserve); !errors.Is(err, ErrUnfitDisk) {
-		t.Errorf("making a spool there gives %v", err)
-	}
-	holdsReserve = holds
+	diskRoom = room
 	s.expect(s.write(lines("after", 3)), "full disk")
 	s.expect(s.write(lines("later", 3)))
+}
+
+// onCopyingDisk returns a shop whose reserve does not hold, and whose disk has 1 GiB free at each look.
+func onCopyingDisk(t *testing.T) (_ *shop, written *int64) {
+	holds, room, writes := holdsReserve, diskRoom, machineWrites
+	t.Cleanup(func() { holdsReserve, diskRoom, machineWrites = holds, room, writes })
+	written = new(int64)
+	holdsReserve, machineWrites = func(*os.File) bool { return false }, func() int64 { return *written }
+	diskRoom = func(*os.File) (int64, int64, error) { return 1 << 30, 1 << 32, nil }
+	return newShop(t, t.TempDir()), written
+}
+
+func TestADiskThatMayHaveFilledBetweenTwoLooksIsABreak(t *testing.T) {
+	s, written := onCopyingDisk(t)
+	for range 10 {
+		*written += 400 << 20
+		_, err := Keep(s.path, testReserve)
+		s.check(err)
+	}
+	s.start()
+	s.expect(s.write(lines("kept", 3)))
+	*written += 1 << 30
+	s.start()
+	s.expect(s.write(lines("after", 3)), "filled and emptied")
+	s.expect(s.write(lines("later", 3)))
+}
+
+func TestADiskThatFillsWithNoWritesBetweenTwoLooksIsABreak(t *testing.T) {
+	if knownbug.Open(t, 1253, "the breaks are") {
+		return
+	}
+	s, _ := onCopyingDisk(t)
+	// Here fallocate takes all the room, the cache's lines are refused, and that file is deleted.
+	s.expect(s.write(lines("after", 3)), "filled and emptied")
 }
 
 func TestASpoolThatWasOffIsABreakAtBothEnds(t *testing.T) {

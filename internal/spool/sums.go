@@ -30,6 +30,8 @@ type checks struct {
 	Excused int64 `json:"excused"`
 	// Off says that the spool is out of the cache's settings.
 	Off bool `json:"off,omitzero"`
+	// RoomUntil is the count of machineWrites in that boot up to which the disk has room, or 0.
+	RoomUntil int64 `json:"room_until,omitzero"`
 	// Earlier is a file to which old workers of the cache may still write (workers.go).
 	Earlier earlierFile `json:"earlier,omitzero"`
 	// Sums are in the order of their offsets, each of which ends a line.

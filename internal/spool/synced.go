@@ -73,7 +73,7 @@ func (f *file) noteBoot() error {
 	if c.Boot == boot {
 		return nil
 	}
-	c.Boot, c.Excused = boot, f.end
+	c.Boot, c.Excused, c.RoomUntil = boot, f.end, 0
 	return f.save()
 }
 

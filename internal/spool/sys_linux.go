@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,7 +38,8 @@ func collapses(f *os.File) bool {
 }
 
 // diskRoom returns how many bytes of a file's disk any user may still take, and its size.
-func diskRoom(f *os.File) (free, size int64, _ error) {
+// It is a variable for tests.
+var diskRoom = func(f *os.File) (free, size int64, _ error) {
 	var disk unix.Statfs_t
 	err := os.NewSyscallError("fstatfs", unix.Fstatfs(int(f.Fd()), &disk))
 	block := uint64(disk.Bsize)
@@ -93,6 +96,20 @@ var holdsReserve = func(f *os.File) bool {
 		return disk.Files != 0 && disk.Bsize <= headerSize
 	}
 	return disk.Type == unix.EXT4_SUPER_MAGIC || disk.Type == unix.XFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC
+}
+
+// machineWrites returns at least how many bytes the machine has written to its disks since it started:
+// those that have entered the page cache, and those that have left for a disk. It is a variable for tests.
+var machineWrites = func() (bytes int64) {
+	text, _ := os.ReadFile("/proc/vmstat") // without it, only a look at a full disk shows a loss
+	units := map[string]int64{"nr_dirtied": int64(os.Getpagesize()), "pgpgout": 1 << 10}
+	for line := range strings.Lines(string(text)) {
+		if name, count, _ := strings.Cut(line, " "); units[name] != 0 {
+			n, _ := strconv.ParseInt(strings.TrimSpace(count), 10, 64)
+			bytes += n * units[name]
+		}
+	}
+	return bytes
 }
 
 // A writeWatch notices writes to files without holding them open, so a deleted one takes no room.

@@ -119,3 +119,4 @@
 | [1250](1250-a-disk-filled-and-emptied-between-two-looks.md) | A disk filled and emptied between two looks |
 | [1251](1251-an-old-worker-wrote-to-a-deleted-spool-unwatched.md) | An old worker wrote to a deleted spool unwatched |
 | [1252](1252-a-line-was-cut-while-no-shipper-ran.md) | A line was cut while no shipper ran |
+| [1253](1253-a-disk-fills-with-no-writes-between-two-looks-open.md) | A disk fills with no writes between two looks (open) |
