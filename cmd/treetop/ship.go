@@ -87,7 +87,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 				return err
 			}
 			defer config.Client.Close()
-			config.LogDelay = setup.Machine{}.LogDelay
+			config.LogDelay, config.AreIdle = setup.Machine{}.LogDelay, setup.AreIdle
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return runShipper(cmd.Context(), config, listen)

@@ -26,3 +26,21 @@ func (r *reader) allowForBuffer(c *chunk, began time.Time) {
 		c.copied = flushed
 	}
 }
+
+func (r *reader) daemonsAreIdle() bool {
+	f := r.at.Followed
+	return r.AreIdle == nil || f == nil || f.Daemons == nil || r.AreIdle(*f.Daemons)
+}
+
+// allowForDaemons holds back that time to the last at which the processes that write the log for the
+// cache were idle. Lines queue up before one that is paused, or waits for its disk.
+func (r *reader) allowForDaemons(c *chunk, began time.Time, wereIdle bool) {
+	// The first reading is the one that finds them.
+	if wereIdle && (!r.daemonsIdle.IsZero() || r.daemonsAreIdle()) {
+		r.daemonsIdle = began
+	} else if began.Sub(r.daemonsIdle) > longestLoggerLag {
+		c.stalled = errors.New("the process that writes the cache's log is paused, or is not keeping up")
+	} else if r.daemonsIdle.Before(c.copied) {
+		c.copied = r.daemonsIdle
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestABufferedLogIsCaughtUpOnlyToItsLastFlush(t *testing.T) {
@@ -17,5 +19,18 @@ func TestABufferedLogIsCaughtUpOnlyToItsLastFlush(t *testing.T) {
 				t.Errorf("it has reached %v", at)
 			}
 		}))
+	}
+}
+
+func TestABufferOutOfSightHoldsBackCatchingUp(t *testing.T) {
+	if knownbug.Open(t, 1257, "without the buffered line") {
+		return
+	}
+	w := newWorld(t)
+	w.clock, w.tick = time.Now(), 0
+	buffered := w.lines("/a", 1)
+	w.must(w.poll())
+	if at := w.ship.reader.reachedEnd.Load(); at != nil && at.After(w.clock) {
+		t.Errorf("it has caught up without the buffered line %q", buffered)
 	}
 }

@@ -50,3 +50,24 @@ func TestAWarningOfDroppedLinesIsAGap(t *testing.T) {
 	warned = time.Now().Add(-time.Second)
 	w.expectGap("Squid has dropped lines")
 }
+
+func TestALogIsCaughtUpOnlyToWhenItsDaemonWasIdle(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		w, idle := newWorld(t), true
+		w.withDaemon("first")
+		w.config.AreIdle = func(string) bool { return idle }
+		w.expectExact()
+		paused := time.Now()
+		for idle = false; time.Since(paused) < time.Minute; time.Sleep(5 * time.Second) {
+			w.expectExact()
+			if at := w.ship.reader.reachedEnd.Load(); at != nil && at.After(paused) {
+				t.Fatalf("it has reached %v after the pause", at.Sub(paused))
+			}
+		}
+		idle = true
+		w.expectExact()
+		if at := w.ship.reader.reachedEnd.Load(); at == nil || !at.Equal(time.Now()) {
+			t.Errorf("after the pause it has reached %v", at)
+		}
+	})(t)
+}

@@ -68,6 +68,8 @@ type reader struct {
 	// delay is what LogDelay gave at the time delayRead.
 	delay     time.Duration
 	delayRead time.Time
+	// daemonsIdle is the last time at which the log's daemons held no line.
+	daemonsIdle time.Time
 	// newest is carried from one cutter to the next.
 	newest int64
 }
@@ -144,9 +146,10 @@ func (r *reader) catchUp(ctx context.Context) error {
 	defer r.mu.Unlock()
 	r.reachedEnd.Store(nil)
 	for {
-		began := time.Now()
+		began, wereIdle := time.Now(), r.daemonsAreIdle()
 		c, err := r.step()
 		r.allowForBuffer(&c, began)
+		r.allowForDaemons(&c, began, wereIdle)
 		switch {
 		case err != nil:
 			return err

@@ -49,6 +49,8 @@ type Config struct {
 	ApartFrom []string
 	// LogDaemons may be nil, if no log is Squid's.
 	LogDaemons LogDaemons
+	// AreIdle reports whether those daemons have written all the lines that they were given. It may be nil.
+	AreIdle func(daemons string) bool
 	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
 	LogDelay func(log string) time.Duration
 	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.

@@ -1,7 +1,10 @@
 package setup
 
 import (
+	"bytes"
+	"io"
 	"math"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -16,18 +19,124 @@ import (
 // written only when it is full gives the longest Duration.
 func (m Machine) LogDelay(log string) (delay time.Duration) {
 	log, _ = filepath.Abs(log) // the shipper has opened it
-	i := slices.IndexFunc(watchedCaches, func(c watchedCache) bool { return c.name == "nginx" })
-	for _, settings := range watchedCaches[i].candidates(nil) {
-		top, _ := parseNginx(m.Root + settings) // settings out of sight show no buffer
-		delay = max(delay, delayIn(top, resolved(log)))
+	for _, n := range m.nginxes() {
+		delay = max(delay, delayIn(n.readable(), func(named string) bool { return n.names(named, log) }))
 	}
 	return delay
 }
 
-func delayIn(block crossplane.Directives, log string) (longest time.Duration) {
+// An nginxStart says where an nginx finds its files.
+type nginxStart struct {
+	// root leads to the files that it sees. It is "" unless it is in a container.
+	root, settings string
+	// prefixes are the folders from which its relative paths may start.
+	prefixes []string
+}
+
+var (
+	mastersProgram  = regexp.MustCompile(`^nginx: master process ([^\s\x00]+)`)
+	mastersPrefix   = regexp.MustCompile(` -p ?([^\s\x00]+)`)
+	mastersSettings = regexp.MustCompile(` -c ?([^\s\x00]+)`)
+	// usualPrefixes are those that Debian, nginx.org, Alpine, and the sources of nginx and OpenResty build in.
+	usualPrefixes = []string{"/usr/share/nginx", "/etc/nginx", "/var/lib/nginx", "/usr/local/nginx", "/usr/local/openresty/nginx"}
+)
+
+// nginxes returns the ways in which the packaged nginx, and each that is seen to run, may have started.
+func (m Machine) nginxes() []nginxStart {
+	all := startsOf("", m.Root+NginxSettings, "", usualPrefixes)
+	for _, process := range processesOf("nginx") {
+		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
+		program := mastersProgram.FindSubmatch(command)
+		if program == nil {
+			continue
+		}
+		var root, given string
+		if _, err := os.Stat(process + "/root"); err == nil && !isSameFile(process+"/root", "/") {
+			root = process + "/root"
+		}
+		prefixes := append(slices.Clone(usualPrefixes), filepath.Join("/", string(program[1]), "../.."))
+		if match := mastersPrefix.FindSubmatch(command); match != nil {
+			folder, _ := os.Readlink(process + "/cwd") // another user's is hidden
+			prefixes = []string{under(folder, string(match[1]))}
+		}
+		if match := mastersSettings.FindSubmatch(command); match != nil {
+			given = string(match[1])
+		}
+		all = append(all, startsOf(root, NginxSettings, given, prefixes)...)
+	}
+	return all
+}
+
+// startsOf returns a start for each place that a given file of settings may be in. With none given, it is built in.
+func startsOf(root, packaged, given string, prefixes []string) (all []nginxStart) {
+	var files []string
+	if given == "" {
+		files, given = []string{packaged}, "conf/nginx.conf"
+	}
+	for _, prefix := range prefixes {
+		files = append(files, under(prefix, given))
+	}
+	for _, settings := range slices.Compact(files) {
+		all = append(all, nginxStart{root, settings, prefixes})
+	}
+	return all
+}
+
+func under(folder, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(folder, path)
+}
+
+func isSameFile(a, b string) bool {
+	first, _ := os.Stat(a) // nil is the same as nothing
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second)
+}
+
+// names reports whether a path in the settings leads to a log.
+func (n nginxStart) names(named, log string) bool {
+	return slices.ContainsFunc(n.prefixes, func(prefix string) bool {
+		path := n.root + under(prefix, named)
+		return isSameFile(path, log) || n.root == "" && resolved(path) == resolved(log)
+	})
+}
+
+// readable returns the settings, less the files that cannot be read, such as one with a secret.
+func (n nginxStart) readable() (all crossplane.Directives) {
+	parsed, err := crossplane.Parse(n.settings, &crossplane.ParseOptions{
+		SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
+		Open: func(path string) (io.ReadCloser, error) {
+			var text []byte
+			if info, err := os.Stat(n.root + path); err == nil && info.Mode().IsRegular() {
+				text, _ = os.ReadFile(n.root + path)
+			}
+			return io.NopCloser(bytes.NewReader(text)), nil
+		},
+		Glob: func(pattern string) (paths []string, _ error) {
+			found, err := filepath.Glob(n.root + pattern)
+			for _, path := range found {
+				if !strings.HasPrefix(filepath.Base(path), ".") {
+					paths = append(paths, strings.TrimPrefix(path, n.root))
+				}
+			}
+			return paths, err
+		},
+	})
+	if err != nil {
+		return nil
+	}
+	for _, file := range parsed.Config {
+		all = append(all, file.Parsed...)
+	}
+	return all
+}
+
+func delayIn(block crossplane.Directives, isLog func(named string) bool) (longest time.Duration) {
 	for _, d := range block {
-		longest = max(longest, delayIn(d.Block, log))
-		if d.Directive != "access_log" || len(d.Args) < 3 || resolved(d.Args[0]) != log {
+		longest = max(longest, delayIn(d.Block, isLog))
+		if d.Directive != "access_log" || len(d.Args) < 3 || !isLog(d.Args[0]) {
 			continue
 		}
 		var delay time.Duration

@@ -2,9 +2,11 @@ package setup
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 )
@@ -14,20 +16,45 @@ import (
 type SquidDrops struct {
 	Machine
 
+	// settings are the files from which Squid has been seen to start.
+	settings []string
+	logs     map[string]*cacheLog
+}
+
+// Last returns the time of Squid's latest such warning about a log, or zero.
+func (d *SquidDrops) Last(log string) (last time.Time) {
+	if d.logs == nil {
+		d.logs = map[string]*cacheLog{}
+	}
+	packaged := d.Root + SquidSettings
+	d.settings = slices.DeleteFunc(d.squidsSettings(d.settings), func(settings string) bool {
+		lines, err := parseSquid(settings, 0) // without them, the default is the best guess
+		if settings != packaged && !d.givesDaemon(lines, err, log) {
+			return true
+		}
+		path := d.Root + "/var/log/squid/cache.log"
+		for _, l := range lines {
+			if l.words[0] == "cache_log" {
+				path = l.words[1]
+			}
+		}
+		d.logs[path] = cmp.Or(d.logs[path], new(cacheLog))
+		if at := d.logs[path].lastDrop(path, log); at.After(last) {
+			last = at
+		}
+		return false
+	})
+	return last
+}
+
+// A cacheLog is how far one of those files has been read.
+type cacheLog struct {
 	file   os.FileInfo
 	offset int64
 	last   time.Time
 }
 
-// Last returns the time of Squid's latest such warning about a log, or zero.
-func (d *SquidDrops) Last(log string) time.Time {
-	path := d.Root + "/var/log/squid/cache.log"
-	lines, _ := parseSquid(d.Root+SquidSettings, 0) // without them, the default is the best guess
-	for _, l := range lines {
-		if l.words[0] == "cache_log" {
-			path = l.words[1]
-		}
-	}
+func (d *cacheLog) lastDrop(path, log string) time.Time {
 	now, err := os.Stat(path)
 	if err != nil || !now.Mode().IsRegular() {
 		return d.last
@@ -40,7 +67,7 @@ func (d *SquidDrops) Last(log string) time.Time {
 	return d.last
 }
 
-func (d *SquidDrops) scan(path, log string) {
+func (d *cacheLog) scan(path, log string) {
 	const stamp = "2006/01/02 15:04:05"
 	file, err := os.Open(path)
 	if err != nil {

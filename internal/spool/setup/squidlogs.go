@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -18,7 +19,21 @@ func (m Machine) LogDaemons(log string) (daemons string, expected bool) {
 	if loggers := (varnishd{m}).loggersOf(log); loggers != "" {
 		return loggers, false
 	}
-	lines, err := parseSquid(m.Root+SquidSettings, 0)
+	return identify(logDaemons(log)), slices.ContainsFunc(m.squidsSettings(nil), func(settings string) bool {
+		lines, err := parseSquid(settings, 0)
+		return m.givesDaemon(lines, err, log)
+	})
+}
+
+// squidsSettings adds to some files the packaged one, and those from which a running Squid has started.
+func (m Machine) squidsSettings(known []string) []string {
+	c := watchedCaches[slices.IndexFunc(watchedCaches, func(c watchedCache) bool { return c.name == "squid" })]
+	c.settings = m.Root + c.settings
+	return c.candidates(known)
+}
+
+// givesDaemon reports whether what parseSquid has returned has a log written by a daemon.
+func (m Machine) givesDaemon(lines []squidLine, err error, log string) bool {
 	var logs []string
 	for _, l := range lines {
 		if l.words[0] == "access_log" {
@@ -28,10 +43,23 @@ func (m Machine) LogDaemons(log string) (daemons string, expected bool) {
 	if err == nil && len(logs) == 0 {
 		logs = []string{"daemon:" + m.Root + "/var/log/squid/access.log"}
 	}
-	return identify(logDaemons(log)), slices.ContainsFunc(logs, func(named string) bool {
+	return slices.ContainsFunc(logs, func(named string) bool {
 		path, hasDaemon := strings.CutPrefix(named, "daemon:")
 		return hasDaemon && resolved(path) == resolved(log)
 	})
+}
+
+var daemonsID = regexp.MustCompile(`(?:^|[^/\d])(\d+)/\d+/`)
+
+// AreIdle reports whether each of the daemons that LogDaemons has named waits for more, and so holds no line back.
+func AreIdle(daemons string) bool {
+	for _, id := range daemonsID.FindAllStringSubmatch(daemons, -1) {
+		status, err := os.ReadFile("/proc/" + id[1] + "/status") // its end is noticed by itself
+		if err == nil && !strings.Contains(string(status), "\nState:\tS") {
+			return false
+		}
+	}
+	return true
 }
 
 // A squidLine is a directive of Squid's, with at least one argument.

@@ -120,3 +120,7 @@
 | [1251](1251-an-old-worker-wrote-to-a-deleted-spool-unwatched.md) | An old worker wrote to a deleted spool unwatched |
 | [1252](1252-a-line-was-cut-while-no-shipper-ran.md) | A line was cut while no shipper ran |
 | [1253](1253-a-disk-fills-with-no-writes-between-two-looks-open.md) | A disk fills with no writes between two looks (open) |
+| [1254](1254-a-buffer-in-nginxs-settings-was-overlooked.md) | A buffer in nginx's settings was overlooked |
+| [1255](1255-squids-warnings-were-sought-only-through-debians-settings.md) | Squid's warnings were sought only through Debian's settings |
+| [1256](1256-a-paused-log-daemon-passed-for-an-idle-cache.md) | A paused log daemon passed for an idle cache |
+| [1257](1257-a-cache-out-of-the-shippers-sight-open.md) | A cache out of the shipper's sight (open) |

@@ -1,0 +1,70 @@
+package setup
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// standIn starts a process with a program's name and command, which waits for input until the test ends.
+func standIn(t *testing.T, program, title string, args ...string) *os.Process {
+	link := t.TempDir() + "/" + program
+	process := exec.Command(link, append([]string{"-c", "echo; read line"}, args...)...)
+	process.Args[0] = title
+	input, inErr := process.StdinPipe()
+	output, outErr := process.StdoutPipe()
+	if err := errors.Join(inErr, outErr, os.Symlink("/bin/sh", link), process.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { input.Close(); _ = process.Process.Kill(); _ = process.Wait() })
+	if _, err := output.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	return process.Process
+}
+
+func TestABufferIsFoundFromNginxsPrefix(t *testing.T) {
+	for _, command := range []string{"nginx -p $P -c $P/conf/nginx.conf", "nginx -p $P/ -c conf/nginx.conf", "nginx -p $P", "$P/sbin/nginx"} {
+		prefix := t.TempDir()
+		err := errors.Join(write(prefix+"/conf/nginx.conf", "http { include unreadable.conf; include sites/*; }"),
+			write(prefix+"/conf/sites/shop", "server { access_log logs/access.log main buffer=64k flush=7s; }"))
+		standIn(t, "nginx", "nginx: master process "+os.Expand(command, func(string) string { return prefix }))
+		if got := (Machine{}).LogDelay(prefix + "/logs/access.log"); got != 7*time.Second || err != nil {
+			t.Errorf("%s gives %v (%v)", command, got, err)
+		}
+		if got := (Machine{}).LogDelay(t.TempDir() + "/logs/access.log"); got != 0 {
+			t.Errorf("%s gives %v to another's log", command, got)
+		}
+	}
+}
+
+func TestAWarningIsFoundThroughTheSettingsThatSquidStartedFrom(t *testing.T) {
+	dir := t.TempDir()
+	err := errors.Join(write(dir+"/own.conf", "cache_log "+dir+"/own.log\naccess_log daemon:"+dir+"/access.log\n"),
+		write(dir+"/own.log", "2027/01/09 07:05:00| Logfile: daemon:"+dir+"/access.log: queue is too large; some log messages have been lost.\n"))
+	standIn(t, "squid", "squid", "-f", dir+"/own.conf")
+	if at := new(SquidDrops).Last(dir + "/access.log"); err != nil || at.Minute() != 5 {
+		t.Errorf("the last drop was at %v (%v)", at, err)
+	}
+	other := SquidDrops{Machine: Machine{Root: t.TempDir()}}
+	if at := other.Last("/other/access.log"); !at.IsZero() {
+		t.Errorf("another Squid's log has a drop at %v", at)
+	}
+}
+
+func TestAPausedDaemonIsNotIdle(t *testing.T) {
+	daemon := standIn(t, "daemon", "daemon")
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+		if err := daemon.Signal(signal); err != nil {
+			t.Fatal(err)
+		}
+		for end := time.Now().Add(time.Minute); AreIdle(identify([]int{daemon.Pid})) != (signal == syscall.SIGCONT); time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("the signal %q changes nothing", signal)
+			}
+		}
+	}
+}
