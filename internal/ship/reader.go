@@ -33,7 +33,9 @@ type gap struct {
 // A chunk is what one reading of the log has found.
 type chunk struct {
 	lines []byte
-	gaps  []gap
+	// cuts are the places in lines at which a piece of a line ends.
+	cuts []int
+	gaps []gap
 	// more means that the log may have further lines already.
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
@@ -66,6 +68,8 @@ type reader struct {
 	// delay is what LogDelay gave at the time delayRead.
 	delay     time.Duration
 	delayRead time.Time
+	// daemonsIdle is the last time at which the log's daemons held no line.
+	daemonsIdle time.Time
 	// newest is carried from one cutter to the next.
 	newest int64
 }
@@ -142,9 +146,10 @@ func (r *reader) catchUp(ctx context.Context) error {
 	defer r.mu.Unlock()
 	r.reachedEnd.Store(nil)
 	for {
-		began := time.Now()
+		began, wereIdle := time.Now(), r.daemonsAreIdle()
 		c, err := r.step()
 		r.allowForBuffer(&c, began)
+		r.allowForDaemons(&c, began, wereIdle)
 		switch {
 		case err != nil:
 			return err
@@ -335,7 +340,7 @@ func (r *reader) cut(c chunk) {
 	if r.at.Unbounded {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
 	}
-	lines.addAll(r.parser, c.lines)
+	lines.addAround(r.parser, c.lines, c.cuts)
 	lines.seal()
 	r.newest = lines.newest
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {

@@ -28,6 +28,10 @@ type Position struct {
 	FedBeyond int64 `json:"fed_beyond,omitzero"`
 	// Strays counts the Breaks for later writes to such a file.
 	Strays int64 `json:"strays,omitzero"`
+	// Earlier is the inode of the last such file, until nothing has it open. Unwatched is the Unix
+	// time of the last Break for writes to it that the reader could not have seen.
+	Earlier   uint64 `json:"earlier,omitzero"`
+	Unwatched int64  `json:"unwatched,omitzero"`
 	// Gone is the Unix time of the last Break for a spool that could not be opened again.
 	Gone int64 `json:"gone,omitzero"`
 	// Logged says that a Logger writes the spool, and not the cache itself.
@@ -66,12 +70,15 @@ const (
 	MoveUnproven    Cause = "move"
 	Shortened       Cause = "short"
 	Bypassed        Cause = "bypass"
+	DiskFilled      Cause = "filled"
 )
 
 func (c Cause) String() string {
 	switch c {
 	case ReserveUsedUp:
 		return "the spool's reserve was used up, so a full disk may have refused lines"
+	case DiskFilled:
+		return "the spool's disk may have filled and emptied unseen, and its file system then refuses lines"
 	case Damaged:
 		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:

@@ -117,3 +117,11 @@
 | [1100](1100-an-upgraded-varnish-logged-no-failed-write.md) | An upgraded Varnish logged no failed write |
 | [1101](1101-an-upgrade-sets-a-parameter-of-varnish-open.md) | An upgrade sets a parameter of Varnish (open) |
 | [1403](1403-a-hung-varnishncsa.md) | A hung `varnishncsa` stopped Varnish's logger for good |
+| [1250](1250-a-disk-filled-and-emptied-between-two-looks.md) | A disk filled and emptied between two looks |
+| [1251](1251-an-old-worker-wrote-to-a-deleted-spool-unwatched.md) | An old worker wrote to a deleted spool unwatched |
+| [1252](1252-a-line-was-cut-while-no-shipper-ran.md) | A line was cut while no shipper ran |
+| [1253](1253-a-disk-fills-with-no-writes-between-two-looks-open.md) | A disk fills with no writes between two looks (open) |
+| [1254](1254-a-buffer-in-nginxs-settings-was-overlooked.md) | A buffer in nginx's settings was overlooked |
+| [1255](1255-squids-warnings-were-sought-only-through-debians-settings.md) | Squid's warnings were sought only through Debian's settings |
+| [1256](1256-a-paused-log-daemon-passed-for-an-idle-cache.md) | A paused log daemon passed for an idle cache |
+| [1257](1257-a-cache-out-of-the-shippers-sight-open.md) | A cache out of the shipper's sight (open) |
