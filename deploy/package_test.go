@@ -9,7 +9,6 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -112,38 +111,19 @@ func TestAnUpgradeLetsOnlySquidsFollowerSeeProcesses(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeHasVarnishLogFailedWrites(t *testing.T) {
-	tier.Slow(t)
-	const dir, set = "etc/systemd/system/varnish.service.d", "varnishadm param.set vsl_mask +Debug"
-	// The last is a file where the folder belongs, so the drop-in cannot be written.
-	for file, hooked := range map[string]bool{dir + "/treetop.conf": true, dir + "/override.conf": true, dir + "/00-treetop.conf": false, dir: false} {
-		root := t.TempDir()
-		if err := os.CopyFS(root, fstest.MapFS{
-			"etc/tmpfiles.d/treetop-spool-varnish.conf": {}, "run/systemd/system/unit": {}, file: {Data: []byte("as it was")},
-			"bin/systemctl":  {Mode: 0o755, Data: []byte("#!/bin/sh\n")},
-			"bin/varnishadm": {Mode: 0o755, Data: []byte("#!/bin/sh\necho varnishadm \"$@\" >>\"$0.ran\"; exit 1\n")},
-		}); err != nil {
-			t.Fatal(err)
-		}
-		runPostinst(t, root)
-		ran, _ := os.ReadFile(root + "/bin/varnishadm.ran")
-		hook, _ := os.ReadFile(root + "/" + dir + "/00-treetop.conf")
-		if string(ran) != set+"\n" || strings.Contains(string(hook), set) != hooked || read(t, root+"/"+file) != "as it was" {
-			t.Errorf("with %s, it ran %q and left the drop-in %q", file, ran, hook)
-		}
-	}
-}
-
 func TestAnUpgradeChangesNoCachesSettings(t *testing.T) {
-	if knownbug.Open(t, 1101, "has given Varnish") {
-		return
-	}
+	tier.Slow(t)
 	root := t.TempDir()
-	if err := os.CopyFS(root, fstest.MapFS{"etc/tmpfiles.d/treetop-spool-varnish.conf": {}}); err != nil {
+	if err := os.CopyFS(root, fstest.MapFS{
+		"etc/tmpfiles.d/treetop-spool-varnish.conf": {}, "run/systemd/system/unit": {},
+		"bin/systemctl":  {Mode: 0o755, Data: []byte("#!/bin/sh\n")},
+		"bin/varnishadm": {Mode: 0o755, Data: []byte("#!/bin/sh\necho \"$@\" >>\"$0.ran\"\n")},
+	}); err != nil {
 		t.Fatal(err)
 	}
 	runPostinst(t, root)
-	if added, _ := filepath.Glob(root + "/etc/systemd/system/varnish.service.d/*"); added != nil {
-		t.Errorf("the upgrade has given Varnish %v", added)
+	ran, _ := os.ReadFile(root + "/bin/varnishadm.ran")
+	if added, _ := filepath.Glob(root + "/etc/systemd/system/varnish.service.d/*"); added != nil || ran != nil {
+		t.Errorf("the upgrade has given Varnish %v and %q", added, ran)
 	}
 }

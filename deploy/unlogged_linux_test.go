@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -56,27 +55,6 @@ func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 	})
 	s.signal(logger, syscall.SIGCONT)
 	s.expectCounted(during)
-}
-
-func TestAnAbandonedDownloadSavesOnlyWhatVarnishSent(t *testing.T) {
-	t.Parallel()
-	const size, taken = filmBytes, 100_000
-	s := newShop(t, "varnish")
-	s.open()
-	for _, n := range []int64{size, taken} {
-		conn, err := net.Dial("tcp", s.address())
-		s.must(err)
-		fmt.Fprint(conn, "GET /film HTTP/1.1\r\nHost: shop.example\r\n\r\n")
-		_, err = io.CopyN(io.Discard, conn, n)
-		s.must(errors.Join(err, conn.Close()))
-	}
-	eventually(t, func() error {
-		answer, err := s.hq.Top(t.Context(), client.Question{By: "bytes_saved", K: 1})
-		if err == nil && (len(answer.Items) != 1 || answer.Items[0].Lower < taken/2 || answer.Items[0].Lower > size/2) {
-			err = fmt.Errorf("a client took %d bytes, and the savings are %+v", taken, answer.Items)
-		}
-		return err
-	})
 }
 
 func TestALineOfSquidsThatComesToBypassTheSpoolIsAGap(t *testing.T) {

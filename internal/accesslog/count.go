@@ -54,8 +54,23 @@ type entry struct {
 	fetched, saved uint64
 	// whyMoreFetched is the cause for which fetched is only a lower bound.
 	whyMoreFetched error
+	// whyMoreSent is the cause for which size and saved are only lower bounds.
+	whyMoreSent error
+	// queued means that size is what Varnish meant to send, whether or not the client took it.
+	queued bool
 	// part means that the line is of work done for a request that has a line of its own.
 	part bool
+}
+
+// socketBuffer is Linux's first send buffer. Every cache counts as sent what the kernel has taken.
+const socketBuffer = 16 << 10
+
+// surelySent returns how much of a body of the logged size is known to have left the cache.
+func (e *entry) surelySent(size uint64) uint64 {
+	if e.queued && size > socketBuffer {
+		size, e.whyMoreSent = socketBuffer, errOnlyQueued
+	}
+	return size
 }
 
 // count turns p.entry into a key and its increments.
@@ -105,7 +120,7 @@ func (p *Parser) count(r *Record) error {
 		if !ok {
 			return errBadNumber
 		}
-		amounts[requests], amounts[bytesServed] = 1, size
+		amounts[requests], amounts[bytesServed] = 1, e.surelySent(size)
 		switch e.outcome {
 		case hit:
 			amounts[hits] = 1
@@ -119,13 +134,20 @@ func (p *Parser) count(r *Record) error {
 			doubts[bytesServed] = cmp.Or(e.whyNoSize, errNoSize)
 		}
 		if !e.measured {
-			amounts[bytesSaved], amounts[bytesMissed] = amounts[hits]*size, amounts[misses]*size
+			// What a miss queued was fetched, even if it was never sent.
+			amounts[bytesSaved], amounts[bytesMissed] = amounts[hits]*amounts[bytesServed], amounts[misses]*size
 			doubts[bytesSaved] = cmp.Or(doubts[bytesServed], doubts[hits])
 			doubts[bytesMissed] = doubts[bytesSaved]
 		}
 	}
+	if e.whyMoreSent != nil && served {
+		doubts[bytesServed] = e.whyMoreSent
+		if e.measured || e.outcome == hit {
+			doubts[bytesSaved] = e.whyMoreSent
+		}
+	}
 
-	p.unknown = p.unknown[:0]
+	p.unknown, p.silent = p.unknown[:0], p.silent[:0]
 	for i, measure := range p.measures {
 		var doubt error
 		if measure >= 0 {
@@ -151,6 +173,10 @@ func (p *Parser) count(r *Record) error {
 		if doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])
 			r.Unknown, r.Cause = p.unknown, cmp.Or(r.Cause, doubt)
+			if doubt != e.whyMoreSent && doubt != e.whyMoreFetched {
+				p.silent = append(p.silent, p.rules.Counters[i])
+				r.Silent = p.silent
+			}
 		}
 	}
 	r.Key, r.Values = key, p.values

@@ -27,9 +27,9 @@ type Record struct {
 	// Key and Values are set for Traffic. Values has an increment for each of the rules' counters.
 	Key    string
 	Values []uint64
-	// Unknown lists the counters that a line of Traffic leaves partly counted, mostly by saying
-	// nothing of them.
-	Unknown []string
+	// Unknown lists the counters that a line of Traffic leaves partly counted. Silent lists those of
+	// them for which it does not give a lower bound either.
+	Unknown, Silent []string
 	// Ended is when the request ended. It is zero if the line does not say.
 	Ended time.Time
 	// OrEnded, if not zero, is an earlier moment that the line's time can mean just as well.
@@ -69,6 +69,7 @@ type Parser struct {
 	json    jsonReader
 	values  []uint64
 	unknown []string
+	silent  []string
 
 	lastTime knownTime
 }

@@ -100,6 +100,8 @@ func (p *Parser) readVarnishSpool(line string) error {
 	if err != nil || !ok1 || !ok2 {
 		return errBadNumber
 	}
+	begin, e.queued = strings.CutSuffix(begin, " queued") // Treetop's logger adds that
+	sent = e.surelySent(sent)
 	parent, child := parseRelation(begin), parseRelation(link)
 	e.status, e.size, e.outcome, e.fetched, e.escaped = some(status), some(sentText), outcomeOf(handling), fetched, true
 	e.part = parent.side == "bereq" || parent.reason == "esi"

@@ -26,6 +26,7 @@ var (
 func (p *Parser) splitJoinedURL(c *combinedLine) error {
 	e, last := &p.entry, len(c.fields)-1
 	if last-3 > c.status && c.fields[last-1].label == "vsl_reclen" && c.fields[last-2].label == "host" {
+		e.queued = true
 		p.estimateEnd()
 		return p.splitAtHost(c.fields[last-2].text, c.fields[last-3].text == "as_sent" && c.fields[last-3].bare())
 	}
@@ -47,8 +48,9 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 	if isVarnish {
 		p.estimateEnd()
 	}
+	e.queued = isVarnish || p.mayBeVarnish(c)
 	target := rest[slash:]
-	if len(target) >= stockVarnishURL && (isVarnish || p.mayBeVarnish(c)) && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
+	if len(target) >= stockVarnishURL && e.queued && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
 		p.noteCutURL()
 	}
 	return nil
@@ -64,7 +66,7 @@ func (p *Parser) mayBeVarnish(c *combinedLine) bool {
 			return f.text[0] >= 'a'
 		}
 	}
-	return p.entry.url[0] != '/' && !p.shows(logsPaths)
+	return p.entry.outcome == unknown && p.entry.url[0] != '/' && !p.shows(logsPaths)
 }
 
 const longestRequest = time.Hour

@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ func TestAURLOfVarnishsLengthIsDoubtedUnlessAnotherCacheLoggedIt(t *testing.T) {
 		{"", "http://shop", " cache=hit", stockVarnishURL, true},
 		{"", "http://shop", "", stockVarnishURL + 1, false},
 		{"", "http://shop", " cache=HIT", stockVarnishURL, false},
+		{"", "http://shop", " cache=-", stockVarnishURL, false},
 		{"nginx", "http://shop", "", stockVarnishURL, false},
 		{"", "", "", stockVarnishURL, false},
 	} {
@@ -35,6 +37,36 @@ func TestAnExcerptTakesNoTimeFromAnother(t *testing.T) {
 		for r := range p.Records([]byte(`10.0.0.1 - - [04/Jan/2027:13:` + minute + `:00 +0000] "GET http://shop/a HTTP/1.1" 200 5 "-" "-" hit`)) {
 			if r.Ended.Format("04") != minute {
 				t.Errorf("a line of 13:%s ended at %v", minute, r.Ended)
+			}
+		}
+	}
+}
+
+func TestALargeReplyInAnyLogOfVarnishsIsOnlyPartlyCounted(t *testing.T) {
+	const combined, object = `10.0.0.1 - - [04/Jan/2027:13:00:02 +0000] "GET http://shop/a HTTP/1.1" 200 SIZE "-" "curl" `, `{"url":"/a","status":200,"bytes":SIZE,`
+	for _, c := range []struct {
+		format, line string
+		isVarnish    bool
+	}{
+		{"", combined + "hit", true},
+		{"", combined + "cache=hit 0.003", true},
+		{"", combined + `id=3 as_sent host="shop" vsl_reclen=8192 hit`, true},
+		{"varnish", combined + "HIT", true},
+		{"", object + `"handling":"hit"}`, true},
+		{"", object + `"varnish":{"cache":"hit"}}`, true},
+		{"varnish", object + `"cache":"hit"}`, true},
+		{"", object + `"cache":"hit"}`, false},
+		{"", combined + "HIT", false},
+		{"nginx", combined + "hit", false},
+	} {
+		for _, size := range []uint64{socketBuffer, socketBuffer + 1} {
+			got := countAll(t, Rules{Format: c.format}, strings.Replace(c.line, "SIZE", fmt.Sprint(size), 1))
+			want := size
+			if c.isVarnish {
+				want = socketBuffer
+			}
+			if got.total()[bytesSaved] != want || slices.Contains(got.causes, errOnlyQueued) != (want < size) {
+				t.Errorf("%+v with %d bytes gives %+v", c, size, got)
 			}
 		}
 	}

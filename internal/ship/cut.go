@@ -116,8 +116,11 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 	if r.BytesServed && !c.untimed {
 		c.open.MarkBytesServed()
 	}
-	for _, counter := range r.Unknown {
+	for _, counter := range r.Silent {
 		c.silent[counter]++
+	}
+	c.open.MarkPartial(r.Unknown...)
+	for _, counter := range r.Unknown {
 		if !slices.Contains(c.Uncounted, counter) {
 			c.Uncounted, c.WhyUncounted = append(c.Uncounted, counter), r.Cause
 		}
@@ -141,9 +144,6 @@ func (c *cutter) seal() {
 	}
 	var told []string
 	for _, counter := range c.counters {
-		if c.silent[counter] > 0 {
-			c.open.MarkPartial(counter)
-		}
 		if c.silent[counter] < c.lines {
 			told = append(told, counter)
 		}

@@ -305,7 +305,7 @@ func (f *follower) endsWhole(p *part, text []byte) bool {
 			kind = accesslog.NoTraffic
 		}
 		if kind == accesslog.Traffic {
-			unknown, unknownBefore = len(r.Unknown), unknown
+			unknown, unknownBefore = len(r.Silent), unknown
 		}
 	}
 	if has, _ := f.hasWriter(p.file); has {

@@ -71,7 +71,6 @@ func (v varnishd) renameOldDropIn(ctx context.Context) error {
 	if err != nil || !isStock(commandIn(string(theirs)), commandIn(ours)) {
 		return err
 	}
-	// This replaces the file by which postinst tunes each start.
 	if err := write(v.dropIn(), string(theirs)+"\n[Service]\n"+tuneAtStart); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package varnish
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -14,6 +15,8 @@ import (
 const (
 	// failedWrite starts the Debug record of a write to a client that has hung up or timed out.
 	failedWrite = "Write error, "
+	// onlyQueued ends the Begin record of a request whose write may have failed with no such record.
+	onlyQueued = " queued"
 	// ownLog starts the records in which treetop.vcl gives the host and URL that were asked for.
 	ownLog = "treetop_"
 	// halfPing is half of the time for which a ping's whole second stays the latest, by default.
@@ -48,7 +51,9 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		switch tag {
 		case d.tagBegin:
 			begin = text
-			if earlier.Begin != "" {
+			if !c.Debugs && d.countsQueued && bytes.HasPrefix(text, []byte("req ")) {
+				record = d.record(record, tag, cmp.Or(earlier.Begin, string(text))+onlyQueued)
+			} else if earlier.Begin != "" {
 				record = d.record(record, tag, earlier.Begin)
 			}
 		case d.tagLog:
@@ -68,6 +73,7 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 				c.Attempts[next] = attempt{earlier.Begin, logs}
 			}
 		case d.tagDebug:
+			c.Debugs = c.Debugs || !d.debugsSessions
 			if bytes.HasPrefix(text, []byte(failedWrite)) {
 				_, _ = fmt.Sscanf(string(text), failedWrite+"retval = %d, len = %d", new(int), &unsent) // else it stays 0
 			}
@@ -108,5 +114,20 @@ func deduct(accounts string, unsent uint64) string {
 func (c *cursor) notePing(text []byte) {
 	if bytes.HasPrefix(text, []byte("Wr 200 ")) {
 		_, _ = fmt.Sscanf(string(text), "Wr 200 %d PONG %d", new(int), &c.Pinged) // other answers change nothing
+	}
+}
+
+// noteSession learns from a lone record whether vsl_mask lets Debug records through. If it does,
+// each session has some, about its socket, between its Begin and its first request.
+func (c *cursor) noteSession(record []byte) {
+	d := &c.ring.dialect
+	tag, _ := d.firstRecord(record)
+	switch id := d.idOf(record); {
+	case tag == d.tagDebug:
+		c.Debugs, c.Watched = true, 0
+	case tag == d.tagBegin && d.debugsSessions:
+		c.Watched = id
+	case tag == d.tagLink && id == c.Watched:
+		c.Debugs, c.Watched = false, 0
 	}
 }

@@ -34,6 +34,10 @@ type memory struct {
 	Counted map[uint64]bool
 	// Pinged is the Unix time of the last ping.
 	Pinged int64
+	// Debugs says that Varnish was last seen to log Debug records.
+	Debugs bool
+	// Watched is a session that has begun since the last such record, or 0.
+	Watched uint64
 }
 
 // A savedMemory outlasts the logger, since a download can outlast its first records in the ring.
@@ -68,6 +72,7 @@ func (c *cursor) recall(path string) {
 	var saved savedMemory
 	if gob.NewDecoder(bytes.NewReader(text)).Decode(&saved) == nil && saved.Source == c.ring.name && c.place <= saved.Place && saved.Place <= c.from {
 		c.place, c.Pinged = saved.Place, saved.Memory.Pinged
+		c.Debugs, c.Watched = saved.Memory.Debugs, saved.Memory.Watched
 		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Open, saved.Memory.Open)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
@@ -94,7 +99,8 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 		}
 		c.place, c.buffer = after, batch
 		if !isBatch {
-			c.notePing(batch)
+			c.notePing(batch[c.ring.headSize:])
+			c.noteSession(batch)
 			continue
 		}
 		id, begins, ends, err := c.ring.describe(batch)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"os/exec"
+	"strings"
 )
 
 // A dialect is what differs between versions of Varnish.
@@ -19,12 +21,25 @@ type dialect struct {
 	tagBegin, tagEnd uint32
 	// These are the tags of the records that amend reads.
 	tagDebug, tagAccounts, tagLink, tagLog, tagTime, tagPiped uint32
+	// countsQueued says that a request's account has what was queued for the client, and not what was sent.
+	countsQueued bool
+	// debugsSessions says that each session has Debug records, unless those are masked.
+	debugsSessions bool
 }
 
 // dialects has one for each marker that a ring may start with.
 var dialects = map[string]dialect{
 	"VSLHEAD1": {headSize: 8, fileStart: "VSL\x00"},
 	"VSLHEAD2": {headSize: 12, version: 1 << 16, fileStart: "VSL2"},
+}
+
+// learnRelease takes a release that it cannot read for a recent one.
+func (d *dialect) learnRelease() {
+	shown, _ := exec.Command("varnishlog", "-V").CombinedOutput() // learnTags reports a failure to run it
+	major, minor := math.MaxInt8, 0
+	_, release, _ := strings.Cut(string(shown), "(varnish-")
+	_, _ = fmt.Sscanf(strings.TrimPrefix(release, "plus-"), "%d.%d", &major, &minor)
+	d.countsQueued, d.debugsSessions = 100*major+minor >= 606, 100*major+minor >= 701
 }
 
 // learnTags asks varnishlog, since releases renumber their tags. It is given a record with each
@@ -61,16 +76,19 @@ func (d dialect) describe(batch []byte) (id uint64, begins, ends bool, _ error) 
 		if size > len(batch) {
 			return 0, false, false, fmt.Errorf("a record of %d bytes overruns its batch", size)
 		}
-		// The top two bits of an id tell a request from a fetch.
-		if d.headSize == 8 {
-			id = uint64(binary.NativeEndian.Uint32(batch[4:]) << 2 >> 2)
-		} else {
-			id = binary.NativeEndian.Uint64(batch[4:]) << 2 >> 2
-		}
+		id = d.idOf(batch)
 		begins, ends = begins || tag == d.tagBegin, ends || tag == d.tagEnd
 		batch = batch[size:]
 	}
 	return id, begins, ends, nil
+}
+
+// idOf returns a record's transaction, without the top two bits that tell a request from a fetch.
+func (d dialect) idOf(record []byte) uint64 {
+	if d.headSize == 8 {
+		return uint64(binary.NativeEndian.Uint32(record[4:]) << 2 >> 2)
+	}
+	return binary.NativeEndian.Uint64(record[4:]) << 2 >> 2
 }
 
 // firstRecord returns the tag and the padded size of the record that a batch starts with.

@@ -83,6 +83,7 @@ func mapRing(path, name string) (*ring, error) {
 	if r.headSize == 0 || r.segmentSize == 0 || wordsAt+4*r.size() > info.Size() {
 		return nil, errors.Join(fmt.Errorf("%s is the log of a Varnish that this build does not know", path), r.close())
 	}
+	r.learnRelease()
 	if err := r.learnTags(); err != nil {
 		return nil, errors.Join(err, r.close())
 	}
@@ -139,7 +140,7 @@ func (r *ring) oldest() int64 {
 var errOverrun = errors.New("the ring has been overwritten")
 
 // next returns the place after the entry at a place, which is the same at the ring's end. It appends
-// to buffer a batch's records, or a lone record's text. Requests and fetches log only in batches.
+// to buffer a batch's records, or a lone record. Requests and fetches log only in batches.
 func (r *ring) next(place int64, buffer []byte) (entry []byte, isBatch bool, after int64, err error) {
 	offset := place % r.size()
 	at := wordsAt + 4*offset
@@ -156,8 +157,10 @@ func (r *ring) next(place int64, buffer []byte) (entry []byte, isBatch bool, aft
 		}
 		if body+length > end || first == 0 {
 			err = fmt.Errorf("%s is damaged at byte %d", r.path, at)
+		} else if first>>24 == tagBatch {
+			buffer, isBatch = append(buffer, r.memory[body:body+length]...), true
 		} else {
-			buffer, isBatch = append(buffer, r.memory[body:body+length]...), first>>24 == tagBatch
+			buffer = append(buffer, r.memory[at:body+length]...)
 		}
 		after = place + (int64(r.headSize)+length+3)/4
 	}
