@@ -90,6 +90,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 			config.LogDelay = setup.Machine{}.LogDelay
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			config.OddHosts = setup.OddHosts(config.Log, config.Logger)
 			return runShipper(cmd.Context(), config, listen)
 		},
 	}

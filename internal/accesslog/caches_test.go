@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -17,7 +18,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/spool/setup"
 )
 
 const object, page = cachetest.ObjectBytes, cachetest.PageBytes
@@ -456,16 +457,33 @@ func TestSquidsOwnSettingCutsNoQueryOfTheSpool(t *testing.T) {
 }
 
 func TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog(t *testing.T) {
-	if knownbug.Open(t, 949, "nobody asked for") {
-		return
-	}
-	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_fetch { set bereq.http.host = "origin"; }`)
+	t.Parallel()
+	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_fetch { set bereq.http.host = "origin"; set bereq.url = regsub(bereq.url, "^/?", "/"); }`)
 	log := cache.Dir + "/stock.log"
 	cache.Varnishncsa("-w", log)
-	for !strings.Contains(string(cache.Log(log)), "b.bin") {
-		_, _, _ = cache.Send(cache.Request(http.MethodGet, "shop.example/img", "/b.bin"))
-	}
-	if got := countAll(t, Rules{}, string(cache.Log(log))); got.unreadable == 0 && got.requests()["shop.example/img/b.bin"] > 0 {
-		t.Error("nobody asked for /img/b.bin, and it counts")
+	cache.Log(log)
+	parser := newParser(t, Rules{})
+	parser.OddHosts = setup.OddHosts(log, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	read := 0
+	for range 2 {
+		for _, request := range []string{
+			"/img/b.bin shop.example", "/b.bin shop.example/img", "/img/b.bin shop.example", "/b.bin shop.example/img",
+			"ample/img/b.bin shop.ex", `/" shop.example/é`,
+		} {
+			target, host, _ := strings.Cut(request, " ")
+			if status, _, err := cache.Send("GET " + target + " HTTP/1.1\r\nhOST: " + host); status != http.StatusOK {
+				t.Fatal(request, status, err)
+			}
+		}
+		text, got := cache.Log(log), map[string]uint64{}
+		for r := range parser.Records(text[read:]) {
+			if r.Kind == Traffic {
+				got[r.Key] += r.Values[requests]
+			}
+		}
+		read = len(text)
+		if want := (map[string]uint64{"shop.example/img/b.bin": 2, "shop.example%2Fimg/b.bin": 2, "shop.example%2F%C3%A9/%22": 1}); !maps.Equal(got, want) {
+			t.Errorf("counted %v, want %v", got, want)
+		}
 	}
 }

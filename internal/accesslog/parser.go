@@ -54,14 +54,18 @@ type Parser struct {
 	Layout uint64
 	// Excerpts says that one call's lines need not follow the last call's, so no time is taken from those.
 	Excerpts bool
+	// OddHosts, if not nil, tells of Varnish's requests since its last call whose Host header does not
+	// end at their URL's first slash. Each has a line: its Unix time, its status, "request" and "host".
+	OddHosts func() []byte
 
 	rules    Rules
 	pattern  *regexp.Regexp
 	measures []int // for each counter, its index in Measures, or -1
 
 	// unsure means that the reading of the last line may change with what later lines show.
-	unsure  bool
-	varnish varnishMemory
+	unsure   bool
+	varnish  varnishMemory
+	oddHosts oddHosts
 
 	// The rest is reused from line to line.
 	entry   entry
@@ -80,6 +84,7 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 		if p.Excerpts {
 			p.varnish.latest = time.Time{}
 		}
+		p.oddHosts.asked = false
 		lookedAhead := false
 		for end, line := range p.lines(data) {
 			r := p.parse(line)
@@ -88,6 +93,7 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 				p.learn(data[end:])
 				r = p.parse(line)
 			}
+			p.oddHosts.endLine()
 			r.Line, r.End = line, end
 			if !yield(r) {
 				return

@@ -46,9 +46,15 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 	detected := word.bare() && isCacheWord(word.text) && word.text[0] >= 'a'
 	isVarnish := p.rules.Format == "varnish" || detected && p.rules.Format != "nginx"
 	if isVarnish {
-		p.estimateEnd()
+		defer p.estimateEnd() // oddHost goes by the request's start
 	}
 	e.queued = isVarnish || p.mayBeVarnish(c)
+	if e.queued && e.url[0] != '/' {
+		if host, ok := p.oddHost(); ok {
+			e.url = "http://" + rest
+			return p.splitAtHost(host, true)
+		}
+	}
 	target := rest[slash:]
 	if len(target) >= stockVarnishURL && e.queued && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
 		p.noteCutURL()

@@ -246,7 +246,7 @@ func (r *reader) open() (err error) {
 	}
 	r.parser, err = accesslog.NewParser(rules)
 	if err == nil {
-		r.parser.Layout = r.at.Layout
+		r.parser.Layout, r.parser.OddHosts = r.at.Layout, r.OddHosts
 		r.parser.Recall(r.at.Memory)
 	}
 	return err

@@ -53,6 +53,8 @@ type Config struct {
 	LogDelay func(log string) time.Duration
 	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
 	LastDrop func(log string) time.Time
+	// OddHosts is for the parser of a followed log. It may be nil.
+	OddHosts func() []byte
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64

@@ -52,12 +52,20 @@ func logDaemons(log string) (pids []int) {
 func varnishLoggers(log string) (pids []int) {
 	for _, process := range processesOf("varnishncsa") {
 		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
-		if named := loggersFile.FindSubmatch(command); named != nil && resolved(string(named[1])) == resolved(log) {
+		if named := loggersFile.FindSubmatch(command); named != nil && resolved(fromFolderOf(process, string(named[1]))) == resolved(log) {
 			pid, _ := strconv.Atoi(filepath.Base(process))
 			pids = append(pids, pid)
 		}
 	}
 	return pids
+}
+
+// fromFolderOf returns a path that a process was given, as seen from its working folder if that is in sight.
+func fromFolderOf(process, path string) string {
+	if folder, err := os.Readlink(process + "/cwd"); err == nil && !filepath.IsAbs(path) {
+		return filepath.Join(folder, path)
+	}
+	return path
 }
 
 var loggersFile = regexp.MustCompile(`\x00-[abcD]*w\x00?([^\x00]+)`)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -159,6 +160,32 @@ func (v varnishd) loggersOf(log string) string {
 		return fmt.Sprint(spool.VarnishLoggers, "absent ", time.Now().Unix()/10)
 	}
 	return ""
+}
+
+var loggersWorkdir = regexp.MustCompile(`\x00-[abcD]*n\x00?([^\x00]+)`)
+
+// OddHosts returns accesslog.Parser.OddHosts for a log. It reads the ring of the varnishncsa that
+// writes the log, or else the default one.
+func OddHosts(log string, logger *slog.Logger) func() []byte {
+	log, _ = filepath.Abs(log) // the follower reports such a failure
+	hosts := varnish.OddHosts{Name: func() string {
+		for _, pid := range varnishLoggers(log) {
+			command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
+			if named := loggersWorkdir.FindSubmatch(command); named != nil {
+				return string(named[1])
+			}
+		}
+		return ""
+	}}
+	warned := false
+	return func() []byte {
+		lines, err := hosts.Next()
+		if err != nil && !warned {
+			logger.Warn("cannot read Varnish's memory, so an odd Host header can pass for a path: join the group varnish, or use a spool", "error", err)
+		}
+		warned = err != nil
+		return lines
+	}
 }
 
 // beforeCut notes where the logger starts if the renamed file ends with no later request.

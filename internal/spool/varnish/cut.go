@@ -33,12 +33,12 @@ func (c *copier) loadCut() (micros int64) {
 	return micros
 }
 
-// text returns the first of some records that has a tag and a prefix, without that prefix.
+// text returns the first of some records that has a tag and a prefix in any case, without that prefix.
 func (d dialect) text(records []byte, tag uint32, prefix string) string {
 	for len(records) > 0 {
 		got, size := d.firstRecord(records)
-		if rest, ok := bytes.CutPrefix(records[d.headSize:size], []byte(prefix)); ok && got == tag {
-			text, _, _ := bytes.Cut(rest, []byte{0})
+		if body := records[d.headSize:size]; got == tag && len(body) >= len(prefix) && bytes.EqualFold(body[:len(prefix)], []byte(prefix)) {
+			text, _, _ := bytes.Cut(body[len(prefix):], []byte{0})
 			return string(text)
 		}
 		records = records[size:]

@@ -20,7 +20,7 @@ type dialect struct {
 	// These are the tags of a transaction's first and last record.
 	tagBegin, tagEnd uint32
 	// These are the tags of the records that amend reads.
-	tagDebug, tagAccounts, tagLink, tagLog, tagTime, tagPiped uint32
+	tagDebug, tagAccounts, tagLink, tagLog, tagTime, tagPiped, tagURL, tagHeader uint32
 	// countsQueued says that a request's account has what was queued for the client, and not what was sent.
 	countsQueued bool
 	// debugsSessions says that each session has Debug records, unless those are masked.
@@ -55,6 +55,7 @@ func (d *dialect) learnTags() error {
 	for name, tag := range map[string]*uint32{
 		"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts,
 		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime, "PipeAcct": &d.tagPiped,
+		"ReqURL": &d.tagURL, "ReqHeader": &d.tagHeader,
 	} {
 		cmd := exec.Command("varnishlog", "-r", "-", "-g", "raw", "-i", name)
 		cmd.Stdin = bytes.NewReader(file)

@@ -315,7 +315,7 @@ func (c *copier) copy() error {
 		} else if len(chunk) == 0 && c.cursor.place-c.note.Place < c.ring.segmentSize {
 			return nil // an idle Varnish fills the ring too, but slowly
 		}
-		lines, err := c.format(chunk)
+		lines, err := c.ring.format(chunk, c.Format)
 		if err == nil {
 			err = c.out.Append(lines, c.cursor.place)
 		}
@@ -329,14 +329,14 @@ func (c *copier) copy() error {
 }
 
 // format runs varnishncsa once for each chunk, as it flushes lines from a file only at the end.
-func (c *copier) format(chunk []byte) ([]byte, error) {
+func (d dialect) format(chunk []byte, flags []string) ([]byte, error) {
 	if len(chunk) == 0 {
 		return nil, nil
 	}
 	var complaint bytes.Buffer
 	// On a signal it would stop short, and yet exit with 0.
-	cmd := exec.Command("env", append([]string{"--block-signal", "varnishncsa", "-r", "-"}, c.Format...)...)
-	cmd.Stdin, cmd.Stderr = bytes.NewReader(append([]byte(c.ring.fileStart), chunk...)), &complaint
+	cmd := exec.Command("env", append([]string{"--block-signal", "varnishncsa", "-r", "-"}, flags...)...)
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(append([]byte(d.fileStart), chunk...)), &complaint
 	lines, err := cmd.Output()
 	if err != nil {
 		return nil, fmt.Errorf("varnishncsa: %w: %s", err, bytes.TrimSpace(complaint.Bytes()))

@@ -109,7 +109,7 @@
 | [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool (open) |
 | [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
-| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log-open.md) | An odd Host joins the path in Varnish's own log (open) |
+| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log.md) | An odd Host joins the path in Varnish's own log |
 | [950](950-other-fields-passed-for-hosts-and-sides-and-times.md) | Other fields passed for hosts and sides and times |
 | [951](951-harmless-settings-passed-for-new-bypasses.md) | Harmless settings passed for new bypasses |
 | [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
