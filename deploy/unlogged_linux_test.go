@@ -18,6 +18,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/spool/setup"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
@@ -222,5 +223,45 @@ func TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted(t *testing.T) {
 			t.Fatal("Squid has died")
 		case <-time.After(time.Second):
 		}
+	}
+}
+
+func TestABypassLastsUntilTheCacheIsReloaded(t *testing.T) {
+	t.Parallel()
+	for cache, bypass := range map[string]string{
+		"nginx": "server { listen HOST:7173; location / { access_log /var/log/nginx/video.log; proxy_pass http://HOST; } }",
+		"squid": "acl video urlpath_regex ^/video\naccess_log none video\nhttp_port HOST:7173\n",
+	} {
+		t.Run(cache, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, cache)
+			s.open()
+			s.stop("treetop-spool@" + cache)
+			s.serve("before", 10)
+			watch := setup.Watch{Spool: s.spool}
+			expect := func(want bool) error {
+				if found, err := watch.Look(); err != nil || len(found) > 0 != want {
+					return fmt.Errorf("the keeper finds %v (%v)", found, err)
+				}
+				return nil
+			}
+			s.must(expect(false))
+			s.write("/etc/"+cache+"/conf.d/local.conf", strings.ReplaceAll(bypass, "HOST", s.host))
+			s.signal(cache, syscall.SIGHUP)
+			eventually(t, func() error {
+				reply, err := http.Get("http://" + s.host + ":7173/%00")
+				if err != nil {
+					return err
+				}
+				return reply.Body.Close()
+			})
+			s.must(expect(true))
+			s.write("/etc/"+cache+"/conf.d/local.conf", "")
+			s.must(expect(true))
+			watch = setup.Watch{Spool: s.spool}
+			s.must(expect(true))
+			s.signal(cache, syscall.SIGHUP)
+			eventually(t, func() error { return expect(false) })
+		})
 	}
 }

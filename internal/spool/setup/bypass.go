@@ -34,7 +34,9 @@ type Bypass struct {
 }
 
 func (b Bypass) String() string {
-	if b.Line == 0 {
+	if b.File == "" {
+		return "the cache still runs with settings that had a bypass: reload it"
+	} else if b.Line == 0 {
 		return b.File + " no longer names the spool"
 	} else if b.Block == "" {
 		return fmt.Sprintf("the line %q at %s:%d bypasses the spool", b.Name, b.File, b.Line)

@@ -26,17 +26,19 @@ type watchedCache struct {
 	settings, conf string
 	// command matches that of a process which starts from another file.
 	command *regexp.Regexp
+	// loaded identifies what the running cache has from its last loads of some settings.
+	loaded func(settings string) []string
 	// read also reports whether the settings name the log at all.
 	read func(settings, log string) (_ []Bypass, named bool, _ error)
 }
 
 var watchedCaches = []watchedCache{
-	{"nginx", NginxSettings, nginx{}.conf(), regexp.MustCompile(`^nginx: master process .* -c ?(/[^\s\x00]+)`),
+	{"nginx", NginxSettings, nginx{}.conf(), nginxCommand, nginxWorkers,
 		func(settings, log string) ([]Bypass, bool, error) {
 			top, err := parseNginx(settings)
 			return bypassesIn(top, log), namesLog(top, log), err
 		}},
-	{"squid", SquidSettings, squid{}.conf(), regexp.MustCompile(`\x00-f\x00?(/[^\x00]+)`),
+	{"squid", SquidSettings, squid{}.conf(), regexp.MustCompile(`\x00-f\x00?(/[^\x00]+)`), squidListeners,
 		func(settings, log string) ([]Bypass, bool, error) {
 			lines, err := parseSquid(settings, 0)
 			return squidsBypasses(lines, log), slices.ContainsFunc(lines, func(l squidLine) bool { return l.logsTo(log) }), err
@@ -81,6 +83,7 @@ type Watch struct {
 	settings map[string][]string
 	// unlogged is the list of that name, once it has been read or made.
 	unlogged *string
+	loads    loads
 }
 
 // HasSettings reports whether a look has found settings that name the spool.
@@ -111,9 +114,11 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 	if w.settings == nil {
 		w.settings = map[string][]string{}
 	}
+	var present []string
 	for _, c := range watchedCaches {
 		known := w.settings[c.name]
 		for _, settings := range c.candidates(known) {
+			loaded := c.loaded(settings)
 			bypasses, named, err := c.read(settings, path)
 			isKnown, isPackaged := slices.Contains(known, settings), settings == c.settings && path == (Machine{}).spool(c.name)
 			switch {
@@ -127,9 +132,12 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 			if named && err == nil && w.unlogged == nil && !exists(path+acceptedSuffix) {
 				err = w.noteUnlogged(path, bypasses)
 			}
-			failures = errors.Join(failures, err)
+			present, failures = append(present, loaded...), errors.Join(failures, err)
 			found = append(found, slices.DeleteFunc(bypasses, w.acceptedFor(path, c.conf))...)
 		}
+	}
+	if failures == nil && w.loads.stillBypass(path, present, len(found) > 0) && len(found) == 0 {
+		found = []Bypass{{}}
 	}
 	if len(found) > 0 {
 		failures = errors.Join(failures, spool.RecordLoss(path, spool.Bypassed))

@@ -1,0 +1,133 @@
+package setup
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fernway/treetop/internal/uptime"
+)
+
+// A cache obeys the settings that it last loaded, which no file shows. But each load leaves things
+// that the next one ends: nginx's workers, and Squid's listening sockets. Any that appears while the
+// settings have a bypass is suspect, and the bypass lasts for as long as a suspect does.
+
+// suspectSuffix names the file in which suspects outlast their keeper.
+const suspectSuffix = ".suspects"
+
+// loads follows those things from one look to the next.
+type loads struct {
+	// sound are those that were there, and not suspect, at the last look that found no bypass.
+	sound, suspects []string
+	// accepted is the version of the list of accepted bypasses under which the suspects were found.
+	accepted string
+}
+
+// stillBypass takes the things that were there just before a look at the settings, and reports whether any is suspect.
+func (l *loads) stillBypass(path string, present []string, settingsBypass bool) bool {
+	file := filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), filepath.Dir(path)), filepath.Base(path)+suspectSuffix)
+	if saved, err := os.ReadFile(file); err == nil && l.accepted == "" {
+		lines := strings.Split(string(saved), "\n")
+		l.accepted, l.suspects = lines[0], lines[1:]
+	}
+	before, accepted := *l, "none"
+	for _, list := range []string{unloggedSuffix, acceptedSuffix} {
+		if info, err := os.Stat(path + list); err == nil {
+			accepted = fmt.Sprint(info.ModTime().UnixNano())
+		}
+	}
+	*l = loads{accepted: accepted}
+	for _, thing := range present {
+		if slices.Contains(before.suspects, thing) && accepted == before.accepted || settingsBypass && !slices.Contains(before.sound, thing) {
+			l.suspects = append(l.suspects, thing)
+		} else {
+			l.sound = append(l.sound, thing)
+		}
+	}
+	if !slices.Equal(l.suspects, before.suspects) {
+		_ = write(file, strings.Join(append([]string{accepted}, l.suspects...), "\n")) // a keeper with no folder remembers them while it runs
+	}
+	return len(l.suspects) > 0
+}
+
+var (
+	nginxCommand = regexp.MustCompile(`^nginx: master process .* -c ?(/[^\s\x00]+)`)
+	parentID     = regexp.MustCompile(`(?m)^PPid:\s*(\d+)`)
+	// nestedIDs has a process's id in each namespace, so there are more for one in a container.
+	nestedIDs = regexp.MustCompile(`(?m)^NSpid:(.*)`)
+)
+
+// nginxWorkers identifies the workers of the nginx that starts from some settings.
+func nginxWorkers(settings string) []string {
+	read := func(path string) string {
+		text, _ := os.ReadFile(path) // the process may have ended
+		return string(text)
+	}
+	depth := func(status string) int { return strings.Count(words(nestedIDs, status), " ") }
+	var pids []int
+	for _, process := range processesOf("nginx") {
+		status := read(process + "/status")
+		master := read("/proc/" + words(parentID, status) + "/cmdline")
+		if strings.HasPrefix(read(process+"/cmdline"), "nginx: worker") && depth(status) == depth(read("/proc/self/status")) &&
+			cmp.Or(words(nginxCommand, master), NginxSettings) == settings {
+			pid, _ := strconv.Atoi(filepath.Base(process))
+			pids = append(pids, pid)
+		}
+	}
+	return strings.Fields(identify(pids))
+}
+
+// squidListeners identifies the sockets at the ports in Squid's settings. It returns none for a Squid
+// of several processes, which shares them through a reload.
+func squidListeners(settings string) (sockets []string) {
+	lines, _ := parseSquid(settings, 0) // the look at the settings reports a failure
+	var ports []string
+	for _, l := range lines {
+		switch name, first := l.words[0], l.words[1]; {
+		case name == "workers" && first > "1", name == "cache_dir" && first == "rock":
+			return nil
+		case name == "http_port", name == "https_port":
+			ports = append(ports, kernelsSpelling(first))
+		}
+	}
+	return append(listenersIn("/proc/net/tcp", ports), listenersIn("/proc/net/tcp6", ports)...)
+}
+
+// kernelsSpelling returns how a port, perhaps with a host, ends in the kernel's tables.
+func kernelsSpelling(address string) (text string) {
+	if parsed, err := netip.ParseAddrPort(address); err == nil && !parsed.Addr().IsUnspecified() {
+		for word := range slices.Chunk(parsed.Addr().AsSlice(), 4) {
+			text += fmt.Sprintf("%08X", binary.NativeEndian.Uint32(word))
+		}
+	}
+	port, _ := strconv.Atoi(address[strings.LastIndexByte(address, ':')+1:]) // nothing listens at port 0
+	return fmt.Sprintf("%s:%04X", text, port)
+}
+
+func listenersIn(table string, ports []string) (sockets []string) {
+	const address, state, inode, listening = 1, 3, 9, "0A"
+	file, err := os.Open(table)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	rows := bufio.NewScanner(file)
+	for rows.Scan(); rows.Scan(); {
+		row := strings.Fields(rows.Text())
+		if len(row) <= inode || row[state] != listening {
+			break // the many connections come after the listeners
+		}
+		if slices.ContainsFunc(ports, func(port string) bool { return strings.HasSuffix(row[address], port) }) {
+			sockets = append(sockets, "socket/"+row[inode]+"/"+uptime.Now().Boot)
+		}
+	}
+	return sockets
+}
