@@ -16,8 +16,8 @@ type cursor struct {
 	place int64
 	// Those that ended before the place from are passed over.
 	from int64
-	// cut is when the last request ended that a move left to the old log, in Unix microseconds, or 0.
-	cut int64
+	// cut is zero unless there was a move during this run.
+	cut cut
 	memory
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
 	lost   bool
@@ -32,6 +32,8 @@ type memory struct {
 	Attempts map[uint64]attempt
 	// Counted has the fetches around a cut whose bytes have been counted.
 	Counted map[uint64]bool
+	// Parts has those of each page under way, if there is a cut.
+	Parts map[uint64]parts
 	// Pinged is the Unix time of the last ping.
 	Pinged int64
 	// Debugs says that Varnish was last seen to log Debug records.
@@ -49,7 +51,7 @@ type savedMemory struct {
 
 // newCursor starts at the oldest place, since a transaction may have begun long before from.
 func newCursor(r *ring, from int64) *cursor {
-	c := &cursor{ring: r, from: from, memory: memory{Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{}}}
+	c := &cursor{ring: r, from: from, memory: memory{Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{}, Parts: map[uint64]parts{}}}
 	c.restart()
 	return c
 }
@@ -74,6 +76,7 @@ func (c *cursor) recall(path string) {
 		c.place, c.Pinged = saved.Place, saved.Memory.Pinged
 		c.Debugs, c.Watched = saved.Memory.Debugs, saved.Memory.Watched
 		maps.Copy(c.Counted, saved.Memory.Counted)
+		maps.Copy(c.Parts, saved.Memory.Parts)
 		maps.Copy(c.Open, saved.Memory.Open)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
 	}
@@ -84,6 +87,7 @@ func (c *cursor) restart() {
 	c.lost = c.lost || c.place > c.from
 	clear(c.Open)
 	clear(c.Attempts)
+	clear(c.Parts)
 }
 
 // next returns the next transaction's id and records. There are no records at the ring's end.
@@ -121,7 +125,7 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			continue
 		}
 		records = c.amend(id, records)
-		if c.cut != 0 {
+		if c.cut.micros != 0 {
 			records = c.acrossCut(id, records)
 		}
 		if after > c.from {

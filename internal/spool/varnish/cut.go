@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -11,26 +12,30 @@ import (
 
 // Before a move, a miss counts the bytes that its request was sent. After it, those that its fetch
 // received. A request and its fetch can end on either side of the cut, so a miss that began before
-// the cut keeps the first rule, however long it lasts.
+// the cut keeps the first rule, however long it lasts. The old log has no line for the parts of an ESI
+// page, so those that ended before the cut wait for their page, and count if that does.
+
+// A cut is the place in a ring where a move left the old log, and its time in Unix microseconds.
+type cut struct{ place, micros int64 }
 
 // straddle is the most microseconds by which a fetch is taken to begin after its request.
 const straddle = 2_000_000
 
-// cutSuffix, after a spool's path, names the file with a move's ring and time. The header has no room for them.
+// cutSuffix, after a spool's path, names the file with a move's ring and cut. The header has no room for them.
 const cutSuffix = ".cut"
 
-func (c *copier) saveCut(micros int64) error {
-	return renameio.WriteFile(c.Spool+cutSuffix, fmt.Appendln(nil, c.ring.name, micros), 0o644, renameio.IgnoreUmask())
+func (c *copier) saveCut(at cut) error {
+	return renameio.WriteFile(c.Spool+cutSuffix, fmt.Appendln(nil, c.ring.name, at.micros, at.place), 0o644, renameio.IgnoreUmask())
 }
 
-// loadCut returns 0 unless there was a move during this run of Varnish.
-func (c *copier) loadCut() (micros int64) {
+// loadCut returns zero unless there was a move during this run of Varnish.
+func (c *copier) loadCut() (at cut) {
 	text, _ := os.ReadFile(c.Spool + cutSuffix) // most spools have none
 	var ring string
-	if _, err := fmt.Sscan(string(text), &ring, &micros); err != nil || ring != c.ring.name {
-		return 0
+	if _, err := fmt.Sscan(string(text), &ring, &at.micros, &at.place); err != nil || ring != c.ring.name {
+		return cut{}
 	}
-	return micros
+	return at
 }
 
 // text returns the first of some records that has a tag and a prefix in any case, without that prefix.
@@ -53,30 +58,60 @@ func (d dialect) micros(records []byte, event string) int64 {
 	return seconds*1e6 + fraction
 }
 
+// parts is what is known of the ESI parts of a page that has not ended.
+type parts struct {
+	Sent uint64
+	// Early has the records of those that ended before the cut.
+	Early []byte
+}
+
 // acrossCut returns the records by which a transaction that ended after the cut counts its bytes once.
 func (c *cursor) acrossCut(id uint64, records []byte) []byte {
+	d, own := &c.ring.dialect, c.Parts[id]
+	delete(c.Parts, id)
+	var sent, page uint64
+	if accounts := strings.Fields(d.text(records, d.tagAccounts, "")); len(accounts) > sentBody {
+		sent, _ = strconv.ParseUint(accounts[sentBody], 10, 64) // Varnish writes a number
+	}
+	if parent, _, isPart := strings.Cut(d.text(records, d.tagBegin, "req "), " esi"); isPart {
+		page, _ = strconv.ParseUint(parent, 10, 64) // likewise
+	}
+	records = append(own.Early, c.missAcrossCut(id, records, sent-min(sent, own.Sent))...)
+	if page != 0 {
+		all := c.Parts[page]
+		all.Sent += sent
+		if c.place <= c.cut.place {
+			all.Early = append(all.Early, records...)
+		}
+		c.Parts[page] = all
+	}
+	return records
+}
+
+// missAcrossCut gives the first rule to a miss that began before the cut. sent leaves out its parts.
+func (c *cursor) missAcrossCut(id uint64, records []byte, sent uint64) []byte {
 	d := &c.ring.dialect
 	began := d.micros(records, "Start")
-	if began == 0 || began > c.cut+straddle {
+	if began == 0 || began > c.cut.micros+straddle {
 		return records
 	}
 	isOfMiss := func(relation string) bool {
 		return strings.HasSuffix(relation, " fetch") || strings.HasSuffix(relation, " pass") || strings.HasSuffix(relation, " retry")
 	}
 	if isOfMiss(d.text(records, d.tagBegin, "bereq ")) {
-		if began <= c.cut || c.Counted[id] {
+		if began <= c.cut.micros || c.Counted[id] {
 			return records[:0]
 		}
 		c.Counted[id] = true
 		return records
 	}
-	link, accounts := d.text(records, d.tagLink, "bereq "), strings.Fields(d.text(records, d.tagAccounts, ""))
+	link := d.text(records, d.tagLink, "bereq ")
 	var fetch uint64
-	if _, err := fmt.Sscan(link, &fetch); err != nil || began > c.cut || !isOfMiss(link) || c.Counted[fetch] || len(accounts) <= sentBody {
+	if _, err := fmt.Sscan(link, &fetch); err != nil || began > c.cut.micros || !isOfMiss(link) || c.Counted[fetch] || d.text(records, d.tagAccounts, "") == "" {
 		return records
 	}
 	c.Counted[fetch] = true
 	// A pipe's account is the one way for a request's line to have fetched bytes.
 	_, first := d.firstRecord(records)
-	return bytes.Join([][]byte{records[:first], d.record(records, d.tagPiped, "0 0 0 "+accounts[sentBody]), records[first:]}, nil)
+	return bytes.Join([][]byte{records[:first], d.record(records, d.tagPiped, fmt.Sprint("0 0 0 ", sent)), records[first:]}, nil)
 }

@@ -64,6 +64,8 @@ type copier struct {
 	runs    runCounter
 	// leftEnd is where a ring ended that was taken for an earlier boot's, or 0.
 	leftEnd int64
+	// scanned is when moveAfter reached its place.
+	scanned time.Time
 
 	out    *spool.Logger
 	note   spool.Note
@@ -159,7 +161,7 @@ func (c *copier) moveAfter(id uint64) error {
 	if err := c.findRing(); err != nil {
 		return err
 	}
-	var cut int64
+	var latest int64
 	note, found, skips := spool.Note{Ended: true}, false, false
 	if c.ring != nil {
 		scan := newCursor(c.ring, 0)
@@ -170,17 +172,17 @@ func (c *copier) moveAfter(id uint64) error {
 			}
 			more, found = records != nil, got == id
 			if id != 0 {
-				cut = max(cut, c.ring.micros(records, "Resp"))
-				skips = skips || cut != 0 && scan.place <= c.note.Place
+				latest = max(latest, c.ring.micros(records, "Resp"))
+				skips = skips || latest != 0 && scan.place <= c.note.Place
 			}
 		}
-		note = spool.Note{Source: c.ring.name, Place: scan.place}
+		note, c.scanned = spool.Note{Source: c.ring.name, Place: scan.place}, time.Now()
 	}
 	switch {
 	case id == 0:
 		return c.save(note)
 	case found:
-		return errors.Join(c.saveCut(cut), c.save(note))
+		return errors.Join(c.saveCut(cut{note.Place, latest}), c.save(note))
 	case skips:
 		return c.out.Lost(spool.MoveUnproven)
 	}
@@ -346,7 +348,12 @@ func (d dialect) format(chunk []byte, flags []string) ([]byte, error) {
 
 // StartNow has a spool's logger, which must not be running, start with the next request.
 func StartNow(config Config) error {
-	return offline(config, func(c *copier) error { return c.moveAfter(0) })
+	return offline(config, func(c *copier) error {
+		if err := c.moveAfter(0); err != nil || c.ring == nil {
+			return err
+		}
+		return c.saveCut(cut{c.note.Place, c.scanned.UnixMicro()})
+	})
 }
 
 // StartAfter has it start after a request that another logger wrote at a given time.

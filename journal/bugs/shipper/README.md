@@ -118,3 +118,4 @@
 | [1101](1101-an-upgrade-sets-a-parameter-of-varnish.md) | An upgrade sets a parameter of Varnish |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
+| [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |

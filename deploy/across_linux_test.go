@@ -1,0 +1,107 @@
+//go:build e2e
+
+package deploy
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+)
+
+// expectBytes waits until the paths with a prefix have exactly some amounts of a counter.
+func (s *shop) expectBytes(counter, prefix string, want map[string]uint64) {
+	s.Helper()
+	eventually(s.T, func() error {
+		answer, err := s.hq.Top(s.Context(), client.Question{By: counter, Prefix: s.host + prefix})
+		if err != nil {
+			return err
+		}
+		got := map[string]uint64{}
+		for _, item := range answer.Items {
+			got[strings.TrimPrefix(item.Key, s.host)] = uint64(item.Lower)
+		}
+		if answer.Status != client.Exact || !maps.Equal(got, want) {
+			return fmt.Errorf("%s is %s %v, want %v", counter, answer.Status, got, want)
+		}
+		return nil
+	})
+}
+
+func TestAMissUnderWayAtAMoveFromAnEmptyLogCountsItsBytes(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	log := s.root + "/var/log/varnish/varnishncsa.log"
+	s.must(os.Rename(log, log+".1"))
+	s.signal("varnishncsa", syscall.SIGHUP)
+	s.awaitClosed(log + ".1")
+	download, err := http.Get("http://" + s.address() + "/film")
+	s.must(err)
+	eventually(t, func() error {
+		fetches, err := s.command([]string{"varnishncsa", "-d", "-b", "-n", s.root + "/var/lib/varnish/varnishd"}).Output()
+		if !strings.Contains(string(fetches), "/film") {
+			return errors.Join(err, errors.New("the fetch has not ended"))
+		}
+		_, err = os.Stat(log)
+		return err
+	})
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	_, err = io.Copy(io.Discard, download.Body)
+	s.must(errors.Join(err, download.Body.Close()))
+	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
+}
+
+func TestAnESIPageUnderWayAtAMoveCountsEachPartOnce(t *testing.T) {
+	t.Parallel()
+	arrived, held := make(chan bool), make(chan bool)
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "<p>", strings.Repeat("x", 997))
+		switch r.URL.Path {
+		case "/esi/page":
+			fmt.Fprint(w, `<esi:include src="/esi/outer"/><esi:include src="/esi/inner"/><esi:include src="/esi/slow"/>`)
+		case "/esi/outer":
+			fmt.Fprint(w, `<esi:include src="/esi/inner"/>`)
+		case "/esi/slow":
+			arrived <- true
+			<-held
+		}
+	}))
+	defer origin.Close()
+	release := sync.OnceFunc(func() { close(held) })
+	defer release()
+	s := following(t, "varnish", "")
+	s.write("/esi.vcl", fmt.Sprintf(`vcl 4.1; backend a { .host = "%s"; .first_byte_timeout = 10m; }
+		sub vcl_backend_response { set beresp.do_esi = true; }`, origin.Listener.Addr()))
+	admin := strings.Join(s.commandOf("varnishadm"), " ")
+	s.must(s.shell(admin + " vcl.load esi " + s.root + "/esi.vcl"))
+	s.must(s.shell(admin + " vcl.use esi"))
+	done := make(chan error, 1)
+	go func() {
+		page, err := http.Get("http://" + s.address() + "/esi/page")
+		if err == nil {
+			_, err = io.Copy(io.Discard, page.Body)
+			page.Body.Close()
+		}
+		done <- err
+	}()
+	select {
+	case <-arrived:
+	case err := <-done:
+		t.Fatal("the page has ended without its last part: ", err)
+	}
+	s.expectCounted(s.serve("between", 10))
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	release()
+	s.must(<-done)
+	s.expectBytes("bytes_missed", "/esi/", map[string]uint64{"/esi/page": 1000, "/esi/outer": 1000, "/esi/inner": 1000, "/esi/slow": 1000})
+	s.expectBytes("bytes_saved", "/esi/", map[string]uint64{"/esi/inner": 1000})
+}
