@@ -26,6 +26,10 @@ type Bypass struct {
 	Fetches bool
 	// Subrequests says that only those go unlogged, so that what they fetch passes for saved.
 	Subrequests bool
+	// Twice says that requests reach the log more than once. Nobody can accept that.
+	Twice bool
+	// Unread says only that File has changed, and may not be read.
+	Unread bool
 
 	// places name it and the blocks around it, once for each name of its server. Unlike Line, they outlast other changes.
 	places []string
@@ -35,7 +39,11 @@ type Bypass struct {
 
 func (b Bypass) String() string {
 	if b.File == "" {
-		return "the cache still runs with settings that had a bypass: reload it"
+		return "the cache still runs with settings that had a bypass, or could not be parsed: reload it"
+	} else if b.Unread {
+		return b.File + " has changed, and the keeper may not read it"
+	} else if b.Twice {
+		return fmt.Sprintf("the spool is named more than once at %s:%d", b.File, b.Line)
 	} else if b.Line == 0 {
 		return b.File + " no longer names the spool"
 	} else if b.Block == "" {
@@ -52,7 +60,9 @@ func (b Bypass) String() string {
 
 // Harm says what is wrong, and what that does to the counts.
 func (b Bypass) Harm() string {
-	if b.Subrequests {
+	if b.Twice {
+		return b.String() + ", so each request counts as often"
+	} else if b.Subrequests {
 		return b.String() + ", so what they fetch counts as saved"
 	}
 	return b.String() + ", so its requests are not counted"
@@ -61,6 +71,8 @@ func (b Bypass) Harm() string {
 // Advice says how to mend a bypass of a spool.
 func (b Bypass) Advice() string {
 	switch {
+	case b.Twice:
+		return "Leave it one access_log or include that names the spool, counting that of conf.d, and reload."
 	case b.Block == "":
 		return "Put that condition and your own log after the spool's line, as in conf.d/zz-local.conf, and reload Squid."
 	case b.Subrequests:
@@ -71,12 +83,10 @@ func (b Bypass) Advice() string {
 
 // Bypasses reads nginx's settings, and all that they include. It returns the outermost blocks that
 // do not write each request to log. A block inherits its logs only if it names none itself.
+// Beside an error, it returns those of the files that it could read.
 func Bypasses(settings, log string) ([]Bypass, error) {
 	top, err := parseNginx(settings)
-	if err != nil {
-		return nil, err
-	}
-	return bypassesIn(top, log), nil
+	return bypassesIn(top, log), err
 }
 
 func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
@@ -92,7 +102,10 @@ func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
 					instead = append(instead, resolved(inherited))
 				}
 			}
-			found = append(found, Bypass{block.Directive, nameOf(block), block.File, block.Line, logs, passes, logged, places, instead})
+			found = append(found, Bypass{
+				Block: block.Directive, Name: nameOf(block), File: block.File, Line: block.Line,
+				Logs: logs, Fetches: passes, Subrequests: logged, places: atPorts(block, places), instead: instead,
+			})
 			return
 		}
 		for _, d := range block.Block {
@@ -104,9 +117,42 @@ func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
 	for _, d := range top {
 		if d.Directive == "http" {
 			walk(d, nil, switches{}, []string{""})
+			found = append(found, doublesIn(d, log)...)
 		}
 	}
 	return found
+}
+
+// doublesIn returns the blocks that write each request to a spool, and some or all again.
+func doublesIn(block *crossplane.Directive, log string) (found []Bypass) {
+	var times int
+	for _, d := range block.Block {
+		if d.IsBlock() {
+			found = append(found, doublesIn(d, log)...)
+		} else if namesLog(crossplane.Directives{d}, filepath.Clean(log)) {
+			times++
+		}
+	}
+	if times > 1 && spool.Is(log) && slices.Contains(logsOf(block, nil), filepath.Clean(log)) {
+		found = append(found, Bypass{Block: block.Directive, Name: nameOf(block), File: block.File, Line: block.Line, Fetches: true, Twice: true})
+	}
+	return found
+}
+
+// atPorts tells a server from others of its name. The blocks within it keep their places if it changes its port.
+func atPorts(block *crossplane.Directive, places []string) (found []string) {
+	for _, d := range block.Block {
+		if d.Directive == "listen" && len(d.Args) > 0 {
+			for _, place := range places {
+				found = append(found, fmt.Sprintf("%sport %q ", place, d.Args[0][strings.LastIndexByte(d.Args[0], ':')+1:]))
+			}
+		}
+	}
+	if found == nil {
+		return places
+	}
+	slices.Sort(found)
+	return slices.Compact(found)
 }
 
 func placesOf(block *crossplane.Directive, around []string) (places []string) {
@@ -165,17 +211,6 @@ func logsInstead(block *crossplane.Directive, log string) (others []string) {
 		others = append(others, logsInstead(d, log)...)
 	}
 	return others
-}
-
-func parseNginx(settings string) (crossplane.Directives, error) {
-	parsed, err := crossplane.Parse(settings, &crossplane.ParseOptions{
-		CombineConfigs: true, StopParsingOnError: true,
-		SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", settings, err)
-	}
-	return parsed.Config[0].Parsed, nil
 }
 
 // logsOf returns the logs that get every request of a block.

@@ -22,11 +22,15 @@ func TestBypasses(t *testing.T) {
 		`server { access_log /own.log; location /a {} }`:                   "site:1 server ",
 		`server { location /a { location /a/b { access_log off; } } }`:     "site:1 location /a/b",
 		`server { location / { if ($bot) { access_log /bots.log; } } }`:    "site:1 if $bot",
+		`include treetop/*.conf;`:                                          "nginx.conf:1 http ",
+		`server { include treetop/*.conf; include treetop/*.conf; }`:       "site:1 server ",
+		`server { content_by_lua_block { ngx.say("}") } access_log off; }`: "site:1 server ",
 	} {
 		dir := t.TempDir()
 		for name, text := range map[string]string{
 			"nginx.conf":         "events {} stream { server {} } http { include sites/*; include treetop/*.conf; }",
 			"treetop/spool.conf": "access_log /a/b.spool format;",
+			"sites/.old":         "server { access_log off; } }",
 			"sites/site":         site,
 		} {
 			if err := write(filepath.Join(dir, name), text); err != nil {

@@ -38,12 +38,7 @@ func (l *loads) stillBypass(path string, present []string, settingsBypass bool) 
 		lines := strings.Split(string(saved), "\n")
 		l.accepted, l.suspects = lines[0], lines[1:]
 	}
-	before, accepted := *l, "none"
-	for _, list := range []string{unloggedSuffix, acceptedSuffix} {
-		if info, err := os.Stat(path + list); err == nil {
-			accepted = fmt.Sprint(info.ModTime().UnixNano())
-		}
-	}
+	before, accepted := *l, fmt.Sprint(acceptedAt(path).UnixMicro())
 	*l = loads{accepted: accepted}
 	for _, thing := range present {
 		if slices.Contains(before.suspects, thing) && accepted == before.accepted || settingsBypass && !slices.Contains(before.sound, thing) {

@@ -51,11 +51,13 @@ func (n nginx) install(ctx context.Context) error {
 		}
 		bypasses, err := Bypasses(n.Root+NginxSettings, n.spool("nginx"))
 		for _, b := range bypasses {
+			if b.Twice {
+				return fmt.Errorf("%s. %s", b.Harm(), b.Advice())
+			}
 			n.note("%s. %s", b.Harm(), b.Advice())
 		}
 		if err != nil {
 			n.note("Cannot tell whether all requests reach the spool: %v", err)
-			return nil
 		}
 		return accept(n.spool("nginx"), bypasses)
 	})

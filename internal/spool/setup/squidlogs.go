@@ -69,8 +69,8 @@ func parseSquid(settings string, depth int) (lines []squidLine, _ error) {
 			words[0] = cmp.Or(squidsAliases[words[0]], words[0])
 			lines = append(lines, squidLine{settings, number, words})
 		case depth < deepest:
-			for _, glob := range words[1:] {
-				paths, _ := filepath.Glob(strings.Trim(glob, `"`)) // Squid would refuse a bad one
+			for _, pattern := range words[1:] {
+				paths, _ := glob(strings.Trim(pattern, `"`)) // Squid would refuse a bad one
 				for _, path := range paths {
 					included, failure := parseSquid(path, depth+1)
 					lines, err = append(lines, included...), errors.Join(err, failure)
@@ -93,7 +93,7 @@ func SquidsBypasses(settings, log string) ([]Bypass, error) {
 
 // squidsBypasses goes through the logs in order. Squid stops at the first "none" that a request matches.
 func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
-	for _, l := range lines {
+	for i, l := range lines {
 		b := Bypass{Name: strings.Join(l.words, " "), File: l.file, Line: l.number, Fetches: true}
 		b.places = []string{b.Name + " "}
 		isACL := func(word string) bool { return !strings.Contains(word, "=") }
@@ -101,6 +101,10 @@ func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
 			found = append(found, b)
 		}
 		if l.logsTo(log) {
+			b.Twice = slices.ContainsFunc(lines[i+1:], func(later squidLine) bool { return later.logsTo(log) })
+			if b.Twice {
+				found = append(found, b)
+			}
 			return found
 		}
 	}

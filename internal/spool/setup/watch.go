@@ -1,12 +1,14 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
 
@@ -59,8 +61,13 @@ func (b Bypass) entries() (entries []string) {
 	return entries
 }
 
-func (b Bypass) isIn(list string) bool {
-	return slices.ContainsFunc(b.entries(), func(entry string) bool { return strings.Contains("\n"+list, "\n"+entry) })
+// takeFrom reports whether a list has the bypass. It takes that out, so that it excuses no namesake.
+func (b Bypass) takeFrom(list *string) bool {
+	before := *list
+	for _, entry := range b.entries() {
+		*list = strings.Replace("\n"+*list, "\n"+entry, "\n", 1)[1:]
+	}
+	return *list != before
 }
 
 func listOf(bypasses []Bypass) string {
@@ -75,6 +82,16 @@ func accept(path string, bypasses []Bypass) error {
 	return write(path+acceptedSuffix, listOf(bypasses))
 }
 
+// acceptedAt returns when the bypasses of a spool were last accepted, or zero.
+func acceptedAt(path string) time.Time {
+	for _, list := range []string{acceptedSuffix, unloggedSuffix} {
+		if info, err := os.Stat(path + list); err == nil {
+			return info.ModTime()
+		}
+	}
+	return time.Time{}
+}
+
 // A Watch notices when a cache's settings come to let requests bypass a spool.
 type Watch struct {
 	Spool string
@@ -84,6 +101,7 @@ type Watch struct {
 	// unlogged is the list of that name, once it has been read or made.
 	unlogged *string
 	loads    loads
+	began    time.Time
 }
 
 // HasSettings reports whether a look has found settings that name the spool.
@@ -112,9 +130,10 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 		return nil, err
 	}
 	if w.settings == nil {
-		w.settings = map[string][]string{}
+		w.settings, w.began = map[string][]string{}, time.Now()
 	}
 	var present []string
+	var unparsed bool
 	for _, c := range watchedCaches {
 		known := w.settings[c.name]
 		for _, settings := range c.candidates(known) {
@@ -129,14 +148,24 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 			case !named && err == nil && (isKnown || exists(path+acceptedSuffix)):
 				found = append(found, Bypass{File: settings})
 			}
-			if named && err == nil && w.unlogged == nil && !exists(path+acceptedSuffix) {
-				err = w.noteUnlogged(path, bypasses)
+			if named && w.unlogged == nil && !exists(path+acceptedSuffix) {
+				failures = errors.Join(failures, w.noteUnlogged(path, bypasses))
+			}
+			// A file that cannot be read may have gained a bypass. One that cannot be parsed has only if the cache loads it.
+			for _, unread := range unreadIn(err) {
+				switch info, absent := os.Stat(unread.Path); {
+				case absent != nil || !info.ModTime().After(cmp.Or(acceptedAt(path), w.began)):
+				case errors.Is(unread, os.ErrPermission):
+					found = append(found, Bypass{File: unread.Path, Unread: true})
+				default:
+					unparsed = true
+				}
 			}
 			present, failures = append(present, loaded...), errors.Join(failures, err)
 			found = append(found, slices.DeleteFunc(bypasses, w.acceptedFor(path, c.conf))...)
 		}
 	}
-	if failures == nil && w.loads.stillBypass(path, present, len(found) > 0) && len(found) == 0 {
+	if w.loads.stillBypass(path, present, len(found) > 0 || unparsed) && len(found) == 0 {
 		found = []Bypass{{}}
 	}
 	if len(found) > 0 {
@@ -168,12 +197,16 @@ func namesLog(block crossplane.Directives, log string) bool {
 // hand or by an earlier release has no list. That excuses the blocks which fetch nothing, those that never
 // had a log, and those whose file has not changed since a set-up reported them and wrote conf.
 func (w *Watch) acceptedFor(path, conf string) func(Bypass) bool {
-	if list, err := os.ReadFile(path + acceptedSuffix); err == nil {
-		return func(b Bypass) bool { return b.isIn(string(list)) }
+	saved, err := os.ReadFile(path + acceptedSuffix)
+	list := string(saved)
+	if err == nil {
+		return func(b Bypass) bool { return !b.Twice && b.takeFrom(&list) }
+	} else if w.unlogged != nil {
+		list = *w.unlogged
 	}
 	ours, absent := os.Stat(conf)
 	return func(b Bypass) bool {
 		theirs, err := os.Stat(b.File)
-		return !b.Fetches || w.unlogged != nil && b.isIn(*w.unlogged) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime())
+		return !b.Twice && (!b.Fetches || b.takeFrom(&list) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
 	}
 }

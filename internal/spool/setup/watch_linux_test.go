@@ -1,11 +1,16 @@
 package setup
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -81,6 +86,12 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 		{true, "", inner + " location /a { proxy_pass http://a; }", 1},
 		{true, "server_name a;" + health, "server_name b a c;" + health, 0},
 		{true, "server_name a;" + health, "server_name b;" + health, 1},
+		{true, "listen 80;" + health, "listen 443;" + health, 0},
+		{true, health, health + "} server {" + health, 1},
+		{true, "listen 80; access_log off;", "listen [::]:80; access_log off;", 0},
+		{true, "listen 80; access_log off; } server { listen 443;", "listen 80; } server { listen 443; access_log off;", 1},
+		{true, "SPOOL SPOOL", "SPOOL SPOOL", 1},
+		{false, "SPOOL SPOOL", "SPOOL SPOOL", 1},
 	} {
 		m := Machine{Root: t.TempDir()}
 		path := m.spool("nginx")
@@ -99,5 +110,42 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 		if err := errors.Join(err, first, second); err != nil || len(found) != c.want {
 			t.Errorf("%+v: found %v (%v)", c, found, err)
 		}
+	}
+}
+
+func TestAFileThatCannotBeReadHidesNoBypass(t *testing.T) {
+	// Only this thread gives up root's right to read, and it ends with the test.
+	runtime.LockOSThread()
+	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &make([]unix.CapUserData, 2)[0]); err != nil {
+		t.Fatal(err)
+	}
+	m := Machine{Root: t.TempDir()}
+	w := Watch{Spool: m.spool("nginx"), settings: map[string][]string{"nginx": {m.Root + NginxSettings}}}
+	secret, broken := m.Root+"/secret", m.Root+"/broken"
+	includes := "include " + secret + "; include " + broken + ";"
+	writeServer(t, m, includes)
+	_, err := spool.Keep(w.Spool, 1<<20)
+	expect := func(want int, before ...error) {
+		t.Helper()
+		if found, unread := w.Look(); errors.Join(before...) != nil || len(found) != want || !errors.Is(unread, os.ErrPermission) {
+			t.Fatalf("found %v (%v, %v)", found, unread, before)
+		}
+	}
+	expect(0, err, os.WriteFile(secret, nil, 0), write(broken, `a "`), accept(w.Spool, nil))
+	writeServer(t, m, includes+"access_log /own.log;")
+	expect(1)
+	writeServer(t, m, includes)
+	later := time.Now().Add(time.Minute)
+	expect(0, os.Chtimes(broken, later, later))
+	expect(1, os.Chtimes(secret, later, later))
+}
+
+func TestASetUpRefusesToWriteEachLineTwice(t *testing.T) {
+	t.Parallel()
+	m := Machine{Root: t.TempDir(), Run: func(context.Context, ...string) (string, error) { return "", nil }}
+	writeServer(t, m, "SPOOL SPOOL")
+	err := errors.Join(write(m.Root+"/usr/share/treetop/spool/nginx.conf", ""), nginx{m}.install(t.Context()))
+	if err == nil || !strings.Contains(err.Error(), "more than once") || exists(nginx{m}.conf()) {
+		t.Errorf("the set-up gave %v", err)
 	}
 }

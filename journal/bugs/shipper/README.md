@@ -119,3 +119,4 @@
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
+| [1303](1303-the-keeper-misread-a-caches-settings.md) | The keeper misread a cache's settings |
