@@ -26,6 +26,7 @@ var (
 func (p *Parser) splitJoinedURL(c *combinedLine) error {
 	e, last := &p.entry, len(c.fields)-1
 	if last-3 > c.status && c.fields[last-1].label == "vsl_reclen" && c.fields[last-2].label == "host" {
+		e.queued = true
 		p.estimateEnd()
 		return p.splitAtHost(c.fields[last-2].text, c.fields[last-3].text == "as_sent" && c.fields[last-3].bare())
 	}
@@ -45,10 +46,17 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 	detected := word.bare() && isCacheWord(word.text) && word.text[0] >= 'a'
 	isVarnish := p.rules.Format == "varnish" || detected && p.rules.Format != "nginx"
 	if isVarnish {
-		p.estimateEnd()
+		defer p.estimateEnd() // oddHost goes by the request's start
+	}
+	e.queued = isVarnish || p.mayBeVarnish(c)
+	if e.queued && e.url[0] != '/' {
+		if host, ok := p.oddHost(); ok {
+			e.url = "http://" + rest
+			return p.splitAtHost(host, true)
+		}
 	}
 	target := rest[slash:]
-	if len(target) >= stockVarnishURL && (isVarnish || p.mayBeVarnish(c)) && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
+	if len(target) >= stockVarnishURL && e.queued && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
 		p.noteCutURL()
 	}
 	return nil
@@ -64,7 +72,7 @@ func (p *Parser) mayBeVarnish(c *combinedLine) bool {
 			return f.text[0] >= 'a'
 		}
 	}
-	return p.entry.url[0] != '/' && !p.shows(logsPaths)
+	return p.entry.outcome == unknown && p.entry.url[0] != '/' && !p.shows(logsPaths)
 }
 
 const longestRequest = time.Hour
