@@ -115,7 +115,6 @@
 | [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
 | [1043](1043-an-upgrade-doubled-the-errors.md) | An upgrade doubled the errors |
 | [1100](1100-an-upgraded-varnish-logged-no-failed-write.md) | An upgraded Varnish logged no failed write |
-| [1101](1101-an-upgrade-sets-a-parameter-of-varnish-open.md) | An upgrade sets a parameter of Varnish (open) |
 | [1403](1403-a-hung-varnishncsa.md) | A hung `varnishncsa` stopped Varnish's logger for good |
 | [1250](1250-a-disk-filled-and-emptied-between-two-looks.md) | A disk filled and emptied between two looks |
 | [1251](1251-an-old-worker-wrote-to-a-deleted-spool-unwatched.md) | An old worker wrote to a deleted spool unwatched |
