@@ -19,6 +19,8 @@ func TestNoHostOrRequestIsGuessed(t *testing.T) {
 		{"HTTPS://shop.example/", plainRequest, map[string]uint64{"shop.example/a": 1}},
 		{"", plainRequest + ` "-" "cdn.example" sn="shop.example"` + "\n" + plainRequest + ` "-" "shop.example" sn="shop.example"`, map[string]uint64{"cdn.example/a": 1, "shop.example/a": 1}},
 		{"", plainRequest + ` "odd.example" sn="shop.example"` + "\n" + plainRequest + ` "-" sn="shop.example"`, map[string]uint64{"shop.example/a": 2}},
+		{"", `{"request":{"uri":"/a","query":"id=1"}}` + "\n" + `{"request_uri":"/a","query":"rewritten"}`, map[string]uint64{"/a?id=1": 1, "/a": 1}},
+		{"shop.example", plainRequest + ` "-" "origin.example" sn="shop.example"`, map[string]uint64{"shop.example/a": 1}},
 		{"", `{"host":"192.0.2.1","path":"/a","code":"200"}`, map[string]uint64{"/a": 1}},
 		{"", `{"host":"192.0.2.1","remote_addr":"192.0.2.2","path":"/a"}`, map[string]uint64{"192.0.2.1/a": 1}},
 		{"", `{"side":"b","url":"/a"}` + "\n" + `{"side":"c","url":"/a"}` + "\n" + `{"side":"b","key":"k"}`, map[string]uint64{"/a": 1, "k": 1}},
@@ -99,7 +101,11 @@ func TestAFieldThatOnlyLooksLikeAHostOrASideIsNone(t *testing.T) {
 		"shop.example/a": {
 			probed("-", "proxy.example"), probed("192.0.2.7", "proxy.example"),
 			append(probed("_", "_"), probed("www.example", "www.example")...),
-			after(plainRequest, `"-" "origin.example" sn="shop.example"`),
+			after(plainRequest, `"-" "shop.example" sn="www.example" rt=0.004`),
+			after(plainRequest, `"www.example" sn="www.example"`, `"10.0.0.5" sn="www.example"`, `"shop.example" sn="www.example"`),
+			after(plainRequest, `"-" "www.example" sn="www.example"`, `"-" "-" sn="www.example"`, `"-" "shop.example" sn="www.example"`),
+			after(plainRequest, `"-" "-" sn="www.example"`, `"-" "www.example" sn="www.example"`, `"-" "shop.example" sn="www.example"`),
+			after(plainRequest, `"-" sn="shop.example"`, `"shop.example" sn="shop.example"`, `"odd.example" sn="shop.example"`),
 			after(plainRequest, `"-" "origin.example" "www.example" sn="www.example"`, `"-" "origin.example" "shop.example" sn="www.example"`),
 			after(ncsa, "b"), after(ncsa, "c hit", "b hit"), after(ncsa, "a", "c", "b"),
 			{`{"side":"b","url":"http://shop.example/a","handling":"hit"}`},
@@ -117,6 +123,14 @@ func TestAFieldThatOnlyLooksLikeAHostOrASideIsNone(t *testing.T) {
 			if got != want {
 				t.Errorf("%s has the key %q, want %s", log[len(log)-1], got, want)
 			}
+		}
+	}
+}
+
+func TestANameThatMayBeAnOriginsOrASitesIsNotGuessed(t *testing.T) {
+	for r := range newParser(t, Rules{}).Records([]byte(plainRequest + ` "-" "origin.example" sn="shop.example"`)) {
+		if r.Key == "origin.example/a" || r.Cause != errWhichHost {
+			t.Errorf("got %+v", r)
 		}
 	}
 }

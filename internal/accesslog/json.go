@@ -33,6 +33,8 @@ type jsonReader struct {
 	otherTime string
 	// hasClient says that some field with no role may be the client's address.
 	hasClient bool
+	// nested says that path has the name of an object before the field's own.
+	nested bool
 	// namesVarnish says that some field has a name that only Varnish's logs use.
 	namesVarnish bool
 }
@@ -152,6 +154,7 @@ func (p *Parser) readValue(depth int) (string, error) {
 		}
 		j.path = appendFolded(j.path[:parent], []byte(name))
 		last := j.path[parent:]
+		j.nested = parent > 0
 		j.namesVarnish = j.namesVarnish || bytes.HasPrefix(last, []byte("varnish")) || string(last) == "handling" || string(last) == "hitmiss"
 		own := -1
 		for i, measure := range p.measures {
@@ -179,6 +182,9 @@ var isEnvelope = map[string]bool{
 // offer makes a value a candidate for the role that its path names.
 func (j *jsonReader) offer(raw string) {
 	m, known := meanings[string(j.path)]
+	if m == (meaning{targetRole, 0}) && j.nested {
+		m.rank++ // request.uri is spelled like $request_uri, but may be $uri
+	}
 	if !known {
 		j.noteUnknown(strings.Trim(raw, `"`))
 	}

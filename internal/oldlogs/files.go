@@ -36,10 +36,9 @@ type file struct {
 	path string
 	size int64
 	// first is the time of its first line that has one, and head a digest of its first chunk that is not all zeros.
-	first int64
-	head  [sha256.Size]byte
-	// opening has the XXH3 of each of its first lines, up to openingLines.
-	opening []uint64
+	first   int64
+	head    [sha256.Size]byte
+	opening opening
 	// firstSum is the XXH3 of its first request, by which a shipper knows it.
 	firstSum uint64
 	// Its lines are from after the start of the file before, which is 0 if there is none, and from before it was last written.
@@ -51,12 +50,6 @@ type file struct {
 func (f *file) id() uint64 { return binary.BigEndian.Uint64(f.head[:]) }
 
 func (f *file) is(imported window.ImportedFile) bool { return imported.ID == f.id() }
-
-// startsLike reports whether one of two files seems to be a copy of the other, which may have grown since.
-func (f *file) startsLike(other *file) bool {
-	n := min(len(f.opening), len(other.opening))
-	return f.head == other.head || slices.Equal(f.opening[:n], other.opening[:n])
-}
 
 // A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
 type line struct {
@@ -135,6 +128,11 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 	for i, f := range files[1:] {
 		f.after = files[i].first
 	}
+	for _, f := range files {
+		if err := f.checkApart(ctx, files); err != nil {
+			return nil, err
+		}
+	}
 	return files, nil
 }
 
@@ -161,8 +159,8 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 				f.firstSum = xxh3.Hash(r.Line)
 			}
 			// A copy may end inside a line.
-			if r.Kind == accesslog.Traffic && len(f.opening) < openingLines && (text[r.End-1] == '\n' || len(f.opening) == 0) {
-				f.opening = append(f.opening, xxh3.Hash(r.Line))
+			if r.Kind == accesslog.Traffic && len(f.opening.sums) < openingLines && (text[r.End-1] == '\n' || len(f.opening.sums) == 0) {
+				f.opening.add(r.Line, r.Ended.Unix())
 			}
 			switch {
 			case f.first != 0:

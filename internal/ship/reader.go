@@ -250,23 +250,31 @@ func (r *reader) open() (err error) {
 		}
 	}
 	r.parser, err = accesslog.NewParser(rules)
-	if err == nil {
-		r.parser.Layout, r.parser.OddHosts = r.at.Layout, r.OddHosts
-		r.parser.Recall(r.at.Memory)
+	if err != nil {
+		return err
 	}
-	return err
+	r.parser.Layout, r.parser.OddHosts = r.at.Layout, r.OddHosts
+	r.parser.Recall(r.at.Memory)
+	if r.at != (position{}) || !r.FromEnd || r.follower == nil {
+		return nil
+	}
+	// The first lines may have to wait, and a later start must not skip them.
+	r.at.Began = time.Now().Unix()
+	r.noteFollowed()
+	return r.commit()
+}
+
+func (r *reader) noteFollowed() {
+	r.at.Followed, r.at.Yielded, r.at.SkipsImport = r.follower.position(), false, r.follower.skipsImport()
+	if r.Once || r.stopping.Load() {
+		r.at.Followed.Boot = ""
+	}
 }
 
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	c, err := f.readChecked(r.daemonFinder())
-	if r.at == (position{}) && r.FromEnd {
-		r.at.Began = time.Now().Unix()
-	}
-	r.at.Followed, r.at.Yielded, r.at.SkipsImport = f.position(), false, f.skipsImport()
-	if r.Once || r.stopping.Load() {
-		r.at.Followed.Boot = ""
-	}
+	r.noteFollowed()
 	r.cut(c)
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
 		if f.live() == nil {

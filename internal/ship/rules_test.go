@@ -62,3 +62,20 @@ func TestNoKeyKeepsAParameterThatTheFleetDrops(t *testing.T) {
 		}))
 	}
 }
+
+func TestFromEndKeepsItsStartWhileLinesWaitForTheRules(t *testing.T) {
+	w := newWorld(t)
+	w.config.FromEnd, w.fleet.SettingsUnheard = true, true
+	w.serve("/old", 30)
+	clear(w.want)
+	var err error
+	w.ship, err = newShipper(w.config)
+	w.must(err)
+	w.must(w.ship.reader.open())
+	w.serve("/film?id=1", 5)
+	w.expectError(w.poll(), "wait in the log")
+	w.kill()
+	w.fleet.SettingsUnheard, w.fleet.SettingsVersion = false, 1
+	_ = w.poll() // it hears the settings after it has read
+	w.expectExact()
+}

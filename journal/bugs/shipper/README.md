@@ -129,3 +129,6 @@
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
 | [1303](1303-the-keeper-misread-a-caches-settings.md) | The keeper misread a cache's settings |
+| [1552](1552-from-end-skipped-twice.md) | `--from-end` skipped twice |
+| [1553](1553-a-log-and-its-tail-were-both-imported.md) | A log and its tail were both imported |
+| [1554](1554-a-servers-name-merged-its-sites.md) | A server's name merged its sites |

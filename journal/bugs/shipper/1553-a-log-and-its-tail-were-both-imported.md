@@ -1,0 +1,13 @@
+# Bug 1553: a log and its tail were both imported
+
+**How it showed.** They gave an exact 3,000 requests for 2,000.
+
+**Found by** a model testing logs with real caches.
+
+**Cause.** Only the starts of files were compared.
+
+**Fix.** Each file is searched for the opening lines of those that start no earlier. Equal lines within one second show nothing, as a rotation leaves those.
+
+**Test.** `TestFilesThatShareLinesAreRefused`.
+
+**Cost, and what is left.** An import reads every file but the last once more, without parsing it. An overlap within one second, of under 64 different lines, passes.
