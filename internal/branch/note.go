@@ -83,6 +83,9 @@ func keepNote(st *store.Store, path, dir string, identity *pki.Identity, log *sl
 	if err := n.open(path); errors.Is(err, errUnread) {
 		return nil, err
 	}
+	if path != "" {
+		n.last.Ancestry = n.readAncestry()
+	}
 	_, folderCopied, seq := n.ofFolder.check()
 	original, noteCopied, serial := n.ofNote.check()
 	found := store.Finding{
@@ -198,6 +201,9 @@ func (n *noteFile) save(note store.Note) error {
 	n.saved = false
 	if err := n.write(line); err != nil {
 		return err
+	}
+	if n.file != nil && note.Ancestry != nil && note.Ancestry != n.last.Ancestry {
+		n.saveAncestry(note.Ancestry)
 	}
 	n.last, n.saved = line, true
 

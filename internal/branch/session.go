@@ -268,8 +268,9 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 		if err := wire.Disagreement(hello, reply.Hello); err != nil {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 			n.disagreements.Store(s, err.Error())
-		} else {
-			n.store.MatchFleet()
+			if kept := hello.GetRetentionSeconds(); reply.Hello.GetRetentionSeconds() > 0 && (kept == 0 || kept > reply.Hello.GetRetentionSeconds()) {
+				n.store.DisputeRetention()
+			}
 		}
 		s.counters.Store(int64(len(hello.Counters)))
 		if shared := n.pinSets.share(s.pins, hello.Process); shared != s.pins {
@@ -277,6 +278,10 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 		}
 		s.epoch.Store(snap.Epoch())
 		r.snapshot.Epoch = snap.Epoch()
+	}
+	// Each poll says so again, so that one mistyped coordinator cannot stop the ageing.
+	if _, differs := n.disagreements.Load(s); !differs && s.epoch.Load() != 0 {
+		n.store.MatchFleet()
 	}
 	if err != nil {
 		return err

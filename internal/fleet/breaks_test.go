@@ -119,7 +119,7 @@ var defects = []defect{
 	{"a loss is accepted where there is none", "fleet/loss.go", "!behind && !gapped", "false"},
 	{"a loss is accepted without asking the branch", "fleet/loss.go", "if _, err := s.poll(ctx, link.Urgent); err != nil {", "if err := ctx.Err(); err != nil {"},
 	{"a loss is accepted in generation 0", "fleet/loss.go", "Generation: mark.Generation, ", ""},
-	{"an acceptance names no epoch", "fleet/loss.go", "Epochs: mark.ToForgive(time.Now()), ", ""},
+	{"an acceptance names no epoch", "fleet/loss.go", "mark.ToForgive(now)", "mark.ToForgive(now)[:0]"},
 	{"a refused acceptance is called a success", "fleet/loss.go", "err == nil && reply.Refusal != nil", "false"},
 	{"an acceptance is not learned from", "fleet/loss.go", "s.observe(reply, before)", "_ = reply"},
 

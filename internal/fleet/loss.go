@@ -59,7 +59,11 @@ func (f *Fleet) accept(ctx context.Context, name string, onlyGaps bool) (lost ma
 		return nil, fmt.Errorf("%w: %s is %s", ErrNotBehind, name, client.StateUp)
 	}
 	mark, lost := before.mark, before.lostBatches()
-	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.ToForgive(time.Now()), Progress: before.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)}
+	now := time.Now()
+	if f.majorityTime.Load() == nil { // a clock that is fast would forgive batches that are yet to come
+		now = now.Add(min(before.clock.skew, 0))
+	}
+	debt := &wire.Debt{Generation: mark.Generation, Forgiven: mark.Forgiven, Epochs: mark.ToForgive(now), Progress: before.progress.Lacks(mark.Progress), Tips: wireTips(mark.Tips)}
 	request := &wire.Request{Body: &wire.Request_AcceptLoss{AcceptLoss: debt}}
 	if onlyGaps || !behind {
 		request.Body, lost = &wire.Request_AcceptGaps{AcceptGaps: true}, map[string]uint64{}

@@ -33,7 +33,7 @@ func (a adopted) includes(p lineage.Point) bool {
 
 // held returns the ends of the newest runs that the store includes, apart from those in its tip.
 // With these in the note, the next disk knows the tips of a coordinator that has been away.
-func (l *manifest) held(own lineage.Tip) (points []lineage.Point) {
+func (l *manifest) held(own lineage.Tip, runs int) (points []lineage.Point) {
 	add := func(most int, more ...lineage.Point) {
 		for _, p := range more {
 			if len(points) < most && !own.LeadsThrough(p) {
@@ -41,16 +41,33 @@ func (l *manifest) held(own lineage.Tip) (points []lineage.Point) {
 			}
 		}
 	}
-	for i := len(l.Runs) - 1; i >= max(len(l.Runs)-notedRuns, 0); i-- {
-		add(notedRuns, l.runEnd(i))
+	for i := len(l.Runs) - 1; i >= max(len(l.Runs)-runs, 0); i-- {
+		add(runs, l.runEnd(i))
 	}
 	for _, a := range slices.Backward(l.Adopted) {
 		if !l.behind() && !a.Forgiven {
-			add(2*notedRuns, a.Point)
-			add(2*notedRuns, a.Earlier...)
+			add(2*runs, a.Point)
+			add(2*runs, a.Earlier...)
 		}
 	}
 	return points
+}
+
+// An ancestryKey changes whenever held may.
+type ancestryKey struct {
+	runs, losses uint64
+	behind       bool
+}
+
+// ancestryOf returns the Ancestry of a note with this tip. It is the same pointer until that may have changed.
+func (n *noting) ancestryOf(l *manifest, own lineage.Tip) *lineage.Tip {
+	if key := (ancestryKey{l.RunCount, l.LossCount, l.behind()}); key != n.ancestryKey {
+		n.ancestry, n.ancestryKey = nil, key
+		if all := l.held(own, longestTrail); len(all) > len(own.Held) {
+			n.ancestry = &lineage.Tip{Point: own.Point, Held: all}
+		}
+	}
+	return n.ancestry
 }
 
 // An adoption is the event that adds an adopted.

@@ -123,7 +123,20 @@ func (s *Store) ownPolicy() policy {
 }
 
 // MatchFleet tells the store that a coordinator has the same hour and retention. The next group logs that, so it outlives a restart.
-func (s *Store) MatchFleet() { s.matched.Store(true) }
+func (s *Store) MatchFleet() {
+	s.matched.Store(true)
+	s.disputed.Store(false)
+}
+
+// DisputeRetention tells the store that a coordinator keeps more than it does. It forgets nothing until the next MatchFleet, also after a restart.
+func (s *Store) DisputeRetention() { s.disputed.Store(true) }
+
+// logDispute logs the coordinators' last word on that, if this process has had any.
+func (g *group) logDispute() {
+	if disputed := g.disputed.Load(); disputed != g.manifest.Disputed && (disputed || g.matched.Load()) {
+		g.addEvent(event{Disputed: new(disputed)})
+	}
+}
 
 // policyMatches reports whether the store's own settings may be acted on.
 func (g *group) policyMatches() bool { return !g.opts.AwaitFleet || g.manifest.Policy == g.ownPolicy() }
@@ -183,12 +196,13 @@ func (g *group) keptDays() (hour, days int64) {
 func (g *group) age() {
 	l, hour := g.manifest, g.hourSeconds()
 	g.adoptPolicy()
+	g.logDispute()
 	retention, ages := g.retention()
 	if !ages || !l.Timeline.Known {
 		return
 	}
 	g.believeLeaps(retention)
-	if retention == 0 {
+	if retention == 0 || l.Disputed {
 		return
 	}
 	now := g.now - l.unproven()

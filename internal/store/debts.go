@@ -222,6 +222,11 @@ func (l *manifest) addRepair(e *event) {
 		}
 		l.loseLines(producer)
 	}
+	for producer, claim := range e.Due {
+		if e.Adopt != nil && (l.Noted == nil || !slices.Contains(l.Noted.Runs, e.Adopt.Run)) { // a note has the very times
+			l.loseHindsight(producer, claim)
+		}
+	}
 	if lost := l.lastLoss(); lost.Ongoing {
 		lost.Moved, lost.LinesFrom = lost.Moved.Join(e.Moved), earlierOf(lost.LinesFrom, e.LinesFrom)
 		lost.Replayed = lost.Replayed && !e.Accept && len(e.WrittenOff) == 0

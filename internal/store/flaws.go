@@ -1,13 +1,14 @@
 package store
 
 // Flaws outlive the disk. A batch can tell of a gap or of late lines at any earlier time, and a loss that was written off
-// can reach back as far. A backup from before then would call those times exact again. So the note lists them,
-// and a folder that heeds it takes over those that it does not know.
+// can hindsight back as far. A backup from before then would call those times exact again. So the note lists them,
+// and a folder that heeds it takes over those that it does not know. A mark has no room for lists, so a claim has only a hindsight.
 
 import (
 	"cmp"
 	"slices"
 
+	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -91,4 +92,37 @@ func (l *manifest) addFlaws(f *Flaws) {
 		l.LogGaps = addRecord(l.LogGaps, logGap{Since: p[0], Until: moment{unix: p[1]}, Reason: inheritedGap, Seq: l.Seq, Accepted: true})
 	}
 	l.EarlierLosses = unite(slices.Concat(l.EarlierLosses, f.Losses))
+}
+
+// A hindsight says that a producer's batches up to Batch have told of times up to Back seconds before the last batch that had been placed.
+type hindsight struct {
+	Batch uint64 `json:"batch"`
+	Back  int64  `json:"back"`
+}
+
+// hindsightAfter returns the producer's hindsight after a batch that has yet to be placed.
+func (l *manifest) hindsightAfter(h batchHeader) hindsight {
+	last, placed := l.Producers[h.producer].Hindsight, l.lastPlaced().unix
+	if h.placement == nil {
+		return last
+	}
+	earliest := placed
+	for _, gap := range h.placement.Gaps {
+		earliest = min(earliest, gap.Since)
+	}
+	for _, ended := range h.placement.Misplaced {
+		earliest = min(earliest, ended[0])
+	}
+	if earliest == placed {
+		return last
+	}
+	return hindsight{h.number, max(last.Back, placed-earliest)}
+}
+
+// loseHindsight has the ongoing loss cover the times that the batches which the store lacks of a claim may have told of.
+func (l *manifest) loseHindsight(producer string, c lineage.Claim) {
+	_, r := extrasOf(c)
+	if lost := l.lastLoss(); lost.Ongoing && r.Batch > l.Producers[producer].Batch {
+		lost.LinesFrom = earlierOf(lost.LinesFrom, max(l.earliestArrival(lost.FromSeq, l.Timeline.Known)-r.Back, 1))
+	}
 }

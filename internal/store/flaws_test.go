@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,6 +80,31 @@ func TestALostBatchStillSpoilsTheEarlierTimesThatItToldOf(t *testing.T) {
 	}
 }
 
+func TestAMarkShowsHowFarBackALostBatchReached(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		m := newMachine(t)
+		m.reboot(0)
+		m.meet(0)
+		for h := range int64(5) {
+			m.Store(at(h) + 100)
+			m.meet(0)
+			shipAs(t, m.s, "p", uint64(h+1), endedAt(at(h)+100), one("/a", 1))
+		}
+		old := copyOf(t, m.s)
+		shipAs(t, m.s, "p", 6, endedAt(at(2)+200), one("/late", 99))
+		shipAs(t, m.s, "p", 7, endedAt(at(4)+100), one("/a", 1))
+		if !lost {
+			old = copyOf(t, m.s)
+		}
+		shipAs(t, m.s, "p", 8, endedAt(at(4)+100), one("/a", 1))
+		wantError(t, old.Owe(nil, tipOf(m.s)), nil)
+		wantError(t, old.AcceptLoss(), nil)
+		old = reopen(t, old)
+		wantWrittenOff(t, old, at(2), at(3), lost)
+		wantWrittenOff(t, old, at(1), at(2), false)
+	}
+}
+
 func TestAWriteOffOutlivesFurtherRestores(t *testing.T) {
 	n := newNotedStore(t)
 	n.clock.Store(at(1) + 10)
@@ -106,6 +132,43 @@ func TestANewerBackupKeepsTheWindowsThatAnOlderOneLost(t *testing.T) {
 	wantError(t, n.s.AcceptLoss(), nil)
 	restores[2]()
 	n.wantExact(at(1), at(2), true)
+}
+
+// Lines come in any order, and any earlier backup is restored beside the note, also in the middle of a repair.
+func TestWindowsHoldTheirOwnRequestsThroughAnyRestores(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			n := newNotedStore(t)
+			n.clock.Store(at(4) + 100)
+			st := &lossStory{T: t, rng: rand.New(rand.NewPCG(seed, 1)), clock: n.clock, s: n.s, sent: map[string][]int64{}}
+			restores := []func(){n.backUp()}
+			for range 16 {
+				st.clock.Add(st.rng.Int64N(2) * hour)
+				switch producer := []string{"job", "logA", "logB"}[st.rng.IntN(3)]; st.rng.IntN(8) {
+				case 0:
+					restores = append(restores, n.backUp())
+				case 1:
+					restores[st.rng.IntN(len(restores))]()
+					st.s = n.s
+				case 2, 3:
+					wantError(t, st.s.AcceptLoss(), nil)
+				default:
+					next, when := st.s.NextBatch(producer), st.clock.Load()
+					if producer != "job" {
+						when -= st.rng.Int64N(2) * st.rng.Int64N(5) * hour
+					}
+					if next > uint64(len(st.sent[producer])) {
+						st.sent[producer] = append(st.sent[producer], when)
+					}
+					st.deliver(producer, next)
+				}
+				if !st.s.Health().Behind {
+					st.check()
+				}
+			}
+		})
+	}
 }
 
 func BenchmarkFlaws(b *testing.B) {

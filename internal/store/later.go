@@ -112,8 +112,8 @@ func (p progress) laterClaim(withOrigin bool) string {
 		raw = binary.LittleEndian.AppendUint32(binary.AppendUvarint(raw, sums.After+1), sums.Sums.last())
 		used = len(raw)
 	}
-	if withOrigin && len(p.Origins) > 0 {
-		if longer := p.withOrigin(raw); len(longer) <= lineage.MaxLaterBytes {
+	if withOrigin && (len(p.Origins) > 0 || p.Hindsight.Batch > 0) {
+		if longer := p.withExtras(raw); len(longer) <= lineage.MaxLaterBytes {
 			raw, used = longer, len(longer)
 		}
 	}

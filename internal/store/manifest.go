@@ -37,6 +37,8 @@ type manifest struct {
 	Horizon uint64 `json:"horizon,omitempty"`
 	// Policy is the one by which the folder forgets (ageing.go).
 	Policy policy `json:"policy,omitzero"`
+	// Disputed means that a coordinator has since been seen to keep more.
+	Disputed bool `json:"disputed,omitempty"`
 	// FirstPolicy is the one that the folder was made with, unless that was before format 6.
 	FirstPolicy policy `json:"first_policy,omitzero"`
 	// Texts is replaced and never changed (texts.go).
@@ -71,6 +73,8 @@ type progress struct {
 	LastLine int64 `json:"last_line,omitempty"`
 	// Plain means that it sends counts that are of no log. No shipper has done so since format 8.
 	Plain bool `json:"plain,omitempty"`
+	// Hindsight is that of its batches with gaps or misplaced lines (flaws.go).
+	Hindsight hindsight `json:"hindsight,omitzero"`
 	// Origins are the oldest first. They are replaced and never changed.
 	Origins []origin `json:"taken_as_new,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
@@ -93,6 +97,7 @@ type event struct {
 	Believe  []leap       `json:"believe,omitempty"`
 	Outrun   bool         `json:"outrun,omitempty"`
 	Policy   *policy      `json:"policy,omitempty"`
+	Disputed *bool        `json:"disputed,omitempty"`
 	Naming   *naming      `json:"naming,omitempty"`
 	Bookmark *bookmark    `json:"bookmark,omitempty"`
 
@@ -139,16 +144,20 @@ func cloneMap[V any](m map[string]V) map[string]V {
 }
 
 func (l *manifest) addBatch(h batchHeader) {
+	hindsight := l.hindsightAfter(h)
 	l.placeBatch(h)
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
 	l.countLastBatch()
 	l.noteMoved(h)
-	l.Producers[h.producer] = l.addDigest(h)
+	next := l.addDigest(h)
+	next.Hindsight = hindsight
+	l.Producers[h.producer] = next
 	if h.number == 1 && anonymous.Is(h.producer) {
 		anonymous.DropExpired(l.Producers)
 	}
 	l.addBatch5(h)
 	l.keepStarts(h.producer)
+	l.inheritOrigins(h.producer)
 	l.Pay(l, h.producer)
 	l.settle(h.at)
 }
@@ -178,6 +187,8 @@ func (l *manifest) addEvent(e *event) {
 		l.Timeline.Outrun = true
 	case e.Policy != nil:
 		l.Policy = *e.Policy
+	case e.Disputed != nil:
+		l.Disputed = *e.Disputed
 	case e.Unpairing != nil:
 		l.Unpairing = *e.Unpairing
 	case e.Clock != nil:

@@ -35,6 +35,9 @@ type Note struct {
 	// Texts are those that the store keeps for its branch.
 	Texts map[string]Text `json:"texts,omitempty"`
 	Flaws Flaws           `json:"flaws,omitzero"`
+	// Ancestry is nil, or a point of the first tip's lineage with all the runs that it holds, of which the tip has only the newest.
+	// It changes about once in a run, so it is saved apart.
+	Ancestry *lineage.Tip `json:"-"`
 	// Seq is the store's, for the folder's birthmark.
 	Seq uint64 `json:"-"`
 }
@@ -72,6 +75,9 @@ type noting struct {
 	lostTips []lineage.Tip
 	// followed is as in Note.
 	followed []uint64
+	// ancestry is that of the last note, and was made for ancestryKey.
+	ancestry    *lineage.Tip
+	ancestryKey ancestryKey
 }
 
 // KeepNote has a store that has just been opened owe what it lacks of the last note, and pass each
@@ -79,6 +85,11 @@ type noting struct {
 //
 // The last note binds any folder under any path, since an empty one may be a mistake.
 func (s *Store) KeepNote(f Finding, save func(Note) error) error {
+	// A tip that holds more has been given the ancestry already, by an earlier start in this repair.
+	if a, tips := f.Note.Ancestry, f.Note.Tips; a != nil && len(tips) > 0 && tips[0].LeadsThrough(a.Point) && len(tips[0].Held) < len(a.Held) {
+		f.Note.Tips = slices.Clone(tips)
+		f.Note.Tips[0].Held = slices.Concat(tips[0].Held, a.Held)
+	}
 	return s.alone(func(g *group) {
 		l, c := g.manifest, &g.committer
 		notes := append([]Displaced{{f.Note, f.NoteDir, true}}, f.Note.Aside...)
@@ -134,7 +145,8 @@ func (n *noting) saveNote(l *manifest) error {
 	}
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}
 	if own := l.tip(0); own.Run != 0 {
-		own.Held = l.held(own)
+		own.Held = l.held(own, notedRuns)
+		note.Ancestry = n.ancestryOf(l, own)
 		note.Tips = append(note.Tips, own)
 	}
 	note.Texts, note.Flaws = l.Texts, l.flaws()

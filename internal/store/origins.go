@@ -59,9 +59,13 @@ func (g *group) noteOrigin(o repair.Offer) {
 
 // openOrigin records that the present run has taken the producer's last batch as new.
 func (l *manifest) openOrigin(producer string) {
+	l.addOrigin(producer, origin{Run: l.originRun(), From: l.Producers[producer].Batch})
+}
+
+func (l *manifest) addOrigin(producer string, o origin) {
 	p := l.Producers[producer]
 	most := max(fewestOrigins, originsShared/(1+len(l.Producers)))
-	p.Origins = append(slices.Clip(p.Origins[max(len(p.Origins)+1-most, 0):]), origin{Run: l.originRun(), From: p.Batch})
+	p.Origins = append(slices.Clip(p.Origins[max(len(p.Origins)+1-most, 0):]), o)
 	l.Producers[producer] = p
 }
 
@@ -87,16 +91,24 @@ func (p progress) nextOrigins(run uint32) []origin {
 	return p.Origins
 }
 
-// withOrigin adds the producer's newest origin to a claim's Later, which has each counter of p.Later.
-func (p progress) withOrigin(later []byte) []byte {
-	o := p.Origins[len(p.Origins)-1]
+// withExtras adds the producer's newest origin, or a zero one, and then any hindsight to a claim's Later, which has each counter of p.Later.
+func (p progress) withExtras(later []byte) []byte {
+	var o origin
+	if n := len(p.Origins); n > 0 {
+		o = p.Origins[n-1]
+		o.To = p.endOf(o)
+	}
 	later = append(later, make([]byte, laterCounters-len(p.Later))...)
 	later = binary.LittleEndian.AppendUint32(later, o.Run)
-	return binary.AppendUvarint(binary.AppendUvarint(later, o.From), p.Batch-p.endOf(o))
+	later = binary.AppendUvarint(binary.AppendUvarint(later, o.From), p.Batch-o.To)
+	if p.Hindsight.Batch > 0 {
+		later = binary.AppendUvarint(binary.AppendUvarint(later, p.Hindsight.Batch), uint64(p.Hindsight.Back))
+	}
+	return later
 }
 
-// retakes reports whether another run than a claim's has taken one of its new numbers as new.
-func (p progress) retakes(c lineage.Claim) bool {
+// extrasOf returns the origin and the hindsight in a claim. Each is zero if it has none.
+func extrasOf(c lineage.Claim) (o origin, r hindsight) {
 	raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
 	d := coding.Decoder{Rest: raw}
 	for range laterCounters {
@@ -105,7 +117,28 @@ func (p progress) retakes(c lineage.Claim) bool {
 		}
 	}
 	run, from, to := d.Take(4), d.Uvarint(), c.Batch-d.Uvarint()
-	return !d.Bad && slices.ContainsFunc(p.Origins, func(o origin) bool {
-		return o.Run != binary.LittleEndian.Uint32(run) && o.From <= to && from <= p.endOf(o)
+	if d.Bad {
+		return o, r
+	} else if len(d.Rest) > 0 {
+		r = hindsight{d.Uvarint(), int64(d.Uvarint())}
+	}
+	return origin{binary.LittleEndian.Uint32(run), from, to}, r
+}
+
+// retakes reports whether another run than a claim's has taken one of its new numbers as new.
+func (p progress) retakes(c lineage.Claim) bool {
+	claimed, _ := extrasOf(c)
+	return slices.ContainsFunc(p.Origins, func(o origin) bool {
+		return o.Run != claimed.Run && o.From <= claimed.To && claimed.From <= p.endOf(o)
 	})
+}
+
+// inheritOrigins gives a producer the origins of the claims that its replay has just borne out, so that its own claims pass them on.
+func (l *manifest) inheritOrigins(producer string) {
+	for _, c := range l.Due[producer] {
+		if o, _ := extrasOf(c); o.To > 0 && c.Batch == l.Producers[producer].Batch && l.BearsOut(producer, c) {
+			l.closeOrigin(producer)
+			l.addOrigin(producer, o)
+		}
+	}
 }

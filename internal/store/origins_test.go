@@ -33,6 +33,22 @@ func TestNewBatchesDoNotPassForAReplayAfterRestarts(t *testing.T) {
 	}
 }
 
+// The disk that a coordinator saw last had the job's batches only from a replay.
+func TestAReplayPassesOnWhichBatchesWereNew(t *testing.T) {
+	first, s := forkedJob(t)
+	second := copyOf(t, s)
+	wantError(t, second.Owe(nil, tipOf(first)), nil)
+	runJob(t, second, false, 3, 5)
+	seen := tipOf(reopen(t, second))
+	runJob(t, s, true, 3, 5)
+	for disk, reused := range map[*Store]bool{reopen(t, s): true, reopen(t, first): false} {
+		wantError(t, disk.Owe(nil, seen), nil)
+		if disk.Health().BeyondReplay() != reused {
+			t.Errorf("it is %+v; its numbers were used again: %t", disk.Health(), reused)
+		}
+	}
+}
+
 func BenchmarkNewBatches(b *testing.B) {
 	s := must(Open(testOptions(vfs.NewMem(), newClock())))
 	defer s.Close()

@@ -43,3 +43,28 @@ func TestOnlySettingsThatTheFleetSharesForgetAnything(t *testing.T) {
 		})
 	}
 }
+
+func TestNothingIsForgottenOnceTheFleetKeepsMore(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.opts.Retention, m.opts.AwaitFleet = 7*24*time.Hour, true
+	m.reboot(0)
+	m.s.MatchFleet()
+	m.meet(0)
+	mustSend(t, m.s, "", 0, one("/old", 7))
+	m.s.DisputeRetention()
+	for day := int64(1); day <= 12; day++ {
+		m.add(day*24, 1)
+		m.meet(0)
+		m.restart()
+	}
+	if keys := m.s.Health().Keys; keys != 2 {
+		t.Errorf("it has %d keys, want 2", keys)
+	}
+	m.s.MatchFleet()
+	m.add(13*24, 1)
+	m.meet(0)
+	if keys := m.s.Health().Keys; keys != 1 {
+		t.Errorf("once the fleet agrees again it has %d keys, want 1", keys)
+	}
+}

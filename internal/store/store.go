@@ -215,6 +215,8 @@ type Store struct {
 
 	// matched is set once a coordinator has shown the same hour and retention.
 	matched atomic.Bool
+	// disputed is set while the last to speak has a longer retention, or none.
+	disputed atomic.Bool
 	// toldOfRetention is set once the log says why a shorter retention is not acted on.
 	toldOfRetention atomic.Bool
 	// resave asks for a checkpoint, since the last may rest on a damaged file.

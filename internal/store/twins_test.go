@@ -70,6 +70,25 @@ func TestAnUnknownProducerIsTheTwinOfNone(t *testing.T) {
 	})
 }
 
+// The same holds for the windows before a backup, once the loss is accepted. The unknown producer had a backlog from then.
+func TestAnUnknownProducersBacklogIsTheTwinOfNone(t *testing.T) {
+	wantTwins(t, func(t *testing.T, harmful bool) (*Store, []lineage.Tip) {
+		n := newNotedStore(t)
+		n.clock.Store(at(4))
+		mustSend(t, n.s, "p", 1, one("/a", 1))
+		seen, restore := tipOf(n.s), n.backUp()
+		if harmful {
+			shipAs(t, n.s, "late", 1, endedAt(at(1)), one("/lost", 1))
+		}
+		reseed(t, 2)
+		n.note = Note{}
+		restore()
+		wantError(t, n.s.Vouch(nil, seen), nil)
+		wantError(t, n.s.AcceptLoss(), nil)
+		return n.s, []lineage.Tip{seen}
+	})
+}
+
 // The machine is reverted with its memory, and loses batches 2 and 3. Or it is only paused, and p
 // skips those numbers by mistake. In these cases no step of its time shows that it stood still.
 func TestAPlainGapAfterAnUnseenRevertIsTheTwinOfAMistake(t *testing.T) {

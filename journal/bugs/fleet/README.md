@@ -111,3 +111,4 @@
 | [986](986-etcds-memory.md) | Etcd outgrows the manual's 2 GB (open) |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
 | [1551](1551-a-woken-coordinator-repeated-a-command.md) | A woken coordinator repeated a command |
+| [1209](1209-a-fast-clock-forgave-later-batches.md) | An acceptance by a fast clock forgave later batches |

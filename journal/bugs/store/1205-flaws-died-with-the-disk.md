@@ -11,4 +11,4 @@ A tip's `Losses` would have carried them in marks too. But it has four entries, 
 
 **Test.** `store/flaws_test.go`.
 
-**Cost, and what is left.** Each note takes 17 ns longer with no flaw, 0.5 µs with 8 and 18 µs with 256 (`BenchmarkFlaws`), and has up to 24 bytes for each of 64 periods in each of two lists. Marks do not have them.
+**Cost, and what is left.** Each note takes 17 ns longer with no flaw, 0.5 µs with 8 and 18 µs with 256 (`BenchmarkFlaws`), and has up to 24 bytes for each of 64 periods in each of two lists. For marks, see [bug 1210](1210-a-mark-did-not-show-late-lines.md).

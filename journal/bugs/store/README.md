@@ -113,3 +113,8 @@
 | [1203](1203-blank-batches-hid-a-late-start.md) | Blank batches hid a late start |
 | [1204](1204-lost-times-dropped-a-feed.md) | Losing the feeds' times dropped a stopped shipper |
 | [1205](1205-flaws-died-with-the-disk.md) | A restore forgot gaps, late lines and write-offs |
+| [1206](1206-a-mark-from-64-restarts-ago.md) | A mark from over 63 restarts ago reopened a loss |
+| [1207](1207-a-replay-forgot-which-batches-were-new.md) | A replay forgot which batches were new |
+| [1210](1210-a-mark-did-not-show-late-lines.md) | Without the note, lost gaps and late lines left no trace |
+| [1211](1211-a-retention-that-the-fleet-had-dropped.md) | A branch forgot by a retention that the fleet had dropped |
+| [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
