@@ -60,7 +60,7 @@ func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revoca
 	err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Revoke(r, rand.Uint64), nil })
 	if errors.Is(err, ErrOutdated) {
 		_ = l.inTurn(ctx, func() (err error) {
-			for err == nil && (len(l.stored.Vetoes) > 0 || l.isCopy) && !l.stored.Revoked(r.Serial) && l.frozen() == nil {
+			for err == nil && (len(l.stored.Vetoes) > 0 || l.isCopy || l.awaitsFormer(l.stored)) && !l.stored.Revoked(r.Serial) && l.frozen() == nil {
 				_, err = l.replace(ctx, l.stored.RevokeUnstamped(r))
 				if err == nil {
 					err = l.sync(ctx)
@@ -90,6 +90,11 @@ func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial 
 // NoteLostJoin records when a branch joined, unless a join of it is on record.
 func (l *Ledger) NoteLostJoin(ctx context.Context, branch string, at time.Time) error {
 	return l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.NoteLostJoin(branch, at, rand.Uint64), nil })
+}
+
+// NoteBeside records that an identity was admitted beside a branch's join, if that is still the one on record.
+func (l *Ledger) NoteBeside(ctx context.Context, branch string, join fleetstate.Invitation, serial string) error {
+	return l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.NoteBeside(branch, join, serial), nil })
 }
 
 // Settings returns the newest of those that branches are told.

@@ -19,19 +19,22 @@ var ErrOutdated = errors.New("this coordinator's roster or revocations are out o
 // ErrOnlyACopy is the reason for ErrOutdated in a folder that was last used with etcd, and is now used without.
 var ErrOnlyACopy = errors.New("its folder has only a copy of what was in etcd")
 
+// ErrNotBegun is the reason for ErrOutdated at an empty etcd, in a fleet that may have its store elsewhere.
+var ErrNotBegun = errors.New("etcd has nothing of this fleet, which may have had another store")
+
 var errFilling = errors.New("a coordinator has begun to move its fleet.db into this etcd, and must be started again to finish")
 
 // sync reads the store, holds it against all that the ledger has seen or been shown, and records
 // there what follows from that. It fails only if it cannot read. The caller has the turn.
 func (l *Ledger) sync(ctx context.Context) error {
-	shown := l.shownSoFar()
+	receipt, shown := l.lackingReceipt(), l.shownSoFar()
 	for {
 		if err := l.read(ctx); err != nil {
 			return err
 		} else if l.stored.Filling {
 			return errFilling
 		}
-		next := l.judge(shown)
+		next := l.judge(shown, receipt)
 		if next == l.stored && !next.IsV1() || l.frozen() != nil {
 			defer l.offerCopy(ctx)
 			return l.adopt(next)
@@ -44,12 +47,17 @@ func (l *Ledger) sync(ctx context.Context) error {
 }
 
 // judge returns the state that the store should have, given the view and some evidence from before the last read.
-func (l *Ledger) judge(shown []fleetstate.Veto) *fleetstate.State {
+func (l *Ledger) judge(shown []fleetstate.Veto, receipt fleetstate.Receipt) *fleetstate.State {
 	next := l.vetoed(l.stored, shown)
 	if len(next.Vetoes) == 0 {
 		next = next.Salvage(l.state(), time.Now(), rand.Uint64)
 	}
-	return next
+	if l.frozen() != nil {
+		return next
+	} else if !l.isCopy {
+		next = next.OutbidSettings(receipt, rand.Uint64)
+	}
+	return next.RevokeAgain(receipt, time.Now(), rand.Uint64)
 }
 
 func (l *Ledger) vetoed(state *fleetstate.State, shown []fleetstate.Veto) *fleetstate.State {
@@ -78,6 +86,8 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 		next.outdated = fmt.Errorf("%w, or may be: %w", ErrOutdated, ErrOnlyACopy)
 	case len(state.Vetoes) > 0:
 		next.outdated = fmt.Errorf("%w: %v", ErrOutdated, state.Vetoes[0])
+	case l.awaitsFormer(state):
+		next.outdated = fmt.Errorf("%w, or may be: %w", ErrOutdated, ErrNotBegun)
 	case lacks:
 		next.outdated = fmt.Errorf("%w: its copy has revocations or joins that it cannot write to the fleet's store", ErrOutdated)
 	}

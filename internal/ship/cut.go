@@ -65,6 +65,18 @@ func (c *cutter) addAll(parser *accesslog.Parser, text []byte) {
 	checkUpTo(len(text))
 }
 
+// addAround is addAll for a text with pieces of lines, which end at some places. Each is a bad line.
+func (c *cutter) addAround(parser *accesslog.Parser, text []byte, cuts []int) {
+	start := 0
+	for _, end := range cuts {
+		piece := start + bytes.LastIndexByte(text[start:end], '\n') + 1
+		c.addAll(parser, text[start:piece])
+		c.reject(accesslog.Record{Line: text[piece:end]}, accesslog.ErrCut)
+		start = end
+	}
+	c.addAll(parser, text[start:])
+}
+
 func (c *cutter) add(r accesslog.Record) {
 	at := unixOf(r)
 	// A time in the future is wrong, and bounds no gap.
@@ -116,8 +128,11 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 	if r.BytesServed && !c.untimed {
 		c.open.MarkBytesServed()
 	}
-	for _, counter := range r.Unknown {
+	for _, counter := range r.Silent {
 		c.silent[counter]++
+	}
+	c.open.MarkPartial(r.Unknown...)
+	for _, counter := range r.Unknown {
 		if !slices.Contains(c.Uncounted, counter) {
 			c.Uncounted, c.WhyUncounted = append(c.Uncounted, counter), r.Cause
 		}
@@ -141,9 +156,6 @@ func (c *cutter) seal() {
 	}
 	var told []string
 	for _, counter := range c.counters {
-		if c.silent[counter] > 0 {
-			c.open.MarkPartial(counter)
-		}
 		if c.silent[counter] < c.lines {
 			told = append(told, counter)
 		}

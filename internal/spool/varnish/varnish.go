@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -64,6 +63,8 @@ type copier struct {
 	runs    runCounter
 	// leftEnd is where a ring ended that was taken for an earlier boot's, or 0.
 	leftEnd int64
+	// scanned is when moveAfter reached its place.
+	scanned time.Time
 
 	out    *spool.Logger
 	note   spool.Note
@@ -81,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer c.runs.close()
 	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
-	if flags, err := exec.Command("varnishncsa", "--optstring").Output(); err == nil && !bytes.ContainsRune(flags, 'E') {
+	if flags, err := runTool(toolPatience, nil, "varnishncsa", "--optstring"); err == nil && !bytes.ContainsRune(flags, 'E') {
 		c.Format = slices.DeleteFunc(slices.Clone(c.Format), func(arg string) bool { return arg == "-E" })
 	}
 	for said := ""; ; time.Sleep(retryEvery) {
@@ -159,7 +160,7 @@ func (c *copier) moveAfter(id uint64) error {
 	if err := c.findRing(); err != nil {
 		return err
 	}
-	var cut int64
+	var latest int64
 	note, found, skips := spool.Note{Ended: true}, false, false
 	if c.ring != nil {
 		scan := newCursor(c.ring, 0)
@@ -170,17 +171,17 @@ func (c *copier) moveAfter(id uint64) error {
 			}
 			more, found = records != nil, got == id
 			if id != 0 {
-				cut = max(cut, c.ring.micros(records, "Resp"))
-				skips = skips || cut != 0 && scan.place <= c.note.Place
+				latest = max(latest, c.ring.micros(records, "Resp"))
+				skips = skips || latest != 0 && scan.place <= c.note.Place
 			}
 		}
-		note = spool.Note{Source: c.ring.name, Place: scan.place}
+		note, c.scanned = spool.Note{Source: c.ring.name, Place: scan.place}, time.Now()
 	}
 	switch {
 	case id == 0:
 		return c.save(note)
 	case found:
-		return errors.Join(c.saveCut(cut), c.save(note))
+		return errors.Join(c.saveCut(cut{note.Place, latest}), c.save(note))
 	case skips:
 		return c.out.Lost(spool.MoveUnproven)
 	}
@@ -315,7 +316,7 @@ func (c *copier) copy() error {
 		} else if len(chunk) == 0 && c.cursor.place-c.note.Place < c.ring.segmentSize {
 			return nil // an idle Varnish fills the ring too, but slowly
 		}
-		lines, err := c.format(chunk)
+		lines, err := c.ring.format(chunk, c.Format)
 		if err == nil {
 			err = c.out.Append(lines, c.cursor.place)
 		}
@@ -329,24 +330,27 @@ func (c *copier) copy() error {
 }
 
 // format runs varnishncsa once for each chunk, as it flushes lines from a file only at the end.
-func (c *copier) format(chunk []byte) ([]byte, error) {
+func (d dialect) format(chunk []byte, flags []string) ([]byte, error) {
 	if len(chunk) == 0 {
 		return nil, nil
 	}
-	var complaint bytes.Buffer
 	// On a signal it would stop short, and yet exit with 0.
-	cmd := exec.Command("env", append([]string{"--block-signal", "varnishncsa", "-r", "-"}, c.Format...)...)
-	cmd.Stdin, cmd.Stderr = bytes.NewReader(append([]byte(c.ring.fileStart), chunk...)), &complaint
-	lines, err := cmd.Output()
+	args := append([]string{"--block-signal", "varnishncsa", "-r", "-"}, flags...)
+	lines, err := runTool(toolPatience, append([]byte(d.fileStart), chunk...), "env", args...)
 	if err != nil {
-		return nil, fmt.Errorf("varnishncsa: %w: %s", err, bytes.TrimSpace(complaint.Bytes()))
+		return nil, fmt.Errorf("varnishncsa: %w", err)
 	}
 	return lines, nil
 }
 
 // StartNow has a spool's logger, which must not be running, start with the next request.
 func StartNow(config Config) error {
-	return offline(config, func(c *copier) error { return c.moveAfter(0) })
+	return offline(config, func(c *copier) error {
+		if err := c.moveAfter(0); err != nil || c.ring == nil {
+			return err
+		}
+		return c.saveCut(cut{c.note.Place, c.scanned.UnixMicro()})
+	})
 }
 
 // StartAfter has it start after a request that another logger wrote at a given time.

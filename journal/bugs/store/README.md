@@ -112,6 +112,8 @@
 | [1202](1202-a-rehearsal-dialled-the-fleet.md) | The rehearsal of a restore dialled the fleet |
 | [1203](1203-blank-batches-hid-a-late-start.md) | Blank batches hid a late start |
 | [1204](1204-lost-times-dropped-a-feed.md) | Losing the feeds' times dropped a stopped shipper |
+| [1400](1400-a-hung-disk-while-a-loss-was-saved.md) | A disk that hung while a loss was saved stopped every reply |
+| [1402](1402-a-damaged-spill.md) | A damaged spill of the undo log ended the branch |
 | [1205](1205-flaws-died-with-the-disk.md) | A restore forgot gaps, late lines and write-offs |
 | [1206](1206-a-mark-from-64-restarts-ago.md) | A mark from over 63 restarts ago reopened a loss |
 | [1207](1207-a-replay-forgot-which-batches-were-new.md) | A replay forgot which batches were new |
