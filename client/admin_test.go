@@ -47,3 +47,20 @@ func TestARefusalDoesNotHideAnEarlierAttempt(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestARedirectDoesNotLeaveTLS(t *testing.T) {
+	plain := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		t.Errorf("%q came in the clear", r.Header.Get("Authorization"))
+	}))
+	defer plain.Close()
+	secure := httptest.NewTLSServer(http.RedirectHandler(plain.URL, http.StatusTemporaryRedirect))
+	defer secure.Close()
+	c, err := client.New(client.Config{Servers: []string{secure.URL}, Token: "secret", Transport: secure.Client().Transport})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if _, err := c.Top(t.Context(), client.Question{}); err == nil || !strings.Contains(err.Error(), "not carried out") {
+		t.Errorf("got %v", err)
+	}
+}

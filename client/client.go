@@ -85,9 +85,9 @@ func New(config Config) (*Client, error) {
 var errRedirected = errors.New("the request was redirected")
 
 // checkRedirect refuses a redirect that turns a change into a GET, whose success
-// would pass for that of the change.
+// would pass for that of the change. It also refuses one that would send the token or the counts without TLS.
 func checkRedirect(next *http.Request, via []*http.Request) error {
-	if next.Method != via[0].Method || len(via) >= 10 {
+	if next.Method != via[0].Method || via[0].URL.Scheme == "https" && next.URL.Scheme != "https" || len(via) >= 10 {
 		return fmt.Errorf("%w to %s, and not carried out: name that server instead", errRedirected, next.URL.Redacted())
 	}
 	return nil

@@ -158,7 +158,7 @@ func isExposed(endpoint string) bool {
 	return err != nil || !adminsocket.IsLoopback(u.Hostname())
 }
 
-func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
+func etcdSecurity(urls []string, files transport.TLSInfo) (func() (*tls.Config, error), error) {
 	if files.TrustedCAFile == "" && files.Empty() {
 		return nil, nil
 	}
@@ -168,11 +168,10 @@ func etcdSecurity(urls []string, files transport.TLSInfo) (*tls.Config, error) {
 			return nil, usagef("--etcd %s would be used without TLS: with --etcd-ca or --etcd-cert, give https:// URLs", url)
 		}
 	}
-	config, err := files.ClientConfig()
-	if err != nil {
+	if _, err := files.ClientConfig(); err != nil {
 		return nil, fmt.Errorf("--etcd-ca, --etcd-cert and --etcd-key: %w", err)
 	}
-	return config, nil
+	return files.ClientConfig, nil
 }
 
 // reloadOn applies the roster file at each SIGHUP. A terminal sends that too as it closes, by way of shells and sudo that

@@ -70,7 +70,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return n.unsaved(err)
 	}
-	n.recordRoster(change, n.http.Caller(r))
+	n.recordRoster(change, n.http.Caller(r), r.RemoteAddr)
 	change.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, change)
 }
@@ -89,8 +89,8 @@ func parseRosterEdit(r *http.Request) (client.RosterEdit, error) {
 	return edit, query.Err()
 }
 
-func (n *Node) recordRoster(change client.RosterChange, source string) {
-	n.http.Audit("roster", "who", source, "version", change.Version, "added", change.Added, "changed", change.Changed, "removed", change.Removed)
+func (n *Node) recordRoster(change client.RosterChange, source, from string) {
+	n.http.Audit("roster", "who", source, "from", from, "version", change.Version, "added", change.Added, "changed", change.Changed, "removed", change.Removed)
 	n.log.Info("the roster is set", "by", source, "roster_version", change.Version, "branches", change.Branches,
 		"added", len(change.Added), "changed", len(change.Changed), "removed", change.Removed)
 }

@@ -46,7 +46,7 @@ type Config struct {
 	// Etcd holds the URLs of the store that coordinators share. With or without it, the
 	// fleet's state is kept in Dir. EtcdTLS may be nil.
 	Etcd    []string
-	EtcdTLS *tls.Config
+	EtcdTLS func() (*tls.Config, error)
 	// Hour and Retention must be the same on every node of the fleet, and Counters but for any that are being added.
 	// Their zero values mean the default counters, an hour, and forget nothing.
 	Counters        []string
@@ -229,7 +229,7 @@ func (n *Node) openLedger() (err error) {
 }
 
 func (n *Node) fleetID() string {
-	return fmt.Sprintf("%016x", n.config.Identity.Secret().ID([]byte("\x00fleet")).Hi)
+	return pki.FleetDigest(n.config.Identity.Secret())
 }
 
 // updateShared returns the engine's access to etcd, or nil.

@@ -125,7 +125,7 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64, earlier *puts
 	switch stored := n.ledger.Roster(); {
 	case err == nil:
 		matched = change.Version
-		n.recordRoster(change, n.config.RosterFile)
+		n.recordRoster(change, n.config.RosterFile, "file")
 		n.fleet.Enforce()
 		n.fleet.Publish(ctx)
 	case errors.Is(err, roster.ErrSentMeanwhile):

@@ -45,7 +45,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 	} else if err != nil {
 		return n.unsaved(err)
 	}
-	n.http.Audit("settings", "who", n.http.Caller(r), "version", settings.Version,
+	n.http.Audit("settings", "who", n.http.Caller(r), "from", r.RemoteAddr, "version", settings.Version,
 		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams)
 	settings.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, settings)

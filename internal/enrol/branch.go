@@ -48,8 +48,10 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 			if err != nil {
 				return Settings{}, err
 			}
-			settings, err := apply(ctx, addr, send, application, request{Branch: in.Branch, Secret: in.Secret})
+			settings, err := apply(ctx, addr, send, application, request{Branch: in.Branch, Secret: in.Secret, Fleet: application.Fleet})
 			switch {
+			case errors.Is(err, errRefusedForFleet):
+				return Settings{}, joining.OtherFleet()
 			case err == nil, errors.As(err, new(refusal)):
 				return settings, errors.Join(err, os.RemoveAll(joining.KeyPath()))
 			case errors.Is(err, pki.ErrOtherFleet):
@@ -187,6 +189,8 @@ func apply(ctx context.Context, addr string, send sender, application *pki.Appli
 	}
 	switch {
 	case err != nil:
+	case answer.Refused == errRefusedForFleet.Error():
+		return Settings{}, errRefusedForFleet
 	case answer.Refused != "":
 		return Settings{}, refusal{fmt.Errorf("%s refuses the branch: %s. It needs a new invitation from 'treetop invite'", addr, answer.Refused)}
 	case answer.Later != "":

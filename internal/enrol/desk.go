@@ -98,6 +98,8 @@ func (d *Desk) check(ctx context.Context, chain []*x509.Certificate, asked reque
 		return errNotReady
 	case d.Ledger.Revoked(serial):
 		return refusal{errors.New("its certificate is revoked")}
+	case asked.Fleet != "" && asked.Fleet != pki.FleetDigest(d.Identity.Secret()):
+		return refusal{errRefusedForFleet}
 	case asked.Secret != "":
 		return d.redeem(ctx, name, asked.Secret, serial)
 	}

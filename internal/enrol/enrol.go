@@ -52,6 +52,8 @@ type Settings struct {
 type request struct {
 	Branch string `json:"branch,omitempty"`
 	Secret string `json:"secret,omitempty"`
+	// Fleet is as in pki.Application.
+	Fleet string `json:"fleet,omitempty"`
 }
 
 // A reply has a grant, or a refusal, or says why the branch should try again later.
@@ -64,3 +66,6 @@ type reply struct {
 
 // A refusal is an error that trying again will not mend.
 type refusal struct{ error }
+
+// errRefusedForFleet is known to the branch by its words. It leaves the invitation unused.
+var errRefusedForFleet = errors.New("the machine is of another fleet")

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -401,4 +402,47 @@ func TestEtcdRefusesACoordinatorWithoutItsCertificate(t *testing.T) {
 	wary := b.coordinator("wary", "--etcd "+b.etcd.URL)
 	b.coordinator("bare", "--etcd "+b.etcd.URL+" --etcd-ca "+b.etcd.CertFile).awaitLog("cannot answer before catching up with etcd")
 	wary.awaitLog("certificate signed by unknown authority")
+}
+
+func TestAJoinAtAnotherFleetsShopUsesNothingUp(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.join("leeds")
+	b.run("pki init --dir other")
+	b.run("pki issue --dir other leeds")
+	join := b.invite("leeds")
+	b.wantFailure(join+" --identity other/leeds.pem", "If it is really to change fleets")
+	if n := strings.Count(b.read("audit.log"), `"event":"join"`); n != 1 {
+		t.Errorf("%d joins were granted, so the working machine is revoked", n)
+	}
+	b.run(join + " --identity leeds.pem")
+}
+
+func TestEachAuditEventSaysWhoAndFromWhere(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.wantFailure(b.invite("--expires-in 1ms leeds")+" --identity x.pem", "has expired")
+	b.join("leeds")
+	must(b.api[0].SetSettings(t.Context(), client.Settings{Coordinators: []string{b.hq[0].addr}}))
+	must(b.api[0].SetRoster(t.Context(), []byte("name,kbps\nleeds,100000\nyork,128\n"), client.RosterEdit{}))
+	audit := b.read("audit.log")
+	for _, event := range []string{"refusal", "join", "settings", "roster"} {
+		lines := regexp.MustCompile(`.*"event":"`+event+`".*`).FindAllString(audit, -1)
+		if len(lines) == 0 {
+			t.Errorf("no %s is in the audit log", event)
+		}
+		for _, line := range lines {
+			if !strings.Contains(line, `"who":`) || !strings.Contains(line, `"from":`) {
+				t.Errorf("this lacks who or from: %s", line)
+			}
+		}
+	}
+}
+
+func TestACoordinatorTakesUpEtcdsNewAuthority(t *testing.T) {
+	b := newBed(t, pki.RenewedLifetime, "leeds")
+	b.copy("late.pem", "pki/coordinator.pem")
+	b.check(os.WriteFile(b.path("ca.crt"), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: b.identity("late").Certificate().Raw}), 0o600))
+	late := b.coordinator("late", fmt.Sprintf("--etcd %s --etcd-ca ca.crt --etcd-cert %s --etcd-key %s", b.etcd.URL, b.etcd.CertFile, b.etcd.KeyFile))
+	late.awaitLog("unknown authority")
+	b.check(os.WriteFile(b.path("ca.crt"), must(os.ReadFile(b.etcd.CertFile)), 0o600))
+	late.awaitLog("waiting for branches")
 }

@@ -91,7 +91,7 @@ func (s *Server) auditStranger(event, from, request, why string) {
 	switch {
 	case s.audit == nil:
 	case s.audit.strangers.Allow():
-		s.Audit(event, "from", from, "request", clip(request, maxStrangerText), "why", clip(why, maxStrangerText), "omitted_before", s.audit.omitted.Swap(0))
+		s.Audit(event, "who", "", "from", from, "request", clip(request, maxStrangerText), "why", clip(why, maxStrangerText), "omitted_before", s.audit.omitted.Swap(0))
 	default:
 		s.audit.omitted.Add(1)
 	}

@@ -120,7 +120,7 @@ func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Conf
 		q, err = quic.Dial(ctx, smallSocket{socket}, net.UDPAddrFromAddrPort(to), config, quicConfig())
 		return q, func() { socket.Close() }, err
 	}
-	m := newMux(udp.Plain{PacketConn: socket}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), func(int) bool { return true }, nil)
+	m := newMux(udp.Plain{PacketConn: socket}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), func(int, bool) bool { return true }, nil)
 	m.envelopes.begin(to, strictDial)
 	m.helloAt.Store(unsent)
 	transport := newTransport(m)

@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +36,9 @@ const (
 	// A branch looks for a reason to renew a connection every renewalEvery, or renewalLooks
 	// times in the life that is left to its certificates if that is more often.
 	renewalEvery, renewalLooks = time.Minute, 16
+
+	// finishBytes covers the rest of an answered handshake, and one repeat of it.
+	finishBytes = 4 << 10
 
 	// alertNoProtocol is TLS's no_application_protocol, as a QUIC error.
 	alertNoProtocol = 0x100 + 120
@@ -143,6 +147,8 @@ type target struct {
 	// unanswered is where the last dial went, if nothing came back. answersPings means that the last ping was answered.
 	unanswered   udp.Route
 	answersPings bool
+	// finishing is how many bytes the last dial has offered since it was answered.
+	finishing atomic.Int64
 	// first means that the address is the first that the branch was given.
 	first bool
 	// mux and transport are nil until a dial needs them.
@@ -339,6 +345,7 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	to, kind := udp.Route{Remote: addrs[t.failures%len(addrs)]}, t.nextKind(len(addrs))
 	t.mux.envelopes.begin(to.Remote, kind)
 	t.mux.helloAt.Store(unsent)
+	t.finishing.Store(0)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
 	if t.mux.helloAt.Load() != answered {
 		t.unanswered = to
@@ -423,11 +430,13 @@ func unlessRevived(config *tls.Config, old *server) *tls.Config {
 }
 
 // dialled counts a packet of a handshake against the share, unless that has no room for it.
-func (t *target) dialled(wire int) bool {
+// Other dials may have taken the room that this one began with. If it has been answered it still ends, since it would otherwise hang and start over.
+func (t *target) dialled(wire int, isAnswered bool) bool {
 	t.siteMu.Lock()
 	defer t.siteMu.Unlock()
 	now := time.Since(t.origin)
-	if t.site.DialRoom(now, t.first) < wire {
+	finishes := isAnswered && t.finishing.Add(int64(wire)) <= finishBytes
+	if !finishes && t.site.DialRoom(now, t.first) < wire {
 		return false
 	}
 	t.site.Dialled(now, wire)

@@ -32,7 +32,7 @@ type mux struct {
 	origin time.Time
 	// A coordinator limits how often it disowns connections. A branch is asked whether its handshakes may send so many wire bytes.
 	disowns *rate.Limiter
-	dialled func(wire int) bool
+	dialled func(wire int, isAnswered bool) bool
 	// drew, if set, is told of the wire bytes that a branch's handshakes receive.
 	drew func(wire int)
 
@@ -55,7 +55,7 @@ type mux struct {
 }
 
 // newMux returns a coordinator's mux or, if dialled is set, a branch's. Up to queue packets wait for QUIC.
-func newMux(socket udp.Socket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int) bool, drew func(wire int)) *mux {
+func newMux(socket udp.Socket, envelopes *envelopes, queue int, origin time.Time, dialled func(wire int, isAnswered bool) bool, drew func(wire int)) *mux {
 	m := &mux{
 		socket: socket, dialled: dialled, drew: drew, envelopes: envelopes, handshakes: make(chan handshakeDatagram, queue),
 		origin: origin, alarms: newAlarms(origin), stopped: make(chan struct{}), pongs: make(chan struct{}, 1), endpoints: map[connectionID]footprint{},
@@ -212,7 +212,7 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	switch peer, metered := to.(*meteredRoute); {
 	case s.mux.dialled != nil:
 		packet = s.mux.envelopes.fromBranch(b)
-		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet)+unmetered(to).HeaderBytes()) {
+		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet)+unmetered(to).HeaderBytes(), s.mux.helloAt.Load() == answered) {
 			return len(b), nil // QUIC takes it for lost
 		}
 	case metered && peer.overdrawn():

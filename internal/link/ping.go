@@ -24,7 +24,7 @@ func (t *target) awaitAnswer(ctx context.Context, to udp.Route, most time.Durati
 	}
 	ping := append(appendID(nil, protocol.Untracked, id), make([]byte, protocol.SealBytes+1-idBytes)...)
 	for end := time.Now().Add(most); time.Now().Before(end) && ctx.Err() == nil; {
-		if t.dialled(len(ping) + to.HeaderBytes()) {
+		if t.dialled(len(ping)+to.HeaderBytes(), false) {
 			t.mux.socket.Send(ping, to)
 		}
 		answered := false

@@ -26,6 +26,8 @@ var ErrOtherFleet = errors.New("this machine is a branch of another fleet than t
 // An Application is a branch's side of one request for a certificate. Make the request under TLS, and give the reply to Accept.
 type Application struct {
 	TLS *tls.Config
+	// Fleet, if not empty, is the FleetDigest of an identity that the grant would replace. A coordinator of another fleet should refuse.
+	Fleet string
 	// authority is the coordinator's, once the handshake has verified it.
 	authority *x509.Certificate
 	own       bundle
@@ -102,7 +104,7 @@ func (j Joining) Application() (*Application, error) {
 		switch {
 		// Authorities change, so only the secret in the reply shows which fleet this is.
 		case unreadable == nil && first.secret != old.secret && !first.authority.Equal(old.authority):
-			return fmt.Errorf("%w. If it is really to change fleets, move %s and its data folder away, and run this again", ErrOtherFleet, j.Path)
+			return j.OtherFleet()
 		// What cannot be read may yet be somebody's only key.
 		case unreadable != nil && !errors.Is(unreadable, fs.ErrNotExist):
 			if info, err := os.Stat(j.Path); err != nil || !info.Mode().IsRegular() {
@@ -114,7 +116,21 @@ func (j Joining) Application() (*Application, error) {
 		}
 		return save(j.Path, first.encode(), os.Rename, true)
 	}
-	return newApplication(bundle{cert: cert, key: key, invitation: j.Invitation}, j.Pin, trust, keep), nil
+	a := newApplication(bundle{cert: cert, key: key, invitation: j.Invitation}, j.Pin, trust, keep)
+	if unreadable == nil && pin(old.authority) != j.Pin {
+		a.Fleet = FleetDigest(old.secret)
+	}
+	return a, nil
+}
+
+// FleetDigest tells one fleet's secret from another's, without giving it away.
+func FleetDigest(secret item.Secret) string {
+	return fmt.Sprintf("%016x", secret.ID([]byte("\x00fleet")).Hi)
+}
+
+// OtherFleet returns ErrOtherFleet with advice.
+func (j Joining) OtherFleet() error {
+	return fmt.Errorf("%w. If it is really to change fleets, move %s and its data folder away, and run this again", ErrOtherFleet, j.Path)
 }
 
 func keepKey(path string) (ed25519.PrivateKey, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
 	"github.com/fernway/treetop/internal/fleetstate"
@@ -44,23 +46,42 @@ type etcdStore struct {
 }
 
 // OpenEtcd returns the store that several coordinators share, under a prefix of
-// etcd's keys. It does not wait for etcd. security may be nil.
-func OpenEtcd(endpoints []string, prefix string, security *tls.Config, log *slog.Logger) (Store, error) {
+// etcd's keys. It does not wait for etcd. security is nil, or is called for each connection.
+func OpenEtcd(endpoints []string, prefix string, security func() (*tls.Config, error), log *slog.Logger) (Store, error) {
 	// gRPC would otherwise wait up to two minutes to notice that etcd is back.
 	retry := backoff.DefaultConfig
 	retry.BaseDelay, retry.MaxDelay = 100*time.Millisecond, 2*time.Second
+	options := []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}), grpc.WithChainUnaryInterceptor(keepCause, seekLeader)}
+	if security != nil {
+		options = append(options, grpc.WithTransportCredentials(freshTLS{credentials.NewTLS(nil), security}))
+	}
 	client, err := etcd.New(etcd.Config{
 		Endpoints:            endpoints,
-		TLS:                  security,
 		DialKeepAliveTime:    10 * time.Second,
 		DialKeepAliveTimeout: 5 * time.Second,
-		DialOptions:          []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: 5 * time.Second}), grpc.WithChainUnaryInterceptor(keepCause, seekLeader)},
+		DialOptions:          options,
 		Logger:               zap.NewNop(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("etcd: %w", err)
 	}
 	return &etcdStore{client: client, prefix: prefix, compactor: newCompactor(client, prefix+fleetstate.HeadKey, log)}, nil
+}
+
+// freshTLS gets its settings anew for each connection, so that etcd can change its authority while coordinators run.
+type freshTLS struct {
+	credentials.TransportCredentials
+	config func() (*tls.Config, error)
+}
+
+func (f freshTLS) Clone() credentials.TransportCredentials { return f }
+
+func (f freshTLS) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	config, err := f.config()
+	if err != nil {
+		return nil, nil, err
+	}
+	return credentials.NewTLS(config).ClientHandshake(ctx, authority, conn)
 }
 
 // Beside returns the store under another prefix of the same etcd. It is closed with the first.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -62,5 +63,21 @@ func TestAMendedLinkIsSoonBackHoweverLongItsFault(t *testing.T) {
 	r.run(90 * time.Second)
 	if r.callers[0].Stats(r.now).Slowed {
 		t.Error("it is still slowed")
+	}
+}
+
+func TestAStaleRateDoesNotOutlastItsCoordinator(t *testing.T) {
+	r := newRig(t, netmodel.Shape{Kbps: 1000, RTT: 400 * time.Millisecond}, 200, 1)
+	r.run(time.Minute)
+	r.rosterKbps = 512
+	r.connect()
+	r.run(time.Minute)
+	for _, e := range r.ends[2:] {
+		e.Stop(io.EOF)
+	}
+	r.callers, r.ends = r.callers[:1], r.ends[:2]
+	r.run(time.Minute)
+	if kbps := int(r.site.up.rate / BytesPerKbit); kbps != 200 {
+		t.Errorf("the way up has %d Kb/s, though the only coordinator says 200", kbps)
 	}
 }

@@ -172,6 +172,11 @@ func (s *Server) gather(now time.Duration, p piece, wire int) error {
 	return err
 }
 
+// isToldItsRoster reports whether some connection's last beat had the roster's rate that is in use.
+func (s *Site) isToldItsRoster() bool {
+	return slices.ContainsFunc(s.servers, func(one *Server) bool { return one.roster == s.up.roster })
+}
+
 // obey takes in a beat.
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
@@ -179,8 +184,8 @@ func (s *Server) obey(now time.Duration, b beat) {
 		site.up, site.began = newWay(now, b.roster), now
 		site.up.odometer = site.dials
 		site.planFirstTest(now, b)
-	} else if b.roster != s.roster && b.roster != site.up.roster {
-		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
+	} else if b.roster != site.up.roster && (b.roster != s.roster || !site.isToldItsRoster()) {
+		// Coordinators may disagree for a while, so the last figure to change is obeyed for as long as any gives it.
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
 	}
 	site.share = b.share

@@ -8,7 +8,8 @@
 
 **Fix.** A roster file begins an empty etcd only if the fleet's first authority is under a day old, and `coordinator.pem.progress` does not say that the identity has seen batches.
 Otherwise the coordinator is outdated until the old one hands its store over, or a person runs `accept-roster`.
-We did not refuse every empty etcd, since a new fleet must start with the manual's commands. The note alone would not do, since the package keeps the identity in a read-only folder.
+We did not refuse every empty etcd, since a new fleet must start with the manual's commands. The note alone would not do, nor would an identity that says that it is unused: the package keeps it in a read-only folder, and a new machine gets its copy from the authority's.
+A branch that has joined needs neither, since its identity has a stamp.
 
 **Test.** `TestAMoveToEtcdInTheWrongOrderHidesNoLoss`, `TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed` and `coordinator.TestAFleetIsNewOnlyOnItsFirstDay`.
 

@@ -111,3 +111,4 @@
 | [986](986-etcds-memory.md) | Etcd outgrows the manual's 2 GB |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
 | [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
+| [1355](1355-etcds-authority-was-read-once.md) | A changed `--etcd-ca` was not read again |

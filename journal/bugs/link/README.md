@@ -35,3 +35,5 @@
 | [1016](1016-a-test-beyond-a-small-share.md) | A first test took twice a small share |
 | [1017](1017-a-low-rate-in-the-roster.md) | A low rate in the roster was ignored |
 | [1018](1018-a-mended-link-stayed-slowed.md) | A mended link stayed slowed |
+| [1356](1356-a-stale-rate-stayed.md) | A branch kept a stale coordinator's rate |
+| [1357](1357-a-dial-lost-its-room.md) | A restarted branch's dial hung for 20 s |

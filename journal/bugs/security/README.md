@@ -33,3 +33,6 @@
 | [984](984-a-lost-revocation.md) | A replaced machine was counted again after a recovery |
 | [1036](1036-more-tokens-reached-labels.md) | More tokens reached labels |
 | [1351](1351-a-replaced-identity-was-on-no-list.md) | The reports of a replaced identity that was on no list still held |
+| [1352](1352-a-redirect-left-tls.md) | A redirect sent the token in the clear |
+| [1353](1353-audit-events-lacked-fields.md) | Some audit events lacked `who` or `from` |
+| [1354](1354-a-failed-join-revoked-a-shop.md) | A join at another fleet's machine revoked the shop's own |
