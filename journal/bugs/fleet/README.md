@@ -112,3 +112,4 @@
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
 | [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
 | [1355](1355-etcds-authority-was-read-once.md) | A changed `--etcd-ca` was not read again |
+| [1551](1551-a-woken-coordinator-repeated-a-command.md) | A woken coordinator repeated a command |
