@@ -29,7 +29,9 @@ type settings struct {
 	changed chan struct{}
 	// greeted means that a coordinator has sent a request. Its first has the settings, if there are any.
 	greeted atomic.Bool
-	scribe  scribe
+	// copied means that the folder has the copy, so it has heard its settings itself. A backup has none, and its settings may be long out of date.
+	copied atomic.Bool
+	scribe scribe
 
 	mu   sync.Mutex
 	held client.Settings
@@ -41,9 +43,10 @@ func openSettings(dir string, st *store.Store, own []string, log *slog.Logger) *
 	s := &settings{path: filepath.Join(dir, settingsFile), store: st, log: log, own: own, changed: make(chan struct{}, 1)}
 	s.saved, _ = st.Kept(settingsFile)
 	s.text = s.saved
-	text := []byte(s.saved)
-	if len(text) == 0 {
-		text, _ = os.ReadFile(s.path) // the next hello brings them
+	text, err := os.ReadFile(s.path) // if that fails, the next hello brings them
+	s.copied.Store(err == nil)
+	if s.saved != "" {
+		text = []byte(s.saved)
 	}
 	var found client.Settings
 	if json.Unmarshal(text, &found) == nil {
@@ -59,7 +62,7 @@ func (s *settings) hear(text []byte) {
 	if len(text) == 0 || json.Unmarshal(text, &told) != nil {
 		return
 	}
-	if s.take(told, text) {
+	if s.take(told, text) || !s.copied.Load() {
 		s.scribe.write(s.save)
 	}
 }
@@ -88,9 +91,10 @@ func (s *settings) save() {
 		s.mu.Lock()
 		saved, text := s.saved, s.text
 		s.mu.Unlock()
-		if text == saved || s.store.Keep(settingsFile, text) != nil || durable.Replace(s.path, []byte(text)) != nil {
+		if text == saved && s.copied.Load() || s.store.Keep(settingsFile, text) != nil || durable.Replace(s.path, []byte(text)) != nil {
 			return
 		}
+		s.copied.Store(true)
 		s.mu.Lock()
 		s.saved = text
 		s.mu.Unlock()
@@ -105,7 +109,7 @@ func (s *settings) current() client.Settings {
 
 // unheard reports whether the branch is of a fleet whose settings it cannot know yet.
 func (s *settings) unheard() bool {
-	return len(s.own) > 0 && !s.greeted.Load() && s.current().Version == 0
+	return len(s.own) > 0 && !s.greeted.Load() && (s.current().Version == 0 || !s.copied.Load())
 }
 
 // learned returns the fleet's coordinators that are not among the branch's own.

@@ -102,6 +102,9 @@ func (l *Ledger) loadFolder(ctx context.Context) error {
 	}
 	l.hints.swap(ctx, l.store)
 	if wasLone && l.stored.IsEmpty() {
+		if string(folder[DoubtsKey]) == copiedDoubt && len(ours.Vetoes) == 0 && !ours.IsV1() {
+			ours = ours.Parted() // as in PartFromOriginal
+		}
 		if err := l.handOver(ctx, ours); err != nil {
 			return err
 		}

@@ -64,3 +64,17 @@ func TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed(t *testing.T) {
 	c.accept()
 	c.awaitTop("", "exact /b=3")
 }
+
+func TestALoneCoordinatorAndItsCloneOnEtcdAreNotBothInForce(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	c := r.coordinator(0)
+	r.branch("b1")
+	c.awaitTop("", "exact")
+	c.stop()
+	r.copyDir("coordinator1", "coordinator0")
+	c = r.coordinator(0)
+	r.useEtcd()
+	clone := r.coordinator(1)
+	c.awaitReply("/readyz", "outdated")
+	clone.awaitTop("", "exact")
+}

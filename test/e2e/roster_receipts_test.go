@@ -128,3 +128,26 @@ func TestAfterARecoveryBranchesHaveTheSettingsThatAreShown(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupsSettingsDoNotPassForTheFleets(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	r.changeSettings(c, func(s *client.Settings) { s.DropParams = []string{"token"} })
+	r.awaitInFile("b1/fleet-settings", "token", true)
+	b.send("p", 1, "/a", 1)
+	_, backup := b.do("GET", "/v1/backup", "")
+	for _, restored := range []bool{true, false} {
+		c.stop()
+		b.stop()
+		if restored {
+			r.restore("b1", backup)
+		}
+		b = r.branch("b1")
+		if got := must(b.api.Namesakes(t.Context(), "nginx"))(t); got.SettingsUnheard != restored || got.SettingsVersion == 0 {
+			t.Errorf("restored is %t, and a shipper is told %+v", restored, got)
+		}
+		c = r.coordinator(0)
+		r.awaitInFile("b1/fleet-settings", "token", true)
+	}
+}

@@ -112,4 +112,6 @@
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
 | [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
 | [1355](1355-etcds-authority-was-read-once.md) | A changed `--etcd-ca` was not read again |
+| [1358](1358-a-backups-settings-passed-for-current.md) | A backup's settings passed for those in force |
+| [1359](1359-a-clone-on-etcd.md) | A clone on etcd did not stop the lone original |
 | [1551](1551-a-woken-coordinator-repeated-a-command.md) | A woken coordinator repeated a command |
