@@ -171,13 +171,13 @@ func (s *session) run(ctx context.Context) {
 		// Settled notices a stall. Calling it first lets this poll count as the branch's answer after the stall, so no second is needed.
 		b.fleet.Settled()
 		moved, err := s.poll(ctx, link.Background)
-		pause := pollPause
+		rest := pollPause
 		pause, idle = pollEvery, !moved
 		if err != nil {
 			b.fleet.log.Debug("a poll failed", "branch", b.name, "error", err)
-			pause = pollRetry
+			rest = pollRetry
 		}
-		notBefore = time.Now().Add(pause)
+		notBefore = time.Now().Add(rest)
 	}
 }
 

@@ -42,11 +42,15 @@ func (c node) revokeBefore(witness string, serials ...string) {
 
 // loseRevocations has b1 witness some revocations by its stamp alone, and then puts back the fleet.db from before them.
 func (c node) loseRevocations(serials ...string) {
+	c.loseRevocationsButReceipts(serials...)
+	c.wipe("b1/receipts")
+}
+
+func (c node) loseRevocationsButReceipts(serials ...string) {
 	c.awaitLoaded()
 	path := c.path("coordinator0/fleet.db")
 	older := must(os.ReadFile(path))(c)
 	c.revokeBefore("b1", serials...)
-	c.wipe("b1/receipts")
 	c.check(os.WriteFile(path, older, 0o600))
 }
 

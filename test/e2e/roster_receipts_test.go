@@ -151,3 +151,21 @@ func TestABackupsSettingsDoNotPassForTheFleets(t *testing.T) {
 		r.awaitInFile("b1/fleet-settings", "token", true)
 	}
 }
+
+// A change waits only 3 s for its witness, so a busy machine may need several tries.
+func TestTwoChangesInARowAreBothWitnessed(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, serial := r.coordinator(0), 1000
+	r.branch("b1")
+	c.await("b1", client.StateUp)
+	r.eventually(func() error {
+		for range 2 {
+			serial++
+			must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: fmt.Sprint(serial), Force: true}))(t)
+			if kept, _ := os.ReadFile(r.path("b1/receipts")); !bytes.Contains(kept, fmt.Appendf(nil, `"%d"`, serial)) {
+				return fmt.Errorf("revocation %d has no witness", serial)
+			}
+		}
+		return nil
+	})
+}

@@ -1,4 +1,4 @@
-# Bug 568: a revoked machine raises its branch's mark before any witness has come
+# Bug 568: a revoked machine raises its branch's mark before any witness has come (open)
 
 This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
@@ -31,3 +31,10 @@ So the mark is forgiven just when it would have been with its reports kept. Two 
 **Tests.** `roster.TestVoidedReportsUndoNoAcceptance` and `TestAVoidedMarkDoesNotStandForTheTipsOfAnAcceptance`. `TestNoHistoryWithVoidedReportsHidesALoss` adds voiding to the model of marks, and has passed 60,000 histories.
 
 **Cost.** One more field in such a mark. An earlier build drops it, and the loss may then have to be accepted again, as before.
+
+## A later attempt
+
+[Receipts](../security/984-a-lost-revocation.md) now bring the lost revocation back. So we tried taking a mark back to where it was at the start, if only the revoked machine had raised it since.
+`TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt` then passed. But `TestWhatAMachineAcknowledgedBeforeItsLostRevocationIsOwed` gave an exact answer without acknowledged batches, so it was not kept. The first is marked.
+
+The two differ only in whether the batches came before the revocation, and no coordinator saw them until after it. A receipt with the mark as of the revocation would tell apart only batches that one had seen. That was not built.

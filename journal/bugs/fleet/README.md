@@ -85,7 +85,7 @@
 | [565](565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |
 | [566](566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served |
 | [567](567-an-early-snapshot-of-etcd.md) | An early snapshot of etcd passed for a new fleet |
-| [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come |
+| [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
 | [574](574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
 | [575](575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd |
 | [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers |
@@ -114,4 +114,5 @@
 | [1355](1355-etcds-authority-was-read-once.md) | A changed `--etcd-ca` was not read again |
 | [1358](1358-a-backups-settings-passed-for-current.md) | A backup's settings passed for those in force |
 | [1359](1359-a-clone-on-etcd.md) | A clone on etcd did not stop the lone original |
+| [1360](1360-polls-were-five-seconds-apart.md) | No poll came within 5 s of the last |
 | [1551](1551-a-woken-coordinator-repeated-a-command.md) | A woken coordinator repeated a command |
