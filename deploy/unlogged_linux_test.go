@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/spool/setup"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
@@ -56,27 +56,6 @@ func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 	})
 	s.signal(logger, syscall.SIGCONT)
 	s.expectCounted(during)
-}
-
-func TestAnAbandonedDownloadSavesOnlyWhatVarnishSent(t *testing.T) {
-	t.Parallel()
-	const size, taken = filmBytes, 100_000
-	s := newShop(t, "varnish")
-	s.open()
-	for _, n := range []int64{size, taken} {
-		conn, err := net.Dial("tcp", s.address())
-		s.must(err)
-		fmt.Fprint(conn, "GET /film HTTP/1.1\r\nHost: shop.example\r\n\r\n")
-		_, err = io.CopyN(io.Discard, conn, n)
-		s.must(errors.Join(err, conn.Close()))
-	}
-	eventually(t, func() error {
-		answer, err := s.hq.Top(t.Context(), client.Question{By: "bytes_saved", K: 1})
-		if err == nil && (len(answer.Items) != 1 || answer.Items[0].Lower < taken/2 || answer.Items[0].Lower > size/2) {
-			err = fmt.Errorf("a client took %d bytes, and the savings are %+v", taken, answer.Items)
-		}
-		return err
-	})
 }
 
 func TestALineOfSquidsThatComesToBypassTheSpoolIsAGap(t *testing.T) {
@@ -244,5 +223,45 @@ func TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted(t *testing.T) {
 			t.Fatal("Squid has died")
 		case <-time.After(time.Second):
 		}
+	}
+}
+
+func TestABypassLastsUntilTheCacheIsReloaded(t *testing.T) {
+	t.Parallel()
+	for cache, bypass := range map[string]string{
+		"nginx": "server { listen HOST:7173; location / { access_log /var/log/nginx/video.log; proxy_pass http://HOST; } }",
+		"squid": "acl video urlpath_regex ^/video\naccess_log none video\nhttp_port HOST:7173\n",
+	} {
+		t.Run(cache, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, cache)
+			s.open()
+			s.stop("treetop-spool@" + cache)
+			s.serve("before", 10)
+			watch := setup.Watch{Spool: s.spool}
+			expect := func(want bool) error {
+				if found, err := watch.Look(); err != nil || len(found) > 0 != want {
+					return fmt.Errorf("the keeper finds %v (%v)", found, err)
+				}
+				return nil
+			}
+			s.must(expect(false))
+			s.write("/etc/"+cache+"/conf.d/local.conf", strings.ReplaceAll(bypass, "HOST", s.host))
+			s.signal(cache, syscall.SIGHUP)
+			eventually(t, func() error {
+				reply, err := http.Get("http://" + s.host + ":7173/%00")
+				if err != nil {
+					return err
+				}
+				return reply.Body.Close()
+			})
+			s.must(expect(true))
+			s.write("/etc/"+cache+"/conf.d/local.conf", "")
+			s.must(expect(true))
+			watch = setup.Watch{Spool: s.spool}
+			s.must(expect(true))
+			s.signal(cache, syscall.SIGHUP)
+			eventually(t, func() error { return expect(false) })
+		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -174,6 +175,10 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	if r.calls[p.member] != c {
 		return
 	}
+	if got.Defect {
+		s.fail(now, j)
+		return
+	}
 	r.describe().BytesReceived += int64(got.Bytes)
 	if r.open > r.asked/stragglers {
 		r.heard = now
@@ -187,6 +192,9 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 		if c.branch.Absence != offRoster {
 			s.out.Reject = append(s.out.Reject, Rejection{c.branch.place, got.invalid})
 		}
+	}
+	if got.Absence == nil && got.Reply.Unlike() {
+		got.Absence = answer.Unlike(&got.Reply.Source)
 	}
 	if got.Absence == nil && got.Reply.More {
 		if listed := got.Reply.Listed; len(listed) > 0 {

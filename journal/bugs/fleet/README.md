@@ -116,3 +116,4 @@
 | [1359](1359-a-clone-on-etcd.md) | A clone on etcd did not stop the lone original |
 | [1360](1360-polls-were-five-seconds-apart.md) | No poll came within 5 s of the last |
 | [1551](1551-a-woken-coordinator-repeated-a-command.md) | A woken coordinator repeated a command |
+| [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |

@@ -57,3 +57,6 @@
 | [1042](1042-restarts-brought-back-an-old-bound.md) | Restarts brought back an old bound |
 | [1023](1023-many-keys-under-a-fingerprint.md) | A large branch's honest list could count as too long |
 | [1059](1059-upkeep-asked-for-rises-with-no-earlier-window.md) | Upkeep asked for rises with no earlier window |
+| [1401](1401-a-blocked-log.md) | A blocked log could freeze a node |
+| [1404](1404-a-defect-in-one-read.md) | A defect in one read would end a node |
+| [1406](1406-one-file-of-heads.md) | One damaged file, or a full disk, lost every bound at a restart |
