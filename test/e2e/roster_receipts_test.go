@@ -128,3 +128,44 @@ func TestAfterARecoveryBranchesHaveTheSettingsThatAreShown(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupsSettingsDoNotPassForTheFleets(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	r.changeSettings(c, func(s *client.Settings) { s.DropParams = []string{"token"} })
+	r.awaitInFile("b1/fleet-settings", "token", true)
+	b.send("p", 1, "/a", 1)
+	_, backup := b.do("GET", "/v1/backup", "")
+	for _, restored := range []bool{true, false} {
+		c.stop()
+		b.stop()
+		if restored {
+			r.restore("b1", backup)
+		}
+		b = r.branch("b1")
+		if got := must(b.api.Namesakes(t.Context(), "nginx"))(t); got.SettingsUnheard != restored || got.SettingsVersion == 0 {
+			t.Errorf("restored is %t, and a shipper is told %+v", restored, got)
+		}
+		c = r.coordinator(0)
+		r.awaitInFile("b1/fleet-settings", "token", true)
+	}
+}
+
+// A change waits only 3 s for its witness, so a busy machine may need several tries.
+func TestTwoChangesInARowAreBothWitnessed(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, serial := r.coordinator(0), 1000
+	r.branch("b1")
+	c.await("b1", client.StateUp)
+	r.eventually(func() error {
+		for range 2 {
+			serial++
+			must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: fmt.Sprint(serial), Force: true}))(t)
+			if kept, _ := os.ReadFile(r.path("b1/receipts")); !bytes.Contains(kept, fmt.Appendf(nil, `"%d"`, serial)) {
+				return fmt.Errorf("revocation %d has no witness", serial)
+			}
+		}
+		return nil
+	})
+}
