@@ -175,11 +175,10 @@ func (call *Call) Progress(now time.Duration) Progress {
 func (call *Call) lag(now time.Duration) time.Duration {
 	c := call.caller
 	// The branch's own account is ahead of this one, so it may be waiting for room while some seems to be left.
-	room, _ := c.upAccount.room(now, quotas[ordinaryQuota])
 	rate := c.peerRate
 	if rate < c.reported.usual/2 {
 		rate = c.reported.usual // so deep a fall is a fault, and explains nothing
-	} else if room < usualBurst/4 || !call.Sent() {
+	} else if c.upAccount.isLow(now) || c.reported.cramped || !call.Sent() {
 		call.lagFrom, call.received = now, c.receivedBytes
 	}
 	trip := min(c.path.rtt(), c.path.usual.get())

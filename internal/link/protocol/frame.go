@@ -109,6 +109,8 @@ type report struct {
 	down [slots]int
 	// detoured means that the branch has taken the connection's packets from an address that it did not dial.
 	detoured bool
+	// cramped means that replies may be waiting for the share because of bytes that the coordinator cannot count, such as a test's.
+	cramped bool
 }
 
 // A grant says how many pages of a reply its caller has taken.
@@ -224,7 +226,7 @@ func (t beat) appendTo(b []byte) []byte {
 
 func (r report) appendTo(b []byte) []byte {
 	b = appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), thousandths(r.part), thousandths(r.due), r.handshakes)
-	return appendNumbers(appendNumbers(b, r.down[:]...), bit(r.detoured))
+	return appendNumbers(appendNumbers(b, r.down[:]...), bit(r.detoured), bit(r.cramped))
 }
 
 func (g grant) appendTo(b []byte) []byte {
@@ -388,6 +390,6 @@ func (r *reader) traffic() *traffic {
 func (r *reader) report() report {
 	return report{
 		rate: r.rate(), usual: float64(r.limited(0, maxRate)), part: r.fraction(), due: r.fraction(),
-		handshakes: r.count(), down: r.seconds(), detoured: r.bool(),
+		handshakes: r.count(), down: r.seconds(), detoured: r.bool(), cramped: len(r.rest) > 0 && r.bool(),
 	}
 }

@@ -228,7 +228,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	s.takePart(now)
 	s.account.booked, s.account.bookedAt = site.up.booked(), site.up.longTestAt
 	site.handshakes, site.dialled = site.handshakes+site.dialled, 0
-	if s.challenged != nil || s.report() != s.reported {
+	if s.challenged != nil || s.report(now) != s.reported {
 		return now
 	}
 	return min(s.knockAt(), s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
@@ -241,13 +241,14 @@ func (s *Server) knockAt() time.Duration {
 	return s.nextKnock
 }
 
-func (s *Server) report() report {
+func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
 	return report{
 		rate: up.rate, usual: float64(bit(up.tested)) * up.usual, part: s.part, due: s.due,
 		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step, detoured: s.Detoured,
+		cramped: up.rate >= up.usual/2 && s.account.hasLost(now) && s.account.isLow(now),
 	}
 }
 
@@ -285,7 +286,7 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 		return knock{}, s.Knock
 	}
 	if now < s.statusAt() {
-		s.reported = s.report()
+		s.reported = s.report(now)
 		r := s.reported
 		r.down = s.site.down.atLeast(now, s.site.recalledDown).spent(now)
 		return r, func() { s.reported = report{} }

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The allowance is the bytes that the share lets a link carry in any ShareWindow. One rule keeps to it: a packet
 // may go if every window that includes the present has room for it. A window's room is the allowance, less what it
@@ -96,6 +99,18 @@ func (a *account) room(now time.Duration, t quota) (room float64, at time.Durati
 		}
 	}
 	return max(room, 0), at
+}
+
+// isLow reports whether messages may be waiting for room.
+func (a *account) isLow(now time.Duration) bool {
+	room, _ := a.room(now, quotas[ordinaryQuota])
+	return room < usualBurst/4
+}
+
+// hasLost reports whether the last window has any lost bytes.
+func (a *account) hasLost(now time.Duration) bool {
+	a.at(now)
+	return slices.ContainsFunc(a.slots[:], func(u usage) bool { return u.lost > 0 })
 }
 
 // refill returns the connection's share in bytes a second, while it is asking.

@@ -35,3 +35,4 @@
 | [1016](1016-a-test-beyond-a-small-share.md) | A first test took twice a small share |
 | [1017](1017-a-low-rate-in-the-roster.md) | A low rate in the roster was ignored |
 | [1018](1018-a-mended-link-stayed-slowed.md) | A mended link stayed slowed |
+| [1407](1407-waiting-for-the-share-counted-as-lag.md) | A wait for the share counted as lag |
