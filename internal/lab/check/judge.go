@@ -32,6 +32,7 @@ const (
 	NewestReport  Promise = "newest-report"  // those are from its newest report
 	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss
 	MissingListed Promise = "missing-listed" // who was left out is listed
+	Healthy       Promise = "healthy"        // and a branch that has no fault seldom is
 	Rosters       Promise = "roster"         // a confirmed roster is the one in force
 	Unverified    Promise = "unverified"     // only a coordinator without its store says so, and claims nothing
 	Fresh         Promise = "fresh"          // snapshots are no older than asked
@@ -49,7 +50,7 @@ const (
 
 var promises = []Promise{
 	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Compared, Counted, StaysBounded, WindowBounded, NewestReport, AcceptedLoss,
-	MissingListed, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
+	MissingListed, Healthy, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
 // A Violation is evidence that a promise was broken.
@@ -142,6 +143,7 @@ func Judge(record *Record) *Verdict {
 		j.restores(branch, byBranch[branch])
 		j.windows(branch, slices.Concat(byBranch[branch], earlierReadings(byBranch[branch])))
 		j.countedOnce(byBranch[branch])
+		j.healthy(record.Branches[branch])
 	})
 	j.rounds()
 	j.hold(Recovers, true, nil)

@@ -67,7 +67,7 @@ func (s Spec) link(i int) (shape netmodel.Shape, nominalKbps int, err error) {
 		}
 	}
 	if s.Links != NoLinks {
-		shape.Loss, shape.Burst, shape.CrossTraffic = s.Loss, s.Burst, s.CrossTraffic
+		shape.Loss, shape.Burst, shape.CrossTraffic, shape.Jitter = s.Loss, s.Burst, s.CrossTraffic, s.Jitter
 	}
 	if s.Bucket != 0 || s.Policed {
 		shape.Bucket, shape.Policed = s.Bucket, s.Policed

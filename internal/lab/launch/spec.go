@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -53,8 +54,9 @@ type Spec struct {
 	// Links is ReferenceLinks (also ""), FixedLinks, NoLinks, or one shape for all,
 	// such as "512kbps/300ms".
 	Links string
-	// Loss and Burst are as in netmodel.Shape.
+	// Loss, Burst and Jitter are as in netmodel.Shape.
 	Loss, Burst float64
+	Jitter      time.Duration
 	// Bucket and Policed are as in netmodel.Shape, for every link. 0: as Links has it.
 	Bucket  int
 	Policed bool
@@ -112,6 +114,7 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.Links, "links", cmp.Or(s.Links, ReferenceLinks), "the links: reference (unlike one another), fixed (the same rates, with no bucket and right in the roster), none, or one shape for all, such as 512kbps/300ms")
 	flags.Float64Var(&s.Loss, "loss", s.Loss, "the share of packets lost, each way")
 	flags.Float64Var(&s.Burst, "burst", s.Burst, "the mean number of packets lost in a row (default: losses are independent)")
+	flags.DurationVar(&s.Jitter, "jitter", s.Jitter, "delay each packet by up to so much more, each way, which also reorders them")
 	flags.IntVar(&s.Bucket, "bucket", s.Bucket, "give every link a token bucket of so many `BYTES`, such as 32768 (default: as --links has it)")
 	// This tries every link with a policer, the hardest case for a link's test. It is off because --links already mixes in some. Turn it on after
 	// a change to how rates are learned. It was not compared with a real policer, and its gain was not measured (journal 120).

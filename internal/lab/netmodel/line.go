@@ -39,7 +39,7 @@ type Line struct {
 
 	freeAt    time.Duration // when all that is queued has been paid for at the rate, and the bucket is full
 	kbps      int           // the rate at which that was worked out
-	lastDue   time.Duration // no packet overtakes another: due >= lastDue
+	lastDue   time.Duration // only jitter lets a packet overtake another: due >= lastDue
 	losing    bool          // the last packet was lost
 	nextCross time.Duration // when the next packet of cross traffic arrives; 0: none is drawn
 }
@@ -101,6 +101,9 @@ func (l *Line) Enter(s Shape, at time.Duration, payload int) (due time.Duration,
 	}
 	sent := max(at, l.freeAt-s.TimeToSend(s.Bucket))
 	l.lastDue = max(l.lastDue, sent+s.RTT/2)
+	if s.Jitter > 0 {
+		return l.lastDue + time.Duration(l.random.Int64N(int64(s.Jitter))), true
+	}
 	return l.lastDue, true
 }
 

@@ -213,3 +213,22 @@ func TestABucketThatWasEmptiedAtALowRateFillsAtThePresentOne(t *testing.T) {
 		t.Error("the bucket still fills at the old rate")
 	}
 }
+
+func TestJitterDelaysAndReordersWithinItsBound(t *testing.T) {
+	shape, line := Shape{RTT: 40 * time.Millisecond, Jitter: 5 * time.Millisecond}, NewLink(1, 0).Up
+	var last time.Duration
+	overtakings := 0
+	for at := time.Duration(0); at < time.Second; at += time.Millisecond {
+		due, ok := line.Enter(shape, at, 100)
+		if extra := due - at - shape.RTT/2; !ok || extra < 0 || extra >= shape.Jitter {
+			t.Fatalf("a packet took %v more, and arrived: %t", extra, ok)
+		}
+		if due < last {
+			overtakings++
+		}
+		last = due
+	}
+	if overtakings < 100 {
+		t.Errorf("only %d packets overtook another", overtakings)
+	}
+}

@@ -42,6 +42,8 @@ type Shape struct {
 	Policed bool
 	// RTT is the round trip of an empty packet; half of it is spent each way.
 	RTT time.Duration
+	// Jitter delays each packet by up to so much more, each way, so that a later one may overtake it.
+	Jitter time.Duration
 	// Loss is the share of packets that are lost on the wire, from 0 to 1.
 	Loss float64
 	// Burst is the mean number of packets lost in a row. 0: losses are independent.
@@ -57,8 +59,8 @@ type Shape struct {
 // Validate says what is wrong with the shape, if anything.
 func (s Shape) Validate() error {
 	switch {
-	case s.Kbps < 0 || s.UpKbps < 0 || s.RTT < 0 || s.Queue < 0:
-		return fmt.Errorf("a link's rate, round trip and queue cannot be negative: %+v", s)
+	case s.Kbps < 0 || s.UpKbps < 0 || s.RTT < 0 || s.Jitter < 0 || s.Queue < 0:
+		return fmt.Errorf("a link's rate, round trip, jitter and queue cannot be negative: %+v", s)
 	case s.Bucket < MTU && (s.Bucket != 0 || s.Policed):
 		return fmt.Errorf("a token bucket must hold a full packet of %d bytes, not %d", MTU, s.Bucket)
 	case !(s.Loss >= 0 && s.Loss <= 1):

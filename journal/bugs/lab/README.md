@@ -13,3 +13,4 @@
 | [1072](1072-the-test-of-analysts-shared-its-process-with-simulations.md) | The test of analysts shared its process with simulations |
 | [1405](1405-the-race-detector-missed-the-large-arrays.md) | The race detector could not see the store's large arrays |
 | [1550](1550-three-tests-raced-with-their-own-steps.md) | Three tests raced with their own steps |
+| [1409](1409-no-reordering-and-no-rule-for-healthy-branches.md) | The lab could not show that a healthy branch was left out |

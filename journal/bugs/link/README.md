@@ -36,3 +36,4 @@
 | [1017](1017-a-low-rate-in-the-roster.md) | A low rate in the roster was ignored |
 | [1018](1018-a-mended-link-stayed-slowed.md) | A mended link stayed slowed |
 | [1407](1407-waiting-for-the-share-counted-as-lag.md) | A wait for the share counted as lag |
+| [1408](1408-much-jitter-overrates-a-link.md) | Much jitter can make a test overrate a link (open) |
