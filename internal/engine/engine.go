@@ -272,6 +272,17 @@ func (e *Engine) ask(ctx context.Context, q *schedule.Question) (*answer.Outcome
 	return e.await(ctx, q, answered)
 }
 
+// askAgain is ask for a question whose outcome was dropped. It is too late to refuse it as busy.
+func (e *Engine) askAgain(ctx context.Context, q *schedule.Question) (*answer.Outcome, error) {
+	e.locked(func(now time.Time) { q = q.Anew(now) })
+	q.Admitted, q.Hold = true, nil
+	outcome, err := e.ask(ctx, q)
+	if errors.Is(err, schedule.ErrBusy) {
+		err = replybudget.ErrUnread
+	}
+	return outcome, err
+}
+
 // awaitHold releases a question once its hold ends, and reports whether its place in the queue still serves it.
 func (e *Engine) awaitHold(ctx context.Context, q *schedule.Question) (waiting bool, _ error) {
 	select {
@@ -318,14 +329,23 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		}
 	}
 	terms := q.Terms(arrived)
-	outcome, err := e.ask(ctx, q)
+	var outcome *answer.Outcome
 	var unsaved error
-	if errors.Is(err, ErrDisk) {
-		unsaved, err = err, nil
-	}
-	if err == nil {
-		err = reserveRanking(ctx, q, outcome)
-	}
+	err := replybudget.Persist(ctx, func(ctx context.Context, again bool) error {
+		ask := e.ask
+		if again {
+			ask = e.askAgain
+		}
+		got, err := ask(ctx, q)
+		if err != nil && !errors.Is(err, ErrDisk) {
+			return err
+		}
+		if err := reserveRanking(ctx, q, got); err != nil {
+			return err
+		}
+		outcome, unsaved = got, err
+		return nil
+	})
 	var a answer.Ranking
 	if err == nil {
 		a, err = outcome.Rank(terms, e.config.Counters)

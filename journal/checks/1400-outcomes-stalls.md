@@ -15,3 +15,4 @@
 | Incomplete answers of the whole fleet lacked healthy branches after rushes. | One cause is fixed: bug 1407. Eight simulated fleets of 110, with rushes and no loss, left none out of 2,400 answers even before that. With 0.1% of loss, one in about 2,000 lacked a branch that lagged by just over one repair. |
 | One link of the whole fleet stalled. | Not reproduced. On 1,200 simulated reference links under rushes, with and without loss, none with an open call went 8 s without finishing one. The real cause is unknown. |
 | A shaped link of 208 Kb/s down and 128 up carried 54%. | Not reproduced on that link: 1,000 simulated tests, with jitter or a stall on the way, all rated it at 128. Other links are overrated under much jitter: bug 1408, open. |
+| At `--memory 256`, quick readers of large answers get 503 within seconds. | Fixed: bug 1410. |

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -36,6 +37,9 @@ const (
 // ErrUnread means that an answer was dropped for lack of memory.
 var ErrUnread = errors.New("answers that have not been read yet fill the coordinator's memory")
 
+// errCrowded is ErrUnread for an answer that had no memory even to wait in.
+var errCrowded = fmt.Errorf("%w", ErrUnread)
+
 // A Budget shares a limit among askers. It is safe for concurrent use.
 type Budget struct {
 	mu           sync.Mutex
@@ -48,6 +52,8 @@ type Budget struct {
 	lastTurn int
 	paces    map[string]pace
 	swept    time.Time
+	// askingAgain means that a visit which was dropped is getting its outcome anew.
+	askingAgain bool
 	// freed is closed and replaced when a large one ends, or one that waits is dropped.
 	freed chan struct{}
 }
@@ -189,8 +195,11 @@ func ReserveKeeping(ctx context.Context, bytes int, outcome *answer.Outcome, kee
 			v.since, v.outcome, v.keeps, b.waiting[v] = began, outcome, keeps, true
 			b.shortenQueue()
 		}
+		if v.dropped {
+			return errCrowded
+		}
 		expired := time.Since(joined) > roomPatience
-		if v.dropped || expired && !b.mayWaitOn(v) || time.Since(began) > roomPatience && time.Since(v.came) > longPatience {
+		if expired && !b.mayWaitOn(v) || time.Since(began) > roomPatience && time.Since(v.came) > longPatience {
 			return ErrUnread
 		}
 		if expired {
@@ -198,14 +207,7 @@ func ReserveKeeping(ctx context.Context, bytes int, outcome *answer.Outcome, kee
 			b.sendBack(v.asker)
 		}
 		b.hangUpFor(v)
-		freed := b.freed
-		b.mu.Unlock()
-		select {
-		case <-freed:
-		case <-ctx.Done():
-		case <-time.After(slowReader / 8):
-		}
-		b.mu.Lock()
+		b.pause(ctx)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}

@@ -45,7 +45,10 @@ func (c crowd) ask(asker string, reading time.Duration) error {
 		return err
 	}
 	defer done()
-	if err := ReserveKeeping(ctx, c.bytes, new(answer.Outcome), c.keeps); err != nil {
+	reserve := func(ctx context.Context, _ bool) error {
+		return ReserveKeeping(ctx, c.bytes, new(answer.Outcome), c.keeps)
+	}
+	if err := Persist(ctx, reserve); err != nil {
 		return err
 	}
 	select {

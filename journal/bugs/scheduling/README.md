@@ -60,3 +60,4 @@
 | [1401](1401-a-blocked-log.md) | A blocked log could freeze a node |
 | [1404](1404-a-defect-in-one-read.md) | A defect in one read would end a node |
 | [1406](1406-one-file-of-heads.md) | One damaged file, or a full disk, lost every bound at a restart |
+| [1410](1410-quick-readers-got-503-at-once.md) | Quick readers of large answers got 503 at once |
