@@ -33,6 +33,8 @@ type Census struct {
 	// declared counts each branch's, by its number.
 	declared map[int]float64
 	unfit    bool
+	// lacked is how many more branches would have made it fit.
+	lacked int
 }
 
 // Bytes is the memory that it takes.
@@ -40,6 +42,9 @@ func (c *Census) Bytes() int { return 1 << c.terms.Bits }
 
 // Useless reports whether the fleet has too few branches or too many keys for a census, or shares most of its keys.
 func (c *Census) Useless() bool { return c.unfit || c.refused > c.permitted }
+
+// WouldFitWith reports whether it is Useless only for want of so many more branches, or fewer.
+func (c *Census) WouldFitWith(branches int) bool { return c.lacked > 0 && c.lacked <= branches }
 
 // Worn reports whether a new census would serve better. Lots stay counted when their keys are gone, and when a branch restarts.
 func (c *Census) Worn() bool { return c.permitted+c.refused > c.room }
@@ -51,6 +56,9 @@ func (c *Census) size(keys float64, branches, memory int) {
 	mean := censusGrowth * keys / lots
 	holders := math.Ceil(mean + 3*math.Sqrt(mean) + spareHolders)
 	c.unfit = holders > math.MaxUint8 || leastGain*holders > float64(branches)
+	if c.unfit && holders <= math.MaxUint8 {
+		c.lacked = int(leastGain*holders) - branches
+	}
 	if !c.unfit {
 		c.terms, c.room = proof.Terms{Bits: width, Holders: uint8(holders)}, min(censusGrowth*keys, 0.9*report.MaxLots*float64(branches))
 		c.table, c.declared = proof.NewCensus(c.terms), map[int]float64{}

@@ -55,10 +55,11 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	if len(j.questions) == 0 {
 		return
 	}
+	var needed float64
 	for _, i := range result.OverBudget {
 		// A branch that was lost for some other reason than time keeps that reason.
-		if j.absences[i] == nil || j.absences[i].Reason == client.Late {
-			j.absences[i] = overBudget
+		if j.absences[i] == nil || j.absences[i].Reason == client.Late && j.absences[i] != fellSilent {
+			j.absences[i], needed = overBudget, waitForPlan(result.Needed)
 		}
 	}
 	o, err := newOutcome(now, j, explain)
@@ -67,7 +68,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		return
 	}
 	o.Verdict = result.Verdict
-	o.Needed = waitForPlan(result.Needed)
+	o.Needed = needed
 	o.Totals, o.Sampled = result.Totals, result.Sampled
 	if !result.Exact() {
 		o.Sizes, o.Needed = s.sizes(j), max(o.Needed, j.needed)

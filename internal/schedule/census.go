@@ -125,6 +125,9 @@ func (s *Scheduler) endEnrolment(now time.Time, j *job, pause time.Duration) {
 	c.enrolling, c.bytes, c.keys = false, c.table.Bytes(), j.selection
 	caughtUp := behind <= len(j.members)/stragglers
 	switch {
+	case c.table.WouldFitWith(len(s.roster) - len(j.members) + j.missing):
+		s.dropCensus()
+		c.due = now.Add(mostEnrol)
 	case c.table.Useless():
 		s.giveUpCensus(j.start, j.selection)
 	case c.table.Worn():

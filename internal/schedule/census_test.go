@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
 )
@@ -38,5 +39,31 @@ func TestACensusIsOfTheHardViewsKeysAndServesNoOthers(t *testing.T) {
 		if c.reaches(selection) != want {
 			t.Errorf("it reaches %+v: %v", selection, !want)
 		}
+	}
+}
+
+func TestACensusThatAnOutageHasSpoiltIsTriedAgainSoon(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	for range 100 {
+		w.add(100*time.Millisecond, 1000, "west", 100)
+	}
+	v := w.view(w.keyOf(&Question{K: 10, arrived: w.now}))
+	v.hard, v.asks = true, 2
+	enrolWhile := func(away *Absence) {
+		for _, s := range w.sites[51:] {
+			s.Absence = away
+		}
+		w.observe()
+		w.enrol(w.now)
+		w.run(5 * time.Minute)
+	}
+	enrolWhile(&Absence{Reason: client.Unreachable})
+	if w.census.table != nil {
+		t.Fatal("half of the fleet was enough for a census")
+	}
+	enrolWhile(nil)
+	if w.census.table == nil {
+		t.Error("the whole fleet has no census")
 	}
 }

@@ -50,6 +50,9 @@ const (
 
 var tooLate = &Absence{Reason: client.Late, Detail: "it was silent, or far behind the other branches; ask with a wait to include it"}
 
+// fellSilent is tooLate for a branch that has been silent, which no budget explains.
+var fellSilent = new(*tooLate)
+
 // leastRound is the time that a round gets if it starts near its job's deadline, or after it. So one branch
 // that has used up the wait costs the others nothing.
 func (j *job) leastRound() time.Duration { return min(j.budget, defaultBudget) }
@@ -261,11 +264,15 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 	}
 	for _, member := range late {
 		c, trial := r.calls[member], r.trial != nil
+		absence := tooLate
+		if c != nil && !c.paused && s.isSilent(now, c) {
+			absence = fellSilent
+		}
 		// One that is silent, or whose link has slowed, would be late in any round.
-		if trial && (c == nil || c.paused || !s.isSilent(now, c) && !c.branch.Slowed) {
+		if trial && absence != fellSilent && (c == nil || c.paused || !c.branch.Slowed) {
 			r.trial.Overran(member)
 		}
-		s.settle(now, r, member, tooLate)
+		s.settle(now, r, member, absence)
 		if c != nil {
 			s.noteUnfinished(now, r.job, c)
 			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && !trial && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)

@@ -67,6 +67,11 @@ func (s *Scheduler) noteUnfinished(now time.Time, j *job, c *Call) {
 }
 
 // isOnSchedule reports whether a long reply has begun to come, and has not yet had twice the time that its size calls for.
+// For one with pages, that is the size of those that have come.
 func (s *Scheduler) isOnSchedule(now time.Time, c *Call) bool {
-	return !c.branch.Slowed && now.Sub(c.sent).Seconds() < 2*wireFactor*s.config.Progress(c).Needs.Seconds()
+	needs := s.config.Progress(c).Needs.Seconds()
+	if c.paged > 0 {
+		needs = linkSeconds(s.usualLink(c.branch), 0, float64(c.paged))
+	}
+	return !c.branch.Slowed && now.Sub(c.sent).Seconds() < 2*wireFactor*needs
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -84,5 +85,26 @@ func TestListsOfTiesTakeTurnsInTheMemory(t *testing.T) {
 	// Each keeps 140,000 subtotals, which is over half of the memory.
 	if most != 1 {
 		t.Errorf("%d lists were merged at once", most)
+	}
+}
+
+// The other list waits for the slow one, so most of the round seems to stand still.
+func TestAListThatWillEndInTimeIsNotCutAtItsDeadline(t *testing.T) {
+	t.Parallel()
+	w := tiedWorld(10_000, 10_000, 12)
+	slow := w.sites[0]
+	slow.Link.Up, slow.Nominal, slow.Link.UpCredit, slow.Link.Share = 5000, 5000, 0, 1
+	w.observe()
+	if g := w.answerTo(Question{K: 10}); !g.exact() || g.wait <= 30*time.Second {
+		t.Errorf("after %v it is %s", g.wait, g.Status)
+	}
+}
+
+func TestABranchThatFallsSilentInALongRoundIsNotOverBudget(t *testing.T) {
+	t.Parallel()
+	w := tiedWorld(64, 5000, 0)
+	w.planned = func(r *plan.Round) { w.sites[0].silent = w.sites[0].silent || r != nil && r.Paged }
+	if g := w.answerTo(Question{K: 10}); g.Missing[0].Branch != "b00" || g.Missing[0].Reason != client.Late {
+		t.Errorf("it lacks %+v", g.Missing)
 	}
 }

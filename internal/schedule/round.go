@@ -221,7 +221,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	r.reads[member] = nil
 	r.calls[member] = nil
 	r.open--
-	if absence != tooLate || r.waitedFor == nil || !j.waitUntil.IsZero() {
+	if absence != tooLate && absence != fellSilent || r.waitedFor == nil || !j.waitUntil.IsZero() {
 		r.waitedFor = j.members[member]
 	}
 	if absence != nil {

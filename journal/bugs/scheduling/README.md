@@ -61,3 +61,6 @@
 | [1404](1404-a-defect-in-one-read.md) | A defect in one read would end a node |
 | [1406](1406-one-file-of-heads.md) | One damaged file, or a full disk, lost every bound at a restart |
 | [1410](1410-quick-readers-got-503-at-once.md) | Quick readers of large answers got 503 at once |
+| [1411](1411-a-list-cut-though-it-would-end.md) | A list that would have ended in time was cut |
+| [1412](1412-a-silent-branch-was-over-budget.md) | A branch that had failed was listed as over budget |
+| [1413](1413-an-outage-put-off-the-census.md) | An outage put off the census for twelve hours |
