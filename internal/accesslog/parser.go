@@ -27,9 +27,9 @@ type Record struct {
 	// Key and Values are set for Traffic. Values has an increment for each of the rules' counters.
 	Key    string
 	Values []uint64
-	// Unknown lists the counters that a line of Traffic leaves partly counted, mostly by saying
-	// nothing of them.
-	Unknown []string
+	// Unknown lists the counters that a line of Traffic leaves partly counted. Silent lists those of
+	// them for which it does not give a lower bound either.
+	Unknown, Silent []string
 	// Ended is when the request ended. It is zero if the line does not say.
 	Ended time.Time
 	// OrEnded, if not zero, is an earlier moment that the line's time can mean just as well.
@@ -54,14 +54,18 @@ type Parser struct {
 	Layout uint64
 	// Excerpts says that one call's lines need not follow the last call's, so no time is taken from those.
 	Excerpts bool
+	// OddHosts, if not nil, tells of Varnish's requests since its last call whose Host header does not
+	// end at their URL's first slash. Each has a line: its Unix time, its status, "request" and "host".
+	OddHosts func() []byte
 
 	rules    Rules
 	pattern  *regexp.Regexp
 	measures []int // for each counter, its index in Measures, or -1
 
 	// unsure means that the reading of the last line may change with what later lines show.
-	unsure  bool
-	varnish varnishMemory
+	unsure   bool
+	varnish  varnishMemory
+	oddHosts oddHosts
 
 	// The rest is reused from line to line.
 	entry   entry
@@ -69,6 +73,7 @@ type Parser struct {
 	json    jsonReader
 	values  []uint64
 	unknown []string
+	silent  []string
 
 	lastTime knownTime
 }
@@ -79,6 +84,7 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 		if p.Excerpts {
 			p.varnish.latest = time.Time{}
 		}
+		p.oddHosts.asked = false
 		lookedAhead := false
 		for end, line := range p.lines(data) {
 			r := p.parse(line)
@@ -87,6 +93,7 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 				p.learn(data[end:])
 				r = p.parse(line)
 			}
+			p.oddHosts.endLine()
 			r.Line, r.End = line, end
 			if !yield(r) {
 				return

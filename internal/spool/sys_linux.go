@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -86,8 +88,28 @@ func isLocked(f *os.File, lock int64) bool {
 // It is a variable for tests.
 var holdsReserve = func(f *os.File) bool {
 	var disk unix.Statfs_t
-	return unix.Fstatfs(int(f.Fd()), &disk) == nil &&
-		(disk.Type == unix.EXT4_SUPER_MAGIC || disk.Type == unix.XFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC)
+	if unix.Fstatfs(int(f.Fd()), &disk) != nil {
+		return false
+	}
+	// An overlay passes on all figures of the disk below but its type. btrfs counts no inodes, and ZFS has large blocks.
+	if disk.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		return disk.Files != 0 && disk.Bsize <= headerSize
+	}
+	return disk.Type == unix.EXT4_SUPER_MAGIC || disk.Type == unix.XFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC
+}
+
+// machineWrites returns at least how many bytes the machine has written to its disks since it started:
+// those that have entered the page cache, and those that have left for a disk. It is a variable for tests.
+var machineWrites = func() (bytes int64) {
+	text, _ := os.ReadFile("/proc/vmstat") // without it, only a look at a full disk shows a loss
+	units := map[string]int64{"nr_dirtied": int64(os.Getpagesize()), "pgpgout": 1 << 10}
+	for line := range strings.Lines(string(text)) {
+		if name, count, _ := strings.Cut(line, " "); units[name] != 0 {
+			n, _ := strconv.ParseInt(strings.TrimSpace(count), 10, 64)
+			bytes += n * units[name]
+		}
+	}
+	return bytes
 }
 
 // A writeWatch notices writes to files without holding them open, so a deleted one takes no room.
