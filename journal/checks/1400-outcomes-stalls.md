@@ -12,7 +12,7 @@
 | The race detector cannot see the arrays outside the heap. | Fixed: bug 1405. |
 | A missing branch has no bounds after the coordinator's disk has failed (bug 224). | Fixed for a damaged file and a full disk: bug 1406. Open for a disk that hangs. |
 | The lab's links never reorder, and no rule says that a healthy branch is not left out. | Fixed: bug 1409. On 60 simulated reference links, jitter of up to 250 ms left none out of 2,000 answers. On fast, short links with one branch dead, 100 ms left one out of up to 1% of answers, and 250 ms of up to 10%. That was not traced. |
-| Incomplete answers of the whole fleet lacked healthy branches after rushes. | One cause is fixed: bug 1407. Eight simulated fleets of 110, with rushes and no loss, left none out of 2,400 answers even before that. With 0.1% of loss, one in about 2,000 lacked a branch that lagged by just over one repair. |
+| Incomplete answers of the whole fleet lacked healthy branches after rushes. | One cause is fixed: bug 1407. Eight simulated fleets of 110, with rushes and no loss, left none out of 2,400 answers even before that. With 0.1% of loss, one answer in about 2,000 lacked a branch that lagged by just over one repair. |
 | One link of the whole fleet stalled. | Not reproduced. On 1,200 simulated reference links under rushes, with and without loss, none with an open call went 8 s without finishing one. The real cause is unknown. |
 | A shaped link of 208 Kb/s down and 128 up carried 54%. | Not reproduced on that link: 1,000 simulated tests, with jitter or a stall on the way, all rated it at 128. Other links are overrated under much jitter: bug 1408, open. |
 | At `--memory 256`, quick readers of large answers get 503 within seconds. | Fixed: bug 1410. |
@@ -26,3 +26,7 @@
 | A starved coordinator misses its deadline (bug 222). | Open, and no new fix was tried. Its test needs 160 s of one core for the wording, and ends after 160.7, so no order helps. Only dropping finished answers would. |
 | A missing branch has no bounds in its newest windows, after late requests or a wrong clock. | Open, and not tried beyond reading. No second clock has confirmed the window's edge, so no `since_seq` can be named. An earlier edge would bound it, but the answer would then name another window's batches. |
 | Joins, renewals and `--plan tput` are not paid from the share. | Not tried. |
+| A familiar question on a sliding window, and one by rise, were `over_budget` within a second though all branches answered. | Not reproduced. Through the planner we asked 560 random fleets five or six times each, with counts that grew, fell or were replaced, and 500 more eight times by rise. None gave up early where a first-time question was exact. One by rise gave up on a link of 8 Kb/s, with its budget spent. The cause is unknown. |
+| As a branch on 32 Kb/s came back from a kill, questions waited 28 s for short replies. | Not reproduced. In 40 simulated restarts of a link that had used up its share, a short reply took at most 1.3 s. In a simulated fleet of six such links, questions around a kill took up to 13 s, and 11 without it. |
+| A question of a client that fails over had no answer after 120 s. | Not tried again. [Check 710](710-the-fifteenth-check.md) got the same from repeated failures at headquarters, with no single attempt over 64 s. |
+| A coordinator on two cores never had all of 9,600 stand-ins connected. | Not tried: it needs a machine of its own. |
