@@ -37,3 +37,5 @@
 | [1018](1018-a-mended-link-stayed-slowed.md) | A mended link stayed slowed |
 | [1356](1356-a-stale-rate-stayed.md) | A branch kept a stale coordinator's rate |
 | [1357](1357-a-dial-lost-its-room.md) | A restarted branch's dial hung for 20 s |
+| [1407](1407-waiting-for-the-share-counted-as-lag.md) | A wait for the share counted as lag |
+| [1408](1408-much-jitter-overrates-a-link.md) | Much jitter can make a test overrate a link (open) |
