@@ -190,13 +190,14 @@ func (c *combinedLine) time(last *knownTime) time.Time {
 	return time.Time{}
 }
 
-var tornAfterRequest = regexp.MustCompile(`\d\] "[^"]* HTTP/[\d.]+"`)
+var tornAfterRequest = regexp.MustCompile(`\d\] "[^"]*(?: HTTP/[\d.]+|\d\] )"`)
 
 // hasSecondRecord reports whether the time and the request come again, as when a line was torn
 // outside quotation marks. No client can write a quoted field of its own.
 func (c *combinedLine) hasSecondRecord() bool {
 	// A record that was torn between its request and its status leaves all that before the time.
-	if front := c.text[:c.fields[c.clock].start]; c.clock < c.request && strings.Contains(front, " HTTP/") && tornAfterRequest.MatchString(front) {
+	// So do two that were torn inside their requests, whose quotation marks make a pair.
+	if front := c.text[:c.fields[c.clock].start]; c.clock < c.request && strings.Contains(front, `] "`) && tornAfterRequest.MatchString(front) {
 		return true
 	}
 	distance := c.request - c.clock

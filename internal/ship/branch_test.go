@@ -61,8 +61,13 @@ func (b *modelBranch) serve(r *http.Request) (status int, reply any) {
 	switch r.Method {
 	case http.MethodPut:
 		b.reports = append(b.reports, r.URL.Query())
+		return 200, map[string]any{"hour_seconds": 3600}
+	case http.MethodDelete:
 		return 200, struct{}{}
 	case http.MethodGet:
+		if strings.HasPrefix(r.URL.Path, "/v1/producers/"+client.ImportPrefix) {
+			return 200, map[string]any{"expected_batch": 1}
+		}
 		return 200, b.namesakes()
 	}
 	body, _ := io.ReadAll(r.Body)
@@ -120,6 +125,10 @@ func (b *modelBranch) namesakes() client.Namesakes {
 	found := b.fleet
 	found.Batches, found.Counters, found.Senders, found.HourSeconds = map[string]uint64{}, b.counters, b.senders, 3600
 	for _, a := range b.applied {
+		if strings.HasPrefix(a.producer, client.ImportPrefix) {
+			found.Imported = window.WithImported(found.Imported, a.described().Imported...)
+			continue
+		}
 		found.Batches[a.producer]++
 		if found.Batches[a.producer] > 1 {
 			found.Bookmark = a.bookmark

@@ -38,6 +38,8 @@ type stat struct {
 	identity
 	version
 	regular, deleted bool
+	// changed is when it was last written or renamed, in Unix nanoseconds.
+	changed int64
 }
 
 func statAt(dir int, path string, flags int) (stat, error) {
@@ -47,7 +49,7 @@ func statAt(dir int, path string, flags int) (stat, error) {
 	}
 	s := stat{
 		identity: identity{Inode: x.Ino}, version: version{int64(x.Size), x.Mtime.Sec*1e9 + int64(x.Mtime.Nsec)},
-		regular: x.Mode&unix.S_IFMT == unix.S_IFREG, deleted: x.Nlink == 0,
+		regular: x.Mode&unix.S_IFMT == unix.S_IFREG, deleted: x.Nlink == 0, changed: x.Ctime.Sec*1e9 + int64(x.Ctime.Nsec),
 	}
 	if x.Mask&unix.STATX_BTIME != 0 {
 		s.Born = x.Btime.Sec*1e9 + int64(x.Btime.Nsec)

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,16 +12,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/oldlogs"
 	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/window"
 )
 
+var histories = flag.Uint64("histories", 200, "how many random histories to play")
+
 // A history is a world in which each request has a key of its own, and a known true time.
 type history struct {
 	*world
-	random *rand.Rand
-	ended  map[string]int64
-	files  int
+	random  *rand.Rand
+	ended   map[string]int64
+	files   int
+	deleted bool
 	// saved and putBack are from the last backup.
 	saved   []applied
 	putBack func()
@@ -72,10 +77,72 @@ func (h *history) matching(glob string) (suffixes []string) {
 	return suffixes
 }
 
+// stop stops the shipper as a signal does.
+func (h *history) stop() {
+	h.run()
+	h.ship.reader.stopping.Store(true)
+	h.must(h.read())
+	h.kill()
+}
+
+// boot restarts the machine. A spool's keeper looks at it last thing before, and first thing after.
+func (h *history) boot() {
+	keep := func() {
+		if spool.Is(h.config.Log) {
+			_, err := spool.Keep(h.config.Log, 1<<20)
+			h.must(err)
+		}
+	}
+	keep()
+	h.reboot()
+	keep()
+	putBack := h.putBack
+	h.putBack = func() { putBack(); h.ageOutbox() }
+}
+
+// importOld gives the log some rotated files, and imports those that match a glob.
+func (h *history) importOld(glob string) {
+	for range 1 + h.random.IntN(3) {
+		h.log(h.requests(0))
+		h.rotate(h.nextName())
+	}
+	h.log(h.requests(0))
+	config := oldlogs.Config{Client: h.config.Client, Rules: h.config.Rules}
+	for _, suffix := range h.matching(glob) {
+		config.Paths = append(config.Paths, h.path(suffix))
+	}
+	_, err := oldlogs.Import(h.t.Context(), config)
+	h.must(err)
+}
+
+// move has a spool take over from the log, as 'treetop spool setup' does.
+func (h *history) move() {
+	h.stop()
+	h.log(h.requests(0))
+	h.moveToSpool()
+}
+
 type steps map[string]func(*history)
 
 var (
+	// A history starts in one of these ways. Only those of faultyStarts leave a hole.
+	starts = steps{
+		"follow":               func(*history) {},
+		"spool":                func(h *history) { h.useSpool() },
+		"import the old files": func(h *history) { h.importOld("-*") },
+		"import every file":    func(h *history) { h.importOld("*") },
+	}
+	faultyStarts = steps{
+		"import, then spool": func(h *history) { h.importOld("-*"); h.useSpool() },
+		"import, then from the end": func(h *history) {
+			h.importOld("-*")
+			h.config.FromEnd = true
+			h.run()
+			h.config.FromEnd = false
+		},
+	}
 	anyLife = steps{
+		"reboot":  func(h *history) { h.stop(); h.log(h.requests(0)); h.boot(); h.log(h.requests(0)) },
 		"serve":   func(h *history) { h.log(h.requests(0)) },
 		"ship":    func(h *history) { h.log(h.requests(0)); h.run() },
 		"idle":    func(h *history) { time.Sleep(time.Duration(h.random.IntN(600)) * time.Second) },
@@ -85,6 +152,7 @@ var (
 		"restore": func(h *history) { h.restore(h.saved) },
 	}
 	followedLife = steps{
+		"move":   (*history).move,
 		"rotate": func(h *history) { h.run(); h.rotate(h.nextName()); h.log(h.requests(0)); h.run() },
 		"compress": func(h *history) {
 			for _, suffix := range h.matching("-????????") {
@@ -99,10 +167,21 @@ var (
 		"zeros":           func(h *history) { h.kill(); h.log(string(make([]byte, len(h.requests(0))))) },
 	}
 	followedFaults = steps{
+		"power cut": func(h *history) { h.run(); h.requests(0); h.boot() },
+		"move beside a reload": func(h *history) {
+			h.move()
+			h.requests(0)
+			h.must(spool.RecordLoss(h.config.Log, spool.MoveUnproven))
+		},
+		"full disk at a page": func(h *history) {
+			left := 2 + h.random.IntN(80)
+			h.kill()
+			h.log(h.fillPage(h.requests(0)+h.requests(0), left))
+			h.log(h.requests(0)[:left] + h.requests(0))
+		},
 		"rotate unseen": func(h *history) { h.kill(); h.rotate(h.nextName()); h.log(h.requests(0)) },
 		"delete unseen": func(h *history) { h.kill(); h.remove(""); h.reopen(); h.log(h.requests(0)) },
-		// A cut before the request shows only to a shipper that sees the piece: see torn_test.go.
-		"full disk": func(h *history) { h.log(h.requests(0)[:44+h.random.IntN(40)]) },
+		"full disk":     func(h *history) { h.log(h.requests(0)[:44+h.random.IntN(40)]) },
 		"copytruncate": func(h *history) {
 			h.put(h.nextName(), h.content(""))
 			h.log(h.requests(0))
@@ -119,6 +198,7 @@ var (
 		},
 	}
 	spoolFaults = steps{
+		"delete": func(h *history) { h.log(h.requests(0)); h.replaceSpool(); h.deleted = true },
 		"changed byte": func(h *history) {
 			text := h.requests(0)
 			h.log(text)
@@ -136,32 +216,43 @@ var (
 // Each request counts once, or its time is in a gap. Ordinary life has no gap, and no fault outlasts itself.
 func TestRandomHistoriesCountEachRequestOnceOrMarkItsTime(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(200) {
+	for seed := range *histories {
 		t.Run(fmt.Sprint(seed), inBubble(func(t *testing.T) {
 			h := &history{world: newWorld(t), random: rand.New(rand.NewPCG(seed, 0)), ended: map[string]int64{}}
-			spooled, faulty := seed%4 == 0, seed%5 != 0
-			all, faults := maps.Clone(anyLife), followedFaults
-			if spooled {
-				h.useSpool()
-				faults = spoolFaults
-			} else {
-				maps.Copy(all, followedLife)
-			}
-			if faulty {
-				maps.Copy(all, anyFaults)
-				maps.Copy(all, faults)
-			}
-			story, names := []string{"ship", "back up"}, slices.Sorted(maps.Keys(all))
+			faulty := seed%5 != 0
+			h.playOne(faulty, starts, faultyStarts)
+			anyLife["ship"](h)
+			anyLife["back up"](h)
 			for range h.random.IntN(20) {
-				story = append(story, names[h.random.IntN(len(names))])
+				if spool.Is(h.config.Log) {
+					h.playOne(faulty, anyLife, anyFaults.with(spoolFaults))
+				} else {
+					h.playOne(faulty, anyLife.with(followedLife), anyFaults.with(followedFaults))
+				}
 			}
-			t.Logf("spooled: %t; %s", spooled, strings.Join(story, ", "))
-			for _, name := range append(story, "ship") {
-				all[name](h)
+			if h.deleted { // only a line that comes after the shipper's look shows that the cache has the new spool
+				h.run()
 			}
+			anyLife["ship"](h)
 			h.check(faulty)
 		}))
 	}
+}
+
+func (s steps) with(more steps) steps {
+	s = maps.Clone(s)
+	maps.Copy(s, more)
+	return s
+}
+
+// playOne takes one of some steps at random.
+func (h *history) playOne(faulty bool, life, faults steps) {
+	if faulty {
+		life = life.with(faults)
+	}
+	name := slices.Sorted(maps.Keys(life))[h.random.IntN(len(life))]
+	h.t.Logf("from /%d: %s", len(h.ended), name)
+	life[name](h)
 }
 
 func (h *history) check(faulty bool) {

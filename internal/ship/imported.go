@@ -106,7 +106,7 @@ func (s *sender) bridgeImport() error {
 	st := s.outbox.current()
 	at, end := st.Position, window.ImportedSpan(s.branch.Imported)[1]
 	hasRead := at.Followed != nil || at.Spool.CaughtUp != 0 || at.LastLine != 0
-	if st.Bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began <= end {
+	if st.Bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began < end {
 		return nil
 	}
 	gap := s.gapBatch(end, at.Began, "no log was read from the end of the import to the shipper's start")

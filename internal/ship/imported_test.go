@@ -47,3 +47,13 @@ func TestAFileIsKnownAsImportedUnderOtherCounters(t *testing.T) {
 	w.must(w.ship.greet(t.Context()))
 	w.expectExact()
 }
+
+func TestTheLastSecondOfAnImportIsAGapIfALogIsSkippedInIt(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		w, now := newWorld(t), time.Now().Unix()
+		w.fleet.Imported, w.config.FromEnd = []client.ImportedFile{{Ended: window.Period{now - 100, now}}}, true
+		w.clock, w.tick = time.Now(), 0
+		w.serve("/skipped", 1)
+		w.expectGap("end of the import")
+	})(t)
+}

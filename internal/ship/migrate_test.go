@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -58,8 +57,7 @@ func TestAnOldOutboxIsMigratedWithNoGap(t *testing.T) {
 			"its last batch not sent": func(w *world) { w.restore(w.applied[:len(w.applied)-1]) },
 			"on the way to a spool": func(w *world) {
 				old := w.config.Log
-				w.rename("", spool.MovedSuffix)
-				w.useSpool()
+				w.moveToSpool()
 				w.expectError(w.poll(), "--moved-from")
 				w.config.MovedFrom = old
 			},

@@ -241,7 +241,7 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 func (f *follower) newLines(p *part, before, lines []byte) []byte {
 	last := lastTime(f.scout, lines)
 	if now := time.Now().Unix(); p.First <= now && last > now+disorder {
-		last = now // or the next file would seem to start within this one
+		last = lastTimeBy(f.scout, lines, now+disorder) // or the next file would seem to start within this one
 	}
 	p.Last = max(p.Last, last)
 	seenCut := beginsAnew(f.scout, before, lines, p.Unfinished)

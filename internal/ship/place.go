@@ -269,11 +269,14 @@ func startsBadly(p *accesslog.Parser, text []byte) bool {
 }
 
 // lastTime returns the latest Unix time of the last few lines that have one, or 0.
-func lastTime(p *accesslog.Parser, lines []byte) (latest int64) {
+func lastTime(p *accesslog.Parser, lines []byte) int64 { return lastTimeBy(p, lines, math.MaxInt64) }
+
+// lastTimeBy passes over the lines that are later than a Unix time.
+func lastTimeBy(p *accesslog.Parser, lines []byte, limit int64) (latest int64) {
 	for found := 0; found < 4 && len(lines) > 0; {
 		start := bytes.LastIndexByte(lines[:len(lines)-1], '\n') + 1
 		for r := range p.Records(lines[start:]) {
-			if at := unixOf(r); at != 0 || r.Kind == accesslog.Traffic {
+			if at := unixOf(r); at <= limit && (at != 0 || r.Kind == accesslog.Traffic) {
 				found, latest = found+1, max(latest, at)
 			}
 		}

@@ -272,6 +272,9 @@ func (r *reader) follow() (chunk, error) {
 		if f.live() == nil {
 			r.at.Skip = r.at.LastLine // the cache may have written to both
 		}
+		if r.at.Spool == (spool.Position{}) {
+			r.at.Spool = r.startAfterMove(f.path)
+		}
 		f.close()
 		r.follower, r.parser, r.at.Followed, r.at.Layout, c.more = nil, nil, nil, 0, true
 		r.Logger.Info("finished the log that the spool takes over from", "log", f.Log)

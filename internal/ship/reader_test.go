@@ -131,9 +131,10 @@ func TestAFollowerMovesToASpool(t *testing.T) {
 		old = w.config.Log
 		if rename {
 			w.serve("/unread", 20)
-			w.rename("", spool.MovedSuffix)
+			w.moveToSpool()
+		} else {
+			w.useSpool()
 		}
-		w.useSpool()
 		both := w.lines("/both", 20)
 		w.write(both)
 		log, err := os.OpenFile(old, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)

@@ -181,3 +181,18 @@ func TestAClockThatWasAheadAtFromEndHidesNoLaterFile(t *testing.T) {
 	w.must(w.poll())
 	w.expectCounted()
 }
+
+func TestALineFromTheFutureInABacklogHidesNoneOfTheNextFile(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 3)
+	w.expectExact()
+	w.kill()
+	right := w.clock
+	w.clock = time.Now().Add(time.Hour)
+	w.serve("/a", 1)
+	w.rotate(".1")
+	w.clock = right
+	w.serve("/b", 3)
+	w.expectGap("not watching")
+	w.expectCounted()
+}

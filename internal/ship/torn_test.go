@@ -47,13 +47,6 @@ func TestAWholeLineOfASpoolThatDoesNotFitIsAGap(t *testing.T) {
 }
 
 func TestAPowerCutUnderAFollowedLogIsAGap(t *testing.T) {
-	reboot := func(w *world) {
-		w.kill()
-		st, err := loadState(w.config.Dir)
-		w.must(err)
-		st.Position.Followed.Boot = strings.ReplaceAll(st.Position.Followed.Boot, "-", "+")
-		w.must(saveState(w.config.Dir, st))
-	}
 	play(t, map[string]func(w *world){
 		"it leaves zeros": func(w *world) {
 			w.write(strings.Repeat("\x00", 500))
@@ -62,13 +55,13 @@ func TestAPowerCutUnderAFollowedLogIsAGap(t *testing.T) {
 			w.expectCounted()
 		},
 		"it leaves nothing": func(w *world) {
-			reboot(w)
+			w.reboot()
 			w.expectGap("machine went down")
 		},
 		"an orderly reboot is none": func(w *world) {
 			w.ship.reader.stopping.Store(true)
 			w.must(w.read())
-			reboot(w)
+			w.reboot()
 			w.expectExact()
 		},
 	})
@@ -176,4 +169,20 @@ func TestALineThatAFullDiskCutsWhileNoShipperRunsIsAGap(t *testing.T) {
 			t.Errorf("a cut after %d bytes at %d gives the gaps %v", cut, since, gaps)
 		}
 	}
+}
+
+func TestTheFirstLineOfASpoolCountsAfterZeros(t *testing.T) {
+	w := newWorld(t)
+	w.useSpool()
+	w.write("\x00")
+	w.expectGap("damaged")
+	w.serve("/a", 2)
+	w.must(w.poll())
+	w.expectCounted()
+}
+
+func TestTwoLinesThatAreCutInsideTheirRequestsAreAGap(t *testing.T) {
+	w := newWorld(t)
+	w.write(w.lines("/a", 1) + w.lines("/b", 1)[:50] + w.lines("/c", 1)[:52] + w.lines("/a", 1))
+	w.expectGap("torn")
 }

@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"maps"
 	"os"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -238,6 +240,47 @@ func (w *world) saveOutbox() (putBack func()) {
 func (w *world) loseOutbox() {
 	w.kill()
 	w.must(os.RemoveAll(w.config.Dir))
+}
+
+// reboot kills the shipper, and makes what it has stored seem to be from an earlier start of the machine.
+func (w *world) reboot() {
+	w.kill()
+	w.ageOutbox()
+	if spool.Is(w.config.Log) {
+		const secondPart = 513
+		fields := []byte(earlierBoot(strings.Fields(w.content("")[secondPart:])[1]))
+		w.must(writeAt(w.config.Log, fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(fields), fields), secondPart))
+	}
+}
+
+func (w *world) ageOutbox() {
+	if st, err := loadState(w.config.Dir); err == nil && st.Position.Followed != nil {
+		st.Position.Followed.Boot = earlierBoot(st.Position.Followed.Boot)
+		w.must(saveState(w.config.Dir, st))
+	}
+}
+
+var earlierBoot = strings.NewReplacer("-", "+").Replace
+
+// moveToSpool makes a spool, and then renames the log.
+func (w *world) moveToSpool() {
+	log := w.config.Log
+	w.useSpool()
+	w.must(errors.Join(os.Rename(log, log+spool.MovedSuffix), os.WriteFile(log, nil, 0o600)))
+}
+
+// replaceSpool deletes the spool and makes another. A file's times are coarse, so it makes sure that they move.
+func (w *world) replaceSpool() {
+	w.must(os.Chmod(w.config.Log, 0o600))
+	old, err := statPath(w.config.Log)
+	w.must(err)
+	for {
+		w.remove("")
+		w.useSpool()
+		if made, _ := statPath(w.config.Log); made.Born == 0 || made.Born > old.changed {
+			return
+		}
+	}
 }
 
 // play runs each story after twenty counted lines, with a shipper that may take leases and one that may not.

@@ -40,6 +40,9 @@ type Position struct {
 	Unmarked bool `json:"unmarked,omitzero"`
 }
 
+// Lost returns a Position in a spool that was deleted unread, and whose lines came after a time.
+func Lost(since time.Time) Position { return Position{ID: "lost", CaughtUp: max(since.Unix(), 0)} }
+
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (p Position) MarshalBinary() ([]byte, error) { return json.Marshal(p) }
 

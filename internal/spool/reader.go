@@ -163,8 +163,8 @@ func (r *reading) locate() error {
 		} else if h.Taken {
 			r.report("the outbox is new, and cannot tell which of the spool's lines were counted")
 		}
+		r.Next.Unmarked = true // no line has shown otherwise, so none after zeros may be skipped
 		if h.Taken {
-			r.Next.Unmarked = true // no line has shown otherwise, so none after zeros may be skipped
 			return r.moveTo(r.end)
 		}
 		if h.Dropped {
@@ -227,7 +227,7 @@ func (r *reading) take(limit int) error {
 		return err
 	}
 	body := text[tailSize:]
-	skipped := remains(text[tailSize-1], body, r.Next.Unmarked)
+	skipped := remains(text[tailSize-1], body, r.Next.Unmarked && !bytes.Contains(body, []byte(LineStart)))
 	if skipped == 0 && int64(len(body)) == sound && sound < r.Unread && bytes.IndexByte(body, '\n') < 0 {
 		skipped = len(body) // a damaged stretch has lost its last newline
 	}

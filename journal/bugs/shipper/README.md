@@ -124,3 +124,6 @@
 | [1255](1255-squids-warnings-were-sought-only-through-debians-settings.md) | Squid's warnings were sought only through Debian's settings |
 | [1256](1256-a-paused-log-daemon-passed-for-an-idle-cache.md) | A paused log daemon passed for an idle cache |
 | [1257](1257-a-cache-out-of-the-shippers-sight-open.md) | A cache out of the shipper's sight (open) |
+| [1258](1258-a-time-in-the-future-hid-a-backlogs-next-file.md) | A time in the future hid a backlog's next file |
+| [1259](1259-a-move-told-the-spools-reader-nothing.md) | A move told the spool's reader nothing |
+| [1260](1260-histories-with-imports-moves-and-boots-lost-lines-unmarked.md) | Histories with imports, moves and boots lost lines unmarked |

@@ -1,0 +1,39 @@
+package ship
+
+import (
+	"testing"
+
+	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+)
+
+func newMovedWorld(t *testing.T) *world {
+	w := newWorld(t)
+	w.serve("/a", 3)
+	w.expectExact()
+	w.moveToSpool()
+	s, err := statPath(w.config.Log)
+	if w.must(err); s.Born == 0 {
+		knownbug.Lacks(t, "the file system keeps no times of birth")
+	}
+	return w
+}
+
+func TestTheGapOfAMoveStartsAtTheMove(t *testing.T) {
+	w := newMovedWorld(t)
+	w.must(spool.RecordLoss(w.config.Log, spool.MoveUnproven))
+	w.expectGap("at the move")
+	if gap := w.gaps()[0]; gap.Since != w.clock.Unix() {
+		t.Errorf("the gap is %v, and the last line is of %d", gap, w.clock.Unix())
+	}
+}
+
+func TestASpoolThatIsDeletedJustAfterAMoveIsAGap(t *testing.T) {
+	w := newMovedWorld(t)
+	w.serve("/lost", 3)
+	w.replaceSpool()
+	w.serve("/b", 3)
+	w.expectGap("replaced")
+	delete(w.want, "/lost")
+	w.expectCounted()
+}
