@@ -89,7 +89,8 @@ followed log only if one of the two shippers names the other in --apart-from.
 			defer config.Client.Close()
 			config.LogDelay, config.AreIdle = setup.Machine{}.LogDelay, setup.AreIdle
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
-			config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			config.Logger = daemonLog(cmd, slog.LevelInfo)
+			config.OddHosts = setup.OddHosts(config.Log, config.Logger)
 			return runShipper(cmd.Context(), config, listen)
 		},
 	}

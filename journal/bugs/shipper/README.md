@@ -109,13 +109,13 @@
 | [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool (open) |
 | [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
-| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log-open.md) | An odd Host joins the path in Varnish's own log (open) |
+| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log.md) | An odd Host joins the path in Varnish's own log |
 | [950](950-other-fields-passed-for-hosts-and-sides-and-times.md) | Other fields passed for hosts and sides and times |
 | [951](951-harmless-settings-passed-for-new-bypasses.md) | Harmless settings passed for new bypasses |
 | [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
 | [1043](1043-an-upgrade-doubled-the-errors.md) | An upgrade doubled the errors |
 | [1100](1100-an-upgraded-varnish-logged-no-failed-write.md) | An upgraded Varnish logged no failed write |
-| [1101](1101-an-upgrade-sets-a-parameter-of-varnish-open.md) | An upgrade sets a parameter of Varnish (open) |
+| [1403](1403-a-hung-varnishncsa.md) | A hung `varnishncsa` stopped Varnish's logger for good |
 | [1250](1250-a-disk-filled-and-emptied-between-two-looks.md) | A disk filled and emptied between two looks |
 | [1251](1251-an-old-worker-wrote-to-a-deleted-spool-unwatched.md) | An old worker wrote to a deleted spool unwatched |
 | [1252](1252-a-line-was-cut-while-no-shipper-ran.md) | A line was cut while no shipper ran |
@@ -127,3 +127,8 @@
 | [1258](1258-a-time-in-the-future-hid-a-backlogs-next-file.md) | A time in the future hid a backlog's next file |
 | [1259](1259-a-move-told-the-spools-reader-nothing.md) | A move told the spool's reader nothing |
 | [1260](1260-histories-with-imports-moves-and-boots-lost-lines-unmarked.md) | Histories with imports, moves and boots lost lines unmarked |
+| [1101](1101-an-upgrade-sets-a-parameter-of-varnish.md) | An upgrade sets a parameter of Varnish |
+| [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
+| [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
+| [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
+| [1303](1303-the-keeper-misread-a-caches-settings.md) | The keeper misread a cache's settings |
