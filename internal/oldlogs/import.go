@@ -83,6 +83,9 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if remembered > window.MaxImported {
 		return Progress{}, fmt.Errorf("a branch can import %d files, and not %d: leave out the oldest", window.MaxImported, remembered)
 	}
+	im.others = window.ImportedSpan(slices.DeleteFunc(branch.Imported, func(imported client.ImportedFile) bool {
+		return slices.ContainsFunc(files, func(f *file) bool { return f.is(imported) })
+	}))
 	im.name = fmt.Sprintf("%s%x", client.ImportPrefix, name.Sum(nil)[:6])
 	if err := im.begin(ctx, files); err != nil {
 		return im.progress, err
@@ -109,6 +112,8 @@ type importer struct {
 	had, made uint64
 	// countedUntil is the time of the branch's newest counts at the start.
 	countedUntil int64
+	// others spans the lines that it has from other imports. A restored branch takes old lines, so only this keeps those apart.
+	others window.Period
 
 	batch *client.Batch
 	// newest is the time of its newest line, or 0, and partial has the counters that it has been marked for.
@@ -195,6 +200,10 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)
+	}
+	// One file may end in the second in which the next starts.
+	if im.made >= im.had && im.others[0] <= l.at && l.at < im.others[1] {
+		return fmt.Errorf("another import has counted the time of %s; %w", f.path, ErrNotNew)
 	}
 	for _, counter := range l.unknown {
 		if !slices.Contains(im.partial, counter) {

@@ -128,6 +128,7 @@
 | [1259](1259-a-move-told-the-spools-reader-nothing.md) | A move told the spool's reader nothing |
 | [1260](1260-histories-with-imports-moves-and-boots-lost-lines-unmarked.md) | Histories with imports, moves and boots lost lines unmarked |
 | [1101](1101-an-upgrade-sets-a-parameter-of-varnish.md) | An upgrade sets a parameter of Varnish |
+| [1261](1261-a-lost-import-was-run-again-after-one-of-a-copy.md) | A lost import was run again after one of a copy |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
