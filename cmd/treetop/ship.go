@@ -87,6 +87,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 				return err
 			}
 			defer config.Client.Close()
+			config.LastKill = new(setup.WorkerKills).Last
 			config.LogDelay, config.AreIdle = setup.Machine{}.LogDelay, setup.AreIdle
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)

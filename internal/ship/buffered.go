@@ -27,6 +27,23 @@ func (r *reader) allowForBuffer(c *chunk, began time.Time) {
 	}
 }
 
+// checkWorkers reports the buffer of a worker that has died since the follower last caught up.
+func (r *reader) checkWorkers() {
+	if r.LastKill == nil {
+		return
+	}
+	f := r.follower
+	at := r.LastKill(f.Log)
+	if at.IsZero() || at.Unix() == f.Killed {
+		return
+	}
+	f.Killed = at.Unix()
+	if f.CaughtUp != 0 && f.Killed >= f.CaughtUp-disorder {
+		since := timeOf(max(at.Add(-r.LogDelay(f.Log)).Unix()-1, 0))
+		f.gaps = append(f.gaps, gap{since, "a worker of nginx was killed, and its buffer was not written: run 'treetop spool setup nginx'"})
+	}
+}
+
 func (r *reader) daemonsAreIdle() bool {
 	f := r.at.Followed
 	return r.AreIdle == nil || f == nil || f.Daemons == nil || r.AreIdle(*f.Daemons)

@@ -34,3 +34,19 @@ func TestABufferOutOfSightHoldsBackCatchingUp(t *testing.T) {
 		t.Errorf("it has caught up without the buffered line %q", buffered)
 	}
 }
+
+func TestAWorkerThatDiesWithItsBufferIsOneGap(t *testing.T) {
+	w := newWorld(t)
+	killed := time.Now().Add(-time.Hour)
+	w.config.LogDelay = func(string) time.Duration { return 5 * time.Second }
+	w.config.LastKill = func(string) time.Time { return killed }
+	w.expectExact()
+	killed = time.Now()
+	for range 2 {
+		w.kill()
+		w.expectGap("worker of nginx was killed")
+	}
+	if gaps := w.gaps(); len(gaps) != 1 || gaps[0].Since != killed.Unix()-6 {
+		t.Errorf("a kill at %d gives the gaps %v", killed.Unix(), gaps)
+	}
+}

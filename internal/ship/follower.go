@@ -80,6 +80,8 @@ type followed struct {
 	HadLive bool `json:"had_live,omitzero"`
 	// Daemons identifies Squid's log daemons at the last check, if there was one (daemons.go).
 	Daemons *string `json:"daemons,omitzero"`
+	// Killed is the Unix time of the last death of a buffering worker that has been dealt with (buffered.go).
+	Killed int64 `json:"killed,omitzero"`
 	// Astray means that the cache may be writing to a file that the follower has lost.
 	Astray bool `json:"astray,omitzero"`
 	// AfterImport means that one of the log's files was imported (imported.go).

@@ -259,6 +259,7 @@ func (r *reader) open() (err error) {
 
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
+	r.checkWorkers()
 	c, err := f.readChecked(r.daemonFinder())
 	if r.at == (position{}) && r.FromEnd {
 		r.at.Began = time.Now().Unix()

@@ -53,6 +53,8 @@ type Config struct {
 	AreIdle func(daemons string) bool
 	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
 	LogDelay func(log string) time.Duration
+	// LastKill, if not nil, returns when a worker of nginx last died that buffered a log.
+	LastKill func(log string) time.Time
 	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
 	LastDrop func(log string) time.Time
 	// OddHosts is for the parser of a followed log. It may be nil.

@@ -31,6 +31,8 @@ type nginxStart struct {
 	root, settings string
 	// prefixes are the folders from which its relative paths may start.
 	prefixes []string
+	// process is its master's folder in /proc, or "".
+	process string
 }
 
 var (
@@ -43,7 +45,7 @@ var (
 
 // nginxes returns the ways in which the packaged nginx, and each that is seen to run, may have started.
 func (m Machine) nginxes() []nginxStart {
-	all := startsOf("", m.Root+NginxSettings, "", usualPrefixes)
+	all := nginxStart{prefixes: usualPrefixes}.from(m.Root+NginxSettings, "")
 	for _, process := range processesOf("nginx") {
 		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
 		program := mastersProgram.FindSubmatch(command)
@@ -62,22 +64,22 @@ func (m Machine) nginxes() []nginxStart {
 		if match := mastersSettings.FindSubmatch(command); match != nil {
 			given = string(match[1])
 		}
-		all = append(all, startsOf(root, NginxSettings, given, prefixes)...)
+		all = append(all, nginxStart{root: root, prefixes: prefixes, process: process}.from(NginxSettings, given)...)
 	}
 	return all
 }
 
-// startsOf returns a start for each place that a given file of settings may be in. With none given, it is built in.
-func startsOf(root, packaged, given string, prefixes []string) (all []nginxStart) {
+// from returns a start for each place that a given file of settings may be in. With none given, it is built in.
+func (n nginxStart) from(packaged, given string) (all []nginxStart) {
 	var files []string
 	if given == "" {
 		files, given = []string{packaged}, "conf/nginx.conf"
 	}
-	for _, prefix := range prefixes {
+	for _, prefix := range n.prefixes {
 		files = append(files, under(prefix, given))
 	}
-	for _, settings := range slices.Compact(files) {
-		all = append(all, nginxStart{root, settings, prefixes})
+	for _, n.settings = range slices.Compact(files) {
+		all = append(all, n)
 	}
 	return all
 }

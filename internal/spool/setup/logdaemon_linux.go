@@ -52,7 +52,8 @@ func logDaemons(log string) (pids []int) {
 func varnishLoggers(log string) (pids []int) {
 	for _, process := range processesOf("varnishncsa") {
 		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
-		if named := loggersFile.FindSubmatch(command); named != nil && resolved(fromFolderOf(process, string(named[1]))) == resolved(log) {
+		named := loggersFile.FindSubmatch(command)
+		if named == nil && isSameFile(process+"/fd/1", log) || named != nil && resolved(fromFolderOf(process, string(named[1]))) == resolved(log) {
 			pid, _ := strconv.Atoi(filepath.Base(process))
 			pids = append(pids, pid)
 		}

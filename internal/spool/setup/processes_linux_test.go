@@ -2,6 +2,7 @@ package setup
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
@@ -66,5 +67,25 @@ func TestAPausedDaemonIsNotIdle(t *testing.T) {
 				t.Fatalf("the signal %q changes nothing", signal)
 			}
 		}
+	}
+}
+
+func TestAKilledWorkerIsFoundOnlyForALogThatItBuffers(t *testing.T) {
+	m := Machine{Root: t.TempDir()}
+	const death = " [alert] 7#7: worker process 8 exited on signal 9\n"
+	err := errors.Join(write(m.Root+"/error.log", "2027/01/09 07:05:00"+death+"2027/01/09 07:06:00 [error] 9#9: GET /2027/01/09 07:06:00"+death),
+		write(m.Root+NginxSettings, "error_log "+m.Root+"/error.log; http { access_log /a.log main buffer=1k; access_log /b.log; }"))
+	if at := (&WorkerKills{Machine: m}).Last("/a.log"); err != nil || at.Minute() != 5 {
+		t.Errorf("the last kill was at %v (%v)", at, err)
+	}
+	if at := (&WorkerKills{Machine: m}).Last("/b.log"); !at.IsZero() {
+		t.Errorf("a log with no buffer lost lines at %v", at)
+	}
+}
+
+func TestAVarnishncsaIsKnownByItsOutput(t *testing.T) {
+	logger := standIn(t, "varnishncsa", "varnishncsa")
+	if pids := varnishLoggers(fmt.Sprintf("/proc/%d/fd/1", logger.Pid)); len(pids) != 1 {
+		t.Errorf("the loggers are %v", pids)
 	}
 }

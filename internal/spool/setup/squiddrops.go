@@ -26,6 +26,10 @@ func (d *SquidDrops) Last(log string) (last time.Time) {
 	if d.logs == nil {
 		d.logs = map[string]*cacheLog{}
 	}
+	isDrop := func(line string) bool {
+		_, message, _ := strings.Cut(line, "| ")
+		return strings.HasPrefix(message, "Logfile: ") && strings.Contains(message, filepath.Base(log)+": queue is too large")
+	}
 	packaged := d.Root + SquidSettings
 	d.settings = slices.DeleteFunc(d.squidsSettings(d.settings), func(settings string) bool {
 		lines, err := parseSquid(settings, 0) // without them, the default is the best guess
@@ -39,7 +43,7 @@ func (d *SquidDrops) Last(log string) (last time.Time) {
 			}
 		}
 		d.logs[path] = cmp.Or(d.logs[path], new(cacheLog))
-		if at := d.logs[path].lastDrop(path, log); at.After(last) {
+		if at := d.logs[path].latest(path, isDrop); at.After(last) {
 			last = at
 		}
 		return false
@@ -47,27 +51,28 @@ func (d *SquidDrops) Last(log string) (last time.Time) {
 	return last
 }
 
-// A cacheLog is how far one of those files has been read.
+// A cacheLog is how far a cache's log of messages has been read.
 type cacheLog struct {
 	file   os.FileInfo
 	offset int64
 	last   time.Time
 }
 
-func (d *cacheLog) lastDrop(path, log string) time.Time {
+// latest returns the time of the last line of some kind, or zero.
+func (d *cacheLog) latest(path string, isWanted func(line string) bool) time.Time {
 	now, err := os.Stat(path)
 	if err != nil || !now.Mode().IsRegular() {
 		return d.last
 	}
 	if !os.SameFile(now, d.file) || now.Size() < d.offset {
-		d.scan(path+".1", log)
+		d.scan(path+".1", isWanted)
 		d.file, d.offset = now, 0
 	}
-	d.scan(path, log)
+	d.scan(path, isWanted)
 	return d.last
 }
 
-func (d *cacheLog) scan(path, log string) {
+func (d *cacheLog) scan(path string, isWanted func(line string) bool) {
 	const stamp = "2006/01/02 15:04:05"
 	file, err := os.Open(path)
 	if err != nil {
@@ -80,8 +85,7 @@ func (d *cacheLog) scan(path, log string) {
 			return
 		}
 		d.offset += int64(len(line))
-		_, message, _ := strings.Cut(line, "| ")
-		if strings.HasPrefix(message, "Logfile: ") && strings.Contains(message, filepath.Base(log)+": queue is too large") {
+		if isWanted(line) {
 			if at, err := time.ParseInLocation(stamp, line[:len(stamp)], time.Local); err == nil {
 				d.last = at
 			}
