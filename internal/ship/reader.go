@@ -273,12 +273,16 @@ func (r *reader) noteFollowed() {
 
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
+	r.checkWorkers()
 	c, err := f.readChecked(r.daemonFinder())
 	r.noteFollowed()
 	r.cut(c)
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
 		if f.live() == nil {
 			r.at.Skip = r.at.LastLine // the cache may have written to both
+		}
+		if r.at.Spool == (spool.Position{}) {
+			r.at.Spool = r.startAfterMove(f.path)
 		}
 		f.close()
 		r.follower, r.parser, r.at.Followed, r.at.Layout, c.more = nil, nil, nil, 0, true
