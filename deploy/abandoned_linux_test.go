@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/fernway/treetop/client"
@@ -14,12 +17,12 @@ import (
 
 const takenOfFilm = 100_000
 
-// abandonFilm has one client fetch the film, and another take only its start.
-func (s *shop) abandonFilm() {
+// abandon has one client fetch a path that holds the film, and another take only its start.
+func (s *shop) abandon(path string) {
 	for _, n := range []int64{filmBytes, takenOfFilm} {
 		conn, err := net.Dial("tcp", s.address())
 		s.must(err)
-		fmt.Fprint(conn, "GET /film HTTP/1.1\r\nHost: shop.example\r\n\r\n")
+		fmt.Fprint(conn, "GET "+path+" HTTP/1.1\r\nHost: shop.example\r\n\r\n")
 		_, err = io.CopyN(io.Discard, conn, n)
 		s.must(errors.Join(err, conn.Close()))
 	}
@@ -44,7 +47,7 @@ func TestAnAbandonedDownloadSavesOnlyWhatVarnishSent(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, "varnish")
 	s.open()
-	s.abandonFilm()
+	s.abandon("/film")
 	s.expectFilmSaved(takenOfFilm/2, false)
 }
 
@@ -70,8 +73,23 @@ func TestAVarnishThatHidesFailedWritesSavesOnlyWhatIsSure(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := open(t)
-			s.abandonFilm()
+			s.abandon("/film")
 			s.expectFilmSaved(16<<10, true)
 		})
 	}
+}
+
+func TestAnAbandonedPartSavesOnlyWhatVarnishSent(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "varnish")
+	pages := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprintf(w, `<p><esi:include src="%s"/></p>`, strings.TrimPrefix(r.URL.Path, "/page"))
+	}))
+	defer pages.Close()
+	s.write("/etc/varnish/default.vcl", fmt.Sprintf(`vcl 4.1; backend films { .host = "%s"; } backend pages { .host = "%s"; }
+		sub vcl_recv { if (req.url != "/film") { set req.backend_hint = pages; } }
+		sub vcl_backend_response { set beresp.do_esi = bereq.url != "/film"; }`, s.origin, pages.Listener.Addr()))
+	s.open()
+	s.abandon("/page/page/film")
+	s.expectFilmSaved(takenOfFilm/2, false)
 }

@@ -41,7 +41,6 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 	amended := make([]byte, 0, len(records))
 	var begin, start []byte
 	var logs []string
-	var unsent uint64
 	var hasEnd bool
 	for len(records) > 0 {
 		tag, size := d.firstRecord(records)
@@ -74,13 +73,6 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 			}
 		case d.tagDebug:
 			c.Debugs = c.Debugs || !d.debugsSessions
-			if bytes.HasPrefix(text, []byte(failedWrite)) {
-				_, _ = fmt.Sscanf(string(text), failedWrite+"retval = %d, len = %d", new(int), &unsent) // else it stays 0
-			}
-		case d.tagAccounts:
-			if unsent > 0 {
-				record = d.record(record, tag, deduct(string(text), unsent))
-			}
 		case d.tagTime:
 			switch event, at, _ := bytes.Cut(text, []byte(": ")); string(event) {
 			case "Start":

@@ -22,6 +22,8 @@ type cursor struct {
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
 	lost   bool
 	buffer []byte
+	// last has the records of the transaction that ended last, as Varnish wrote them.
+	last []byte
 }
 
 // A memory is what a cursor needs of the ring before its place.
@@ -32,6 +34,8 @@ type memory struct {
 	Attempts map[uint64]attempt
 	// Counted has the fetches around a cut whose bytes have been counted.
 	Counted map[uint64]bool
+	// Waiting has the last part of each page under way if that is large, after its own last parts.
+	Waiting map[uint64][][]byte
 	// Parts has those of each page under way, if there is a cut.
 	Parts map[uint64]parts
 	// Pinged is the Unix time of the last ping.
@@ -51,14 +55,17 @@ type savedMemory struct {
 
 // newCursor starts at the oldest place, since a transaction may have begun long before from.
 func newCursor(r *ring, from int64) *cursor {
-	c := &cursor{ring: r, from: from, memory: memory{Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{}, Parts: map[uint64]parts{}}}
+	c := &cursor{ring: r, from: from, memory: memory{
+		Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{},
+		Waiting: map[uint64][][]byte{}, Parts: map[uint64]parts{},
+	}}
 	c.restart()
 	return c
 }
 
 // remember saves the cursor's memory, if any transaction depends on it.
 func (c *cursor) remember(path string) error {
-	if len(c.Open)+len(c.Attempts) == 0 {
+	if len(c.Open)+len(c.Attempts)+len(c.Waiting) == 0 {
 		return os.RemoveAll(path)
 	}
 	var saved bytes.Buffer
@@ -77,6 +84,7 @@ func (c *cursor) recall(path string) {
 		c.Debugs, c.Watched = saved.Memory.Debugs, saved.Memory.Watched
 		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Parts, saved.Memory.Parts)
+		maps.Copy(c.Waiting, saved.Memory.Waiting)
 		maps.Copy(c.Open, saved.Memory.Open)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
 	}
@@ -87,10 +95,11 @@ func (c *cursor) restart() {
 	c.lost = c.lost || c.place > c.from
 	clear(c.Open)
 	clear(c.Attempts)
+	clear(c.Waiting)
 	clear(c.Parts)
 }
 
-// next returns the next transaction's id and records. There are no records at the ring's end.
+// next returns the next transaction's id, and the records of those that it settles. They are nil at the ring's end.
 func (c *cursor) next() (id uint64, records []byte, _ error) {
 	for {
 		batch, isBatch, after, err := c.ring.next(c.place, c.buffer[:0])
@@ -124,12 +133,16 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			c.lost = c.lost || after > c.from
 			continue
 		}
-		records = c.amend(id, records)
-		if c.cut.micros != 0 {
-			records = c.acrossCut(id, records)
+		c.last = records
+		ended := []byte{}
+		for _, one := range c.settle(id, c.amend(id, records)) {
+			if c.cut.micros != 0 {
+				one = c.acrossCut(c.ring.idOf(one), one)
+			}
+			ended = append(ended, one...)
 		}
 		if after > c.from {
-			return id, records, nil
+			return id, ended, nil
 		}
 	}
 }

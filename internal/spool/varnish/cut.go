@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"strconv"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -69,13 +68,7 @@ type parts struct {
 func (c *cursor) acrossCut(id uint64, records []byte) []byte {
 	d, own := &c.ring.dialect, c.Parts[id]
 	delete(c.Parts, id)
-	var sent, page uint64
-	if accounts := strings.Fields(d.text(records, d.tagAccounts, "")); len(accounts) > sentBody {
-		sent, _ = strconv.ParseUint(accounts[sentBody], 10, 64) // Varnish writes a number
-	}
-	if parent, _, isPart := strings.Cut(d.text(records, d.tagBegin, "req "), " esi"); isPart {
-		page, _ = strconv.ParseUint(parent, 10, 64) // likewise
-	}
+	sent, page := d.sentBy(records), d.pageOf(records)
 	records = append(own.Early, c.missAcrossCut(id, records, sent-min(sent, own.Sent))...)
 	if page != 0 {
 		all := c.Parts[page]

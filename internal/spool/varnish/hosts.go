@@ -47,6 +47,7 @@ func (o *OddHosts) read() ([]byte, error) {
 		} else if records == nil {
 			return r.format(odd, oddHostFormat)
 		}
+		records = o.cursor.last
 		target := r.text(records, r.tagURL, "")
 		if target != "" && (target[0] != '/' || strings.Contains(r.text(records, r.tagHeader, "host:"), "/")) {
 			odd = append(odd, records...)

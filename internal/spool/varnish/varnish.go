@@ -172,7 +172,7 @@ func (c *copier) moveAfter(id uint64) error {
 			}
 			more, found = records != nil, got == id
 			if id != 0 {
-				latest = max(latest, c.ring.micros(records, "Resp"))
+				latest = max(latest, c.ring.micros(scan.last, "Resp"))
 				skips = skips || latest != 0 && scan.place <= c.note.Place
 			}
 		}
