@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/spool"
 )
 
 // expectBytes waits until the paths with a prefix have exactly some amounts of a counter.
@@ -46,14 +47,8 @@ func TestAMissUnderWayAtAMoveFromAnEmptyLogCountsItsBytes(t *testing.T) {
 	s.awaitClosed(log + ".1")
 	download, err := http.Get("http://" + s.address() + "/film")
 	s.must(err)
-	eventually(t, func() error {
-		fetches, err := s.command([]string{"varnishncsa", "-d", "-b", "-n", s.root + "/var/lib/varnish/varnishd"}).Output()
-		if !strings.Contains(string(fetches), "/film") {
-			return errors.Join(err, errors.New("the fetch has not ended"))
-		}
-		_, err = os.Stat(log)
-		return err
-	})
+	s.awaitFetchOfFilm()
+	eventually(t, func() error { return s.shell("test -e " + log) })
 	s.must(s.machine().Setup(t.Context(), "varnish"))
 	_, err = io.Copy(io.Discard, download.Body)
 	s.must(errors.Join(err, download.Body.Close()))
@@ -104,4 +99,53 @@ func TestAnESIPageUnderWayAtAMoveCountsEachPartOnce(t *testing.T) {
 	s.must(<-done)
 	s.expectBytes("bytes_missed", "/esi/", map[string]uint64{"/esi/page": 1000, "/esi/outer": 1000, "/esi/inner": 1000, "/esi/slow": 1000})
 	s.expectBytes("bytes_saved", "/esi/", map[string]uint64{"/esi/inner": 1000})
+}
+
+func (s *shop) awaitFetchOfFilm() {
+	eventually(s.T, func() error {
+		fetches, err := s.command([]string{"varnishncsa", "-d", "-b", "-n", s.root + "/var/lib/varnish/varnishd"}).Output()
+		if !strings.Contains(string(fetches), "/film") {
+			return errors.Join(err, errors.New("the fetch has not ended"))
+		}
+		return nil
+	})
+}
+
+func TestAFetchCountsThoughItsDownloadNeverEnds(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "varnish")
+	s.open()
+	download, err := http.Get("http://" + s.address() + "/film")
+	s.must(err)
+	defer download.Body.Close()
+	s.awaitFetchOfFilm()
+	s.expectCounted(s.serve("before", 10))
+	s.kill(logger)
+	s.start(logger)
+	s.expectCounted(s.serve("between", 10))
+	s.kill("varnish")
+	s.start("varnish")
+	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
+}
+
+func TestAFetchThatAnEarlierLoggerWroteIsNotWrittenAgain(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "varnish")
+	s.open()
+	download, err := http.Get("http://" + s.address() + "/film")
+	s.must(err)
+	s.awaitFetchOfFilm()
+	s.expectCounted(s.serve("before", 10))
+	s.stop(logger)
+	header, err := spool.OpenLogger(s.spool)
+	s.must(err)
+	note, err := header.Note()
+	s.must(err)
+	note.Holds = 0
+	s.must(errors.Join(header.Save(*note), header.Close(), os.Remove(s.spool+".open")))
+	s.start(logger)
+	_, err = io.Copy(io.Discard, download.Body)
+	s.must(errors.Join(err, download.Body.Close()))
+	s.expectBytes("requests", "/film", map[string]uint64{"/film": 1})
+	s.expectBytes("bytes_missed", "/film", nil)
 }

@@ -1,6 +1,6 @@
-# Needed only if your vcl_recv changes req.url or the Host header. Include it before your own
-# subroutines. A fetch then counts under the URL that the client asked for, like its request, and
-# not under the changed one.
+# Optional. A fetch counts under the URL that its client asked for, even if your vcl_recv changes
+# req.url or the Host header. With this it also does when Varnish stops before the request has ended.
+# Include it before your own subroutines.
 import std;
 
 sub vcl_recv {

@@ -487,3 +487,31 @@ func TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog(t *testing.T) {
 		}
 	}
 }
+
+func TestAFetchCountsUnderTheURLThatWasAskedFor(t *testing.T) {
+	t.Parallel()
+	const rewrite = `sub vcl_recv { set req.url = regsub(req.url, "[?]utm", ""); set req.http.host = "origin"; }`
+	const retry = `sub vcl_backend_fetch { if (bereq.retries < 2) { set bereq.method = "HEAD"; } else { set bereq.method = "GET"; } }
+		sub vcl_backend_response { if (bereq.retries < 2) { return (retry); } }`
+	for _, site := range []string{rewrite, rewrite + retry} {
+		cache := cachetest.New(t, "varnish").Start(site)
+		get("/kept/a?utm", 1)(visit{cache, t})
+		visit{cache, t}.send(http.MethodHead, "/kept/b?utm") // it need not wait for its fetch
+		cachetest.Eventually(t, func() error {
+			got := countAll(t, Rules{}, string(cache.Log(cache.Spool))).keys
+			if len(got) != 2 || got[cachetest.Host+"/kept/a?utm"][bytesMissed] != object || got[cachetest.Host+"/kept/b?utm"][bytesMissed] != object {
+				return fmt.Errorf("counted %v", got)
+			}
+			return nil
+		})
+	}
+}
+
+func TestSquidDoubtsWhatItFetchedForSeveralRanges(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "squid").Start("range_offset_limit 10 MB")
+	get("/kept/a", 1, "Range: bytes=0-99,500-599")(visit{cache, t})
+	if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); len(got.causes) != 1 || got.causes[0] != errRestOfRange {
+		t.Errorf("counted %+v", got)
+	}
+}

@@ -16,6 +16,8 @@ type Note struct {
 	Boot   string `json:"boot,omitzero"`
 	// Place is how much of Source is in the spool.
 	Place int64 `json:"place,omitzero"`
+	// Holds is the first place whose lines a Logger may have held back. An earlier release held none, and left 0.
+	Holds int64 `json:"-"`
 	// Ended says that Source has ended, and that nothing more is to be taken from it.
 	Ended bool `json:"ended,omitzero"`
 	// Absent says that the cache may since have run with no Logger.
@@ -61,6 +63,9 @@ func (l *Logger) Close() error { return errors.Join(l.out.Close(), l.file.fd.Clo
 func (l *Logger) Note() (note *Note, _ error) {
 	err := l.locked(func() error {
 		note = l.file.header.Logger
+		if note != nil {
+			note.Holds = l.file.header.Checks.Holds
+		}
 		return nil
 	})
 	return note, err
@@ -76,7 +81,7 @@ func (l *Logger) Save(note Note) error {
 		if h.Logger != nil && (h.Logger.Source != note.Source || h.Logger.Place != note.Place) {
 			h.Intent = nil
 		}
-		h.Logger = &note
+		h.Logger, h.Checks.Holds = &note, note.Holds
 		return l.file.save()
 	})
 }

@@ -79,7 +79,7 @@ func TestTheLargestHeaderFitsASector(t *testing.T) {
 	name := strings.Repeat("x", 16)
 	_, err := header{
 		name, century, century, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
-		&Note{name, name[:8], century, true, true}, &intent{century, century, math.MaxUint32, century}, checks{},
+		&Note{name, name[:8], century, century, true, true}, &intent{century, century, math.MaxUint32, century}, checks{},
 	}.encode()
 	if err != nil {
 		t.Error(err)

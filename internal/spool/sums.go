@@ -23,6 +23,8 @@ const (
 // checks is the part of a header that follows its first sector. A power cut can tear it, and an
 // earlier release blanks it. Lines are then read unchecked, up to the Keeper's next note.
 type checks struct {
+	// Holds is that of the Logger's Note, for which the first sector has no room.
+	Holds int64 `json:"holds,omitzero"`
 	// Boot names the start of the machine in which the spool was last used.
 	Boot string `json:"boot"`
 	// Excused is the offset before which zeros need no further Break: they are from before that

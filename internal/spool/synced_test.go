@@ -182,7 +182,7 @@ func TestZerosAreExcusedOnlyByABootAfterTheirLines(t *testing.T) {
 }
 
 func TestTheMostSumsFitTheHeader(t *testing.T) {
-	c := checks{Boot: strings.Repeat("b", 40), Excused: 1 << 55, Off: true, Sums: slices.Repeat([]sum{{1 << 55, 1<<32 - 1}}, mostSums)}
+	c := checks{Holds: 1 << 55, Boot: strings.Repeat("b", 40), Excused: 1 << 55, Off: true, Sums: slices.Repeat([]sum{{1 << 55, 1<<32 - 1}}, mostSums)}
 	if n := len(c.encode()); n >= headerSize-sector-tailSize {
 		t.Errorf("they take %d bytes", n)
 	}

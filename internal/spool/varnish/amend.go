@@ -83,7 +83,7 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		case d.tagEnd:
 			// A fetch that fails in its body, or that VCL abandons, has no time at its end.
 			if began, _ := strconv.ParseInt(string(start), 10, 64); !hasEnd && began < c.Pinged {
-				amended = append(amended, d.record(record, d.tagTime, fmt.Sprintf("Error: %d.000000 0.000000 0.000000", c.Pinged+halfPing))...)
+				amended = append(amended, d.record(record, d.tagTime, "Error: "+c.sincePing())...)
 			}
 		}
 		amended = append(amended, record...)
@@ -100,6 +100,14 @@ func deduct(accounts string, unsent uint64) string {
 		fields[sentBody] = strconv.FormatUint(queued-min(queued, unsent), 10)
 	}
 	return strings.Join(fields, " ")
+}
+
+// sincePing returns the text of a Timestamp record for about the cursor's place, or "" before any ping.
+func (c *cursor) sincePing() string {
+	if c.Pinged == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d.000000 0.000000 0.000000", c.Pinged+halfPing)
 }
 
 // notePing takes the time from a worker's answer to its manager, which asks every 3 s.

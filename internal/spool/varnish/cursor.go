@@ -16,6 +16,8 @@ type cursor struct {
 	place int64
 	// Those that ended before the place from are passed over.
 	from int64
+	// Those that ended before the place holds did not wait for any other.
+	holds int64
 	// cut is zero unless there was a move during this run.
 	cut cut
 	memory
@@ -34,6 +36,10 @@ type memory struct {
 	Attempts map[uint64]attempt
 	// Counted has the fetches around a cut whose bytes have been counted.
 	Counted map[uint64]bool
+	// Fetched has the fetches that wait for each request, or nil for one that did not.
+	// Askers has the requests of the fetches under way.
+	Fetched map[uint64][][]byte
+	Askers  map[uint64]asker
 	// Waiting has the last part of each page under way if that is large, after its own last parts.
 	Waiting map[uint64][][]byte
 	// Parts has those of each page under way, if there is a cut.
@@ -57,7 +63,7 @@ type savedMemory struct {
 func newCursor(r *ring, from int64) *cursor {
 	c := &cursor{ring: r, from: from, memory: memory{
 		Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{},
-		Waiting: map[uint64][][]byte{}, Parts: map[uint64]parts{},
+		Fetched: map[uint64][][]byte{}, Askers: map[uint64]asker{}, Waiting: map[uint64][][]byte{}, Parts: map[uint64]parts{},
 	}}
 	c.restart()
 	return c
@@ -65,7 +71,7 @@ func newCursor(r *ring, from int64) *cursor {
 
 // remember saves the cursor's memory, if any transaction depends on it.
 func (c *cursor) remember(path string) error {
-	if len(c.Open)+len(c.Attempts)+len(c.Waiting) == 0 {
+	if len(c.Open)+len(c.Attempts)+len(c.Fetched)+len(c.Askers)+len(c.Waiting) == 0 {
 		return os.RemoveAll(path)
 	}
 	var saved bytes.Buffer
@@ -85,6 +91,8 @@ func (c *cursor) recall(path string) {
 		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Parts, saved.Memory.Parts)
 		maps.Copy(c.Waiting, saved.Memory.Waiting)
+		maps.Copy(c.Fetched, saved.Memory.Fetched)
+		maps.Copy(c.Askers, saved.Memory.Askers)
 		maps.Copy(c.Open, saved.Memory.Open)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
 	}
@@ -111,7 +119,9 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			return 0, nil, err
 		}
 		c.place, c.buffer = after, batch
-		if !isBatch {
+		if !isBatch && len(batch) == 0 { // the ring wraps
+			continue
+		} else if !isBatch {
 			c.notePing(batch[c.ring.headSize:])
 			c.noteSession(batch)
 			continue
@@ -135,11 +145,10 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 		}
 		c.last = records
 		ended := []byte{}
-		for _, one := range c.settle(id, c.amend(id, records)) {
-			if c.cut.micros != 0 {
-				one = c.acrossCut(c.ring.idOf(one), one)
+		for _, ready := range c.withFetches(id, c.amend(id, records)) {
+			for _, settled := range c.settle(ready) {
+				ended = append(ended, c.acrossCut(settled)...)
 			}
-			ended = append(ended, one...)
 		}
 		if after > c.from {
 			return id, ended, nil

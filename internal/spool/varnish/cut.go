@@ -65,7 +65,11 @@ type parts struct {
 }
 
 // acrossCut returns the records by which a transaction that ended after the cut counts its bytes once.
-func (c *cursor) acrossCut(id uint64, records []byte) []byte {
+func (c *cursor) acrossCut(records []byte) []byte {
+	if c.cut.micros == 0 {
+		return records
+	}
+	id := c.ring.idOf(records)
 	d, own := &c.ring.dialect, c.Parts[id]
 	delete(c.Parts, id)
 	sent, page := d.sentBy(records), d.pageOf(records)

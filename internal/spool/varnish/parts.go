@@ -37,9 +37,9 @@ func (d dialect) unsentBy(records []byte) (unsent uint64) {
 }
 
 // settle takes a transaction that has ended, and returns those whose accounts are now known, in order.
-func (c *cursor) settle(id uint64, records []byte) [][]byte {
+func (c *cursor) settle(records []byte) [][]byte {
 	d := &c.ring.dialect
-	page, unsent := d.pageOf(records), d.unsentBy(records)
+	id, page, unsent := d.idOf(records), d.pageOf(records), d.unsentBy(records)
 	settled, inner := c.Waiting[page], c.Waiting[id]
 	delete(c.Waiting, page)
 	delete(c.Waiting, id)
@@ -49,7 +49,7 @@ func (c *cursor) settle(id uint64, records []byte) [][]byte {
 			waited[i] = d.settled(part, unsent, d.text(records, d.tagTime, "Resp: "))
 		}
 	}
-	if page != 0 && (inner != nil || d.sentBy(records) > smallPart) {
+	if page != 0 && c.place >= c.holds && (inner != nil || d.sentBy(records) > smallPart) {
 		c.Waiting[page] = append(inner, records)
 		return settled
 	} else if unsent > 0 {

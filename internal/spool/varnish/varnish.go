@@ -217,7 +217,7 @@ func (c *copier) step() error {
 		if !ended {
 			c.watched = now
 		}
-		if err := c.copy(); err != nil || !ended {
+		if err := c.copy(ended); err != nil || !ended {
 			return err
 		}
 		if err := c.save(spool.Note{Source: c.note.Source, Ended: true}); err != nil {
@@ -253,12 +253,15 @@ func (c *copier) attach() error {
 				return err
 			}
 		}
-		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Ended: true}, now
+		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Holds: next.Holds, Ended: true}, now
 		if c.ring != nil {
 			next = spool.Note{Source: c.ring.name}
 		}
 	}
 	next.Boot, next.Absent = c.boot, false
+	if c.ring != nil {
+		next.Holds = cmp.Or(next.Holds, next.Place+1)
+	}
 	if next != c.note {
 		if err := c.save(next); err != nil {
 			return err
@@ -266,7 +269,7 @@ func (c *copier) attach() error {
 	}
 	if c.ring != nil {
 		c.cursor = newCursor(c.ring, next.Place)
-		c.cursor.cut = c.loadCut()
+		c.cursor.cut, c.cursor.holds = c.loadCut(), next.Holds
 		c.cursor.recall(c.memoryFile())
 	}
 	return nil
@@ -291,7 +294,7 @@ func (c *copier) dropLeftRing() error {
 			return err
 		}
 	}
-	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before)})
+	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before), Holds: c.note.Holds})
 }
 
 func (c *copier) lose(cause spool.Cause) error {
@@ -300,7 +303,7 @@ func (c *copier) lose(cause spool.Cause) error {
 }
 
 // copy appends the lines of the transactions that have ended.
-func (c *copier) copy() error {
+func (c *copier) copy(runEnded bool) error {
 	for more := true; more; {
 		var chunk []byte
 		for more && len(chunk) < chunkSize {
@@ -309,6 +312,9 @@ func (c *copier) copy() error {
 				return err
 			}
 			chunk, more = append(chunk, records...), records != nil
+		}
+		if runEnded && !more {
+			chunk = append(chunk, c.cursor.orphans()...)
 		}
 		if c.cursor.lost {
 			if err := c.lose(spool.LoggerOverrun); err != nil {

@@ -14,6 +14,8 @@
 | `varnishadm param.show` | The logger may not read Varnish's secret. |
 | The parameters in shared memory | Their layout is private to each release, and they say nothing of a backlog. |
 
+The first version panicked where the ring wraps, which `deploy.TestVarnishsLoggerCopiesAllOrSaysSo` found.
+
 **Test.** `deploy.TestAVarnishThatHidesFailedWritesSavesOnlyWhatIsSure`, `accesslog.TestALargeReplyInAnyLogOfVarnishsIsOnlyPartlyCounted`.
 
 **Cost, and what is left.** A followed log of Varnish no longer ranks large objects by their savings. By their source, Varnish 6.6 and 7.0 log no such records for a session, so their spools are partly counted until a run's first Debug record. Only 7.1 was run.

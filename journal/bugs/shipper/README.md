@@ -121,3 +121,4 @@
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
 | [1303](1303-the-keeper-misread-a-caches-settings.md) | The keeper misread a cache's settings |
 | [1304](1304-an-abandoned-esi-part-was-saved-whole.md) | An abandoned ESI part was saved whole |
+| [1305](1305-a-rewritten-url-split-an-object-at-varnish.md) | A rewritten URL split an object at Varnish |
