@@ -59,6 +59,15 @@ func commandIn(unit string) string {
 	return words(packagedCommand, strings.ReplaceAll(unit, "\\\n", ""))
 }
 
+// stockCommand returns that of the distribution's unit with our parameters, or else ours.
+func (v varnishd) stockCommand(ours string) string {
+	unit, _ := os.ReadFile(v.Root + "/lib/systemd/system/varnish.service") // without it there is no command
+	if command := commandIn(string(unit)); command != "" {
+		return command + strings.Join(parameter.FindAllString(ours, -1), "")
+	}
+	return ours
+}
+
 // isStock reports whether a command is ours, but for some of our parameters.
 func isStock(command, ours string) bool {
 	return parameter.ReplaceAllString(command, "") == parameter.ReplaceAllString(ours, "") && hasParameters(ours, command)
@@ -87,13 +96,15 @@ func (v varnishd) install(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	stock := v.stockCommand(ours)
 	switch {
 	case theirs == "":
 		return errors.New("systemd has no service named varnish")
 	case strings.Contains(theirs, " -n"):
 		return errors.New("varnishd has an -n, so its logger must be set up by hand: see docs/spool.md")
-	case isStock(theirs, ours):
-		err = write(v.dropIn(), text+tuneAtStart)
+	case isStock(theirs, ours) || isStock(theirs, stock):
+		start, _, _ := strings.Cut(text, "ExecStart=/")
+		err = write(v.dropIn(), start+"ExecStart="+stock+"\n"+tuneAtStart)
 	case !strings.Contains(theirs, "vsl_reclen=8192") || !strings.Contains(theirs, "+Debug"):
 		missing := strings.Join(parameter.FindAllString(ours, -1), "")
 		return fmt.Errorf("varnishd has a command of your own: add%s to it, and run 'systemctl daemon-reload' and this again", missing)

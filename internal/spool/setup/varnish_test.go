@@ -34,3 +34,21 @@ func TestASitesCommandOverrulesOursAndKeepsTheParameters(t *testing.T) {
 		t.Errorf("the removal left %v (%v)", files, err)
 	}
 }
+
+func TestASetUpKeepsTheDistributionsCommand(t *testing.T) {
+	t.Parallel()
+	const debian13 = "/usr/sbin/varnishd -F -a :6081 -T localhost:6082 -f /etc/varnish/default.vcl -S /etc/varnish/secret -p feature=+http2 -s malloc,256m"
+	packaged, err := os.ReadFile("../../../deploy/caches/varnish.conf")
+	command := debian13
+	v := varnishd{Machine{Root: t.TempDir(), Run: func(context.Context, ...string) (string, error) { return "argv[]=" + command + " ;", nil }}}
+	err = errors.Join(err, write(v.Root+"/usr/share/treetop/spool/varnish.conf", string(packaged)),
+		write(v.Root+"/lib/systemd/system/varnish.service", "[Service]\nExecStart="+strings.ReplaceAll(debian13, " -", " \\\n  -")+"\n"))
+	for range 2 {
+		err = errors.Join(err, v.install(t.Context()))
+		written, _ := os.ReadFile(v.dropIn())
+		command = commandIn(string(written))
+		if err != nil || !strings.HasPrefix(command, debian13+" -p ") || strings.Count(command, "+Debug") != 1 {
+			t.Fatalf("the command is %q (%v)", command, err)
+		}
+	}
+}
