@@ -1159,7 +1159,7 @@ components:
               since: {type: string, format: date-time}
               until: {type: string, format: date-time}
           unproven: {type: boolean, description: "With `over_budget` and `sort=rise`. The branch answered and counts in every figure, but has too many small rises to rule them all out."}
-          silent: {type: boolean, description: "Present beside `gap` or `lost` if the branch did not answer to the end. Those then speak of the snapshot that bounds it."}
+          silent: {type: boolean, description: "Present beside `gap` or `lost` if the branch did not answer to the end, or is left out of a ranking by rise. Those then speak of the snapshot that bounds it."}
           violation:
             type: string
             description: |
@@ -1251,6 +1251,7 @@ components:
         branches: {type: integer}
         revocations: {type: integer}
         from_copy: {type: boolean, description: "The roster is from a coordinator's copy, which was newer than the fleet's store."}
+        settings: {$ref: "#/components/schemas/Settings", description: "Those that only a branch still had, and that are in force again."}
         written_off: {type: array, items: {type: string}, description: "Each change that is known to be lost, for people."}
         ended_invitations: {type: array, items: {type: string}, description: "The branches whose open invitations end, since a lost change may have used them."}
 

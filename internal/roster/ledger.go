@@ -35,7 +35,9 @@ type Ledger struct {
 	store Store
 	// copy is nil unless KeepCopy was called.
 	copy *folderCopy
-	log  *slog.Logger
+	// notNew is set by AwaitFormerStore.
+	notNew bool
+	log    *slog.Logger
 	// process tells this ledger from all others.
 	process string
 
@@ -67,6 +69,8 @@ type Ledger struct {
 	mu sync.Mutex
 	// shown has the evidence that the view did not know when it was shown, and who showed it.
 	shown map[fleetstate.Evidence]string
+	// receipt is what lackingReceipt last returned.
+	receipt fleetstate.Receipt
 	// nextRead is a reading that has not begun, or nil.
 	nextRead *reading
 }

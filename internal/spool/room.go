@@ -94,6 +94,9 @@ func (f *file) renewReserve(reserve int64) error {
 	if err != nil {
 		return err
 	}
+	if err := f.checkRoomSince(free); err != nil {
+		return err
+	}
 	was := f.header.Reserved
 	held := max(was-f.end, 0)
 	if free < copyRoom && !holdsReserve(f.fd) {
@@ -123,6 +126,25 @@ func (f *file) renewReserve(reserve int64) error {
 		return f.save()
 	}
 	return nil
+}
+
+// checkRoomSince records a loss if a disk whose reserve does not hold has room now, but may have been
+// full since the last look. So it may if the machine has written as much as was free then.
+func (f *file) checkRoomSince(free int64) error {
+	if holdsReserve(f.fd) || free < copyRoom {
+		return nil
+	}
+	c, written, room := &f.header.Checks, machineWrites(), free-copyRoom
+	left := c.RoomUntil - written
+	if room/2 <= left && left <= room {
+		return nil // so an idle disk costs no writes
+	}
+	mayHaveFilled := c.RoomUntil != 0 && left < 0
+	c.RoomUntil = written + room/4*3
+	if mayHaveFilled {
+		return f.recordLoss(DiskFilled)
+	}
+	return f.save()
 }
 
 // recordLoss notes a loss in the header, where it needs no room on the disk.
@@ -204,7 +226,7 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 		if err := f.renewReserve(k.Reserve); err != nil {
 			return err
 		}
-		return f.noteSynced()
+		return errors.Join(f.forgetEarlier(), f.noteSynced())
 	})
 	return dropped, errors.Join(err, f.fd.Close())
 }

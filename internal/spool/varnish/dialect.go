@@ -1,7 +1,6 @@
 package varnish
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -57,9 +56,7 @@ func (d *dialect) learnTags() error {
 		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime, "PipeAcct": &d.tagPiped,
 		"ReqURL": &d.tagURL, "ReqHeader": &d.tagHeader,
 	} {
-		cmd := exec.Command("varnishlog", "-r", "-", "-g", "raw", "-i", name)
-		cmd.Stdin = bytes.NewReader(file)
-		shown, err := cmd.Output()
+		shown, err := runTool(toolPatience, file, "varnishlog", "-r", "-", "-g", "raw", "-i", name)
 		if err == nil {
 			_, err = fmt.Sscan(string(shown), tag)
 		}
