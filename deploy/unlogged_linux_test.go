@@ -265,3 +265,14 @@ func TestABypassLastsUntilTheCacheIsReloaded(t *testing.T) {
 		})
 	}
 }
+
+func TestABypassIsAGapWhileTheKeeperIsDown(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	s.open()
+	s.expectCounted(s.serve("before", 10))
+	s.stop("treetop-spool@nginx")
+	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
+	s.start("nginx")
+	s.expectGap()
+}

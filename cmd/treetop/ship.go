@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/spool/setup"
 )
 
@@ -91,6 +93,9 @@ followed log only if one of the two shippers names the other in --apart-from.
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
 			config.OddHosts = setup.OddHosts(config.Log, config.Logger)
+			if spool.Is(config.Log) && !config.Once {
+				go watchBypasses(cmd.Context(), setup.Watch{Spool: config.Log, StandIn: true}, 10*time.Second, config.Logger)
+			}
 			return runShipper(cmd.Context(), config, listen)
 		},
 	}

@@ -86,7 +86,7 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 			logger := daemonLog(cmd, slog.LevelInfo)
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
 			if every > 0 && spool.Is(keeper.Path) {
-				go watchBypasses(cmd.Context(), keeper.Path, every, logger)
+				go watchBypasses(cmd.Context(), setup.Watch{Spool: keeper.Path}, every, logger)
 			}
 			for said := ""; ; {
 				dropped, err := keeper.Keep()
@@ -114,11 +114,10 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 }
 
 // watchBypasses runs beside the keeper, so that settings which are slow to read never delay the reserve.
-func watchBypasses(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
-	watch := setup.Watch{Spool: path}
+func watchBypasses(ctx context.Context, watch setup.Watch, every time.Duration, logger *slog.Logger) {
 	began := time.Now()
 	pause := func() time.Duration {
-		if watch.HasSettings() {
+		if watch.StandIn || watch.HasSettings() {
 			return every
 		}
 		// The cache may be starting too, and its first settings are those that later ones are held to.

@@ -2,7 +2,9 @@ package setup
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -123,9 +125,9 @@ func SquidsBypasses(settings, log string) ([]Bypass, error) {
 func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
 	for i, l := range lines {
 		b := Bypass{Name: strings.Join(l.words, " "), File: l.file, Line: l.number, Fetches: true}
-		b.places = []string{b.Name + " "}
 		isACL := func(word string) bool { return !strings.Contains(word, "=") }
 		if l.logsTo("none") || l.logsTo(log) && len(l.words) > 3 && slices.ContainsFunc(l.words[3:], isACL) {
+			b.places = []string{b.Name + " " + definitionsOf(l.words[2:], lines)}
 			found = append(found, b)
 		}
 		if l.logsTo(log) {
@@ -137,6 +139,19 @@ func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
 		}
 	}
 	return nil
+}
+
+// definitionsOf sums the lines that define some ACLs, and those that they are made of, which come earlier.
+func definitionsOf(acls []string, lines []squidLine) (text string) {
+	for _, l := range slices.Backward(lines) {
+		if l.words[0] == "acl" && (slices.Contains(acls, l.words[1]) || slices.Contains(acls, "!"+l.words[1])) {
+			text += strings.Join(l.words, " ") + " "
+			if len(l.words) > 3 && strings.HasSuffix(l.words[2], "-of") {
+				acls = slices.Concat(acls, l.words[3:])
+			}
+		}
+	}
+	return fmt.Sprintf("%x ", sha256.Sum256([]byte(text))) // they may hold a secret, and the list is public
 }
 
 // resolved follows the links in a log's path. The log itself may be absent, as during its rotation.

@@ -95,6 +95,8 @@ func acceptedAt(path string) time.Time {
 // A Watch notices when a cache's settings come to let requests bypass a spool.
 type Watch struct {
 	Spool string
+	// StandIn is for a shipper, whose keeper may be down. It needs a saved list of bypasses, and saves nothing.
+	StandIn bool
 
 	// settings are the files from which a cache starts that has been seen to name the spool.
 	settings map[string][]string
@@ -116,7 +118,9 @@ func (w *Watch) noteUnlogged(path string, bypasses []Bypass) error {
 		return err
 	}
 	isOtherLog := func(log string) bool { return log != "off" && log != os.DevNull && log != resolved(path) }
-	list = listOf(slices.DeleteFunc(slices.Clone(bypasses), func(b Bypass) bool { return b.Subrequests || slices.ContainsFunc(b.instead, isOtherLog) }))
+	list = listOf(slices.DeleteFunc(slices.Clone(bypasses), func(b Bypass) bool {
+		return b.Fetches && (b.Subrequests || slices.ContainsFunc(b.instead, isOtherLog))
+	}))
 	if err := write(path+unloggedSuffix, list); !errors.Is(err, os.ErrPermission) {
 		return err
 	}
@@ -128,6 +132,12 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 	path, err := filepath.Abs(w.Spool)
 	if err != nil {
 		return nil, err
+	}
+	if w.StandIn {
+		w.unlogged = nil
+		if acceptedAt(path).IsZero() {
+			return nil, nil
+		}
 	}
 	if w.settings == nil {
 		w.settings, w.began = map[string][]string{}, time.Now()
@@ -165,7 +175,7 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 			found = append(found, slices.DeleteFunc(bypasses, w.acceptedFor(path, c.conf))...)
 		}
 	}
-	if w.loads.stillBypass(path, present, len(found) > 0 || unparsed) && len(found) == 0 {
+	if !w.StandIn && w.loads.stillBypass(path, present, len(found) > 0 || unparsed) && len(found) == 0 {
 		found = []Bypass{{}}
 	}
 	if len(found) > 0 {
@@ -194,8 +204,8 @@ func namesLog(block crossplane.Directives, log string) bool {
 }
 
 // acceptedFor returns the test of whether a bypass of a spool is accepted. A spool that was made by
-// hand or by an earlier release has no list. That excuses the blocks which fetch nothing, those that never
-// had a log, and those whose file has not changed since a set-up reported them and wrote conf.
+// hand or by an earlier release has no list. That excuses the blocks which at the first look fetched
+// nothing or had no log, and those whose file has not changed since a set-up reported them and wrote conf.
 func (w *Watch) acceptedFor(path, conf string) func(Bypass) bool {
 	saved, err := os.ReadFile(path + acceptedSuffix)
 	list := string(saved)
@@ -207,6 +217,6 @@ func (w *Watch) acceptedFor(path, conf string) func(Bypass) bool {
 	ours, absent := os.Stat(conf)
 	return func(b Bypass) bool {
 		theirs, err := os.Stat(b.File)
-		return !b.Twice && (!b.Fetches || b.takeFrom(&list) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
+		return !b.Twice && (b.takeFrom(&list) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
 	}
 }

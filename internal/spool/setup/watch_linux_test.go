@@ -72,6 +72,7 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 	t.Parallel()
 	const health = "location /health { access_log off; proxy_pass http://a; }"
 	const inner = "access_log /own.log; location / { SPOOL proxy_pass http://a; }"
+	const part = "access_log /own.log; location /a { SPOOL proxy_pass http://a; }"
 	const own = "location /a { access_log /own.log; proxy_pass http://a; }"
 	for _, c := range []struct {
 		setUp         bool
@@ -81,7 +82,11 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 		{false, health, health, 0},
 		{false, "", health, 1},
 		{false, own, own, 1},
-		{false, "", "access_log /own.log; location /a { SPOOL proxy_pass http://a; }", 0},
+		{false, "", "location /files { access_log /own.log; }", 1},
+		{false, "location /files { access_log /own.log; }", "location /files { access_log /own.log; }", 0},
+		{false, "", inner, 0},
+		{false, "", part, 1},
+		{false, part, part, 0},
 		{true, "", inner, 0},
 		{true, "", inner + " location /a { proxy_pass http://a; }", 1},
 		{true, "server_name a;" + health, "server_name b a c;" + health, 0},
@@ -147,5 +152,24 @@ func TestASetUpRefusesToWriteEachLineTwice(t *testing.T) {
 	err := errors.Join(write(m.Root+"/usr/share/treetop/spool/nginx.conf", ""), nginx{m}.install(t.Context()))
 	if err == nil || !strings.Contains(err.Error(), "more than once") || exists(nginx{m}.conf()) {
 		t.Errorf("the set-up gave %v", err)
+	}
+}
+
+func TestAWiderConditionIsANewBypassOfSquids(t *testing.T) {
+	t.Parallel()
+	settings := t.TempDir() + "/squid.conf"
+	bypasses := func(more string) []Bypass {
+		err := write(settings, "acl health urlpath_regex ^/health\n"+more+"\nacl quiet any-of health\naccess_log none quiet\naccess_log stdio:/a.spool")
+		found, unread := SquidsBypasses(settings, "/a.spool")
+		if err != nil || len(found) != 1 {
+			t.Fatal(found, err, unread)
+		}
+		return found
+	}
+	for more, want := range map[string]bool{"acl other src 10.0.0.1": true, "acl health urlpath_regex ^/video": false} {
+		list := listOf(bypasses(""))
+		if bypasses(more)[0].takeFrom(&list) != want {
+			t.Errorf("after %q, its being accepted should be %v", more, want)
+		}
 	}
 }
