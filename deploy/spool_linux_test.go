@@ -64,7 +64,7 @@ func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
 		var visits []*visit
 		done := map[string]int{}
 		for end := time.Now().Add(*faultsFor); time.Now().Before(end); done["cut the power"]++ {
-			v := s.visit(fmt.Sprint(len(visits)), 0)
+			v := s.visitEachOnce(fmt.Sprint(len(visits)))
 			for range 12 {
 				time.Sleep(while())
 				f := faults[random.IntN(len(faults))]
@@ -82,7 +82,9 @@ func TestFaultsLoseAndDoubleNoSyncedLine(t *testing.T) {
 			s.startTreetop()
 		}
 		t.Log(done)
-		s.expectCounted(append(visits, s.serve("last", 500))...)
+		if sure, unsure := s.expectCounted(append(visits, s.serve("last", 500))...); sure < unsure {
+			t.Errorf("only %d requests had to be counted, and %d were excused", sure, unsure)
+		}
 		eventually(t, func() error {
 			if held := s.look().Held; held > 2<<20 {
 				return fmt.Errorf("the spool still holds %d bytes", held)
@@ -124,7 +126,7 @@ func (v *visit) excuseUnsynced(text string) {
 	var synced time.Time
 	for line := range strings.SplitSeq(text, spool.LineStart) {
 		key := "shop.example" + path.FindString(line[max(len(line)-1000, 0):])
-		if t := v.keys[key]; t != nil && line[0] != '#' && strings.HasSuffix(line, " .\n") && !strings.Contains(line, `"bereq `) {
+		if t := v.keys[key]; t != nil && line[0] != '#' && strings.HasSuffix(line, " .\n") && !varnishFetch.MatchString(line) {
 			survivors[key]++
 			synced = slices.MaxFunc([]time.Time{synced, t.first}, time.Time.Compare)
 		}

@@ -41,6 +41,15 @@ type tally struct {
 
 // visit sends requests at the full rate until end is called, or until it has sent limit.
 func (s *shop) visit(name string, limit int64) *visit {
+	return s.visitPages(name, limit, func(n int64) string { return fmt.Sprint(n / requestsPerKey) })
+}
+
+// visitEachOnce gives each request a key of its own, so that a lost line and a doubled one cannot cancel.
+func (s *shop) visitEachOnce(name string) *visit {
+	return s.visitPages(name, 0, func(n int64) string { return fmt.Sprintf("%09d", n) })
+}
+
+func (s *shop) visitPages(name string, limit int64, page func(request int64) string) *visit {
 	v := &visit{prefix: "shop.example/" + name + "/", keys: map[string]*tally{}}
 	ctx, cancel := context.WithCancel(s.Context())
 	var clients sync.WaitGroup
@@ -59,7 +68,7 @@ func (s *shop) visit(name string, limit int64) *visit {
 					conn, _ = net.Dial("tcp", s.address()) // Squid does not listen while it reloads
 					time.Sleep(time.Millisecond)
 				}
-				if conn != nil && !v.request(conn, fmt.Sprint("/", name, "/", n/requestsPerKey), s.cache == "squid") {
+				if conn != nil && !v.request(conn, "/"+name+"/"+page(n), s.cache == "squid") {
 					conn.Close()
 					conn = nil
 				}
@@ -117,9 +126,9 @@ func (v *visit) request(conn net.Conn, path string, proxy bool) bool {
 }
 
 // expectCounted waits for exact answers that have each visit's requests.
-func (s *shop) expectCounted(visits ...*visit) {
+// It returns how many had to be counted, and how many more may have been.
+func (s *shop) expectCounted(visits ...*visit) (sure, unsure uint64) {
 	s.Helper()
-	var sure, unsure uint64
 	var waits []time.Duration
 	for _, v := range slices.Backward(visits) {
 		eventually(s.T, func() error { return s.compare(v, client.Exact) })
@@ -131,21 +140,38 @@ func (s *shop) expectCounted(visits ...*visit) {
 	slices.Sort(waits)
 	s.Logf("%d requests counted once, and %d that were unanswered or unsynced at most once; the cache's p99 was %v, and its worst %v",
 		sure, unsure, waits[len(waits)*99/100], waits[len(waits)-1])
+	return sure, unsure
+}
+
+// mostRows is the largest k. Keys that differ only in their last four digits fit one answer.
+const mostRows = 10000
+
+// prefixes returns those of some questions that list all of a visit's keys between them.
+func (v *visit) prefixes() map[string]bool {
+	prefixes := map[string]bool{v.prefix: true}
+	if len(v.keys) >= mostRows {
+		for key := range v.keys {
+			prefixes[key[:len(key)-4]] = true
+		}
+	}
+	return prefixes
 }
 
 func (s *shop) compare(v *visit, status client.Status) error {
-	answer, err := s.hq.Top(s.Context(), client.Question{By: "requests", K: 10000, Prefix: v.prefix})
-	if err != nil {
-		return err
-	}
-	if answer.Status != status {
-		return fmt.Errorf("the answer is %s, and lacks %+v", answer.Status, answer.Missing)
-	}
 	got := map[string]uint64{}
-	for _, item := range answer.Items {
-		got[item.Key] = uint64(item.Lower)
-		if v.keys[item.Key] == nil {
-			return fmt.Errorf("nobody asked for %q", item.Key)
+	for prefix := range v.prefixes() {
+		answer, err := s.hq.Top(s.Context(), client.Question{By: "requests", K: mostRows, Prefix: prefix})
+		if err != nil {
+			return err
+		}
+		if answer.Status != status {
+			return fmt.Errorf("the answer is %s, and lacks %+v", answer.Status, answer.Missing)
+		}
+		for _, item := range answer.Items {
+			got[item.Key] = uint64(item.Lower)
+			if v.keys[item.Key] == nil {
+				return fmt.Errorf("nobody asked for %q", item.Key)
+			}
 		}
 	}
 	for key, t := range v.keys {
