@@ -29,7 +29,8 @@ func (o *opening) add(line []byte, at int64) {
 		o.first = at
 	}
 	if o.telling == 0 && !slices.Contains(o.sums, sum) {
-		if o.distinct++; o.distinct == tellingLines || at != o.first {
+		o.distinct++
+		if o.distinct == tellingLines || at != o.first {
 			o.telling = len(o.sums) + 1
 		}
 	}
