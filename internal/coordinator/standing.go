@@ -155,6 +155,24 @@ func (n *Node) stateOf(s *standingQuestion) *standingState {
 	return state
 }
 
+// renewedStateOf is stateOf, but waits a while for an answer that has just been withdrawn to be asked for again.
+func (n *Node) renewedStateOf(ctx context.Context, s *standingQuestion) *standingState {
+	ctx, cancel := context.WithTimeout(ctx, questionPatience)
+	defer cancel()
+	for {
+		kept, state := s.state.Load(), n.stateOf(s)
+		if state.hasAnswer() || !kept.hasAnswer() || state.failure != nil || ctx.Err() != nil {
+			return state
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+func (s *standingState) hasAnswer() bool { return s.answer != nil || s.traffic != nil }
+
 // ageSeconds goes by the uptime, which runs on while the host is suspended.
 func (n *Node) ageSeconds(s *standingState) float64 {
 	return (n.config.Uptime().Elapsed - s.asked).Seconds()
@@ -189,7 +207,7 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	if err != nil {
 		return err
 	}
-	state := n.stateOf(questions[i])
+	state := n.renewedStateOf(r.Context(), questions[i])
 	switch {
 	case state.traffic != nil:
 		traffic := *state.traffic

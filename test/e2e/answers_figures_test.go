@@ -23,6 +23,7 @@ func TestAStandingAnswerEndsWithAnAcceptedLoss(t *testing.T) {
 	r.branch("b")
 	c.await("b", client.StateBehind, "behind")
 	must(c.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
+	c.wantReply("GET", "/v1/standing/hot", "", http.StatusOK, `"items":[]`)
 	if kept, err := c.api.StandingAnswer(t.Context(), "hot"); err == nil && len(kept.Items) > 0 {
 		t.Errorf("the answer is still %s", summary(kept))
 	}

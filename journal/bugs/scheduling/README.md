@@ -64,3 +64,4 @@
 | [1411](1411-a-list-cut-though-it-would-end.md) | A list that would have ended in time was cut |
 | [1412](1412-a-silent-branch-was-over-budget.md) | A branch that had failed was listed as over budget |
 | [1413](1413-an-outage-put-off-the-census.md) | An outage put off the census for twelve hours |
+| [1555](1555-a-standing-answer-was-refused-after-an-accepted-loss.md) | A standing answer was refused after an accepted loss |
