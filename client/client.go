@@ -142,7 +142,7 @@ func readBody(reply *http.Response) ([]byte, error) {
 	var content []byte
 	var err error
 	// A length that is given saves copies, but is believed only up to that of the longest answers.
-	if n := reply.ContentLength; n > 0 && n <= 16<<20 {
+	if n := reply.ContentLength; n > 0 && n <= 16<<20 && (reply.Request == nil || reply.Request.Method != http.MethodHead) {
 		content = make([]byte, n)
 		_, err = io.ReadFull(body, content)
 	} else {

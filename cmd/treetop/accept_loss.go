@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -69,11 +70,14 @@ func (a *acceptLossCommand) run(cmd *cobra.Command, names []string) error {
 		return err
 	}
 	defer c.Close()
-	branches, err := a.choose(cmd.Context(), c, names)
+	branches, unknown, err := a.choose(cmd.Context(), c, names)
 	if err != nil {
 		return err
 	}
 	out := cmd.OutOrStdout()
+	if len(unknown) > 0 {
+		cmd.PrintErrln(display.Safe("These are down, and may have gaps that this coordinator has not seen: " + strings.Join(unknown, ", ")))
+	}
 	if len(branches) == 0 {
 		_, err := fmt.Fprintln(out, "No such branch is known to have a gap.")
 		return err
@@ -104,21 +108,26 @@ func (a *acceptLossCommand) run(cmd *cobra.Command, names []string) error {
 	return errors.Join(append(failures, err)...)
 }
 
-// choose returns the branches whose losses are to be accepted.
-func (a *acceptLossCommand) choose(ctx context.Context, c *client.Client, names []string) (branches []client.Branch, _ error) {
+// choose returns the branches whose losses are to be accepted, and the names of those that are down with no known gap.
+func (a *acceptLossCommand) choose(ctx context.Context, c *client.Client, names []string) (branches []client.Branch, unknown []string, _ error) {
 	var named []string
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		branches, named = append(branches, client.Branch{Name: name}), append(named, "name="+name)
 	}
 	if !a.gaps {
-		return branches, nil
+		return branches, nil, nil
 	}
 	list, err := c.Branches(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	branches, err = selectBranches(list.Branches, slices.Concat(a.where, named))
-	return slices.DeleteFunc(branches, func(b client.Branch) bool { return b.Gaps == 0 }), err
+	for _, b := range branches {
+		if b.Gaps == 0 && b.State == client.StateDown {
+			unknown = append(unknown, b.Name)
+		}
+	}
+	return slices.DeleteFunc(branches, func(b client.Branch) bool { return b.Gaps == 0 }), unknown, err
 }
 
 // accept writes off one branch's loss, and returns the lines that tell of it.

@@ -19,6 +19,7 @@ func TestAcceptLossOfManyBranches(t *testing.T) {
 		fmt.Fprint(w, `{"branches": [
 			{"name": "away", "state": "down", "labels": {"region": "south"}, "gaps": 1},
 			{"name": "bath", "state": "behind", "labels": {"region": "south"}, "gaps": 1},
+			{"name": "gone", "state": "down", "labels": {"region": "south"}},
 			{"name": "hull", "state": "behind", "labels": {"region": "north"}, "gaps": 3, "newest_gaps": [{"until": "2027-01-04T09:00:00Z", "reason": "truncated"}]},
 			{"name": "york", "state": "behind", "labels": {"region": "north"}}]}`)
 	})
@@ -47,6 +48,7 @@ func TestAcceptLossOfManyBranches(t *testing.T) {
 		{"--gaps --where region=North", 0, "hull:gaps", "truncated"},
 		{"--gaps bath york", 0, "bath:gaps", "bath is accepted"},
 		{"--gaps york", 0, "", "No such branch"},
+		{"--gaps bath gone", 0, "bath:gaps", "may have gaps that this coordinator has not seen: gone"},
 		{"--gaps --dry-run", 0, "", "and 2 earlier"},
 		{"--gaps bath bth", exitUsage, "", `"bth"`},
 		{"york hull york", 0, "hull:all york:all", "york is accepted"},

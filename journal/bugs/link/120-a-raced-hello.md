@@ -37,3 +37,8 @@ Packets from a new address count only once it has answered a challenge. A strang
 A join loses 5 s on each coordinator in every second round if that one is of an earlier build, or does not know the invitation. So an invitation of another fleet is reported that much later.
 A stranger can hold each plain attempt to join for 20 s, so a join past one may need a longer `--timeout`.
 A connection whose relay only ever answers from another address can be ended by a forger.
+
+**A later attempt,** at the third row. An end ignored a packet that skipped over two others, unless it had just ignored the one before. That passed the row's test.
+But a forger who hastened packets in pairs made the same reply take 28 s, and six tests of honest links failed. It was not kept.
+
+For the fourth row, coordinators could derive each branch's key from their own identity and a hint in the envelope, which needs nothing on their disks. That was not built: it puts one more secret at each branch, and leaves the other three rows.
