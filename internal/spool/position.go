@@ -73,6 +73,7 @@ const (
 	MoveUnproven    Cause = "move"
 	Shortened       Cause = "short"
 	Bypassed        Cause = "bypass"
+	OldWorkers      Cause = "workers"
 	DiskFilled      Cause = "filled"
 )
 
@@ -82,6 +83,8 @@ func (c Cause) String() string {
 		return "the spool's reserve was used up, so a full disk may have refused lines"
 	case DiskFilled:
 		return "the spool's disk may have filled and emptied unseen, and its file system then refuses lines"
+	case OldWorkers:
+		return oldWorker
 	case Damaged:
 		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,25 +19,72 @@ import (
 // the reader, so the header also notes the file until no old worker is left. While the note lasts,
 // a reader with no watch reports all time as a Break. The reader or the Keeper takes the note away,
 // whichever can see the cache's processes.
+//
+// Workers from before the spool's set-up log to no spool at all. They get the same note.
 
 // An earlierFile had the spool's path, and may still be open.
 type earlierFile struct {
 	Inode uint64 `json:"inode"`
 	// Reloaded is a Unix time by which the cache had opened the present file.
 	Reloaded int64 `json:"reloaded"`
+	// Master, if not 0, says that there was no such file. The old workers are then those of this
+	// process that began by the tick Started of this boot.
+	Master  int    `json:"master,omitzero"`
+	Started uint64 `json:"started,omitzero"`
+}
+
+const workersTitle = "nginx: worker process"
+
+// NoteOldWorkers follows the reload that gives nginx a spool. If some workers go on without it, the reader
+// reports a Break until they have ended. Only root can find them.
+func NoteOldWorkers(path string) (found bool, _ error) {
+	old := oldWorkers(path)
+	for end := time.Now().Add(workersTold); old.Master != 0 && time.Now().Before(end); old = oldWorkers(path) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if old.Master == 0 {
+		return false, nil
+	}
+	return true, change(path, func(f *file) error {
+		old.Inode = f.inode
+		f.header.Checks.Earlier = old
+		return f.save()
+	})
+}
+
+// oldWorkers describes the workers that lack a spool which their master has.
+func oldWorkers(path string) (old earlierFile) {
+	path, _ = filepath.EvalSymlinks(path) // a spool that is gone is open nowhere
+	has := func(pid int) bool {
+		p, _ := procfs.NewProc(pid) // one that has ended has no files
+		names, _ := p.FileDescriptorTargets()
+		return slices.Contains(names, path) || slices.Contains(names, path+" (deleted)")
+	}
+	all, _ := procfs.AllProcs() // hidden ones cannot be waited for
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && strings.HasPrefix(titleOf(p), workersTitle) && has(stat.PPID) && !has(p.PID) {
+			old.Master, old.Started = stat.PPID, max(old.Started, stat.Starttime)
+		}
+	}
+	return old
+}
+
+func titleOf(p procfs.Proc) string {
+	command, _ := p.CmdLine() // it may have ended
+	return strings.Join(command, " ")
 }
 
 // workersTold is more than nginx takes from starting new workers to telling the old ones to end.
 const workersTold = 2 * time.Second
 
-const oldWorker = "an old worker of nginx may still write to an earlier spool"
+const oldWorker = "an old worker of nginx has gone on serving, and does not log to this spool"
 
 // noteEarlier follows the Break for the time up to the cache's reload.
 func (r *reading) noteEarlier() error {
 	if r.Next.Earlier == 0 {
 		return nil
 	}
-	r.header.Checks.Earlier = earlierFile{r.Next.Earlier, r.now.Unix()}
+	r.header.Checks.Earlier = earlierFile{Inode: r.Next.Earlier, Reloaded: r.now.Unix()}
 	err := errors.Join(r.save(), r.forgetEarlier())
 	if r.header.Checks.Earlier == (earlierFile{}) {
 		r.Next.Earlier = 0
@@ -46,6 +94,9 @@ func (r *reading) noteEarlier() error {
 
 // checkEarlier reports what may have gone to an earlier file since the cache was reloaded.
 func (r *reading) checkEarlier(watched bool) {
+	if e := r.header.Checks.Earlier; e.Master != 0 {
+		r.Next.Earlier, watched = e.Inode, false
+	}
 	if r.Next.Earlier == 0 || r.Next.Unfed != 0 {
 		return
 	}
@@ -71,7 +122,11 @@ func (f *file) forgetEarlier() error {
 	if err != nil || c.Earlier.mayBeOpen(procfs.DefaultMountPoint, path) {
 		return err
 	}
+	hadNoSpool := c.Earlier.Master != 0
 	c.Earlier = earlierFile{}
+	if hadNoSpool { // the reader may not have run yet
+		return f.recordLoss(OldWorkers)
+	}
 	return f.save()
 }
 
@@ -87,9 +142,13 @@ func (e earlierFile) mayBeOpen(folder, path string) bool {
 		return true
 	}
 	for _, p := range all {
-		command, _ := p.CmdLine() // it may have ended
-		title := strings.Join(command, " ")
-		if !strings.HasPrefix(title, "nginx: worker process") {
+		title := titleOf(p)
+		if !strings.HasPrefix(title, workersTitle) {
+			continue
+		} else if e.Master != 0 {
+			if stat, err := p.Stat(); err == nil && stat.PPID == e.Master && stat.Starttime <= e.Started {
+				return true
+			}
 			continue
 		}
 		descriptors, err := p.FileDescriptors()

@@ -8,10 +8,10 @@ import (
 	"testing"
 )
 
-// startWorker starts a process that has the cache's file open, and is named as a worker of nginx.
-func (s *shop) startWorker() (stop func()) {
+// startWorker starts a process that has some files open, and is named as a worker of nginx.
+func (s *shop) startWorker(files ...*os.File) (stop func()) {
 	worker := exec.Command("sh", "-c", "echo; read line")
-	worker.Args[0], worker.ExtraFiles = "nginx: worker process", []*os.File{s.cache}
+	worker.Args[0], worker.ExtraFiles = "nginx: worker process", files
 	input, err := worker.StdinPipe()
 	s.check(err)
 	output, err := worker.StdoutPipe()
@@ -28,7 +28,7 @@ func TestAnOldWorkerIsABreakForAReaderThatCannotWatchItsFile(t *testing.T) {
 	t.Parallel()
 	for _, sawDeletion := range []bool{true, false} {
 		s := newShop(t, t.TempDir())
-		stop := s.startWorker()
+		stop := s.startWorker(s.cache)
 		s.check(os.Remove(s.path))
 		if !sawDeletion {
 			s.start()
@@ -59,4 +59,25 @@ func TestHiddenProcessesMayHaveAnEarlierFileOpen(t *testing.T) {
 	if !(earlierFile{Inode: 1}).mayBeOpen(t.TempDir(), "/cache.spool") {
 		t.Error("an empty list of processes shows that no worker is left")
 	}
+}
+
+// It runs alone, since the workers of other tests have the same master.
+func TestAWorkerFromBeforeTheSetUpIsABreakUntilItEnds(t *testing.T) {
+	s := newShop(t, t.TempDir())
+	note := func(want bool) {
+		if found, err := NoteOldWorkers(s.path); found != want || err != nil {
+			t.Fatalf("old workers were found: %t (%v)", found, err)
+		}
+	}
+	stop := s.startWorker()
+	note(true)
+	s.expect(s.write(lines("new", 1)), "old worker")
+	if !s.isStalled() {
+		t.Error("it passes for caught up")
+	}
+	stop()
+	s.expect("", "old worker")
+	s.startWorker(s.cache)
+	note(false)
+	s.expect(s.write(lines("later", 1)))
 }

@@ -87,7 +87,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
-		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") })
+		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
 		err = spool.SetOff(s.spool(name), false)
@@ -126,6 +126,14 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 		return err
 	}
 	return s.reach(reloaded)
+}
+
+func (s site) noteOldWorkers(context.Context) error {
+	found, err := spool.NoteOldWorkers(s.spool(s.name))
+	if found {
+		s.note("Requests that began before the reload are not counted, so the time until their workers end is a gap.")
+	}
+	return err
 }
 
 func (s site) awaitOpened(ctx context.Context) error {

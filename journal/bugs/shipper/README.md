@@ -131,6 +131,7 @@
 | [1261](1261-a-lost-import-was-run-again-after-one-of-a-copy.md) | A lost import was run again after one of a copy |
 | [1262](1262-a-killed-worker-took-its-buffer.md) | A killed worker took its buffer |
 | [1263](1263-a-varnishncsa-with-no-w-was-not-seen.md) | A varnishncsa with no -w was not seen |
+| [1264](1264-workers-from-before-a-set-up-were-not-missed.md) | Workers from before a set-up were not missed |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
