@@ -22,7 +22,7 @@ type decoder func(io.Reader) (io.Reader, error)
 var decoders = map[string]decoder{
 	"\x1f\x8b":         func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) },
 	"BZh":              func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil },
-	"\xfd7zXZ":         func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) },
+	"\xfd7zXZ":         func(r io.Reader) (io.Reader, error) { return xz.NewReader(&xzFile{Reader: r}) },
 	"\x28\xb5\x2f\xfd": fromZstd,
 	"\x50\x2a\x4d\x18": fromZstd, // pzstd starts with a frame to skip
 	"\xff\xfe":         fromUTF16,
@@ -32,6 +32,24 @@ var decoders = map[string]decoder{
 	"\x1f\x9d":         unsupported("compress"),
 	"LZIP":             unsupported("lzip"),
 	"\x89LZO":          unsupported("lzop"),
+}
+
+// An xzFile fails at its end unless that is a stream's footer. The decoder takes an end inside a block's header for a whole file.
+type xzFile struct {
+	io.Reader
+	last [2]byte // before any padding
+}
+
+func (f *xzFile) Read(p []byte) (int, error) {
+	n, err := f.Reader.Read(p)
+	read := bytes.TrimRight(p[:n], "\x00")
+	for _, b := range read[max(0, len(read)-2):] {
+		f.last = [2]byte{f.last[1], b}
+	}
+	if err == io.EOF && string(f.last[:]) != "YZ" {
+		err = io.ErrUnexpectedEOF
+	}
+	return n, err
 }
 
 // fromZstd decodes with no goroutines, so its reader needs no closing.
@@ -79,7 +97,9 @@ func Open(r io.Reader) (io.ReadCloser, error) {
 			break
 		}
 		r, err = decode(r)
-		if err != nil {
+		if err == io.EOF {
+			return nil, io.ErrUnexpectedEOF
+		} else if err != nil {
 			return nil, err
 		}
 	}

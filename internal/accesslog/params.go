@@ -43,7 +43,8 @@ func (r *Rules) withParams(key string) string {
 		name, _, _ := strings.Cut(parameter, "=")
 		matches := func(pattern string) bool {
 			start, open := strings.CutSuffix(pattern, "*")
-			return name == pattern || open && strings.HasPrefix(name, start)
+			start = respell(start)
+			return name == start || open && strings.HasPrefix(name, start)
 		}
 		return parameter == "" || slices.ContainsFunc(r.DropParams, matches) || len(r.KeepParams) > 0 && !slices.ContainsFunc(r.KeepParams, matches)
 	})

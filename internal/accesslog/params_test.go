@@ -31,3 +31,17 @@ func TestSignedURLsCountAsOneObject(t *testing.T) {
 		}
 	}
 }
+
+func TestAParameterIsDroppedInAnySpelling(t *testing.T) {
+	for name, logged := range map[string]string{"f%5Bx%5D": "f[x]", "f[x]": "f%5bx%5d", "é": `\xC3\xA9`, "s|g": "s%7Cg", "é*": "%C3%A9t"} {
+		p, err := NewParser(Rules{Counters: []string{"requests"}, DropParams: []string{name}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for r := range p.Records([]byte(`10.0.0.1 - - [06/Jan/2027:10:00:00 +0000] "GET /a?` + logged + `=secret HTTP/1.1" 200 1`)) {
+			if r.Key != "/a" {
+				t.Errorf("without %s the key is %q", name, r.Key)
+			}
+		}
+	}
+}

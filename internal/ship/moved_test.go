@@ -13,7 +13,8 @@ func newMovedWorld(t *testing.T) *world {
 	w.expectExact()
 	w.moveToSpool()
 	s, err := statPath(w.config.Log)
-	if w.must(err); s.Born == 0 {
+	w.must(err)
+	if s.Born == 0 {
 		knownbug.Lacks(t, "the file system keeps no times of birth")
 	}
 	return w

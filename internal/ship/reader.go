@@ -19,7 +19,7 @@ const (
 	// chunkBytes bounds what is read from a file for one commit, and so a line. Each costs about ten syncs on its way to the branch.
 	chunkBytes = 4 << 20
 	// longestLoggerLag is how far Varnish's logger may be behind before the feed names it as the cause.
-	longestLoggerLag = 10 * time.Second
+	longestLoggerLag = spool.LongestLag
 	// lookEvery is how often a reader that waits opens the files that have become live.
 	lookEvery = 50 * time.Millisecond
 )

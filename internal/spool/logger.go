@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+	"time"
 )
 
 // ErrReplaced says that the spool is no longer the one that was opened.
@@ -96,6 +97,7 @@ func (l *Logger) Append(lines []byte, place int64) error {
 			from = torn.From
 		}
 		f.header.Intent = &intent{from, from + int64(len(lines)), crc32.ChecksumIEEE(lines), place}
+		f.header.Logger.Absent = false
 		if err := f.putHeader(f.header, 0); err != nil {
 			return err
 		}
@@ -128,6 +130,14 @@ func (l *Logger) locked(work func() error) error {
 }
 
 func (f *file) loggerIsAbsent() bool { return f.header.Logger != nil && !isLocked(f.fd, loggerLock) }
+
+// LongestLag is how far a Logger may be behind before it counts as absent. A boot would lose what it has yet to copy.
+const LongestLag = 10 * time.Second
+
+func (f *file) loggerLags() bool {
+	reached := f.loggerReached()
+	return f.header.Logger != nil && !reached.IsZero() && time.Since(reached) > LongestLag
+}
 
 // VarnishLoggers starts the text that identifies the varnishncsa processes of a followed log.
 const VarnishLoggers = "varnishncsa "

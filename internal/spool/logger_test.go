@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 func (s *shop) startLogger(old *Logger) *Logger {
@@ -83,5 +84,31 @@ func TestTheLargestHeaderFitsASector(t *testing.T) {
 	}.encode()
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+// After a boot, the note is all that tells the next Logger that a paused one left requests behind.
+func TestALoggerThatLagsIsAbsentUntilItAppends(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	l, keeper := s.startLogger(nil), Keeper{Path: s.path, Reserve: testReserve}
+	isAbsent := func() bool {
+		note, err := l.Note()
+		s.check(err)
+		return note.Absent
+	}
+	for _, lag := range []time.Duration{-time.Hour, time.Minute} {
+		s.check(l.Reach(time.Now().Add(-lag)))
+		for range 2 {
+			_, err := keeper.Keep()
+			s.check(err)
+		}
+		if isAbsent() != (lag > 0) {
+			t.Errorf("with a lag of %v it is absent: %t", lag, isAbsent())
+		}
+	}
+	s.check(l.Append([]byte(lines("a", 1)), 2))
+	if isAbsent() {
+		t.Error("it stays absent")
 	}
 }

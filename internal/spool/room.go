@@ -216,7 +216,7 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 		}
 		// One look may fall in the moment of a restart.
 		was := k.loggerWasAbsent
-		k.loggerWasAbsent = f.loggerIsAbsent()
+		k.loggerWasAbsent = f.loggerIsAbsent() || f.loggerLags()
 		if was && k.loggerWasAbsent && !f.header.Logger.Absent {
 			f.header.Logger.Absent = true
 			if err := f.save(); err != nil {

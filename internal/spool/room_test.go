@@ -117,3 +117,17 @@ func TestASpoolThatWasOffIsABreakAtBothEnds(t *testing.T) {
 	s.check(SetOff(s.path, false))
 	s.expect("")
 }
+
+func TestAChangeToALineThatNoKeeperHasSeenIsABreak(t *testing.T) {
+	if knownbug.Open(t, 1269, "the changed line") {
+		return
+	}
+	s := newShop(t, t.TempDir())
+	s.write(lines("a", 1))
+	_, err := s.spool.file.fd.WriteAt([]byte("b"), int64(headerSize+len(LineStart+"/")))
+	s.check(err)
+	s.drain()
+	if len(s.breaks) == 0 {
+		t.Errorf("the changed line %q is no break", &s.got)
+	}
+}

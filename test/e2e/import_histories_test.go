@@ -24,6 +24,7 @@ import (
 	"github.com/fernway/treetop/internal/oldlogs"
 	"github.com/fernway/treetop/internal/ship"
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // beforePosts is a transport that calls a function before each batch.
@@ -157,5 +158,25 @@ func TestRandomImportsRestoresAndShippersCountNoLineTwice(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTwoFollowedLogsWithTheSameRequestsCountThemOnce(t *testing.T) {
+	if knownbug.Open(t, 1268, "exact /a=120") {
+		return
+	}
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	for _, name := range []string{"first", "second"} {
+		r.appendTo(name+".log", oldLog("/a", pastNoon(-60), pastNoon(0)))
+		t.Log(ship.Run(t.Context(), ship.Config{
+			Log: r.path(name + ".log"), Dir: r.path(name), Name: name, Once: true,
+			Rules: accesslog.Rules{Counters: item.DefaultCounters()}, Client: b.api, Logger: r.logger(name),
+		}))
+	}
+	if answer := c.top(""); answer.Status == client.Exact && summary(answer) != "exact /a=60" {
+		t.Error(summary(answer))
 	}
 }

@@ -132,6 +132,11 @@
 | [1262](1262-a-killed-worker-took-its-buffer.md) | A killed worker took its buffer |
 | [1263](1263-a-varnishncsa-with-no-w-was-not-seen.md) | A varnishncsa with no -w was not seen |
 | [1264](1264-workers-from-before-a-set-up-were-not-missed.md) | Workers from before a set-up were not missed |
+| [1265](1265-a-dropped-parameter-was-kept-in-another-spelling.md) | A dropped parameter was kept in another spelling |
+| [1266](1266-a-cut-xz-file-passed-for-whole.md) | A cut xz file passed for whole |
+| [1267](1267-a-boot-beside-a-paused-logger-was-no-gap.md) | A boot beside a paused logger was no gap |
+| [1268](1268-two-followed-logs-with-the-same-requests-open.md) | Two followed logs with the same requests (open) |
+| [1269](1269-a-spool-has-moments-with-no-witness-open.md) | A spool has moments with no witness (open) |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
