@@ -141,8 +141,9 @@ func newMovedFollower(config Config, known *followed) (*follower, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = statPath(f.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	moved, err := statPath(f.path)
+	isLater := func(m mark) bool { return m.Live && !m.is(moved.identity) && m.Modified > moved.Modified }
+	if errors.Is(err, fs.ErrNotExist) || err == nil && slices.ContainsFunc(f.Marks, isLater) { // it is an earlier move's
 		f.report("the log that the spool took over from was not left as " + filepath.Base(f.path))
 		f.Search, f.HadLive = "", true
 	} else if err := f.resume(); err != nil {

@@ -1,7 +1,9 @@
 package ship
 
 import (
+	"os"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
@@ -36,5 +38,18 @@ func TestASpoolThatIsDeletedJustAfterAMoveIsAGap(t *testing.T) {
 	w.serve("/b", 3)
 	w.expectGap("replaced")
 	delete(w.want, "/lost")
+	w.expectCounted()
+}
+
+func TestTheFileOfAnEarlierMoveDoesNotCountAgain(t *testing.T) {
+	w := newWorld(t)
+	w.put(spool.MovedSuffix, w.lines("/counted", 3))
+	w.must(os.Chtimes(w.path(spool.MovedSuffix), time.Time{}, w.clock))
+	clear(w.want)
+	w.clock = w.clock.Add(time.Hour)
+	w.serve("/a", 3)
+	w.expectExact()
+	w.useSpool()
+	w.expectGap("was not left as")
 	w.expectCounted()
 }

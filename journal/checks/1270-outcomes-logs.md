@@ -28,7 +28,7 @@
 | `--from-end` under a fast clock hides dated files. A dated file comes and goes during a pause. | Fixed before (906). |
 | A clock behind a backlog dates a chunk by its last line. | Not tried. |
 | A replay sends a stand-in for each batch that is gone. | Speed. |
-| A second move beside an old `LOG.before-spool` reads it again. | Not tried. |
+| A second move beside an old `LOG.before-spool` reads it again. | Fixed (1271). |
 | With two producers, a damaged unsent batch is lost at its arrival, and not at its lines' time. | Not tried. |
 | Varnish counts a request with no `Host` and its fetch under two keys. | Not tried. |
 | A move of Varnish is cut short, and a boot follows. A move overlooks a relative `access_log`. | Not tried. |
