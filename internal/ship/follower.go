@@ -32,7 +32,7 @@ import (
 // under rotated names, less what it has counted (place.go). No guess there can hide the gap.
 type follower struct {
 	followed
-	// path is the live name. Once a spool has taken over, it is that of the log's last file.
+	// path is the live name. Once a spool has taken over, it is that of the log's last file, or "" if that is gone.
 	path string
 	// parts are oldest first.
 	parts   []*part
@@ -145,7 +145,7 @@ func newMovedFollower(config Config, known *followed) (*follower, error) {
 	isLater := func(m mark) bool { return m.Live && !m.is(moved.identity) && m.Modified > moved.Modified }
 	if errors.Is(err, fs.ErrNotExist) || err == nil && slices.ContainsFunc(f.Marks, isLater) { // it is an earlier move's
 		f.report("the log that the spool took over from was not left as " + filepath.Base(f.path))
-		f.Search, f.HadLive = "", true
+		f.Search, f.HadLive, f.path = "", true, ""
 	} else if err := f.resume(); err != nil {
 		f.close()
 		return nil, err
