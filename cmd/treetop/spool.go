@@ -100,10 +100,9 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 					logger.Error("cannot look after the spool, and will keep trying", "error", err)
 				}
 				said = fmt.Sprint(err)
-				select {
-				case <-cmd.Context().Done():
+				keeper.Pause(cmd.Context(), every)
+				if cmd.Context().Err() != nil {
 					return nil
-				case <-time.After(every):
 				}
 			}
 		},

@@ -3,6 +3,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 )
@@ -184,6 +185,8 @@ type Keeper struct {
 	Path    string
 	Reserve int64
 
+	// seen is the spool as Pause last found it.
+	seen                     os.FileInfo
 	loggerWasAbsent, wasFull bool
 }
 

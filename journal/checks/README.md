@@ -86,4 +86,5 @@
 | [820](820-the-sixteenth-check.md) | The speed work, from outside: no loss or wrong answer, two mends to the bounds of missing branches, and one open fault. | |
 | [1070](1070-testing-the-mends.md) | The mends since `4b159d91`: 32 new bugs, half of them caused by a mend, and the second readings. | |
 | [1071](1071-what-the-mends-cost.md) | The mends against `4b159d91` on the everyday benchmark: questions take as long, and loading 6% longer. | |
+| [1300](1300-outcomes-caches.md) | What became of each lead on the caches' logs and settings. | |
 | [1400](1400-outcomes-stalls.md) | What became of each lead on stalls, crashes, missing bounds and links. | |

@@ -6,8 +6,8 @@
 
 **Cause.** Squid writes to a log that it has failed to open again. Only root may make the spool, and nothing did so before the next boot or logrotate.
 
-**Fix.** The keeper exits when the spool is gone, and its unit makes the file as root at each start. A folder that the keeper may write would let it plant a link for root's nginx to open.
+**Fix.** The keeper looks for the spool ten times a second. If it may, it makes a deleted one again with the same owner and mode. Otherwise it exits, and its unit makes the file as root. A folder that the keeper may write would let it plant a link for root's nginx to open.
 
-**Test.** `main.TestAKeeperCanExitOnceItsSpoolIsGone`.
+**Test.** `main.TestAKeeperCanExitOnceItsSpoolIsGone` and `spool.TestAKeeperMakesADeletedSpoolAgainAtOnce`. Under systemd on Debian 13, Squid outlived a rotation straight after `rm`, and one 0.5 s after it.
 
-**Cost, and what is left.** A rotation by hand within 15 s of the deletion still kills Squid, and so does any without the package's unit, as in that case's script. `deploy.TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted` is expected to fail.
+**Cost, and what is left.** A rotation by hand before the file is back still kills Squid, and so does any beside a keeper that has neither root's rights nor the package's unit, as in that case's script. A second link for Squid to write to was not built: once the two names parted, Squid would write to a file that nobody reads. `deploy.TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted` is expected to fail.

@@ -1,0 +1,25 @@
+# 1300: what became of the leads on caches
+
+| Fault or lead | Outcome |
+| --- | --- |
+| An odd `Host` joins the path in Varnish's own log. | Fixed: bug 949. Without Varnish's ring only a twin is left (`TestAHostHeaderChoosesNoOtherKeyAtVarnish`). |
+| Varnish's own log, or a spool without `vsl_mask=+Debug`, gives abandoned downloads whole. | Fixed: bug 1300. |
+| An upgrade sets that parameter. | Fixed: bug 1101. |
+| A bypass is taken out of the settings with no reload. | Fixed: bug 1301, but for a Squid of several processes, which was not tried. |
+| Varnish moves to a spool during a miss or an ESI page. | Fixed: bug 1302. |
+| A spool named twice, a server's namesake, and hidden or unreadable settings. | Fixed: bug 1303. |
+| An abandoned ESI part. | Fixed: bug 1304. |
+| A later bypass of files, a widened ACL, and a bypass beside a stopped keeper. | Fixed: bug 1307. |
+| Squid dies of a missing spool. | Open: bug 946. The spool is now back at once, if the keeper is the package's or root's. |
+| A fetch counts under the URL that `vcl_recv` has changed. | Fixed: bug 1305. |
+| A request that VCL restarts saves nothing. | Open, and unmarked: `TestRealCachesCountWhatTheyFetch` shows it. No fix was tried. |
+| A request with over 250 fetches at nginx saves nothing. | Not tried. |
+| Squid fetches a whole object for several ranges. | Ruled out: `bytes_missed` is partly counted (`TestSquidDoubtsWhatItFetchedForSeveralRanges`). |
+| nginx answers 416 on a miss, and hangs up on the origin. | Open: it counted 0, unmarked, for a reply of 1 MB. How much of that crossed the link was not measured, and no fix was tried. |
+| Varnish hangs up after a range of a private object, or a client leaves nginx during a slice. | Not shown, and not ruled out: one trial of each, with 1 MB, counted all that the origin wrote. |
+| A purge by an unknown method counts as a request. | Not tried. Only the site's VCL says what a method means. |
+| A user named `HIT` passes for a cache status, and a host in the user's place for a name. | A twin: `TestTheUsersPlaceHasTwins`. |
+| An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Open: one line of each showed it. No fix was tried, since a refusal would stop common logs that have an unlabelled host. |
+| A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify: not tried. |
+| Squid's line is cut before its request. | Not tried here. |
+| `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |
