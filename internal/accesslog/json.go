@@ -33,15 +33,15 @@ type jsonReader struct {
 	otherTime string
 	// hasClient says that some field with no role may be the client's address.
 	hasClient bool
-	// namesVarnish says that some field has a name that only Varnish's logs use.
-	namesVarnish bool
+	// namesVarnish says that some field has a name that only Varnish's logs use, and namesNginx likewise.
+	namesVarnish, namesNginx bool
 }
 
 // readJSON reads a line that is one JSON object.
 func (p *Parser) readJSON(line string) error {
 	j, e := &p.json, &p.entry
 	j.text, j.path, j.found = mendJSON(strings.TrimRight(line, ", \t")), j.path[:0], [roles]candidate{}
-	j.numbers, j.errorCodes, j.notStatuses, j.otherTime, j.hasClient, j.namesVarnish = 0, 0, 0, "", false, false
+	j.numbers, j.errorCodes, j.notStatuses, j.otherTime, j.hasClient, j.namesVarnish, j.namesNginx = 0, 0, 0, "", false, false, false
 	j.input.Reset()
 	j.input.WriteString(j.text)
 	j.decoder.Reset(&j.input, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
@@ -97,7 +97,7 @@ func (p *Parser) readJSON(line string) error {
 	if cache := cmp.Or(found[cacheRole].optional, found[headerRole].optional); cache.given {
 		e.outcome = outcomeOf(cache.text)
 	}
-	e.queued = p.rules.Format == "varnish" || e.key == "" && (j.namesVarnish || found[sideRole].text == "c")
+	e.queued = p.rules.Format == "varnish" || e.key == "" && (!j.namesNginx || isHandling(found[cacheRole].text)) && (j.namesVarnish || found[sideRole].text == "c")
 	return nil
 }
 
@@ -153,6 +153,7 @@ func (p *Parser) readValue(depth int) (string, error) {
 		j.path = appendFolded(j.path[:parent], []byte(name))
 		last := j.path[parent:]
 		j.namesVarnish = j.namesVarnish || bytes.HasPrefix(last, []byte("varnish")) || string(last) == "handling" || string(last) == "hitmiss"
+		j.namesNginx = j.namesNginx || bytes.HasPrefix(last, []byte("upstream"))
 		own := -1
 		for i, measure := range p.measures {
 			if measure < 0 && depth == 0 && p.rules.Counters[i] == string(name[1:len(name)-1]) {

@@ -68,11 +68,12 @@ func (p *Parser) mayBeVarnish(c *combinedLine) bool {
 		return false
 	}
 	for _, f := range c.fields[c.status:] {
-		if (f.bare() || f.label != "") && !isEmpty(f.text) && outcomeOf(f.text) != unknown {
+		// A dash for a cache status is nginx's, for a reply of its own.
+		if (f.bare() || f.label != "") && !isEmpty(f.text) && outcomeOf(f.text) != unknown || f.text == "-" && isOwnCacheLabel(f.label) {
 			return f.text[0] >= 'a'
 		}
 	}
-	return p.entry.outcome == unknown && p.entry.url[0] != '/' && !p.shows(logsPaths)
+	return p.entry.url[0] != '/' && !p.shows(logsPaths)
 }
 
 const longestRequest = time.Hour

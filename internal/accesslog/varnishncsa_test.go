@@ -19,6 +19,7 @@ func TestAURLOfVarnishsLengthIsDoubtedUnlessAnotherCacheLoggedIt(t *testing.T) {
 		{"", "http://shop", "", stockVarnishURL + 1, false},
 		{"", "http://shop", " cache=HIT", stockVarnishURL, false},
 		{"", "http://shop", " cache=-", stockVarnishURL, false},
+		{"", "http://shop", ` "hit"`, stockVarnishURL, true},
 		{"nginx", "http://shop", "", stockVarnishURL, false},
 		{"", "", "", stockVarnishURL, false},
 	} {
@@ -56,6 +57,8 @@ func TestALargeReplyInAnyLogOfVarnishsIsOnlyPartlyCounted(t *testing.T) {
 		{"", object + `"varnish":{"cache":"hit"}}`, true},
 		{"varnish", object + `"cache":"hit"}`, true},
 		{"", object + `"cache":"hit"}`, false},
+		{"", combined + `"hit"`, true},
+		{"", object + `"varnish_id":"7","upstream_cache_status":"HIT"}`, false},
 		{"", combined + "HIT", false},
 		{"nginx", combined + "hit", false},
 	} {

@@ -23,3 +23,6 @@
 | A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify: not tried. |
 | Squid's line is cut before its request. | Not tried here. |
 | `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |
+| A quoted cache status, a JSON field named for Varnish, a comment in Lua, and an old secret file that is linked in. | Fixed: bug 1308. |
+| An odd `Host` joins the path in Varnish's JSON, or JSON that shows nothing of Varnish gives abandoned downloads whole. | Open: a tester showed both. No fix was tried. |
+| A keeper restarts beside a bypass that was never loaded, and reports a needless gap until the next reload. | Open: a tester showed it. No fix was tried. |

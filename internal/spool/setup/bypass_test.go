@@ -10,21 +10,21 @@ import (
 func TestBypasses(t *testing.T) {
 	t.Parallel()
 	for site, want := range map[string]string{
-		`server { location / { proxy_pass http://a; } }`:                   "",
-		`upstream a { server 127.0.0.1; }`:                                 "",
-		"server { # access_log off;\n return 200 '} access_log off;'; }":   "",
-		`server { access_log /own.log; include treetop/*.conf; }`:          "",
-		`server { access_log /own.log; access_log "/a//b.spool" format; }`: "",
-		`server { include absent/*.conf; unknown_module on; }`:             "",
-		"server {}\nserver { server_name a b; access_log /own.log; }":      "site:2 server a b",
-		`server { access_log off; include treetop/*.conf; }`:               "site:1 server ",
-		`server { access_log /a/b.spool format if=$some; }`:                "site:1 server ",
-		`server { access_log /own.log; location /a {} }`:                   "site:1 server ",
-		`server { location /a { location /a/b { access_log off; } } }`:     "site:1 location /a/b",
-		`server { location / { if ($bot) { access_log /bots.log; } } }`:    "site:1 if $bot",
-		`include treetop/*.conf;`:                                          "nginx.conf:1 http ",
-		`server { include treetop/*.conf; include treetop/*.conf; }`:       "site:1 server ",
-		`server { content_by_lua_block { ngx.say("}") } access_log off; }`: "site:1 server ",
+		`server { location / { proxy_pass http://a; } }`:                                              "",
+		`upstream a { server 127.0.0.1; }`:                                                            "",
+		"server { # access_log off;\n return 200 '} access_log off;'; }":                              "",
+		`server { access_log /own.log; include treetop/*.conf; }`:                                     "",
+		`server { access_log /own.log; access_log "/a//b.spool" format; }`:                            "",
+		`server { include absent/*.conf; unknown_module on; }`:                                        "",
+		"server {}\nserver { server_name a b; access_log /own.log; }":                                 "site:2 server a b",
+		`server { access_log off; include treetop/*.conf; }`:                                          "site:1 server ",
+		`server { access_log /a/b.spool format if=$some; }`:                                           "site:1 server ",
+		`server { access_log /own.log; location /a {} }`:                                              "site:1 server ",
+		`server { location /a { location /a/b { access_log off; } } }`:                                "site:1 location /a/b",
+		`server { location / { if ($bot) { access_log /bots.log; } } }`:                               "site:1 if $bot",
+		`include treetop/*.conf;`:                                                                     "nginx.conf:1 http ",
+		`server { include treetop/*.conf; include treetop/*.conf; }`:                                  "site:1 server ",
+		"server { location /a { log_by_lua_block { -- don't\n a(); } } }\nserver { access_log off; }": "site:3 server ",
 	} {
 		dir := t.TempDir()
 		for name, text := range map[string]string{

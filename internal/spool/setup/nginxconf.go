@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
+	"golang.org/x/sys/unix"
 )
 
 // parseNginx returns nginx's settings, with all that they include. A file that cannot be read or
@@ -18,7 +20,6 @@ func parseNginx(settings string) (crossplane.Directives, error) {
 	var failures []error
 	parsed, err := crossplane.Parse(settings, &crossplane.ParseOptions{
 		CombineConfigs: true, SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true, Glob: glob,
-		LexOptions: crossplane.LexOptions{Lexers: []crossplane.RegisterLexer{new(crossplane.Lua).RegisterLexer()}},
 		Open: func(path string) (io.ReadCloser, error) {
 			text, err := os.ReadFile(path)
 			if err != nil && !slices.ContainsFunc(failures, func(known error) bool { return known.Error() == err.Error() }) {
@@ -54,4 +55,14 @@ func unreadIn(err error) (files []*fs.PathError) {
 		files = append(files, file)
 	}
 	return files
+}
+
+// changedAt returns when a file was last written, moved or linked into place, or zero.
+func changedAt(path string) time.Time {
+	var name unix.Stat_t
+	info, err := os.Stat(path)
+	if err != nil || unix.Lstat(path, &name) != nil {
+		return time.Time{}
+	}
+	return time.Unix(0, max(info.ModTime().UnixNano(), name.Ctim.Nano()))
 }

@@ -163,8 +163,8 @@ func (w *Watch) Look() (found []Bypass, failures error) {
 			}
 			// A file that cannot be read may have gained a bypass. One that cannot be parsed has only if the cache loads it.
 			for _, unread := range unreadIn(err) {
-				switch info, absent := os.Stat(unread.Path); {
-				case absent != nil || !info.ModTime().After(cmp.Or(acceptedAt(path), w.began)):
+				switch {
+				case !changedAt(unread.Path).After(cmp.Or(acceptedAt(path), w.began)):
 				case errors.Is(unread, os.ErrPermission):
 					found = append(found, Bypass{File: unread.Path, Unread: true})
 				default:

@@ -142,6 +142,9 @@ func TestAFileThatCannotBeReadHidesNoBypass(t *testing.T) {
 	writeServer(t, m, includes)
 	later := time.Now().Add(time.Minute)
 	expect(0, os.Chtimes(broken, later, later))
+	long := time.Now().Add(-time.Hour)
+	expect(1, os.Chtimes(secret, long, long), os.Chtimes(w.Spool+acceptedSuffix, long, long)) // as if it was moved here since
+	expect(0, accept(w.Spool, nil))
 	expect(1, os.Chtimes(secret, later, later))
 }
 

@@ -133,3 +133,4 @@
 | [1305](1305-a-rewritten-url-split-an-object-at-varnish.md) | A rewritten URL split an object at Varnish |
 | [1306](1306-debian-13s-varnish-was-refused.md) | Debian 13's Varnish was refused |
 | [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
+| [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
