@@ -229,3 +229,20 @@ func TestAnotherSiteCannotMakeTheBrowserAsk(t *testing.T) {
 	b.click("#question button.primary")
 	b.see("#ranking-title", "Top 7")
 }
+
+func TestATokenThatIsSlowOrMistypedIsNotBlamedOnTheCoordinator(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, "sesame"), openTab(t)
+	b.open(p.url + "?view=fleet")
+	b.see("#token", "Access token")
+	time.Sleep(6 * time.Second) // a coordinator is late after five
+	if page := b.eval("document.body.innerText"); strings.Contains(page, "not answering") {
+		t.Errorf("behind the dialog: %s", page)
+	}
+	for _, token := range []string{"“sesame”", " sesame "} {
+		b.see("#token", "Access token")
+		b.eval(fmt.Sprintf(`document.querySelector("#token input").value = %q`, token))
+		b.press(kb.Enter)
+	}
+	b.see("#list-title", "branches")
+}

@@ -29,8 +29,20 @@ export function askForToken() {
 export const query = (values) =>
   new URLSearchParams(Object.entries(values).flatMap(([name, value]) => [value].flat().filter(Boolean).map((v) => [name, v])));
 
-// get returns a decoded reply, or throws an Error that says what to change.
-export async function get(path, values = {}, signal) {
+class Unauthorized extends Error {}
+
+// get returns a decoded reply, or throws an Error that says what to change. Each attempt, but no wait for a token, runs inside timed.
+export async function get(path, values = {}, signal, timed = (attempt) => attempt(signal)) {
+  for (;;) {
+    try {
+      return await timed((until) => getWithToken(path, values, until));
+    } catch (error) {
+      if (!(error instanceof Unauthorized && await askForToken())) throw error;
+    }
+  }
+}
+
+async function getWithToken(path, values, signal) {
   for (let retries = 0; ; ) {
     const token = sessionStorage.getItem("token");
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
@@ -48,7 +60,7 @@ export async function get(path, values = {}, signal) {
     }
     if (reply.status !== 401 && reply.status !== 403) throw new Error(message);
     byId("token-refused").hidden = !token;
-    if (!(await askForToken())) throw new Error(message);
+    throw new Unauthorized(message);
   }
 }
 
@@ -72,15 +84,17 @@ export function watched(path, values, signal, late) {
 // connections open, so that no request fails. Then poll calls late with an Error, and in the end throws it.
 export async function poll(path, signal, late) {
   const silence = new Error("The coordinator is not answering.");
-  const givenUp = AbortSignal.timeout(silentMillis);
-  const timer = setTimeout(() => signal.aborted || late(silence), lateMillis);
-  try {
-    return await get(path, {}, AbortSignal.any([signal, givenUp]));
-  } catch (error) {
-    throw givenUp.aborted ? silence : error;
-  } finally {
-    clearTimeout(timer);
-  }
+  return get(path, {}, signal, async (attempt) => {
+    const givenUp = AbortSignal.timeout(silentMillis);
+    const timer = setTimeout(() => signal.aborted || late(silence), lateMillis);
+    try {
+      return await attempt(AbortSignal.any([signal, givenUp]));
+    } catch (error) {
+      throw givenUp.aborted ? silence : error;
+    } finally {
+      clearTimeout(timer);
+    }
+  });
 }
 
 // keepFresh calls refresh now, and then every so often. While the page cannot be seen, it waits until it can.

@@ -36,3 +36,4 @@
 | [1062](1062-a-standing-question-gave-0-for-traffic-that-nobody-counted.md) | A standing question gave 0 for traffic that nobody counted |
 | [1063](1063-refused-histories-went-uncounted-again.md) | Refused histories went uncounted again |
 | [1025](1025-a-paused-branch-dropped-an-upload.md) | A paused branch dropped its only upload |
+| [1556](1556-the-console-blamed-the-coordinator-for-a-token.md) | The console blamed the coordinator for a token |
