@@ -123,10 +123,16 @@ func (c *Client) offer(ctx context.Context, method, path string, header http.Hea
 
 func (c *Client) offerWithin(ctx context.Context, patience time.Duration, method, path string, header http.Header, body []byte) ([]byte, http.Header, error) {
 	var failures []error
+	var live time.Time
 	for _, server := range c.servers {
+		select {
+		case <-time.After(time.Until(live)):
+		case <-ctx.Done():
+		}
 		attempt, cancel := context.WithTimeout(ctx, patience)
 		var content []byte
-		reply, err := c.openOnce(attempt, method, server, path, header, body)
+		reply, until, err := c.openOnce(attempt, method, server, path, header, body)
+		live = until
 		if err == nil {
 			content, err = readBody(reply)
 		}

@@ -5,7 +5,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -62,5 +64,34 @@ func TestARedirectDoesNotLeaveTLS(t *testing.T) {
 	defer c.Close()
 	if _, err := c.Top(t.Context(), client.Question{}); err == nil || !strings.Contains(err.Error(), "not carried out") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAChangeIsOfferedElsewhereOnlyOnceItsFirstCopyHasExpired(t *testing.T) {
+	for name, drop := range map[string]func(http.ResponseWriter){
+		"the connection ends": func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
+		"a proxy gives up":    func(w http.ResponseWriter) { w.WriteHeader(http.StatusGatewayTimeout) },
+	} {
+		var first atomic.Pointer[time.Time]
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			deadline, err := time.Parse(time.RFC3339, r.Header.Get(client.DeadlineHeader))
+			switch {
+			case err != nil:
+			case first.CompareAndSwap(nil, &deadline):
+				drop(w)
+			case time.Now().After(*first.Load()):
+				io.WriteString(w, "{}")
+			default:
+				t.Errorf("%s: both copies could be carried out", name)
+			}
+		}))
+		t.Cleanup(server.Close)
+		c, err := client.New(client.Config{Servers: []string{server.URL, server.URL}, Patience: 3 * time.Second})
+		if err == nil {
+			_, err = c.Invite(t.Context(), "york", time.Hour)
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -12,18 +12,23 @@ const DeadlineHeader = "Treetop-Deadline"
 
 // openOnce is open for a request that is offered elsewhere when ctx ends. A change says when that is,
 // or a server that had stalled would make it later, on top of whatever came since.
-func (c *Client) openOnce(ctx context.Context, method, server, path string, header http.Header, body []byte) (*http.Response, error) {
+// If the server itself has not answered, it may still make the change until the time live.
+func (c *Client) openOnce(ctx context.Context, method, server, path string, header http.Header, body []byte) (_ *http.Response, live time.Time, _ error) {
 	if deadline, set := ctx.Deadline(); set && method != http.MethodGet {
 		now, err := c.timeAt(ctx, server)
 		if err != nil {
-			return nil, err
+			return nil, live, err
 		}
 		if !now.IsZero() {
-			header = header.Clone()
+			header, live = header.Clone(), deadline.Add(time.Second)
 			header.Set(DeadlineHeader, now.Add(time.Until(deadline)).Format(time.RFC3339Nano))
 		}
 	}
-	return c.open(ctx, method, server+path, header, body)
+	reply, err := c.open(ctx, method, server+path, header, body)
+	if p, refused := errors.AsType[*Problem](err); err == nil || refused && p.Detail != "" { // a proxy's refusal has none
+		live = time.Time{}
+	}
+	return reply, live, err
 }
 
 // timeAt returns a server's time, rounded up to a second, or zero if a proxy hides it.

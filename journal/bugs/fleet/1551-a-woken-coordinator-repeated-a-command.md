@@ -7,8 +7,9 @@
 **Cause.** The client offers a change to one server after another. Only a closed connection told a server that its caller had gone, and that may arrive late.
 
 **Fix.** Each change has the header `Treetop-Deadline`, which becomes the deadline of every administrator's handler. The client first reads the server's own time, so its own clock may be wrong.
+A model testing that mend had a relay drop the call early, while its deadline still ran. So the client tries no other server until a call that went unanswered has expired.
 `If-Match` would have mended only the roster, and `Expect: 100-continue` nothing behind a proxy.
 
-**Test.** `TestAChangeIsNotMadeAfterItsCallerHasGivenUp`.
+**Test.** `TestAChangeIsNotMadeAfterItsCallerHasGivenUp` and `TestAChangeIsOfferedElsewhereOnlyOnceItsFirstCopyHasExpired`.
 
-**Cost, and what is left.** A change takes one more request. A machine whose clock stood still with it can still act late, but only if it froze between those two requests.
+**Cost, and what is left.** A change takes one more request, and up to a minute if its coordinator dies during it. A machine whose clock stood still with it can still act late, but only if it froze between those two requests.
