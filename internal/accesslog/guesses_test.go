@@ -101,10 +101,10 @@ func TestAFieldThatOnlyLooksLikeAHostOrASideIsNone(t *testing.T) {
 		"shop.example/a": {
 			probed("-", "proxy.example"), probed("192.0.2.7", "proxy.example"),
 			append(probed("_", "_"), probed("www.example", "www.example")...),
-			after(plainRequest, `"-" "shop.example" sn="www.example" rt=0.004`),
+			after(plainRequest, `"-" "shop.example" sn="www.example" rt=0.004 ua="-"`),
 			after(plainRequest, `"www.example" sn="www.example"`, `"10.0.0.5" sn="www.example"`, `"shop.example" sn="www.example"`),
 			after(plainRequest, `"-" "www.example" sn="www.example"`, `"-" "-" sn="www.example"`, `"-" "shop.example" sn="www.example"`),
-			after(plainRequest, `"-" "-" sn="www.example"`, `"-" "www.example" sn="www.example"`, `"-" "shop.example" sn="www.example"`),
+			after(plainRequest, `"-" "-" sn="shop.example"`, `"-" "shop.example" sn="shop.example"`, `"-" "odd.example" sn="shop.example"`),
 			after(plainRequest, `"-" sn="shop.example"`, `"shop.example" sn="shop.example"`, `"odd.example" sn="shop.example"`),
 			after(plainRequest, `"-" "origin.example" "www.example" sn="www.example"`, `"-" "origin.example" "shop.example" sn="www.example"`),
 			after(ncsa, "b"), after(ncsa, "c hit", "b hit"), after(ncsa, "a", "c", "b"),
@@ -128,7 +128,7 @@ func TestAFieldThatOnlyLooksLikeAHostOrASideIsNone(t *testing.T) {
 }
 
 func TestANameThatMayBeAnOriginsOrASitesIsNotGuessed(t *testing.T) {
-	for r := range newParser(t, Rules{}).Records([]byte(plainRequest + ` "-" "origin.example" sn="shop.example"`)) {
+	for r := range newParser(t, Rules{}).Records([]byte(plainRequest + ` "-" "origin.example" sn="shop.example" rt=0.004`)) {
 		if r.Key == "origin.example/a" || r.Cause != errWhichHost {
 			t.Errorf("got %+v", r)
 		}

@@ -118,20 +118,18 @@ func (p *Parser) rivalOf(c *combinedLine, usual int) int {
 // hostBesideServer returns the quoted domain name after the agent whose place has once had the server's own name, or "".
 // A server's name stands for all the sites of its block, so that is the better host. Any other may be a site's or an origin's.
 func (p *Parser) hostBesideServer(c *combinedLine, server string) string {
-	// NGINX Amplify's format goes on with "$http_x_forwarded_for" "$host" sn="$server_name" rt=$request_time.
-	if rest := c.fields[c.agent:]; c.agent != 0 && len(rest) > 4 && rest[3].label == "sn" && rest[4].label == "rt" && p.trait(serverPlace) == 0 {
+	// NGINX Amplify's format goes on with "$http_x_forwarded_for" "$host" sn="$server_name" rt=$request_time ua="$upstream_addr".
+	if rest := c.fields[c.agent:]; c.agent != 0 && len(rest) > 5 && rest[3].label == "sn" && rest[4].label == "rt" && rest[5].label == "ua" && p.trait(serverPlace) == 0 {
 		p.setTrait(serverPlace, c.place(c.agent+2))
 	}
 	unclear := false
 	for i := c.agent + 1; c.agent != 0 && i < len(c.fields); i++ {
-		forwarded := i == c.agent+1 // X-Forwarded-For's usual place
-		open := !p.mayBeHeader(c, i) || !forwarded && p.trait(serverPlace) == 0
 		switch f := c.fields[i]; {
 		case !f.quoted || f.label != "":
-		case isEmpty(f.text) || forwarded && !isDomain(f.text):
+		case isEmpty(f.text) || i == c.agent+1 && !isDomain(f.text): // that is X-Forwarded-For's usual place
 			p.noteHeader(c, i)
 		case !isDomain(f.text):
-		case c.place(i) == p.trait(serverPlace) || open && strings.EqualFold(f.text, server):
+		case c.place(i) == p.trait(serverPlace) || !p.mayBeHeader(c, i) && strings.EqualFold(f.text, server):
 			p.setTrait(serverPlace, c.place(i))
 			p.unsure = p.unsure || p.trait(headerPlaces) == 0
 			return f.text

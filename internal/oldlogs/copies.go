@@ -16,22 +16,25 @@ const tellingLines = 64
 type opening struct {
 	// sums has the XXH3 of each line, up to openingLines.
 	sums []uint64
-	// telling is how many of them another file cannot have by chance, or 0 if it can have all.
+	// telling is how many whole ones another file cannot have by chance, or 0 if it can have all.
 	telling int
 
 	first    int64
 	distinct int
 }
 
+// whole leaves out the first line, since a copy may start inside it.
+func (o *opening) whole() []uint64 { return o.sums[1:] }
+
 func (o *opening) add(line []byte, at int64) {
 	sum := xxh3.Hash(line)
-	if len(o.sums) == 0 {
+	if len(o.sums) == 1 {
 		o.first = at
 	}
-	if o.telling == 0 && !slices.Contains(o.sums, sum) {
+	if o.telling == 0 && len(o.sums) > 0 && !slices.Contains(o.whole(), sum) {
 		o.distinct++
 		if o.distinct == tellingLines || at != o.first {
-			o.telling = len(o.sums) + 1
+			o.telling = len(o.whole()) + 1
 		}
 	}
 	o.sums = append(o.sums, sum)
@@ -47,12 +50,12 @@ func (f *file) startsLike(other *file) bool {
 func (f *file) checkApart(ctx context.Context, others []*file) error {
 	matched, awaiting := map[*file]int{}, map[uint64][]*file{}
 	await := func(g *file) {
-		if rest := g.opening.sums[matched[g]:]; len(rest) > 0 && g.opening.telling > 0 {
+		if rest := g.opening.whole()[matched[g]:]; len(rest) > 0 && g.opening.telling > 0 {
 			awaiting[rest[0]] = append(awaiting[rest[0]], g)
 		}
 	}
 	for _, g := range others {
-		if g != f && g.first >= f.first {
+		if g != f {
 			await(g)
 		}
 	}
@@ -76,7 +79,7 @@ func (f *file) checkApart(ctx context.Context, others []*file) error {
 		return nil
 	})
 	for _, g := range others {
-		if n := matched[g]; n > 0 && n >= g.opening.telling && (n == len(g.opening.sums) || slices.Contains(atEnd, g)) {
+		if n := matched[g]; n > 0 && n >= g.opening.telling && (n == len(g.opening.whole()) || slices.Contains(atEnd, g)) {
 			return fmt.Errorf("%s starts with lines that are in %s too, so they would count twice: leave them out of one", g.path, f.path)
 		}
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** Only the starts of files were compared.
 
-**Fix.** Each file is searched for the opening lines of those that start no earlier. Equal lines within one second show nothing, as a rotation leaves those.
+**Fix.** Each file is searched for the opening lines of the others, from their second on. A model testing the first mend showed that `tail -c` cuts the first, and that a log can start later than its tail. Equal lines within one second show nothing, as a rotation leaves those.
 
 **Test.** `TestFilesThatShareLinesAreRefused`.
 
-**Cost, and what is left.** An import reads every file but the last once more, without parsing it. An overlap within one second, of under 64 different lines, passes.
+**Cost, and what is left.** An import reads every file once more, without parsing it. An overlap within one second, of under 64 different lines, passes.

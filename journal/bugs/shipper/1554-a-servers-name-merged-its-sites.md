@@ -10,4 +10,4 @@
 
 **Test.** `TestAFieldThatOnlyLooksLikeAHostOrASideIsNone` and `TestNoHostOrRequestIsGuessed`. One row of the first asserted the guess, and is now `TestANameThatMayBeAnOriginsOrASitesIsNotGuessed`.
 
-**Cost, and what is left.** A format with an unlabelled origin beside `sn=` needs `--host` or a label. A host straight after the agent passes for `X-Forwarded-For` if it is empty or an address before it has had the server's name.
+**Cost, and what is left.** A format with an unlabelled origin beside `sn=` needs `--host` or a label. A host still passes for a header if it is empty, or an address straight after the agent, before it has had the server's name. Trusting such a place let a client choose the site by `X-Forwarded-Host`, and was undone.
