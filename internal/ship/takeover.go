@@ -19,9 +19,13 @@ import (
 //
 // Otherwise the outbox takes over as a new producer, whose first batch is a gap. It keeps only the
 // batches whose lines are all later than any that the branch has. The branch knows that time from
-// the bookmark of its newest batch.
+// the bookmark of its newest batch. If those are just its own, and the branch has none of them, it keeps
+// its name: the branch may owe them, as when a backup is restored on a new machine.
 
-const bookmarkFormat = "2 %d %x"
+const (
+	bookmarkFormat = "2 %d %x"
+	takeoverGap    = "the shipper's outbox was lost, or does not match the branch"
+)
 
 // bookmark returns "" for a batch that was not made by this version of the outbox.
 func (st sending) bookmark(l label) string {
@@ -53,7 +57,7 @@ func wholeUntil(branch *client.Namesakes) int64 {
 func (st sending) firstBatch(counter string) *client.Batch {
 	b := client.NewLogBatch(0, counter)
 	if st.TookOver != 0 {
-		b.AddGap(timeOf(st.GapSince), timeOf(st.TookOver), "the shipper's outbox was lost, or does not match the branch")
+		b.AddGap(timeOf(st.GapSince), timeOf(st.TookOver), takeoverGap)
 	}
 	return b
 }
@@ -143,10 +147,21 @@ func (s *sender) takeOver(ctx context.Context) error {
 			return err
 		}
 	}
+	others := othersThan("", branch)
+	keepsName := dropped == st.Base+1 && st.Offered > st.Base && st.Others != nil && others[st.Producer] == 0 && !st.allowsFor(others, branch)
+	if keepsName { // its first batch must stay as it was
+		if err := s.reader.addGap(ctx, gap{timeOf(wholeUntil(&branch)), takeoverGap}); err != nil {
+			return err
+		}
+	}
 	err = s.outbox.update(func(next *sending) {
+		if keepsName {
+			next.Others, next.OthersLatest = others, theirs.Latest
+			return
+		}
 		*next = sending{
 			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules,
-			Others: othersThan("", branch), OthersLatest: theirs.Latest, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
+			Others: others, OthersLatest: theirs.Latest, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
 		}
 	})
 	if err != nil {
@@ -172,4 +187,14 @@ func (s *sender) mayTakeOver(branch client.Namesakes) error {
 			"and --data. If the outbox was lost, give --from-end to go on without counting those lines twice", s.Name, s.Dir)}
 	}
 	return nil
+}
+
+// addGap puts a gap into the outbox, after the lines that have been read.
+func (r *reader) addGap(ctx context.Context, g gap) error {
+	b := client.NewLogBatch(0, r.Rules.Counters...)
+	b.AddGap(g.since, time.Now(), g.reason)
+	r.mu.Lock()
+	r.pending = append(r.pending, storedBatch{b, label{Earliest: noLines}})
+	r.mu.Unlock()
+	return r.catchUp(ctx)
 }

@@ -2,6 +2,7 @@ package ship
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -182,4 +183,27 @@ func TestALostOutboxSpoilsNoTimeThatTheBranchHas(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The branch's note lists what it took on the empty folder, so only the same producer can pay that debt.
+func TestANewMachineReplaysUnderItsOwnNameAfterARestore(t *testing.T) {
+	play(t, map[string]func(w *world){"": func(w *world) {
+		backup := w.backup()
+		w.loseOutbox()
+		w.restore(nil)
+		w.remove("")
+		w.reopen()
+		w.clock = w.clock.Add(time.Hour)
+		w.serve("/since", 5)
+		w.must(w.poll())
+		owed := slices.Clone(w.applied)
+		w.restore(backup)
+		w.expectGap("outbox was lost")
+		for _, b := range owed {
+			if !slices.ContainsFunc(w.applied, func(a applied) bool { return a.producer == b.producer && a.body == b.body && a.lines == b.lines }) {
+				w.t.Errorf("%+v was not replayed", b)
+			}
+		}
+		w.expectCounted()
+	}})
 }

@@ -75,6 +75,8 @@ type adoption struct {
 	adopted
 	// Within means that the tip is part of one that was adopted before, and so shows no new loss.
 	Within bool `json:"within,omitempty"`
+	// Preceding is how many of the store's batches are older than all of that lineage's.
+	Preceding uint64 `json:"preceding,omitempty"`
 	// Due5 is where format 5 has the event's Due.
 	Due5 map[string]lineage.Claim `json:"due,omitempty"`
 }
@@ -90,6 +92,7 @@ func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 		c.process.Revert(l)
 	}
 	a := &adoption{adopted: adopted{Point: t.Point, Digest: t.Digest, Shared: lostAfter(t, shared), Earlier: slices.Concat(t.Past, t.Held)}}
+	a.Preceding = g.precedes(t)
 	// Only the points that are news are kept, in an array of their own size.
 	a.Earlier = slices.Concat(slices.DeleteFunc(a.Earlier, func(p lineage.Point) bool {
 		has := func(old adopted) bool { return old.includes(p) && old.Shared <= a.Shared }
@@ -175,7 +178,7 @@ func lostAfter(t lineage.Tip, shared uint64) uint64 {
 func (l *manifest) addAdoption(a *adoption) {
 	l.Adopted = append(slices.Clip(l.Adopted[max(len(l.Adopted)+1-maxAdopted, 0):]), a.adopted)
 	if !a.Within {
-		l.findLoss(a.Shared)
+		l.findLoss(max(a.Shared, a.Preceding))
 	}
 }
 

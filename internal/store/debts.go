@@ -216,11 +216,15 @@ func (l *manifest) addRepair(e *event) {
 	case e.Accept:
 		l.forgive()
 	}
-	for _, producer := range slices.Concat(lacking, slices.Collect(maps.Keys(e.WrittenOff)), slices.Collect(maps.Keys(e.Due))) {
-		if reporter, ok := repair.Reporter(producer); ok {
+	for _, debt := range slices.AppendSeq(lacking, maps.Keys(e.Due)) {
+		producer := debt
+		if reporter, ok := repair.Reporter(debt); ok {
 			producer = reporter
 		}
-		l.loseLines(producer)
+		l.loseLines(debt, l.lineReached(producer))
+	}
+	for producer := range e.WrittenOff {
+		l.loseLines("", l.lineReached(producer))
 	}
 	for producer, claim := range e.Due {
 		if e.Adopt != nil && (l.Noted == nil || !slices.Contains(l.Noted.Runs, e.Adopt.Run)) { // a note has the very times

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/window"
 )
@@ -123,6 +124,28 @@ func (l *manifest) hindsightAfter(h batchHeader) hindsight {
 func (l *manifest) loseHindsight(producer string, c lineage.Claim) {
 	_, r := extrasOf(c)
 	if lost := l.lastLoss(); lost.Ongoing && r.Batch > l.Producers[producer].Batch {
-		lost.LinesFrom = earlierOf(lost.LinesFrom, max(l.earliestArrival(lost.FromSeq, l.Timeline.Known)-r.Back, 1))
+		l.loseLines(producer, max(l.earliestArrival(lost.FromSeq, l.Timeline.Known)-r.Back, 1))
 	}
+}
+
+// began returns a second before which none of the store's batches was first placed on any disk, or 0.
+func (l *manifest) began() int64 {
+	first, found := l.baselineAt(0)
+	replayed := slices.ContainsFunc(l.Losses, func(lost loss) bool { return lost.Moved != item.Span{} })
+	if !found || replayed || first.Through.provisional && !l.Timeline.Known {
+		return 0
+	}
+	return first.through().unix
+}
+
+// precedes returns how many of the store's batches came before all those of a lineage, if a note says when that began.
+func (g *group) precedes(t lineage.Tip) uint64 {
+	for _, n := range g.committer.found {
+		if n.Began > 0 && len(n.Tips) > 0 && n.Tips[0].Point == t.Point {
+			if seq := g.manifest.lastBefore(n.Began, g.manifest.Timeline.Known); seq > g.manifest.Horizon {
+				return seq
+			}
+		}
+	}
+	return 0
 }

@@ -120,6 +120,34 @@ func TestAWriteOffOutlivesFurtherRestores(t *testing.T) {
 	n.wantExact(at(0), at(1), true)
 }
 
+// A new machine counts on an empty folder, and only then gets the dead one's backup.
+func TestAnInterimFolderSpoilsNoTimeBeforeItsFirstBatch(t *testing.T) {
+	for _, replays := range []bool{false, true} {
+		n := newNotedStore(t)
+		for h := range int64(3) {
+			n.clock.Store(at(h) + 10)
+			mustSend(t, n.s, "p", uint64(h+1), one("/a", 1))
+		}
+		restore := n.backUp()
+		m := newMachine(t)
+		m.Store(at(4))
+		m.reboot(0)
+		m.meet(0)
+		n.note, n.clock = Note{}, m.clock
+		n.start(m.s)
+		if replays { // the batch first came at any time
+			wantError(t, m.s.Owe(map[string]uint64{"q": 1}), nil)
+		}
+		mustSend(t, m.s, "q", 1, one("/b", 1))
+		m.meet(0)
+		restore()
+		mustSend(t, n.s, "q", 1, one("/b", 1))
+		wantError(t, n.s.AcceptLoss(), nil)
+		n.wantExact(at(1), at(2), !replays)
+		n.wantExact(at(4), 0, false)
+	}
+}
+
 func TestANewerBackupKeepsTheWindowsThatAnOlderOneLost(t *testing.T) {
 	n := newNotedStore(t)
 	var restores []func()

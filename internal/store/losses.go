@@ -4,6 +4,7 @@ package store
 // surviving batch that was placed, or from the last surviving line of a log that lost batches, to the end of its repair.
 
 import (
+	"maps"
 	"path"
 	"slices"
 
@@ -27,6 +28,8 @@ type loss struct {
 	Replayed bool `json:"replayed,omitempty"`
 	// LinesFrom is the earliest second that a lost line or gap of a log can be from, or 0 if no log lost a batch.
 	LinesFrom int64 `json:"lines_from,omitempty"`
+	// LinesOf says, while it is Ongoing, which debt LinesFrom is for. What no replay can undo is under "". It is replaced and never changed.
+	LinesOf map[string]int64 `json:"lines_of,omitempty"`
 	// Moved spans the batches that may be replays, and count at their second arrival.
 	Moved item.Span `json:"moved,omitzero"`
 	// Older means that some of those may have been written off in an earlier loss.
@@ -56,7 +59,7 @@ func (l *manifest) lose(fromSeq uint64) {
 // settle ends the ongoing loss once nothing is missing.
 func (l *manifest) settle(at int64) {
 	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing && !l.behind() {
-		l.Losses[n-1].To, l.Losses[n-1].Ongoing = l.stamp(at), false
+		l.Losses[n-1].To, l.Losses[n-1].Ongoing, l.Losses[n-1].LinesOf = l.stamp(at), false, nil
 		if l.Losses[n-1].Replayed { // the lines are back, with their records
 			l.Losses[n-1].LinesFrom = 0
 		}
@@ -78,10 +81,28 @@ func (l *manifest) dropBareLoss() {
 	}
 }
 
-// loseLines has the ongoing loss cover the lines and gaps that a producer's lost batches may have had.
-func (l *manifest) loseLines(producer string) {
-	if lost := l.lastLoss(); lost.Ongoing {
-		lost.LinesFrom = earlierOf(lost.LinesFrom, l.lineReached(producer))
+// loseLines has the ongoing loss cover the lines and gaps from a second on, until a debt is paid.
+func (l *manifest) loseLines(debt string, from int64) {
+	lost := l.lastLoss()
+	if !lost.Ongoing || from == 0 {
+		return
+	}
+	all := map[string]int64{"": lost.LinesFrom}
+	maps.Copy(all, lost.LinesOf)
+	all[debt] = earlierOf(all[debt], from)
+	lost.LinesOf, lost.LinesFrom = all, earlierOf(lost.LinesFrom, from)
+}
+
+// regainLines undoes loseLines once a producer has replayed all that it owed, so that another's write-off does not reach back for it.
+func (l *manifest) regainLines(producer string) {
+	lost := l.lastLoss()
+	if lost.LinesOf[producer] == 0 || l.Owed[producer] > 0 || l.Unheard[repair.Reused] || l.Unheard[repair.Forgetful] {
+		return
+	}
+	lost.LinesOf, lost.LinesFrom = maps.Clone(lost.LinesOf), 0
+	delete(lost.LinesOf, producer)
+	for _, from := range lost.LinesOf {
+		lost.LinesFrom = earlierOf(lost.LinesFrom, from)
 	}
 }
 

@@ -283,3 +283,22 @@ func TestAProducerOfFormat8MayHaveLostABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestALogThatWasReplayedLosesNoLinesWithAnothersWriteOff(t *testing.T) {
+	for _, faithful := range []bool{true, false} {
+		c := newClock()
+		s := mustOpen(t, testOptions(vfs.NewMem(), c))
+		for h := range int64(3) {
+			c.Store(at(h) + 10)
+			mustSend(t, s, "p", uint64(h+1), one("/a", 1))
+		}
+		old := copyOf(t, s)
+		mustSend(t, s, "p", 4, one("/a", 1))
+		shipAs(t, s, "log", 1, endedAt(c.Load()), one("/b", 1))
+		wantError(t, old.Owe(nil, tipOf(s)), nil)
+		old = reopen(t, old)
+		shipAs(t, old, "log", 1, endedAt(c.Load()), one(map[bool]string{true: "/b", false: "/c"}[faithful], 1))
+		wantError(t, old.AcceptLoss(), nil)
+		wantWrittenOff(t, old, at(0), at(1), !faithful)
+	}
+}

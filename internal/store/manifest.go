@@ -159,6 +159,7 @@ func (l *manifest) addBatch(h batchHeader) {
 	l.keepStarts(h.producer)
 	l.inheritOrigins(h.producer)
 	l.Pay(l, h.producer)
+	l.regainLines(h.producer)
 	l.settle(h.at)
 }
 

@@ -35,6 +35,8 @@ type Note struct {
 	// Texts are those that the store keeps for its branch.
 	Texts map[string]Text `json:"texts,omitempty"`
 	Flaws Flaws           `json:"flaws,omitzero"`
+	// Began, unless it is 0, is a second before which the first tip has no batch.
+	Began int64 `json:"began,omitempty"`
 	// Ancestry is nil, or a point of the first tip's lineage with all the runs that it holds, of which the tip has only the newest.
 	// It changes about once in a run, so it is saved apart.
 	Ancestry *lineage.Tip `json:"-"`
@@ -146,7 +148,7 @@ func (n *noting) saveNote(l *manifest) error {
 	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}
 	if own := l.tip(0); own.Run != 0 {
 		own.Held = l.held(own, notedRuns)
-		note.Ancestry = n.ancestryOf(l, own)
+		note.Ancestry, note.Began = n.ancestryOf(l, own), l.began()
 		note.Tips = append(note.Tips, own)
 	}
 	note.Texts, note.Flaws = l.Texts, l.flaws()

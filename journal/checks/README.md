@@ -87,3 +87,4 @@
 | [1070](1070-testing-the-mends.md) | The mends since `4b159d91`: 32 new bugs, half of them caused by a mend, and the second readings. | |
 | [1071](1071-what-the-mends-cost.md) | The mends against `4b159d91` on the everyday benchmark: questions take as long, and loading 6% longer. | |
 | [1400](1400-outcomes-stalls.md) | What became of each lead on stalls, crashes, missing bounds and links. | |
+| [1213](1213-outcomes-disks.md) | What became of the leads on a branch's disk. | |

@@ -129,3 +129,4 @@
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
 | [1303](1303-the-keeper-misread-a-caches-settings.md) | The keeper misread a cache's settings |
+| [1212](1212-a-new-machine-owed-for-ever.md) | A new machine's first batches stayed owed after its restore |

@@ -1,0 +1,40 @@
+# 1213: What became of the leads on a branch's disk
+
+| Fault or lead | Outcome |
+| --- | --- |
+| A rise is exact though the earlier window was counted in part, or has no bounds beside a loss | Fixed: 1200. The fleet's rises have no upper bound beside such a branch. |
+| The last hour cannot be ranked against the one before | Fixed: 1201 |
+| Losing `feeds-heard` drops a stopped shipper | Fixed: 1204 |
+| A lost batch takes its gap or late lines with it | Fixed: 1205 and 1210 |
+| The lost lines are from before the backup, and no survivor knows their producer | Impossible: `TestAnUnknownProducersBacklogIsTheTwinOfNone`. Doubting all earlier windows was tried, and fails `dead-machine-spoils-all-windows` (1210). |
+| A coordinator was away for over 63 restarts | Fixed: 1206. Without the note three restarts can still cost windows, but no wrong answer. |
+| New batches pass for a replay | One form fixed: 1207. Open: 1208 |
+| An acceptance is dated by a wrong clock | A fast one fixed: 1209. A slow one at another coordinator is open: 1208 |
+| A revert with memory, and over 16,384 batches | Shown, and open: 1208 |
+| An empty folder under a wrong path counts | Fixed earlier: 1132 |
+| A whole machine goes back unseen, or a producer that nobody knows is lost | Impossible: `TestAMachineThatGoesBackUnseenIsTheTwinOfOneThatRestarts`, `TestAnUnknownProducerIsTheTwinOfNone` |
+| After an unseen revert, a plain producer's skip passes for its mistake | Impossible: `TestAPlainGapAfterAnUnseenRevertIsTheTwinOfAMistake`. No stricter rule than those of 105 was tried. |
+| Other batches pass for lost ones that have no digest | Impossible: `TestAnotherBatchThanOneWithNoDigestIsTheTwinOfItsReplay` |
+| A proxy holds a request until the disk has gone back | Not tried. By reading, the note makes the number owed, so it needs the whole machine to go back unseen. |
+| Two machines lock one folder on a network file system | Not tried |
+| Every mark that knew an epoch is lost, and a coordinator that missed the acceptance keeps its views | Not tried |
+| A whole replay still needs `accept-loss`: a plain producer has no gap to show, or the backup is very old | Not tried. Each fails closed. |
+| Eight disks in a row with no finished replay, or a fleet's store that is lost twice | Not tried. Each fails closed. |
+| A converted outbox cannot replay batches from before the upgrade | Not tried |
+| A second backup leaves out damaged counts | Fixed earlier: 960 and 1038. Mending keys from their second copy was not tried. |
+| A bad sector stops all updates; a start over a quota; a blank batch that lacks keys; `feeds` has no checksum | Fixed earlier: 860, 859, 857, 855 |
+| A branch forgets by a retention that the fleet has dropped | Fixed: 1211 |
+| A boot makes times final after the whole fleet's clocks were set back wrongly | Not tried. By reading it is real, where two clocks agree on a wrong time. |
+| A repeat that adds `Treetop-Lacks-Keys` is a duplicate | Not tried. By reading it is harmless: a batch that keys were taken out of differs, and gets 412. |
+| A branch with a gap lacks a new counter, and keeps finite bounds | Not tried. Its finder saw true figures. |
+| Late lines of two real shippers; a loss after a baseline that was left unended | Not tried on real processes. The model below has two logs. |
+| An old shipper needs hours at a new disk; `Flush` misses an error, or never ends; a producer is named like a report | Fixed earlier: 1137, 1138, 1139, 1130 |
+
+## The models
+
+| Test | Histories | It fails without |
+| --- | --- | --- |
+| `branch.TestFeedsAndNotesAgainstTheModel` | Reports, retirements, batches, restores, old and empty folders and lost files, on a real branch | the note's texts, in 35 of 40 seeds; the fix of 1204, in 6 |
+| `store.TestWindowsHoldTheirOwnRequestsThroughAnyRestores` | Lines in any order, any backup beside the note, replays and acceptances | the fix of 1205, in 1 of 300 seeds |
+
+Neither found a new bug. Neither has coordinators, which `fleet`'s stories have.
