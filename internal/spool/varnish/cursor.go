@@ -16,12 +16,16 @@ type cursor struct {
 	place int64
 	// Those that ended before the place from are passed over.
 	from int64
+	// Those that ended before the place holds did not wait for any other.
+	holds int64
 	// cut is zero unless there was a move during this run.
 	cut cut
 	memory
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
 	lost   bool
 	buffer []byte
+	// last has the records of the transaction that ended last, as Varnish wrote them.
+	last []byte
 }
 
 // A memory is what a cursor needs of the ring before its place.
@@ -32,6 +36,12 @@ type memory struct {
 	Attempts map[uint64]attempt
 	// Counted has the fetches around a cut whose bytes have been counted.
 	Counted map[uint64]bool
+	// Fetched has the fetches that wait for each request, or nil for one that did not.
+	// Askers has the requests of the fetches under way.
+	Fetched map[uint64][][]byte
+	Askers  map[uint64]asker
+	// Waiting has the last part of each page under way if that is large, after its own last parts.
+	Waiting map[uint64][][]byte
 	// Parts has those of each page under way, if there is a cut.
 	Parts map[uint64]parts
 	// Pinged is the Unix time of the last ping.
@@ -51,14 +61,17 @@ type savedMemory struct {
 
 // newCursor starts at the oldest place, since a transaction may have begun long before from.
 func newCursor(r *ring, from int64) *cursor {
-	c := &cursor{ring: r, from: from, memory: memory{Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{}, Parts: map[uint64]parts{}}}
+	c := &cursor{ring: r, from: from, memory: memory{
+		Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{},
+		Fetched: map[uint64][][]byte{}, Askers: map[uint64]asker{}, Waiting: map[uint64][][]byte{}, Parts: map[uint64]parts{},
+	}}
 	c.restart()
 	return c
 }
 
 // remember saves the cursor's memory, if any transaction depends on it.
 func (c *cursor) remember(path string) error {
-	if len(c.Open)+len(c.Attempts) == 0 {
+	if len(c.Open)+len(c.Attempts)+len(c.Fetched)+len(c.Askers)+len(c.Waiting) == 0 {
 		return os.RemoveAll(path)
 	}
 	var saved bytes.Buffer
@@ -77,6 +90,9 @@ func (c *cursor) recall(path string) {
 		c.Debugs, c.Watched = saved.Memory.Debugs, saved.Memory.Watched
 		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Parts, saved.Memory.Parts)
+		maps.Copy(c.Waiting, saved.Memory.Waiting)
+		maps.Copy(c.Fetched, saved.Memory.Fetched)
+		maps.Copy(c.Askers, saved.Memory.Askers)
 		maps.Copy(c.Open, saved.Memory.Open)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
 	}
@@ -87,10 +103,11 @@ func (c *cursor) restart() {
 	c.lost = c.lost || c.place > c.from
 	clear(c.Open)
 	clear(c.Attempts)
+	clear(c.Waiting)
 	clear(c.Parts)
 }
 
-// next returns the next transaction's id and records. There are no records at the ring's end.
+// next returns the next transaction's id, and the records of those that it settles. They are nil at the ring's end.
 func (c *cursor) next() (id uint64, records []byte, _ error) {
 	for {
 		batch, isBatch, after, err := c.ring.next(c.place, c.buffer[:0])
@@ -102,7 +119,9 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			return 0, nil, err
 		}
 		c.place, c.buffer = after, batch
-		if !isBatch {
+		if !isBatch && len(batch) == 0 { // the ring wraps
+			continue
+		} else if !isBatch {
 			c.notePing(batch[c.ring.headSize:])
 			c.noteSession(batch)
 			continue
@@ -124,12 +143,15 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			c.lost = c.lost || after > c.from
 			continue
 		}
-		records = c.amend(id, records)
-		if c.cut.micros != 0 {
-			records = c.acrossCut(id, records)
+		c.last = records
+		ended := []byte{}
+		for _, ready := range c.withFetches(id, c.amend(id, records)) {
+			for _, settled := range c.settle(ready) {
+				ended = append(ended, c.acrossCut(settled)...)
+			}
 		}
 		if after > c.from {
-			return id, records, nil
+			return id, ended, nil
 		}
 	}
 }
