@@ -90,3 +90,4 @@
 | [1270](1270-outcomes-logs.md) | What became of each lead on logs, spools and imports. | |
 | [1300](1300-outcomes-caches.md) | What became of each lead on the caches' logs and settings. | |
 | [1400](1400-outcomes-stalls.md) | What became of each lead on stalls, crashes, missing bounds and links. | |
+| [1213](1213-outcomes-disks.md) | What became of the leads on a branch's disk. | |
