@@ -60,6 +60,8 @@ type Config struct {
 type Fleet struct {
 	// onceNotFed has the name of each branch that has ever been NotFed. Every answer asks that of all its branches.
 	onceNotFed sync.Map
+	// shownTags has the tag of each revoked machine's stamp that has been shown.
+	shownTags sync.Map
 
 	config   Config
 	ledger   *roster.Ledger
@@ -219,6 +221,7 @@ const refreshPatience = time.Second
 func (f *Fleet) admitOnceRunning(name string, cert *x509.Certificate) (kbps int, err error) {
 	select {
 	case <-f.running:
+		f.revokeIfTagged(cert)
 		if f.joinedAnother(name, cert) {
 			// It may have joined a moment ago, at another coordinator.
 			ctx, cancel := context.WithTimeout(context.Background(), refreshPatience)

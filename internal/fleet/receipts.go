@@ -134,3 +134,10 @@ func (s *session) hearReceipts(sent, told *wire.Receipts) {
 		signal(s.wake)
 	}
 }
+
+// lacksReceipts reports whether a poll is needed for them, since questions carry none. It takes the branch's mu.
+func (s *session) lacksReceipts() bool {
+	s.branch.mu.Lock()
+	defer s.branch.mu.Unlock()
+	return s.dueReceipts() != nil
+}

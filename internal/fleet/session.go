@@ -154,7 +154,7 @@ func (s *session) run(ctx context.Context) {
 		case <-s.wake:
 		case <-s.conn.Knocks():
 		case <-time.After(time.Until(due)):
-			if s.nextPoll(pause, idle).After(due) {
+			if s.nextPoll(pause, idle).After(due) && !s.lacksReceipts() {
 				pause = b.fleet.pollPause()
 				continue
 			}

@@ -9,14 +9,11 @@ package fleet
 
 import (
 	"context"
-	"crypto/x509"
 	"encoding/json"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/fleetstate"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -24,15 +21,13 @@ import (
 // publishPatience bounds how long a confirmation waits for branches, so that none can hold it up.
 const publishPatience = 3 * time.Second
 
-const revokedTag = "\x00revoked\x00"
-
 // A shownStamp is what a branch keeps.
 type shownStamp struct {
 	// stamp is empty if the branch has none, or if no coordinator has sealed it.
 	stamp string
-	// revoked is the serial number that follows a stamp which a revoked machine got with its refusal. That is the only receipt that it can be given.
-	revoked string
-	by      pki.Sealer
+	// tag is as in refusal.go, or 0.
+	tag uint64
+	by  pki.Sealer
 	// id is 0 until the branch has said what it keeps.
 	id uint32
 }
@@ -82,7 +77,7 @@ func (f *Fleet) unseal(sealed []byte) shownStamp {
 	}
 	if stamp, by, ok := f.config.Identity.Unseal(sealed); ok {
 		shown.by = by
-		shown.stamp, shown.revoked, _ = strings.Cut(string(stamp), revokedTag)
+		shown.stamp, shown.tag = cutTag(stamp)
 		f.seals.opened, f.seals.openedOf = shown, string(sealed)
 	}
 	return shown
@@ -97,8 +92,8 @@ func (f *Fleet) replacement(shown shownStamp, holder string) []byte {
 	}
 	if shown.stamp != "" {
 		known := f.ledger.Witness([]byte(shown.stamp), shown.by.Authority, shown.by.Stolen, holder)
-		if shown.revoked != "" && !shown.by.Stolen {
-			f.ledger.ShowReceipt(fleetstate.Receipt{Revoked: []string{shown.revoked}})
+		if shown.tag != 0 && !shown.by.Stolen {
+			f.shownTags.Store(shown.tag, true)
 		}
 		if !known {
 			return nil
@@ -132,14 +127,6 @@ func (f *Fleet) hearDial(sealed []byte, from string) (newer []byte) {
 		return f.seal(ours)
 	}
 	return nil
-}
-
-// refusalStamp returns the seal that goes with a refusal, given the one from hearDial.
-func (f *Fleet) refusalStamp(sealed []byte, cert *x509.Certificate) []byte {
-	if serial := pki.Serial(cert); f.ledger.Revoked(serial) {
-		return f.config.Identity.Seal([]byte(f.unseal(sealed).stamp + revokedTag + serial))
-	}
-	return sealed
 }
 
 // hearEarlyDials shows the ledger, which is now loaded, the stamps that came before it was.

@@ -70,13 +70,13 @@ func (s *State) RevokeAgain(shown Receipt, now time.Time, random Random) *State 
 	return next.stamped(random)
 }
 
-// OutbidSettings returns s with its settings under a version above a receipt's, so that the branch which has those gives them up.
-// That is for settings which a recovery has written off unseen. While there is a veto, the recovery to come takes them instead.
-func (s *State) OutbidSettings(shown Receipt, random Random) *State {
-	if shown.Settings.Version <= s.Settings.Version || len(s.Vetoes) > 0 || s.IsEmpty() {
+// TakeSettings returns s with a receipt's settings, if those are newer. A store that has written nothing off can have lost none.
+// While there is a veto, the recovery to come takes them instead.
+func (s *State) TakeSettings(shown Receipt, random Random) *State {
+	if shown.Settings.Version <= s.Settings.Version || len(s.Vetoes) > 0 || len(s.past.WrittenOff) == 0 {
 		return s
 	}
 	next := *s
-	next.Settings.Version = shown.Settings.Version + 1
+	next.Settings = shown.Settings
 	return next.stamped(random)
 }

@@ -126,6 +126,9 @@ func (l *Ledger) handOver(ctx context.Context, ours *fleetstate.State) error {
 	if err := noteRole(ctx, l.copy.store, handingOver); err != nil {
 		return err
 	}
+	for _, r := range l.stored.Revocations {
+		ours = ours.RevokeUnstamped(r)
+	}
 	applied, err := l.replace(ctx, &fleetstate.State{Head: fleetstate.Head{Filling: true}})
 	if applied {
 		_, applied, err = l.putMarks(ctx, l.marks.packAll())
@@ -133,6 +136,8 @@ func (l *Ledger) handOver(ctx context.Context, ours *fleetstate.State) error {
 	if applied {
 		applied, err = l.replace(ctx, ours)
 	}
+	// An earlier hand-over that was cut short has hidden such revocations, so all is read anew.
+	l.stored = &fleetstate.State{}
 	if !applied && err == nil {
 		return errors.New("another coordinator wrote to etcd while this one was filling it")
 	}

@@ -94,3 +94,17 @@ func TestACopyStoresARevocationBeforeItIsAccepted(t *testing.T) {
 		t.Error("the revocation was not stored")
 	}
 }
+
+func TestARevocationAtAnEmptyEtcdOutlastsTheHandOver(t *testing.T) {
+	etcd, lone := newMemoryStore(), live(t, newMemoryStore(), "a")
+	early := NewLedger(etcd, quiet)
+	early.KeepCopy(newMemoryStore(), func(*Roster) {})
+	early.AwaitFormerStore()
+	check(t, early.Load(t.Context()))
+	if _, err := early.Revoke(t.Context(), client.Revocation{Serial: "aa"}); !errors.Is(err, ErrNotBegun) {
+		t.Fatalf("got %v", err)
+	}
+	if moved := started(t, lone.store, etcd); !moved.Revoked("aa") || moved.Outdated() != nil {
+		t.Errorf("it has %v, and %v", moved.Revocations(), moved.Outdated())
+	}
+}

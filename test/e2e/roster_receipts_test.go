@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -61,8 +60,12 @@ func TestBranchesBringBackEveryLostRevocation(t *testing.T) {
 func TestARefusedMachineBringsBackItsOwnRevocation(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	c, _, putBack := r.backedUp("b1")
+	first := r.awaitStamp("b1")
 	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("b1")), 200, "")
-	r.awaitInFile("b1/stamp", r.serialOf("b1"), true)
+	r.awaitInFile("b1/stamp", string(first), false)
+	if got := r.awaitStamp("b1"); len(got) != len(first) {
+		t.Errorf("its stamp has %d bytes, and a coordinator of 4b159d91 reads only one of %d", len(got), len(first))
+	}
 	c = putBack()
 	c.accept()
 	c.await("b1", client.StateDown, "certificate_refused")
@@ -106,10 +109,8 @@ func TestAfterARecoveryBranchesHaveTheSettingsThatAreShown(t *testing.T) {
 			branches["b2"].stop()
 			r.wipe("b2/receipts")
 			r.branch("b2")
-			want := []string{"token"}
 			if away {
 				branches["b1"].stop()
-				want = nil
 			}
 			c = putBack()
 			if !away {
@@ -119,11 +120,10 @@ func TestAfterARecoveryBranchesHaveTheSettingsThatAreShown(t *testing.T) {
 			if away {
 				r.branch("b1")
 			}
+			c.awaitReply("/v1/settings", "token")
 			for name := range branches {
-				r.awaitInFile(name+"/fleet-settings", "token", !away)
-			}
-			if got := must(c.api.Settings(t.Context()))(t); !slices.Equal(got.DropParams, want) {
-				t.Errorf("the settings are %+v", got)
+				r.awaitInFile(name+"/receipts", "token", true)
+				r.awaitInFile(name+"/fleet-settings", "token", true)
 			}
 		})
 	}
@@ -167,5 +167,23 @@ func TestTwoChangesInARowAreBothWitnessed(t *testing.T) {
 			}
 		}
 		return nil
+	})
+}
+
+// No receipt is given while the coordinator awaits witnesses, and questions then leave no need for a poll.
+func TestQuestionsDoNotKeepReceiptsAway(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	c := r.coordinator(0)
+	c.awaitReady()
+	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "c0ffee", Force: true}))(t)
+	c.stop()
+	r.copyDir("coordinator1", "coordinator0")
+	c = r.coordinator(1)
+	r.branch("b1", r.dialling(1))
+	c.awaitTop("", "exact")
+	r.eventually(func() error {
+		c.top("")
+		_, err := os.Stat(r.path("b1/receipts"))
+		return err
 	})
 }

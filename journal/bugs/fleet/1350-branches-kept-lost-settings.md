@@ -6,7 +6,10 @@
 
 **Cause.** A branch keeps the highest version, and nothing carried it back.
 
-**Fix.** The settings have a [receipt](../security/984-a-lost-revocation.md). `accept-roster` takes the newest and lists them. If a branch shows newer ones only later, the store's get a higher version, and that branch follows.
-We did not just give the store's a new version at each recovery: secret parameters would then get into keys again. Nor are a branch's taken without a person, since a thief of `coordinator.pem` could then reach every branch.
+**Fix.** The settings have a [receipt](../security/984-a-lost-revocation.md). `accept-roster` takes the newest and lists them. A store that has written anything off also takes newer ones that a branch shows later.
+
+**What failed.** We first had a late branch give its settings up, so that a thief of `coordinator.pem` could not spread any. A model testing headquarters showed that with an empty roster every branch is late, and secret parameters got into keys again (`recovery-wipes-settings`).
+
+**Cost.** In a fleet that has been recovered, such a thief can spread settings until `rotate --stolen`.
 
 **Test.** `TestAfterARecoveryBranchesHaveTheSettingsThatAreShown`.

@@ -11,7 +11,9 @@ Otherwise the coordinator is outdated until the old one hands its store over, or
 We did not refuse every empty etcd, since a new fleet must start with the manual's commands. The note alone would not do, nor would an identity that says that it is unused: the package keeps it in a read-only folder, and a new machine gets its copy from the authority's.
 A branch that has joined needs neither, since its identity has a stamp.
 
-**Test.** `TestAMoveToEtcdInTheWrongOrderHidesNoLoss`, `TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed` and `coordinator.TestAFleetIsNewOnlyOnItsFirstDay`.
+A model testing headquarters showed that the hand-over missed a revocation that was made meanwhile. It now takes those.
+
+**Test.** `roster.TestARevocationAtAnEmptyEtcdOutlastsTheHandOver`, `TestAMoveToEtcdInTheWrongOrderHidesNoLoss`, `TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed` and `coordinator.TestAFleetIsNewOnlyOnItsFirstDay`.
 
 **Cost, and what is left.** A fleet that first starts on etcd over a day after `pki init` needs one `accept-roster`.
 On a fleet's first day, a coordinator whose identity has no note still has the very bytes of a new fleet's, and begins etcd.

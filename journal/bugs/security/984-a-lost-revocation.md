@@ -9,7 +9,8 @@
 **What failed.** We first put a digest of the newest revocation in 24 bits of each stamp. That brought back only one revocation, and about one recovery in 7,000 revoked an innocent machine. It is gone.
 
 **Fix.** Each branch keeps *receipts*: every revoked serial number, 64 to a receipt, under a coordinator's seal. It shows any that a coordinator lacks, and the store takes those revocations at once.
-A machine that is refused as revoked gets its own serial number with its stamp.
+A machine that is refused as revoked gets 42 bits of a digest of its serial number in its stamp. The chance that such a stamp matches one of 2,400 innocent machines is 1 in 2 billion.
+We first appended the whole number, and a model testing headquarters showed that `4b159d91` then ignored the stamp. It also showed that steady questions kept away the polls that carry receipts; those now go all the same.
 
 **Test.** `roster.TestARecoveryMakesEveryLostRevocationAgainAndNoOther`, and those of `test/e2e/roster_receipts_test.go`.
 
