@@ -124,8 +124,21 @@
 | [1255](1255-squids-warnings-were-sought-only-through-debians-settings.md) | Squid's warnings were sought only through Debian's settings |
 | [1256](1256-a-paused-log-daemon-passed-for-an-idle-cache.md) | A paused log daemon passed for an idle cache |
 | [1257](1257-a-cache-out-of-the-shippers-sight-open.md) | A cache out of the shipper's sight (open) |
+| [1258](1258-a-time-in-the-future-hid-a-backlogs-next-file.md) | A time in the future hid a backlog's next file |
+| [1259](1259-a-move-told-the-spools-reader-nothing.md) | A move told the spool's reader nothing |
+| [1260](1260-histories-with-imports-moves-and-boots-lost-lines-unmarked.md) | Histories with imports, moves and boots lost lines unmarked |
 | [1101](1101-an-upgrade-sets-a-parameter-of-varnish.md) | An upgrade sets a parameter of Varnish |
+| [1261](1261-a-lost-import-was-run-again-after-one-of-a-copy.md) | A lost import was run again after one of a copy |
+| [1262](1262-a-killed-worker-took-its-buffer.md) | A killed worker took its buffer |
+| [1263](1263-a-varnishncsa-with-no-w-was-not-seen.md) | A varnishncsa with no -w was not seen |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
 | [1303](1303-the-keeper-misread-a-caches-settings.md) | The keeper misread a cache's settings |
+| [1552](1552-from-end-skipped-twice.md) | `--from-end` skipped twice |
+| [1553](1553-a-log-and-its-tail-were-both-imported.md) | A log and its tail were both imported |
+| [1554](1554-a-servers-name-merged-its-sites.md) | A server's name merged its sites |
+| [1304](1304-an-abandoned-esi-part-was-saved-whole.md) | An abandoned ESI part was saved whole |
+| [1305](1305-a-rewritten-url-split-an-object-at-varnish.md) | A rewritten URL split an object at Varnish |
+| [1306](1306-debian-13s-varnish-was-refused.md) | Debian 13's Varnish was refused |
+| [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
