@@ -162,7 +162,7 @@ var defects = []defect{
 	{"a stamp in a dial is not heard", "fleet/witness.go", "\tif early {\n\t\treturn", "\tif true {\n\t\treturn"},
 	{"any join is admitted", "fleet/fleet.go", "case f.joinedAnother(name, cert):", "case false:"},
 	{"a revoked sender's reports stand", "fleet/member.go", "Listed[0] = true, true", "Listed[0] = false, true"},
-	{"polls need no pause", "fleet/session.go", "pause := pollPause", "pause := 0 * pollPause"},
+	{"polls need no pause", "fleet/session.go", "rest := pollPause", "rest := 0 * pollPause"},
 }
 
 func TestEachMutationIsCaught(t *testing.T) {
