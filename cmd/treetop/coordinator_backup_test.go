@@ -72,8 +72,8 @@ func TestACoordinatorsBackupReplacesOnlyABackupThatItDescendsFrom(t *testing.T) 
 
 func TestAcceptRosterSaysWhatItWritesOffBeforeItDoes(t *testing.T) {
 	t.Parallel()
-	for flag, want := range map[string]string{"--dry-run": "GET ", "--reason=lost": "GET POST "} {
-		methods := make(chan string, 2)
+	for flag, want := range map[string]string{"--dry-run": "GET ", "--reason=lost": "GET HEAD POST "} {
+		methods := make(chan string, 3)
 		out, err := against(t, func(w http.ResponseWriter, r *http.Request) {
 			methods <- r.Method + " "
 			_, _ = w.Write([]byte(`{"roster_version":7,"branches":3,"from_copy":true,"written_off":["2 changes"],"ended_invitations":["b9"]}`))

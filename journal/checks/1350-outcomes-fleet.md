@@ -6,6 +6,7 @@
 | A recovery admits a revoked machine, or revokes an innocent one. | Fixed: bug 984. |
 | Branches keep settings that the store has lost. | Fixed: bug 1350. |
 | etcd outgrows its memory. | Fixed: bug 986. |
+| Polls come no less than 5 s apart. | Fixed: bug 1360. |
 | A replaced machine's reports hold, and an invitation shuts out the true one. | Fixed: bug 1351. |
 | A machine whose first join was written off is admitted, though the manual said not. | It still is, since nothing has replaced it, and the manual now says so. The next join revokes it: bug 1351. |
 | A redirect sends the token in the clear. | Fixed: bug 1352. |
