@@ -109,7 +109,7 @@ func (r *rig) restoreEtcd(snapshot fleetstate.Records) {
 // The command is given to a coordinator that was down for the changes, or has no folder at all.
 func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 	t.Parallel()
-	for _, fault := range []string{"old", "empty", "empty, and all restart", "empty, and begun by a new folder"} {
+	for _, fault := range []string{"old", "empty", "empty, and all restart", "empty, and begun by a new folder", "empty, and met by a new folder"} {
 		t.Run(fault, func(t *testing.T) {
 			r := newRig(t, 2, "b1", "b2", "stolen")
 			r.writeRoster("b1")
@@ -136,6 +136,9 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 			newFolder := strings.Contains(fault, "new folder")
 			if newFolder {
 				r.wipe("coordinator1")
+			}
+			begun := strings.Contains(fault, "begun")
+			if begun {
 				r.wipe("pki/coordinator.pem.progress") // or it would not begin etcd
 			}
 			other = r.coordinator(1)
@@ -147,7 +150,7 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 				n.awaitReply("/readyz", "outdated")
 				n.wantReply("GET", "/v1/top", "", 503, "accept-roster")
 			}
-			if got := other.accept(); !got.FromCopy || got.Version != 2 || got.Revocations != 1 || len(got.WrittenOff) > 0 != newFolder {
+			if got := other.accept(); !got.FromCopy || got.Version != 2 || got.Revocations != 1 || len(got.WrittenOff) > 0 != begun {
 				t.Errorf("accept-roster gave %+v", got)
 			}
 			for _, name := range []string{"b1", "b2", "stolen"} {

@@ -45,6 +45,7 @@ func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
 	c := r.coordinator(0)
 	r.branch("b1")
 	c.awaitReply("/readyz", "etcd has nothing of this fleet")
+	c.wantReply("GET", "/v1/top", "", 503, "etcd has nothing of this fleet")
 	r.coordinator(1)
 	c.await("b1", client.StateBehind, "behind")
 }
