@@ -90,7 +90,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 			}
 			defer config.Client.Close()
 			config.LastKill = new(setup.WorkerKills).Last
-			config.LogDelay, config.AreIdle = setup.Machine{}.LogDelay, setup.AreIdle
+			config.LogDelay, config.AreIdle = new(setup.Buffers).Delay, setup.AreIdle
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
 			config.OddHosts = setup.OddHosts(config.Log, config.Logger)

@@ -69,8 +69,8 @@ func kindOfWord(word []byte) wordKind {
 
 // frontOf returns the kinds of the words before a line's time in brackets, or nil if it has none.
 func frontOf(line []byte) (kinds []wordKind) {
-	front, _, found := bytes.Cut(line, []byte(" ["))
-	if !found {
+	front, after, _ := bytes.Cut(line, []byte(" ["))
+	if word, _, _ := bytes.Cut(after, []byte{' '}); !isTime(field{text: "[" + string(word)}) {
 		return nil
 	}
 	for word := range bytes.SplitSeq(front, []byte{' '}) {

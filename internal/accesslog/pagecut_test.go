@@ -27,6 +27,17 @@ func TestNoHonestLineIsTakenForCutAtAPage(t *testing.T) {
 	}
 }
 
+func TestABracketInAnAgentIsNoSecondTime(t *testing.T) {
+	for _, front := range []string{`shop [06/Jan/2027:10:00:00 +0000] 10.0.0.1`, `"10.0.0.1" "-" [06/Jan/2027:10:00:00 +0000] shop`} {
+		lines := bytes.Repeat([]byte(front+` "GET /a HTTP/1.1" 200 100 "-" "Mobile Safari/537.36 [FB_IAB/FB4A;]"`+"\n"), 2)
+		for at := range lines {
+			if cuts := PageCuts(lines, int64(pageBytes-at)); cuts != nil {
+				t.Errorf("%q is taken for cut before %q", lines[:at], lines[at:])
+			}
+		}
+	}
+}
+
 func BenchmarkPageCuts(b *testing.B) {
 	lines := bytes.Repeat([]byte(`10.0.0.17 - - [06/Jan/2027:10:00:00 +0000] "GET /a HTTP/1.1" 200 100 "-" "curl/8.1"`+"\n"), 50_000)
 	b.SetBytes(int64(len(lines)))

@@ -105,6 +105,10 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 			if err := r.take(max(limit, 1)); err != nil {
 				return err
 			}
+		} else if at.Earlier != 0 && r.Next.Unfed == 0 { // the note has gone with the header
+			if err := r.noteEarlier(); err != nil {
+				return err
+			}
 		}
 		// The last write of a worker comes before its end, so this comes before the watch is read.
 		if err := r.forgetEarlier(); err != nil {

@@ -94,7 +94,7 @@ func (r *reading) noteEarlier() error {
 
 // checkEarlier reports what may have gone to an earlier file since the cache was reloaded.
 func (r *reading) checkEarlier(watched bool) {
-	if e := r.header.Checks.Earlier; e.Master != 0 {
+	if e := r.header.Checks.Earlier; e.Master != 0 || r.Next.Earlier == 0 {
 		r.Next.Earlier, watched = e.Inode, false
 	}
 	if r.Next.Earlier == 0 || r.Next.Unfed != 0 {

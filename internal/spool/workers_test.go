@@ -81,3 +81,24 @@ func TestAWorkerFromBeforeTheSetUpIsABreakUntilItEnds(t *testing.T) {
 	note(false)
 	s.expect(s.write(lines("later", 1)))
 }
+
+func TestAnOldWorkerOutlastsThePositionOrTheHeader(t *testing.T) {
+	t.Parallel()
+	for reason, lose := range map[string]func(s *shop){
+		"outbox is new": func(s *shop) { s.at = Position{} },
+		"emptied":       func(s *shop) { s.check(os.Truncate(s.path, 0)) },
+	} {
+		s := newShop(t, t.TempDir())
+		s.startWorker(s.cache)
+		s.check(os.Remove(s.path))
+		s.expect("", "replaced")
+		s.reloadCache()
+		s.expect(s.write(lines("new", 1)), "until it was reloaded")
+		lose(s)
+		s.start()
+		s.expect("", reason, "old worker")
+		if !s.isStalled() {
+			t.Errorf("it passes for caught up after %q", reason)
+		}
+	}
+}

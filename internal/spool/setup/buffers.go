@@ -2,6 +2,7 @@ package setup
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"math"
 	"os"
@@ -15,14 +16,36 @@ import (
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
 )
 
-// LogDelay returns how long nginx's settings let it hold back the lines of a log. A buffer that is
-// written only when it is full gives the longest Duration.
-func (m Machine) LogDelay(log string) (delay time.Duration) {
+// Buffers remembers the buffer under which each worker was first seen, since it keeps that until a reload.
+type Buffers struct {
+	Machine
+
+	workers map[string]time.Duration
+}
+
+// Delay returns how long nginx's settings, or those of a running worker, let it hold back the lines
+// of a log. A buffer that is written only when it is full gives the longest Duration.
+func (b *Buffers) Delay(log string) (longest time.Duration) {
 	log, _ = filepath.Abs(log) // the shipper has opened it
-	for _, n := range m.nginxes() {
-		delay = max(delay, delayIn(n.readable(), func(named string) bool { return n.names(named, log) }))
+	before := b.workers
+	b.workers = map[string]time.Duration{}
+	for _, n := range b.nginxes() {
+		delay := n.delayOf(log)
+		longest = max(longest, delay)
+		if delay == 0 && len(before) == 0 {
+			continue
+		}
+		for _, worker := range nginxWorkers(n.settings) {
+			if kept := cmp.Or(before[worker], delay); kept > 0 {
+				b.workers[worker], longest = kept, max(longest, kept)
+			}
+		}
 	}
-	return delay
+	return longest
+}
+
+func (n nginxStart) delayOf(log string) time.Duration {
+	return delayIn(n.readable(), func(named string) bool { return n.names(named, log) })
 }
 
 // An nginxStart says where an nginx finds its files.

@@ -16,7 +16,7 @@ func TestLogDelayIsThatOfTheLogsOwnBuffer(t *testing.T) {
 		if err := write(m.Root+"/etc/nginx/nginx.conf", text); err != nil {
 			t.Fatal(err)
 		}
-		if got := m.LogDelay("/a.log"); got != want {
+		if got := (&Buffers{Machine: m}).Delay("/a.log"); got != want {
 			t.Errorf("%q gives %v, want %v", options, got, want)
 		}
 	}

@@ -33,10 +33,10 @@ func TestABufferIsFoundFromNginxsPrefix(t *testing.T) {
 		err := errors.Join(write(prefix+"/conf/nginx.conf", "http { include unreadable.conf; include sites/*; }"),
 			write(prefix+"/conf/sites/shop", "server { access_log logs/access.log main buffer=64k flush=7s; }"))
 		standIn(t, "nginx", "nginx: master process "+os.Expand(command, func(string) string { return prefix }))
-		if got := (Machine{}).LogDelay(prefix + "/logs/access.log"); got != 7*time.Second || err != nil {
+		if got := new(Buffers).Delay(prefix + "/logs/access.log"); got != 7*time.Second || err != nil {
 			t.Errorf("%s gives %v (%v)", command, got, err)
 		}
-		if got := (Machine{}).LogDelay(t.TempDir() + "/logs/access.log"); got != 0 {
+		if got := new(Buffers).Delay(t.TempDir() + "/logs/access.log"); got != 0 {
 			t.Errorf("%s gives %v to another's log", command, got)
 		}
 	}
@@ -87,5 +87,30 @@ func TestAVarnishncsaIsKnownByItsOutput(t *testing.T) {
 	logger := standIn(t, "varnishncsa", "varnishncsa")
 	if pids := varnishLoggers(fmt.Sprintf("/proc/%d/fd/1", logger.Pid)); len(pids) != 1 {
 		t.Errorf("the loggers are %v", pids)
+	}
+}
+
+func TestABufferLastsAsLongAsItsWorkers(t *testing.T) {
+	var b Buffers
+	dir := t.TempDir()
+	settings := dir + "/nginx.conf"
+	master := exec.Command("bash", "-c", `(exec -a "nginx: worker process" "$0" -c "echo; read line"); :`, dir+"/nginx", "-c", settings)
+	err := os.Symlink(master.Path, dir+"/nginx")
+	master.Path, master.Args[0] = dir+"/nginx", "nginx: master process nginx -c "+settings
+	input, inErr := master.StdinPipe()
+	output, outErr := master.StdoutPipe()
+	if err := errors.Join(err, inErr, outErr, master.Start()); err != nil {
+		t.Fatal(err)
+	}
+	_, err = output.Read(make([]byte, 1))
+	for _, options := range []string{"buffer=1k flush=7s", ""} {
+		err = errors.Join(err, write(settings, "http { access_log "+dir+"/a.log main "+options+"; }"))
+		if got := b.Delay(dir + "/a.log"); got != 7*time.Second || err != nil {
+			t.Errorf("with %q the delay is %v (%v)", options, got, err)
+		}
+	}
+	err = errors.Join(input.Close(), master.Wait())
+	if got := b.Delay(dir + "/a.log"); got != 0 || err != nil {
+		t.Errorf("after the worker's end the delay is %v (%v)", got, err)
 	}
 }
