@@ -17,7 +17,7 @@ const (
 	// stretchBytes is the length of a stretch until there are over mostSums.
 	stretchBytes = 64 << 10
 	// mostSums fit between the header's first sector and its last tailSize bytes.
-	mostSums = 80
+	mostSums = 78
 )
 
 // checks is the part of a header that follows its first sector. A power cut can tear it, and an
@@ -79,7 +79,7 @@ func (h *header) addStretch(from int64, text []byte) {
 		sums = []sum{{Offset: from}}
 	}
 	sums = append(sums, sums[len(sums)-1].over(text))
-	if len(sums) > mostSums {
+	for len(sums) > mostSums {
 		joined, least := func(i int) int64 { return sums[i+1].Offset - sums[i-1].Offset }, 1
 		for i := 2; i < len(sums)-1; i++ {
 			if joined(i) < joined(least) {

@@ -183,6 +183,7 @@ func TestZerosAreExcusedOnlyByABootAfterTheirLines(t *testing.T) {
 
 func TestTheMostSumsFitTheHeader(t *testing.T) {
 	c := checks{Holds: 1 << 55, Boot: strings.Repeat("b", 40), Excused: 1 << 55, Off: true, Sums: slices.Repeat([]sum{{1 << 55, 1<<32 - 1}}, mostSums)}
+	c.RoomUntil, c.Earlier = 1<<55, earlierFile{1 << 63, 1 << 32, 1 << 22, 1 << 36}
 	if n := len(c.encode()); n >= headerSize-sector-tailSize {
 		t.Errorf("they take %d bytes", n)
 	}
