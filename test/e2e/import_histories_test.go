@@ -147,7 +147,14 @@ func TestRandomImportsRestoresAndShippersCountNoLineTwice(t *testing.T) {
 				t.Log(name)
 				logSteps[name](h)
 			}
-			answer := c.top("")
+			var answer *client.Answer
+			r.eventually(func() error { // the branch may have just restarted
+				answer = c.top("")
+				if got := summary(answer); strings.Contains(got, "unreachable") {
+					return errors.New(got)
+				}
+				return nil
+			})
 			isFaulty := slices.ContainsFunc(story, func(name string) bool { return name != "import" && name != "ship" && name != "back up" })
 			if got := summary(answer); (answer.Status == client.Exact || !isFaulty) && got != "exact /0=60 /1=60 /2=60" {
 				t.Errorf("%q gives %s", story, got)
