@@ -172,6 +172,11 @@ func (s *Server) gather(now time.Duration, p piece, wire int) error {
 	return err
 }
 
+// isToldItsRoster reports whether some connection's last beat had the roster's rate that is in use.
+func (s *Site) isToldItsRoster() bool {
+	return slices.ContainsFunc(s.servers, func(one *Server) bool { return one.roster == s.up.roster })
+}
+
 // obey takes in a beat.
 func (s *Server) obey(now time.Duration, b beat) {
 	site := s.site
@@ -179,8 +184,8 @@ func (s *Server) obey(now time.Duration, b beat) {
 		site.up, site.began = newWay(now, b.roster), now
 		site.up.odometer = site.dials
 		site.planFirstTest(now, b)
-	} else if b.roster != s.roster && b.roster != site.up.roster {
-		// Coordinators may disagree for a while, so only one whose figure has changed is obeyed.
+	} else if b.roster != site.up.roster && (b.roster != s.roster || !site.isToldItsRoster()) {
+		// Coordinators may disagree for a while, so the last figure to change is obeyed for as long as any gives it.
 		site.up.changeRoster(now, b.roster, now+b.testAfter)
 	}
 	site.share = b.share
@@ -228,7 +233,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	s.takePart(now)
 	s.account.booked, s.account.bookedAt = site.up.booked(), site.up.longTestAt
 	site.handshakes, site.dialled = site.handshakes+site.dialled, 0
-	if s.challenged != nil || s.report() != s.reported {
+	if s.challenged != nil || s.report(now) != s.reported {
 		return now
 	}
 	return min(s.knockAt(), s.statusAt(), max(s.lastHeard, s.lastSent)+LonelyAfter)
@@ -241,13 +246,14 @@ func (s *Server) knockAt() time.Duration {
 	return s.nextKnock
 }
 
-func (s *Server) report() report {
+func (s *Server) report(now time.Duration) report {
 	up := &s.site.up
 	// Dials are reported in steps, so that each of their packets does not draw a report.
 	const step = 2 << 10
 	return report{
 		rate: up.rate, usual: float64(bit(up.tested)) * up.usual, part: s.part, due: s.due,
 		handshakes: (s.site.handshakes - s.handshakesBefore) / step * step, detoured: s.Detoured,
+		cramped: up.rate >= up.usual/2 && s.account.hasLost(now) && s.account.isLow(now),
 	}
 }
 
@@ -285,7 +291,7 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 		return knock{}, s.Knock
 	}
 	if now < s.statusAt() {
-		s.reported = s.report()
+		s.reported = s.report(now)
 		r := s.reported
 		r.down = s.site.down.atLeast(now, s.site.recalledDown).spent(now)
 		return r, func() { s.reported = report{} }
