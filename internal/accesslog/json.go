@@ -99,8 +99,9 @@ func (p *Parser) readJSON(line string) error {
 	if cache := cmp.Or(found[cacheRole].optional, found[headerRole].optional); cache.given {
 		e.outcome = outcomeOf(cache.text)
 	}
-	e.queued = p.rules.Format == "varnish" || e.key == "" && (!j.namesNginx || isHandling(found[cacheRole].text)) && (j.namesVarnish || found[sideRole].text == "c")
-	return nil
+	e.queued = p.ByVarnish || p.rules.Format == "varnish" || e.key == "" && (!j.namesNginx || isHandling(found[cacheRole].text)) && (j.namesVarnish || found[sideRole].text == "c")
+	_, err := p.partOddHost()
+	return err
 }
 
 // readWithoutURL reads an object that names no object: a wrapped line, a server's own message, or

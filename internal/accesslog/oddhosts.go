@@ -25,6 +25,16 @@ func sumOfRequest(second, status, url string) uint64 {
 	return maphash.Comparable(oddSeed, [3]string{second, status, url})
 }
 
+// partOddHost parts a joined URL of Varnish's, if its Host header is known to end in an odd place.
+func (p *Parser) partOddHost() (parted bool, _ error) {
+	if e := &p.entry; e.queued && strings.HasPrefix(e.url, "http://") {
+		if host, ok := p.oddHost(); ok {
+			return true, p.splitAtHost(host, true)
+		}
+	}
+	return false, nil
+}
+
 // oddHost returns the Host header at the start of p.entry's URL, if it is known to end in an odd place.
 func (p *Parser) oddHost() (host string, ok bool) {
 	o, e := &p.oddHosts, &p.entry

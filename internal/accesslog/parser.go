@@ -54,6 +54,8 @@ type Parser struct {
 	Layout uint64
 	// Excerpts says that one call's lines need not follow the last call's, so no time is taken from those.
 	Excerpts bool
+	// ByVarnish says that a varnishncsa has been seen to write the log.
+	ByVarnish bool
 	// OddHosts, if not nil, tells of Varnish's requests since its last call whose Host header does not
 	// end at their URL's first slash. Each has a line: its Unix time, its status, "request" and "host".
 	OddHosts func() []byte

@@ -40,5 +40,7 @@ func (p *Parser) readPattern(line string) error {
 			e.own[i] = group(p.rules.Counters[i])
 		}
 	}
-	return nil
+	e.queued = p.ByVarnish
+	_, err := p.partOddHost()
+	return err
 }

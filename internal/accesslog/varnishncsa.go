@@ -48,12 +48,9 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 	if isVarnish {
 		defer p.estimateEnd() // oddHost goes by the request's start
 	}
-	e.queued = isVarnish || p.mayBeVarnish(c)
-	if e.queued && e.url[0] != '/' {
-		if host, ok := p.oddHost(); ok {
-			e.url = "http://" + rest
-			return p.splitAtHost(host, true)
-		}
+	e.queued = isVarnish || p.ByVarnish || p.mayBeVarnish(c)
+	if parted, err := p.partOddHost(); parted {
+		return err
 	}
 	target := rest[slash:]
 	if len(target) >= stockVarnishURL && e.queued && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {

@@ -74,3 +74,14 @@ func TestALargeReplyInAnyLogOfVarnishsIsOnlyPartlyCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestAnyFormatThatVarnishncsaWritesIsVarnishs(t *testing.T) {
+	const line = `{"time":"2027-01-04T13:00:02Z","request":"GET http://shop/img/b HTTP/1.1","status":200,"bytes":99999}`
+	for _, pattern := range []string{"", `time":"(?P<time>.*?)".*GET (?P<url>\S+).*:(?P<status>\d+),.*:(?P<bytes>\d+)`} {
+		p := newParser(t, Rules{Pattern: pattern})
+		p.ByVarnish, p.OddHosts = true, func() []byte { return []byte(`1799067602 200 "GET http://shop/img/b HTTP/1.1" "shop/img"`) }
+		if r := slices.Collect(p.Records([]byte(line)))[0]; r.Key != "shop%2Fimg/b" || r.Values[bytesServed] != socketBuffer {
+			t.Errorf("with the pattern %q, got %+v", pattern, r)
+		}
+	}
+}

@@ -269,6 +269,7 @@ func (r *reader) noteFollowed() {
 	if r.Once || r.stopping.Load() {
 		r.at.Followed.Boot = ""
 	}
+	r.parser.ByVarnish = r.parser.ByVarnish || f.Daemons != nil && strings.HasPrefix(*f.Daemons, spool.VarnishLoggers)
 }
 
 func (r *reader) follow() (chunk, error) {

@@ -24,5 +24,7 @@
 | Squid's line is cut before its request. | Not tried here. |
 | `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |
 | A quoted cache status, a JSON field named for Varnish, a comment in Lua, and an old secret file that is linked in. | Fixed: bug 1308. |
-| An odd `Host` joins the path in Varnish's JSON, or JSON that shows nothing of Varnish gives abandoned downloads whole. | Open: a tester showed both. No fix was tried. |
-| A keeper restarts beside a bypass that was never loaded, and reports a needless gap until the next reload. | Open: a tester showed it. No fix was tried. |
+| An odd `Host` joins the path in Varnish's JSON, or JSON that shows nothing of Varnish gives abandoned downloads whole. | Fixed: bug 1308, where the shipper sees `varnishncsa`. |
+| A keeper restarts beside a bypass that was never loaded, or reads a list with no ports. | Fixed: bug 1308. |
+| nginx's log with a status in lower case passes for Varnish's, and is partly counted. | Open: Varnish can write the same line. `--format nginx` settles it. |
+| An unquoted `}` inside a word, as in `return 200 a}b;`, hides a later bypass. | Not tried. |

@@ -20,7 +20,7 @@ import (
 // that the next one ends: nginx's workers, and Squid's listening sockets. Any that appears while the
 // settings have a bypass is suspect, and the bypass lasts for as long as a suspect does.
 
-// suspectSuffix names the file in which suspects outlast their keeper.
+// suspectSuffix names the file in which loads outlast their keeper.
 const suspectSuffix = ".suspects"
 
 // loads follows those things from one look to the next.
@@ -35,8 +35,8 @@ type loads struct {
 func (l *loads) stillBypass(path string, present []string, settingsBypass bool) bool {
 	file := filepath.Join(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), filepath.Dir(path)), filepath.Base(path)+suspectSuffix)
 	if saved, err := os.ReadFile(file); err == nil && l.accepted == "" {
-		lines := strings.Split(string(saved), "\n")
-		l.accepted, l.suspects = lines[0], lines[1:]
+		lines := strings.Split(string(saved)+"\n\n", "\n")
+		l.accepted, l.suspects, l.sound = lines[0], strings.Fields(lines[1]), strings.Fields(lines[2])
 	}
 	before, accepted := *l, fmt.Sprint(acceptedAt(path).UnixMicro())
 	*l = loads{accepted: accepted}
@@ -47,8 +47,8 @@ func (l *loads) stillBypass(path string, present []string, settingsBypass bool) 
 			l.sound = append(l.sound, thing)
 		}
 	}
-	if !slices.Equal(l.suspects, before.suspects) {
-		_ = write(file, strings.Join(append([]string{accepted}, l.suspects...), "\n")) // a keeper with no folder remembers them while it runs
+	if !slices.Equal(l.suspects, before.suspects) || !slices.Equal(l.sound, before.sound) {
+		_ = write(file, accepted+"\n"+strings.Join(l.suspects, " ")+"\n"+strings.Join(l.sound, " ")) // a keeper with no folder remembers them while it runs
 	}
 	return len(l.suspects) > 0
 }

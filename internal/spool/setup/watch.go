@@ -61,10 +61,15 @@ func (b Bypass) entries() (entries []string) {
 	return entries
 }
 
+var portInEntry = regexp.MustCompile(`port "[^"]*" `)
+
 // takeFrom reports whether a list has the bypass. It takes that out, so that it excuses no namesake.
 func (b Bypass) takeFrom(list *string) bool {
 	before := *list
 	for _, entry := range b.entries() {
+		if !strings.Contains("\n"+*list, "\n"+entry) {
+			entry = portInEntry.ReplaceAllString(entry, "") // an earlier list has none
+		}
 		*list = strings.Replace("\n"+*list, "\n"+entry, "\n", 1)[1:]
 	}
 	return *list != before

@@ -176,3 +176,21 @@ func TestAWiderConditionIsANewBypassOfSquids(t *testing.T) {
 		}
 	}
 }
+
+func TestABypassThatWasNeverLoadedEndsWithItsLine(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir() + "/a.spool"
+	for _, inSettings := range []bool{false, true, false} {
+		if new(loads).stillBypass(path, []string{"worker"}, inSettings) {
+			t.Fatal("a new keeper suspects a worker from before the bypass")
+		}
+	}
+}
+
+func TestAListWithNoPortsStillExcusesItsServer(t *testing.T) {
+	t.Parallel()
+	list, b := `server "a" serves`+"\n", Bypass{places: []string{`server "a" port "80" `}}
+	if first := b.takeFrom(&list); !first || b.takeFrom(&list) {
+		t.Error("it must excuse just one")
+	}
+}
