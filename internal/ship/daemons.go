@@ -93,3 +93,8 @@ func (f *follower) savedLive() version {
 	}
 	return version{}
 }
+
+// isVarnishs reports whether the last check found a varnishncsa for the log.
+func (f *follower) isVarnishs() bool {
+	return f.Daemons != nil && strings.HasPrefix(*f.Daemons, spool.VarnishLoggers)
+}

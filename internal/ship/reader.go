@@ -269,13 +269,13 @@ func (r *reader) noteFollowed() {
 	if r.Once || r.stopping.Load() {
 		r.at.Followed.Boot = ""
 	}
-	r.parser.ByVarnish = r.parser.ByVarnish || f.Daemons != nil && strings.HasPrefix(*f.Daemons, spool.VarnishLoggers)
 }
 
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	r.checkWorkers()
 	c, err := f.readChecked(r.daemonFinder())
+	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
 	r.cut(c)
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
