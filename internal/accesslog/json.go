@@ -33,10 +33,10 @@ type jsonReader struct {
 	otherTime string
 	// hasClient says that some field with no role may be the client's address.
 	hasClient bool
-	// namesVarnish says that some field has a name that only Varnish's logs use, and namesNginx likewise.
-	namesVarnish, namesNginx bool
 	// nested says that path has the name of an object before the field's own.
 	nested bool
+	// namesVarnish says that some field has a name that only Varnish's logs use, and namesNginx likewise.
+	namesVarnish, namesNginx bool
 }
 
 // readJSON reads a line that is one JSON object.
