@@ -275,6 +275,7 @@ func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	r.checkWorkers()
 	c, err := f.readChecked(r.daemonFinder())
+	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
 	r.cut(c)
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
