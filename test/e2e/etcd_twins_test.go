@@ -3,10 +3,14 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 func TestTwinsAtDifferentCoordinatorsAreNoticed(t *testing.T) {
@@ -19,6 +23,28 @@ func TestTwinsAtDifferentCoordinatorsAreNoticed(t *testing.T) {
 	far.await("b1", client.StateDown, "duplicate")
 	twin.stop()
 	near.awaitTop("", "exact")
+}
+
+// The coordinators need seconds to notice twins. Until then the mark keeps the second one out.
+func TestTwinsAtDifferentCoordinatorsAreNotBothCounted(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.useEtcd()
+	near, far := r.coordinator(0), r.coordinator(1)
+	r.branch("b1", r.dialling(0)).send("p", 1, "/a", 10)
+	near.awaitTop("", "exact /a=10")
+	r.check(os.WriteFile(r.path("twin.pem"), must(os.ReadFile(r.authority.Path("b1")))(t), 0o600))
+	r.branch("b1", r.dialling(1), func(c *branch.Config) {
+		c.Dir, c.Identity = r.path("twin"), must(pki.Load(r.path("twin.pem")))(t)
+	}).post(allCounters + "/b\t1\t1\t0\t0\n")
+	r.eventually(func() error {
+		if answer := far.top(""); answer.Status == client.Exact {
+			t.Fatalf("the twin is counted too: %s", summary(answer))
+		}
+		if _, text := far.do("GET", "/v1/branches", ""); !strings.Contains(text, `"duplicate"`) {
+			return fmt.Errorf("the twins are not noticed yet: %s", text)
+		}
+		return nil
+	})
 }
 
 func TestALoneCoordinatorAndItsCloneAreNotBothInForce(t *testing.T) {

@@ -44,6 +44,8 @@ type site struct {
 	restored bool
 	// careless says that its log is also rotated and deleted while the shipper is stopped.
 	careless bool
+	// spills says that the branch keeps most of its keys on disk.
+	spills bool
 
 	branch  *process
 	logs    []*accessLog
@@ -85,11 +87,16 @@ func newFleet(t *testing.T, binary, dir string, sites []*site) *fleet {
 		f.run("pki", "issue", "--dir", f.path("pki"), s.name)
 		s.branch = f.newProcess(s.name, addrs[1+i], "branch", "--identity", f.path("pki", s.name+".pem"),
 			"--listen", addrs[1+i], "--coordinator", addrs[0], "--hour", hour.String())
+		if s.spills {
+			s.branch.args = append(s.branch.args, fmt.Sprint("--memory-keys=", keysPerLog/4))
+		}
 		for _, file := range s.files {
 			l := &accessLog{name: s.name + "-" + file, path: f.path("caches", s.name, file), site: s}
 			l.keys = rand.NewZipf(random(l.name), 1.2, 2, keysPerLog-1)
-			// Each of a site's logs has a cache of its own.
-			l.shipper = f.newProcess(l.name, "", "ship", "--server", s.branch.url, "--apart-from", strings.Join(s.files, ","), l.path)
+			l.shipper = f.newProcess(l.name, "", "ship", "--server", s.branch.url, l.path)
+			if len(s.files) > 1 { // each has a cache of its own
+				l.shipper.args = append(l.shipper.args, "--apart-from", strings.Join(s.files, ","))
+			}
 			f.check(os.MkdirAll(filepath.Dir(l.path), 0o755))
 			if l.isSpool() {
 				f.run("spool", "keep", l.path)

@@ -174,6 +174,9 @@ func (j *judge) judgeShape(e *event) {
 			exact && (*row.Total != row.Lower || !row.tight() || !row.Also.Bytes.tight() || row.Lower == before.Lower && row.Key < before.Key) {
 			j.breach(e, "row %d is out of order, or its bounds do not fit the status", i+1)
 		}
+		if exact && !row.Certain || unbounded && row.Certain {
+			j.breach(e, "row %d is certain: %t, which does not fit the missing branches %v", i+1, row.Certain, a.Missing)
+		}
 	}
 	if known != 0 {
 		j.breach(e, "%d requests are of keys that no log has", -known)

@@ -20,6 +20,7 @@ func TestTheJudgeTellsTruthFromLies(t *testing.T) {
 		a := &answer{Status: "exact", K: 100, UnlistedUpper: new(0), Snapshots: map[string]snapshot{"b": {"e", 9}}, Items: make([]item, 2)}
 		for _, n := range lines {
 			row := &a.Items[n%2]
+			row.Certain = true
 			requests, bytes := row.Lower+1, row.Also.Bytes.Lower+n
 			row.Key, row.Total, row.bounds, row.Also.Bytes = keyOf("log", n%2), &requests, bounds{requests, &requests}, bounds{bytes, &bytes}
 		}
@@ -37,6 +38,12 @@ func TestTheJudgeTellsTruthFromLies(t *testing.T) {
 	only := func(row int) *answer {
 		a := all()
 		a.K, a.Items, a.UnlistedUpper = 1, a.Items[row:row+1], new(5)
+		return a
+	}
+	gapped := func(certain bool) *answer {
+		a := only(0)
+		a.Status, a.Missing, a.UnlistedUpper = "incomplete", []missing{{Branch: "b", Reason: "behind", Gap: true}}, nil
+		a.Items[0].Total, a.Items[0].Upper, a.Items[0].Certain = nil, nil, certain
 		return a
 	}
 	for name, c := range map[string]struct {
@@ -58,6 +65,8 @@ func TestTheJudgeTellsTruthFromLies(t *testing.T) {
 		"a window that ends early":    {answer: window(exact(3, 4))},
 		"a lower bound too high":      {answer: incomplete(6, 7)},
 		"an upper bound too low":      {answer: incomplete(4, 4)},
+		"a gap":                       {answer: gapped(false), lost: true, honest: true},
+		"a certain row beside a gap":  {answer: gapped(true), lost: true},
 		"a gap that is not reported":  {answer: all(), lost: true},
 	} {
 		events := append(slices.Clone(writes), event{Kind: "ask", Began: at(47), Ended: at(47), Answer: c.answer})

@@ -45,8 +45,9 @@ type answer struct {
 
 // An item has the bounds of a key's requests, and also those of its bytes.
 type item struct {
-	Key   string `json:"key"`
-	Total *int   `json:"total,string,omitempty"`
+	Key     string `json:"key"`
+	Total   *int   `json:"total,string,omitempty"`
+	Certain bool   `json:"certain"`
 	bounds
 	Also struct {
 		Bytes bounds `json:"bytes_saved"`

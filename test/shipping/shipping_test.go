@@ -45,6 +45,7 @@ func TestEveryLineCountsOnceThroughFaults(t *testing.T) {
 		{name: "restored", files: []string{"nginx.spool"}, restored: true},
 		{name: "both", files: []string{"nginx.spool", "access.log"}, restored: true},
 		{name: "careless", files: []string{"access.log"}, careless: true},
+		{name: "spilling", files: []string{"nginx.spool"}, restored: true, spills: true},
 	})
 	began := time.Now()
 	f.startAll()

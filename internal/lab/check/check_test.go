@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var seed = flag.Uint64("seed", rand.Uint64N(1e9), "the seed of the traffic and the faults")
@@ -27,7 +28,7 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 	}
 	_, verdict, saved := mustKeepPromises(t, config, "")
 	// These need luck, or crowds, to come up in so short a run; TestJudge has them for sure.
-	rare := []Promise{Certain, StaysBounded, WindowBounded, NewestReport, AcceptedLoss, Behind, RefusesSoon}
+	rare := []Promise{StaysBounded, WindowBounded, NewestReport, AcceptedLoss, RefusesSoon}
 	for _, promise := range promises {
 		if verdict.Tests[promise] == 0 && !slices.Contains(rare, promise) {
 			t.Errorf("the run never put %q to the test", promise)
@@ -39,6 +40,24 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 	}
 	if again := report(Judge(record)); again != report(verdict) {
 		t.Errorf("the saved record is judged differently:\n%s", again)
+	}
+}
+
+// These branches keep most of their keys in the tail. Slabs and a census need far more branches, which test/e2e has.
+func TestAFleetWithKeysOnDiskKeepsItsPromises(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
+	config := Config{Fleet: QuickFleet(*seed), Kinds: []Kind{kill, pause, cutBoth, rollBack, restore}, Faults: 15, Answers: 200}
+	config.Fleet.Binary, config.Fleet.Branches, config.Fleet.BranchArgs = launchtest.Binary(t), 6, []string{"--memory-keys=300"}
+	record, verdict, _ := mustKeepPromises(t, config, quietDisk())
+	for _, promise := range []Promise{Exact, Certain} {
+		if verdict.Tests[promise] == 0 {
+			t.Errorf("the run never put %q to the test", promise)
+		}
+	}
+	if !slices.ContainsFunc(record.Lives, func(life *Life) bool { return life.KeysOnDisk > 0 }) {
+		t.Error("no branch had keys on disk")
 	}
 }
 

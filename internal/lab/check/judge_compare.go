@@ -20,6 +20,8 @@ func (j *judge) comparison(i int, readings []*reading) {
 		return
 	}
 	j.ofExchange(i, Last, !j.clockIsRight(x) || j.isNear(a.Since.Add(-shift), a.Before.Since, x.Received), "its earlier window, %+v, starts too early", a.Before)
+	overrun := a.Before.Until.Sub(end.Add(-shift))
+	j.ofExchange(i, Last, !j.clockIsRight(x) || overrun <= j.spacing(x.Received.Sub(a.Before.Since)), "its earlier window, %+v, ends %v too late", a.Before, overrun)
 	like := a.Before.Since.Equal(a.Since.Add(-shift)) && !a.Before.Until.After(end.Add(j.step()-shift))
 	j.ofExchange(i, Compared, !x.Question.ByRise || !j.clockIsRight(x) || like, "it takes rises from a longer window, %+v", a.Before)
 	// Each choice is of a branch's spans in the two windows, in one order of the batches in doubt.

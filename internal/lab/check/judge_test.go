@@ -278,6 +278,16 @@ func TestJudge(t *testing.T) {
 			unboundedSince(s, 10)
 			s.Faults = append(s.Faults, wrongCoordinator)
 		}},
+		{"a branch that once had a wrong clock is unbounded in part of a window that it has answered for", WindowBounded, func(s story) {
+			since(s.Exchanges[1], at(8))
+			unboundedSince(s, 10)
+			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(4), Ended: at(5)})
+		}},
+		{"a branch is unbounded in the misses of groups", WindowBounded, func(s story) {
+			unboundedSince(s, 10)
+			q := &s.Exchanges[len(s.Exchanges)-1].Question
+			q.By, q.Depth = counters[misses], 1
+		}},
 		{"a branch is unbounded in a window that began after it left", "", func(s story) { unboundedSince(s, 16) }},
 		{"a dead branch is not listed", MissingListed, func(s story) { s.Exchanges[3] = answered(17, "a", none, Progress{3, 2}, "b", none, first) }},
 		{"a branch is passed over", MissingListed, func(s story) { delete(s.Exchanges[1].Answer.Snapshots, "b1") }},

@@ -158,6 +158,11 @@ func usesMemory(x *Exchange) bool {
 
 func filtered(q client.Question) bool { return len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0 }
 
+// beyondScale reports whether a question's bounds may need a sum of 2^50. Only sums bound groups, and the huge keys have that many bytes.
+func beyondScale(q client.Question) bool {
+	return (q.Depth > 0 || q.ByPath) && q.By == counters[bytesSaved]
+}
+
 // memory checks that a branch that a coordinator has once counted stays bounded
 // there while it is missing, also across the coordinator's restarts.
 func (j *judge) memory(branch int, readings []*reading) {
@@ -170,8 +175,7 @@ func (j *judge) memory(branch int, readings []*reading) {
 	}
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
-		// Only sums bound groups, and those of the other counters may be beyond the scale.
-		if !remembering(x) || (x.Question.Depth > 0 || x.Question.ByPath) && x.Question.By != "requests" || !x.lacks(name) {
+		if !remembering(x) || beyondScale(x.Question) || !x.lacks(name) {
 			continue
 		}
 		for _, w := range slices.Backward(witnesses) {
@@ -196,7 +200,7 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 	})
 	for i, x := range j.Exchanges {
 		// Nothing bounds the rises at a missing branch.
-		if q := x.Question; !usesMemory(x) || x.Answer.Since == nil || (q.Depth > 0 || q.ByPath) && q.By != "requests" || q.ByRise || !x.lacks(name) {
+		if q := x.Question; !usesMemory(x) || x.Answer.Since == nil || beyondScale(q) || q.ByRise || !x.lacks(name) {
 			continue
 		}
 		since, until := x.window()
@@ -210,7 +214,7 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 			continue
 		}
 		// A loss or a doubted clock takes the bounds away, and may be noticed long after its fault.
-		// So a branch that has had either is held only to a window for which it has answered since.
+		// So a branch that has had either is held only to the parts of a window for which it has answered since.
 		upset := func(from time.Time) bool {
 			return j.troubled(node{branchPart, branch}, from, x.Received, wipe, rollBack, restore, twin, wrongClock, acceptLoss)
 		}
@@ -219,11 +223,11 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 			if w.Coordinator != x.Coordinator || !w.Received.Before(x.oldest()) || !w.oldest().After(since) {
 				continue
 			}
-			answeredFor := w.windowed() && w.since.Equal(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
-			if !answeredFor && j.troubled(node{coordinatorPart, w.Coordinator}, w.oldest(), w.Received, wrongClock) {
+			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
+			if answeredFor := whole && w.since.Equal(since); !answeredFor && j.troubled(node{coordinatorPart, w.Coordinator}, w.oldest(), w.Received, wrongClock) {
 				continue // its requests may confirm no edge either
 			}
-			if (blameless || answeredFor) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
+			if (blameless || whole) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
 				break

@@ -76,6 +76,8 @@ type Life struct {
 	// Reads counts the requests that the branch served, by their place among
 	// those for one pinned snapshot: "1", "2", "3" or "more".
 	Reads map[string]float64
+	// KeysOnDisk is how many more keys it had at its end than were in memory.
+	KeysOnDisk float64 `json:",omitempty"`
 }
 
 // A Post is one attempt to send a batch.

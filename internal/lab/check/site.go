@@ -130,6 +130,7 @@ func (s *site) kill(ctx context.Context) {
 }
 
 var readsMetric = regexp.MustCompile(`(?m)^treetop_branch_reads_total\{round="(\w+)"\} (\S+)$`)
+var keysMetrics = regexp.MustCompile(`(?s)\ntreetop_store_keys (\S+)\n.*\ntreetop_store_memory_keys (\S+)`)
 
 // bury kills a process, after asking it what it saw of the coordinators' rounds.
 func (s *site) bury(ctx context.Context, process *launch.Branch, life *Life) {
@@ -139,6 +140,11 @@ func (s *site) bury(ctx context.Context, process *launch.Branch, life *Life) {
 	life.Reads = map[string]float64{}
 	for _, match := range readsMetric.FindAllStringSubmatch(string(metrics), -1) {
 		life.Reads[match[1]], _ = strconv.ParseFloat(match[2], 64)
+	}
+	if match := keysMetrics.FindStringSubmatch(string(metrics)); match != nil {
+		all, _ := strconv.ParseFloat(match[1], 64)
+		inMemory, _ := strconv.ParseFloat(match[2], 64)
+		life.KeysOnDisk = all - inMemory
 	}
 	if err := process.Err(); err != nil {
 		s.stuck(ctx, err)

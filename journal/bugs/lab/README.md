@@ -14,3 +14,4 @@
 | [1405](1405-the-race-detector-missed-the-large-arrays.md) | The race detector could not see the store's large arrays |
 | [1550](1550-three-tests-raced-with-their-own-steps.md) | Three tests raced with their own steps |
 | [1500](1500-the-spools-fault-test-excused-varnish.md) | The spool's fault test excused all of Varnish's requests |
+| [1501](1501-the-judges-demanded-too-little.md) | The judges demanded less than is promised |
