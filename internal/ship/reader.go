@@ -19,7 +19,7 @@ const (
 	// chunkBytes bounds what is read from a file for one commit, and so a line. Each costs about ten syncs on its way to the branch.
 	chunkBytes = 4 << 20
 	// longestLoggerLag is how far Varnish's logger may be behind before the feed names it as the cause.
-	longestLoggerLag = 10 * time.Second
+	longestLoggerLag = spool.LongestLag
 	// lookEvery is how often a reader that waits opens the files that have become live.
 	lookEvery = 50 * time.Millisecond
 )
@@ -250,27 +250,39 @@ func (r *reader) open() (err error) {
 		}
 	}
 	r.parser, err = accesslog.NewParser(rules)
-	if err == nil {
-		r.parser.Layout, r.parser.OddHosts = r.at.Layout, r.OddHosts
-		r.parser.Recall(r.at.Memory)
+	if err != nil {
+		return err
 	}
-	return err
+	r.parser.Layout, r.parser.OddHosts = r.at.Layout, r.OddHosts
+	r.parser.Recall(r.at.Memory)
+	if r.at != (position{}) || !r.FromEnd || r.follower == nil {
+		return nil
+	}
+	// The first lines may have to wait, and a later start must not skip them.
+	r.at.Began = time.Now().Unix()
+	r.noteFollowed()
+	return r.commit()
+}
+
+func (r *reader) noteFollowed() {
+	r.at.Followed, r.at.Yielded, r.at.SkipsImport = r.follower.position(), false, r.follower.skipsImport()
+	if r.Once || r.stopping.Load() {
+		r.at.Followed.Boot = ""
+	}
 }
 
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
+	r.checkWorkers()
 	c, err := f.readChecked(r.daemonFinder())
-	if r.at == (position{}) && r.FromEnd {
-		r.at.Began = time.Now().Unix()
-	}
-	r.at.Followed, r.at.Yielded, r.at.SkipsImport = f.position(), false, f.skipsImport()
-	if r.Once || r.stopping.Load() {
-		r.at.Followed.Boot = ""
-	}
+	r.noteFollowed()
 	r.cut(c)
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
 		if f.live() == nil {
 			r.at.Skip = r.at.LastLine // the cache may have written to both
+		}
+		if r.at.Spool == (spool.Position{}) {
+			r.at.Spool = r.startAfterMove(f.path)
 		}
 		f.close()
 		r.follower, r.parser, r.at.Followed, r.at.Layout, c.more = nil, nil, nil, 0, true

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"os"
+	"time"
 )
 
 // ErrReplaced says that the spool is no longer the one that was opened.
@@ -16,6 +17,8 @@ type Note struct {
 	Boot   string `json:"boot,omitzero"`
 	// Place is how much of Source is in the spool.
 	Place int64 `json:"place,omitzero"`
+	// Holds is the first place whose lines a Logger may have held back. An earlier release held none, and left 0.
+	Holds int64 `json:"-"`
 	// Ended says that Source has ended, and that nothing more is to be taken from it.
 	Ended bool `json:"ended,omitzero"`
 	// Absent says that the cache may since have run with no Logger.
@@ -61,6 +64,9 @@ func (l *Logger) Close() error { return errors.Join(l.out.Close(), l.file.fd.Clo
 func (l *Logger) Note() (note *Note, _ error) {
 	err := l.locked(func() error {
 		note = l.file.header.Logger
+		if note != nil {
+			note.Holds = l.file.header.Checks.Holds
+		}
 		return nil
 	})
 	return note, err
@@ -76,7 +82,7 @@ func (l *Logger) Save(note Note) error {
 		if h.Logger != nil && (h.Logger.Source != note.Source || h.Logger.Place != note.Place) {
 			h.Intent = nil
 		}
-		h.Logger = &note
+		h.Logger, h.Checks.Holds = &note, note.Holds
 		return l.file.save()
 	})
 }
@@ -96,6 +102,7 @@ func (l *Logger) Append(lines []byte, place int64) error {
 			from = torn.From
 		}
 		f.header.Intent = &intent{from, from + int64(len(lines)), crc32.ChecksumIEEE(lines), place}
+		f.header.Logger.Absent = false
 		if err := f.putHeader(f.header, 0); err != nil {
 			return err
 		}
@@ -128,6 +135,14 @@ func (l *Logger) locked(work func() error) error {
 }
 
 func (f *file) loggerIsAbsent() bool { return f.header.Logger != nil && !isLocked(f.fd, loggerLock) }
+
+// LongestLag is how far a Logger may be behind before it counts as absent. A boot would lose what it has yet to copy.
+const LongestLag = 10 * time.Second
+
+func (f *file) loggerLags() bool {
+	reached := f.loggerReached()
+	return f.header.Logger != nil && !reached.IsZero() && time.Since(reached) > LongestLag
+}
 
 // VarnishLoggers starts the text that identifies the varnishncsa processes of a followed log.
 const VarnishLoggers = "varnishncsa "

@@ -40,6 +40,9 @@ type Position struct {
 	Unmarked bool `json:"unmarked,omitzero"`
 }
 
+// Lost returns a Position in a spool that was deleted unread, and whose lines came after a time.
+func Lost(since time.Time) Position { return Position{ID: "lost", CaughtUp: max(since.Unix(), 0)} }
+
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (p Position) MarshalBinary() ([]byte, error) { return json.Marshal(p) }
 
@@ -70,6 +73,7 @@ const (
 	MoveUnproven    Cause = "move"
 	Shortened       Cause = "short"
 	Bypassed        Cause = "bypass"
+	OldWorkers      Cause = "workers"
 	DiskFilled      Cause = "filled"
 )
 
@@ -79,6 +83,8 @@ func (c Cause) String() string {
 		return "the spool's reserve was used up, so a full disk may have refused lines"
 	case DiskFilled:
 		return "the spool's disk may have filled and emptied unseen, and its file system then refuses lines"
+	case OldWorkers:
+		return oldWorker
 	case Damaged:
 		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:

@@ -3,6 +3,7 @@ package spool
 import (
 	"errors"
 	"fmt"
+	"os"
 	"syscall"
 	"time"
 )
@@ -184,6 +185,8 @@ type Keeper struct {
 	Path    string
 	Reserve int64
 
+	// seen is the spool as Pause last found it.
+	seen                     os.FileInfo
 	loggerWasAbsent, wasFull bool
 }
 
@@ -216,7 +219,7 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 		}
 		// One look may fall in the moment of a restart.
 		was := k.loggerWasAbsent
-		k.loggerWasAbsent = f.loggerIsAbsent()
+		k.loggerWasAbsent = f.loggerIsAbsent() || f.loggerLags()
 		if was && k.loggerWasAbsent && !f.header.Logger.Absent {
 			f.header.Logger.Absent = true
 			if err := f.save(); err != nil {

@@ -41,7 +41,6 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 	amended := make([]byte, 0, len(records))
 	var begin, start []byte
 	var logs []string
-	var unsent uint64
 	var hasEnd bool
 	for len(records) > 0 {
 		tag, size := d.firstRecord(records)
@@ -74,13 +73,6 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 			}
 		case d.tagDebug:
 			c.Debugs = c.Debugs || !d.debugsSessions
-			if bytes.HasPrefix(text, []byte(failedWrite)) {
-				_, _ = fmt.Sscanf(string(text), failedWrite+"retval = %d, len = %d", new(int), &unsent) // else it stays 0
-			}
-		case d.tagAccounts:
-			if unsent > 0 {
-				record = d.record(record, tag, deduct(string(text), unsent))
-			}
 		case d.tagTime:
 			switch event, at, _ := bytes.Cut(text, []byte(": ")); string(event) {
 			case "Start":
@@ -91,7 +83,7 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		case d.tagEnd:
 			// A fetch that fails in its body, or that VCL abandons, has no time at its end.
 			if began, _ := strconv.ParseInt(string(start), 10, 64); !hasEnd && began < c.Pinged {
-				amended = append(amended, d.record(record, d.tagTime, fmt.Sprintf("Error: %d.000000 0.000000 0.000000", c.Pinged+halfPing))...)
+				amended = append(amended, d.record(record, d.tagTime, "Error: "+c.sincePing())...)
 			}
 		}
 		amended = append(amended, record...)
@@ -108,6 +100,14 @@ func deduct(accounts string, unsent uint64) string {
 		fields[sentBody] = strconv.FormatUint(queued-min(queued, unsent), 10)
 	}
 	return strings.Join(fields, " ")
+}
+
+// sincePing returns the text of a Timestamp record for about the cursor's place, or "" before any ping.
+func (c *cursor) sincePing() string {
+	if c.Pinged == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d.000000 0.000000 0.000000", c.Pinged+halfPing)
 }
 
 // notePing takes the time from a worker's answer to its manager, which asks every 3 s.

@@ -115,3 +115,8 @@
 | [1400](1400-a-hung-disk-while-a-loss-was-saved.md) | A disk that hung while a loss was saved stopped every reply |
 | [1402](1402-a-damaged-spill.md) | A damaged spill of the undo log ended the branch |
 | [1205](1205-flaws-died-with-the-disk.md) | A restore forgot gaps, late lines and write-offs |
+| [1206](1206-a-mark-from-64-restarts-ago.md) | A mark from over 63 restarts ago reopened a loss |
+| [1207](1207-a-replay-forgot-which-batches-were-new.md) | A replay forgot which batches were new |
+| [1210](1210-a-mark-did-not-show-late-lines.md) | Without the note, lost gaps and late lines left no trace |
+| [1211](1211-a-retention-that-the-fleet-had-dropped.md) | A branch forgot by a retention that the fleet had dropped |
+| [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
