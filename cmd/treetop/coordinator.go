@@ -42,7 +42,7 @@ One coordinator keeps the fleet's state in its data folder. Several share it thr
 
 The stored roster is the one in force. The --roster file replaces it when none is stored, at a
 start if the file was edited from the version in force, and on SIGHUP; 'treetop roster' replaces
-it over HTTP.`,
+it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only what a start does.`,
 		Example: `  treetop coordinator --data /var/lib/treetop/coordinator --identity coordinator.pem --roster roster.csv
   treetop coordinator --data /var/lib/treetop/coordinator --identity coordinator.pem --roster roster.csv \
     --listen :7070 --tls-cert hq.crt --tls-key hq.key --tokens tokens --etcd https://etcd.example:2379`,

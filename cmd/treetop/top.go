@@ -88,7 +88,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	completeFlag(cmd, "compare", cobra.FixedCompletions([]string{"1h", "1d", "7d"}, cobra.ShellCompDirectiveNoFileComp))
 	completeFlag(cmd, "sort", cobra.FixedCompletions([]string{"total", client.ByRise}, cobra.ShellCompDirectiveNoFileComp))
 	// client.Question says what each of the next three gains, why it is off, and when to use it.
-	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers")
+	flags.DurationVar(&q.Wait, "wait", 0, "wait up to this long for slow branches and large transfers; later rounds can add 40s")
 	flags.DurationVar(&q.MaxAge, "max-age", 0, "accept snapshots up to this old")
 	flags.BoolVar(&q.Explain, "explain", false, "show what each round cost and whom it waited for")
 	// Watching keeps the table fresh. It is off because a script needs the command to end, and each question loads the links. Turn it on to follow

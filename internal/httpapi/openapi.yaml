@@ -766,7 +766,7 @@ components:
     wait:
       name: wait
       in: query
-      description: Wait up to this long, an hour at most, for slow branches and large transfers. Without it, the question has a deadline of 30 s.
+      description: Wait up to this long, an hour at most, for slow branches and large transfers. The rounds that follow can add 40 s. Without it, the question has a deadline of 30 s.
       schema: {$ref: "#/components/schemas/Duration"}
 
   responses:

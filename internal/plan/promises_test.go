@@ -14,6 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/report/reporttest"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 	"github.com/fernway/treetop/internal/wire"
 )
@@ -443,6 +444,21 @@ func TestTPUTIsOverBudgetIfItsLastRoundWouldNotFitInMemory(t *testing.T) {
 		if result := d.run(d.tput(0, 2, branches, .5), 0, branches).finish(t, 2); result.Exact() != (memory == 0) {
 			t.Errorf("with room for %v bytes of replies, %v are over budget", memory, result.OverBudget)
 		}
+	}
+}
+
+func TestTheWaitThatIsNamedCuresALackOfMemory(t *testing.T) {
+	if knownbug.Open(t, 1504, "were not enough") {
+		return
+	}
+	ask := func(budget float64) Result {
+		d := buriedDesk()
+		d.Replies = 10
+		branches := d.branches(0)
+		return d.run(NewTPUT(d.Fleet, 2, branches, Options{Selection: d.selection(0), Start: d.now, Alpha: .5, Budget: budget}), 0, branches).finish(t, 2)
+	}
+	if first := ask(30); !first.Exact() && !ask(max(first.Needed, 3600)).Exact() {
+		t.Errorf("it names %v s, and even 3600 were not enough", first.Needed)
 	}
 }
 

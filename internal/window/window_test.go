@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 	_ "time/tzdata"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestResolve(t *testing.T) {
@@ -67,5 +69,19 @@ func TestATimeInUTCIsNoLocalMidnight(t *testing.T) {
 	now := time.Date(2027, 1, 4, 0, 20, 0, 0, time.FixedZone("IST", 5*3600+1800))
 	if since, _, err := Resolve("2027-01-03T18:30:00Z", "", now, 3600); err != nil || now.Sub(since) != 20*time.Minute {
 		t.Errorf("got %v: %v", since, err)
+	}
+}
+
+func TestALocalMidnightIsWidenedOutwards(t *testing.T) {
+	if knownbug.Open(t, 1503, "yesterday ends") {
+		return
+	}
+	now := time.Date(2027, 1, 4, 14, 20, 0, 0, time.FixedZone("IST", 5*3600+1800))
+	_, until, err := Resolve("yesterday", "today", now, 3600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if early := midnight(now, 0).Sub(until); early > 0 {
+		t.Errorf("yesterday ends %v early", early)
 	}
 }

@@ -90,3 +90,4 @@
 | [1270](1270-outcomes-logs.md) | What became of each lead on logs, spools and imports. | |
 | [1300](1300-outcomes-caches.md) | What became of each lead on the caches' logs and settings. | |
 | [1400](1400-outcomes-stalls.md) | What became of each lead on stalls, crashes, missing bounds and links. | |
+| [1505](1505-outcomes-judges.md) | What became of each waiver in the tests, and of each contradiction in the documents. | |

@@ -192,6 +192,7 @@ func (j *judge) memory(branch int, readings []*reading) {
 }
 
 // windowMemory checks that a missing branch is bounded in a window that had begun when its coordinator last counted it.
+// It excuses late requests and a coordinator's wrong clock only because bug 1502 is open. The promise does not.
 func (j *judge) windowMemory(branch int, readings []*reading) {
 	name := j.Branches[branch]
 	// A request that took longer than clocks may differ confirms no new edge. It takes none away either, so earlier witnesses stand.

@@ -65,3 +65,4 @@
 | [1412](1412-a-silent-branch-was-over-budget.md) | A branch that had failed was listed as over budget |
 | [1413](1413-an-outage-put-off-the-census.md) | An outage put off the census for twelve hours |
 | [1555](1555-a-standing-answer-was-refused-after-an-accepted-loss.md) | A standing answer was refused after an accepted loss |
+| [1504](1504-no-wait-cures-a-lack-of-memory-open.md) | No wait cures a lack of memory (open) |

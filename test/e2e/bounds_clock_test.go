@@ -1,0 +1,39 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+)
+
+func TestABranchIsBoundedInAWindowInWhichItWasHeard(t *testing.T) { boundsOutlastABranch(t, 0) }
+
+func TestABranchIsBoundedInAWindowInWhichAWrongClockHeardIt(t *testing.T) {
+	if knownbug.Open(t, 1502, "b has no bounds") {
+		return
+	}
+	boundsOutlastABranch(t, -600)
+}
+
+// boundsOutlastABranch has a branch counted in a new hour, while the coordinator's clock is off by so many seconds.
+func boundsOutlastABranch(t *testing.T, off int64) {
+	r := newRig(t, 1, "a", "b")
+	r.setHour(0)
+	wall := r.wallClock(0)
+	c, _, b := r.coordinator(0, func(config *coordinator.Config) { config.Now = wall.now }), r.branch("a"), r.branch("b")
+	b.send("p", 1, "/a", 1)
+	c.awaitTop(window(0, 100), "exact /a=1")
+	wall.off.Store(off)
+	r.setHour(1)
+	b.send("p", 2, "/a", 2)
+	c.awaitTop("", "exact /a=3")
+	b.stop()
+	c.awaitTop("", "incomplete b:unreachable")
+	wall.off.Store(0)
+	if answer := c.want(window(1, 100), "incomplete b:unreachable"); answer.UnlistedUpper == nil {
+		t.Errorf("b has no bounds, though it was counted after the window began: %+v", answer.Missing)
+	}
+}
