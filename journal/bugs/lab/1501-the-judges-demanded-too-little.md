@@ -10,4 +10,4 @@
 
 **Test.** `check.TestJudge` and `TestJudgeOfComparisons` have the lies. `check.TestAFleetWithKeysOnDiskKeepsItsPromises` has the tail under faults. `e2e.TestAnswersAreTrueWithACensusAndSlabs` recounts the answers of 104 branches, also while two are away and after their return. Each of those two, and the shipping test, passed with five seeds under the race detector. Eight new records exercised `certain` 34 to 78 times each, and pass the stricter judge.
 
-**What failed.** `lab check` on 36 branches with a tail would meet slabs under every fault, but takes seven minutes of CPU. At a load of about 80 on 32 cores, half of six runs broke the timed trials of `three-rounds`, and no other rule. In the one that was studied, the time lay within the rounds that the answer owned to. So it is not in CI.
+**What failed.** `lab check` on 36 branches with a tail would meet slabs under every fault, but takes seven minutes of CPU. At a load of about 80 on 32 cores, three of seven runs broke the timed trials of `three-rounds`, and no other rule. In the one that was studied, the time lay within the rounds that the answer owned to. So it is not in CI.
