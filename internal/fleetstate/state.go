@@ -59,6 +59,8 @@ type State struct {
 	past past
 	// head and seats are those records as they were read, or nil.
 	head, seats []byte
+	// v1Revocations is the record of the revocations as it was read, if the store has format 1.
+	v1Revocations []byte
 }
 
 // A Head is the value of HeadKey.
@@ -127,6 +129,7 @@ func Decode(records Records, now time.Time) (*State, error) {
 	}
 	s.Roster, s.Files, s.Resent, s.Revocations, s.Invitations = *all.Roster, all.Files, all.Resent, all.Revocations, all.Invitations
 	if s.IsV1() {
+		s.v1Revocations = records[revocationsKey]
 		return s.fromV1(records[rosterKey], now)
 	}
 	for n := 0; uint64(len(s.ids)) < s.Stamp.Number; n++ {

@@ -54,11 +54,14 @@ func (s *State) Replace(next *State, random Random) (txns []Txn, stored *State) 
 		last[pastKey] = value
 		delete(records, pastKey)
 	}
+	condition := s.Condition()
+	if s.IsV1() {
+		condition[revocationsKey], records[revocationsKey] = s.v1Revocations, fence(s.v1Revocations)
+	}
 	batches := Batches(records)
 	if len(batches) == 0 {
 		batches = []Records{{}}
 	}
-	condition := s.Condition()
 	if s.head == nil {
 		condition[seatsKey], batches[0][seatsKey] = s.seats, []byte(noSeats)
 	}

@@ -183,6 +183,16 @@ type fenced struct {
 	Marks string `json:"marks"`
 }
 
+// fence returns a stored record, which may be nil, as a fenced one. One that is damaged stays so.
+func fence(stored []byte) []byte {
+	fields := map[string]json.RawMessage{}
+	if stored != nil && (json.Unmarshal(stored, &fields) != nil || fields == nil) {
+		return stored
+	}
+	fields["marks"] = encode(noSeats)
+	return encode(fields)
+}
+
 // Move returns the transactions that copy a store of format 1 into an empty one, and the one that closes the
 // old store, which comes first. It returns none if the records have no roster.
 func Move(old Records) (closing Txn, copying []Txn) {
@@ -190,8 +200,10 @@ func Move(old Records) (closing Txn, copying []Txn) {
 	if json.Unmarshal(old[rosterKey], &fields) != nil || fields == nil {
 		return Txn{}, nil
 	}
-	fields["marks"] = encode(noSeats)
-	closing = Txn{If: Records{rosterKey: old[rosterKey]}, Put: Records{rosterKey: encode(fields)}}
+	closing = Txn{If: Records{}, Put: Records{}}
+	for _, key := range []string{rosterKey, revocationsKey} {
+		closing.If[key], closing.Put[key] = old[key], fence(old[key])
+	}
 	delete(fields, "marks")
 	rest := maps.Clone(old)
 	delete(rest, rosterKey)

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/fernway/treetop/internal/fleetstate"
 )
@@ -178,9 +179,31 @@ func TestTheEarliestEtcdIsMovedOnceAndClosedToItsCoordinators(t *testing.T) {
 		if json.Unmarshal(store.records["roster"], &struct{ Marks map[string]Mark }{}) == nil {
 			t.Error("a coordinator that takes no seat can still change the roster")
 		}
+		if text := store.records["revocations"]; text == nil || json.Unmarshal(text, &struct{ Marks map[string]Mark }{}) == nil {
+			t.Error("a coordinator that takes no seat can still confirm a revocation")
+		}
 	}
 	check(t, MoveEarliest(t.Context(), earliest, wiped))
 	if len(wiped.records) > 0 {
 		t.Error("the old records have come back")
+	}
+}
+
+// Such a coordinator does not change the head, so the upgraded ones would not read what it wrote.
+func TestAnUpgradeLosesNoRevocationOfACoordinatorThatTakesNoSeat(t *testing.T) {
+	etcd, _ := fixtureEtcd(t)
+	delete(etcd.records, "seats")
+	late := etcd.records["revocations"]
+	delete(etcd.records, "revocations")
+	read, err := fleetstate.Decode(etcd.records, time.Now())
+	check(t, err)
+	txns, _ := read.Replace(read, func() uint64 { return 1 })
+	upgraded, _ := txns[0].Apply(etcd.records)
+	if text := upgraded["revocations"]; text == nil || json.Unmarshal(text, &struct{ Marks map[string]Mark }{}) == nil {
+		t.Error("it can still confirm one after the upgrade")
+	}
+	etcd.records["revocations"] = late
+	if _, applied := txns[0].Apply(etcd.records); applied {
+		t.Error("the upgrade passes over one that came after its read")
 	}
 }

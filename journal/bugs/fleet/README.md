@@ -119,3 +119,4 @@
 | [1209](1209-a-fast-clock-forgave-later-batches.md) | An acceptance by a fast clock forgave later batches |
 | [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
 | [1361](1361-accept-gaps-passed-over-a-branch.md) | `accept-loss --gaps` said nothing of a branch that was down |
+| [1372](1372-an-old-coordinators-revocation.md) | An upgraded coordinator missed a revocation by an old one |
