@@ -62,22 +62,45 @@ It is also the last step in leaving etcd, or in moving to another etcd.`,
 	return cmd
 }
 
-func acceptRoster(cmd *cobra.Command, c *client.Client, reason string, dryRun bool) error {
-	plan, err := c.PreviewAcceptRoster(cmd.Context())
-	if err != nil {
-		return err
+// askInTerminal returns a function that asks whether to write something off, or nil if there is nobody to ask.
+func askInTerminal(cmd *cobra.Command) func() bool {
+	in, ok := cmd.InOrStdin().(*os.File)
+	if !ok || !term.IsTerminal(int(in.Fd())) {
+		return nil
 	}
-	out, planned := cmd.OutOrStdout(), describeRecovery(plan)
-	if _, err := fmt.Fprint(out, planned); err != nil || dryRun {
-		return err
-	}
-	if in, ok := cmd.InOrStdin().(*os.File); ok && len(plan.WrittenOff) > 0 && term.IsTerminal(int(in.Fd())) {
+	return func() bool {
 		var reply string
 		cmd.PrintErr("Write that off? [y/N] ")
 		_, _ = fmt.Fscanln(in, &reply)
-		if !strings.HasPrefix(strings.ToLower(reply), "y") {
-			return errors.New("nothing was changed")
+		return strings.HasPrefix(strings.ToLower(reply), "y")
+	}
+}
+
+// showRecovery prints the plan and returns its text. More can come to light while a person thinks, so it looks again after each yes.
+func showRecovery(cmd *cobra.Command, c *client.Client, agrees func() bool) (shown string, _ error) {
+	for {
+		plan, err := c.PreviewAcceptRoster(cmd.Context())
+		if err != nil || describeRecovery(plan) == shown {
+			return shown, err
 		}
+		shown = describeRecovery(plan)
+		if _, err := fmt.Fprint(cmd.OutOrStdout(), shown); err != nil || agrees == nil || len(plan.WrittenOff) == 0 {
+			return shown, err
+		}
+		if !agrees() {
+			return shown, errors.New("nothing was changed")
+		}
+	}
+}
+
+func acceptRoster(cmd *cobra.Command, c *client.Client, reason string, dryRun bool) error {
+	if dryRun {
+		_, err := showRecovery(cmd, c, nil)
+		return err
+	}
+	planned, err := showRecovery(cmd, c, askInTerminal(cmd))
+	if err != nil {
+		return err
 	}
 	done, err := c.AcceptRoster(cmd.Context(), reason)
 	if err != nil {
@@ -90,7 +113,7 @@ func acceptRoster(cmd *cobra.Command, c *client.Client, reason string, dryRun bo
 	if len(done.WrittenOff) > 0 {
 		text += "Make the lost changes again. If the coordinators have an --audit-log, it lists them.\n"
 	}
-	_, err = fmt.Fprint(out, text)
+	_, err = fmt.Fprint(cmd.OutOrStdout(), text)
 	return err
 }
 

@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -86,6 +88,30 @@ func TestAcceptRosterSaysWhatItWritesOffBeforeItDoes(t *testing.T) {
 			if err != nil || got != want || !strings.Contains(out, part) || strings.Contains(out, "version 7 is in force") == (flag == "--dry-run") {
 				t.Fatalf("%s sent %s, and said %q and %v", flag, got, out, err)
 			}
+		}
+	}
+}
+
+func TestAcceptRosterAsksAgainIfMoreCameToLightBeforeTheYes(t *testing.T) {
+	t.Parallel()
+	for _, again := range []bool{false, true} {
+		var asked atomic.Int32
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = fmt.Fprintf(w, `{"written_off":["%d changes"]}`, 2+min(asked.Load(), 1))
+		}))
+		t.Cleanup(server.Close)
+		c, err := client.New(client.Config{Servers: []string{server.URL}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var out strings.Builder
+		cmd := newAcceptRosterCommand()
+		cmd.SetContext(t.Context())
+		cmd.SetOut(&out)
+		_, err = showRecovery(cmd, c, func() bool { return asked.Add(1) == 1 || again })
+		c.Close()
+		if asked.Load() != 2 || (err == nil) != again || !strings.Contains(out.String(), "Write off: 3 changes") {
+			t.Errorf("it asked %d times, and said %q and %v", asked.Load(), out.String(), err)
 		}
 	}
 }

@@ -120,3 +120,4 @@
 | [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
 | [1361](1361-accept-gaps-passed-over-a-branch.md) | `accept-loss --gaps` said nothing of a branch that was down |
 | [1372](1372-an-old-coordinators-revocation.md) | An upgraded coordinator missed a revocation by an old one |
+| [1373](1373-a-yes-wrote-off-more.md) | A yes to `accept-roster` wrote off more than was shown |
