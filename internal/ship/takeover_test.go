@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAnOutboxThatDoesNotMatchTheBranchTakesOverWithAGap(t *testing.T) {
@@ -206,4 +208,33 @@ func TestANewMachineReplaysUnderItsOwnNameAfterARestore(t *testing.T) {
 		}
 		w.expectCounted()
 	}})
+}
+
+func TestANewMachineReplaysThoughTheBackupHasALineFromTheFuture(t *testing.T) {
+	if knownbug.Open(t, 1371, "was not replayed") {
+		return
+	}
+	w := newWorld(t)
+	w.serve("/a", 20)
+	w.expectExact()
+	now := w.clock
+	w.clock = now.AddDate(100, 0, 0)
+	w.serve("/future", 1)
+	w.must(w.poll())
+	backup := w.backup()
+	w.loseOutbox()
+	w.restore(nil)
+	w.remove("")
+	w.reopen()
+	w.clock = now.Add(time.Hour)
+	w.serve("/since", 5)
+	w.must(w.poll())
+	owed := slices.Clone(w.applied)
+	w.restore(backup)
+	w.expectGap("outbox was lost")
+	for _, b := range owed {
+		if b.lines != "" && !slices.ContainsFunc(w.applied, func(a applied) bool { return a.body == b.body }) {
+			t.Errorf("%+v was not replayed", b)
+		}
+	}
 }

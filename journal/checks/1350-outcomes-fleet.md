@@ -2,14 +2,14 @@
 
 | Fault or lead | Outcome |
 | --- | --- |
-| A move to etcd in the wrong order hides a loss. | Fixed: bug 985, but for a fleet's first day with no note beside the identity. |
+| A move to etcd in the wrong order hides a loss. | Bug 985 is fixed, but stays open for a fleet's first day with no note beside the identity. |
 | A recovery admits a revoked machine, or revokes an innocent one. | Fixed: bug 984. |
 | Branches keep settings that the store has lost. | Fixed: bug 1350. |
 | etcd outgrows its memory. | Fixed: bug 986. |
 | Polls come no less than 5 s apart. | Fixed: bug 1360. |
 | A replaced machine's reports hold, and an invitation shuts out the true one. | Fixed: bug 1351. |
 | A machine whose first join was written off is admitted, though the manual said not. | It still is, since nothing has replaced it, and the manual now says so. The next join revokes it: bug 1351. |
-| After 2 of 6 joins that were written off, the replaced machine's lower bound stayed, in one random run. | The same seed gave 0 of 6 once receipts went under steady questions. The cause was not traced. |
+| After 2 of 6 joins that were written off, the replaced machine's lower bound stayed, in one random run. | Three more runs gave 0 of 20. One form remains, and is open: bug 1368. |
 | A redirect sends the token in the clear. | Fixed: bug 1352. |
 | Audit events lack `who` or `from`. | Fixed: bug 1353. |
 | A join at another fleet's machine revokes the working one. | Fixed: bug 1354. |
@@ -22,25 +22,26 @@
 | A rehearsal with "no coordinator" does not start. | The runbook now gives `--coordinator ""`. |
 | A stranger who races packets keeps a branch out. | Open: bug 120 has one more attempt that failed. |
 | A revoked machine raises a mark before any witness. | Open: bug 568. The attempt hid acknowledged batches. |
-| The store goes back, and no witness comes, or comes late. | Impossible where the whole machine goes back: `TestALostChangeThatNobodyShowsLooksLikeNoChange`. Open where the identity's disk survives: a stamp beside it was not tried. |
-| A new folder skips the wait for witnesses in a fleet's first hour. | With etcd, bug 985's note covers a fleet that has seen batches. For a lone coordinator it is open, and was not tried. |
-| A `coordinator.pem` from before a rotation by `bae4d86b` cannot open later stamps. | Open, not tried. |
+| The store goes back, and no witness comes, or comes late. | Impossible where the whole machine goes back: `TestALostChangeThatNobodyShowsLooksLikeNoChange`. Open where the identity's disk survives: bug 1363. |
+| A new folder skips the wait for witnesses in a fleet's first hour. | With etcd, bug 985's note covers a fleet that has seen batches. For a lone coordinator it is open: bug 1363. |
+| A `coordinator.pem` from before a rotation by `bae4d86b` cannot open later stamps. | Open: bug 1366. A test shows it, and no fix was tried. |
 | A coordinator's disk takes no write while etcd is lost, and voided views return. | Impossible: `TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer`. A record at the branches was not tried. |
-| No rotation changes the fleet's hash secret. | Open, not tried. Every stored id depends on it. |
-| After `rotate --stolen`, a thief's stamp can stop the answers once. | Open, not tried. A true stamp can have the same bytes. |
-| A coordinator whose whole machine is restored trusts a stolen authority, and a thief can make a branch refuse windows. | Open, not tried. A later seal could say which authorities were stolen. |
-| Answers are `unverified` while each call to etcd takes most of a second. | Bug 965 gave savers turns. What is left is open, and was not tried. |
-| A trial coordinator's stamp makes the real ones outdated. | Open, not tried. It has the same form as a lost store's. |
-| A lone coordinator's restored backup revives a settled loss. | Not tried. By reading, the rule of bug 971 holds for any copy of a mark. |
-| `accept-roster` may write off more than its preview listed. | Open, not tried. It prints the rest afterwards. |
-| The one UDP writer waits behind next hops that do not answer ARP. | Speed. With three small packets for each of 20, 100 and 300 dead neighbours, another packet waited 1.5 ms, 1.5 ms and 3.1 s. No fix was tried. |
-| An idle connection takes 50 to 66 bytes a second with headers, and the manual says about 30. | Open, not tried. |
+| No rotation changes the fleet's hash secret. | Open: bug 1365. A test shows it, and no fix was tried. |
+| After `rotate --stolen`, a thief's stamp can stop the answers once. | Open: bug 576. A true stamp can have the same bytes. |
+| A coordinator whose whole machine is restored trusts a stolen authority, and a thief can make a branch refuse windows. | Open: bugs 1364 and 1370. Tests show them, and no fix was tried. |
+| Answers are `unverified` while each call to etcd takes most of a second. | Bug 965 gave savers turns. What is left is open: bug 1369. |
+| A trial coordinator's stamp makes the real ones outdated. | Open: bug 576. It has the same form as a lost store's. |
+| A lone coordinator's restored backup revives a settled loss. | Ruled out: `TestALoneCoordinatorsBackupRevivesNoAcceptedLoss` passes. |
+| `accept-roster` may write off more than its preview listed. | Fixed for the time that a person takes to answer: bug 1373. |
+| The one UDP writer waits behind next hops that do not answer ARP. | Open: bug 1362. A test shows it, and no fix was tried. |
+| An idle connection takes 50 to 66 bytes a second with headers, and the manual says about 30. | In `link.TestIdleTraffic` each takes 24 up and 31 down. The manual now gives both figures. The difference was not traced. |
 | With a share of 0.1 on 128 Kb/s and two dead coordinators, a branch is back only after 4 to 20 s. | Speed, not tried. |
-| `verify` passes flipped bits in `stamp`, `birthmark`, and the copies `feeds` and `fleet-settings`. | Open, not tried. The same holds for `receipts`. |
-| Debian 13's unit of Varnish is taken for the site's own. | Open, not tried. |
+| `verify` passes flipped bits in `stamp`, `birthmark`, and the copies `feeds` and `fleet-settings`. | Open: bug 1367. A test shows it, and no fix was tried. |
+| Debian 13's unit of Varnish is taken for the site's own. | Fixed: bug 1306. |
 | Shippers of `368bc46` stop with no advice, and `bae4d86b` calls a converted `fleet.db` damaged. | Not tried. The second is that release's own message. |
 | The changelog says that the package copies `branch.pem`. | It no longer says so. |
-| A new machine with a shipper never stops owing, or a takeover drops its batches. | Not tried here: it belongs with the leads on disks. |
+| A new machine with a shipper never stops owing, or a takeover drops its batches. | The first is fixed: bug 1212. The second showed on real processes, and is open: bug 1371. |
 | A lost outbox after a move to a spool leaves `not_fed` for good. | Ruled out: the case `lost-outbox-after-move` passes. |
-| Varnish's live ring is ignored after a wrong `-n`; a move that is cut short records no gap; a relative `access_log` passes the check of a move. | Not tried here. |
-| An old coordinator's revocation is missed in an upgrade from `368bc46`; a large outbox on a small disk; renewals while protocols differ; the image under podman. | Not tried. |
+| Varnish's live ring is ignored after a wrong `-n`; a move that is cut short records no gap; a relative `access_log` passes the check of a move. | The first is [ruled out](1270-outcomes-logs.md). The others were not tried. |
+| An old coordinator's revocation is missed in an upgrade from `368bc46`. | Fixed: bug 1372. From `bae4d86b` and `4b159d91` it holds. |
+| An invitation at such a coordinator; a large outbox on a small disk; renewals while protocols differ; the image under podman. | Not tried. |

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -124,6 +125,9 @@ func TestAfterARecoveryBranchesHaveTheSettingsThatAreShown(t *testing.T) {
 			for name := range branches {
 				r.awaitInFile(name+"/receipts", "token", true)
 				r.awaitInFile(name+"/fleet-settings", "token", true)
+			}
+			if got := must(c.api.Settings(t.Context()))(t); !slices.Equal(got.DropParams, []string{"token"}) {
+				t.Errorf("the settings are %+v", got)
 			}
 		})
 	}

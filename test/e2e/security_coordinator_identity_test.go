@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -24,6 +25,11 @@ import (
 // survivesACoordinatorsThief has b1 count /a=7 and, an hour later, dial a thief, who makes some requests. The administrator then takes
 // the guide's steps, and nobody goes to the branch. Its counts must be back in exact answers.
 func survivesACoordinatorsThief(r *rig, attack func(ask func(*wire.Request) *wire.Reply)) {
+	afterACoordinatorsThief(r, func(_ node, ask func(*wire.Request) *wire.Reply) { attack(ask) })
+}
+
+// afterACoordinatorsThief also gives the attack the branch, and returns the real coordinator.
+func afterACoordinatorsThief(r *rig, attack func(b node, ask func(*wire.Request) *wire.Reply)) node {
 	r.check(os.WriteFile(r.path("stolen.pem"), must(os.ReadFile(r.authority.Path(pki.Coordinator)))(r), 0o600))
 	r.clock.Store(time.Now().Add(-time.Hour).Unix())
 	c, b := r.coordinator(0), r.branch("b1")
@@ -40,7 +46,7 @@ func survivesACoordinatorsThief(r *rig, attack func(ask func(*wire.Request) *wir
 	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
 	defer cancel()
 	conn := must(thief.Accept(ctx))(r)
-	attack(func(request *wire.Request) *wire.Reply {
+	attack(b, func(request *wire.Request) *wire.Reply {
 		// The branch is free to refuse, or to hang up.
 		reply := &wire.Reply{}
 		body, exchange, err := wire.NewCaller(0).Ask(request)
@@ -59,11 +65,12 @@ func survivesACoordinatorsThief(r *rig, attack func(ask func(*wire.Request) *wir
 		_, accepted := c.api.AcceptLoss(r.Context(), "b1", "a thief had coordinator.pem")
 		answer := c.top("")
 		if summary(answer) == "exact /a=7" {
-			return
+			return c
 		}
 		got = fmt.Sprintf("%q, missing %+v; accept-loss says: %v", summary(answer), answer.Missing, accepted)
 	}
 	r.Errorf("after the rotation, want \"exact /a=7\", got %s", got)
+	return c
 }
 
 // The thief says that it is next year, and then that it is two days later still.
@@ -93,4 +100,26 @@ func TestAThiefOfTheCoordinatorsIdentityCannotSendABranchPastTheLastYear(t *test
 func tellThiefsTime(ask func(*wire.Request) *wire.Reply, then time.Time) {
 	uptime := ask(&wire.Request{SentAtMillis: then.UnixMilli()}).GetStanding().GetClocks().GetUptimeMillis()
 	ask(&wire.Request{SentAtMillis: then.UnixMilli(), Correction: &wire.Clocks{UptimeMillis: uptime, TimeMillis: then.UnixMilli()}})
+}
+
+func TestAThiefOfTheCoordinatorsIdentityCannotSpoilWindows(t *testing.T) {
+	if knownbug.Open(t, 1370, "during the theft is incomplete b1:behind") {
+		return
+	}
+	r := newRig(t, 1, "b1")
+	c := afterACoordinatorsThief(r, func(b node, ask func(*wire.Request) *wire.Reply) {
+		tellThiefsTime(ask, time.Now().AddDate(1, 0, 0))
+		tellThiefsTime(ask, time.Now().AddDate(1, 0, 2))
+		b.send("p", 2, "/a", 0)
+		r.clock.Add(3 * 3600)
+	})
+	since := r.now().Add(-time.Hour).Truncate(time.Hour).UTC().Format(time.RFC3339)
+	// A doubt that only awaits the real coordinator's time ends within a second or two.
+	var got string
+	for deadline := time.Now().Add(10 * time.Second); got != "exact" && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		got = summary(c.top("since=" + since))
+	}
+	if got != "exact" {
+		t.Errorf("a window that begins during the theft is %s", got)
+	}
 }

@@ -1,4 +1,4 @@
-# Bug 576: a stray coordinator's stamp stops all answers
+# Bug 576: a stray coordinator's stamp stops all answers (open)
 
 This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
@@ -16,4 +16,6 @@ Answers were then exact without a branch, for good, where they had been 503.
 
 **Why it stays.** A stray coordinator must leave stamps as any other does. The ledger has the same bytes in both cases. Undoing the fix would bring back exact answers that lack a branch for good, which is worse.
 
-**Test.** `roster.TestAStrayCoordinatorsFileStopsNoAnswers`, and `coordinator.TestAnEmptyDiskThatAwaitsWitnessesLeavesNoStampOfItsFile`, which are expected to fail.
+A thief of `coordinator.pem` can do the same once after `rotate --stolen`, since [a true stamp can have the same bytes](326-stamps-after-a-theft.md).
+
+**Test.** `roster.TestAStrayCoordinatorsStampStopsNoAnswers` and `TestAThiefsStampStopsNoAnswers`, marked as expected to fail.

@@ -88,7 +88,7 @@
 | [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
 | [574](574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
 | [575](575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd |
-| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers |
+| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
 | [577](577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
 | [585](585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
 | [586](586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |
@@ -107,7 +107,7 @@
 | [979](979-twins-apart.md) | Twins and clones that never met were both counted |
 | [980](980-the-earliest-stores.md) | An upgrade missed what the earliest coordinators had in etcd |
 | [982](982-marks-and-other-coordinators.md) | One coordinator's marks held up another, or were hidden from it |
-| [985](985-a-move-to-etcd-in-the-wrong-order.md) | A move to etcd in the wrong order can hide a loss |
+| [985](985-a-move-to-etcd-in-the-wrong-order.md) | A move to etcd in the wrong order can hide a loss (open) |
 | [986](986-etcds-memory.md) | Etcd outgrows the manual's 2 GB |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
 | [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
@@ -121,3 +121,7 @@
 | [1361](1361-accept-gaps-passed-over-a-branch.md) | `accept-loss --gaps` said nothing of a branch that was down |
 | [1372](1372-an-old-coordinators-revocation.md) | An upgraded coordinator missed a revocation by an old one |
 | [1373](1373-a-yes-wrote-off-more.md) | A yes to `accept-roster` wrote off more than was shown |
+| [1363](1363-no-stamp-beside-the-identity-open.md) | A coordinator's identity is no witness (open) |
+| [1367](1367-verify-passes-over-small-files-open.md) | `verify` passes over some small files (open) |
+| [1368](1368-a-lost-join-has-no-receipt-open.md) | A lost join that revoked nothing has no receipt (open) |
+| [1369](1369-a-slow-etcd-beside-a-busy-coordinator-open.md) | A save through a slow etcd is late beside a busy coordinator (open) |

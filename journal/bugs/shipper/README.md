@@ -152,3 +152,4 @@
 | [1306](1306-debian-13s-varnish-was-refused.md) | Debian 13's Varnish was refused |
 | [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
 | [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
+| [1371](1371-a-late-restore-drops-new-batches-open.md) | A late restore can drop a new machine's batches (open) |

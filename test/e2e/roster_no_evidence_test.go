@@ -1,0 +1,143 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+)
+
+// firstVerdict waits until a coordinator is outdated, or has heard the named branch. It returns "outdated", or an answer's summary.
+func (n node) firstVerdict(name string) (verdict string) {
+	n.eventually(func() error {
+		status, text := n.do("GET", "/readyz", "")
+		if strings.Contains(text, "outdated") {
+			verdict = "outdated"
+			return nil
+		} else if status != 200 {
+			return errors.New(text)
+		}
+		verdict = summary(n.top(""))
+		if strings.Contains(verdict, name+":unreachable") {
+			return errors.New(verdict)
+		}
+		return nil
+	})
+	return verdict
+}
+
+func TestAMoveToEtcdOnTheFirstDayWithNoNoteHidesNoLoss(t *testing.T) {
+	if knownbug.Open(t, 985, "exact without the acknowledged batch") {
+		return
+	}
+	r := newRig(t, 2, "b1")
+	r.copyDir("fresh", "pki")
+	old, b := r.coordinator(1), r.branch("b1")
+	b.send("p", 1, "/a", 10)
+	old.awaitTop("", "exact /a=10")
+	old.stop()
+	b.stop()
+	r.wipe("b1")
+	r.useEtcd()
+	c := r.coordinator(0, func(c *coordinator.Config) { c.Identity = must(pki.Load(r.path("fresh/coordinator.pem")))(t) })
+	r.branch("b1")
+	if c.firstVerdict("b1") == "exact" {
+		t.Error("the answer is exact without the acknowledged batch")
+	}
+}
+
+// No branch has seen the change, but the disk with the coordinator's identity has survived.
+func TestALostChangeIsNoticedIfTheIdentitysDiskSurvives(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"folder", "moment"} {
+		t.Run(lost, func(t *testing.T) {
+			if knownbug.Open(t, 1363, "exact without b2") {
+				return
+			}
+			r := newRig(t, 1, "b1", "b2")
+			r.writeRoster("b1")
+			r.startAndStopCoordinator()
+			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
+			c := r.coordinator(0)
+			c.awaitLoaded()
+			must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+			c.stop()
+			r.check(os.Rename(r.path("snapshot"), r.path("coordinator0/fleet.db")))
+			if lost == "folder" {
+				r.wipe("coordinator0")
+				r.wipe("b1")
+			}
+			c = r.coordinator(0)
+			r.branch("b1")
+			if c.firstVerdict("b1") == "exact" {
+				t.Error("the answer is exact without b2")
+			}
+		})
+	}
+}
+
+func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
+	if knownbug.Open(t, 1364, "exact /forged=1000") {
+		return
+	}
+	r := newRig(t, 1, "b1")
+	r.coordinator(0).revokeBefore("b1", "c0ffee")
+	r.copyDir("loot", "pki")
+	r.copyDir("backup", "coordinator0")
+	must(pki.Rotate(r.path("pki"), true))(t)
+	c, b := r.coordinator(0), r.branch("b1")
+	b.send("p", 1, "/real", 1)
+	authority := must(pki.Load(r.authority.Path(pki.Coordinator)))(t).Authority()
+	r.eventually(func() error {
+		if must(pki.Load(r.authority.Path("b1")))(t).Authority() != authority {
+			return errors.New("the branch has not moved to the new authority")
+		}
+		return nil
+	})
+	c.awaitTop("", "exact /real=1")
+	c.stop()
+
+	r.copyDir("coordinator0", "backup")
+	c = r.coordinator(0, func(c *coordinator.Config) { c.Identity = must(pki.Load(r.path("loot/coordinator.pem")))(t) })
+	forged := must(must(pki.Open(r.path("loot")))(t).Issue("b1", 24*time.Hour))(t)
+	r.branch("b1", func(c *branch.Config) { c.Dir, c.Identity = r.path("thief"), must(pki.Load(forged))(t) }).send("p", 1, "/forged", 1000)
+	if got := c.firstVerdict("b1"); got != "outdated" {
+		t.Errorf("got %s, while the true branch dials", got)
+	}
+}
+
+func TestVerifyFindsDamageToWhatABranchKeepsForTheFleet(t *testing.T) {
+	if knownbug.Open(t, 1367, "a flipped bit in stamp passes") {
+		return
+	}
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "c0ffee", Force: true}))(t)
+	r.awaitStamp("b1")
+	r.awaitInFile("b1/receipts", "c0ffee", true)
+	b.stop()
+	for _, name := range []string{"stamp", "receipts", branch.BirthmarkFile} {
+		path := r.path("b1/" + name)
+		data := must(os.ReadFile(path))(t)
+		data[len(data)/2] ^= 1
+		r.check(os.WriteFile(path, data, 0o600))
+		if _, err := store.Verify(vfs.Default, r.path("b1")); errors.Join(err, branch.Verify(r.path("b1"))) == nil {
+			t.Errorf("a flipped bit in %s passes", name)
+		}
+		data[len(data)/2] ^= 1
+		r.check(os.WriteFile(path, data, 0o600))
+	}
+}
