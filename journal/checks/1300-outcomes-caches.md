@@ -27,4 +27,4 @@
 | An odd `Host` joins the path in Varnish's JSON, or JSON that shows nothing of Varnish gives abandoned downloads whole. | Fixed: bug 1308, where the shipper sees `varnishncsa`. |
 | A keeper restarts beside a bypass that was never loaded, or reads a list with no ports. | Fixed: bug 1308. |
 | nginx's log with a status in lower case passes for Varnish's, and is partly counted. | Open: Varnish can write the same line. `--format nginx` settles it. |
-| An unquoted `}` inside a word, as in `return 200 a}b;`, hides a later bypass. | Not tried. |
+| An unquoted `}` inside a word, as in `return 200 a}b;`, hides a later bypass. | Fixed: bug 1309, with braces in Lua. |

@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"bytes"
 	"cmp"
 	"io"
 	"math"
@@ -137,7 +136,7 @@ func (n nginxStart) readable() (all crossplane.Directives) {
 			if info, err := os.Stat(n.root + path); err == nil && info.Mode().IsRegular() {
 				text, _ = os.ReadFile(n.root + path)
 			}
-			return io.NopCloser(bytes.NewReader(text)), nil
+			return io.NopCloser(strings.NewReader(forCrossplane(string(text)))), nil
 		},
 		Glob: func(pattern string) (paths []string, _ error) {
 			found, err := filepath.Glob(n.root + pattern)

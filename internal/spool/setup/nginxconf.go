@@ -25,7 +25,7 @@ func parseNginx(settings string) (crossplane.Directives, error) {
 			if err != nil && !slices.ContainsFunc(failures, func(known error) bool { return known.Error() == err.Error() }) {
 				failures = append(failures, err)
 			}
-			return io.NopCloser(strings.NewReader(string(text))), nil
+			return io.NopCloser(strings.NewReader(forCrossplane(string(text)))), nil
 		},
 	})
 	if err != nil {

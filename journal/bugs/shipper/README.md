@@ -152,3 +152,4 @@
 | [1306](1306-debian-13s-varnish-was-refused.md) | Debian 13's Varnish was refused |
 | [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
 | [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
+| [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
