@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"reflect"
 	"regexp"
 	"strings"
 	"sync"
@@ -183,9 +184,13 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 					if c.name == "chunked" || c.name == "piped" || strings.HasPrefix(c.name, "page") {
 						framing = max(got[bytesServed], sent) / 1000
 					}
+					var causes []error
+					if c.name == "restarted" {
+						causes = []error{errManySteps, errManySteps}
+					}
 					near := func(a, b uint64) bool { return max(a, b)-min(a, b) <= framing }
 					if got[requests] != c.requests || got[hits] != c.hits || got[misses] != c.misses || !near(got[bytesSaved], c.saved) ||
-						!near(got[bytesMissed], sent) || counts.causes != nil || counts.bytesServed {
+						!near(got[bytesMissed], sent) || !reflect.DeepEqual(counts.causes, causes) || counts.bytesServed {
 						return fmt.Errorf("counted %+v, want %d requests, %d hits, %d misses, %d bytes saved and %d missed\n%s",
 							counts, c.requests, c.hits, c.misses, c.saved, sent, regexp.MustCompile(`.*/absent/.*\n`).ReplaceAll(text, nil))
 					}

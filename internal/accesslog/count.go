@@ -54,6 +54,8 @@ type entry struct {
 	fetched, saved uint64
 	// whyMoreFetched is the cause for which fetched is only a lower bound.
 	whyMoreFetched error
+	// whyMoreSaved is the cause for which saved is only a lower bound.
+	whyMoreSaved error
 	// whyMoreSent is the cause for which size and saved are only lower bounds.
 	whyMoreSent error
 	// queued means that size is what Varnish meant to send, whether or not the client took it.
@@ -121,6 +123,7 @@ func (p *Parser) count(r *Record) error {
 			return errBadNumber
 		}
 		amounts[requests], amounts[bytesServed] = 1, e.surelySent(size)
+		doubts[bytesSaved] = e.whyMoreSaved
 		switch e.outcome {
 		case hit:
 			amounts[hits] = 1
@@ -173,7 +176,7 @@ func (p *Parser) count(r *Record) error {
 		if doubt != nil {
 			p.unknown = append(p.unknown, p.rules.Counters[i])
 			r.Unknown, r.Cause = p.unknown, cmp.Or(r.Cause, doubt)
-			if doubt != e.whyMoreSent && doubt != e.whyMoreFetched {
+			if doubt != e.whyMoreSent && doubt != e.whyMoreFetched && doubt != e.whyMoreSaved {
 				p.silent = append(p.silent, p.rules.Counters[i])
 				r.Silent = p.silent
 			}

@@ -76,8 +76,11 @@ func (p *Parser) readNginxSpool(line string) error {
 		return errBadNumber
 	}
 	e.fetched = fetched
-	if !e.part && (e.outcome == hit || !isEmpty(partHit)) && len(parts) < nginxPartsBytes {
+	if !e.part && (e.outcome == hit || !isEmpty(partHit)) {
 		e.saved = less(sent, fetched+fetchedByParts)
+	}
+	if e.saved > 0 && len(parts) >= nginxPartsBytes {
+		e.saved, e.whyMoreSaved = 0, errManySteps
 	}
 	return nil
 }

@@ -73,7 +73,7 @@ func TestTheMemoryOfVarnishsTransactionsIsBounded(t *testing.T) {
 
 func TestNginxSavesNothingWhereItsListOfFetchesIsCut(t *testing.T) {
 	line := strings.Replace(nginxHit, `"" ""`, `"`+strings.Repeat(" 0", nginxPartsBytes/2)+`" ""`, 1)
-	if got := parse(t, Rules{}, line); got != "shop/a.png [1 1 0 512 0 0]" {
+	if got := parse(t, Rules{}, line); got != "shop/a.png [1 1 0 512 ? 0]" || countAll(t, Rules{}, line).total()[bytesSaved] != 0 {
 		t.Error(got)
 	}
 }

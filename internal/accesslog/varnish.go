@@ -129,6 +129,9 @@ func (p *Parser) readVarnishSpool(line string) error {
 	if code, _ := statusCode(status); !isSuccess(code) {
 		e.outcome, child = miss, relation{} // an error saves nothing
 	}
+	if parent.reason == "restart" && e.outcome == hit && sent > 0 {
+		e.whyMoreSaved = errManySteps
+	}
 	p.varnish.makeRoom(e.ended)
 	e.saved = p.varnish.saved(id, parent, child, transaction{
 		began: began, sent: sent, packed: packed, fetched: fetched, cached: e.outcome == hit || originStatus == "304",

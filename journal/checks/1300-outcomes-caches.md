@@ -2,7 +2,7 @@
 
 | Fault or lead | Outcome |
 | --- | --- |
-| An odd `Host` joins the path in Varnish's own log. | Fixed: bug 949. Without Varnish's ring only a twin is left (`TestAHostHeaderChoosesNoOtherKeyAtVarnish`). |
+| An odd `Host` joins the path in Varnish's own log. | Fixed where the shipper reads Varnish's ring. Open without it: bug 949. |
 | Varnish's own log, or a spool without `vsl_mask=+Debug`, gives abandoned downloads whole. | Fixed: bug 1300. |
 | An upgrade sets that parameter. | Fixed: bug 1101. |
 | A bypass is taken out of the settings with no reload. | Fixed: bug 1301, but for a Squid of several processes, which was not tried. |
@@ -12,19 +12,20 @@
 | A later bypass of files, a widened ACL, and a bypass beside a stopped keeper. | Fixed: bug 1307. |
 | Squid dies of a missing spool. | Open: bug 946. The spool is now back at once, if the keeper is the package's or root's. |
 | A fetch counts under the URL that `vcl_recv` has changed. | Fixed: bug 1305. |
-| A request that VCL restarts saves nothing. | Open, and unmarked: `TestRealCachesCountWhatTheyFetch` shows it. No fix was tried. |
-| A request with over 250 fetches at nginx saves nothing. | Not tried. |
+| A request that VCL restarts saves nothing. | Open: bug 1311. A hit is now marked as partly counted, but for an ESI part. |
+| A request with over 250 fetches at nginx saves nothing. | Open: bug 1311. It is now marked as partly counted. |
 | Squid fetches a whole object for several ranges. | Ruled out: `bytes_missed` is partly counted (`TestSquidDoubtsWhatItFetchedForSeveralRanges`). |
-| nginx answers 416 on a miss, and hangs up on the origin. | Open: it counted 0, unmarked, for a reply of 1 MB. How much of that crossed the link was not measured, and no fix was tried. |
+| nginx answers 416 on a miss, and hangs up on the origin. | Open: bug 1310. No fix was tried. |
 | Varnish hangs up after a range of a private object, or a client leaves nginx during a slice. | Not shown, and not ruled out: one trial of each, with 1 MB, counted all that the origin wrote. |
 | A purge by an unknown method counts as a request. | Not tried. Only the site's VCL says what a method means. |
 | A user named `HIT` passes for a cache status, and a host in the user's place for a name. | A twin: `TestTheUsersPlaceHasTwins`. |
-| An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Open: one line of each showed it. No fix was tried, since a refusal would stop common logs that have an unlabelled host. |
+| An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Open: bug 1312. No fix was tried. |
 | A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify: not tried. |
 | Squid's line is cut before its request. | Not tried here. |
 | `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |
 | A quoted cache status, a JSON field named for Varnish, a comment in Lua, and an old secret file that is linked in. | Fixed: bug 1308. |
 | An odd `Host` joins the path in Varnish's JSON, or JSON that shows nothing of Varnish gives abandoned downloads whole. | Fixed: bug 1308, where the shipper sees `varnishncsa`. |
 | A keeper restarts beside a bypass that was never loaded, or reads a list with no ports. | Fixed: bug 1308. |
-| nginx's log with a status in lower case passes for Varnish's, and is partly counted. | Open: Varnish can write the same line. `--format nginx` settles it. |
+| nginx's log with a status in lower case passes for Varnish's, and is partly counted. | Open: bug 1314. No fix was tried. |
 | An unquoted `}` inside a word, as in `return 200 a}b;`, hides a later bypass. | Fixed: bug 1309, with braces in Lua. |
+| A host beside `sn=` is empty in a log's first line. | Open: bug 1313. A fix was tried and undone. |

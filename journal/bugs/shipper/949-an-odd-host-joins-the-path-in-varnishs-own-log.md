@@ -1,4 +1,4 @@
-# Bug 949: an odd Host joins the path in Varnish's own log
+# Bug 949: an odd Host joins the path in Varnish's own log (open)
 
 **How it showed.** 50 requests for `/b.bin` with `Host: shop.example/img` counted for `/img/b.bin`, exact (`varnish-host-joins-path`).
 
@@ -10,6 +10,6 @@
 
 At first a shipper read the ring of another Varnish, whose logger had the same relative `-w`. Such a path is now taken from the logger's own folder.
 
-**Test.** `accesslog.TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog`.
+**Test.** `accesslog.TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog`. What is left has `TestAnOddHostCountsForNoOtherObjectWithoutVarnishsRing`, which is expected to fail.
 
 **Cost, and what is left.** That shipper maps the ring, of 80 MB by default. Twins within one second may swap their sizes. Where the ring is gone, overwritten or out of sight, as for an import, only the twin line survives. A shipper that may not read it warns.

@@ -109,7 +109,7 @@
 | [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool (open) |
 | [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
-| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log.md) | An odd Host joins the path in Varnish's own log |
+| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log.md) | An odd Host joins the path in Varnish's own log (open) |
 | [950](950-other-fields-passed-for-hosts-and-sides-and-times.md) | Other fields passed for hosts and sides and times |
 | [951](951-harmless-settings-passed-for-new-bypasses.md) | Harmless settings passed for new bypasses |
 | [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
@@ -153,3 +153,8 @@
 | [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
 | [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
 | [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
+| [1310](1310-a-refused-range-fetches-unseen-open.md) | A refused range fetches unseen (open) |
+| [1311](1311-a-request-of-many-steps-saves-nothing-open.md) | A request of many steps saves nothing (open) |
+| [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
+| [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
+| [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs-open.md) | nginx's status in lower case passes for Varnish's (open) |

@@ -1,0 +1,163 @@
+//go:build e2e
+
+package accesslog
+
+import (
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/fernway/treetop/internal/accesslog/cachetest"
+	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+)
+
+func TestARefusedRangeCountsWhatNginxFetched(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 1310, "counted nothing as missed") {
+		return
+	}
+	cache := cachetest.New(t, "nginx").Start("")
+	status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/kept/a", "Range: bytes=9999999-"))
+	if status != http.StatusRequestedRangeNotSatisfiable {
+		t.Fatal(status, err)
+	}
+	log := string(cache.Log(cache.Spool))
+	if got := countAll(t, Rules{}, log); got.causes == nil && got.total()[bytesMissed] == 0 {
+		t.Errorf("counted nothing as missed in\n%s", log)
+	}
+}
+
+func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		site, cached string
+		saved        uint64
+	}{
+		"varnish": {`sub vcl_deliver { if (req.restarts == 0) { return (restart); } }`, "0-", object},
+		"nginx":   {"slice 2000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;", "0-99999", 100_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if knownbug.Open(t, 1311, "saved 0 bytes.*nothing shows what a request saved") {
+				return
+			}
+			cache := cachetest.New(t, name).Start(c.site)
+			get("/kept/a", 1, "Range: bytes="+c.cached)(visit{cache, t})
+			get("/kept/a", 1)(visit{cache, t})
+			if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); got.total()[bytesSaved] != c.saved {
+				t.Errorf("saved %d bytes, want %d: %v", got.total()[bytesSaved], c.saved, got.causes)
+			}
+		})
+	}
+}
+
+// hostsAtNginx asks for /a once at each host, in a log that has these fields after the combined ones.
+// It wants a key for each host, or a doubt.
+func hostsAtNginx(t *testing.T, fields string, hosts ...string) {
+	t.Helper()
+	cache := cachetest.New(t, "nginx").Start(ownLog(fields) +
+		`server { listen ADDRESS; server_name www.example blog.example; location / { proxy_cache all; proxy_pass http://ORIGIN; } }`)
+	for _, host := range hosts {
+		request := "GET /a HTTP/1.0"
+		if host != "" {
+			request = cache.Request(http.MethodGet, host, "/a")
+		}
+		if status, _, err := cache.Send(request); status != http.StatusOK {
+			t.Fatal(host, status, err)
+		}
+	}
+	got := countOwnLog(t, cache)
+	for _, host := range hosts {
+		if host != "" && got.causes == nil && got.requests()[host+"/a"] == 0 {
+			t.Errorf("%s is not a host of its own in %v", host, got.requests())
+		}
+	}
+}
+
+// ownLog returns nginx's settings for a log of the requests for /a, and so of no probe.
+func ownLog(fields string) string {
+	return `map $uri $is_asked { /a 1; } map $upstream_cache_status $lower { HIT hit; MISS miss; }
+		log_format own '$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent "$http_referer" "$http_user_agent" ` +
+		fields + `'; access_log DIR/own.log own if=$is_asked;`
+}
+
+func countOwnLog(t *testing.T, cache *cachetest.Cache) tally {
+	t.Helper()
+	cache.Log(cache.Spool)
+	log, err := os.ReadFile(cache.Dir + "/own.log")
+	if err != nil || len(log) == 0 {
+		t.Fatal("nothing was logged", err)
+	}
+	return countAll(t, Rules{}, string(log))
+}
+
+func TestAnUnlabelledNameIsReadRightlyOrDoubted(t *testing.T) {
+	t.Parallel()
+	t.Run("a machine's name", func(t *testing.T) {
+		t.Parallel()
+		if !knownbug.Open(t, 1312, "not a host of its own") {
+			hostsAtNginx(t, "gate7.fernway.example $upstream_cache_status", "www.example", "blog.example")
+		}
+	})
+	t.Run("hosts with no dot", func(t *testing.T) {
+		t.Parallel()
+		if !knownbug.Open(t, 1312, "not a host of its own") {
+			hostsAtNginx(t, "$host $upstream_cache_status", "localhost", "intranet")
+		}
+	})
+}
+
+func TestAFirstLineWithNoHostMergesNoSites(t *testing.T) {
+	t.Parallel()
+	const fields = `"$http_x_forwarded_for" "$http_host" sn="$server_name" $upstream_cache_status`
+	t.Run("control", func(t *testing.T) {
+		t.Parallel()
+		hostsAtNginx(t, fields, "www.example", "", "blog.example")
+	})
+	t.Run("first", func(t *testing.T) {
+		t.Parallel()
+		if !knownbug.Open(t, 1313, "blog.example is not a host of its own") {
+			hostsAtNginx(t, fields, "", "www.example", "blog.example")
+		}
+	})
+}
+
+func TestNginxsStatusInLowerCaseSavesWholeReplies(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 1314, "saved 16384 bytes") {
+		return
+	}
+	cache := cachetest.New(t, "nginx").Start(ownLog("$lower"))
+	get("/a", 2)(visit{cache, t})
+	if got := countOwnLog(t, cache); got.total()[bytesSaved] != object || got.causes != nil {
+		t.Errorf("saved %d bytes, want %d (%v)", got.total()[bytesSaved], object, got.causes)
+	}
+}
+
+func TestAnOddHostCountsForNoOtherObjectWithoutVarnishsRing(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 949, "counted for another object") {
+		return
+	}
+	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_fetch { set bereq.http.host = "origin"; }`)
+	log, copied := cache.Dir+"/stock.log", filepath.Join(t.TempDir(), "copied.log")
+	cache.Varnishncsa("-w", log)
+	cache.Log(log)
+	if status, _, err := cache.Send(cache.Request(http.MethodGet, "shop.example/img", "/b.bin")); status != http.StatusOK {
+		t.Fatal(status, err)
+	}
+	text := cache.Log(log)
+	if err := os.WriteFile(copied, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	parser := newParser(t, Rules{Counters: []string{"requests"}})
+	parser.OddHosts = setup.OddHosts(copied, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	for r := range parser.Records(text) {
+		if r.Key == "shop.example/img/b.bin" && r.Cause == nil {
+			t.Errorf("%s counted for another object", r.Line)
+		}
+	}
+}
