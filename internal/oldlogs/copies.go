@@ -60,7 +60,8 @@ func (f *file) checkApart(ctx context.Context, others []*file) error {
 		return nil
 	}
 	var atEnd []*file
-	err := f.chunks(ctx, func(text []byte, _ int64) error {
+	// The import itself meets any damage, after it has counted the lines before.
+	_ = f.chunks(ctx, func(text []byte, _ int64) error {
 		for line := range bytes.Lines(text) {
 			sum := xxh3.Hash(bytes.TrimRight(line, "\r\n"))
 			if awaiting[sum] == nil && line[len(line)-1] != '\n' {
@@ -80,5 +81,5 @@ func (f *file) checkApart(ctx context.Context, others []*file) error {
 			return fmt.Errorf("%s starts with lines that are in %s too, so they would count twice: leave them out of one", g.path, f.path)
 		}
 	}
-	return err
+	return ctx.Err()
 }
