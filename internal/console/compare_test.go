@@ -51,4 +51,8 @@ func TestTheExportBoundsNoEarlierCountAfterALateStart(t *testing.T) {
 	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",1,,") {
 		t.Error(file)
 	}
+	a.Sort, a.Before.LateStart, a.Items[0].Now = client.ByRise, nil, exactly(85)
+	if file := b.call("format.js", "m.csv", time.Now(), a, []string{}); !strings.Contains(file, "1,/a,84,84,84,true,") || !strings.Contains(file, ",85,85,1,1,") {
+		t.Error(file)
+	}
 }

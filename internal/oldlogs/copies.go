@@ -67,8 +67,8 @@ func (f *file) checkApart(ctx context.Context, others []*file) error {
 	_ = f.chunks(ctx, func(text []byte, _ int64) error {
 		for line := range bytes.Lines(text) {
 			sum := xxh3.Hash(bytes.TrimRight(line, "\r\n"))
-			if awaiting[sum] == nil && line[len(line)-1] != '\n' {
-				continue // a copy may end inside a line
+			if awaiting[sum] == nil && (line[len(line)-1] != '\n' || len(bytes.TrimSpace(line)) == 0) {
+				continue // a copy may end inside a line, or with a blank one
 			}
 			atEnd = awaiting[sum]
 			delete(awaiting, sum)

@@ -27,6 +27,7 @@ func TestFilesThatShareLinesAreRefused(t *testing.T) {
 		"a tail from the first second": {log(0, 2000, 5000, 999), log(500, 2000, 5000, 999), true},
 		"a tail with a cut start":      {log(0, 200, 1, 9), log(50, 200, 1, 9)[1:], true},
 		"a log that starts late":       {log(5, 6, 1, 9) + log(0, 200, 1, 9), log(1, 200, 1, 9), true},
+		"an overlap with a blank end":  {log(0, 200, 1, 9) + "\n", log(195, 400, 1, 9), true},
 		"a middle":                     {log(0, 200, 1, 9), log(50, 60, 1, 9), true},
 		"an overlap":                   {log(0, 200, 1, 9), log(195, 400, 1, 9), true},
 		"an overlap with a cut end":    {log(0, 200, 1, 9) + "192.0", log(195, 400, 1, 9), true},

@@ -254,7 +254,8 @@ func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
 	if g.low == nil {
 		return groups
 	}
-	for _, d := range g.directories[len(g.groups):] { // each comes after its parent
+	for len(g.groups) < len(g.directories) { // each comes after its parent
+		d := &g.directories[len(g.groups)] // no copy, since other readers may set its member
 		var group uint32
 		if int(d.level) == g.level {
 			group = uint32(len(g.groups))

@@ -120,3 +120,4 @@
 | [1210](1210-a-mark-did-not-show-late-lines.md) | Without the note, lost gaps and late lines left no trace |
 | [1211](1211-a-retention-that-the-fleet-had-dropped.md) | A branch forgot by a retention that the fleet had dropped |
 | [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
+| [1557](1557-a-scan-copied-a-word-that-other-readers-set.md) | A scan copied a word that other readers set |
