@@ -45,6 +45,11 @@ func TestPrometheusNamesTheShop(t *testing.T) {
 	for _, name := range []string{"hull", "york", "truro"} {
 		c.await(name, client.StateUp)
 	}
+	// A branch has rises only if it was counting before the earlier window.
+	past := client.NewLogBatch(time.Hour, "requests", "misses", "bytes_saved", "bytes_missed")
+	r.check(past.AddLine(time.Now().Add(-90*time.Minute), "/logo.png", 0, 0, 0, 1))
+	hull.deliver(1, past)
+	york.deliver(1, past)
 	hull.wantReply("POST", "/v1/updates", trafficHeader+"/fw.bin?token=39dd0a77c1e2\t9\t9\t0\t20000000\n", 200, "")
 	york.wantReply("POST", "/v1/updates", trafficHeader+"/logo.png\t10\t1\t900\t100\n", 200, "")
 	truro.send("p", 1, "/a", 1)
