@@ -117,5 +117,4 @@
 | [1360](1360-polls-were-five-seconds-apart.md) | No poll came within 5 s of the last |
 | [1551](1551-a-woken-coordinator-repeated-a-command.md) | A woken coordinator repeated a command |
 | [1209](1209-a-fast-clock-forgave-later-batches.md) | An acceptance by a fast clock forgave later batches |
-| [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
 | [1361](1361-accept-gaps-passed-over-a-branch.md) | `accept-loss --gaps` said nothing of a branch that was down |
