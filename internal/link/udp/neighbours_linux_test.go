@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -23,7 +22,7 @@ func TestDeadNeighboursHoldUpNoOtherPacket(t *testing.T) {
 	}
 	const setUp = "ip link set lo up && ip link add near type veth peer name far && ip link set far up && ip link set near up && ip address add 10.9.0.1/16 dev near"
 	if out, err := exec.Command("unshare", "-rn", "sh", "-c", setUp).CombinedOutput(); err != nil {
-		knownbug.Lacks(t, fmt.Sprintf("cannot make a network namespace: %v: %s", err, out))
+		t.Skipf("this kernel gives no network namespace with veth, which no package can add: %v: %s", err, out)
 	}
 	if knownbug.Open(t, 1362, "a live branch's packet") {
 		return
