@@ -234,6 +234,9 @@ func (l *manifest) addRepair(e *event) {
 	if lost := l.lastLoss(); lost.Ongoing {
 		lost.Moved, lost.LinesFrom = lost.Moved.Join(e.Moved), earlierOf(lost.LinesFrom, e.LinesFrom)
 		lost.Replayed = lost.Replayed && !e.Accept && len(e.WrittenOff) == 0
+		if e.Accept {
+			l.passOnWriteOff()
+		}
 	}
 	l.Apply(l, e.Change)
 	if ongoing := l.lastLoss().Ongoing; l.behind() && !ongoing {

@@ -1,8 +1,9 @@
 package store
 
 // Flaws outlive the disk. A batch can tell of a gap or of late lines at any earlier time, and a loss that was written off
-// can hindsight back as far. A backup from before then would call those times exact again. So the note lists them,
-// and a folder that heeds it takes over those that it does not know. A mark has no room for lists, so a claim has only a hindsight.
+// can reach back as far. A backup from before then would call those times exact again. So the note lists them,
+// and a folder that heeds it takes over those that it does not know. A mark has no room for lists, so a claim has only a hindsight,
+// and a tip only the batch after which a write-off began.
 
 import (
 	"cmp"
@@ -13,16 +14,16 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-// notedFlaws bounds each list of a Flaws. Beyond it the nearest periods are joined.
-const notedFlaws = 64
-
 const inheritedGap = "batches that were lost told of a gap or of late lines"
 
-// Flaws are the times that a lineage knows to lack counts. Each list is in order, and its periods are apart.
+// Flaws are the times that a lineage knows to lack counts. They are as fine as its own records, since
+// a coarser list would not tell a new flaw from the sound time between two old ones.
 type Flaws struct {
-	// Lines has those of gaps and of misplaced lines, and Losses those of losses that were written off.
+	// Lines has those of gaps, and Losses those of losses that were written off.
 	Lines  []window.Period `json:"lines,omitempty"`
 	Losses []window.Period `json:"losses,omitempty"`
+	// Misplaced lines are gaps to a folder that lacks their batches, so an event has them among its Lines.
+	Misplaced []misplaced `json:"misplaced,omitempty"`
 }
 
 func (l *manifest) flaws() Flaws {
@@ -30,33 +31,26 @@ func (l *manifest) flaws() Flaws {
 	for _, gap := range l.LogGaps {
 		f.Lines = append(f.Lines, gap.period())
 	}
-	for _, m := range l.Misplaced {
-		f.Lines = append(f.Lines, m.period())
-	}
 	for _, lost := range l.Losses {
 		if !l.isReplayed(lost) {
 			f.Losses = append(f.Losses, l.periodOf(lost, false))
 		}
 	}
-	return Flaws{unite(f.Lines), unite(f.Losses)}
+	return Flaws{unite(f.Lines), unite(f.Losses), l.Misplaced}
 }
 
-// unite returns at most notedFlaws periods that cover the given ones, which it reorders.
+// unite returns in order at most maxLogRecords periods that cover the given ones, which it reorders. It joins no more of the nearest than it must.
 func unite(periods []window.Period) (united []window.Period) {
 	slices.SortFunc(periods, func(a, b window.Period) int { return cmp.Compare(a[0], b[0]) })
-	for near := int64(1); ; near *= 2 {
-		united = united[:0]
-		for _, p := range periods {
-			if n := len(united); n > 0 && p[0]-united[n-1][1] <= near {
-				united[n-1][1] = max(united[n-1][1], p[1])
-			} else {
-				united = append(united, p)
-			}
-		}
-		if len(united) <= notedFlaws {
-			return united
+	for _, p := range periods {
+		if n := len(united); n > 0 && p[0]-united[n-1][1] <= 1 {
+			united[n-1][1] = max(united[n-1][1], p[1])
+		} else if united = append(united, p); n == maxLogRecords {
+			i := nearest(n, func(i int) int64 { return united[i+1][0] - united[i][1] })
+			united = slices.Replace(united, i, i+2, window.Period{united[i][0], united[i+1][1]})
 		}
 	}
+	return united
 }
 
 // beyond returns those of some periods that no known one covers, from a second on.
@@ -81,7 +75,14 @@ func (g *group) inherit(n Note) {
 	if l.ownBatches(n.Tips[0]) > 0 {
 		from = l.lastPlaced().unix
 	}
-	news := Flaws{beyond(n.Flaws.Lines, own.Lines, 0), beyond(n.Flaws.Losses, own.Losses, from)}
+	lines := slices.Clone(n.Flaws.Lines)
+	for _, m := range n.Flaws.Misplaced {
+		// Another record of the same time is not enough, since it spoils no window that has its batches.
+		if !slices.Contains(own.Misplaced, m) {
+			lines = append(lines, m.Ended)
+		}
+	}
+	news := Flaws{Lines: unite(beyond(lines, own.Lines, 0)), Losses: beyond(n.Flaws.Losses, own.Losses, from)}
 	if len(news.Lines)+len(news.Losses) > 0 {
 		g.addEvent(event{Flaws: &news})
 	}
@@ -125,6 +126,21 @@ func (l *manifest) loseHindsight(producer string, c lineage.Claim) {
 	_, r := extrasOf(c)
 	if lost := l.lastLoss(); lost.Ongoing && r.Batch > l.Producers[producer].Batch {
 		l.loseLines(producer, max(l.earliestArrival(lost.FromSeq, l.Timeline.Known)-r.Back, 1))
+	}
+}
+
+// passOnWriteOff has the tip say how far back the loss that is being accepted reaches, with the flaws that a note told of.
+// No claim of this lineage will, since it never had those batches.
+func (l *manifest) passOnWriteOff() {
+	lost := l.lastLoss()
+	from := lost.LinesFrom
+	for _, gap := range l.LogGaps {
+		if gap.Reason == inheritedGap && gap.Seq >= lost.FromSeq {
+			from = earlierOf(from, max(gap.Since, 1))
+		}
+	}
+	if seq := l.lastBefore(from, l.Timeline.Known); from != 0 && seq < lost.FromSeq {
+		l.tellOfLoss(seq)
 	}
 }
 

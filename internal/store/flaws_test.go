@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -207,8 +208,89 @@ func BenchmarkFlaws(b *testing.B) {
 				l.LogGaps = append(l.LogGaps, logGap{Since: i * i * 60, Until: moment{unix: i*i*60 + 9}})
 			}
 			for b.Loop() {
-				l.flaws()
+				must(json.Marshal(l.flaws()))
 			}
 		})
+	}
+}
+
+func TestOlderLateLinesDoNotHideLostOnesOfTheSameTime(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		n := newNotedStore(t)
+		n.clock.Store(at(2) + 20)
+		shipAs(t, n.s, "p", 1, endedAt(at(2)+20), one("/a", 1))
+		shipAs(t, n.s, "p", 2, endedAt(at(1)+20), one("/late", 2))
+		n.clock.Store(at(4) + 20)
+		shipAs(t, n.s, "p", 3, endedAt(at(4)+20), one("/a", 1))
+		restore, ended := n.backUp(), at(4)+20
+		if lost {
+			ended = at(1) + 20
+		}
+		shipAs(t, n.s, "p", 4, endedAt(ended), one("/lost", 99))
+		restore()
+		wantError(t, n.s.AcceptLoss(), nil)
+		n.wantExact(at(1), at(3), !lost)
+	}
+}
+
+func TestARestoreAmongManyGapsSpoilsOnlyTheLostOnesTime(t *testing.T) {
+	m := newMachine(t)
+	m.Store(at(4) + 20)
+	m.reboot(0)
+	m.meet(0)
+	n := &notedStore{T: t, clock: m.clock}
+	n.start(m.s)
+	tell := func(since int64) {
+		told := endedAt(at(4) + 20)
+		told.Gaps = []window.Gap{{Since: since, Until: since + 1, Reason: "truncated"}}
+		shipAs(t, n.s, "p", n.s.NextBatch("p"), told, one("/a", 1))
+	}
+	for i := range int64(70) {
+		tell(at(2*i-135) + 20)
+	}
+	restore := n.backUp()
+	tell(at(0) + 20)
+	restore()
+	wantError(t, n.s.AcceptLoss(), nil)
+	n.wantExact(at(0), at(1), false)
+	n.wantExact(at(2), at(3), true)
+}
+
+func TestAnInheritedGapAcceptsNoOtherByAJoin(t *testing.T) {
+	l := new(manifest)
+	for i := range int64(maxLogRecords) {
+		l.LogGaps = append(l.LogGaps, logGap{Since: i * hour, Until: moment{unix: i * hour}, Accepted: i < maxLogRecords-1})
+	}
+	next := l.LogGaps[maxLogRecords-1].Since + 5
+	l.addFlaws(&Flaws{Lines: []window.Period{{next, next}}})
+	if last := l.LogGaps[len(l.LogGaps)-1]; last.Accepted {
+		t.Errorf("nobody accepted all of %+v", last)
+	}
+}
+
+func TestAMarkShowsHowFarBackAWriteOffReached(t *testing.T) {
+	for _, noted := range []bool{false, true} {
+		m := newMachine(t)
+		m.reboot(0)
+		m.meet(0)
+		n := &notedStore{T: t, clock: m.clock}
+		n.start(m.s)
+		for h := range int64(6) {
+			m.Store(at(h) + 100)
+			m.meet(0)
+			shipAs(t, m.s, "p", uint64(h+1), endedAt(at(h)+100), one("/a", 1))
+		}
+		disks := []*Store{m.s, copyOf(t, m.s), copyOf(t, m.s), copyOf(t, m.s)}
+		shipAs(t, m.s, "p", 7, endedAt(at(3)+200), one("/late", 99))
+		if noted {
+			n.start(disks[1])
+		}
+		for i, disk := range disks[1:] {
+			wantError(t, disk.Owe(nil, tipOf(disks[i])), nil)
+			wantError(t, disk.AcceptLoss(), nil)
+			n.s = disk
+			n.wantExact(at(3), at(4), false)
+			n.wantExact(at(0), at(1), true)
+		}
 	}
 }

@@ -101,23 +101,27 @@ func addRecord[R logRecord[R]](list []R, record R) []R {
 	if len(list) <= maxLogRecords {
 		return list
 	}
-	apart := func(i int) int64 {
+	i := nearest(len(list)-1, func(i int) int64 {
 		a, b := list[i].period(), list[i+1].period()
 		return max(abs(a[0]-b[0]), abs(a[1]-b[1]))
-	}
-	nearest := 0
-	for i := range len(list) - 1 {
-		if apart(i) < apart(nearest) {
-			nearest = i
+	})
+	return slices.Replace(list, i, i+2, list[i].join(list[i+1]))
+}
+
+// nearest returns the first of so many pairs that is least apart.
+func nearest(pairs int, apart func(int) int64) (best int) {
+	for i := range pairs {
+		if apart(i) < apart(best) {
+			best = i
 		}
 	}
-	return slices.Replace(list, nearest, nearest+2, list[nearest].join(list[nearest+1]))
+	return best
 }
 
 func (g logGap) period() window.Period { return window.Period{g.Since, g.Until.unix} }
 
 func (g logGap) join(later logGap) logGap {
-	later.Since = min(g.Since, later.Since)
+	later.Since, later.Accepted = min(g.Since, later.Since), g.Accepted && later.Accepted
 	later.Until = moment{max(g.Until.unix, later.Until.unix), g.Until.provisional || later.Until.provisional}
 	return later
 }

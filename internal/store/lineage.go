@@ -86,6 +86,11 @@ type descent struct {
 // findLoss records that the batches after fromSeq may be lost, also for the copies of the disk that were made since.
 func (l *manifest) findLoss(fromSeq uint64) {
 	l.lose(fromSeq)
+	l.tellOfLoss(fromSeq)
+}
+
+// tellOfLoss has the tip tell those copies that their windows after fromSeq may lack counts.
+func (l *manifest) tellOfLoss(fromSeq uint64) {
 	if fromSeq >= l.Seq {
 		return
 	}

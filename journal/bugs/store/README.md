@@ -119,4 +119,6 @@
 | [1207](1207-a-replay-forgot-which-batches-were-new.md) | A replay forgot which batches were new |
 | [1210](1210-a-mark-did-not-show-late-lines.md) | Without the note, lost gaps and late lines left no trace |
 | [1211](1211-a-retention-that-the-fleet-had-dropped.md) | A branch forgot by a retention that the fleet had dropped |
+| [1214](1214-the-note-blurred-its-flaws.md) | The note blurred its flaws |
+| [1215](1215-a-mark-forgot-a-write-offs-reach.md) | A mark forgot how far back a write-off reached |
 | [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
