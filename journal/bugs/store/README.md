@@ -122,3 +122,4 @@
 | [1214](1214-the-note-blurred-its-flaws.md) | The note blurred its flaws |
 | [1215](1215-a-mark-forgot-a-write-offs-reach.md) | A mark forgot how far back a write-off reached |
 | [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
+| [1557](1557-a-scan-copied-a-word-that-other-readers-set.md) | A scan copied a word that other readers set |
