@@ -47,6 +47,8 @@ type session struct {
 	epoch atomic.Uint64
 	// known is a seq that the coordinator has said that it has seen.
 	known atomic.Uint64
+	// keepsMore means that the coordinator has a longer retention than the branch, or none.
+	keepsMore atomic.Bool
 }
 
 func (n *Node) newSession() link.Handler {
@@ -61,6 +63,12 @@ func (s *session) Close() {
 	s.node.knocker.forget(s)
 	s.node.pinSets.leave(s.pins)
 	s.node.disagreements.Delete(s)
+	// This may have been the last coordinator to outweigh those. Any other will say so at its next poll.
+	for other := range s.node.disagreements.Range {
+		if other.(*session).keepsMore.Load() {
+			s.node.store.DisputeRetention()
+		}
+	}
 	s.node.sessions.Add(-1)
 }
 
@@ -270,6 +278,7 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 			n.log.Error("a coordinator will not count this branch", "error", err)
 			n.disagreements.Store(s, err.Error())
 			if kept := hello.GetRetentionSeconds(); reply.Hello.GetRetentionSeconds() > 0 && (kept == 0 || kept > reply.Hello.GetRetentionSeconds()) {
+				s.keepsMore.Store(true)
 				n.store.DisputeRetention()
 			}
 		}

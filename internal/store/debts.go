@@ -227,6 +227,9 @@ func (l *manifest) addRepair(e *event) {
 		l.loseLines("", l.lineReached(producer))
 	}
 	for producer, claim := range e.Due {
+		if e.Adopt != nil && e.Adopt.Unlisted && claim.Batch > l.Producers[producer].Batch {
+			l.loseLines(producer, 1)
+		}
 		if e.Adopt != nil && (l.Noted == nil || !slices.Contains(l.Noted.Runs, e.Adopt.Run)) { // a note has the very times
 			l.loseHindsight(producer, claim)
 		}

@@ -45,7 +45,10 @@ func unite(periods []window.Period) (united []window.Period) {
 	for _, p := range periods {
 		if n := len(united); n > 0 && p[0]-united[n-1][1] <= 1 {
 			united[n-1][1] = max(united[n-1][1], p[1])
-		} else if united = append(united, p); n == maxLogRecords {
+			continue
+		}
+		united = append(united, p)
+		if n := len(united) - 1; n == maxLogRecords {
 			i := nearest(n, func(i int) int64 { return united[i+1][0] - united[i][1] })
 			united = slices.Replace(united, i, i+2, window.Period{united[i][0], united[i+1][1]})
 		}
@@ -67,7 +70,7 @@ func beyond(periods, known []window.Period, from int64) (news []window.Period) {
 // inherit logs the flaws of a note that the store does not know.
 func (g *group) inherit(n Note) {
 	l := g.manifest
-	if len(n.Tips) == 0 || l.leadsThrough(n.Tips[0]) {
+	if n.Flaws == nil || len(n.Tips) == 0 || l.leadsThrough(n.Tips[0]) {
 		return // the store has that lineage's own records, whose times it may have corrected since
 	}
 	own, from := l.flaws(), int64(0)
@@ -86,6 +89,11 @@ func (g *group) inherit(n Note) {
 	if len(news.Lines)+len(news.Losses) > 0 {
 		g.addEvent(event{Flaws: &news})
 	}
+}
+
+// hidesFlaws reports whether a tip is from a note that does not list them.
+func (g *group) hidesFlaws(t lineage.Tip) bool {
+	return slices.ContainsFunc(g.committer.found, func(n Displaced) bool { return n.Flaws == nil && n.hasRun(t.Run) })
 }
 
 func (l *manifest) addFlaws(f *Flaws) {

@@ -294,3 +294,28 @@ func TestAMarkShowsHowFarBackAWriteOffReached(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldNoteDoesNotPassForOneWithNoFlaws(t *testing.T) {
+	for _, form := range []string{"old", "old and replayed", "new"} {
+		t.Run(form, func(t *testing.T) {
+			n := newNotedStore(t)
+			n.clock.Store(at(4) + 20)
+			shipAs(t, n.s, "p", 1, endedAt(at(4)+20), one("/a", 1))
+			restore := n.backUp()
+			shipAs(t, n.s, "p", 2, endedAt(at(4)+20), one("/a", 1))
+			if form != "new" {
+				n.note.Flaws = nil
+			}
+			text := must(json.Marshal(n.note))
+			n.note = Note{}
+			wantError(t, json.Unmarshal(text, &n.note), nil)
+			restore()
+			if form == "old and replayed" {
+				shipAs(t, n.s, "p", 2, endedAt(at(4)+20), one("/a", 1))
+			}
+			wantError(t, n.s.AcceptLoss(), nil)
+			n.start(reopen(t, n.s))
+			n.wantExact(at(1), at(2), form != "old")
+		})
+	}
+}

@@ -41,3 +41,24 @@ func TestARevertIsNoticedAfterAnyNumberOfBatches(t *testing.T) {
 		t.Error("it holds the lost lineage")
 	}
 }
+
+// Release 4b159d91 made such claims, and so does a branch with too many producers.
+func TestAClaimWithNoRoomForAHindsightHidesNoLateLines(t *testing.T) {
+	if knownbug.Open(t, 1208, "the window from hour 1 is exact: true") {
+		return
+	}
+	m := newMachine(t)
+	m.Store(at(4) + 20)
+	m.reboot(0)
+	m.meet(0)
+	shipAs(t, m.s, "p", 1, endedAt(at(4)+20), one("/a", 1))
+	n := &notedStore{T: t, s: copyOf(t, m.s)}
+	shipAs(t, m.s, "p", 2, endedAt(at(1)+20), one("/late", 99))
+	tip := tipOf(m.s)
+	claim := tip.Claims["p"]
+	claim.Later = ""
+	tip.Claims["p"] = claim
+	wantError(t, n.s.Owe(nil, tip), nil)
+	wantError(t, n.s.AcceptLoss(), nil)
+	n.wantExact(at(1), at(2), false)
+}

@@ -34,7 +34,8 @@ type Note struct {
 	Aside []Displaced `json:"aside,omitempty"`
 	// Texts are those that the store keeps for its branch.
 	Texts map[string]Text `json:"texts,omitempty"`
-	Flaws Flaws           `json:"flaws,omitzero"`
+	// Flaws is nil in the note of a release that listed none.
+	Flaws *Flaws `json:"flaws,omitempty"`
 	// Began, unless it is 0, is a second before which the first tip has no batch.
 	Began int64 `json:"began,omitempty"`
 	// Ancestry is nil, or a point of the first tip's lineage with all the runs that it holds, of which the tip has only the newest.
@@ -151,7 +152,7 @@ func (n *noting) saveNote(l *manifest) error {
 		note.Ancestry, note.Began = n.ancestryOf(l, own), l.began()
 		note.Tips = append(note.Tips, own)
 	}
-	note.Texts, note.Flaws = l.Texts, l.flaws()
+	note.Texts, note.Flaws = l.Texts, new(l.flaws())
 	// Until the repair is over, only the lost lineages say what the owed batches held.
 	for _, t := range n.lostTips {
 		if l.behind() && l.hasAdopted(t) && !l.hasForgiven(t) && !l.hasAllOf(t) && len(note.Tips) < lineage.MaxTips {

@@ -385,6 +385,8 @@ type Health struct {
 	Owed map[string]uint64
 	// Unheard lists the producers that have not called since the disk was found to be old. A name that starts with "~" is another doubt.
 	Unheard []string
+	// Disputed is set from DisputeRetention until MatchFleet.
+	Disputed bool
 }
 
 // Unvouched reports whether the store was restored, and waits for Vouch.
@@ -428,7 +430,7 @@ func (s *Store) Health() Health {
 	defer s.mu.RUnlock()
 	return Health{
 		Keys: s.keys(), DiskLow: s.diskLow.Load(), Used: s.used(), KeyLimit: s.opts.KeyLimit,
-		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage,
+		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage, Disputed: s.disputed.Load(),
 		Behind: s.doubted || s.unsure || s.manifest.behind(),
 		Owed:   maps.Clone(s.manifest.Owed), Unheard: slices.Sorted(maps.Keys(s.manifest.Unheard)),
 	}

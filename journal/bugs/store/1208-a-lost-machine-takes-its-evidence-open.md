@@ -7,6 +7,7 @@
 | The producer went back too, and made new batches with the very contents of the lost ones. None of the numbers of the claim's last origin came as new. | `TestNewBatchesOfAnEarlierRunDoNotPassForAReplay` |
 | The same, in a run that was reverted with its memory and has ended, or on a branch with over 512 producers | reading |
 | It was reverted with its memory, producers too, and took over 16,384 batches before it met a coordinator. | `TestARevertIsNoticedAfterAnyNumberOfBatches` |
+| A lost batch had a gap or late lines from before the backup, and its claim has no hindsight, being of `4b159d91` or of a branch with over 512 producers. That window is exact after `accept-loss`. Giving such losses no beginning was not tried. | `TestAClaimWithNoRoomForAHindsightHidesNoLateLines` |
 | The mark is dated before an acceptance that it followed, by a slow coordinator that had not heard of that. | reading |
 
 **Found by** models reading the store, as limits of bugs [1135](1135-new-batches-were-forgotten-at-a-restart.md) and [1209](../fleet/1209-a-fast-clock-forgave-later-batches.md).

@@ -121,5 +121,7 @@
 | [1211](1211-a-retention-that-the-fleet-had-dropped.md) | A branch forgot by a retention that the fleet had dropped |
 | [1214](1214-the-note-blurred-its-flaws.md) | The note blurred its flaws |
 | [1215](1215-a-mark-forgot-a-write-offs-reach.md) | A mark forgot how far back a write-off reached |
+| [1216](1216-an-old-note-passed-for-flawless.md) | An old note passed for one with no flaws |
+| [1217](1217-a-dispute-was-forgotten.md) | A retention outlived the last coordinator that had it |
 | [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
 | [1557](1557-a-scan-copied-a-word-that-other-readers-set.md) | A scan copied a word that other readers set |
