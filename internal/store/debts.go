@@ -227,6 +227,9 @@ func (l *manifest) addRepair(e *event) {
 		l.loseLines("", l.lineReached(producer))
 	}
 	for producer, claim := range e.Due {
+		if e.Adopt != nil && e.Adopt.Unlisted && claim.Batch > l.Producers[producer].Batch {
+			l.loseLines(producer, 1)
+		}
 		if e.Adopt != nil && (l.Noted == nil || !slices.Contains(l.Noted.Runs, e.Adopt.Run)) { // a note has the very times
 			l.loseHindsight(producer, claim)
 		}
@@ -234,6 +237,9 @@ func (l *manifest) addRepair(e *event) {
 	if lost := l.lastLoss(); lost.Ongoing {
 		lost.Moved, lost.LinesFrom = lost.Moved.Join(e.Moved), earlierOf(lost.LinesFrom, e.LinesFrom)
 		lost.Replayed = lost.Replayed && !e.Accept && len(e.WrittenOff) == 0
+		if e.Accept {
+			l.passOnWriteOff()
+		}
 	}
 	l.Apply(l, e.Change)
 	if ongoing := l.lastLoss().Ongoing; l.behind() && !ongoing {
