@@ -119,8 +119,12 @@ func hasOpen(process string, file fs.FileInfo) (bool, error) {
 
 func (n nginx) beforeCut(log string) error {
 	bypasses, err := Bypasses(n.Root+NginxSettings, n.spool("nginx"))
+	starts := n.nginxes()
+	isLog := func(named string) bool {
+		return slices.ContainsFunc(starts, func(start nginxStart) bool { return start.names(named, log) })
+	}
 	for _, b := range bypasses {
-		if slices.Contains(b.Logs, log) || slices.Contains(b.instead, resolved(log)) {
+		if slices.ContainsFunc(slices.Concat(b.Logs, b.instead), isLog) {
 			err = errors.Join(err, fmt.Errorf("%v, so its requests would stop counting: add %q to it, and run this again", b, NginxInclude))
 		}
 	}

@@ -30,6 +30,9 @@ func TestAMoveRefusesEachBlockThatTheFollowedLogCounts(t *testing.T) {
 		`access_log off; location /a { access_log /own.log; }`:       true,
 		`access_log off; location /a { access_log /own.log; SPOOL }`: false,
 		`access_log /own.log own if=$some; SPOOL`:                    false,
+		`access_log ../../../own.log;`:                               true,
+		`access_log ../../../own.log own if=$some;`:                  true,
+		`access_log logs/own.log;`:                                   false,
 		`access_log /other.log;`:                                     false,
 	} {
 		m := Machine{Root: t.TempDir()}
