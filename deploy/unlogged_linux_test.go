@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/spool/setup"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
@@ -179,6 +182,30 @@ func TestAMoveThatCannotFindItsPlaceInVarnishsLogIsAGap(t *testing.T) {
 	if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"move"`) {
 		t.Errorf("the spool's header is %s", strings.TrimSpace(header))
 	}
+	s.expectGap()
+}
+
+func TestABootInsideAMoveOfVarnishIsAGap(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	m := s.machine()
+	m.Run = func(ctx context.Context, command ...string) (string, error) {
+		out, err := s.run(ctx, command...)
+		if slices.Contains(command, "try-reload-or-restart") {
+			err = errors.New("killed")
+		}
+		return out, err
+	}
+	if err := m.Setup(t.Context(), "varnish"); err == nil || !strings.Contains(err.Error(), "killed") {
+		t.Fatalf("the first try ended with %v", err)
+	}
+	s.stop("treetop-spool@varnish") // before it has missed the logger twice
+	s.awaitClosed(s.root + "/var/log/varnish/varnishncsa.log" + spool.MovedSuffix)
+	s.serve("lost", 100)
+	s.noteEarlierBoot()
+	time.Sleep(time.Second) // a run's start is known to the second
+	s.start("varnish")
+	s.must(s.machine().Setup(t.Context(), "varnish"))
 	s.expectGap()
 }
 

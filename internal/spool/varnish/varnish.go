@@ -176,6 +176,7 @@ func (c *copier) moveAfter(id uint64) error {
 			}
 		}
 		note, c.scanned = spool.Note{Source: c.ring.name, Place: scan.place}, time.Now()
+		_, note.Absent = c.ring.worker() // a boot may come before any logger reads on from here
 	}
 	switch {
 	case id == 0:
