@@ -7,30 +7,32 @@
 | A line is cut before its request while no shipper runs. | Fixed (1252). |
 | nginx buffers a followed log, with its settings out of sight. | Fixed where they can be found (1254). Open where they cannot (1257). |
 | Squid's daemon drops lines out of the shipper's sight. | Fixed for other settings files (1255). Open for a container (1257). |
-| Two followed logs have the same requests. | Open (1268). It shows, and no fix was built. |
-| A spool's line changes before it has a checksum. | Open (1269). It shows, and no fix was built. |
-| Varnish starts and ends within 20 s beside no logger. | Open (1269), and not tried again. A first run beside a paused logger is a gap: `short-varnish-run-unseen` passes. |
+| Two followed logs have the same requests. | Open (1268). A refusal was built, and stopped honest logs too. |
+| A spool's line changes before it has a checksum. | Open (1269). Checksums by Varnish's logger were built, and broke the reading of a cut append. |
+| Varnish starts and ends within 20 s beside no logger. | Open (1269). To doubt each stop of the logger gave a false gap. A first run beside a paused logger is a gap: `short-varnish-run-unseen` passes. |
 | An orderly reboot is a gap for a followed `varnishncsa`. | The gap is true. Varnish at about 80 requests a second was stopped and started in Debian's order, and 26 of 372 requests were in no line. With the logger first up and last down, 10 of 344. |
 | A gap of the random histories is one line too long. | Fixed (1258). |
 | A move's gap has no start. | Fixed (1259). |
 | `no-drop-param-during-import` fails. | Its keys and counts are right. It also demands `exact` across a day that no log shows, which would be false for a cache that served then (890). `e2e.TestAShipperThatStartsDuringAnImportKeepsNoDroppedParameter` demands the same answer of a followed log, and of a spool once that gap is accepted. |
 | An empty log is written and truncated between two looks. A second writer's file is deleted while a shipper with no lease is stopped. | Impossible: `ship.TestSomeChangesLeaveTheBytesOfHonestTraffic` and `TestASecondWriterOfADeletedFileLeavesNothingForAStoppedShipper` have the twins. Only refusing every followed log would tell. |
 | A person adds lines to a rotated file of an imported log. | Impossible: `e2e.TestAShipperCountsNoImportedLineAgain` has the twin, which is made before Treetop first runs. |
-| Builds up to `368bc46` left out the lines of a full counter, unmarked. | Not tried. It takes a counter of 2^50, and an upgrade that skips `bae4d86b`. |
+| Builds up to `368bc46` left out the lines of a full counter, unmarked. | It shows. Of 1,200 hits of a terabyte each, `368bc46` counted 1,100, and after a direct upgrade the answer is exact with those. No fix was tried: [185](../bugs/shipper/185-lines-of-a-full-counter.md) has the audit that `bae4d86b` made. |
 | A hypervisor hides a pause before a boot. | Not tried again. `TestAHiddenPauseBeforeABootIsTheTwinOfALongerNight` has the twin. |
 | A restore under a new outbox is a gap, though the logs have every line. | Open, with no wrong answer: `ship.TestAnOutboxThatDoesNotMatchTheBranchTakesOverWithAGap` shows it. No new fix was tried; bug 111 has those that failed. |
-| With two shippers, an outage of over a minute spoils its windows for good. | Not tried. With one shipper they recover: `logger-outage-spoils-windows` passes. |
+| With two shippers, an outage of over a minute spoils its windows for good. | It shows, with no wrong answer. Two backlogs of three hours were sent in turn. The totals and an earlier hour were exact, and those three hours incomplete. No fix was tried. With one shipper they recover: `logger-outage-spoils-windows` passes. |
 | A parameter's name is not respelled. | Fixed (1265). |
 | A cut archive passes for whole. | Fixed for xz (1266). gzip and zstd failed at every length. |
 | A boot beside a paused logger is no gap. | Fixed (1267). |
 | The logger ignores a live ring that its note calls ended. | Ruled out: `varnish-stale-ring` passes. |
 | A lost outbox after a move leaves a branch not fed. | Fixed before (904): `lost-outbox-after-move` passes. |
 | `--from-end` under a fast clock hides dated files. A dated file comes and goes during a pause. | Fixed before (906). |
-| A clock behind a backlog dates a chunk by its last line. | Not tried. |
+| A clock behind a backlog dates a chunk by its last line. | No wrong answer in one trial, with lines from two hours before the clock to three after it. The totals were exact, and each hour up to the present incomplete. The later hours were not asked about once they had come. |
 | A replay sends a stand-in for each batch that is gone. | Speed. |
 | A second move beside an old `LOG.before-spool` reads it again. | Fixed (1271). |
-| With two producers, a damaged unsent batch is lost at its arrival, and not at its lines' time. | Not tried. |
-| Varnish counts a request with no `Host` and its fetch under two keys. | Not tried. |
-| A move of Varnish is cut short, and a boot follows. A move overlooks a relative `access_log`. | Not tried. |
-| A backup of `bae4d86b` has no bookmark for a takeover. | Not tried. |
+| With two producers, a damaged unsent batch is lost at its arrival, and not at its lines' time. | Ruled out. A byte of an unsent batch, three hours old, was changed beside a second producer. After `accept-loss` its lines' hour was incomplete, and an hour before the log exact. |
+| Varnish counts a request with no `Host` and its fetch under two keys. | Ruled out with a real Varnish and a spool: one miss and two hits with no `Host` have all their bytes under `localhost`. |
+| A move of Varnish is cut short, and a boot follows. | Fixed (1274). |
+| A move overlooks a relative `access_log`. | Fixed (1273). |
+| `--from-end` on an empty log, with a kill, is sometimes incomplete. | It shows in 24 runs of 36, always with the right counts. The branch was down, so no line had been saved at the kill. The restart met a file that was empty and was first written a second later, which is the gap that the manual lists: a truncation meanwhile would leave the same bytes. Lines have whole seconds, so in the other runs the first passed for written at once (`beganAtOnce`). |
+| A backup of `bae4d86b` has no bookmark for a takeover. | It shows, as in bug 111. The takeover dropped the new machine's 8 requests, though its log had them. The branch was behind until `accept-loss`, and the hour of the first 7 stayed incomplete. No fix was tried. |
 | A backup of an emptied folder waits for an administrator. Two kills and a restore leave a branch missing for seconds. | Not tried here. |

@@ -6,7 +6,10 @@
 
 **Cause.** The branch takes two followed logs for two caches.
 
-**Fix.** None. Two caches in a row leave the same lines, so no record tells them apart. To demand `--apart-from` would, as it does beside a spool. But it would stop each shop that follows two logs as the manual says, at its upgrade.
+**Fix.** None. One was built and undone: two followed logs were rivals unless one named the other in `--apart-from`, as a spool and a followed log are.
+The test passed. But of two honest logs with other requests, the second's shipper stopped, and the answer had 9 requests of 18. Each such shop would meet that at its upgrade.
+
+To refuse only equal lines was not built. It misses two formats of one cache's log, and two caches in a row can leave the same lines.
 
 **Test.** `e2e.TestTwoFollowedLogsWithTheSameRequestsCountThemOnce`, which is expected to fail.
 

@@ -6,7 +6,14 @@
 
 **Cause.** Lines get their checksums from the keeper, and runs are counted by the logger.
 
-**Fix.** None, though one is possible. The three caches' log formats have no checksum, but could give each field twice, at twice the room. Varnish's unit could count its starts ([841](../../decisions/shipper/841-a-short-run-of-varnish.md)). Neither was built.
+**Fix.** None. Two were built and undone.
+
+| Tried | Result |
+| --- | --- |
+| Varnish's logger notes the checksum of each append, before its write or after it. | A changed byte was a break. But the header then vouches for lines that are not synced. With the file cut back as by a power cut, the reader failed, and so did both tests of a cut append. It needs a sync at each append, or sums that a boot takes back. It does nothing for nginx and Squid. |
+| A logger that stops always notes that Varnish may run unseen. | A logger that was stopped while Varnish was down, and started just after it, gave a false gap with all 100 requests counted. |
+
+Two more were not built. The three caches' log formats could give each field twice, at twice the room. Varnish's unit could count its starts ([841](../../decisions/shipper/841-a-short-run-of-varnish.md)).
 
 **Test.** `spool.TestAChangeToALineThatNoKeeperHasSeenIsABreak`, which is expected to fail. `TestARunOfVarnishThatNobodySawLeavesNoTrace` asserts the other miss.
 
