@@ -17,7 +17,7 @@
 | An empty log is written and truncated between two looks. A second writer's file is deleted while a shipper with no lease is stopped. | Impossible: `ship.TestSomeChangesLeaveTheBytesOfHonestTraffic` and `TestASecondWriterOfADeletedFileLeavesNothingForAStoppedShipper` have the twins. Only refusing every followed log would tell. |
 | A person adds lines to a rotated file of an imported log. | Impossible: `e2e.TestAShipperCountsNoImportedLineAgain` has the twin, which is made before Treetop first runs. |
 | Builds up to `368bc46` left out the lines of a full counter, unmarked. | It shows. Of 1,200 hits of a terabyte each, `368bc46` counted 1,100, and after a direct upgrade the answer is exact with those. No fix was tried: [185](../bugs/shipper/185-lines-of-a-full-counter.md) has the audit that `bae4d86b` made. |
-| A hypervisor hides a pause before a boot. | Not tried again. `TestAHiddenPauseBeforeABootIsTheTwinOfALongerNight` has the twin. |
+| A hypervisor hides a pause before a boot. | Not tried on a real hypervisor. `TestAHiddenPauseBeforeABootIsTheTwinOfALongerNight` has the twin. |
 | A restore under a new outbox is a gap, though the logs have every line. | Open, with no wrong answer: `ship.TestAnOutboxThatDoesNotMatchTheBranchTakesOverWithAGap` shows it. No new fix was tried; bug 111 has those that failed. |
 | With two shippers, an outage of over a minute spoils its windows for good. | It shows, with no wrong answer. Two backlogs of three hours were sent in turn. The totals and an earlier hour were exact, and those three hours incomplete. No fix was tried. With one shipper they recover: `logger-outage-spoils-windows` passes. |
 | A parameter's name is not respelled. | Fixed (1265). |
@@ -35,4 +35,5 @@
 | A move overlooks a relative `access_log`. | Fixed (1273). |
 | `--from-end` on an empty log, with a kill, is sometimes incomplete. | It shows in 24 runs of 36, always with the right counts. The branch was down, so no line had been saved at the kill. The restart met a file that was empty and was first written a second later, which is the gap that the manual lists: a truncation meanwhile would leave the same bytes. Lines have whole seconds, so in the other runs the first passed for written at once (`beganAtOnce`). |
 | A backup of `bae4d86b` has no bookmark for a takeover. | It shows, as in bug 111. The takeover dropped the new machine's 8 requests, though its log had them. The branch was behind until `accept-loss`, and the hour of the first 7 stayed incomplete. No fix was tried. |
-| A backup of an emptied folder waits for an administrator. Two kills and a restore leave a branch missing for seconds. | Not tried here. |
+| A backup of an emptied folder waits for an administrator. | It shows in 2 runs of 2, with right counts: after a whole replay the branch is still behind, and waits for the producer and `~administrator`. `backup` had warned that it was behind. No fix was tried. |
+| Two kills and a restore leave a branch missing for seconds. | It shows in 3 runs of 16, with no wrong answer. The coordinator waits for an earlier process to fall silent. The two that were timed were exact after under 20 s, unaided. No fix was tried. |
