@@ -128,10 +128,9 @@ func TestAFieldThatOnlyLooksLikeAHostOrASideIsNone(t *testing.T) {
 }
 
 func TestANameThatMayBeAnOriginsOrASitesIsNotGuessed(t *testing.T) {
-	for r := range newParser(t, Rules{}).Records([]byte(plainRequest + ` "-" "origin.example" sn="shop.example" rt=0.004`)) {
-		if r.Key == "origin.example/a" || r.Cause != errWhichHost {
-			t.Errorf("got %+v", r)
-		}
+	got := slices.Collect(newParser(t, Rules{}).Records([]byte(plainRequest + ` "-" "origin.example" sn="shop.example" rt=0.004`)))
+	if len(got) != 1 || got[0].Key != "" || got[0].Cause != errWhichHost {
+		t.Errorf("got %+v", got)
 	}
 }
 

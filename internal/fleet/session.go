@@ -195,7 +195,7 @@ func (s *session) nextPoll(pause time.Duration, idle bool) time.Time {
 	case s.behind:
 		pause = pollBehindEvery
 	}
-	due := s.answered.Add(pause)
+	due := s.answered.Add(max(pause-s.twin.sooner, 0))
 	return due.Add(-(due.Sub(s.branch.fleet.origin) % pollGrid))
 }
 

@@ -4,6 +4,7 @@ package fleet
 // other twin's epoch there, so each gets replies from a process that the mark has as ended.
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const farTwinFor = 15 * time.Second
 type farTwin struct {
 	// aloneSince is zero while the branch has another session here. seen is when the twin last showed.
 	aloneSince, seen time.Time
+	// sooner moves the next poll. Coordinators that poll twins in step undo each other's ending, and would never see it.
+	sooner time.Duration
 }
 
 func (t *farTwin) isAlive() bool { return !t.seen.IsZero() && time.Since(t.seen) < farTwinFor }
@@ -24,6 +27,8 @@ func (t *farTwin) isAlive() bool { return !t.seen.IsZero() && time.Since(t.seen)
 // lookForTwin is called for each reply, before that raises the mark. The caller holds the branch's mu.
 func (s *session) lookForTwin(asked time.Time, epochs []roster.Epoch) {
 	ended := func(e roster.Epoch) bool { return e.ID == s.epoch && e.Ended }
+	rival := func(e roster.Epoch) bool { return e.ID != s.epoch && !e.Ended }
+	s.twin.sooner = 0
 	switch t := &s.twin; {
 	case len(s.branch.sessions) != 1 || s.branch.sessions[0] != s:
 		for _, each := range s.branch.sessions {
@@ -33,5 +38,7 @@ func (s *session) lookForTwin(asked time.Time, epochs []roster.Epoch) {
 		t.aloneSince = time.Now()
 	case asked.After(t.aloneSince) && slices.ContainsFunc(epochs, ended):
 		t.seen = time.Now()
+	case slices.ContainsFunc(epochs, rival):
+		t.sooner = rand.N(pollEvery)
 	}
 }

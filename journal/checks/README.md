@@ -92,4 +92,4 @@
 | [1400](1400-outcomes-stalls.md) | What became of each lead on stalls, crashes, missing bounds and links. | |
 | [1213](1213-outcomes-disks.md) | What became of the leads on a branch's disk. | |
 | [1505](1505-outcomes-judges.md) | What became of each waiver in the tests, and of each contradiction in the documents. | |
-| [1558](1558-testing-the-second-mends.md) | Six models found 52 bugs, of which mends had caused 16. | |
+| [1558](1558-testing-the-second-mends.md) | Seven models found 62 bugs, of which mends had caused 24. | |

@@ -10,4 +10,4 @@
 
 **Test.** `TestFilesThatShareLinesAreRefused`.
 
-**Cost, and what is left.** An import reads every file once more, without parsing it. An overlap within one second, of under 64 different lines, passes.
+**Cost, and what is left.** An import reads every file once more, without parsing it. An overlap within one second, of under 64 different lines, passes. A log with nothing but health checks that another log has too is refused, since an extract of that log has the same bytes.
