@@ -161,3 +161,4 @@
 | [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
 | [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs-open.md) | nginx's status in lower case passes for Varnish's (open) |
+| [1320](1320-a-fetch-that-waits-is-miscounted-open.md) | A fetch that waits is miscounted (open) |
