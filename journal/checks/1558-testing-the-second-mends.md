@@ -29,6 +29,7 @@ Both testers of those mends stopped after about 12 minutes, so more are likely t
 ## The outside cases
 
 At `1646132d`, 213 of 215 passed, one of them once its container had an `/etc/hosts`. The others are bug 946 and the one above.
+At `1bad20eb` the outside checker passed with one coordinator and with three: 396 faults and 9,878 answers.
 
 ## Cost
 

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // standIn starts a process with a program's name and command, which waits for input until the test ends.
@@ -80,6 +82,24 @@ func TestAKilledWorkerIsFoundOnlyForALogThatItBuffers(t *testing.T) {
 	}
 	if at := (&WorkerKills{Machine: m}).Last("/b.log"); !at.IsZero() {
 		t.Errorf("a log with no buffer lost lines at %v", at)
+	}
+}
+
+func TestAKilledWorkerIsFoundThoughItsBufferWasEditedOut(t *testing.T) {
+	if knownbug.Open(t, 1332, "the kill is missed") {
+		return
+	}
+	m := Machine{Root: t.TempDir()}
+	kills, settings := &WorkerKills{Machine: m}, "error_log "+m.Root+"/error.log; http { access_log /a.log main"
+	err := write(m.Root+NginxSettings, settings+" buffer=1k; }")
+	kills.Last("/a.log")
+	err = errors.Join(err, write(m.Root+NginxSettings, settings+"; }"),
+		write(m.Root+"/error.log", "2027/01/09 07:05:00 [alert] 7#7: worker process 8 exited on signal 9\n"))
+	kills.listed = time.Time{}
+	if err != nil {
+		t.Fatal(err)
+	} else if kills.Last("/a.log").IsZero() {
+		t.Error("nothing was reloaded, and the kill is missed")
 	}
 }
 

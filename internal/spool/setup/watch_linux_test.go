@@ -5,12 +5,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -122,11 +119,7 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 }
 
 func TestAFileThatCannotBeReadHidesNoBypass(t *testing.T) {
-	// Only this thread gives up root's right to read, and it ends with the test.
-	runtime.LockOSThread()
-	if err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &make([]unix.CapUserData, 2)[0]); err != nil {
-		t.Fatal(err)
-	}
+	dropRights(t)
 	m := Machine{Root: t.TempDir()}
 	w := Watch{Spool: m.spool("nginx"), settings: map[string][]string{"nginx": {m.Root + NginxSettings}}}
 	secret, broken := m.Root+"/secret", m.Root+"/broken"

@@ -9,3 +9,5 @@
 **Fix.** None, and no code was tried. Varnish can write the same line, and to trust it would count abandoned downloads whole with no mark. The shipper could go by the log's writer where it sees nginx.
 
 **Test.** `accesslog.TestNginxsStatusInLowerCaseSavesWholeReplies`, which is expected to fail.
+
+Since 1308 a status in quotes, beside a whole URL, does the same.
