@@ -10,6 +10,12 @@ import (
 
 // startWorker starts a process that has some files open, and is named as a worker of nginx.
 func (s *shop) startWorker(files ...*os.File) (stop func()) {
+	// Once a deleted file is closed, a worker of another test may open one with its inode's number.
+	for _, file := range files {
+		held, err := os.Open(file.Name())
+		s.check(err)
+		s.Cleanup(func() { held.Close() })
+	}
 	worker := exec.Command("sh", "-c", "echo; read line")
 	worker.Args[0], worker.ExtraFiles = "nginx: worker process", files
 	input, err := worker.StdinPipe()
