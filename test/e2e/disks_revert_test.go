@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 	"testing/cryptotest"
 
@@ -17,7 +18,7 @@ func runningImage(r *rig, producer string) node {
 	now := r.clock.Load()
 	r.setHour(0)
 	r.wipe("b1")
-	cryptotest.SetGlobalRandom(r.T, 1)
+	cryptotest.SetGlobalRandom(r.T, uint64(os.Getpid())) // other processes must name their sockets otherwise
 	b := r.branchAtOneAddress("b1", len(item.DefaultCounters()))
 	b.send(producer, 1, "/a", 1)
 	r.clock.Store(max(now, r.clock.Load()))
