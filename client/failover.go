@@ -27,9 +27,31 @@ const (
 	busyPatience = 10 * time.Second
 	// returnEvery is how often a client that has left its first server looks whether it can go back.
 	returnEvery = 10 * time.Second
+	// A reply comes within overdue, beyond its question's wait: 70 s for the rounds, 40 s for a history's turns, and a
+	// minute for the memory to write it. Probes take other connections, so only this shows that the request itself is lost.
+	overdue = 3 * time.Minute
 )
 
 var errSilent = errors.New("no sign of life")
+
+// A resource is what a client asks each server for.
+type resource struct {
+	path  string
+	query url.Values
+}
+
+func (r resource) String() string {
+	if len(r.query) == 0 {
+		return r.path
+	}
+	return r.path + "?" + r.query.Encode()
+}
+
+// due is how long the reply may take.
+func (r resource) due() time.Duration {
+	wait, _ := time.ParseDuration(r.query.Get("wait"))
+	return overdue + wait
+}
 
 // get fetches and decodes one resource from whichever server can give it.
 func get[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, error) {
@@ -39,9 +61,6 @@ func get[T any](ctx context.Context, c *Client, path string, query url.Values) (
 
 // getFrom is get that also returns the index of the server that gave it.
 func getFrom[T any](ctx context.Context, c *Client, path string, query url.Values) (*T, int32, error) {
-	if len(query) > 0 {
-		path += "?" + query.Encode()
-	}
 	first := c.preferred.Load() // a look back is for later questions
 	c.lookBack(ctx)
 	var giveUp time.Time
@@ -52,7 +71,7 @@ func getFrom[T any](ctx context.Context, c *Client, path string, query url.Value
 		stay := func(busy *Problem) bool {
 			return began.Sub(start) < min(busyPatience, c.patience/2) && max(busy.RetryAfter, backoff) < c.patience-time.Since(start)
 		}
-		body, server, failures := c.tryEach(ctx, path, first, stay)
+		body, server, failures := c.tryEach(ctx, resource{path, query}, first, stay)
 		if failures == nil {
 			result := new(T)
 			if err := unmarshal(body, result); err != nil {
@@ -166,7 +185,7 @@ func getBest[T verdict](ctx context.Context, c *Client, path string, query url.V
 		}
 		// There is an answer in hand, so a server in doubt is not worth waiting for.
 		attempt, cancel := context.WithCancel(ctx)
-		body, err := c.fetch(attempt, c.servers[server], path+"?"+query.Encode(), cancel)
+		body, err := c.fetch(attempt, c.servers[server], resource{path, query}, cancel)
 		cancel()
 		other := new(T)
 		if err != nil || unmarshal(body, other) != nil {
@@ -198,7 +217,7 @@ func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, h
 // tryEach gives every server one chance, in turn, and returns the first answer
 // or else what went wrong. A refusal of the request itself ends it at once.
 // No server is tried after one that is busy, if stay says so.
-func (c *Client) tryEach(ctx context.Context, path string, first int32, stay func(busy *Problem) bool) (body []byte, from int32, failures []error) {
+func (c *Client) tryEach(ctx context.Context, target resource, first int32, stay func(busy *Problem) bool) (body []byte, from int32, failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -213,7 +232,7 @@ func (c *Client) tryEach(ctx context.Context, path string, first int32, stay fun
 		server := (first + started) % n
 		started++
 		go func() {
-			body, err := c.fetch(ctx, c.servers[server], path, func() { doubted <- server })
+			body, err := c.fetch(ctx, c.servers[server], target, func() { doubted <- server })
 			outcomes <- outcome{server, body, err}
 		}()
 	}
@@ -253,13 +272,13 @@ func (c *Client) tryEach(ctx context.Context, path string, first int32, stay fun
 }
 
 // fetch asks one server and watches over it meanwhile. It calls doubt, at most
-// once, if the server stops saying that it is ready, and gives up once the
+// once, if the server stops saying that it is ready or the reply is overdue, and gives up once the
 // server has said nothing at all for the client's patience.
-func (c *Client) fetch(ctx context.Context, server, path string, doubt func()) ([]byte, error) {
+func (c *Client) fetch(ctx context.Context, server string, target resource, doubt func()) ([]byte, error) {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	go func() {
-		heard, trusted := time.Now(), true
+		heard, due, trusted := time.Now(), time.Now().Add(target.due()), true
 		for {
 			select {
 			case <-time.After(probeEvery):
@@ -280,7 +299,7 @@ func (c *Client) fetch(ctx context.Context, server, path string, doubt func()) (
 			if _, spoke := errors.AsType[*Problem](err); spoke || err == nil {
 				heard = time.Now()
 			}
-			if err != nil && trusted {
+			if trusted && (err != nil || time.Now().After(due)) {
 				trusted = false
 				doubt()
 			}
@@ -289,7 +308,7 @@ func (c *Client) fetch(ctx context.Context, server, path string, doubt func()) (
 			}
 		}
 	}()
-	body, err := c.send(ctx, http.MethodGet, server+path, "", nil)
+	body, err := c.send(ctx, http.MethodGet, server+target.String(), "", nil)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

@@ -59,6 +59,8 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 		return reply(24*time.Hour, 200, answer)
 	case host == "stalling":
 		return reply(5*time.Second-time.Since(s.start), 200, answer)
+	case host == "swallowing" && !probe:
+		return reply(time.Hour, 200, answer)
 	case host == "slow" && !probe:
 		return reply(10*time.Minute, 200, answer)
 	case host == "far" && !probe:
@@ -114,6 +116,7 @@ func TestFailOver(t *testing.T) {
 		{"hung good", "good", "hung good", 2 * time.Second, 2 * time.Second},
 		{"stuck good", "good", "stuck good", time.Second, time.Second},
 		{"slow good", "slow", "slow", 10 * time.Minute, 10 * time.Minute},
+		{"swallowing good", "good", "swallowing good", 13 * time.Minute, 13*time.Minute + time.Second},
 		{"far", "far", "far", time.Minute, time.Minute},
 		{"stalling slow", "stalling", "stalling slow", 5 * time.Second, 5 * time.Second},
 		{"busy dead", "busy", "busy busy", 4 * time.Second, 5 * time.Second},
@@ -136,7 +139,7 @@ func TestFailOver(t *testing.T) {
 		t.Run(test.servers, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, s := onStage(t, test.servers)
-				answer, err := c.Top(t.Context(), Question{})
+				answer, err := c.Top(t.Context(), Question{Wait: 10 * time.Minute})
 				got := fmt.Sprint("error: ", err)
 				if err == nil {
 					got = answer.By

@@ -93,3 +93,4 @@
 | [1213](1213-outcomes-disks.md) | What became of the leads on a branch's disk. | |
 | [1505](1505-outcomes-judges.md) | What became of each waiver in the tests, and of each contradiction in the documents. | |
 | [1558](1558-testing-the-second-mends.md) | Seven models found 62 bugs, of which mends had caused 24. | |
+| [1851](1851-outcomes-outputs.md) | What became of each lead on outputs and clients. | |

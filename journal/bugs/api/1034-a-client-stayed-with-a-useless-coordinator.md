@@ -10,4 +10,4 @@
 
 **Test.** `client.TestAnAnswerWithOnlyLateBranchesIsWorthAskingElsewhere`, `TestOnlyAReplyThatStandsStillIsGivenUp`; `e2e.TestAnUnverifiedRosterRefusesNoQuestionForGood`.
 
-**Cost, and what is left.** We first gave 503 there, which the outside checker rightly called a failure of a healthy coordinator. A proxy that swallows one request before any reply, and passes on the probes, still holds a client that has no deadline.
+**Cost, and what is left.** We first gave 503 there, which the outside checker rightly called a failure of a healthy coordinator. A swallowed request is bug 1850.

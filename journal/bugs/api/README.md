@@ -37,3 +37,4 @@
 | [1063](1063-refused-histories-went-uncounted-again.md) | Refused histories went uncounted again |
 | [1025](1025-a-paused-branch-dropped-an-upload.md) | A paused branch dropped its only upload |
 | [1556](1556-the-console-blamed-the-coordinator-for-a-token.md) | The console blamed the coordinator for a token |
+| [1850](1850-a-swallowed-request-held-a-client.md) | A swallowed request held a client |
