@@ -17,7 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-var histories = flag.Uint64("histories", 200, "how many random histories to play")
+var histories = flag.Uint64("histories", 600, "how many random histories to play")
 
 // A history is a world in which each request has a key of its own, and a known true time.
 type history struct {
