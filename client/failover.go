@@ -152,7 +152,15 @@ func (a Answer) flaws() flaws { return flawsOf(a.Missing, a.Branches, a.Unverifi
 
 func (a ItemAnswer) flaws() flaws { return flawsOf(a.Missing, a.Branches(), a.Unverified) }
 
-func (b Branches) flaws() flaws { return flawsOf(nil, len(b.Branches), b.Unverified) }
+func (b Branches) flaws() flaws {
+	f := flawsOf(nil, len(b.Branches), b.Unverified)
+	for _, branch := range b.Branches {
+		if branch.State == StateDown {
+			f.unreached++
+		}
+	}
+	return f
+}
 
 // cutOff means that most branches were unreachable, or late, as they are for the first seconds of a cut.
 func (f flaws) cutOff() bool { return 2*f.unreached > f.of }

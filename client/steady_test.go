@@ -36,3 +36,10 @@ func TestAnAnswerWithOnlyLateBranchesIsWorthAskingElsewhere(t *testing.T) {
 		t.Errorf("got %+v", f)
 	}
 }
+
+func TestAListOfBranchesThatAreDownIsWorthAskingElsewhere(t *testing.T) {
+	down, up := Branches{Branches: []Branch{{State: StateDown}}}, Branches{Branches: []Branch{{State: StateUp}}}
+	if f := down.flaws(); !f.cutOff() || !up.flaws().fewerThan(f) {
+		t.Errorf("got %+v", f)
+	}
+}

@@ -52,6 +52,8 @@ type Group struct {
 	PartlyCounted []string `json:"partly_counted,omitempty"`
 	// NothingCounted means that none of them had begun to count, so their zeros say nothing of their traffic.
 	NothingCounted bool `json:"nothing_counted,omitempty"`
+	// LateStart is how many of them were not counting yet when the window began. Their links took more than LinkShare says.
+	LateStart int `json:"late_start,omitempty"`
 
 	// The rest are over the branches that answered.
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`

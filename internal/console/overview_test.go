@@ -75,6 +75,16 @@ func TestAnotherSiteCannotOpenTheOverview(t *testing.T) {
 	b.see("#summary", "Hit ratio 90.0%")
 }
 
+func TestASourceReplacesItsLabelInAnyCase(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	b.open(p.url + "?k=12&where=Name%3Db0000&where=Name%3Db0001")
+	b.click("#sources button[value=name]")
+	b.see("#sources tbody", "b0000")
+	b.click("#sources tbody a")
+	b.await(`JSON.stringify(new URLSearchParams(location.search).getAll("where"))`, `["name=b0000"]`)
+}
+
 func TestOtherCountersSourcesAndHistory(t *testing.T) {
 	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)

@@ -26,6 +26,7 @@ var (
 	branchWarningDesc = prometheus.NewDesc("treetop_branch_warning", "1 for each warning that a branch has.", []string{"branch", "region", "code"}, nil)
 
 	groupMissingDesc = trafficSeries("missing_branches", "The group's branches that are missing from the answer. The other series are over those that answered.")
+	groupLateDesc    = trafficSeries("late_start_branches", "Those that were not counting yet when the window began, if there are any. The rates and the share of the link are then too low.")
 	groupSumDesc     = trafficSeries("sum", "A counter's sum in the window, unless some batch left it out. Only a question whose window has no start has it.", "counter")
 	groupRateDesc    = trafficSeries("per_second", "A counter's sum in the window, divided by the window's length, unless some batch left it out.", "counter")
 	groupLinkDesc    = trafficSeries("link_share", "The part of the roster's rates that bytes_missed took in the window.")
@@ -43,7 +44,7 @@ func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error 
 		// These series have no age beside them, so an old answer must not pass for the present.
 		stale := state.failure != nil && n.ageSeconds(state) > staleAfter*n.config.StandingEvery.Seconds()
 		if t := state.traffic; t != nil && !stale && n.ledger.Outdated() == nil {
-			series, answers[s.name] = series+len(t.Groups)*(4+len(n.config.Counters)), t
+			series, answers[s.name] = series+len(t.Groups)*(5+len(n.config.Counters)), t
 		}
 	}
 	return scrape(w, r, series, func(gauge gauger) {
@@ -80,6 +81,9 @@ func collectBranch(b client.Branch, gauge gauger) {
 // collectGroup gives no figure that is not known, so that a branch which is away is no quiet one.
 func collectGroup(g client.Group, seconds float64, gauge gauger) {
 	gauge(groupMissingDesc, float64(g.Missing))
+	if g.LateStart > 0 {
+		gauge(groupLateDesc, float64(g.LateStart))
+	}
 	for desc, ratio := range map[*prometheus.Desc]*float64{groupLinkDesc: g.LinkShare, groupHitsDesc: g.HitRatio, groupBytesDesc: g.ByteHitRatio} {
 		if ratio != nil {
 			gauge(desc, *ratio)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -77,6 +78,14 @@ func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, now time.Ti
 		query.Failf("branches keep the earlier window only as %s to %s: ask for times that they keep of both, or add widen=true", formatTime(w.Since), formatTime(w.Until))
 	}
 	return w
+}
+
+// keepPace moves the end of a rise's earlier window on by the steps that have begun since the question was read.
+// An open window runs to its snapshots, so it has grown meanwhile.
+func (n *Node) keepPace(q *question) {
+	step := window.Step(n.hourSeconds())
+	end := (n.config.Now().Unix()/step + 1) * step
+	q.Before.Until = max(q.Before.Until, q.Before.Since+min(end, cmp.Or(q.Selection.Until, end))-q.Selection.Since)
 }
 
 // comparison describes the earlier window of an answer whose own has lasted so many seconds.

@@ -2,7 +2,10 @@ package coordinator
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/display"
 	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/fleet"
 	"github.com/fernway/treetop/internal/item"
 )
 
@@ -28,13 +32,45 @@ func TestAWindowLastsUntilItsSnapshots(t *testing.T) {
 // outputsOf returns all that shows an answer, but for JSON. The console's CSV is held to this one by its own tests.
 func outputsOf(a *client.Answer) map[string]string {
 	var series string
-	collectAnswer(&engine.Answer{Answer: a}, func(desc *prometheus.Desc, value float64, labels ...string) {
-		series += fmt.Sprintln(desc, value, labels)
-	}, func(key string) string { return key })
+	collectAnswer(&engine.Answer{Answer: a}, printTo(&series), func(key string) string { return key })
 	return map[string]string{
 		"Prometheus": series,
 		"CSV":        fmt.Sprint(display.TopRows(a, time.Time{})),
 		"the table":  display.Page{Width: 100}.Top(client.Question{}, a, 10),
+	}
+}
+
+// outputsOfTraffic is outputsOf for traffic that has an answer's coverage.
+func outputsOfTraffic(a *client.Answer) map[string]string {
+	g := client.Group{Branches: 1, Answered: 1, Counters: map[string]client.Bounds{a.By: {}}, PartlyCounted: slices.Collect(maps.Keys(a.PartlyCounted))}
+	traffic := &client.Traffic{Status: a.Status, Group: nameLabel, Groups: []client.Group{g}, Total: g, Coverage: a.Coverage}
+	var series string
+	collectTraffic(traffic, printTo(&series))
+	return map[string]string{
+		"Prometheus, for traffic,": series,
+		"the CSV of traffic":       fmt.Sprint(display.TrafficRows(traffic)),
+		"the table of traffic":     display.Page{Width: 100}.Traffic(client.Question{}, traffic, 10),
+	}
+}
+
+func printTo(series *string) gauger {
+	return func(desc *prometheus.Desc, value float64, labels ...string) {
+		*series += fmt.Sprintln(desc, value, labels)
+	}
+}
+
+func TestAShareOfLinksThatWereNotAllCountedIsMarked(t *testing.T) {
+	n := &Node{fleet: &fleet.Fleet{}}
+	n.config.Counters = []string{fetchedCounter}
+	counting := &share{values: map[string]client.Count{fetchedCounter: 900}, part: &part{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
+	idle := &share{part: &part{}}
+	counting.Kbps, idle.Kbps = 8, 8
+	g := n.group(item.Selection{Since: 1}, 1, []*share{counting, idle})
+	var series string
+	collectGroup(g, 1, printTo(&series))
+	table := display.Page{Width: 100}.Traffic(client.Question{}, &client.Traffic{Group: "region", Groups: []client.Group{g}, Total: g}, 10)
+	if !strings.Contains(table, "≈ 45.0%") || !strings.Contains(series, "late_start_branches") {
+		t.Errorf("got %s\n%s", table, series)
 	}
 }
 
@@ -54,10 +90,15 @@ func TestEveryCaveatReachesEveryOutput(t *testing.T) {
 			Items: []client.Item{{Key: "/a", Total: &one, Lower: one, Upper: &one, Before: &client.Bounds{Lower: one, Upper: &one}}},
 		}
 	}
-	for _, window := range []func(*client.Answer) any{
-		func(a *client.Answer) any { return &a.Coverage },
-		func(a *client.Answer) any { return a.Before },
+	for _, of := range []struct {
+		window  func(*client.Answer) any
+		outputs func(*client.Answer) map[string]string
+	}{
+		{func(a *client.Answer) any { return &a.Coverage }, outputsOf},
+		{func(a *client.Answer) any { return a.Before }, outputsOf},
+		{func(a *client.Answer) any { return &a.Coverage }, outputsOfTraffic},
 	} {
+		window := of.window
 		kind := reflect.TypeOf(window(plain())).Elem()
 		for _, field := range reflect.VisibleFields(kind) {
 			caveat, known := caveats[field.Name]
@@ -69,8 +110,8 @@ func TestEveryCaveatReachesEveryOutput(t *testing.T) {
 			}
 			marked := plain()
 			reflect.ValueOf(window(marked)).Elem().FieldByIndex(field.Index).Set(reflect.ValueOf(caveat))
-			for output, text := range outputsOf(marked) {
-				if text == outputsOf(plain())[output] {
+			for output, text := range of.outputs(marked) {
+				if text == of.outputs(plain())[output] {
 					t.Errorf("%s does not show %v.%s", output, kind, field.Name)
 				}
 			}

@@ -131,6 +131,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		return nil, explain(err)
 	}
 	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
+	if q.Rises > 0 {
+		n.keepPace(q)
+	}
 	answer, doubt, err := verified(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
 	})

@@ -191,9 +191,7 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 	gauge(upDesc, oneIf((a != nil || traffic != nil) && state.failure == nil))
 	if traffic != nil {
 		gauge(ageDesc, n.ageSeconds(state))
-		gauge(exactDesc, oneIf(traffic.Status == client.Exact))
-		gauge(missingDesc, float64(len(traffic.Missing)))
-		gauge(doubtDesc, oneIf(traffic.Unverified != nil))
+		collectTraffic(traffic, gauge)
 	}
 	if a == nil {
 		return
@@ -202,9 +200,34 @@ func (n *Node) collectStanding(s *standingQuestion, gauge gauger, label func(key
 	collectAnswer(a, gauge, label)
 }
 
+// collectCaveats gives all that an answer of any kind says against its own figures.
+func collectCaveats(status client.Status, missing []client.Missing, doubt *client.Unverified, coverage client.Coverage, gauge gauger) {
+	gauge(exactDesc, oneIf(status == client.Exact))
+	gauge(missingDesc, float64(len(missing)))
+	gaps := 0.0
+	for i, m := range missing {
+		gaps += oneIf(m.Gap)
+		if i < namedMissing {
+			gauge(whoDesc, 1, m.Branch, m.Why())
+		}
+	}
+	gauge(gapDesc, gaps)
+	gauge(doubtDesc, oneIf(doubt != nil))
+	gauge(servedDesc, float64(cmp.Or(coverage.BytesServed, &client.BytesServed{}).Branches))
+	gauge(notFedDesc, float64(len(coverage.NotFed)))
+	gauge(lateDesc, float64(cmp.Or(coverage.LateStart, &client.LateStart{}).Branches))
+	for counter, partial := range coverage.PartlyCounted {
+		gauge(partlyDesc, float64(partial.Branches), counter)
+	}
+}
+
+// collectTraffic leaves the groups' figures to /metrics/branches.
+func collectTraffic(t *client.Traffic, gauge gauger) {
+	collectCaveats(t.Status, t.Missing, t.Unverified, t.Coverage, gauge)
+}
+
 func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string) {
-	gauge(exactDesc, oneIf(a.Status == client.Exact))
-	gauge(missingDesc, float64(len(a.Missing)))
+	collectCaveats(a.Status, a.Missing, a.Unverified, a.Coverage, gauge)
 	gauge(branchesDesc, float64(a.Branches))
 	turnout := cmp.Or(a.Answered, &client.Turnout{Branches: a.Branches})
 	gauge(answeredDesc, float64(turnout.Branches))
@@ -212,17 +235,6 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 		gauge(neededDesc, toFloat(turnout.NeededToChange, big.ToNegativeInf))
 		gauge(carriedDesc, turnout.OthersShareEstimate)
 	}
-	for _, m := range a.Missing[:min(namedMissing, len(a.Missing))] {
-		gauge(whoDesc, 1, m.Branch, m.Why())
-	}
-	gauge(doubtDesc, oneIf(a.Unverified != nil))
-	gaps := 0.0
-	for _, m := range a.Missing {
-		gaps += oneIf(m.Gap)
-	}
-	gauge(gapDesc, gaps)
-	gauge(servedDesc, float64(cmp.Or(a.BytesServed, &client.BytesServed{}).Branches))
-	gauge(notFedDesc, float64(len(a.NotFed)))
 	gauge(unlistedDesc, atMost(a.UnlistedUpper))
 	if a.Sort != client.ByRise && (a.LateStart == nil || !a.LateStart.NothingCounted) {
 		gauge(trafficDesc, a.AllTraffic)
@@ -236,12 +248,8 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 	if a.TrafficIsEstimate {
 		gauge(sampledDesc, 1)
 	}
-	gauge(lateDesc, float64(cmp.Or(a.LateStart, &client.LateStart{}).Branches))
 	if a.Since != nil {
 		gauge(windowDesc, a.Seconds)
-	}
-	for counter, partial := range a.PartlyCounted {
-		gauge(partlyDesc, float64(partial.Branches), counter)
 	}
 	for by, sources := range a.Sources {
 		for _, source := range sources[:min(namedSources, len(sources))] {

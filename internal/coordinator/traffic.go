@@ -148,7 +148,9 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 	coverage := n.coverage(selection, everyCounter, parts)
 	g.PartlyCounted = slices.Sorted(maps.Keys(coverage.PartlyCounted))
 	g.HitRatio, g.ByteHitRatio = ratios(sums, coverage)
-	g.NothingCounted = coverage.LateStart != nil && coverage.LateStart.NothingCounted
+	if late := coverage.LateStart; late != nil {
+		g.LateStart, g.NothingCounted = late.Branches, late.NothingCounted
+	}
 	if fetched, counted := sums[fetchedCounter]; counted && !g.NothingCounted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
 		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
 	}

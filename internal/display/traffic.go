@@ -102,7 +102,7 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 			switch value := r.of(g); {
 			case value == nil:
 				row = append(row, "-")
-			case g.Missing > 0:
+			case g.Missing > 0 || g.LateStart > 0:
 				row = append(row, fmt.Sprintf("%s%.1f%%", about, 100**value))
 			default:
 				row = append(row, fmt.Sprintf("%.1f%%", 100**value))

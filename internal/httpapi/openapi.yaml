@@ -1066,6 +1066,7 @@ components:
               lower: {$ref: "#/components/schemas/Count"}
               upper: {type: string, nullable: true, pattern: "^[0-9]+$", description: "Null if a branch did not answer, is full, or lacks lines of its log."}
         partly_counted: {type: array, items: {type: string}, description: The counters that some batch of these branches left out. No ratio rests on one.}
+        late_start: {type: integer, description: "How many of these branches were not counting yet when the window began. Their links took more than `link_share` says."}
         nothing_counted: {type: boolean, description: "None of these branches had begun to count, so their zeros say nothing of their traffic."}
         hit_ratio: {type: number, minimum: 0, maximum: 1}
         byte_hit_ratio: {type: number, minimum: 0, maximum: 1}

@@ -5,6 +5,7 @@ package e2e
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -176,4 +177,36 @@ func TestRisesAreOfTheBranchesThatCountedBothWindows(t *testing.T) {
 	if got := c.want("last=1h&compare=1h&k=1", "exact /steady=130"); got.Before.LateStart.Branches != 1 || got.Comparable() {
 		t.Errorf("by total, the earlier window is %+v", got.Before)
 	}
+}
+
+// A coordinator that starts holds questions while a branch is away, and meanwhile two steps begin.
+func TestAHeldRiseIsOfWindowsOfOneLength(t *testing.T) {
+	r := newRig(t, 1, "a", "away")
+	r.setHour(-3)
+	c, a, away := r.coordinator(0), r.branch("a"), r.branch("away")
+	c.awaitTop("", "exact")
+	away.stop()
+	r.clock.Add(60)
+	steps := func(n int) {
+		for range n {
+			r.clock.Add(5 * 60)
+			a.post("key\tbytes_saved\n/steady\t10\n")
+		}
+	}
+	steps(16)
+	a.post("key\tbytes_saved\n/new\t7\n")
+	since := c.want("last=5m&compare=1h&sort=rise&where=name%3Da", "exact /new=7").Since
+	c.stop()
+	c = r.coordinator(0)
+	var asking sync.WaitGroup
+	asking.Go(func() {
+		got, err := c.api.Top(t.Context(), client.Question{Since: *since, Compare: time.Hour, ByRise: true, Where: []string{"name=a"}, Wait: time.Minute})
+		if err != nil || summary(got) != "exact /new=7" {
+			t.Errorf("got %+v: %v", got, err)
+		}
+	})
+	time.Sleep(300 * time.Millisecond) // if the question comes later, it has the same answer
+	steps(2)
+	r.branch("away")
+	asking.Wait()
 }

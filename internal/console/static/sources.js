@@ -22,7 +22,7 @@ export function sourceTable(question, answer, label) {
   // The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
   const lacks = (value) => answer.missing.some((m) => hasAnswered(m) && (label !== "name" || m.branch === value));
   const row = ({ value, missing, traffic }) => {
-    const changes = { ...question, ...address.windowOf(answer), view: "top", key: "", where: [...question.where.filter((w) => !w.startsWith(`${label}=`)), `${label}=${value}`] };
+    const changes = { ...question, ...address.windowOf(answer), view: "top", key: "", where: [...question.where.filter((w) => !w.toLowerCase().startsWith(`${label.toLowerCase()}=`)), `${label}=${value}`] };
     const sum = BigInt(Math.round(traffic));
     const name = value ? set(el("a", value), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }) : "(none)";
     return el("tr",

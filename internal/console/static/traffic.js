@@ -9,7 +9,7 @@ const quarters = [0, 0.25, 0.5, 0.75, 1];
 export function trafficScales(counters, traffic, groupOf) {
   const ratio = (title, field, by, shade, stops) => ({
     title, by, shade, stops, text: percent, of: (b) => groupOf(b)?.[field],
-    cell: (g) => (g[field] === undefined ? "unknown" : `${g.missing > 0 ? "≈ " : ""}${percent(g[field])}`),
+    cell: (g) => (g[field] === undefined ? "unknown" : `${g.missing > 0 || g.late_start ? "≈ " : ""}${percent(g[field])}`),
   });
   const has = (...names) => names.every((name) => counters.includes(name));
   const scales = {};

@@ -38,3 +38,6 @@
 | [1025](1025-a-paused-branch-dropped-an-upload.md) | A paused branch dropped its only upload |
 | [1556](1556-the-console-blamed-the-coordinator-for-a-token.md) | The console blamed the coordinator for a token |
 | [1850](1850-a-swallowed-request-held-a-client.md) | A swallowed request held a client |
+| [1853](1853-traffic-lacked-its-caveats.md) | Traffic lacked its caveats |
+| [1854](1854-a-list-of-branches-stayed-with-a-cut-off-coordinator.md) | A list of branches stayed with a cut off coordinator |
+| [1855](1855-a-region-opened-its-neighbours-too.md) | A region opened its neighbours too |

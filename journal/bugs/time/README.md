@@ -12,3 +12,4 @@
 | [1201](1201-the-last-hour-could-not-be-compared.md) | The last hour could not be ranked by rise against the one before |
 | [1502](1502-a-wrong-clock-leaves-a-branch-unbounded-open.md) | A late request or a wrong clock leaves a branch unbounded (open) |
 | [1503](1503-a-local-midnight-cuts-a-window-short-open.md) | A local midnight cuts a window short (open) |
+| [1852](1852-a-held-question-invented-a-rise.md) | A held question invented a rise |

@@ -1,0 +1,13 @@
+# Bug 1852: a held question invented a rise
+
+**How it showed.** A starting coordinator held a question by rise while a step ended. A steady key then led an exact answer, with 11 s of traffic less 5 s.
+
+**Found by** a model testing the core.
+
+**Cause.** An open window runs to its snapshots, but the earlier one ended by the time of asking.
+
+**Fix.** `keepPace` moves that end on once the question is let through.
+
+**Test.** `e2e.TestAHeldRiseIsOfWindowsOfOneLength`.
+
+**Cost, and what is left.** A step can still end between then and a branch's snapshot. The rise is true for the batches that the answer names, and `length_ratio` shows it. To end the open window at the step would give it an `until` that nobody asked for, and to ask again would pass three round trips.
