@@ -149,3 +149,21 @@ func TestAFetchThatAnEarlierLoggerWroteIsNotWrittenAgain(t *testing.T) {
 	s.expectBytes("requests", "/film", map[string]uint64{"/film": 1})
 	s.expectBytes("bytes_missed", "/film", nil)
 }
+
+func TestALoggerThatIsToldToFlushLeavesNoFetchToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "varnish")
+	s.open()
+	download, err := http.Get("http://" + s.address() + "/film")
+	s.must(err)
+	s.awaitFetchOfFilm()
+	s.expectCounted(s.serve("before", 10))
+	s.signal(logger, syscall.SIGUSR1)
+	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
+	s.stop(logger)
+	s.start(logger)
+	_, err = io.Copy(io.Discard, download.Body)
+	s.must(errors.Join(err, download.Body.Close()))
+	s.expectBytes("requests", "/film", map[string]uint64{"/film": 1})
+	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
+}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -125,5 +126,17 @@ func TestAnUpgradeChangesNoCachesSettings(t *testing.T) {
 	ran, _ := os.ReadFile(root + "/bin/varnishadm.ran")
 	if added, _ := filepath.Glob(root + "/etc/systemd/system/varnish.service.d/*"); added != nil || ran != nil {
 		t.Errorf("the upgrade has given Varnish %v and %q", added, ran)
+	}
+}
+
+func TestOnlyGoingBackFlushesVarnishsLogger(t *testing.T) {
+	launchtest.Need(t, "dpkg")
+	script := `systemctl() { echo "$@"; }` + "\n" + strings.ReplaceAll(read(t, "package/prerm"), "/run/systemd/system", "/")
+	for version, want := range map[string]string{
+		"0.1.0~dev": "kill --kill-who=main --signal=USR1 treetop-varnishncsa.service\n", "0.2.0~dev": "", "0.2.1": "",
+	} {
+		if out, err := exec.Command("sh", "-c", script, "prerm", "upgrade", version).CombinedOutput(); err != nil || string(out) != want {
+			t.Errorf("to %s: %v, and it ran %q", version, err, out)
+		}
 	}
 }

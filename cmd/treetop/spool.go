@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -142,7 +144,7 @@ func newSpoolVarnishCommand() *cobra.Command {
 
 It takes the place of varnishncsa, which it runs to make the lines, and has the same flags. Unlike
 varnishncsa it also copies what was served while it was stopped. If Varnish no longer has that,
-answers say so.`,
+answers say so. After SIGUSR1 it holds back no line of a download that is under way.`,
 		Example: `  treetop spool varnishncsa -w /var/spool/treetop/varnish.spool -b -c -E -F "$FORMAT"`,
 		Args:    cobra.NoArgs,
 	}
@@ -168,6 +170,9 @@ answers say so.`,
 		}
 		slices.Sort(config.Format[2:])
 		config.Logger = daemonLog(cmd, slog.LevelInfo)
+		flush := make(chan os.Signal, 1)
+		signal.Notify(flush, syscall.SIGUSR1)
+		config.Flush = flush
 		return varnish.Run(cmd.Context(), config)
 	}
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("spool"), cmd.MarkFlagRequired("line")))

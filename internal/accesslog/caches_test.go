@@ -498,7 +498,13 @@ func TestAFetchCountsUnderTheURLThatWasAskedFor(t *testing.T) {
 	const rewrite = `sub vcl_recv { set req.url = regsub(req.url, "[?]utm", ""); set req.http.host = "origin"; }`
 	const retry = `sub vcl_backend_fetch { if (bereq.retries < 2) { set bereq.method = "HEAD"; } else { set bereq.method = "GET"; } }
 		sub vcl_backend_response { if (bereq.retries < 2) { return (retry); } }`
-	for _, site := range []string{rewrite, rewrite + retry} {
+	const restart = `sub vcl_deliver { if (req.restarts < 2) { return (restart); } }`
+	const restartFirst = `sub vcl_recv { if (req.restarts == 0) { return (restart); } }`
+	ours, err := os.ReadFile("../../deploy/caches/treetop.vcl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, site := range []string{rewrite, rewrite + retry, rewrite + restart, string(ours) + rewrite + restartFirst + retry} {
 		cache := cachetest.New(t, "varnish").Start(site)
 		get("/kept/a?utm", 1)(visit{cache, t})
 		visit{cache, t}.send(http.MethodHead, "/kept/b?utm") // it need not wait for its fetch

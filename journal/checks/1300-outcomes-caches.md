@@ -11,7 +11,7 @@
 | An abandoned ESI part. | Fixed: bug 1304. |
 | A later bypass of files, a widened ACL, and a bypass beside a stopped keeper. | Fixed: bug 1307. |
 | Squid dies of a missing spool. | Open: bug 946. The spool is now back at once, if the keeper is the package's or root's. |
-| A fetch counts under the URL that `vcl_recv` has changed. | Fixed: bug 1305. |
+| A fetch counts under the URL that `vcl_recv` has changed. | Fixed: bug 1305. That fix lost, doubled or misnamed some fetches, which bug 1320 mends. |
 | A request that VCL restarts saves nothing. | Open: bug 1311. A hit is now marked as partly counted, but for an ESI part. |
 | A request with over 250 fetches at nginx saves nothing. | Open: bug 1311. It is now marked as partly counted. |
 | Squid fetches a whole object for several ranges. | Ruled out: `bytes_missed` is partly counted (`TestSquidDoubtsWhatItFetchedForSeveralRanges`). |

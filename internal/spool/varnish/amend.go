@@ -30,7 +30,8 @@ type attempt struct {
 	// Begin is an ESI part's first record, with "restart" and its first id added. A restart's own
 	// does not name the page.
 	Begin string
-	// Logs are those of treetop.vcl, which has unset their headers by the time of a retry.
+	// Logs have the host and URL that were asked for. A restart has only the changed ones, and
+	// treetop.vcl has unset their headers by the time of a retry.
 	Logs []string
 }
 
@@ -38,9 +39,11 @@ type attempt struct {
 func (c *cursor) amend(id uint64, records []byte) []byte {
 	d, earlier := &c.ring.dialect, c.Attempts[id]
 	delete(c.Attempts, id)
-	amended := make([]byte, 0, len(records))
+	if earlier.Logs != nil {
+		records = d.named(records, earlier.Logs, "")
+	}
+	whole, amended := records, make([]byte, 0, len(records))
 	var begin, start []byte
-	var logs []string
 	var hasEnd bool
 	for len(records) > 0 {
 		tag, size := d.firstRecord(records)
@@ -55,13 +58,6 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 			} else if earlier.Begin != "" {
 				record = d.record(record, tag, earlier.Begin)
 			}
-		case d.tagLog:
-			if bytes.HasPrefix(text, []byte(ownLog)) {
-				if len(logs) < len(earlier.Logs) {
-					text = []byte(earlier.Logs[len(logs)])
-				}
-				logs, record = append(logs, string(text)), d.record(record, tag, string(text))
-			}
 		case d.tagLink:
 			var next uint64
 			if bytes.HasSuffix(text, []byte(" restart")) || bytes.HasSuffix(text, []byte(" retry")) {
@@ -69,7 +65,7 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 					earlier.Begin = fmt.Sprintf("%s restart %d", begin, id)
 				}
 				_, _ = fmt.Sscan(string(text), new(string), &next) // no transaction has the id 0
-				c.Attempts[next] = attempt{earlier.Begin, logs}
+				c.Attempts[next] = attempt{earlier.Begin, d.nameOf(whole)}
 			}
 		case d.tagDebug:
 			c.Debugs = c.Debugs || !d.debugsSessions
@@ -114,6 +110,9 @@ func (c *cursor) sincePing() string {
 func (c *cursor) notePing(text []byte) {
 	if bytes.HasPrefix(text, []byte("Wr 200 ")) {
 		_, _ = fmt.Sscanf(string(text), "Wr 200 %d PONG %d", new(int), &c.Pinged) // other answers change nothing
+		if c.Since == 0 && bytes.Contains(text, []byte(" PONG ")) {
+			c.Since = (c.Pinged + 1) * 1e6
+		}
 	}
 }
 

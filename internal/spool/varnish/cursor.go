@@ -46,6 +46,8 @@ type memory struct {
 	Parts map[uint64]parts
 	// Pinged is the Unix time of the last ping.
 	Pinged int64
+	// Since is the time, in Unix microseconds, from which no record was missed. It is 0 until that is known.
+	Since int64
 	// Debugs says that Varnish was last seen to log Debug records.
 	Debugs bool
 	// Watched is a session that has begun since the last such record, or 0.
@@ -69,11 +71,8 @@ func newCursor(r *ring, from int64) *cursor {
 	return c
 }
 
-// remember saves the cursor's memory, if any transaction depends on it.
+// remember saves the cursor's memory.
 func (c *cursor) remember(path string) error {
-	if len(c.Open)+len(c.Attempts)+len(c.Fetched)+len(c.Askers)+len(c.Waiting) == 0 {
-		return os.RemoveAll(path)
-	}
 	var saved bytes.Buffer
 	if err := gob.NewEncoder(&saved).Encode(savedMemory{c.ring.name, c.place, c.memory}); err != nil {
 		return err
@@ -86,7 +85,7 @@ func (c *cursor) recall(path string) {
 	text, _ := os.ReadFile(path) // without it, a transaction whose start is gone is reported as lost
 	var saved savedMemory
 	if gob.NewDecoder(bytes.NewReader(text)).Decode(&saved) == nil && saved.Source == c.ring.name && c.place <= saved.Place && saved.Place <= c.from {
-		c.place, c.Pinged = saved.Place, saved.Memory.Pinged
+		c.place, c.Pinged, c.Since = saved.Place, saved.Memory.Pinged, saved.Memory.Since
 		c.Debugs, c.Watched = saved.Memory.Debugs, saved.Memory.Watched
 		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Parts, saved.Memory.Parts)
@@ -101,6 +100,10 @@ func (c *cursor) recall(path string) {
 func (c *cursor) restart() {
 	c.from, c.place = max(c.from, c.place), c.ring.oldest()
 	c.lost = c.lost || c.place > c.from
+	c.Since = 0
+	if c.place == 0 {
+		c.Since = 1 // the ring has the whole run
+	}
 	clear(c.Open)
 	clear(c.Attempts)
 	clear(c.Waiting)

@@ -1,7 +1,6 @@
 package varnish
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,7 +8,8 @@ import (
 )
 
 // A fetch has its host and URL as VCL has changed them, and its request has them as they came. To
-// count under one key, a fetch takes its request's, and waits for that to end if it must.
+// count under one key, a fetch takes its request's. It waits for them only if its request is known
+// to be under way: the cursor has read all since the fetch began, and the request has not ended.
 
 // An asker is the request that a fetch under way is for.
 type asker struct {
@@ -28,10 +28,11 @@ func (c *cursor) withFetches(id uint64, records []byte) (ready [][]byte) {
 		if !known && !strings.HasSuffix(begin, " retry") {
 			_, _ = fmt.Sscan(begin, &by.ID) // else it does not wait
 		}
+		if by.ID != 0 && (c.place < c.holds || c.Since == 0 || d.micros(records, "Start") < c.Since) {
+			c.Fetched[by.ID], by = append(c.Fetched[by.ID], nil), asker{}
+		}
 		c.noteFetchOf(records, by)
-		if by.ID != 0 && c.place < c.holds {
-			c.Fetched[by.ID] = append(c.Fetched[by.ID], nil)
-		} else if by.ID != 0 {
+		if by.ID != 0 {
 			c.Fetched[by.ID] = append(c.Fetched[by.ID], records)
 			return nil
 		}
@@ -40,10 +41,7 @@ func (c *cursor) withFetches(id uint64, records []byte) (ready [][]byte) {
 	if d.text(records, d.tagLink, "bereq ") == "" && c.Fetched[id] == nil {
 		return [][]byte{records}
 	}
-	by := asker{Logs: []string{
-		ownLog + "host:" + strings.TrimSpace(d.text(records, d.tagHeader, "host:")),
-		ownLog + "url:" + d.text(records, d.tagURL, ""),
-	}}
+	by := asker{Logs: d.nameOf(records)}
 	last := records
 	for _, last = range c.Fetched[id] {
 		if len(last) > 0 {
@@ -63,29 +61,44 @@ func (c *cursor) noteFetchOf(records []byte, by asker) {
 	}
 }
 
-// named returns a fetch's records with its request's logs, and with any later end.
-func (d dialect) named(records []byte, logs []string, end string) []byte {
-	_, first := d.firstRecord(records)
-	parts := [][]byte{records[:first]}
-	if d.text(records, d.tagLog, ownLog) == "" {
-		for _, log := range logs {
-			parts = append(parts, d.record(records, d.tagLog, log))
-		}
+// nameOf returns the host and URL that a request asked for, as treetop.vcl would log them.
+func (d dialect) nameOf(records []byte) []string {
+	host, url := d.text(records, d.tagLog, ownLog+"host:"), d.text(records, d.tagLog, ownLog+"url:")
+	if url == "" {
+		host, url = strings.TrimSpace(d.text(records, d.tagHeader, "host:")), d.text(records, d.tagURL, "")
 	}
-	if end != "" {
-		parts = append(parts, d.record(records, d.tagTime, "Resp: "+end))
-	}
-	return bytes.Join(append(parts, records[first:]), nil)
+	return []string{ownLog + "host:" + host, ownLog + "url:" + url}
 }
 
-// orphans returns the fetches whose requests were cut off by the end of the run.
-func (c *cursor) orphans() (records []byte) {
-	for _, id := range slices.Sorted(maps.Keys(c.Fetched)) {
-		for _, fetch := range c.Fetched[id] {
-			fetch = c.ring.named(fetch, nil, c.sincePing())
-			records = append(records, c.acrossCut(fetch)...)
+// named returns a transaction's records with any name in place of its own, and with any later end.
+func (d dialect) named(records []byte, name []string, end string) []byte {
+	_, size := d.firstRecord(records)
+	named := append(make([]byte, 0, len(records)), records[:size]...)
+	for _, log := range name {
+		named = append(named, d.record(records, d.tagLog, log)...)
+	}
+	if end != "" {
+		named = append(named, d.record(records, d.tagTime, "Resp: "+end)...)
+	}
+	for records = records[size:]; len(records) > 0; records = records[size:] {
+		_, size = d.firstRecord(records)
+		if name == nil || d.text(records[:size], d.tagLog, ownLog) == "" {
+			named = append(named, records[:size]...)
 		}
 	}
-	clear(c.Fetched)
+	return named
+}
+
+// releaseFetches ends the wait of each fetch, for when the end of its request may never be read.
+func (c *cursor) releaseFetches() (records []byte) {
+	for _, id := range slices.Sorted(maps.Keys(c.Fetched)) {
+		for _, fetch := range c.Fetched[id] {
+			if len(fetch) > 0 {
+				c.noteFetchOf(fetch, asker{})
+				records = append(records, c.acrossCut(c.ring.named(fetch, nil, c.sincePing()))...)
+			}
+		}
+		clear(c.Fetched[id])
+	}
 	return records
 }

@@ -2,6 +2,8 @@ package varnish
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -56,6 +58,17 @@ func (c *cursor) settle(records []byte) [][]byte {
 		records = d.settled(records, unsent, "")
 	}
 	return append(append(settled, inner...), records)
+}
+
+// releaseParts ends the wait of each part.
+func (c *cursor) releaseParts() (records []byte) {
+	for _, page := range slices.Sorted(maps.Keys(c.Waiting)) {
+		for _, part := range c.Waiting[page] {
+			records = append(records, c.acrossCut(c.ring.settled(part, 0, c.sincePing()))...)
+		}
+	}
+	clear(c.Waiting)
+	return records
 }
 
 // settled returns a request's records without the bytes that were never sent, and with any later end.

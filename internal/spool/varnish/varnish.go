@@ -44,6 +44,8 @@ type Config struct {
 	Name string
 	// Format has varnishncsa's arguments that choose and format transactions.
 	Format []string
+	// While Flush has a signal in it, no line is held back, so the next logger needs no saved memory.
+	Flush  <-chan os.Signal
 	Logger *slog.Logger
 }
 
@@ -313,8 +315,12 @@ func (c *copier) copy(runEnded bool) error {
 			}
 			chunk, more = append(chunk, records...), records != nil
 		}
-		if runEnded && !more {
-			chunk = append(chunk, c.cursor.orphans()...)
+		flushes := len(c.Flush) > 0
+		if runEnded && !more || c.cursor.lost || flushes {
+			chunk = append(chunk, c.cursor.releaseFetches()...)
+		}
+		if flushes {
+			chunk = append(chunk, c.cursor.releaseParts()...)
 		}
 		if c.cursor.lost {
 			if err := c.lose(spool.LoggerOverrun); err != nil {

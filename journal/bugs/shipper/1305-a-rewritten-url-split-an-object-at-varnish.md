@@ -10,4 +10,4 @@
 
 **Test.** `accesslog.TestAFetchCountsUnderTheURLThatWasAskedFor`; `deploy.TestAFetchCountsThoughItsDownloadNeverEnds` and `TestAFetchThatAnEarlierLoggerWroteIsNotWrittenAgain`.
 
-**Cost, and what is left.** While a miss is being sent, the logger saves its file in the runtime folder after each copy. A power cut takes the fetches of downloads under way. A request that VCL restarts counts wholly under the changed URL.
+**Cost, and what is left.** While a miss is being sent, the logger saves its file in the runtime folder after each copy. A power cut takes the fetches of downloads under way. A request that VCL restarted still counted under the changed URL, apart from its first fetch. [1320](1320-a-fetch-that-waits-is-miscounted.md) mends that, and three miscounts that this fix caused.
