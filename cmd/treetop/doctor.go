@@ -120,6 +120,8 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 		findings := doctor.Shipper(ctx, ship.Config{
 			Log: flags.Arg(0), Rotated: list("rotated"), Dir: text("data"), Name: cmp.Or(text("name"), filepath.Base(flags.Arg(0))), Client: branch,
 			Rules: accesslog.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host")},
+
+			NginxFormats: setup.NginxFormats,
 		})
 		log, err := filepath.Abs(flags.Arg(0))
 		if nginxConf != "" || log == "/var/spool/treetop/nginx.spool" || log == "/var/log/nginx/access.log" {

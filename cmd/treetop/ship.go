@@ -93,7 +93,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 			config.LogDelay, config.AreIdle = new(setup.Buffers).Delay, setup.AreIdle
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
-			config.OddHosts = setup.OddHosts(config.Log, config.Logger)
+			config.OddHosts, config.NginxFormats = setup.OddHosts(config.Log, config.Logger), setup.NginxFormats
 			if spool.Is(config.Log) && !config.Once {
 				go watchBypasses(cmd.Context(), setup.Watch{Spool: config.Log, StandIn: true}, 10*time.Second, config.Logger)
 			}

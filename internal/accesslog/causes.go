@@ -35,7 +35,7 @@ var (
 	errWhichSize   = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
 	errNoStatus    = errors.New("a line has no HTTP status: add one named status, or give --pattern")
 	errRestOfRange = errors.New("with range_offset_limit, or an origin that ignores ranges, Squid does not log what it fetches after a range")
-	errOnlyQueued  = errors.New("nothing shows how much of a large reply Varnish sent, which takes a spool and vsl_mask=+Debug: run 'treetop spool setup varnish'")
+	errOnlyQueued  = errors.New("nothing shows how much of a large reply Varnish sent, which takes a spool and vsl_mask=+Debug: run 'treetop spool setup varnish', or give another cache's --format")
 	errManySteps   = errors.New("nothing shows what a request saved if VCL restarted it, or if nginx made over 250 or so fetches for it")
 	errBadTime     = errors.New("a line's time cannot be read, so it counts on arrival: log it in ISO 8601, or in Unix seconds")
 	errNoField     = errors.New("a line lacks the field of a counter")

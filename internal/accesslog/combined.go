@@ -20,6 +20,8 @@ type combinedLine struct {
 	// These are indexes of fields. clock is request if no time comes before the request. agent is
 	// 0 if the line has no referrer and agent.
 	clock, request, status, agent int
+	// byNginx says that the line fits a format which nginx's settings give for its log.
+	byNginx bool
 }
 
 // place numbers a field by its distance from the request, which a user's name cannot change for
@@ -71,6 +73,7 @@ func (p *Parser) readExtras(c *combinedLine, afterSize int) error {
 	if e.url == "" {
 		return errNoScheme
 	}
+	c.byNginx = p.labelByFormat(c)
 	for i := afterSize + 1; i < len(fields) && c.agent == 0; i++ {
 		if a, b := fields[i-1], fields[i]; a.quoted && b.quoted && a.label == "" && b.label == "" {
 			c.agent = i

@@ -55,8 +55,8 @@ func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
 }
 
 // hostsAtNginx asks for /a once at each host, in a log that has these fields after the combined ones.
-// It wants a key for each host, or a doubt.
-func hostsAtNginx(t *testing.T, fields string, hosts ...string) {
+// It wants a key for each host, or a doubt if nginx's settings are out of sight.
+func hostsAtNginx(t *testing.T, inSight bool, fields string, hosts ...string) {
 	t.Helper()
 	cache := cachetest.New(t, "nginx").Start(ownLog(fields) +
 		`server { listen ADDRESS; server_name www.example blog.example; location / { proxy_cache all; proxy_pass http://ORIGIN; } }`)
@@ -69,9 +69,9 @@ func hostsAtNginx(t *testing.T, fields string, hosts ...string) {
 			t.Fatal(host, status, err)
 		}
 	}
-	got := countOwnLog(t, cache)
+	got := countOwnLog(t, cache, inSight)
 	for _, host := range hosts {
-		if host != "" && got.causes == nil && got.requests()[host+"/a"] == 0 {
+		if host != "" && (inSight || got.causes == nil) && got.requests()[host+"/a"] == 0 {
 			t.Errorf("%s is not a host of its own in %v", host, got.requests())
 		}
 	}
@@ -84,14 +84,18 @@ func ownLog(fields string) string {
 		fields + `'; access_log DIR/own.log own if=$is_asked;`
 }
 
-func countOwnLog(t *testing.T, cache *cachetest.Cache) tally {
+func countOwnLog(t *testing.T, cache *cachetest.Cache, inSight bool) tally {
 	t.Helper()
 	cache.Log(cache.Spool)
 	log, err := os.ReadFile(cache.Dir + "/own.log")
 	if err != nil || len(log) == 0 {
 		t.Fatal("nothing was logged", err)
 	}
-	return countAll(t, Rules{}, string(log))
+	parser := newParser(t, Rules{})
+	if inSight {
+		parser.NginxFormats = setup.NginxFormats(cache.Dir + "/own.log")
+	}
+	return countWith(parser, string(log))
 }
 
 func TestAnUnlabelledNameIsReadRightlyOrDoubted(t *testing.T) {
@@ -99,13 +103,13 @@ func TestAnUnlabelledNameIsReadRightlyOrDoubted(t *testing.T) {
 	t.Run("a machine's name", func(t *testing.T) {
 		t.Parallel()
 		if !knownbug.Open(t, 1312, "not a host of its own") {
-			hostsAtNginx(t, "gate7.fernway.example $upstream_cache_status", "www.example", "blog.example")
+			hostsAtNginx(t, false, "gate7.fernway.example $upstream_cache_status", "www.example", "blog.example")
 		}
 	})
 	t.Run("hosts with no dot", func(t *testing.T) {
 		t.Parallel()
 		if !knownbug.Open(t, 1312, "not a host of its own") {
-			hostsAtNginx(t, "$host $upstream_cache_status", "localhost", "intranet")
+			hostsAtNginx(t, false, "$host $upstream_cache_status", "localhost", "intranet")
 		}
 	})
 }
@@ -115,24 +119,29 @@ func TestAFirstLineWithNoHostMergesNoSites(t *testing.T) {
 	const fields = `"$http_x_forwarded_for" "$http_host" sn="$server_name" $upstream_cache_status`
 	t.Run("control", func(t *testing.T) {
 		t.Parallel()
-		hostsAtNginx(t, fields, "www.example", "", "blog.example")
+		hostsAtNginx(t, false, fields, "www.example", "", "blog.example")
 	})
 	t.Run("first", func(t *testing.T) {
 		t.Parallel()
 		if !knownbug.Open(t, 1313, "blog.example is not a host of its own") {
-			hostsAtNginx(t, fields, "", "www.example", "blog.example")
+			hostsAtNginx(t, false, fields, "", "www.example", "blog.example")
 		}
 	})
 }
 
+func TestNginxsSettingsShowTheHost(t *testing.T) {
+	t.Parallel()
+	hostsAtNginx(t, true, "$host $upstream_cache_status", "localhost", "intranet")
+	hostsAtNginx(t, true, "gate7.fernway.example $host $upstream_cache_status", "www.example", "blog.example")
+	hostsAtNginx(t, true, `"-" "$http_host" sn="$server_name" $upstream_cache_status`, "", "www.example", "blog.example")
+	hostsAtNginx(t, true, `"-" "origin.example" sn="$server_name" $upstream_cache_status`, "www.example")
+}
+
 func TestNginxsStatusInLowerCaseSavesWholeReplies(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 1314, "saved 16384 bytes") {
-		return
-	}
 	cache := cachetest.New(t, "nginx").Start(ownLog("$lower"))
 	get("/a", 2)(visit{cache, t})
-	if got := countOwnLog(t, cache); got.total()[bytesSaved] != object || got.causes != nil {
+	if got := countOwnLog(t, cache, true); got.total()[bytesSaved] != object || got.causes != nil {
 		t.Errorf("saved %d bytes, want %d (%v)", got.total()[bytesSaved], object, got.causes)
 	}
 }

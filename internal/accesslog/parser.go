@@ -56,6 +56,8 @@ type Parser struct {
 	Excerpts bool
 	// ByVarnish says that a varnishncsa has been seen to write the log.
 	ByVarnish bool
+	// NginxFormats, if not nil, returns each log_format in which nginx is known to write the log.
+	NginxFormats func() []string
 	// OddHosts, if not nil, tells of Varnish's requests since its last call whose Host header does not
 	// end at their URL's first slash. Each has a line: its Unix time, its status, "request" and "host".
 	OddHosts func() []byte
@@ -68,6 +70,8 @@ type Parser struct {
 	unsure   bool
 	varnish  varnishMemory
 	oddHosts oddHosts
+
+	nginxFormats []nginxFormat
 
 	// The rest is reused from line to line.
 	entry   entry
@@ -87,6 +91,9 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 			p.varnish.latest = time.Time{}
 		}
 		p.oddHosts.asked = false
+		if len(data) > 0 {
+			p.askNginxFormats()
+		}
 		lookedAhead := false
 		for end, line := range p.lines(data) {
 			r := p.parse(line)
@@ -106,7 +113,7 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 
 // learn reads lines only for what they show of the layout.
 func (p *Parser) learn(data []byte) {
-	scout := Parser{Layout: p.Layout, rules: p.rules, pattern: p.pattern}
+	scout := Parser{Layout: p.Layout, rules: p.rules, pattern: p.pattern, nginxFormats: p.nginxFormats}
 	for _, line := range p.lines(data) {
 		scout.parse(line)
 	}

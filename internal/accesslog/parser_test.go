@@ -32,8 +32,12 @@ func newParser(t testing.TB, rules Rules) *Parser {
 
 func countAll(t testing.TB, rules Rules, log string) tally {
 	t.Helper()
+	return countWith(newParser(t, rules), log)
+}
+
+func countWith(parser *Parser, log string) tally {
 	sum := tally{keys: map[string][6]uint64{}}
-	for r := range newParser(t, rules).Records([]byte(log)) {
+	for r := range parser.Records([]byte(log)) {
 		if r.Kind == Traffic {
 			values := sum.keys[r.Key]
 			for i, n := range r.Values {

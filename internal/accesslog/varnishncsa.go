@@ -41,10 +41,10 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 			e.host, e.url = m[1], m[2]
 		}
 	}
-	// Only Varnish writes its cache status in lower case.
+	// Of the stock formats, only Varnish's has its cache status in lower case.
 	word := c.fields[last]
 	detected := word.bare() && isCacheWord(word.text) && word.text[0] >= 'a'
-	isVarnish := p.rules.Format == "varnish" || detected && p.rules.Format != "nginx"
+	isVarnish := p.rules.Format == "varnish" || detected && p.rules.Format != "nginx" && !c.byNginx
 	if isVarnish {
 		defer p.estimateEnd() // oddHost goes by the request's start
 	}
@@ -61,13 +61,19 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 
 // mayBeVarnish reports whether a line could be varnishncsa's, and nothing shows another cache.
 func (p *Parser) mayBeVarnish(c *combinedLine) bool {
-	if p.rules.Format == "nginx" || p.rules.Format == "squid" {
+	if c.byNginx || p.rules.Format == "nginx" || p.rules.Format == "squid" {
 		return false
 	}
 	for _, f := range c.fields[c.status:] {
 		// A dash for a cache status is nginx's, for a reply of its own.
 		if (f.bare() || f.label != "") && !isEmpty(f.text) && outcomeOf(f.text) != unknown || f.text == "-" && isOwnCacheLabel(f.label) {
 			return f.text[0] >= 'a'
+		}
+	}
+	// A word in quotes may be a header, so it counts only in the place of the cache status.
+	if i := c.request + int(p.trait(cachePlace)); i > c.status && i < len(c.fields) && c.isExtra(i) {
+		if text := c.fields[i].text; text == "-" || isCacheWord(text) && text == strings.ToUpper(text) {
+			return false
 		}
 	}
 	return p.entry.url[0] != '/' && !p.shows(logsPaths)

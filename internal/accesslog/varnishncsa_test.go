@@ -60,6 +60,7 @@ func TestALargeReplyInAnyLogOfVarnishsIsOnlyPartlyCounted(t *testing.T) {
 		{"", combined + `"hit"`, true},
 		{"", object + `"varnish_id":"7","upstream_cache_status":"HIT"}`, false},
 		{"", combined + "HIT", false},
+		{"", combined + `"HIT"`, false},
 		{"nginx", combined + "hit", false},
 	} {
 		for _, size := range []uint64{socketBuffer, socketBuffer + 1} {

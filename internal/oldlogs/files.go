@@ -19,6 +19,7 @@ import (
 
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/spool/setup"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -35,6 +36,8 @@ const (
 type file struct {
 	path string
 	size int64
+	// formats are those in which an nginx on this machine writes its log.
+	formats []string
 	// first is the time of its first line that has one, and head a digest of its first chunk that is not all zeros.
 	first   int64
 	head    [sha256.Size]byte
@@ -108,7 +111,7 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 		} else if !info.Mode().IsRegular() {
 			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
 		}
-		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix()}
+		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
 		if err := f.findStart(ctx, rules); err != nil {
 			return nil, err
 		} else if f.first == 0 {
@@ -136,9 +139,17 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 	return files, nil
 }
 
+func (f *file) newParser(rules accesslog.Rules) (*accesslog.Parser, error) {
+	parser, err := accesslog.NewParser(rules)
+	if err == nil {
+		parser.NginxFormats = func() []string { return f.formats }
+	}
+	return parser, err
+}
+
 // findStart sets head, and first unless the file has no request.
 func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
-	parser, err := accesslog.NewParser(rules)
+	parser, err := f.newParser(rules)
 	if err != nil {
 		return err
 	}
@@ -206,7 +217,7 @@ type parsed struct {
 // parse calls send with the file's lines, in order. A line without a time has that of the one before.
 // Unreadable lines are from between their neighbours' times.
 func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parsed)) {
-	parser, _ := accesslog.NewParser(rules) // the survey has made one
+	parser, _ := f.newParser(rules) // the survey has made one
 	var unread line
 	var offset int64
 	newest, now := f.after, time.Now()

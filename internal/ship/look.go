@@ -29,6 +29,9 @@ func Look(config Config) (Sample, error) {
 	if err != nil {
 		return Sample{}, err
 	}
+	if config.NginxFormats != nil {
+		parser.NginxFormats = config.NginxFormats(config.Log)
+	}
 	files, lines, err := newestLines(config)
 	c := cutter{counters: config.Rules.Counters, newBatch: func() *client.Batch { return client.NewLogBatch(0, config.Rules.Counters...) }}
 	for r := range parser.Records(slices.Concat(lines[max(0, len(lines)-lookLines):]...)) {

@@ -254,6 +254,9 @@ func (r *reader) open() (err error) {
 		return err
 	}
 	r.parser.Layout, r.parser.OddHosts = r.at.Layout, r.OddHosts
+	if r.follower != nil && r.NginxFormats != nil {
+		r.parser.NginxFormats = r.NginxFormats(r.follower.Log)
+	}
 	r.parser.Recall(r.at.Memory)
 	if r.at != (position{}) || !r.FromEnd || r.follower == nil {
 		return nil

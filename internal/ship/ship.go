@@ -57,6 +57,8 @@ type Config struct {
 	LastKill func(log string) time.Time
 	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
 	LastDrop func(log string) time.Time
+	// NginxFormats, if not nil, returns the function of that name for the parser of a followed log.
+	NginxFormats func(log string) func() []string
 	// OddHosts is for the parser of a followed log. It may be nil.
 	OddHosts func() []byte
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.

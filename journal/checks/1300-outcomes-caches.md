@@ -19,13 +19,15 @@
 | Varnish hangs up after a range of a private object, or a client leaves nginx during a slice. | Not shown, and not ruled out: one trial of each, with 1 MB, counted all that the origin wrote. |
 | A purge by an unknown method counts as a request. | Not tried. Only the site's VCL says what a method means. |
 | A user named `HIT` passes for a cache status, and a host in the user's place for a name. | A twin: `TestTheUsersPlaceHasTwins`. |
-| An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Open: bug 1312. No fix was tried. |
+| An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Fixed where nginx's `log_format` is in sight. Open elsewhere: bug 1312. |
 | A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify: not tried. |
 | Squid's line is cut before its request. | Not tried here. |
 | `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |
 | A quoted cache status, a JSON field named for Varnish, a comment in Lua, and an old secret file that is linked in. | Fixed: bug 1308. |
 | An odd `Host` joins the path in Varnish's JSON, or JSON that shows nothing of Varnish gives abandoned downloads whole. | Fixed: bug 1308, where the shipper sees `varnishncsa`. |
 | A keeper restarts beside a bypass that was never loaded, or reads a list with no ports. | Fixed: bug 1308. |
-| nginx's log with a status in lower case passes for Varnish's, and is partly counted. | Open: bug 1314. No fix was tried. |
+| nginx's log with a status in lower case or in quotes passes for Varnish's, and is partly counted. | Fixed: bug 1314. Away from nginx's settings, lower case is a twin of Varnish's, and is marked. |
 | An unquoted `}` inside a word, as in `return 200 a}b;`, hides a later bypass. | Fixed: bug 1309, with braces in Lua. |
-| A host beside `sn=` is empty in a log's first line. | Open: bug 1313. A fix was tried and undone. |
+| A host beside `sn=` is empty in a log's first line. | Fixed where `log_format` is in sight. Open elsewhere: bug 1313, where a fix was tried and undone. |
+| Lines with an unlabelled origin beside `sn=` are refused. | Fixed where `log_format` is in sight: bug 1314. Elsewhere they are twins of a site's, and the refusal names `--host`. |
+| The manual said that `--host` overrules an unlabelled host, and the help that it fills in a missing one. | The help is what `4b159d91` does, and the other would merge sites that count rightly. The manual now agrees. |

@@ -6,6 +6,6 @@
 
 **Cause.** An unlabelled field is the host if it looks like a domain name. A name with no dot is one only in a place that has had a domain name.
 
-**Fix.** None, and no code was tried. A log of one site has the same lines as one with the machine's name, so a refusal would stop common logs that count rightly. The shipper could read `log_format` where it sees nginx's settings.
+**Fix.** In part. Where nginx's settings are in sight, its `log_format` says which field is `$host`, and that `$hostname` or `$proxy_host` is none. Elsewhere a log of one site has the same lines as one with the machine's name, so a refusal would stop common logs that count rightly. A name that the format spells out may be either too.
 
-**Test.** `accesslog.TestAnUnlabelledNameIsReadRightlyOrDoubted`, which is expected to fail.
+**Test.** `accesslog.TestNginxsSettingsShowTheHost` and `TestNginxsFormatSaysWhichNameIsTheHost`. What is left has `TestAnUnlabelledNameIsReadRightlyOrDoubted`, which is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** A place that is empty before it has had the server's name passes for a header's, for good. So does an address straight after the agent.
 
-**Fix.** None. Trusting such a place once it has the server's name was tried in bug 1554, and undone: a client could then choose the site by `X-Forwarded-Host`.
+**Fix.** Where nginx's settings are in sight, its `log_format` says which field is the host (`accesslog.TestNginxsSettingsShowTheHost`). Elsewhere there is none. Trusting such a place once it has the server's name was tried in bug 1554, and undone: a client could then choose the site by `X-Forwarded-Host`.
 
 **Test.** `accesslog.TestAFirstLineWithNoHostMergesNoSites`, whose case `first` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAFieldThatOnlyLooksLikeAHostOrASideIsNone` and `TestNoHostOrRequestIsGuessed`. One row of the first asserted the guess, and is now `TestANameThatMayBeAnOriginsOrASitesIsNotGuessed`.
 
-**Cost, and what is left.** A format with an unlabelled origin beside `sn=` needs `--host` or a label. A host still passes for a header if it is empty, or an address straight after the agent, before it has had the server's name. Trusting such a place let a client choose the site by `X-Forwarded-Host`, and was undone.
+**Cost, and what is left.** A format with an unlabelled origin beside `sn=` needs `--host` or a label, but since [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) only where nginx's settings are out of sight. A host still passes for a header if it is empty, or an address straight after the agent, before it has had the server's name. Trusting such a place let a client choose the site by `X-Forwarded-Host`, and was undone.

@@ -160,7 +160,7 @@
 | [1311](1311-a-request-of-many-steps-saves-nothing-open.md) | A request of many steps saves nothing (open) |
 | [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
 | [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
-| [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs-open.md) | nginx's status in lower case passes for Varnish's (open) |
+| [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) | nginx's status in lower case passes for Varnish's |
 | [1320](1320-a-fetch-that-waits-is-miscounted.md) | A fetch that waits is miscounted |
 | [1330](1330-a-restarted-keeper-excuses-a-bypass-open.md) | A restarted keeper excuses a bypass (open) |
 | [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
