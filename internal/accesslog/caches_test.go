@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"reflect"
 	"regexp"
 	"strings"
 	"sync"
@@ -127,14 +126,20 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 		{"page with a private part", "varnish", esi, get("/esi/private/a", 4), 4, 3, 1, 3 * page},
 		{"page with a cached part", "varnish", esi, get("/esi/kept/a", 2), 2, 1, 1, page + object},
 		{"page with a restarted part", "varnish", esi + `sub vcl_deliver { if (req.esi_level > 0 && req.restarts < 2) { return (restart); } }`,
-			get("/esi/kept/a", 3), 3, 2, 1, 2 * page},
+			get("/esi/kept/a", 3), 3, 2, 1, 2 * (page + object)},
 		{"page within a page", "varnish", esi, get("/esi/esi/private/a", 2), 2, 1, 1, 2 * page},
 		{"page with a private part", "nginx", "ssi on;", get("/ssi/private/a", 4), 4, 3, 1, 3 * page},
 		{"page with a cached part", "nginx", "ssi on;", get("/ssi/kept/a", 2), 2, 1, 1, page + object},
 		{"own file", "nginx", "", get("/own/nginx.conf", 5), 5, 0, 0, 0},
 		{"own reply", "varnish", `sub vcl_recv { if (req.url == "/a") { return (synth(200)); } }`, get("/a", 5), 5, 0, 0, 0},
 		{"piped", "varnish", `sub vcl_recv { if (req.url ~ "kept") { return (pipe); } }`, get("/kept/a", 2), 0, 0, 0, 0},
-		{"restarted", "varnish", `sub vcl_deliver { if (req.restarts == 0) { return (restart); } }`, get("/kept/a", 2), 2, 2, 0, 0},
+		{"restarted", "varnish", `sub vcl_deliver { if (req.restarts == 0) { return (restart); } }`, get("/kept/a", 2), 2, 2, 0, object},
+		{"restarted, unpacked", "varnish", `sub vcl_deliver { if (req.restarts == 0) { return (restart); } }
+			sub vcl_backend_response { set beresp.do_stream = false; }`, get("/kept/a.gz", 1), 1, 1, 0, 0},
+		{"restarted and revalidated", "varnish", noGrace + `sub vcl_recv { if (req.restarts == 0) { return (restart); } }`,
+			getAsItExpires("/unchanged/a"), 3, 0, 3, 2 * object},
+		{"retried and revalidated", "varnish", noGrace + `sub vcl_backend_response { if (beresp.was_304 && bereq.retries < 2) { return (retry); } }`,
+			getAsItExpires("/unchanged/a"), 3, 0, 3, 2 * object},
 		{"retried", "varnish", `sub vcl_backend_fetch { if (bereq.retries == 0) { set bereq.method = "HEAD"; } else { set bereq.method = "GET"; } }
 			sub vcl_backend_response { if (bereq.retries == 0) { return (retry); } }`, get("/kept/a", 2), 2, 1, 1, object},
 		{"purged", "varnish", `sub vcl_recv { if (req.method == "PURGE") { return (purge); } if (req.method == "BAN") { return (synth(200)); } }`,
@@ -184,13 +189,9 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 					if c.name == "chunked" || c.name == "piped" || strings.HasPrefix(c.name, "page") {
 						framing = max(got[bytesServed], sent) / 1000
 					}
-					var causes []error
-					if c.name == "restarted" {
-						causes = []error{errManySteps, errManySteps}
-					}
 					near := func(a, b uint64) bool { return max(a, b)-min(a, b) <= framing }
 					if got[requests] != c.requests || got[hits] != c.hits || got[misses] != c.misses || !near(got[bytesSaved], c.saved) ||
-						!near(got[bytesMissed], sent) || !reflect.DeepEqual(counts.causes, causes) || counts.bytesServed {
+						!near(got[bytesMissed], sent) || counts.causes != nil || counts.bytesServed {
 						return fmt.Errorf("counted %+v, want %d requests, %d hits, %d misses, %d bytes saved and %d missed\n%s",
 							counts, c.requests, c.hits, c.misses, c.saved, sent, regexp.MustCompile(`.*/absent/.*\n`).ReplaceAll(text, nil))
 					}

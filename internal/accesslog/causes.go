@@ -36,7 +36,7 @@ var (
 	errNoStatus    = errors.New("a line has no HTTP status: add one named status, or give --pattern")
 	errRestOfRange = errors.New("with range_offset_limit, or an origin that ignores ranges, Squid does not log what it fetches after a range")
 	errOnlyQueued  = errors.New("nothing shows how much of a large reply Varnish sent, which takes a spool and vsl_mask=+Debug: run 'treetop spool setup varnish', or give another cache's --format")
-	errManySteps   = errors.New("nothing shows what a request saved if VCL restarted it, or if nginx made over 250 or so fetches for it")
+	errManySteps   = errors.New("nothing shows what a request saved after several fetches and restarts at Varnish, or over 250 or so at nginx: run 'treetop spool setup' again")
 	errBadTime     = errors.New("a line's time cannot be read, so it counts on arrival: log it in ISO 8601, or in Unix seconds")
 	errNoField     = errors.New("a line lacks the field of a counter")
 )

@@ -88,11 +88,11 @@ func (p *Parser) count(r *Record) error {
 		served = served && isSuccess(r.Status)
 	}
 	if !served && !e.part {
-		e.saved = 0
+		e.saved, e.whyMoreSaved = 0, nil
 	}
 	// Unless its class is counted, an error that fetched nothing makes no key: a scanner's thousands of paths would each take a row.
 	failed := !e.part && p.countsError(r.Status) && e.asksForObject()
-	onlyError := !served && e.fetched+e.saved == 0
+	onlyError := !served && e.fetched+e.saved == 0 && e.whyMoreSaved == nil
 	if onlyError && !failed {
 		return errNoTraffic
 	}
@@ -111,7 +111,7 @@ func (p *Parser) count(r *Record) error {
 	}
 
 	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched, errors5xx: 0}
-	doubts := [len(amounts)]error{bytesMissed: e.whyMoreFetched}
+	doubts := [len(amounts)]error{bytesSaved: e.whyMoreSaved, bytesMissed: e.whyMoreFetched}
 	if failed {
 		amounts[classOf(r.Status)] = 1
 	} else if !e.status.given && !e.part {
@@ -123,7 +123,6 @@ func (p *Parser) count(r *Record) error {
 			return errBadNumber
 		}
 		amounts[requests], amounts[bytesServed] = 1, e.surelySent(size)
-		doubts[bytesSaved] = e.whyMoreSaved
 		switch e.outcome {
 		case hit:
 			amounts[hits] = 1

@@ -41,13 +41,10 @@ func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Open(t, 1311, "saved 0 bytes.*nothing shows what a request saved") {
-				return
-			}
 			cache := cachetest.New(t, name).Start(c.site)
 			get("/kept/a", 1, "Range: bytes="+c.cached)(visit{cache, t})
 			get("/kept/a", 1)(visit{cache, t})
-			if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); got.total()[bytesSaved] != c.saved {
+			if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); got.total()[bytesSaved] != c.saved || got.causes != nil {
 				t.Errorf("saved %d bytes, want %d: %v", got.total()[bytesSaved], c.saved, got.causes)
 			}
 		})

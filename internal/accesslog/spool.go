@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // The settings in deploy/caches write lines that start with spoolMark and the name of their format,
@@ -76,13 +78,36 @@ func (p *Parser) readNginxSpool(line string) error {
 		return errBadNumber
 	}
 	e.fetched = fetched
+	unlisted, known := p.unlistedFetches()
 	if !e.part && (e.outcome == hit || !isEmpty(partHit)) {
-		e.saved = less(sent, fetched+fetchedByParts)
+		e.saved = less(sent, fetched+fetchedByParts+unlisted)
 	}
-	if e.saved > 0 && len(parts) >= nginxPartsBytes {
+	if e.saved > 0 && len(parts) >= nginxPartsBytes && !known {
 		e.saved, e.whyMoreSaved = 0, errManySteps
 	}
 	return nil
+}
+
+// unlistedFetches returns what a request's earlier lines fetched once its list was full. Its id labels
+// the last field from the line that filled the list, and the field before that in all later lines.
+func (p *Parser) unlistedFetches() (fetched uint64, known bool) {
+	e, m := &p.entry, &p.varnish
+	wasFull, isFull := p.fields[len(p.fields)-2].label, p.fields[len(p.fields)-1].label
+	if isFull == "" {
+		return 0, false
+	}
+	id := xxh3.HashString(isFull)
+	m.makeRoom(e.ended)
+	t := m.take(id)
+	t.fetched += e.fetched
+	if wasFull == "" {
+		t = transaction{began: e.ended}
+	}
+	known = !t.began.IsZero()
+	if known && e.part {
+		m.put(id, t)
+	}
+	return less(t.fetched, e.fetched), known
 }
 
 // sum adds up one of nginx's lists, which has a number for each server that it tried.

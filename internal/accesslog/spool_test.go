@@ -44,6 +44,8 @@ func TestVarnishsSavingsThatTakeSeveralLines(t *testing.T) {
 		"grace and failure": {[]string{varnishRequest(2, "req 1 rxreq", "bereq 3 bgfetch", "hit", 900), varnishFetch(3, "bereq 2 bgfetch", 503, 100)}, 800, 100},
 		"revalidation":      {[]string{varnishFetch(3, "bereq 2 fetch", 304, 0), varnishRequest(2, "req 1 rxreq", "bereq 3 fetch", "miss", 900)}, 900, 0},
 		"unpacked miss":     {[]string{varnishFetch(3, "bereq 2 fetch", 200, 100), varnishRequest(2, "req 1 rxreq", "bereq 3 fetch", "miss", 900)}, 0, 100},
+		"restart":           {[]string{varnishFetch(3, "bereq 2 pass", 200, 100), varnishRequest(4, "req 2 restart after 3", "-", "hit", 900)}, 800, 100},
+		"restart and grace": {[]string{varnishRequest(4, "req 2 restart after 3", "-", "hit", 900), varnishFetch(3, "bereq 2 bgfetch", 200, 100)}, 800, 100},
 		"page": {[]string{
 			varnishFetch(4, "bereq 3 pass", 200, 500), varnishRequest(3, "req 2 esi 1", "bereq 4 pass", "pass", 500),
 			varnishRequest(5, "req 2 esi 1", "-", "hit", 30), varnishRequest(2, "req 1 rxreq", "req 3 esi 1", "hit", 900),
@@ -75,6 +77,34 @@ func TestNginxSavesNothingWhereItsListOfFetchesIsCut(t *testing.T) {
 	line := strings.Replace(nginxHit, `"" ""`, `"`+strings.Repeat(" 0", nginxPartsBytes/2)+`" ""`, 1)
 	if got := parse(t, Rules{}, line); got != "shop/a.png [1 1 0 512 ? 0]" || countAll(t, Rules{}, line).total()[bytesSaved] != 0 {
 		t.Error(got)
+	}
+}
+
+func TestFetchesBeyondNginxsListAreAddedUpAcrossARestart(t *testing.T) {
+	full := strings.Repeat(" 0", nginxPartsBytes/2)
+	part := strings.NewReplacer(` 1 "GET"`, ` 0 "GET"`, `"HIT" "-"`, `"MISS" "100"`).Replace(nginxHit)
+	first, later := strings.Replace(part, `"" ""`, `"" a1=""`, 1), strings.Replace(part, `"" ""`, `a1="" a1=""`, 1)
+	rest := later + strings.Replace(nginxHit, `"" ""`, `a1="`+full+`" a1=""`, 1)
+	before, after := newParser(t, Rules{}), newParser(t, Rules{})
+	countWith(before, first+later+strings.ReplaceAll(first+later, "a1=", "b2="))
+	after.Recall(before.Memory())
+	if got := countWith(after, rest); got.total()[bytesSaved] != 312 || got.causes != nil {
+		t.Errorf("counted %+v", got)
+	}
+	if got := countAll(t, Rules{}, rest); got.total()[bytesSaved] != 0 || !slices.Equal(got.causes, []error{errManySteps}) {
+		t.Errorf("without the first lines, counted %+v", got)
+	}
+}
+
+func TestARestartWhoseFetchesAreUnknownIsPartlyCounted(t *testing.T) {
+	for _, lines := range []string{
+		varnishRequest(4, "req 2 restart", "-", "hit", 900),
+		varnishRequest(7, "req 2 esi 1 restart 3 after 4 6", "-", "hit", 900),
+		varnishFetch(5, "bereq 4 fetch", 304, 0) + varnishRequest(4, "req 2 restart after 3", "bereq 5 fetch", "miss", 900),
+	} {
+		if got := countAll(t, Rules{}, lines); got.total()[bytesSaved] != 0 || !slices.Equal(got.causes, []error{errManySteps}) {
+			t.Errorf("counted %+v of\n%s", got, lines)
+		}
 	}
 }
 

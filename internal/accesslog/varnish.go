@@ -102,6 +102,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 	}
 	begin, e.queued = strings.CutSuffix(begin, " queued") // Treetop's logger adds that
 	sent = e.surelySent(sent)
+	begin, earlier, joined := strings.Cut(begin, " after") // and the fetches before a restart
 	parent, child := parseRelation(begin), parseRelation(link)
 	e.status, e.size, e.outcome, e.fetched, e.escaped = some(status), some(sentText), outcomeOf(handling), fetched, true
 	e.part = parent.side == "bereq" || parent.reason == "esi"
@@ -129,15 +130,38 @@ func (p *Parser) readVarnishSpool(line string) error {
 	if code, _ := statusCode(status); !isSuccess(code) {
 		e.outcome, child = miss, relation{} // an error saves nothing
 	}
-	if parent.reason == "restart" && e.outcome == hit && sent > 0 {
-		e.whyMoreSaved = errManySteps
-	}
 	p.varnish.makeRoom(e.ended)
-	e.saved = p.varnish.saved(id, parent, child, transaction{
+	t := transaction{
 		began: began, sent: sent, packed: packed, fetched: fetched, cached: e.outcome == hit || originStatus == "304",
 		savesNothing: parent.side == "bereq" && parent.reason != "bgfetch" && originStatus != "304",
-	})
+	}
+	if parent.reason == "restart" || parent.firstTry != 0 {
+		child = p.joinAttempts(&t, child, strings.Fields(earlier), joined)
+	}
+	e.saved = p.varnish.saved(id, parent, child, t)
 	return nil
+}
+
+// joinAttempts charges a restarted request with its earlier fetches, which may be of the very body that
+// is now a hit. One whose line has yet to come takes the place of its own fetch, which it returns.
+func (p *Parser) joinAttempts(t *transaction, child relation, fetches []string, known bool) relation {
+	for _, text := range fetches {
+		id, _ := strconv.ParseUint(text, 10, 64) // no fetch has the id 0
+		if fetch := p.varnish.take(id); t.began.Sub(fetch.began).Abs() <= time.Minute {
+			t.fetched += fetch.fetched
+		} else if child.side != "bereq" {
+			child = relation{side: "bereq", id: id}
+		} else {
+			known = false
+		}
+	}
+	if !known {
+		t.fetched = maxValue // so it saves nothing
+		if t.sent > 0 && (t.cached || p.varnish.get(child.id).cached) {
+			p.entry.whyMoreSaved = errManySteps
+		}
+	}
+	return child
 }
 
 // saved returns the saving that a transaction shows, alone or with those that are remembered.
@@ -148,14 +172,14 @@ func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) 
 		parts.sent += t.sent
 		m.put(parent.id, parts)
 	}
-	if child.side != "" && t.packed > 0 {
+	if (child.side != "" || t.fetched > 0) && t.packed > 0 {
 		t.sent = min(t.sent, t.packed) // its fetch or its parts are measured while they are packed
 	}
 	switch {
+	case parent.reason == "retry":
+		return m.pair(parent.id, t) // its request knows it by its first attempt
 	case parent.side == "bereq":
 		return m.pair(id, t)
-	case parent.reason == "restart" || parent.firstTry != 0:
-		// varnishncsa leaves out the earlier attempts, which may have fetched this very body.
 	case child.side == "bereq":
 		// It may be a page, whose parts count for themselves. All of those are remembered only if
 		// it began after the oldest line that is.
@@ -165,11 +189,11 @@ func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) 
 		}
 	case !t.cached:
 	case child.side == "":
-		return t.sent
+		return less(t.sent, t.fetched)
 	default:
 		// Parts are logged in order, before their page. Whoever saw the first has seen them all.
 		if parts := m.take(id); parts.firstPart == child.id && !parts.began.Before(t.began) {
-			return less(t.sent, parts.sent)
+			return less(t.sent, parts.sent+t.fetched)
 		}
 	}
 	return 0

@@ -12,8 +12,8 @@
 | A later bypass of files, a widened ACL, and a bypass beside a stopped keeper. | Fixed: bug 1307. |
 | Squid dies of a missing spool. | Open: bug 946. The spool is now back at once, if the keeper is the package's or root's. |
 | A fetch counts under the URL that `vcl_recv` has changed. | Fixed: bug 1305. That fix lost, doubled or misnamed some fetches, which bug 1320 mends. |
-| A request that VCL restarts saves nothing. | Open: bug 1311. A hit is now marked as partly counted, but for an ESI part. |
-| A request with over 250 fetches at nginx saves nothing. | Open: bug 1311. It is now marked as partly counted. |
+| A request that VCL restarts saves nothing. | Fixed: bug 1311, and bug 1700 for a retried fetch. |
+| A request with over 250 fetches at nginx saves nothing. | Fixed: bug 1311. |
 | Squid fetches a whole object for several ranges. | Ruled out: `bytes_missed` is partly counted (`TestSquidDoubtsWhatItFetchedForSeveralRanges`). |
 | nginx answers 416 on a miss, and hangs up on the origin. | Open: bug 1310. No fix was tried. |
 | Varnish hangs up after a range of a private object, or a client leaves nginx during a slice. | Not shown, and not ruled out: one trial of each, with 1 MB, counted all that the origin wrote. |

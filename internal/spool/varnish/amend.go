@@ -17,6 +17,8 @@ const (
 	failedWrite = "Write error, "
 	// onlyQueued ends the Begin record of a request whose write may have failed with no such record.
 	onlyQueued = " queued"
+	// afterFetches, and the ids of its earlier attempts' fetches, are added to a restart's Begin record.
+	afterFetches = " after"
 	// ownLog starts the records in which treetop.vcl gives the host and URL that were asked for.
 	ownLog = "treetop_"
 	// halfPing is half of the time for which a ping's whole second stays the latest, by default.
@@ -28,11 +30,13 @@ const (
 // An attempt is what a transaction hands on when VCL restarts or retries it.
 type attempt struct {
 	// Begin is an ESI part's first record, with "restart" and its first id added. A restart's own
-	// does not name the page.
+	// does not name the page. A retried fetch's names its first attempt.
 	Begin string
 	// Logs have the host and URL that were asked for. A restart has only the changed ones, and
 	// treetop.vcl has unset their headers by the time of a retry.
 	Logs []string
+	// Fetches has afterFetches and the id of each fetch that a request's attempts have started.
+	Fetches string
 }
 
 // amend returns the amended records of a transaction, which describe has checked.
@@ -54,9 +58,9 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		case d.tagBegin:
 			begin = text
 			if !c.Debugs && d.countsQueued && bytes.HasPrefix(text, []byte("req ")) {
-				record = d.record(record, tag, cmp.Or(earlier.Begin, string(text))+onlyQueued)
-			} else if earlier.Begin != "" {
-				record = d.record(record, tag, earlier.Begin)
+				record = d.record(record, tag, cmp.Or(earlier.Begin, string(text))+earlier.Fetches+onlyQueued)
+			} else if earlier.Begin+earlier.Fetches != "" {
+				record = d.record(record, tag, cmp.Or(earlier.Begin, string(text))+earlier.Fetches)
 			}
 		case d.tagLink:
 			var next uint64
@@ -65,7 +69,13 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 					earlier.Begin = fmt.Sprintf("%s restart %d", begin, id)
 				}
 				_, _ = fmt.Sscan(string(text), new(string), &next) // no transaction has the id 0
-				c.Attempts[next] = attempt{earlier.Begin, d.nameOf(whole)}
+				if bytes.HasPrefix(text, []byte("req ")) {
+					fetch, _, _ := strings.Cut(d.text(whole, tag, "bereq "), " ")
+					earlier.Fetches = strings.TrimRight(cmp.Or(earlier.Fetches, afterFetches)+" "+fetch, " ")
+				} else if earlier.Begin == "" {
+					earlier.Begin = fmt.Sprintf("bereq %d retry", id)
+				}
+				c.Attempts[next] = attempt{earlier.Begin, d.nameOf(whole), earlier.Fetches}
 			}
 		case d.tagDebug:
 			c.Debugs = c.Debugs || !d.debugsSessions

@@ -157,7 +157,7 @@
 | [1371](1371-a-late-restore-drops-new-batches-open.md) | A late restore can drop a new machine's batches (open) |
 | [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
 | [1310](1310-a-refused-range-fetches-unseen-open.md) | A refused range fetches unseen (open) |
-| [1311](1311-a-request-of-many-steps-saves-nothing-open.md) | A request of many steps saves nothing (open) |
+| [1311](1311-a-request-of-many-steps-saves-nothing.md) | A request of many steps saves nothing |
 | [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
 | [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) | nginx's status in lower case passes for Varnish's |
@@ -165,3 +165,4 @@
 | [1330](1330-a-restarted-keeper-excuses-a-bypass-open.md) | A restarted keeper excuses a bypass (open) |
 | [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
 | [1331](1331-a-touched-secret-is-a-bypass-open.md) | A touched secret is a bypass (open) |
+| [1700](1700-a-retried-fetch-saved-nothing.md) | A retried fetch saved nothing |
