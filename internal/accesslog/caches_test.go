@@ -221,6 +221,7 @@ func TestOddClientsLeaveReadableLines(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cache := cachetest.New(t, name).Start("")
+			get("/a", 1)(visit{cache, t}) // so no later request races with its fetch
 			request := func(method, path string, headers ...string) string {
 				return cache.Request(method, cachetest.Host, path, headers...) + "\r\n\r\n"
 			}

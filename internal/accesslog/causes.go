@@ -29,16 +29,17 @@ var (
 
 // The causes for which a line that is counted says nothing of some counters.
 var (
-	errNoCache     = errors.New("a line has no known cache status: add one labelled cache=, or give --pattern")
-	errWhichCache  = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --pattern")
-	errNoSize      = errors.New("a line has no size: add one labelled bytes=, or give --pattern")
-	errWhichSize   = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
-	errNoStatus    = errors.New("a line has no HTTP status: add one named status, or give --pattern")
-	errRestOfRange = errors.New("with range_offset_limit, or an origin that ignores ranges, Squid does not log what it fetches after a range")
-	errOnlyQueued  = errors.New("nothing shows how much of a large reply Varnish sent, which takes a spool and vsl_mask=+Debug: run 'treetop spool setup varnish', or give another cache's --format")
-	errManySteps   = errors.New("nothing shows what a request saved after several fetches and restarts at Varnish, or over 250 or so at nginx: run 'treetop spool setup' again")
-	errBadTime     = errors.New("a line's time cannot be read, so it counts on arrival: log it in ISO 8601, or in Unix seconds")
-	errNoField     = errors.New("a line lacks the field of a counter")
+	errNoCache      = errors.New("a line has no known cache status: add one labelled cache=, or give --pattern")
+	errWhichCache   = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --pattern")
+	errNoSize       = errors.New("a line has no size: add one labelled bytes=, or give --pattern")
+	errWhichSize    = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
+	errNoStatus     = errors.New("a line has no HTTP status: add one named status, or give --pattern")
+	errRestOfRange  = errors.New("with range_offset_limit, or an origin that ignores ranges, Squid does not log what it fetches after a range")
+	errRefusedRange = errors.New("nginx does not log what it had begun to fetch when it answers a miss with 416 or 412")
+	errOnlyQueued   = errors.New("nothing shows how much of a large reply Varnish sent, which takes a spool and vsl_mask=+Debug: run 'treetop spool setup varnish', or give another cache's --format")
+	errManySteps    = errors.New("nothing shows what a request saved after several fetches and restarts at Varnish, or over 250 or so at nginx: run 'treetop spool setup' again")
+	errBadTime      = errors.New("a line's time cannot be read, so it counts on arrival: log it in ISO 8601, or in Unix seconds")
+	errNoField      = errors.New("a line lacks the field of a counter")
 )
 
 // errNoTraffic is not a cause: the line was understood, and adds nothing.

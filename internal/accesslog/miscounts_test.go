@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
@@ -14,19 +15,20 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-func TestARefusedRangeCountsWhatNginxFetched(t *testing.T) {
+func TestARefusedRangeLeavesNginxsFetchPartlyCounted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 1310, "counted nothing as missed") {
-		return
-	}
-	cache := cachetest.New(t, "nginx").Start("")
-	status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/kept/a", "Range: bytes=9999999-"))
-	if status != http.StatusRequestedRangeNotSatisfiable {
-		t.Fatal(status, err)
-	}
-	log := string(cache.Log(cache.Spool))
-	if got := countAll(t, Rules{}, log); got.causes == nil && got.total()[bytesMissed] == 0 {
-		t.Errorf("counted nothing as missed in\n%s", log)
+	for header, want := range map[string]int{"Range: bytes=9999999-": http.StatusRequestedRangeNotSatisfiable, `If-Match: "other"`: http.StatusPreconditionFailed} {
+		cache := cachetest.New(t, "nginx").Start("")
+		get("/kept/cached", 1)(visit{cache, t})
+		for _, path := range []string{"/kept/cached", "/kept/a"} {
+			if status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, path, header)); status != want {
+				t.Fatal(status, err)
+			}
+		}
+		log := string(cache.Log(cache.Spool))
+		if got := countAll(t, Rules{}, log); !slices.Equal(got.causes, []error{errRefusedRange}) || got.unreadable > 0 {
+			t.Errorf("the causes are %v in\n%s", got.causes, log)
+		}
 	}
 }
 

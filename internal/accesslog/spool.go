@@ -78,6 +78,10 @@ func (p *Parser) readNginxSpool(line string) error {
 		return errBadNumber
 	}
 	e.fetched = fetched
+	// nginx hangs up on a reply that fails the client's range or condition, and logs none of its body.
+	if (status == "416" || status == "412") && e.outcome == miss && !isEmpty(cache) && fetched == 0 {
+		e.whyMoreFetched = errRefusedRange
+	}
 	unlisted, known := p.unlistedFetches()
 	if !e.part && (e.outcome == hit || !isEmpty(partHit)) {
 		e.saved = less(sent, fetched+fetchedByParts+unlisted)

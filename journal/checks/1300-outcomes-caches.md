@@ -15,7 +15,7 @@
 | A request that VCL restarts saves nothing. | Fixed: bug 1311, and bug 1700 for a retried fetch. |
 | A request with over 250 fetches at nginx saves nothing. | Fixed: bug 1311. |
 | Squid fetches a whole object for several ranges. | Ruled out: `bytes_missed` is partly counted (`TestSquidDoubtsWhatItFetchedForSeveralRanges`). |
-| nginx answers 416 on a miss, and hangs up on the origin. | Open: bug 1310. No fix was tried. |
+| nginx answers 416 on a miss, and hangs up on the origin. | Fixed: bug 1310. Nothing has the true figure, so it is marked as partly counted. |
 | Varnish hangs up after a range of a private object, or a client leaves nginx during a slice. | Not shown, and not ruled out: one trial of each, with 1 MB, counted all that the origin wrote. |
 | A purge by an unknown method counts as a request. | Not tried. Only the site's VCL says what a method means. |
 | A user named `HIT` passes for a cache status, and a host in the user's place for a name. | A twin: `TestTheUsersPlaceHasTwins`. |

@@ -156,7 +156,7 @@
 | [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
 | [1371](1371-a-late-restore-drops-new-batches-open.md) | A late restore can drop a new machine's batches (open) |
 | [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
-| [1310](1310-a-refused-range-fetches-unseen-open.md) | A refused range fetches unseen (open) |
+| [1310](1310-a-refused-range-fetches-unseen.md) | A refused range fetches unseen |
 | [1311](1311-a-request-of-many-steps-saves-nothing.md) | A request of many steps saves nothing |
 | [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
 | [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
