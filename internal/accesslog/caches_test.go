@@ -144,6 +144,8 @@ func TestRealCachesCountWhatTheyFetch(t *testing.T) {
 			sub vcl_backend_response { if (bereq.retries == 0) { return (retry); } }`, get("/kept/a", 2), 2, 1, 1, object},
 		{"purged", "varnish", `sub vcl_recv { if (req.method == "PURGE") { return (purge); } if (req.method == "BAN") { return (synth(200)); } }`,
 			func(v visit) { v.send("PURGE", "/kept/a"); v.send("BAN", "/kept/b") }, 0, 0, 0, 0},
+		{"purged by the site's own method", "varnish", `sub vcl_recv { if (req.method == "CLEAR") { return (purge); } }`,
+			func(v visit) { v.send("CLEAR", "/kept/a") }, 0, 0, 0, 0},
 		{"purged", "squid", "acl purge method PURGE", func(v visit) { get("/kept/a", 1)(v); v.send("PURGE", "/kept/a") }, 1, 0, 1, 0},
 		{"many at once", "varnish", "", getAtOnce("/kept/a"), 8, 7, 1, 7 * object},
 		{"many at once", "nginx", "proxy_cache_lock on; proxy_cache_lock_age 1m; proxy_cache_lock_timeout 1m;", getAtOnce("/kept/a.slow"), 8, 7, 1, 7 * object},

@@ -3,7 +3,10 @@
 package accesslog
 
 import (
+	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -29,6 +32,44 @@ func TestARefusedRangeLeavesNginxsFetchPartlyCounted(t *testing.T) {
 		if got := countAll(t, Rules{}, log); !slices.Equal(got.causes, []error{errRefusedRange}) || got.unreadable > 0 {
 			t.Errorf("the causes are %v in\n%s", got.causes, log)
 		}
+	}
+}
+
+func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		cached bool
+		read   int64
+	}{"cold": {false, 310_000}, "after a fetched slice": {true, 610_000}, "after cached slices alone": {true, 310_000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == "after cached slices alone" && knownbug.Open(t, 1701, "with no mark") {
+				return
+			}
+			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
+				limit_rate_after $http_x_read; limit_rate 1k;`)
+			if c.cached {
+				get("/kept/a", 1, "Range: bytes=0-0", "X-Read: 9999")(visit{cache, t})
+			}
+			conn, err := net.Dial("tcp", cache.Address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.WriteString(conn, cache.Request(http.MethodGet, cachetest.Host, "/kept/a?left", fmt.Sprint("X-Read: ", c.read))+"\r\n\r\n")
+			_, _ = io.CopyN(io.Discard, conn, c.read)
+			conn.Close()
+			var got tally
+			cachetest.Eventually(t, func() error {
+				got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+				if got.requests()[cachetest.Host+"/kept/a?left"] == 0 {
+					return fmt.Errorf("counted only %+v", got)
+				}
+				return nil
+			})
+			if sent := cache.Origin.Sent()["/kept/a"]; got.total()[bytesMissed] != sent && !slices.Contains(got.causes, errLastSlice) {
+				t.Errorf("%d of %d bytes are missed, with no mark", got.total()[bytesMissed], sent)
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,6 +77,8 @@ func parseRelation(text string) relation {
 	return relation{words[0], words[2], id, firstTry}
 }
 
+var usualMethods = []string{"GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "TRACE"}
+
 func (p *Parser) readVarnishSpool(line string) error {
 	e := &p.entry
 	var vxid, begin, link, start, status, originStatus, handling, sentText, received, piped string
@@ -117,8 +120,12 @@ func (p *Parser) readVarnishSpool(line string) error {
 	if len(e.url) >= varnishURLBytes {
 		p.noteCutURL()
 	}
+	code, _ := statusCode(status)
 	if handling == "synth" && child.side == "" {
 		e.outcome = local
+		if !slices.Contains(usualMethods, e.method) && code/100 == 2 {
+			return errNoTraffic // VCL has obeyed a command, such as a purge under a name of the site's own
+		}
 	}
 	if isEmpty(sentText) && isEmpty(received) && isEmpty(piped) {
 		if child.reason == "retry" || child.reason == "restart" {
@@ -127,7 +134,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 		return errUnfinished
 	}
 
-	if code, _ := statusCode(status); !isSuccess(code) {
+	if !isSuccess(code) {
 		e.outcome, child = miss, relation{} // an error saves nothing
 	}
 	p.varnish.makeRoom(e.ended)

@@ -2,10 +2,10 @@
 
 | Fault or lead | Outcome |
 | --- | --- |
-| An odd `Host` joins the path in Varnish's own log. | Fixed where the shipper reads Varnish's ring. Open without it: bug 949. |
+| An odd `Host` joins the path in Varnish's own log. | Fixed where the shipper reads Varnish's ring. Open without it: bug 949, where a mark was tried and undone. |
 | Varnish's own log, or a spool without `vsl_mask=+Debug`, gives abandoned downloads whole. | Fixed: bug 1300. |
 | An upgrade sets that parameter. | Fixed: bug 1101. |
-| A bypass is taken out of the settings with no reload. | Fixed: bug 1301, but for a Squid of several processes, which was not tried. |
+| A bypass is taken out of the settings with no reload. | Fixed: bug 1301, and bug 1704 for a Squid of several processes. |
 | Varnish moves to a spool during a miss or an ESI page. | Fixed: bug 1302. |
 | A spool named twice, a server's namesake, and hidden or unreadable settings. | Fixed: bug 1303. |
 | An abandoned ESI part. | Fixed: bug 1304. |
@@ -16,12 +16,13 @@
 | A request with over 250 fetches at nginx saves nothing. | Fixed: bug 1311. |
 | Squid fetches a whole object for several ranges. | Ruled out: `bytes_missed` is partly counted (`TestSquidDoubtsWhatItFetchedForSeveralRanges`). |
 | nginx answers 416 on a miss, and hangs up on the origin. | Fixed: bug 1310. Nothing has the true figure, so it is marked as partly counted. |
-| Varnish hangs up after a range of a private object, or a client leaves nginx during a slice. | Not shown, and not ruled out: one trial of each, with 1 MB, counted all that the origin wrote. |
-| A purge by an unknown method counts as a request. | Not tried. Only the site's VCL says what a method means. |
+| Varnish hangs up after a range of a private object. | Shown: it counted the 320 kB that it had read, of 1 MB that the origin had written. No cache knows what was on its way. No mark was tried. |
+| A client leaves nginx during a slice. | Marked after a fetched slice. Open after cached ones alone: bug 1701. |
+| A purge by an unknown method counts as a request. | Fixed in Varnish's spool: bug 1702. Other logs still go by a list of methods. |
 | A user named `HIT` passes for a cache status, and a host in the user's place for a name. | A twin: `TestTheUsersPlaceHasTwins`. |
 | An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Fixed where nginx's `log_format` is in sight. Open elsewhere: bug 1312. |
-| A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify: not tried. |
-| Squid's line is cut before its request. | Not tried here. |
+| A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify, fixed: bug 1703. |
+| Squid's line is cut before its request. | Ruled out for a full disk, by cutting real lines at each byte. Native lines gave a gap at every cut, and common or combined ones at a page's end. Elsewhere such a piece passes for a user's name, as at nginx. |
 | `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |
 | A quoted cache status, a JSON field named for Varnish, a comment in Lua, and an old secret file that is linked in. | Fixed: bug 1308. |
 | An odd `Host` joins the path in Varnish's JSON, or JSON that shows nothing of Varnish gives abandoned downloads whole. | Fixed: bug 1308, where the shipper sees `varnishncsa`. |

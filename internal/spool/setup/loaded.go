@@ -80,20 +80,42 @@ func nginxWorkers(settings string) []string {
 	return strings.Fields(identify(pids))
 }
 
-// squidListeners identifies the sockets at the ports in Squid's settings. It returns none for a Squid
-// of several processes, which shares them through a reload.
+// squidListeners identifies the sockets at the ports in Squid's settings. A Squid of several processes
+// shares those through a reload, so its resolvers' sockets stand in.
 func squidListeners(settings string) (sockets []string) {
 	lines, _ := parseSquid(settings, 0) // the look at the settings reports a failure
 	var ports []string
 	for _, l := range lines {
 		switch name, first := l.words[0], l.words[1]; {
 		case name == "workers" && first > "1", name == "cache_dir" && first == "rock":
-			return nil
+			return resolversOf(processesOf("squid"), "/proc/net/udp", "/proc/net/udp6")
 		case name == "http_port", name == "https_port":
 			ports = append(ports, kernelsSpelling(first))
 		}
 	}
 	return append(listenersIn("/proc/net/tcp", ports), listenersIn("/proc/net/tcp6", ports)...)
+}
+
+var effectiveUser = regexp.MustCompile(`(?m)^Uid:\s+\d+\s+(\d+)`)
+
+// resolversOf identifies the UDP sockets of the users, other than root, that some processes run as.
+// Only root may see which process has which.
+func resolversOf(processes []string, tables ...string) (sockets []string) {
+	const user, inode = 7, 9
+	var users []string
+	for _, process := range processes {
+		status, _ := os.ReadFile(process + "/status") // it may have ended
+		users = append(users, words(effectiveUser, string(status)))
+	}
+	for _, table := range tables {
+		rows, _ := os.ReadFile(table) // a machine may have no IPv6
+		for line := range strings.Lines(string(rows)) {
+			if row := strings.Fields(line); len(row) > inode && row[user] != "0" && slices.Contains(users, row[user]) {
+				sockets = append(sockets, "socket/"+row[inode]+"/"+uptime.Now().Boot)
+			}
+		}
+	}
+	return sockets
 }
 
 // kernelsSpelling returns how a port, perhaps with a host, ends in the kernel's tables.

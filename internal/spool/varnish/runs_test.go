@@ -2,10 +2,14 @@ package varnish
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
 )
 
 func TestRunCounterMissesOnlyRunsWhoseRingWasNeverOpened(t *testing.T) {
@@ -40,6 +44,26 @@ func TestRunCounterMissesOnlyRunsWhoseRingWasNeverOpened(t *testing.T) {
 		c.close()
 		if err != nil || c.missed != missed {
 			t.Errorf("%s: missed is %v, with the error %v", history, c.missed, err)
+		}
+	}
+}
+
+func TestALoggerWithNoInotifyDoubtsEachPauseBetweenRuns(t *testing.T) {
+	for _, hasInotify := range []bool{true, false} {
+		var said strings.Builder
+		config := Config{Spool: filepath.Join(t.TempDir(), "varnish.spool"), Name: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&said, nil))}
+		_, err := (&spool.Keeper{Path: config.Spool}).Keep()
+		err = errors.Join(err, offline(config, func(c *copier) (err error) {
+			if hasInotify {
+				c.runs, err = countRuns(c.workdirs())
+				defer c.runs.close()
+			}
+			err = errors.Join(err, c.loadNote())
+			c.watched = time.Now().Add(-2 * shortestRun)
+			return errors.Join(err, c.attach())
+		}))
+		if err != nil || strings.Contains(said.String(), "may be missing") == hasInotify {
+			t.Errorf("with inotify %v, it said %q (%v)", hasInotify, &said, err)
 		}
 	}
 }

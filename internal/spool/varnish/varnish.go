@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	var err error
 	c.runs, err = countRuns(c.workdirs())
 	if err != nil {
-		c.Logger.Warn("cannot watch Varnish's folder, so a short run could pass unseen: raise fs.inotify.max_user_instances", "error", err)
+		c.Logger.Warn("cannot watch Varnish's folder, so a restart of it can be a gap: raise fs.inotify.max_user_instances", "error", err)
 	}
 	defer c.runs.close()
 	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
@@ -234,6 +234,7 @@ func (c *copier) attach() error {
 	if c.cursor != nil {
 		return nil
 	}
+	mayHideRun := c.runs.workdirs == nil && time.Since(c.watched) > shortestRun // with no inotify
 	if err := c.findRing(); err != nil {
 		return err
 	}
@@ -250,7 +251,7 @@ func (c *copier) attach() error {
 	if c.ring == nil || c.ring.name != next.Source {
 		// A power cut under a running logger takes only what was not yet synced.
 		now := time.Now()
-		if next.Absent || !next.Ended && sameBoot || now.Sub(c.watched) > longestUnwatched {
+		if next.Absent || !next.Ended && sameBoot || now.Sub(c.watched) > longestUnwatched || mayHideRun {
 			if err := c.lose(spool.LoggerAbsent); err != nil {
 				return err
 			}

@@ -8,6 +8,8 @@
 
 **Fix.** Varnish's ring has the header apart, and has each request before the log does. A shipper that meets such a format reads the ring too, and parts the lines of the odd requests where their header ended. It matches them by second, status and URL. Refusing or marking every such log would have taken exact answers from each honest one, and a gap for each odd header would let any scanner make one.
 
+A mark on each line with a second slash and no ring was tried later, and undone. It made honest logs partly counted, which `accesslog.TestLayoutsThatAreRead` forbids.
+
 At first a shipper read the ring of another Varnish, whose logger had the same relative `-w`. Such a path is now taken from the logger's own folder.
 
 **Test.** `accesslog.TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog`. What is left has `TestAnOddHostCountsForNoOtherObjectWithoutVarnishsRing`, which is expected to fail.

@@ -166,3 +166,7 @@
 | [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
 | [1331](1331-a-touched-secret-is-a-bypass-open.md) | A touched secret is a bypass (open) |
 | [1700](1700-a-retried-fetch-saved-nothing.md) | A retried fetch saved nothing |
+| [1701](1701-an-abandoned-slice-is-not-logged-open.md) | An abandoned slice is not logged (open) |
+| [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
+| [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
+| [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
