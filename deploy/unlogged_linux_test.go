@@ -152,10 +152,25 @@ func TestSettingsThatStopNamingTheSpoolAreAGap(t *testing.T) {
 	s.open()
 	before := s.serve("before", 100)
 	s.expectCounted(before)
-	time.Sleep(3 * time.Second) // the keeper looks for Squid's settings each second
 	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
 	s.start("squid")
 	s.serve("lost", 100)
+	eventually(t, func() error { return s.compare(before, client.Incomplete) })
+}
+
+func TestSettingsThatStopNamingTheSpoolBeforeAnyLookAreAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "squid")
+	s.start("hq", branch)
+	s.must(s.machine().Setup(t.Context(), "squid"))
+	s.stop("treetop-spool@squid")
+	s.stop(s.shipper)
+	s.start("squid")
+	before := s.serve("before", 100)
+	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
+	s.start("squid")
+	s.serve("lost", 100)
+	s.start("treetop-spool@squid", s.shipper)
 	eventually(t, func() error { return s.compare(before, client.Incomplete) })
 }
 

@@ -37,3 +37,5 @@
 | A backup of `bae4d86b` has no bookmark for a takeover. | It shows, as in bug 111. The takeover dropped the new machine's 8 requests, though its log had them. The branch was behind until `accept-loss`, and the hour of the first 7 stayed incomplete. No fix was tried. |
 | A backup of an emptied folder waits for an administrator. | It shows in 2 runs of 2, with right counts: after a whole replay the branch is still behind, and waits for the producer and `~administrator`. `backup` had warned that it was behind. No fix was tried. |
 | Two kills and a restore leave a branch missing for seconds. | It shows in 3 runs of 16, with no wrong answer. The coordinator waits for an earlier process to fall silent. The two that were timed were exact after under 20 s, unaided. No fix was tried. |
+| Settings stop naming the spool before the keeper's first look, or its restart. | Fixed (1650). |
+| A restarted keeper excuses a bypass. A touched secret is one. | Fixed (1330, 1331). |

@@ -55,6 +55,7 @@ func (l *loads) stillBypass(path string, present []string, settingsBypass bool) 
 
 var (
 	nginxCommand = regexp.MustCompile(`^nginx: master process .* -c ?(/[^\s\x00]+)`)
+	squidCommand = regexp.MustCompile(`\x00-f\x00?(/[^\x00]+)`)
 	parentID     = regexp.MustCompile(`(?m)^PPid:\s*(\d+)`)
 	// nestedIDs has a process's id in each namespace, so there are more for one in a container.
 	nestedIDs = regexp.MustCompile(`(?m)^NSpid:(.*)`)

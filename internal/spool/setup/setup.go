@@ -90,6 +90,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
+		s.noteSettings()
 		err = spool.SetOff(s.spool(name), false)
 	}
 	if err == nil {
@@ -99,6 +100,17 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		return err
 	}
 	return s.Start(ctx, s.units...)
+}
+
+// noteSettings tells the spool's watchers which settings name it, since those may change before their first look.
+func (s site) noteSettings() {
+	for _, c := range watchedCaches {
+		if c.name != s.name {
+			continue
+		} else if err := settingsNote.save(s.spool(s.name), c.name+" "+s.Root+c.settings+"\n"); err != nil {
+			s.note("The spool's file system lacks something: %v.", err)
+		}
+	}
 }
 
 // takeUp reloads the cache, and makes sure that it has opened the spool. A reload reports no failure,

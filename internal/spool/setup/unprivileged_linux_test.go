@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // dropRights has this thread give up root's right to read and write. The thread ends with the test.
@@ -27,9 +26,6 @@ func watchOf(m Machine) *Watch {
 }
 
 func TestAKeeperThatCannotSaveItsListExcusesNoLaterBypass(t *testing.T) {
-	if knownbug.Open(t, 1330, "1 before its restart, and 0 after") {
-		return
-	}
 	dropRights(t)
 	m := Machine{Root: t.TempDir()}
 	w := watchOf(m)
@@ -49,9 +45,6 @@ func TestAKeeperThatCannotSaveItsListExcusesNoLaterBypass(t *testing.T) {
 }
 
 func TestAChmodOfASecretIncludeIsNoBypass(t *testing.T) {
-	if knownbug.Open(t, 1331, "the same settings have a bypass") {
-		return
-	}
 	dropRights(t)
 	m := Machine{Root: t.TempDir()}
 	w, secret := watchOf(m), m.Root+"/secret"
@@ -66,4 +59,45 @@ func TestAChmodOfASecretIncludeIsNoBypass(t *testing.T) {
 	if after, _ := w.Look(); len(after) > 0 {
 		t.Errorf("the same settings have a bypass: %v", after)
 	}
+}
+
+func TestAShipperDoubtsASecretIncludeOnlyIfNoKeeperHasReadIt(t *testing.T) {
+	dropRights(t)
+	m := Machine{Root: t.TempDir()}
+	keeper, secret := watchOf(m), m.Root+"/secret"
+	writeServer(t, m, "include "+secret+";")
+	_, err := spool.Keep(keeper.Spool, 1<<20)
+	for i, kept := range []bool{true, true, false} {
+		later := time.Now().Add(time.Duration(i+1) * time.Hour)
+		err = errors.Join(err, write(secret, "proxy_set_header Key a;"), os.Chmod(secret, 0o600), os.Chtimes(secret, later, later))
+		if kept {
+			_, unread := keeper.Look()
+			err = errors.Join(err, unread)
+		}
+		if err := errors.Join(err, os.Chmod(secret, 0)); err != nil {
+			t.Fatal(err)
+		}
+		if found, _ := (&Watch{Spool: keeper.Spool, StandIn: true}).Look(); len(found) == 0 != kept {
+			t.Errorf("after renewal %d the shipper finds %v", i, found)
+		}
+	}
+}
+
+func TestANewWatchKnowsWhichSettingsNamedTheSpool(t *testing.T) {
+	t.Parallel()
+	m := Machine{Root: t.TempDir()}
+	path, moved := m.spool("nginx"), m.Root+"/moved.conf"
+	writeServer(t, m, "")
+	_, err := spool.Keep(path, 1<<20)
+	expect := func(want int, w *Watch, before ...error) {
+		t.Helper()
+		if found, err := w.Look(); errors.Join(append(before, err)...) != nil || len(found) != want {
+			t.Fatalf("found %v (%v, %v)", found, err, before)
+		}
+	}
+	expect(0, watchOf(m), err)
+	expect(1, &Watch{Spool: path}, os.Rename(m.Root+NginxSettings, moved), write(m.Root+NginxSettings, "http {}"))
+	expect(1, &Watch{Spool: path, StandIn: true})
+	expect(0, &Watch{Spool: path, settings: map[string][]string{"nginx": {moved}}})
+	expect(0, &Watch{Spool: path})
 }

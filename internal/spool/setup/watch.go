@@ -3,6 +3,8 @@ package setup
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -15,12 +17,6 @@ import (
 	"github.com/fernway/treetop/internal/spool"
 )
 
-// acceptedSuffix, after a spool's path, names the list of the bypasses that the last set-up reported.
-const acceptedSuffix = ".accepted"
-
-// unloggedSuffix names the list of what no log got when a keeper first read the settings, for a spool with no other list.
-const unloggedSuffix = ".unlogged"
-
 // A watchedCache is one whose settings can keep requests out of its spool.
 type watchedCache struct {
 	name string
@@ -30,198 +26,209 @@ type watchedCache struct {
 	command *regexp.Regexp
 	// loaded identifies what the running cache has from its last loads of some settings.
 	loaded func(settings string) []string
-	// read also reports whether the settings name the log at all.
-	read func(settings, log string) (_ []Bypass, named bool, _ error)
+	// read returns what it could read of some settings, even beside an error.
+	read func(settings, log string) (reading, error)
+}
+
+// A reading is what some settings say of a log.
+type reading struct {
+	bypasses []Bypass
+	// named says that they name the log at all.
+	named bool
+	files []string
 }
 
 var watchedCaches = []watchedCache{
 	{"nginx", NginxSettings, nginx{}.conf(), nginxCommand, nginxWorkers,
-		func(settings, log string) ([]Bypass, bool, error) {
+		func(settings, log string) (reading, error) {
 			top, err := parseNginx(settings)
-			return bypassesIn(top, log), namesLog(top, log), err
+			return reading{bypassesIn(top, log), namesLog(top, log), filesOf(top)}, err
 		}},
-	{"squid", SquidSettings, squid{}.conf(), regexp.MustCompile(`\x00-f\x00?(/[^\x00]+)`), squidListeners,
-		func(settings, log string) ([]Bypass, bool, error) {
+	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidListeners,
+		func(settings, log string) (reading, error) {
 			lines, err := parseSquid(settings, 0)
-			return squidsBypasses(lines, log), slices.ContainsFunc(lines, func(l squidLine) bool { return l.logsTo(log) }), err
+			r := reading{bypasses: squidsBypasses(lines, log)}
+			for _, l := range lines {
+				r.named, r.files = r.named || l.logsTo(log), append(r.files, l.file)
+			}
+			return r, err
 		}},
 }
 
-// entries returns the lines of a list, of which any one stands for the bypass.
-func (b Bypass) entries() (entries []string) {
-	kind := "serves"
-	if b.Subrequests {
-		kind = "subrequests"
-	} else if b.Fetches {
-		kind = "fetches"
+func filesOf(block crossplane.Directives) (files []string) {
+	for _, d := range block {
+		files = append(append(files, d.File), filesOf(d.Block)...)
 	}
-	for _, place := range b.places {
-		entries = append(entries, place+kind+"\n")
-	}
-	return entries
-}
-
-var portInEntry = regexp.MustCompile(`port "[^"]*" `)
-
-// takeFrom reports whether a list has the bypass. It takes that out, so that it excuses no namesake.
-func (b Bypass) takeFrom(list *string) bool {
-	before := *list
-	for _, entry := range b.entries() {
-		if !strings.Contains("\n"+*list, "\n"+entry) {
-			entry = portInEntry.ReplaceAllString(entry, "") // an earlier list has none
-		}
-		*list = strings.Replace("\n"+*list, "\n"+entry, "\n", 1)[1:]
-	}
-	return *list != before
-}
-
-func listOf(bypasses []Bypass) string {
-	var entries []string
-	for _, b := range bypasses {
-		entries = append(entries, b.entries()...)
-	}
-	return strings.Join(entries, "")
-}
-
-func accept(path string, bypasses []Bypass) error {
-	return write(path+acceptedSuffix, listOf(bypasses))
-}
-
-// acceptedAt returns when the bypasses of a spool were last accepted, or zero.
-func acceptedAt(path string) time.Time {
-	for _, list := range []string{acceptedSuffix, unloggedSuffix} {
-		if info, err := os.Stat(path + list); err == nil {
-			return info.ModTime()
-		}
-	}
-	return time.Time{}
+	return slices.Compact(files)
 }
 
 // A Watch notices when a cache's settings come to let requests bypass a spool.
 type Watch struct {
 	Spool string
-	// StandIn is for a shipper, whose keeper may be down. It needs a saved list of bypasses, and saves nothing.
+	// StandIn is for a shipper, whose keeper may be down. It accepts nothing itself, and until the
+	// spool has a list of bypasses it finds only settings that stop naming the spool.
 	StandIn bool
 
 	// settings are the files from which a cache starts that has been seen to name the spool.
 	settings map[string][]string
-	// unlogged is the list of that name, once it has been read or made.
-	unlogged *string
-	loads    loads
-	began    time.Time
+	// unlogged is the list of that name, or "" until it has been read or made. Its first line is when it was made.
+	unlogged string
+	// cleared is the note of that name.
+	cleared string
+	loads   loads
+	began   time.Time
 }
 
 // HasSettings reports whether a look has found settings that name the spool.
 func (w *Watch) HasSettings() bool { return len(w.settings) > 0 }
 
-// noteUnlogged reads or makes the list of what the site has always kept out of its logs, such as a health check.
-func (w *Watch) noteUnlogged(path string, bypasses []Bypass) error {
-	saved, err := os.ReadFile(path + unloggedSuffix)
-	list := string(saved)
-	w.unlogged = &list
-	if !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	isOtherLog := func(log string) bool { return log != "off" && log != os.DevNull && log != resolved(path) }
-	list = listOf(slices.DeleteFunc(slices.Clone(bypasses), func(b Bypass) bool {
-		return b.Fetches && (b.Subrequests || slices.ContainsFunc(b.instead, isOtherLog))
-	}))
-	if err := write(path+unloggedSuffix, list); !errors.Is(err, os.ErrPermission) {
-		return err
-	}
-	return nil // a keeper need not own the folder, and then remembers the list while it runs
-}
-
 // Look returns the bypasses that nobody has accepted, and records a loss if there are any.
-func (w *Watch) Look() (found []Bypass, failures error) {
+func (w *Watch) Look() ([]Bypass, error) {
 	path, err := filepath.Abs(w.Spool)
 	if err != nil {
 		return nil, err
 	}
-	if w.StandIn {
-		w.unlogged = nil
-		if acceptedAt(path).IsZero() {
-			return nil, nil
-		}
+	w.began = cmp.Or(w.began, time.Now())
+	err = w.findSettings(path)
+	present := w.loaded()
+	v := w.judge(path)
+	if !w.StandIn && w.loads.stillBypass(path, present, len(v.found) > 0 || v.unparsed) && len(v.found) == 0 {
+		v.found = []Bypass{{}}
 	}
-	if w.settings == nil {
-		w.settings, w.began = map[string][]string{}, time.Now()
+	if len(v.found) > 0 {
+		err = errors.Join(err, spool.RecordLoss(path, spool.Bypassed))
+	} else if !w.StandIn && !v.unparsed {
+		w.cleared = versionsOf(v.files...)
+		err = errors.Join(err, clearedNote.save(path, w.cleared))
 	}
-	var present []string
-	var unparsed bool
+	return v.found, errors.Join(err, v.failures)
+}
+
+// findSettings adds to the known settings those in the spool's note, and any in sight that name it.
+func (w *Watch) findSettings(path string) error {
+	noted, all := settingsNote.of(path), map[string][]string{}
+	var text string
 	for _, c := range watchedCaches {
 		known := w.settings[c.name]
+		for line := range strings.SplitSeq(noted, "\n") {
+			if settings, ok := strings.CutPrefix(line, c.name+" "); ok {
+				known = append(known, settings)
+			}
+		}
 		for _, settings := range c.candidates(known) {
-			loaded := c.loaded(settings)
-			bypasses, named, err := c.read(settings, path)
-			isKnown, isPackaged := slices.Contains(known, settings), settings == c.settings && path == (Machine{}).spool(c.name)
-			switch {
-			case named && !isKnown:
-				w.settings[c.name] = append(w.settings[c.name], settings)
-			case !named && !isKnown && !isPackaged:
-				continue
-			case !named && err == nil && (isKnown || exists(path+acceptedSuffix)):
-				found = append(found, Bypass{File: settings})
+			isSetUp := settings == c.settings && path == (Machine{}).spool(c.name) && (exists(path+acceptedSuffix) || exists(c.conf))
+			if isSetUp || slices.Contains(known, settings) || c.names(settings, path) {
+				all[c.name] = append(all[c.name], settings)
 			}
-			if named && w.unlogged == nil && !exists(path+acceptedSuffix) {
-				failures = errors.Join(failures, w.noteUnlogged(path, bypasses))
+		}
+		// A cache that has moved to other settings leaves these behind.
+		for _, settings := range slices.Clone(all[c.name]) {
+			others := slices.DeleteFunc(slices.Clone(all[c.name]), func(s string) bool { return s == settings })
+			if slices.ContainsFunc(others, func(s string) bool { return c.names(s, path) }) && !c.names(settings, path) && !slices.Contains(c.running(), settings) {
+				all[c.name] = others
+			} else {
+				text += c.name + " " + settings + "\n"
 			}
-			// A file that cannot be read may have gained a bypass. One that cannot be parsed has only if the cache loads it.
-			for _, unread := range unreadIn(err) {
-				switch {
-				case !changedAt(unread.Path).After(cmp.Or(acceptedAt(path), w.began)):
-				case errors.Is(unread, os.ErrPermission):
-					found = append(found, Bypass{File: unread.Path, Unread: true})
-				default:
-					unparsed = true
-				}
-			}
-			present, failures = append(present, loaded...), errors.Join(failures, err)
-			found = append(found, slices.DeleteFunc(bypasses, w.acceptedFor(path, c.conf))...)
 		}
 	}
-	if !w.StandIn && w.loads.stillBypass(path, present, len(found) > 0 || unparsed) && len(found) == 0 {
-		found = []Bypass{{}}
+	w.settings = all
+	if text == noted {
+		return nil
 	}
-	if len(found) > 0 {
-		failures = errors.Join(failures, spool.RecordLoss(path, spool.Bypassed))
+	return settingsNote.save(path, text)
+}
+
+func (c watchedCache) names(settings, log string) bool {
+	r, _ := c.read(settings, log) // judge reports the failures of the spool's own
+	return r.named
+}
+
+func (w *Watch) loaded() (present []string) {
+	for _, c := range watchedCaches {
+		for _, settings := range w.settings[c.name] {
+			present = append(present, c.loaded(settings)...)
+		}
 	}
-	return found, failures
+	return present
+}
+
+// A verdict is what the files of the known settings say now.
+type verdict struct {
+	found []Bypass
+	// unparsed says that one has changed and cannot be parsed. That is a bypass only if the cache loads it.
+	unparsed bool
+	files    []string
+	failures error
+}
+
+// keepersTurn is how long a shipper leaves a changed file that it may not read to the keeper, which may.
+const keepersTurn = 15 * time.Second
+
+func (w *Watch) judge(path string) (v verdict) {
+	for _, c := range watchedCaches {
+		for _, settings := range w.settings[c.name] {
+			r, err := c.read(settings, path)
+			v.files, v.failures = append(v.files, r.files...), errors.Join(v.failures, err)
+			if !r.named && err == nil {
+				v.found = append(v.found, Bypass{File: settings})
+			}
+			if w.StandIn && acceptedAt(path).IsZero() {
+				continue
+			} else if r.named && !exists(path+acceptedSuffix) {
+				v.failures = errors.Join(v.failures, w.noteUnlogged(path, r.bypasses))
+			}
+			for _, unread := range unreadIn(err) {
+				v.files = append(v.files, unread.Path)
+				switch changed := changedAt(unread.Path); {
+				case !changed.After(cmp.Or(acceptedAt(path), w.began)):
+				case strings.Contains(cmp.Or(w.cleared, clearedNote.of(path)), versionsOf(unread.Path)):
+				case !errors.Is(unread, os.ErrPermission):
+					v.unparsed = true
+				case !w.StandIn || time.Since(changed).Abs() > keepersTurn:
+					v.found = append(v.found, Bypass{File: unread.Path, Unread: true})
+				}
+			}
+			v.found = append(v.found, slices.DeleteFunc(r.bypasses, w.acceptedFor(path, c.conf))...)
+		}
+	}
+	return v
+}
+
+// versionsOf returns a line for each file, which changes with its text but not with its owner or mode.
+func versionsOf(files ...string) (lines string) {
+	slices.Sort(files)
+	for _, file := range slices.Compact(files) {
+		var version []byte
+		if info, err := os.Stat(file); err == nil {
+			version = fmt.Appendln(nil, resolved(file), info.Size(), info.ModTime().UnixNano())
+		}
+		lines += fmt.Sprintf("%08x\n", crc32.ChecksumIEEE(version))
+	}
+	return lines
 }
 
 // candidates returns Debian's settings, those that are known, and those of each process in sight.
 func (c watchedCache) candidates(known []string) []string {
-	files := append([]string{c.settings}, known...)
-	for _, process := range processesOf(c.name) {
-		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
-		if match := c.command.FindSubmatch(command); match != nil {
-			files = append(files, string(match[1]))
-		}
-	}
+	files := slices.Concat([]string{c.settings}, known, c.running())
 	slices.Sort(files)
 	return slices.Compact(files)
+}
+
+// running returns the settings of each process in sight. One that names none may have Debian's.
+func (c watchedCache) running() (files []string) {
+	for _, process := range processesOf(c.name) {
+		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
+		settings := c.settings
+		if match := c.command.FindSubmatch(command); match != nil {
+			settings = string(match[1])
+		}
+		files = append(files, settings)
+	}
+	return files
 }
 
 func namesLog(block crossplane.Directives, log string) bool {
 	return slices.ContainsFunc(block, func(d *crossplane.Directive) bool {
 		return d.Directive == "access_log" && len(d.Args) > 0 && filepath.Clean(d.Args[0]) == log || namesLog(d.Block, log)
 	})
-}
-
-// acceptedFor returns the test of whether a bypass of a spool is accepted. A spool that was made by
-// hand or by an earlier release has no list. That excuses the blocks which at the first look fetched
-// nothing or had no log, and those whose file has not changed since a set-up reported them and wrote conf.
-func (w *Watch) acceptedFor(path, conf string) func(Bypass) bool {
-	saved, err := os.ReadFile(path + acceptedSuffix)
-	list := string(saved)
-	if err == nil {
-		return func(b Bypass) bool { return !b.Twice && b.takeFrom(&list) }
-	} else if w.unlogged != nil {
-		list = *w.unlogged
-	}
-	ours, absent := os.Stat(conf)
-	return func(b Bypass) bool {
-		theirs, err := os.Stat(b.File)
-		return !b.Twice && (b.takeFrom(&list) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
-	}
 }

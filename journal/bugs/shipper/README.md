@@ -141,6 +141,7 @@
 | [1272](1272-three-holes-in-the-mends-of-logs.md) | Three holes in the mends of logs |
 | [1273](1273-a-move-overlooked-a-relative-access-log.md) | A move overlooked a relative `access_log` |
 | [1274](1274-a-boot-inside-a-move-of-varnish-was-no-gap.md) | A boot inside a move of Varnish was no gap |
+| [1650](1650-settings-that-no-look-had-seen.md) | Settings that no look had seen could drop the spool |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
@@ -162,6 +163,6 @@
 | [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs-open.md) | nginx's status in lower case passes for Varnish's (open) |
 | [1320](1320-a-fetch-that-waits-is-miscounted-open.md) | A fetch that waits is miscounted (open) |
-| [1330](1330-a-restarted-keeper-excuses-a-bypass-open.md) | A restarted keeper excuses a bypass (open) |
+| [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
 | [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
-| [1331](1331-a-touched-secret-is-a-bypass-open.md) | A touched secret is a bypass (open) |
+| [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |

@@ -1,0 +1,117 @@
+package setup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// acceptedSuffix, after a spool's path, names the list of the bypasses that the last set-up reported.
+const acceptedSuffix = ".accepted"
+
+// unloggedSuffix names the list of what no log got when a keeper first read the settings, for a spool with no other list.
+const unloggedSuffix = ".unlogged"
+
+// entries returns the lines of a list, of which any one stands for the bypass.
+func (b Bypass) entries() (entries []string) {
+	kind := "serves"
+	if b.Subrequests {
+		kind = "subrequests"
+	} else if b.Fetches {
+		kind = "fetches"
+	}
+	for _, place := range b.places {
+		entries = append(entries, place+kind+"\n")
+	}
+	return entries
+}
+
+var portInEntry = regexp.MustCompile(`port "[^"]*" `)
+
+// takeFrom reports whether a list has the bypass. It takes that out, so that it excuses no namesake.
+func (b Bypass) takeFrom(list *string) bool {
+	before := *list
+	for _, entry := range b.entries() {
+		if !strings.Contains("\n"+*list, "\n"+entry) {
+			entry = portInEntry.ReplaceAllString(entry, "") // an earlier list has none
+		}
+		*list = strings.Replace("\n"+*list, "\n"+entry, "\n", 1)[1:]
+	}
+	return *list != before
+}
+
+func listOf(bypasses []Bypass) string {
+	var entries []string
+	for _, b := range bypasses {
+		entries = append(entries, b.entries()...)
+	}
+	return strings.Join(entries, "")
+}
+
+func accept(path string, bypasses []Bypass) error {
+	return write(path+acceptedSuffix, listOf(bypasses))
+}
+
+// acceptedAt returns when the bypasses of a spool were last accepted, or zero.
+func acceptedAt(path string) time.Time {
+	for _, list := range []string{acceptedSuffix, unloggedSuffix} {
+		if info, err := os.Stat(path + list); err == nil {
+			return info.ModTime()
+		}
+	}
+	var made int64
+	if _, err := fmt.Sscanln(unloggedNote.of(path), &made); err == nil {
+		return time.Unix(0, made)
+	}
+	return time.Time{}
+}
+
+// noteUnlogged reads or makes the list of what the site has always kept out of its logs, such as a health check.
+func (w *Watch) noteUnlogged(path string, bypasses []Bypass) error {
+	saved, err := os.ReadFile(path + unloggedSuffix)
+	if !errors.Is(err, os.ErrNotExist) {
+		w.unlogged = cmp.Or(string(saved), "\n")
+		return err
+	}
+	w.unlogged = cmp.Or(unloggedNote.of(path), w.unlogged)
+	if w.StandIn {
+		return nil
+	}
+	if w.unlogged == "" {
+		isOtherLog := func(log string) bool { return log != "off" && log != os.DevNull && log != resolved(path) }
+		w.unlogged = fmt.Sprintln(time.Now().UnixNano()) + listOf(slices.DeleteFunc(slices.Clone(bypasses), func(b Bypass) bool {
+			return b.Fetches && (b.Subrequests || slices.ContainsFunc(b.instead, isOtherLog))
+		}))
+		if write(path+unloggedSuffix, w.unlogged) == nil {
+			return nil
+		}
+	} else if unix.Access(filepath.Dir(path), unix.W_OK) == nil {
+		return nil // a person has deleted the file, for the next keeper to make
+	}
+	return unloggedNote.save(path, w.unlogged)
+}
+
+// acceptedFor returns the test of whether a bypass of a spool is accepted. A spool that was made by
+// hand or by an earlier release has no list. That excuses the blocks which at the first look fetched
+// nothing or had no log, and those whose file has not changed since a set-up reported them and wrote conf.
+func (w *Watch) acceptedFor(path, conf string) func(Bypass) bool {
+	saved, err := os.ReadFile(path + acceptedSuffix)
+	list := string(saved)
+	if err == nil {
+		return func(b Bypass) bool { return !b.Twice && b.takeFrom(&list) }
+	}
+	list = w.unlogged
+	ours, absent := os.Stat(conf)
+	return func(b Bypass) bool {
+		theirs, err := os.Stat(b.File)
+		return !b.Twice && (b.takeFrom(&list) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
+	}
+}
