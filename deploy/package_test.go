@@ -99,13 +99,13 @@ func TestADeletedSpoolIsMadeAgainBeforeARotation(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeLetsOnlySquidsFollowerSeeProcesses(t *testing.T) {
+func TestAnUpgradeLetsEachFollowerSeeProcesses(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	root := upgraded(t, "lib/private/treetop-ship/nginx", "lib/private/treetop-ship/squid")
 	for _, cache := range []string{"nginx", "squid"} {
 		text := read(t, root+"/etc/systemd/system/treetop-ship@"+cache+".service.d/follow.conf")
-		if strings.Contains(text, "\nProtectProc=default\n") != (cache == "squid") {
+		if !strings.Contains(text, "\nProtectProc=default\n") {
 			t.Errorf("%s's has:\n%s", cache, text)
 		}
 	}

@@ -89,8 +89,9 @@ followed log only if one of the two shippers names the other in --apart-from.
 				return err
 			}
 			defer config.Client.Close()
-			config.LastKill = new(setup.WorkerKills).Last
-			config.LogDelay, config.AreIdle = new(setup.Buffers).Delay, setup.AreIdle
+			var buffers setup.Buffers
+			config.LogDelay, config.LastKill, config.CarryBuffers = buffers.Delay, buffers.LastKill, buffers.Carry
+			config.AreIdle = setup.AreIdle
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
 			config.OddHosts = setup.OddHosts(config.Log, config.Logger)

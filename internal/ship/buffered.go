@@ -29,17 +29,20 @@ func (r *reader) allowForBuffer(c *chunk, began time.Time) {
 
 // checkWorkers reports the buffer of a worker that has died since the follower last caught up.
 func (r *reader) checkWorkers() {
+	f := r.follower
+	if r.CarryBuffers != nil {
+		f.Buffers = r.CarryBuffers(f.Buffers)
+	}
 	if r.LastKill == nil {
 		return
 	}
-	f := r.follower
-	at := r.LastKill(f.Log)
+	at, delay := r.LastKill(f.Log)
 	if at.IsZero() || at.Unix() == f.Killed {
 		return
 	}
 	f.Killed = at.Unix()
 	if f.CaughtUp != 0 && f.Killed >= f.CaughtUp-disorder {
-		since := timeOf(max(at.Add(-r.LogDelay(f.Log)).Unix()-1, 0))
+		since := timeOf(max(at.Add(-delay).Unix()-1, 0))
 		f.gaps = append(f.gaps, gap{since, "a worker of nginx was killed, and its buffer was not written: run 'treetop spool setup nginx'"})
 	}
 }

@@ -39,7 +39,7 @@ func TestAWorkerThatDiesWithItsBufferIsOneGap(t *testing.T) {
 	w := newWorld(t)
 	killed := time.Now().Add(-time.Hour)
 	w.config.LogDelay = func(string) time.Duration { return 5 * time.Second }
-	w.config.LastKill = func(string) time.Time { return killed }
+	w.config.LastKill = func(string) (time.Time, time.Duration) { return killed, 5 * time.Second }
 	w.expectExact()
 	killed = time.Now()
 	for range 2 {

@@ -82,6 +82,8 @@ type followed struct {
 	Daemons *string `json:"daemons,omitzero"`
 	// Killed is the Unix time of the last death of a buffering worker that has been dealt with (buffered.go).
 	Killed int64 `json:"killed,omitzero"`
+	// Buffers is what CarryBuffers last returned.
+	Buffers string `json:"buffers,omitzero"`
 	// Astray means that the cache may be writing to a file that the follower has lost.
 	Astray bool `json:"astray,omitzero"`
 	// AfterImport means that one of the log's files was imported (imported.go).

@@ -53,8 +53,10 @@ type Config struct {
 	AreIdle func(daemons string) bool
 	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
 	LogDelay func(log string) time.Duration
-	// LastKill, if not nil, returns when a worker of nginx last died that buffered a log.
-	LastKill func(log string) time.Time
+	// LastKill, if not nil, returns when a worker of nginx last died that buffered a log, and for how long it could.
+	LastKill func(log string) (time.Time, time.Duration)
+	// CarryBuffers, if not nil, returns what those two must remember. It is given what it returned last.
+	CarryBuffers func(saved string) string
 	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
 	LastDrop func(log string) time.Time
 	// OddHosts is for the parser of a followed log. It may be nil.

@@ -39,3 +39,4 @@
 | Two kills and a restore leave a branch missing for seconds. | It shows in 3 runs of 16, with no wrong answer. The coordinator waits for an earlier process to fall silent. The two that were timed were exact after under 20 s, unaided. No fix was tried. |
 | Settings stop naming the spool before the keeper's first look, or its restart. | Fixed (1650). |
 | A restarted keeper excuses a bypass. A touched secret is one. | Fixed (1330, 1331). |
+| A worker is killed after its buffer was edited out. | Fixed (1332). |

@@ -2,191 +2,133 @@ package setup
 
 import (
 	"cmp"
-	"io"
-	"math"
-	"os"
+	"encoding/json"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
 )
 
-// Buffers remembers the buffer under which each worker was first seen, since it keeps that until a reload.
+// Buffers follows the buffers in which nginx holds back the lines of one log. The files of settings
+// show only what nginx will load next, so a buffer counts until the processes show a reload: all
+// the workers that had it have ended, and none was killed, since its successor would have it too.
 type Buffers struct {
 	Machine
 
-	workers map[string]time.Duration
+	// kept has the buffer of each nginx, by its settings.
+	kept map[string]buffer
+	// logs are their error logs, which alone show a kill.
+	logs   map[string]*cacheLog
+	listed time.Time
+	// killed is when a buffering worker last died, and lost is the delay of its buffer.
+	killed time.Time
+	lost   time.Duration
 }
+
+type buffer struct {
+	Delay time.Duration `json:"delay"`
+	// Workers may have it. There are none if nginx is stopped or out of sight.
+	Workers []string `json:"workers"`
+	// Killed is the Unix time of the last kill before they were listed.
+	Killed int64 `json:"killed"`
+}
+
+// killMessage is anchored, since later parts of other messages quote visitors.
+var killMessage = regexp.MustCompile(`^[\d/]+ [\d:]+ \[alert\] \d+#\d+: worker process \d+ exited on signal`)
 
 // Delay returns how long nginx's settings, or those of a running worker, let it hold back the lines
 // of a log. A buffer that is written only when it is full gives the longest Duration.
 func (b *Buffers) Delay(log string) (longest time.Duration) {
 	log, _ = filepath.Abs(log) // the shipper has opened it
-	before := b.workers
-	b.workers = map[string]time.Duration{}
+	before, logs := b.kept, b.logs
+	b.kept, b.logs, b.listed = map[string]buffer{}, map[string]*cacheLog{}, time.Now()
 	for _, n := range b.nginxes() {
-		delay := n.delayOf(log)
-		longest = max(longest, delay)
-		if delay == 0 && len(before) == 0 {
+		settings, was := n.readable(), before[n.root+n.settings]
+		now := buffer{Delay: delayIn(settings, func(named string) bool { return n.names(named, log) })}
+		longest = max(longest, now.Delay)
+		if max(now.Delay, was.Delay) == 0 {
 			continue
 		}
-		for _, worker := range nginxWorkers(n.settings) {
-			if kept := cmp.Or(before[worker], delay); kept > 0 {
-				b.workers[worker], longest = kept, max(longest, kept)
-			}
+		now.Workers = nginxWorkers(n.settings)
+		for _, path := range n.errorLogs(settings) {
+			b.logs[path] = cmp.Or(b.logs[path], logs[path], new(cacheLog))
+		}
+		b.findKills(max(now.Delay, was.Delay))
+		now.Killed = b.killed.Unix()
+		now = now.after(was)
+		if len(now.Workers) > 0 {
+			longest = max(longest, now.Delay)
+		}
+		if now.Delay > 0 {
+			b.kept[n.root+n.settings] = now
 		}
 	}
 	return longest
 }
 
-func (n nginxStart) delayOf(log string) time.Duration {
-	return delayIn(n.readable(), func(named string) bool { return n.names(named, log) })
+// after returns the buffer in force, given that of the files and the one that was in force before.
+func (b buffer) after(was buffer) buffer {
+	if was.Delay <= b.Delay {
+		return b
+	} else if b.Killed != was.Killed || len(b.Workers)+len(was.Workers) == 0 {
+		return buffer{was.Delay, b.Workers, b.Killed}
+	}
+	was.Workers = slices.DeleteFunc(slices.Clone(was.Workers), func(w string) bool { return !slices.Contains(b.Workers, w) })
+	if len(was.Workers) == 0 {
+		return b
+	}
+	return was
 }
 
-// An nginxStart says where an nginx finds its files.
-type nginxStart struct {
-	// root leads to the files that it sees. It is "" unless it is in a container.
-	root, settings string
-	// prefixes are the folders from which its relative paths may start.
-	prefixes []string
-	// process is its master's folder in /proc, or "".
-	process string
+// LastKill returns when a worker last died that buffered a log, or zero, and the delay of its buffer.
+func (b *Buffers) LastKill(log string) (time.Time, time.Duration) {
+	known, longest := b.killed, time.Duration(0)
+	for _, kept := range b.kept {
+		longest = max(longest, kept.Delay)
+	}
+	b.findKills(longest)
+	if !b.killed.Equal(known) || time.Since(b.listed) >= 10*time.Second {
+		b.Delay(log)
+	}
+	return b.killed, b.lost
 }
 
-var (
-	mastersProgram  = regexp.MustCompile(`^nginx: master process ([^\s\x00]+)`)
-	mastersPrefix   = regexp.MustCompile(` -p ?([^\s\x00]+)`)
-	mastersSettings = regexp.MustCompile(` -c ?([^\s\x00]+)`)
-	// usualPrefixes are those that Debian, nginx.org, Alpine, and the sources of nginx and OpenResty build in.
-	usualPrefixes = []string{"/usr/share/nginx", "/etc/nginx", "/var/lib/nginx", "/usr/local/nginx", "/usr/local/openresty/nginx"}
-)
-
-// nginxes returns the ways in which the packaged nginx, and each that is seen to run, may have started.
-func (m Machine) nginxes() []nginxStart {
-	all := nginxStart{prefixes: usualPrefixes}.from(m.Root+NginxSettings, "")
-	for _, process := range processesOf("nginx") {
-		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
-		program := mastersProgram.FindSubmatch(command)
-		if program == nil {
-			continue
+func (b *Buffers) findKills(delay time.Duration) {
+	for path, messages := range b.logs {
+		if at := messages.latest(path, killMessage.MatchString); delay > 0 && at.After(b.killed) {
+			b.killed, b.lost = at, delay
 		}
-		var root, given string
-		if _, err := os.Stat(process + "/root"); err == nil && !isSameFile(process+"/root", "/") {
-			root = process + "/root"
-		}
-		prefixes := append(slices.Clone(usualPrefixes), filepath.Join("/", string(program[1]), "../.."))
-		if match := mastersPrefix.FindSubmatch(command); match != nil {
-			folder, _ := os.Readlink(process + "/cwd") // another user's is hidden
-			prefixes = []string{under(folder, string(match[1]))}
-		}
-		if match := mastersSettings.FindSubmatch(command); match != nil {
-			given = string(match[1])
-		}
-		all = append(all, nginxStart{root: root, prefixes: prefixes, process: process}.from(NginxSettings, given)...)
 	}
-	return all
 }
 
-// from returns a start for each place that a given file of settings may be in. With none given, it is built in.
-func (n nginxStart) from(packaged, given string) (all []nginxStart) {
-	var files []string
-	if given == "" {
-		files, given = []string{packaged}, "conf/nginx.conf"
+// Carry takes what it returned before the shipper's restart, and returns the same for the next.
+// That has only the buffers of workers in sight, since nothing would end the others.
+func (b *Buffers) Carry(saved string) string {
+	if b.listed.IsZero() {
+		_ = json.Unmarshal([]byte(saved), &b.kept) // it is empty at first
 	}
-	for _, prefix := range n.prefixes {
-		files = append(files, under(prefix, given))
+	kept := maps.Clone(b.kept)
+	maps.DeleteFunc(kept, func(_ string, one buffer) bool { return len(one.Workers) == 0 })
+	if len(kept) == 0 {
+		return ""
 	}
-	for _, n.settings = range slices.Compact(files) {
-		all = append(all, n)
-	}
-	return all
+	text, _ := json.Marshal(kept) // it has only text and numbers
+	return string(text)
 }
 
-func under(folder, path string) string {
-	if filepath.IsAbs(path) {
-		return path
+func (n nginxStart) errorLogs(settings crossplane.Directives) (paths []string) {
+	if n.process != "" {
+		paths = append(paths, n.process+"/fd/2") // nginx points it at its error log
 	}
-	return filepath.Join(folder, path)
-}
-
-func isSameFile(a, b string) bool {
-	first, _ := os.Stat(a) // nil is the same as nothing
-	second, _ := os.Stat(b)
-	return os.SameFile(first, second)
-}
-
-// names reports whether a path in the settings leads to a log.
-func (n nginxStart) names(named, log string) bool {
-	return slices.ContainsFunc(n.prefixes, func(prefix string) bool {
-		path := n.root + under(prefix, named)
-		return isSameFile(path, log) || n.root == "" && resolved(path) == resolved(log)
-	})
-}
-
-// readable returns the settings, less the files that cannot be read, such as one with a secret.
-func (n nginxStart) readable() (all crossplane.Directives) {
-	parsed, err := crossplane.Parse(n.settings, &crossplane.ParseOptions{
-		SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
-		Open: func(path string) (io.ReadCloser, error) {
-			var text []byte
-			if info, err := os.Stat(n.root + path); err == nil && info.Mode().IsRegular() {
-				text, _ = os.ReadFile(n.root + path)
-			}
-			return io.NopCloser(strings.NewReader(forCrossplane(string(text)))), nil
-		},
-		Glob: func(pattern string) (paths []string, _ error) {
-			found, err := filepath.Glob(n.root + pattern)
-			for _, path := range found {
-				if !strings.HasPrefix(filepath.Base(path), ".") {
-					paths = append(paths, strings.TrimPrefix(path, n.root))
-				}
-			}
-			return paths, err
-		},
-	})
-	if err != nil {
-		return nil
-	}
-	for _, file := range parsed.Config {
-		all = append(all, file.Parsed...)
-	}
-	return all
-}
-
-func delayIn(block crossplane.Directives, isLog func(named string) bool) (longest time.Duration) {
-	for _, d := range block {
-		longest = max(longest, delayIn(d.Block, isLog))
-		if d.Directive != "access_log" || len(d.Args) < 3 || !isLog(d.Args[0]) {
-			continue
-		}
-		var delay time.Duration
-		for _, arg := range d.Args[2:] {
-			if text, ok := strings.CutPrefix(arg, "flush="); ok {
-				delay = nginxTime(text)
-				break
-			} else if strings.HasPrefix(arg, "buffer=") || strings.HasPrefix(arg, "gzip") {
-				delay = math.MaxInt64
+	for _, d := range settings {
+		if d.Directive == "error_log" && len(d.Args) > 0 {
+			for _, prefix := range n.prefixes {
+				paths = append(paths, n.root+under(prefix, d.Args[0]))
 			}
 		}
-		longest = max(longest, delay)
 	}
-	return longest
-}
-
-var nginxTimePart = regexp.MustCompile(`(\d+)(ms|[smhdw])?`)
-
-// nginxTime reads a time such as 500ms, 30 or 1h30m.
-func nginxTime(text string) (total time.Duration) {
-	units := map[string]time.Duration{
-		"ms": time.Millisecond, "": time.Second, "s": time.Second, "m": time.Minute, "h": time.Hour, "d": 24 * time.Hour, "w": 7 * 24 * time.Hour,
-	}
-	for _, part := range nginxTimePart.FindAllStringSubmatch(text, -1) {
-		n, _ := strconv.Atoi(part[1]) // nginx refuses one that is too large
-		total += time.Duration(n) * units[part[2]]
-	}
-	return total
+	return paths
 }

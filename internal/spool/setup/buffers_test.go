@@ -21,3 +21,20 @@ func TestLogDelayIsThatOfTheLogsOwnBuffer(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReloadEndsABuffer(t *testing.T) {
+	was := buffer{Delay: time.Minute, Workers: []string{"old"}}
+	for name, c := range map[string]struct {
+		now  buffer
+		want time.Duration
+	}{
+		"a reload":                    {buffer{Workers: []string{"new"}}, 0},
+		"a stop":                      {buffer{}, 0},
+		"an old worker that goes on":  {buffer{Workers: []string{"new", "old"}}, time.Minute},
+		"a killed worker's successor": {buffer{Workers: []string{"new"}, Killed: 1}, time.Minute},
+	} {
+		if got := c.now.after(was).Delay; got != c.want {
+			t.Errorf("%s leaves %v, want %v", name, got, c.want)
+		}
+	}
+}

@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // standIn starts a process with a program's name and command, which waits for input until the test ends.
@@ -77,28 +75,26 @@ func TestAKilledWorkerIsFoundOnlyForALogThatItBuffers(t *testing.T) {
 	const death = " [alert] 7#7: worker process 8 exited on signal 9\n"
 	err := errors.Join(write(m.Root+"/error.log", "2027/01/09 07:05:00"+death+"2027/01/09 07:06:00 [error] 9#9: GET /2027/01/09 07:06:00"+death),
 		write(m.Root+NginxSettings, "error_log "+m.Root+"/error.log; http { access_log /a.log main buffer=1k; access_log /b.log; }"))
-	if at := (&WorkerKills{Machine: m}).Last("/a.log"); err != nil || at.Minute() != 5 {
+	if at, _ := (&Buffers{Machine: m}).LastKill("/a.log"); err != nil || at.Minute() != 5 {
 		t.Errorf("the last kill was at %v (%v)", at, err)
 	}
-	if at := (&WorkerKills{Machine: m}).Last("/b.log"); !at.IsZero() {
+	if at, _ := (&Buffers{Machine: m}).LastKill("/b.log"); !at.IsZero() {
 		t.Errorf("a log with no buffer lost lines at %v", at)
 	}
 }
 
 func TestAKilledWorkerIsFoundThoughItsBufferWasEditedOut(t *testing.T) {
-	if knownbug.Open(t, 1332, "the kill is missed") {
-		return
-	}
 	m := Machine{Root: t.TempDir()}
-	kills, settings := &WorkerKills{Machine: m}, "error_log "+m.Root+"/error.log; http { access_log /a.log main"
+	kills, settings := &Buffers{Machine: m}, "error_log "+m.Root+"/error.log; http { access_log /a.log main"
 	err := write(m.Root+NginxSettings, settings+" buffer=1k; }")
-	kills.Last("/a.log")
-	err = errors.Join(err, write(m.Root+NginxSettings, settings+"; }"),
-		write(m.Root+"/error.log", "2027/01/09 07:05:00 [alert] 7#7: worker process 8 exited on signal 9\n"))
+	kills.LastKill("/a.log")
+	err = errors.Join(err, write(m.Root+NginxSettings, settings+"; }"))
+	kills.Delay("/a.log")
+	err = errors.Join(err, write(m.Root+"/error.log", "2027/01/09 07:05:00 [alert] 7#7: worker process 8 exited on signal 9\n"))
 	kills.listed = time.Time{}
 	if err != nil {
 		t.Fatal(err)
-	} else if kills.Last("/a.log").IsZero() {
+	} else if at, lost := kills.LastKill("/a.log"); at.IsZero() || lost < time.Hour {
 		t.Error("nothing was reloaded, and the kill is missed")
 	}
 }
@@ -128,6 +124,9 @@ func TestABufferLastsAsLongAsItsWorkers(t *testing.T) {
 		if got := b.Delay(dir + "/a.log"); got != 7*time.Second || err != nil {
 			t.Errorf("with %q the delay is %v (%v)", options, got, err)
 		}
+		saved := b.Carry("")
+		b = Buffers{} // the shipper restarts
+		b.Carry(saved)
 	}
 	err = errors.Join(input.Close(), master.Wait())
 	if got := b.Delay(dir + "/a.log"); got != 0 || err != nil {

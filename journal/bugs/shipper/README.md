@@ -164,5 +164,5 @@
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs-open.md) | nginx's status in lower case passes for Varnish's (open) |
 | [1320](1320-a-fetch-that-waits-is-miscounted-open.md) | A fetch that waits is miscounted (open) |
 | [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
-| [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
+| [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
