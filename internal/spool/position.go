@@ -16,6 +16,8 @@ type Position struct {
 	ID     string `json:"id"`
 	Inode  uint64 `json:"inode"`
 	Offset int64  `json:"offset"`
+	// Born is the file's time of birth in nanoseconds, or 0. A later file may have the same Inode.
+	Born int64 `json:"born,omitzero"`
 	// Tail is the checksum of the bytes just before Offset.
 	Tail uint32 `json:"tail"`
 	// Losses is how many of the header's losses have been reported.
@@ -30,8 +32,9 @@ type Position struct {
 	Strays int64 `json:"strays,omitzero"`
 	// Earlier is the inode of the last such file, until nothing has it open. Unwatched is the Unix
 	// time of the last Break for writes to it that the reader could not have seen.
-	Earlier   uint64 `json:"earlier,omitzero"`
-	Unwatched int64  `json:"unwatched,omitzero"`
+	Earlier     uint64 `json:"earlier,omitzero"`
+	EarlierBorn int64  `json:"earlier_born,omitzero"`
+	Unwatched   int64  `json:"unwatched,omitzero"`
 	// Gone is the Unix time of the last Break for a spool that could not be opened again.
 	Gone int64 `json:"gone,omitzero"`
 	// Logged says that a Logger writes the spool, and not the cache itself.

@@ -150,9 +150,9 @@ func (r *reading) report(reason string) {
 // moves Next to the first line that cannot have been counted.
 func (r *reading) locate() error {
 	h, at := r.header, r.Next
-	r.Next.ID, r.Next.Inode, r.Next.Logged = h.ID, r.inode, h.Logger != nil
+	r.Next.ID, r.Next.Inode, r.Next.Born, r.Next.Logged = h.ID, r.inode, r.born, h.Logger != nil
 	if at.ID != "" && at.Inode != r.inode && !at.Logged {
-		r.Next.Earlier = at.Inode
+		r.Next.Earlier, r.Next.EarlierBorn = at.Inode, at.Born
 	}
 	if at.ID != "" && (at.Inode != r.inode || at.ID != h.ID && (at.Logged || at.Unfed != 0)) {
 		r.Next.Unfed, r.Next.FedBeyond = r.now.Unix(), r.end

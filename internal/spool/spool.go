@@ -66,6 +66,7 @@ type file struct {
 	path  string
 	fd    *os.File
 	inode uint64
+	born  int64
 	// wasFull means that the disk may have refused lines, and the header too, so that this is yet to be recorded.
 	wasFull bool
 
@@ -105,7 +106,7 @@ func openExisting(path string, flags int) (*file, error) {
 	if err != nil {
 		return nil, errors.Join(err, fd.Close())
 	}
-	return &file{path: path, fd: fd, inode: inodeOf(info)}, nil
+	return &file{path: path, fd: fd, inode: inodeOf(info), born: birthOf(fmt.Sprint("/proc/self/fd/", fd.Fd()))}, nil
 }
 
 // openAs opens a spool, takes the lock of a role that only one process may have, and makes sure

@@ -183,9 +183,12 @@ func TestZerosAreExcusedOnlyByABootAfterTheirLines(t *testing.T) {
 
 func TestTheMostSumsFitTheHeader(t *testing.T) {
 	c := checks{Holds: 1 << 55, Boot: strings.Repeat("b", 40), Excused: 1 << 55, Off: true, Sums: slices.Repeat([]sum{{1 << 55, 1<<32 - 1}}, mostSums)}
-	c.RoomUntil, c.Earlier = 1<<55, earlierFile{1 << 63, 1 << 32, 1 << 22, 1 << 36}
-	if n := len(c.encode()); n >= headerSize-sector-tailSize {
-		t.Errorf("they take %d bytes", n)
+	for _, e := range []earlierFile{{Master: 1 << 22, Started: 1 << 36}, {Born: 1 << 62}} {
+		e.Inode, e.Reloaded = 1<<63, 1<<32
+		c.RoomUntil, c.Earlier = 1<<55, e
+		if n := len(c.encode()); n >= headerSize-sector-tailSize {
+			t.Errorf("they take %d bytes", n)
+		}
 	}
 }
 

@@ -46,6 +46,15 @@ var diskRoom = func(f *os.File) (free, size int64, _ error) {
 	return int64(disk.Bavail * block), int64(disk.Blocks * block), err
 }
 
+// birthOf returns when a file was made, in Unix nanoseconds, or 0 if that is not known.
+func birthOf(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+}
+
 // firstData returns the length of the hole that a file starts with, if data follows it.
 func firstData(f *os.File) int64 {
 	place, _ := f.Seek(0, unix.SEEK_DATA) // 0 if there is no data

@@ -25,6 +25,8 @@ import (
 // An earlierFile had the spool's path, and may still be open.
 type earlierFile struct {
 	Inode uint64 `json:"inode"`
+	// Born tells it from a later file with that Inode, unless it is 0.
+	Born int64 `json:"born,omitzero"`
 	// Reloaded is a Unix time by which the cache had opened the present file.
 	Reloaded int64 `json:"reloaded"`
 	// Master, if not 0, says that there was no such file. The old workers are then those of this
@@ -84,10 +86,10 @@ func (r *reading) noteEarlier() error {
 	if r.Next.Earlier == 0 {
 		return nil
 	}
-	r.header.Checks.Earlier = earlierFile{Inode: r.Next.Earlier, Reloaded: r.now.Unix()}
+	r.header.Checks.Earlier = earlierFile{Inode: r.Next.Earlier, Born: r.Next.EarlierBorn, Reloaded: r.now.Unix()}
 	err := errors.Join(r.save(), r.forgetEarlier())
 	if r.header.Checks.Earlier == (earlierFile{}) {
-		r.Next.Earlier = 0
+		r.Next.Earlier, r.Next.EarlierBorn = 0, 0
 	}
 	return err
 }
@@ -95,7 +97,7 @@ func (r *reading) noteEarlier() error {
 // checkEarlier reports what may have gone to an earlier file since the cache was reloaded.
 func (r *reading) checkEarlier(watched bool) {
 	if e := r.header.Checks.Earlier; e.Master != 0 || r.Next.Earlier == 0 {
-		r.Next.Earlier, watched = e.Inode, false
+		r.Next.Earlier, r.Next.EarlierBorn, watched = e.Inode, e.Born, false
 	}
 	if r.Next.Earlier == 0 || r.Next.Unfed != 0 {
 		return
@@ -106,7 +108,7 @@ func (r *reading) checkEarlier(watched bool) {
 		r.Next.Unwatched = r.now.Unix()
 	}
 	if !open {
-		r.Next.Earlier, r.Next.Unwatched = 0, 0
+		r.Next.Earlier, r.Next.EarlierBorn, r.Next.Unwatched = 0, 0, 0
 	} else if !watched {
 		r.Stalled = oldWorker + ": wait for it to end, or restart nginx"
 	}
@@ -157,7 +159,7 @@ func (e earlierFile) mayBeOpen(folder, path string) bool {
 			link := fmt.Sprintf("%s/%d/fd/%d", folder, p.PID, fd)
 			open, err := os.Stat(link)
 			name, _ := os.Readlink(link) // it shows a file that was deleted before this one
-			if name == path+" (deleted)" || err == nil && inodeOf(open) == e.Inode && name != path {
+			if name == path+" (deleted)" || err == nil && inodeOf(open) == e.Inode && name != path && (e.Born == 0 || birthOf(link) == e.Born) {
 				return true
 			}
 			hidden = hidden || os.IsPermission(err)

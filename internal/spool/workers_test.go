@@ -10,12 +10,6 @@ import (
 
 // startWorker starts a process that has some files open, and is named as a worker of nginx.
 func (s *shop) startWorker(files ...*os.File) (stop func()) {
-	// Once a deleted file is closed, a worker of another test may open one with its inode's number.
-	for _, file := range files {
-		held, err := os.Open(file.Name())
-		s.check(err)
-		s.Cleanup(func() { held.Close() })
-	}
 	worker := exec.Command("sh", "-c", "echo; read line")
 	worker.Args[0], worker.ExtraFiles = "nginx: worker process", files
 	input, err := worker.StdinPipe()
@@ -105,6 +99,29 @@ func TestAnOldWorkerOutlastsThePositionOrTheHeader(t *testing.T) {
 		s.expect("", reason, "old worker")
 		if !s.isStalled() {
 			t.Errorf("it passes for caught up after %q", reason)
+		}
+	}
+}
+
+func TestALaterFileWithTheSpoolsNumberIsNotTheSpool(t *testing.T) {
+	t.Parallel()
+	for _, isLater := range []bool{false, true} {
+		s := newShop(t, t.TempDir())
+		if s.at.Born == 0 {
+			t.Skip("this file system has no times of birth")
+		}
+		s.startWorker(s.cache)
+		s.check(os.Rename(s.path, s.path+".1"))
+		if isLater {
+			s.at.Born--
+		}
+		s.start()
+		s.expect("", "replaced")
+		s.reloadCache()
+		s.write(lines("new", 1))
+		s.drain()
+		if s.isStalled() == isLater {
+			t.Errorf("the worker's file is a later one, and the reader waits for it: both %t", isLater)
 		}
 	}
 }

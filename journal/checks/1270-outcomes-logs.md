@@ -40,3 +40,4 @@
 | Settings stop naming the spool before the keeper's first look, or its restart. | Fixed (1650). |
 | A restarted keeper excuses a bypass. A touched secret is one. | Fixed (1330, 1331). |
 | A worker is killed after its buffer was edited out. | Fixed (1332). |
+| A worker's file has a deleted spool's inode number. | Fixed (1651). |

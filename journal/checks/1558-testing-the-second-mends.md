@@ -50,7 +50,6 @@ Four copies of `TestPanelsOnRealProcesses` on one core failed twice. Its fleet k
 ## Leads that nobody followed
 
 - A damaged file of heads loses all bounds if the coordinator was killed within 2 s of an answer.
-- A deleted spool is known by its inode's number, so a worker's file that reuses it may prolong a gap. `TestAnOldWorkerIsABreakForAReaderThatCannotWatchItsFile` failed once, by inference for that reason, and now keeps the number in use.
 - One needless gap came with Squid's own rotation.
 - Eight alarms of the outside storm, on P30, P36 and P284, looked harmless but were not reduced.
 - Not tried: the moves of Varnish and Squid under faults, and a branch that leaves during a full list.
