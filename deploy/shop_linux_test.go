@@ -3,6 +3,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type shop struct {
 	varnishFlags string
 	// shipperFlags are added to the shipper's.
 	shipperFlags []string
+	// keeperEvery, if not 0, replaces the second between the keeper's looks.
+	keeperEvery time.Duration
 }
 
 const logger, branch = "treetop-varnishncsa", "treetop-branch"
@@ -182,7 +185,7 @@ func (s *shop) commandOf(unit string) []string {
 		m := regexp.MustCompile(`(?s)/varnishncsa (-.*)\\\s+-F '(.*)'`).FindStringSubmatch(read(s.T, "caches/varnishncsa.conf"))
 		return words(s.binary+" spool varnishncsa"+workdir+m[1], "-F", strings.ReplaceAll(m[2], "%%", "%"))
 	case "treetop-spool@" + s.cache:
-		return words(s.binary+" spool keep --every 1s", s.spool)
+		return words(s.binary+" spool keep --every", cmp.Or(s.keeperEvery, time.Second).String(), s.spool)
 	case s.shipper:
 		log := []string{s.spool}
 		if text, err := os.ReadFile(s.root + s.followFile()); err == nil {

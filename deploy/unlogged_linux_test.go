@@ -318,3 +318,27 @@ func TestABypassIsAGapWhileTheKeeperIsDown(t *testing.T) {
 	s.start("nginx")
 	s.expectGap()
 }
+
+func TestABypassThatIsInTheSettingsOnlyBetweenTwoLooksIsAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	s.keeperEvery = time.Hour
+	s.open()
+	s.expectCounted(s.serve("before", 10))
+	eventually(t, func() error { // the first look has ended
+		_, err := syscall.Getxattr(s.spool, "user.treetop.cleared", nil)
+		return err
+	})
+	s.stop(s.shipper)
+	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
+	s.start("nginx")
+	eventually(t, func() error {
+		if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"bypass"`) {
+			return fmt.Errorf("the spool's header is %s", strings.TrimSpace(header))
+		}
+		return nil
+	})
+	s.write("/etc/nginx/conf.d/z.conf", "")
+	s.start(s.shipper)
+	s.expectGap()
+}

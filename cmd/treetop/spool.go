@@ -115,14 +115,20 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 // watchBypasses runs beside the keeper, so that settings which are slow to read never delay the reserve.
 func watchBypasses(ctx context.Context, watch setup.Watch, every time.Duration, logger *slog.Logger) {
 	began := time.Now()
-	pause := func() time.Duration {
-		if watch.StandIn || watch.HasSettings() {
-			return every
+	pause := func() {
+		if !watch.HasSettings() {
+			// The cache may be starting too, and its first settings are those that later ones are held to.
+			time.Sleep(min(every, 100*time.Millisecond+time.Since(began)/4))
+			return
 		}
-		// The cache may be starting too, and its first settings are those that later ones are held to.
-		return min(every, 100*time.Millisecond+time.Since(began)/4)
+		const shortestRest, restPerWork = 200 * time.Millisecond, 20
+		for end := time.Now().Add(every); ctx.Err() == nil && time.Now().Before(end); {
+			start := time.Now()
+			_ = watch.Glance() // the next look meets a failure too
+			time.Sleep(min(time.Until(end), max(shortestRest, restPerWork*time.Since(start))))
+		}
 	}
-	for said := ""; ctx.Err() == nil; time.Sleep(pause()) {
+	for said := ""; ctx.Err() == nil; pause() {
 		found, err := watch.Look()
 		news := fmt.Sprint(found, err)
 		if news != said && (len(found) > 0 || err != nil) {

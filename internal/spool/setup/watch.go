@@ -44,7 +44,7 @@ var watchedCaches = []watchedCache{
 			top, err := parseNginx(settings)
 			return reading{bypassesIn(top, log), namesLog(top, log), filesOf(top)}, err
 		}},
-	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidListeners,
+	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidsLoad,
 		func(settings, log string) (reading, error) {
 			lines, err := parseSquid(settings, 0)
 			r := reading{bypasses: squidsBypasses(lines, log)}
@@ -102,6 +102,20 @@ func (w *Watch) Look() ([]Bypass, error) {
 		err = errors.Join(err, clearedNote.save(path, w.cleared))
 	}
 	return v.found, errors.Join(err, v.failures)
+}
+
+// Glance is for the time between two looks, in which a bypass may be loaded and taken out again. It
+// reads only the known files unless they have a bypass, and records a loss only if a load is suspect.
+func (w *Watch) Glance() error {
+	path, err := filepath.Abs(w.Spool)
+	if err != nil || w.StandIn || len(w.judge(path).found) == 0 {
+		return err
+	}
+	before, present := w.loads.suspects, w.loaded()
+	if w.loads.stillBypass(path, present, len(w.judge(path).found) > 0) && !slices.Equal(before, w.loads.suspects) {
+		return spool.RecordLoss(path, spool.Bypassed)
+	}
+	return nil
 }
 
 // findSettings adds to the known settings those in the spool's note, and any in sight that name it.
