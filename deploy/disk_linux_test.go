@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
@@ -96,4 +97,39 @@ func (s *shop) fillDisk() (makeRoom func()) {
 		s.Fatal(err)
 	}
 	return func() { s.must(errors.Join(filler.Truncate(0), filler.Sync(), filler.Close())) }
+}
+
+func TestANewSpoolOnBtrfsTakesLinesWhileNobodySeesItsDiskFull(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("mkfs.btrfs"); err != nil {
+		t.Skip(err)
+	}
+	if withOwnMounts(t) {
+		return
+	}
+	s := newShop(t, "nginx")
+	s.must(errors.Join(s.shell("mkdir btrfs"), s.shell("truncate -s 1G disk"), s.shell("mkfs.btrfs -q disk")))
+	if err := s.shell("mount -o loop disk btrfs"); err != nil {
+		t.Skip("this kernel has no btrfs:", err)
+	}
+	defer func() { _ = s.shell("umount --lazy btrfs") }()
+	path := s.root + "/btrfs/a.spool"
+	_, err := spool.Keep(path, 1<<20)
+	cache, unopened := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	filler, unmade := os.Create(s.root + "/btrfs/filler")
+	s.must(errors.Join(err, unopened, unmade))
+	defer cache.Close()
+	defer filler.Close()
+	for at, size := int64(0), int64(64<<20); size >= 4096; {
+		if syscall.Fallocate(int(filler.Fd()), 0, at, size) == nil {
+			at += size
+		} else {
+			size /= 2
+		}
+	}
+	for range 2000 {
+		_, err := cache.WriteString(spool.LineStart + "a line\n")
+		s.must(err)
+	}
+	s.must(cache.Sync())
 }

@@ -136,6 +136,7 @@ func (f *file) repair() error {
 		return err
 	}
 	if f.end < headerSize {
+		WriteInPlace(f.fd)
 		// The cache may be appending too, and only an append cannot overwrite its line.
 		if err := f.appendHeader(); err != nil {
 			return err

@@ -37,6 +37,15 @@ func collapses(f *os.File) bool {
 	return unix.Fstatfs(int(f.Fd()), &disk) == nil && disk.Type == unix.EXT4_SUPER_MAGIC
 }
 
+// WriteInPlace asks a file system that copies on write not to, for an empty file or for a folder's
+// new files. Only then can btrfs append to reserved room on a full disk. Others refuse, and need no such thing.
+func WriteInPlace(f *os.File) {
+	const noCopy = 0x800000 // FS_NOCOW_FL
+	if flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); err == nil && !holdsReserve(f) {
+		_ = unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopy)) // nothing relies on it, since a snapshot undoes it
+	}
+}
+
 // diskRoom returns how many bytes of a file's disk any user may still take, and its size.
 // It is a variable for tests.
 var diskRoom = func(f *os.File) (free, size int64, _ error) {

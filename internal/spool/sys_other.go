@@ -18,6 +18,9 @@ func firstData(*os.File) int64                      { return 0 }
 func tryLock(*os.File, int64, int16) (bool, error)  { return false, errNotLinux }
 func isLocked(*os.File, int64) bool                 { return false }
 
+// WriteInPlace asks a file system that copies on write not to.
+func WriteInPlace(*os.File) {}
+
 // HasWriter reports whether any process has a file open for writing.
 func HasWriter(string) (bool, error) { return false, errNotLinux }
 

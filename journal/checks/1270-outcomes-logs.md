@@ -3,7 +3,7 @@
 | Fault | Outcome |
 | --- | --- |
 | An old worker writes to a deleted spool after the shipper's restart. | Fixed (1251). |
-| A btrfs disk fills and empties between two looks. | Fixed for writes (1250). Open for `fallocate` (1253), where a refusal was built and undone. |
+| A btrfs disk fills and empties between two looks. | Fixed for writes (1250). Fixed for `fallocate` at a new spool, and open at an older one or in a snapshot (1253). |
 | A line is cut before its request while no shipper runs. | Fixed (1252). |
 | nginx buffers a followed log, with its settings out of sight. | Fixed where they can be found (1254). Open where they cannot (1257). |
 | Squid's daemon drops lines out of the shipper's sight. | Fixed for other settings files (1255). Open for a container (1257). |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -185,6 +186,10 @@ func (s site) makeSpool(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w: install the package, and run this as root", err)
+	}
+	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+		spool.WriteInPlace(folder) // systemd makes the next spool, and only its owner could ask
+		folder.Close()
 	}
 	_, err = spool.Keep(path, spool.DefaultReserve)
 	return err

@@ -4,10 +4,18 @@
 
 **Found by** a model reproducing the known issues.
 
-**Cause.** The kernel counts writes, and not room that is reserved, so nothing that survives shows that the disk was full.
+**Cause.** btrfs copies a block to append to it, so it refuses lines in spite of the reserve. The kernel counts writes, and not room that is reserved, so nothing that survives shows that the disk was full.
 
-**Fix.** None. A refusal of such file systems would tell, and was built and undone ([1250](1250-a-disk-filled-and-emptied-between-two-looks.md)).
+**Fix.** In part. A new spool is marked to be written in place, as by `chattr +C`, and so is the package's folder. In that story the answer now has all 2,000 requests.
 
-**Test.** `spool.TestADiskThatFillsWithNoWritesBetweenTwoLooksIsABreak`, which is expected to fail.
+| Spool on a full btrfs | Appends refused, of 2,000 |
+| --- | --- |
+| unmarked | 2,000 |
+| marked while empty | 0 |
+| marked, and then in a snapshot | 2,000 |
 
-**Cost, and what is left.** It must fill and empty within a second beside a shipper, or ten beside only a keeper. The count also starts anew at a boot.
+[1250](1250-a-disk-filled-and-emptied-between-two-looks.md) found the mark useless, perhaps because it takes only on an empty file. A refusal of such file systems would tell, and was built and undone there.
+
+**Test.** `deploy.TestANewSpoolOnBtrfsTakesLinesWhileNobodySeesItsDiskFull`. For the rest, `spool.TestADiskThatFillsWithNoWritesBetweenTwoLooksIsABreak` is expected to fail.
+
+**Cost, and what is left.** btrfs keeps no checksums of a marked file, and does not compress it. A disk that may have been full is still a gap. The bug stays for a spool of an earlier release or in a snapshot. Its disk must fill and empty within a second beside a shipper, or ten beside only a keeper.
