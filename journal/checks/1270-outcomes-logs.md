@@ -41,4 +41,4 @@
 | A restarted keeper excuses a bypass. A touched secret is one. | Fixed (1330, 1331). |
 | A worker is killed after its buffer was edited out. | Fixed (1332). |
 | A worker's file has a deleted spool's inode number. | Fixed (1651). |
-| A bypass is taken out within 10 s of its load, or at a Squid of several processes. | Narrowed (1652) to about 0.2 s, and to such a Squid with no log daemon. |
+| A bypass is taken out within 10 s of its load, or at a Squid of several processes. | Narrowed to about 0.2 s (1652). Such a Squid is bug 1704. Its log daemons also showed its reloads in a trial, but it need not have any. |

@@ -63,23 +63,17 @@ var (
 
 // nginxWorkers identifies the workers of the nginx that starts from some settings.
 func nginxWorkers(settings string) []string {
-	return childrenOf(settings, "nginx", "nginx: worker", nginxCommand, NginxSettings)
-}
-
-// childrenOf identifies the processes with a program and a title whose parent starts from some
-// settings. command finds those in the parent's command, which otherwise has the usual ones.
-func childrenOf(settings, program, title string, command *regexp.Regexp, usual string) []string {
 	read := func(path string) string {
 		text, _ := os.ReadFile(path) // the process may have ended
 		return string(text)
 	}
 	depth := func(status string) int { return strings.Count(words(nestedIDs, status), " ") }
 	var pids []int
-	for _, process := range processesOf(program) {
+	for _, process := range processesOf("nginx") {
 		status := read(process + "/status")
 		master := read("/proc/" + words(parentID, status) + "/cmdline")
-		if strings.HasPrefix(read(process+"/cmdline"), title) && depth(status) == depth(read("/proc/self/status")) &&
-			cmp.Or(words(command, master), usual) == settings {
+		if strings.HasPrefix(read(process+"/cmdline"), "nginx: worker") && depth(status) == depth(read("/proc/self/status")) &&
+			cmp.Or(words(nginxCommand, master), NginxSettings) == settings {
 			pid, _ := strconv.Atoi(filepath.Base(process))
 			pids = append(pids, pid)
 		}
@@ -87,15 +81,15 @@ func childrenOf(settings, program, title string, command *regexp.Regexp, usual s
 	return strings.Fields(identify(pids))
 }
 
-// squidsLoad identifies the sockets at the ports in Squid's settings. A Squid of several processes
-// shares those through a reload, so its log daemons stand for them.
-func squidsLoad(settings string) []string {
+// squidListeners identifies the sockets at the ports in Squid's settings. It returns none for a Squid
+// of several processes, which shares them through a reload.
+func squidListeners(settings string) (sockets []string) {
 	lines, _ := parseSquid(settings, 0) // the look at the settings reports a failure
 	var ports []string
 	for _, l := range lines {
 		switch name, first := l.words[0], l.words[1]; {
 		case name == "workers" && first > "1", name == "cache_dir" && first == "rock":
-			return childrenOf(settings, "log_file_daemon", "(logfile-daemon)", squidCommand, SquidSettings)
+			return nil
 		case name == "http_port", name == "https_port":
 			ports = append(ports, kernelsSpelling(first))
 		}

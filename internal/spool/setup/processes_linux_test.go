@@ -133,19 +133,3 @@ func TestABufferLastsAsLongAsItsWorkers(t *testing.T) {
 		t.Errorf("after the worker's end the delay is %v (%v)", got, err)
 	}
 }
-
-func TestALoadOfASquidOfSeveralProcessesIsKnownByItsLogDaemons(t *testing.T) {
-	dir := t.TempDir()
-	settings := dir + "/squid.conf"
-	kid := exec.Command("bash", "-c", `(exec -a "(logfile-daemon)" "$0" -c "echo; read line"); :`, dir+"/log_file_daemon", "-f", settings)
-	input, inErr := kid.StdinPipe()
-	output, outErr := kid.StdoutPipe()
-	if err := errors.Join(inErr, outErr, write(settings, "workers 2"), os.Symlink(kid.Path, dir+"/log_file_daemon"), kid.Start()); err != nil {
-		t.Fatal(err)
-	}
-	_, err := output.Read(make([]byte, 1))
-	load := squidsLoad(settings)
-	if err := errors.Join(err, input.Close(), kid.Wait()); err != nil || len(load) != 1 {
-		t.Errorf("its load is %v (%v)", load, err)
-	}
-}

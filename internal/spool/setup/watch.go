@@ -44,7 +44,7 @@ var watchedCaches = []watchedCache{
 			top, err := parseNginx(settings)
 			return reading{bypassesIn(top, log), namesLog(top, log), filesOf(top)}, err
 		}},
-	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidsLoad,
+	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidListeners,
 		func(settings, log string) (reading, error) {
 			lines, err := parseSquid(settings, 0)
 			r := reading{bypasses: squidsBypasses(lines, log)}

@@ -143,7 +143,7 @@
 | [1274](1274-a-boot-inside-a-move-of-varnish-was-no-gap.md) | A boot inside a move of Varnish was no gap |
 | [1650](1650-settings-that-no-look-had-seen.md) | Settings that no look had seen could drop the spool |
 | [1651](1651-a-reused-inode-prolonged-a-gap.md) | A reused inode prolonged a gap |
-| [1652](1652-a-bypass-between-two-looks.md) | A bypass between two looks, or at a Squid of several processes |
+| [1652](1652-a-bypass-between-two-looks.md) | A bypass between two looks |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
