@@ -87,6 +87,7 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
 			if every > 0 && spool.Is(keeper.Path) {
 				go watchBypasses(cmd.Context(), setup.Watch{Spool: keeper.Path}, every, logger)
+				go varnish.Witness(cmd.Context(), keeper.Path)
 			}
 			for said := ""; ; {
 				dropped, err := keeper.Keep()

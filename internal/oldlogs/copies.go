@@ -81,7 +81,7 @@ func (f *file) checkApart(ctx context.Context, others []*file) error {
 	})
 	for _, g := range others {
 		if n := matched[g]; n > 0 && n >= g.opening.telling && (n == len(g.opening.whole()) || slices.Contains(atEnd, g)) {
-			return fmt.Errorf("%s starts with lines that are in %s too, so they would count twice: leave them out of one", g.path, f.path)
+			return fmt.Errorf("%s starts with lines that are in %s too, so they would count twice: leave them out of one. If they are other requests, such as health checks, join the two files and import that", g.path, f.path)
 		}
 	}
 	return ctx.Err()

@@ -47,3 +47,28 @@ func TestFilesThatShareLinesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuietSiteIsTheTwinOfAnExtract(t *testing.T) {
+	var busy, quiet, extract string
+	for second := range 60 {
+		line := fmt.Sprintf("192.0.2.1 - - [14/Nov/2023:22:13:%02d +0000] \"GET /health HTTP/1.1\" 200 2\n", second)
+		busy, quiet = busy+strings.Replace(line, "health", "a", 1)+line, quiet+line
+	}
+	for line := range strings.Lines(busy) {
+		if strings.Contains(line, "health") {
+			extract += line
+		}
+	}
+	dir := t.TempDir()
+	for name, text := range map[string]string{"/busy": busy, "/quiet": quiet, "/joined": busy + quiet} {
+		if err := os.WriteFile(dir+name, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	rules := accesslog.Rules{Counters: []string{"requests"}}
+	_, apart := survey(t.Context(), []string{dir + "/busy", dir + "/quiet"}, rules)
+	_, joined := survey(t.Context(), []string{dir + "/joined"}, rules)
+	if quiet != extract || !strings.Contains(fmt.Sprint(apart), "join the two") || joined != nil {
+		t.Errorf("apart they give %v, and joined %v", apart, joined)
+	}
+}

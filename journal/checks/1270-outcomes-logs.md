@@ -7,9 +7,9 @@
 | A line is cut before its request while no shipper runs. | Fixed (1252). |
 | nginx buffers a followed log, with its settings out of sight. | Fixed where they can be found (1254). Open where they cannot (1257). |
 | Squid's daemon drops lines out of the shipper's sight. | Fixed for other settings files (1255). Open for a container (1257). |
-| Two followed logs have the same requests. | Open (1268). A refusal was built, and stopped honest logs too. |
+| Two followed logs have the same requests. | Open (1268). Two refusals were built, and each stopped honest logs too. |
 | A spool's line changes before it has a checksum. | Open (1269). Checksums by Varnish's logger were built, and broke the reading of a cut append. |
-| Varnish starts and ends within 20 s beside no logger. | Open (1269). To doubt each stop of the logger gave a false gap. A first run beside a paused logger is a gap: `short-varnish-run-unseen` passes. |
+| Varnish starts and ends within 20 s beside no logger. | Fixed where the keeper runs, and open where it does not (1269). To doubt each stop of the logger gave a false gap. A first run beside a paused logger is a gap: `short-varnish-run-unseen` passes. |
 | An orderly reboot is a gap for a followed `varnishncsa`. | The gap is true. Varnish at about 80 requests a second was stopped and started in Debian's order, and 26 of 372 requests were in no line. With the logger first up and last down, 10 of 344. |
 | A gap of the random histories is one line too long. | Fixed (1258). |
 | A move's gap has no start. | Fixed (1259). |
@@ -42,3 +42,6 @@
 | A worker is killed after its buffer was edited out. | Fixed (1332). |
 | A worker's file has a deleted spool's inode number. | Fixed (1651). |
 | A bypass is taken out within 10 s of its load, or at a Squid of several processes. | Narrowed to about 0.2 s (1652). Such a Squid is bug 1704. Its log daemons also showed its reloads in a trial, but it need not have any. |
+| Squid dies if it rotates with no spool. | Open (946) where nobody may make the file. Two more ways were tried. |
+| One of Squid's own rotations was a gap, with the shipper restarted 1.5 s after it. | Not reproduced. Squid 5.7's daemon renamed the log up to 0.85 s after the signal, in 20 rotations with and without `buffered_logs`. On a busy machine that may have fallen in the restart, which is the gap that the manual lists. That is an inference, and no shipper ran in the trial. |
+| An import refuses a site that has only another's health checks. | It stays. `grep` on the other log leaves the same bytes, which would count twice (`oldlogs.TestAQuietSiteIsTheTwinOfAnExtract`). The refusal now says how to count both. |

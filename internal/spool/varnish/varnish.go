@@ -117,6 +117,7 @@ func (c *copier) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer c.out.Close()
+	c.noteWorkdirs()
 	if err := c.loadNote(); err != nil {
 		return err
 	}

@@ -6,7 +6,9 @@
 
 **Cause.** Lines get their checksums from the keeper, and runs are counted by the logger.
 
-**Fix.** None. Two were built and undone.
+**Fix.** In part. The keeper now counts Varnish's starts too, in the folder that the logger names in an attribute of the spool. A run that begins and ends with no logger is a loss. With a real Varnish that was a gap, and a logger that started just after Varnish was none.
+
+A changed line has no fix. Two earlier attempts were undone.
 
 | Tried | Result |
 | --- | --- |
@@ -15,6 +17,6 @@
 
 Two more were not built. The three caches' log formats could give each field twice, at twice the room. Varnish's unit could count its starts ([841](../../decisions/shipper/841-a-short-run-of-varnish.md)).
 
-**Test.** `spool.TestAChangeToALineThatNoKeeperHasSeenIsABreak`, which is expected to fail. `TestARunOfVarnishThatNobodySawLeavesNoTrace` asserts the other miss.
+**Test.** `spool.TestAChangeToALineThatNoKeeperHasSeenIsABreak`, which is expected to fail. `TestARunOfVarnishThatNobodySawLeavesNoTrace` asserts the miss of a run beside neither logger nor keeper. `varnish.TestAKeeperRecordsOnlyTheRunsThatNoLoggerMet` has what is fixed.
 
 **Cost, and what is left.** A running shipper reads each line within a second, and a running keeper within ten.

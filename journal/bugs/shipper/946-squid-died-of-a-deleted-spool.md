@@ -8,6 +8,13 @@
 
 **Fix.** The keeper looks for the spool ten times a second. If it may, it makes a deleted one again with the same owner and mode. Otherwise it exits, and its unit makes the file as root. A folder that the keeper may write would let it plant a link for root's nginx to open.
 
+Squid opens the path again at each rotation, so it lives only if somebody may make the file. Two more trials of that case:
+
+| Tried | Result |
+| --- | --- |
+| `on-error=die` | Squid exits, with a clear message. |
+| A folder that Squid may write to, and no keeper | Squid serves. It was not adopted, since Squid's user could then plant that link. |
+
 **Test.** `main.TestAKeeperCanExitOnceItsSpoolIsGone` and `spool.TestAKeeperMakesADeletedSpoolAgainAtOnce`. Under systemd on Debian 13, Squid outlived a rotation straight after `rm`, and one 0.5 s after it.
 
 **Cost, and what is left.** A rotation by hand before the file is back still kills Squid, and so does any beside a keeper that has neither root's rights nor the package's unit, as in that case's script. A second link for Squid to write to was not built: once the two names parted, Squid would write to a file that nobody reads. `deploy.TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted` is expected to fail.
