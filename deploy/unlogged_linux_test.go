@@ -152,10 +152,25 @@ func TestSettingsThatStopNamingTheSpoolAreAGap(t *testing.T) {
 	s.open()
 	before := s.serve("before", 100)
 	s.expectCounted(before)
-	time.Sleep(3 * time.Second) // the keeper looks for Squid's settings each second
 	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
 	s.start("squid")
 	s.serve("lost", 100)
+	eventually(t, func() error { return s.compare(before, client.Incomplete) })
+}
+
+func TestSettingsThatStopNamingTheSpoolBeforeAnyLookAreAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "squid")
+	s.start("hq", branch)
+	s.must(s.machine().Setup(t.Context(), "squid"))
+	s.stop("treetop-spool@squid")
+	s.stop(s.shipper)
+	s.start("squid")
+	before := s.serve("before", 100)
+	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
+	s.start("squid")
+	s.serve("lost", 100)
+	s.start("treetop-spool@squid", s.shipper)
 	eventually(t, func() error { return s.compare(before, client.Incomplete) })
 }
 
@@ -301,5 +316,29 @@ func TestABypassIsAGapWhileTheKeeperIsDown(t *testing.T) {
 	s.stop("treetop-spool@nginx")
 	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
 	s.start("nginx")
+	s.expectGap()
+}
+
+func TestABypassThatIsInTheSettingsOnlyBetweenTwoLooksIsAGap(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	s.keeperEvery = time.Hour
+	s.open()
+	s.expectCounted(s.serve("before", 10))
+	eventually(t, func() error { // the first look has ended
+		_, err := syscall.Getxattr(s.spool, "user.treetop.cleared", nil)
+		return err
+	})
+	s.stop(s.shipper)
+	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
+	s.start("nginx")
+	eventually(t, func() error {
+		if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"bypass"`) {
+			return fmt.Errorf("the spool's header is %s", strings.TrimSpace(header))
+		}
+		return nil
+	})
+	s.write("/etc/nginx/conf.d/z.conf", "")
+	s.start(s.shipper)
 	s.expectGap()
 }

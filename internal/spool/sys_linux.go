@@ -37,6 +37,15 @@ func collapses(f *os.File) bool {
 	return unix.Fstatfs(int(f.Fd()), &disk) == nil && disk.Type == unix.EXT4_SUPER_MAGIC
 }
 
+// WriteInPlace asks a file system that copies on write not to, for an empty file or for a folder's
+// new files. Only then can btrfs append to reserved room on a full disk. Others refuse, and need no such thing.
+func WriteInPlace(f *os.File) {
+	const noCopy = 0x800000 // FS_NOCOW_FL
+	if flags, err := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); err == nil && !holdsReserve(f) {
+		_ = unix.IoctlSetPointerInt(int(f.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopy)) // nothing relies on it, since a snapshot undoes it
+	}
+}
+
 // diskRoom returns how many bytes of a file's disk any user may still take, and its size.
 // It is a variable for tests.
 var diskRoom = func(f *os.File) (free, size int64, _ error) {
@@ -44,6 +53,15 @@ var diskRoom = func(f *os.File) (free, size int64, _ error) {
 	err := os.NewSyscallError("fstatfs", unix.Fstatfs(int(f.Fd()), &disk))
 	block := uint64(disk.Bsize)
 	return int64(disk.Bavail * block), int64(disk.Blocks * block), err
+}
+
+// birthOf returns when a file was made, in Unix nanoseconds, or 0 if that is not known.
+func birthOf(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
 }
 
 // firstData returns the length of the hole that a file starts with, if data follows it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -90,6 +91,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
+		s.noteSettings()
 		err = spool.SetOff(s.spool(name), false)
 	}
 	if err == nil {
@@ -99,6 +101,17 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		return err
 	}
 	return s.Start(ctx, s.units...)
+}
+
+// noteSettings tells the spool's watchers which settings name it, since those may change before their first look.
+func (s site) noteSettings() {
+	for _, c := range watchedCaches {
+		if c.name != s.name {
+			continue
+		} else if err := settingsNote.save(s.spool(s.name), c.name+" "+s.Root+c.settings+"\n"); err != nil {
+			s.note("The spool's file system lacks something: %v.", err)
+		}
+	}
 }
 
 // takeUp reloads the cache, and makes sure that it has opened the spool. A reload reports no failure,
@@ -173,6 +186,10 @@ func (s site) makeSpool(ctx context.Context) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w: install the package, and run this as root", err)
+	}
+	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+		spool.WriteInPlace(folder) // systemd makes the next spool, and only its owner could ask
+		folder.Close()
 	}
 	_, err = spool.Keep(path, spool.DefaultReserve)
 	return err
