@@ -38,6 +38,9 @@ type cutter struct {
 	lastLine int64
 	// newest is that of the newest counted line since the log's times last went back by a minute.
 	newest int64
+	// dates allow for all that the outbox has counted. Times after present are from the future.
+	dates   dates
+	present int64
 	// The bad lines are of requests that ended between these Unix times. 0 is unknown.
 	badSince, badUntil int64
 	// unbounded means that badUntil awaits the next line with a time. It is carried from one cutter to the next.
@@ -121,6 +124,7 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 	}
 	c.Counted, c.lines, c.Hostless = c.Counted+1, c.lines+1, strings.HasPrefix(r.Key, "/")
 	c.open.Earliest, c.open.Latest = min(c.open.Earliest, at), max(c.open.Latest, at)
+	c.dates.add(at, c.present)
 	if at > c.newest || at <= c.newest-disorder {
 		c.newest = at
 	}

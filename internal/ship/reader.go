@@ -70,8 +70,8 @@ type reader struct {
 	delayRead time.Time
 	// daemonsIdle is the last time at which the log's daemons held no line.
 	daemonsIdle time.Time
-	// newest is carried from one cutter to the next.
-	newest int64
+	// newest and latest are carried from one cutter to the next.
+	newest, latest int64
 }
 
 // After mostBadInARow bad lines with none counted between, the shipper no longer reports that it has caught up.
@@ -353,9 +353,10 @@ func (r *reader) cut(c chunk) {
 	if r.at.Unbounded {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
 	}
+	lines.dates, lines.present = dates{max(r.latest, heard.Latest), r.at.Skipped}, time.Now().Unix()
 	lines.addAround(r.parser, c.lines, c.cuts)
 	lines.seal()
-	r.newest = lines.newest
+	r.newest, r.latest, r.at.Skipped = lines.newest, lines.dates.latest, lines.dates.skipped
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
 		r.at.Began = min(r.at.Began, lines.sealed[0].Earliest)
 	}

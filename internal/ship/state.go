@@ -53,10 +53,11 @@ type sending struct {
 	// this one began. None of their lines are in this one's batches. It is nil until the branch has
 	// been reached.
 	Others map[string]uint64 `json:"others"`
-	// TookOver is the Unix time at which this producer began beside those, or 0. OthersLatest is
-	// their Latest.
-	TookOver     int64 `json:"took_over,omitzero"`
-	OthersLatest int64 `json:"others_latest,omitzero"`
+	// TookOver is the Unix time at which this producer began beside those, or 0. The next two are
+	// the dates of their lines.
+	TookOver      int64   `json:"took_over,omitzero"`
+	OthersLatest  int64   `json:"others_latest,omitzero"`
+	OthersSkipped skipped `json:"others_skipped,omitzero"`
 	// GapSince is the Unix time at which the gap of that takeover starts, or 0.
 	GapSince int64 `json:"gap_since,omitzero"`
 	// Counters says which counters the branch had when each batch was first sent, oldest first.
@@ -88,6 +89,8 @@ type position struct {
 	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
+	// Skipped has times before the latest line at which none is dated.
+	Skipped skipped `json:"skipped,omitzero"`
 	// Unbounded means that bad lines have followed that one, and that their gap lasts until the next.
 	Unbounded bool `json:"unbounded,omitzero"`
 	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.

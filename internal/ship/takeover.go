@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -18,26 +19,62 @@ import (
 // that with each batch.
 //
 // Otherwise the outbox takes over as a new producer, whose first batch is a gap. It keeps only the
-// batches whose lines are all later than any that the branch has. The branch knows that time from
+// batches after the last that may share a line's time with the branch, which knows those times from
 // the bookmark of its newest batch. If those are just its own, and the branch has none of them, it keeps
 // its name: the branch may owe them, as when a backup is restored on a new machine.
 
 const (
 	bookmarkFormat = "2 %d %x"
-	takeoverGap    = "the shipper's outbox was lost, or does not match the branch"
+	skippedFormat  = " %d %d"
+	// bookmarkFormat1 is that of outboxes before version 5: a place, and one or two times in milliseconds.
+	bookmarkFormat1 = "1 %d %d %x %d %d"
+	takeoverGap     = "the shipper's outbox was lost, or does not match the branch"
 )
 
 // bookmark returns "" for a batch that was not made by this version of the outbox.
-func (st sending) bookmark(l label) string {
+func (st state) bookmark(l label) string {
 	if l.Tag == 0 {
 		return ""
 	}
-	return fmt.Sprintf(bookmarkFormat, max(l.Latest, st.OthersLatest), l.Tag)
+	all := dates{l.Latest, st.Position.Skipped}.with(dates{st.OthersLatest, st.OthersSkipped})
+	text := fmt.Sprintf(bookmarkFormat, all.latest, l.Tag)
+	for _, p := range all.skipped {
+		if longer := text + fmt.Sprintf(skippedFormat, p[0], p[1]); !p.IsZero() && len(longer) <= client.MaxBookmarkBytes {
+			text = longer
+		}
+	}
+	return text
 }
 
-func parseBookmark(text string) (l label, ok bool) {
-	_, err := fmt.Sscanf(text, bookmarkFormat, &l.Latest, &l.Tag)
-	return l, err == nil
+func parseBookmark(text string) (d dates, tag uint64, ok bool) {
+	rest := strings.NewReader(text)
+	_, err := fmt.Fscanf(rest, bookmarkFormat, &d.latest, &tag)
+	for ok = err == nil; err == nil; {
+		var from, to int64
+		_, err = fmt.Fscanf(rest, skippedFormat, &from, &to)
+		d.skipped.add(from, to)
+	}
+	return d, tag, ok
+}
+
+// datesOf returns those of the lines that a branch has under the shipper's name, if its bookmark tells.
+func datesOf(branch client.Namesakes) (_ dates, known bool) {
+	if d, _, ok := parseBookmark(branch.Bookmark); ok {
+		return d, true
+	}
+	var place uint64
+	var latest, ahead int64
+	_, _ = fmt.Sscanf(branch.Bookmark, bookmarkFormat1, &place, &place, &place, &latest, &ahead) // what it lacks stays 0
+	// Those times may be of requests' starts. They had ended by their arrival.
+	return dates{latest: max(latest/1000, ahead/1000, branch.CountedUntil)}, latest > 0
+}
+
+// mayRepeat reports whether a batch may have a line that is among others.
+func (st state) mayRepeat(l label, others dates) bool {
+	if l.Tag == 0 {
+		return l.Earliest <= others.latest
+	}
+	return others.meets(dates{l.Latest, st.Position.Skipped}, l.Earliest)
 }
 
 // wholeUntil returns the Unix time up to which a branch, which may be nil, has the log's lines or
@@ -46,11 +83,11 @@ func wholeUntil(branch *client.Namesakes) int64 {
 	if branch == nil {
 		return 0
 	}
-	theirs, marked := parseBookmark(branch.Bookmark)
+	theirs, _, marked := parseBookmark(branch.Bookmark)
 	if !marked {
 		return 0
 	}
-	return max(min(theirs.Latest, branch.CountedUntil)-disorder, 0)
+	return max(min(theirs.latest, branch.CountedUntil)-disorder, 0)
 }
 
 // firstBatch has no lines, so any branch may be sent it.
@@ -109,12 +146,12 @@ func (s *sender) knowsOwn(st state, branch client.Namesakes) bool {
 	if last > st.Offered-st.Base {
 		return false
 	}
-	theirs, marked := parseBookmark(branch.Bookmark)
+	_, tag, marked := parseBookmark(branch.Bookmark)
 	if last == 0 || !marked {
 		return true
 	}
 	ours, err := s.outbox.get(st.Base + last)
-	return err != nil || ours.Tag == theirs.Tag
+	return err != nil || ours.Tag == tag
 }
 
 // takeOver makes the outbox a new producer that has sent nothing.
@@ -133,15 +170,15 @@ func (s *sender) takeOver(ctx context.Context) error {
 		return err
 	}
 	st := s.outbox.current()
-	theirs, marked := parseBookmark(branch.Bookmark)
+	theirs, marked := datesOf(branch)
 	if len(branch.Batches) == 0 {
-		theirs.Latest, marked = -1, true
+		theirs.latest, marked = -1, true
 	} else if !marked {
-		theirs.Latest = max(st.Latest, time.Now().Unix())
+		theirs.latest = max(st.Latest, time.Now().Unix())
 	}
 	dropped := st.Last
 	for ; marked && dropped > 1; dropped-- {
-		if b, err := s.outbox.get(dropped); errors.Is(err, client.ErrGone) || err == nil && b.Earliest <= theirs.Latest {
+		if b, err := s.outbox.get(dropped); errors.Is(err, client.ErrGone) || err == nil && st.mayRepeat(b.label, theirs) {
 			break
 		} else if err != nil {
 			return err
@@ -156,12 +193,12 @@ func (s *sender) takeOver(ctx context.Context) error {
 	}
 	err = s.outbox.update(func(next *sending) {
 		if keepsName {
-			next.Others, next.OthersLatest = others, theirs.Latest
+			next.Others, next.OthersLatest, next.OthersSkipped = others, theirs.latest, theirs.skipped
 			return
 		}
 		*next = sending{
 			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules,
-			Others: others, OthersLatest: theirs.Latest, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
+			Others: others, OthersLatest: theirs.latest, OthersSkipped: theirs.skipped, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
 		}
 	})
 	if err != nil {

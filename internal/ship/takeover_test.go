@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAnOutboxThatDoesNotMatchTheBranchTakesOverWithAGap(t *testing.T) {
@@ -210,31 +208,109 @@ func TestANewMachineReplaysUnderItsOwnNameAfterARestore(t *testing.T) {
 	}})
 }
 
-func TestANewMachineReplaysThoughTheBackupHasALineFromTheFuture(t *testing.T) {
-	if knownbug.Open(t, 1371, "was not replayed") {
-		return
-	}
-	w := newWorld(t)
-	w.serve("/a", 20)
-	w.expectExact()
+// serveFuture logs one line that is dated some years ahead.
+func (w *world) serveFuture(key string, years int) {
 	now := w.clock
-	w.clock = now.AddDate(100, 0, 0)
-	w.serve("/future", 1)
-	w.must(w.poll())
-	backup := w.backup()
-	w.loseOutbox()
-	w.restore(nil)
-	w.remove("")
-	w.reopen()
-	w.clock = now.Add(time.Hour)
-	w.serve("/since", 5)
-	w.must(w.poll())
-	owed := slices.Clone(w.applied)
-	w.restore(backup)
-	w.expectGap("outbox was lost")
-	for _, b := range owed {
-		if b.lines != "" && !slices.ContainsFunc(w.applied, func(a applied) bool { return a.body == b.body }) {
-			t.Errorf("%+v was not replayed", b)
+	w.clock = now.AddDate(years, 0, 0)
+	w.serve(key, 1)
+	w.clock = now
+}
+
+func TestANewMachineReplaysThoughTheBackupHasALineFromTheFuture(t *testing.T) {
+	restoreLate := func(w *world, serve func()) {
+		backup := w.backup()
+		w.loseOutbox()
+		w.restore(nil)
+		w.remove("")
+		w.reopen()
+		w.clock = w.clock.Add(time.Hour)
+		serve()
+		w.must(w.poll())
+		owed := slices.Clone(w.applied)
+		w.restore(backup)
+		w.expectGap("outbox was lost")
+		for _, b := range owed {
+			if b.lines != "" && !slices.ContainsFunc(w.applied, func(a applied) bool { return a.producer == b.producer && a.body == b.body }) {
+				w.t.Errorf("%+v was not replayed", b)
+			}
 		}
+	}
+	play(t, map[string]func(w *world){
+		"two machines die in turn": func(w *world) {
+			w.serveFuture("/future", 100)
+			w.must(w.poll())
+			restoreLate(w, func() { w.serve("/since", 5) })
+			restoreLate(w, func() { w.serve("/later", 5) })
+		},
+		"the new machine has one too": func(w *world) {
+			w.serveFuture("/future", 100)
+			w.serve("/b", 5)
+			w.must(w.poll())
+			w.kill()
+			w.serve("/c", 5)
+			w.must(w.poll())
+			restoreLate(w, func() {
+				w.serve("/since", 5)
+				w.serveFuture("/further", 101)
+			})
+		},
+		"the bookmark is of the first format": func(w *world) {
+			w.applied[len(w.applied)-1].bookmark = fmt.Sprintf("1 2048 512 9f3c %d", w.clock.UnixMilli())
+			restoreLate(w, func() { w.serve("/since", 5) })
+		},
+	})
+}
+
+func TestALineFromTheFutureThatBothOutboxesHaveReadCountsOnce(t *testing.T) {
+	play(t, map[string]func(w *world){"": func(w *world) {
+		w.serveFuture("/further", 101)
+		w.must(w.poll())
+		w.remove("")
+		w.reopen()
+		w.serveFuture("/future", 100)
+		w.must(w.poll())
+		w.loseOutbox()
+		w.clock = w.clock.Add(time.Hour)
+		w.serve("/since", 5)
+		w.expectGap("outbox was lost")
+		if got := w.counted()["/future"]; got != 1 {
+			w.t.Errorf("it counts %d times", got)
+		}
+	}})
+}
+
+// 4b159d91 said only how late its latest line was. A new log's first line may then be one that it had read before its time.
+func TestAnOldBookmarkFromTheFutureIsTheTwinOfOneThatHasTheNewLine(t *testing.T) {
+	var survives [2]string
+	var line string
+	for i, wasRead := range []bool{false, true} {
+		w := newWorld(t)
+		w.clock = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+		w.serveFuture("/further", 2)
+		w.must(w.poll())
+		w.remove("")
+		w.reopen()
+		if wasRead {
+			w.lines("/a", 1) // so that the world expects one
+			w.write(line)
+		} else {
+			w.serveFuture("/a", 1)
+			line = w.lines("/a", 1)
+		}
+		w.must(w.poll())
+		w.loseOutbox()
+		w.remove("")
+		w.reopen()
+		w.write(line)
+		theirs, _, _ := parseBookmark(w.namesakes().Bookmark)
+		w.applied[len(w.applied)-1].bookmark = fmt.Sprintf(bookmarkFormat, theirs.latest, 1)
+		w.expectGap("outbox was lost")
+		survives[i] = fmt.Sprint(theirs.latest, w.counted())
+		if got := w.counted()["/a"]; wasRead && got != 1 {
+			t.Errorf("the line counts %d times", got)
+		}
+	}
+	if survives[0] != survives[1] {
+		t.Errorf("the two differ: %q", survives)
 	}
 }

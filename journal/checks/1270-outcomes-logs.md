@@ -34,6 +34,6 @@
 | A move of Varnish is cut short, and a boot follows. | Fixed (1274). |
 | A move overlooks a relative `access_log`. | Fixed (1273). |
 | `--from-end` on an empty log, with a kill, is sometimes incomplete. | It shows in 24 runs of 36, always with the right counts. The branch was down, so no line had been saved at the kill. The restart met a file that was empty and was first written a second later, which is the gap that the manual lists: a truncation meanwhile would leave the same bytes. Lines have whole seconds, so in the other runs the first passed for written at once (`beganAtOnce`). |
-| A backup of `bae4d86b` has no bookmark for a takeover. | It shows, as in bug 111. The takeover dropped the new machine's 8 requests, though its log had them. The branch was behind until `accept-loss`, and the hour of the first 7 stayed incomplete. No fix was tried. |
+| A backup of `bae4d86b` has no bookmark for a takeover. | Fixed (1371). |
 | A backup of an emptied folder waits for an administrator. | It shows in 2 runs of 2, with right counts: after a whole replay the branch is still behind, and waits for the producer and `~administrator`. `backup` had warned that it was behind. No fix was tried. |
 | Two kills and a restore leave a branch missing for seconds. | It shows in 3 runs of 16, with no wrong answer. The coordinator waits for an earlier process to fall silent. The two that were timed were exact after under 20 s, unaided. No fix was tried. |

@@ -40,7 +40,7 @@
 | Debian 13's unit of Varnish is taken for the site's own. | Fixed: bug 1306. |
 | Shippers of `368bc46` stop with no advice, and `bae4d86b` calls a converted `fleet.db` damaged. | Not tried. The second is that release's own message. |
 | The changelog says that the package copies `branch.pem`. | It no longer says so. |
-| A new machine with a shipper never stops owing, or a takeover drops its batches. | The first is fixed: bug 1212. The second showed on real processes, and is open: bug 1371. |
+| A new machine with a shipper never stops owing, or a takeover drops its batches. | The first is fixed: bug 1212. The second showed on real processes, and is fixed: bug 1371. |
 | A lost outbox after a move to a spool leaves `not_fed` for good. | Ruled out: the case `lost-outbox-after-move` passes. |
 | Varnish's live ring is ignored after a wrong `-n`; a move that is cut short records no gap; a relative `access_log` passes the check of a move. | The first is [ruled out](1270-outcomes-logs.md). The others were not tried. |
 | An old coordinator's revocation is missed in an upgrade from `368bc46`. | Fixed: bug 1372. From `bae4d86b` and `4b159d91` it holds. |

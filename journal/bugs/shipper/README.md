@@ -154,7 +154,6 @@
 | [1306](1306-debian-13s-varnish-was-refused.md) | Debian 13's Varnish was refused |
 | [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
 | [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
-| [1371](1371-a-late-restore-drops-new-batches-open.md) | A late restore can drop a new machine's batches (open) |
 | [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
 | [1310](1310-a-refused-range-fetches-unseen-open.md) | A refused range fetches unseen (open) |
 | [1311](1311-a-request-of-many-steps-saves-nothing-open.md) | A request of many steps saves nothing (open) |
@@ -165,3 +164,4 @@
 | [1330](1330-a-restarted-keeper-excuses-a-bypass-open.md) | A restarted keeper excuses a bypass (open) |
 | [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
 | [1331](1331-a-touched-secret-is-a-bypass-open.md) | A touched secret is a bypass (open) |
+| [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
