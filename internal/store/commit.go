@@ -431,6 +431,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if err := g.checkOverflow(b); err != nil {
 		return Receipt{}, err
 	}
+	b.lacksKeys = b.lacksKeys || b.lines == nil && g.mayLeaveKeysOut(b.producer)
 	g.enterRun()
 	g.noteReplay(offer)
 	slots := g.nextSlot

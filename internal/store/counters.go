@@ -42,6 +42,8 @@ type counting struct {
 	OverflowAllowed bool `json:"overflow_allowed,omitempty"`
 	// LackedKeys spans the batches that had LacksKeys.
 	LackedKeys item.Span `json:"lacked_keys,omitzero"`
+	// EarlyJudged means that it allows for the batches from before format 5 (lacked.go).
+	EarlyJudged bool `json:"early_judged,omitempty"`
 
 	// This is all that format 3 recorded. For each counter it has the last batch that came before the counter was
 	// added, or that named only the other of its ratio. Unpairing has the counters for which its next batch did so.
@@ -109,7 +111,7 @@ func (l *manifest) countLastBatch() {
 	l.OverflowAllowed = l.OverflowAllowed || l.Naming.MayOverflow
 	batch := item.Span{l.Seq, l.Seq}
 	if l.Naming.LackedKeys {
-		l.lackKeysFromTheStart()
+		l.lackKeysUpTo(l.Seq, l.Naming.LeftOut)
 	}
 	if l.Naming.LacksKeys {
 		l.LackedKeys = l.LackedKeys.Join(batch)
@@ -127,15 +129,20 @@ func (l *manifest) countLastBatch() {
 	}
 }
 
+// unrecorded returns how many batches are from before format 4.
+func (l *manifest) unrecorded() uint64 {
+	if l.Naming == nil {
+		return l.Seq
+	}
+	return l.Unrecorded
+}
+
 // counted returns a counter's record, extended over the batches from before format 4, which recorded none. Those
 // batches count as naming every counter that the folder had, and as leaving it out up to LastUnpaired. They all
 // count as leaving out the counters of misses, because their shipper counted a line without a cache status as a
 // miss.
 func (l *manifest) counted(counter int, name string) counted {
-	c, unrecorded := l.Counted[counter], item.Span{1, l.Unrecorded}
-	if l.Naming == nil {
-		unrecorded[1] = l.Seq
-	}
+	c, unrecorded := l.Counted[counter], item.Span{1, l.unrecorded()}
 	if addedLater := c.LeftOut[0] == 1; unrecorded[1] == 0 || addedLater {
 		return c
 	}

@@ -151,7 +151,9 @@ func (s *Store) recover() (*segment, error) {
 		return nil, err
 	}
 	s.fresh = &freshKeys{home: s.unusedHome()}
-	return s.replay()
+	newest, err := s.replay()
+	s.judgeEarlyBatches()
+	return newest, err
 }
 
 // loadValues loads the checkpoint's counters, and returns which of its slots are free.

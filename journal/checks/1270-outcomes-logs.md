@@ -16,7 +16,7 @@
 | `no-drop-param-during-import` fails. | Its keys and counts are right. It also demands `exact` across a day that no log shows, which would be false for a cache that served then (890). `e2e.TestAShipperThatStartsDuringAnImportKeepsNoDroppedParameter` demands the same answer of a followed log, and of a spool once that gap is accepted. |
 | An empty log is written and truncated between two looks. A second writer's file is deleted while a shipper with no lease is stopped. | Impossible: `ship.TestSomeChangesLeaveTheBytesOfHonestTraffic` and `TestASecondWriterOfADeletedFileLeavesNothingForAStoppedShipper` have the twins. Only refusing every followed log would tell. |
 | A person adds lines to a rotated file of an imported log. | Impossible: `e2e.TestAShipperCountsNoImportedLineAgain` has the twin, which is made before Treetop first runs. |
-| Builds up to `368bc46` left out the lines of a full counter, unmarked. | It shows. Of 1,200 hits of a terabyte each, `368bc46` counted 1,100, and after a direct upgrade the answer is exact with those. No fix was tried: [185](../bugs/shipper/185-lines-of-a-full-counter.md) has the audit that `bae4d86b` made. |
+| Builds up to `368bc46` left out the lines of a full counter, unmarked. | Fixed (1600). |
 | A hypervisor hides a pause before a boot. | Not tried on a real hypervisor. `TestAHiddenPauseBeforeABootIsTheTwinOfALongerNight` has the twin. |
 | A restore under a new outbox is a gap, though the logs have every line. | Open, with no wrong answer: `ship.TestAnOutboxThatDoesNotMatchTheBranchTakesOverWithAGap` shows it. No new fix was tried; bug 111 has those that failed. |
 | With two shippers, an outage of over a minute spoils its windows for good. | It shows, with no wrong answer. Two backlogs of three hours were sent in turn. The totals and an earlier hour were exact, and those three hours incomplete. No fix was tried. With one shipper they recover: `logger-outage-spoils-windows` passes. |
