@@ -379,6 +379,7 @@ func (r *replier) describe(snap snapshot) {
 	r.node.settings.hear(r.request.Settings)
 	r.standing.Receipts = r.node.witness.hearReceipts(r.request)
 	r.standing.Stamp = r.node.witness.hear(r.request)
+	snap.Show()
 	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
 	r.standing.Tip.Seq = 0 // the snapshot has it
 	for i, t := range r.request.Tips[:min(len(r.request.Tips), lineage.MaxTips)] {

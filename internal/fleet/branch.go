@@ -300,7 +300,7 @@ func (b *branch) answeredSince(t time.Time) bool {
 
 // lastContact returns when the branch was last heard from. If this process has never heard from it, the mark's time serves.
 func (v judgement) lastContact(mark roster.Mark) time.Time {
-	if v.lastHeard.IsZero() && mark.Seen != 0 {
+	if v.lastHeard.IsZero() && mark.Seen != 0 && mark.Seen <= time.Now().Unix() {
 		return time.Unix(mark.Seen, 0)
 	}
 	return v.lastHeard

@@ -107,6 +107,16 @@ func (f *Fleet) countClocks() {
 	} else {
 		f.majorityTime.Store(nil)
 	}
+	f.clockDoubted.Store(f.majorityTime.Load() == nil)
+}
+
+// seenAt returns a snapshot's time for its mark. A clock that is slow would date it before an acceptance
+// that it followed, so one that is in doubt yields to the branch's if that is later.
+func (f *Fleet) seenAt(snapshot *wire.Snapshot) int64 {
+	if !f.clockDoubted.Load() {
+		return time.Now().Unix()
+	}
+	return time.Now().Add(max(time.UnixMilli(snapshot.TakenAtMillis).Sub(f.config.Now()), 0)).Unix()
 }
 
 // tellTime adds the time to a request. It also adds a correction if the branch needs one, the coordinator's

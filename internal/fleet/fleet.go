@@ -84,6 +84,8 @@ type Fleet struct {
 	vigil    vigil
 	// majorityTime is the last count of clocks, or nil if most did not agree with ours.
 	majorityTime atomic.Pointer[majority]
+	// clockDoubted means that the clocks have been counted, and that there was no such majority.
+	clockDoubted atomic.Bool
 	seals        seals
 	receipts     ownReceipts
 

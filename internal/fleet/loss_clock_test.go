@@ -30,3 +30,21 @@ func TestAFastClockForgivesNoLaterBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowClockDatesNoBatchesBeforeAnEarlierAcceptance(t *testing.T) {
+	r := newRig(t, 1)
+	trueTime := time.Now().Add(24 * time.Hour)
+	r.countClocks()
+	r.dial(first, &puppet{hello: r.config.Hello, seq: 5, edit: func(_ *wire.Request, reply *wire.Reply) { reply.Snapshot.TakenAtMillis = trueTime.UnixMilli() }})
+	eventually(t, "it has connected", func() bool { return r.judgement().usable })
+
+	// Another coordinator accepted a loss an hour ago, and this one has not heard of that.
+	var other roster.Mark
+	for epoch := range uint64(5) {
+		other = other.Merge(other.Observe(100+epoch, roster.Mark{}))
+	}
+	accepted := other.Accept(other.ToForgive(trueTime.Add(-time.Hour)))
+	if got := accepted.Merge(r.ledger.Mark(first)).Progress["p"]; got != 5 {
+		t.Errorf("batch %d is owed, want 5", got)
+	}
+}

@@ -356,7 +356,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	s.hearStamp(standing)
 	seq := reply.Snapshot.Seq
 	got := before.complete(standing)
-	got.Seen = time.Now().Unix()
+	got.Seen = b.fleet.seenAt(reply.Snapshot)
 	lacking := got.Lacks(before.mark)
 	tip := before.completeTip(reply, got.Progress)
 	var unheld []lineage.Tip

@@ -148,7 +148,9 @@ func (f *Fleet) watch(ctx context.Context, started time.Time) {
 func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duration) {
 	var lastSeen int64
 	for _, mark := range f.ledger.Marks() {
-		lastSeen = max(lastSeen, mark.Seen)
+		if mark.Seen <= time.Now().Unix() { // or else some clock is wrong
+			lastSeen = max(lastSeen, mark.Seen)
+		}
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
 	fewest, arrivals := math.MaxInt, int64(0)

@@ -433,9 +433,10 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	}
 	b.lacksKeys = b.lacksKeys || b.lines == nil && g.mayLeaveKeysOut(b.producer)
 	g.enterRun()
+	g.noteShown()
 	g.noteReplay(offer)
 	slots := g.nextSlot
-	h.placement = g.place(b)
+	h.origin, h.placement = g.originOf(offer), g.place(b)
 	if source != nil {
 		h.placement.Source, h.placement.Gaps = source, append(h.placement.Gaps, g.dateGaps(stopped, 0)...)
 	}
@@ -446,7 +447,6 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.offers = append(g.offers, offer)
 	g.noteBookmark(b)
-	g.noteOrigin(offer)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
 	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil

@@ -18,6 +18,7 @@ const (
 	wideBatchEntry  = 4  // with a digest for each counter after the leading ones
 	trimmedEntry    = 8  // added to one of those two, since format 8: updates leave out the zeros at their ends
 	placedEntry     = 16 // a placement, and then a batch's entry
+	originEntry     = 17 // an origin, and then a batch's entry or its placement
 )
 
 type batchHeader struct {
@@ -31,12 +32,16 @@ type batchHeader struct {
 	laterCounters int
 	// placement is nil unless the batch is of a log.
 	placement *placement
+	origin    uint32 // see origins.go
 }
 
 func (h batchHeader) append(b []byte) []byte {
 	kind := byte(batchEntry)
 	if h.laterCounters > 0 {
 		kind = wideBatchEntry
+	}
+	if h.origin != 0 {
+		b = binary.AppendUvarint(append(b, originEntry), uint64(h.origin))
 	}
 	b = binary.AppendUvarint(append(h.placement.append(b), kind+trimmedEntry), h.seq)
 	b = binary.AppendUvarint(b, uint64(h.at))
@@ -111,10 +116,14 @@ var errMalformed = errors.New("malformed contents")
 
 // readBatchHeader reads an entry that is no event, up to its updates.
 func readBatchHeader(d *coding.Decoder, first byte) (batchHeader, error) {
+	var origin uint32
+	if first == originEntry {
+		origin, first = uint32(d.Uvarint()), byte(d.Uvarint())
+	}
 	placement, kind := readPlacement(d, first)
 	h := batchHeader{
 		seq: d.Uvarint(), at: int64(d.Uvarint()), producer: string(d.Bytes()), number: d.Uvarint(),
-		digested: kind != plainBatchEntry, trimmed: kind > trimmedEntry, placement: placement,
+		digested: kind != plainBatchEntry, trimmed: kind > trimmedEntry, placement: placement, origin: origin,
 	}
 	switch kind {
 	case plainBatchEntry:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/repair"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -129,11 +130,33 @@ func (l *manifest) hindsightAfter(h batchHeader) hindsight {
 	return hindsight{h.number, max(last.Back, placed-earliest)}
 }
 
+// assumeHindsight is for a manifest that has just been read. A producer that has sent nothing since format 8 may have told of any of its flaws.
+func (l *manifest) assumeHindsight() {
+	placed := l.lastPlaced().unix
+	earliest := placed
+	for _, gap := range l.LogGaps {
+		earliest = min(earliest, gap.Since)
+	}
+	for _, m := range l.Misplaced {
+		earliest = min(earliest, m.Ended[0])
+	}
+	for producer, p := range l.Producers {
+		if earliest < placed && p.LastLine == 0 && !p.Plain && p.Hindsight.Batch == 0 && repair.Replayable(producer) {
+			p.Hindsight = hindsight{p.Batch, placed - earliest}
+			l.Producers[producer] = p
+		}
+	}
+}
+
 // loseHindsight has the ongoing loss cover the times that the batches which the store lacks of a claim may have told of.
+// A log's claim with no extras is of an earlier release, and sets no limit.
 func (l *manifest) loseHindsight(producer string, c lineage.Claim) {
-	_, r := extrasOf(c)
-	if lost := l.lastLoss(); lost.Ongoing && r.Batch > l.Producers[producer].Batch {
-		l.loseLines(producer, max(l.earliestArrival(lost.FromSeq, l.Timeline.Known)-r.Back, 1))
+	_, r, found := extrasOf(c)
+	switch has := l.Producers[producer].Batch; {
+	case !found && c.Batch > has && (l.lineReached(producer) > 0 || c.Later == lineage.LaterDropped):
+		l.loseLines(producer, 1)
+	case r.Batch > has:
+		l.loseLines(producer, max(l.earliestArrival(l.lastLoss().FromSeq, l.Timeline.Known)-r.Back, 1))
 	}
 }
 

@@ -100,8 +100,8 @@ func (p progress) matchLater(number uint64, d digests) repair.Match {
 }
 
 // laterClaim returns a claim's Later. For each counter that is the uvarint 0 if it was never named, or else After+1 and the sum.
-// An origin may follow, where coordinators pass it on unread and older stores do not look.
-func (p progress) laterClaim(withOrigin bool) string {
+// Extras may follow, where coordinators pass it on unread and older stores do not look.
+func (p progress) laterClaim() string {
 	var raw []byte
 	used := 0
 	for _, sums := range p.Later {
@@ -112,7 +112,7 @@ func (p progress) laterClaim(withOrigin bool) string {
 		raw = binary.LittleEndian.AppendUint32(binary.AppendUvarint(raw, sums.After+1), sums.Sums.last())
 		used = len(raw)
 	}
-	if withOrigin && (len(p.Origins) > 0 || p.Hindsight.Batch > 0) {
+	if len(p.Origins) > 0 || p.Hindsight.Batch > 0 || p.LastLine > 0 {
 		if longer := p.withExtras(raw); len(longer) <= lineage.MaxLaterBytes {
 			raw, used = longer, len(longer)
 		}

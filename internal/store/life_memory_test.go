@@ -29,7 +29,8 @@ func (l *life) weighTrails(m *manifest) {
 		for _, later := range p.Later {
 			check(len(later.Sums), cap(later.Sums), p.Batch)
 		}
-		p.Sums, p.Later = nil, nil
+		check(len(p.Origins), cap(p.Origins), p.Batch)
+		p.Sums, p.Later, p.Origins = nil, nil, nil
 		m.Producers[name] = p
 	}
 }

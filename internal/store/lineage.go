@@ -30,6 +30,9 @@ type series[T uint32 | uint64] []T
 type trail = series[uint64]
 
 func (t series[T]) add(value T, most int) series[T] {
+	if len(t) == cap(t) { // append would leave up to twice the room
+		t = append(make(series[T], 0, len(t)+len(t)/8+4), t...)
+	}
 	t = append(t, value)
 	return t[max(len(t)-most, 0):]
 }
@@ -219,13 +222,18 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	next.LastLine = last.lastLineAfter(h)
 	next.After, next.Rest, next.Start = last.after(), h.digests.rest, last.Start
 	next.Plain = h.placement == nil && (last.Plain || h.trimmed && h.digests != digests{})
-	next.Origins = last.nextOrigins(l.originRun())
 	most := min(longestTrail, max(Comparable+1, trailsShared/(1+len(l.Producers))))
 	next.Sums = last.Sums.add(last.Sums.last()+mix(h.number, h.digests.lasting()), most)
 	if l.Naming != nil {
 		next.Later = last.nextLater(h, l.Naming.Named, most)
 	}
-	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at), next.Sums.last()), longestTrail)
+	if h.origin != 0 || len(last.Origins) > 0 {
+		next.Origins = last.Origins.add(h.origin, most)
+	}
+	if len(l.Digests) == longestTrail {
+		l.dropDigest(h.seq-longestTrail, l.Digests[0])
+	}
+	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at)+uint64(h.origin), next.Sums.last()), longestTrail)
 	return next
 }
 
@@ -255,10 +263,10 @@ func (l *manifest) findRun(id uint64) (start, end uint64, found bool) {
 	return 0, l.RootEnd, id == lineage.Root
 }
 
-// contradicts reports whether the lineage is known to have had another digest at the tip's seq.
+// contradicts reports whether the lineage is known to have had another digest at the tip's seq, or never to have shown that.
 func (l *manifest) contradicts(t lineage.Tip) bool {
 	digest, kept := l.Digests.back(l.Seq - t.Seq)
-	return kept && t.Digest != 0 && digest != t.Digest
+	return kept && t.Digest != 0 && digest != t.Digest || l.neverShowed(t.Seq, t.Digest)
 }
 
 // leadsThrough reports whether the tip is a point of the store's own lineage.
@@ -284,7 +292,7 @@ func (l *manifest) tip(afterSeq uint64) lineage.Tip {
 	t := lineage.Tip{Point: lineage.Point{Seq: l.Seq}, Digest: l.Digests.last(), Claims: map[string]lineage.Claim{}}
 	for producer, last := range l.Producers {
 		if last.Seq > afterSeq && len(last.Sums) > 0 {
-			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim(len(l.Producers) <= mostClaimedOrigins)}
+			t.Claims[producer] = lineage.Claim{Batch: last.Batch, After: last.After, Sum: last.Sums.last(), Later: last.laterClaim()}
 		}
 	}
 	if n := len(l.FoundLate); n > 0 && l.FoundLate[n-1].Found >= afterSeq {

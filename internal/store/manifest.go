@@ -46,6 +46,7 @@ type manifest struct {
 
 	leaping
 	descent
+	showing
 	counting
 	placing
 	logRecords
@@ -75,8 +76,8 @@ type progress struct {
 	Plain bool `json:"plain,omitempty"`
 	// Hindsight is that of its batches with gaps or misplaced lines (flaws.go).
 	Hindsight hindsight `json:"hindsight,omitzero"`
-	// Origins are the oldest first. They are replaced and never changed.
-	Origins []origin `json:"taken_as_new,omitempty"`
+	// Origins has that of each of the newest batches, from the first that had one (origins.go).
+	Origins series[uint32] `json:"origins,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }
@@ -104,10 +105,9 @@ type event struct {
 	// Damaged has those of Retire's baselines that are dropped for damage.
 	Damaged []lostEdge `json:"lost_edges,omitempty"`
 
-	Texts map[string]Text `json:"texts,omitempty"`
-	Flaws *Flaws          `json:"flaws,omitempty"`
-	// Origin is a producer whose last batch was its first new one in this run (origins.go).
-	Origin string `json:"taken_as_new,omitempty"`
+	Texts   map[string]Text `json:"texts,omitempty"`
+	Flaws   *Flaws          `json:"flaws,omitempty"`
+	Unshown uint64          `json:"unshown,omitempty"`
 
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
@@ -171,7 +171,6 @@ func (l *manifest) addEvent(e *event) {
 		l.Losses[len(l.Losses)-1].Ongoing = true // so that it ends now
 	case e.Excused != nil:
 		l.Excused[e.Excused.Producer] = *e.Excused
-		l.closeOrigin(e.Excused.Producer)
 	case e.Judged != nil:
 		for _, producer := range e.Judged {
 			delete(l.Excused, producer)
@@ -180,8 +179,8 @@ func (l *manifest) addEvent(e *event) {
 		l.setNaming(e.Naming)
 	case e.Bookmark != nil:
 		l.setBookmark(e.Bookmark)
-	case e.Origin != "":
-		l.openOrigin(e.Origin)
+	case e.Unshown != 0:
+		l.Unshown = e.Unshown
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:

@@ -1,9 +1,9 @@
 package store
 
 // Origins. A producer that goes back with the disk can make new batches that equal the lost ones,
-// and digests cannot tell those from a replay. But a batch is new only once. So the store logs
-// which run took which numbers as new, and a claim has the newest such record. If two runs have
-// each taken a number as new, they have two batches, and one of them is lost.
+// and digests cannot tell those from a replay. But a batch is new only once. So the store gives each
+// new batch a number that no other arrival would get, its origin, and a claim has the last few.
+// If one number has two origins there are two batches, and one of them is lost.
 
 import (
 	"encoding/base64"
@@ -17,98 +17,45 @@ import (
 )
 
 const (
-	// originsShared is divided among the producers, each of which keeps fewestOrigins at the least.
-	originsShared, fewestOrigins = 4096, 16
-	// mostClaimedOrigins is how many producers a store may have for its claims to have origins.
-	// Those of more could crowd the digests out of a mark.
-	mostClaimedOrigins = 512
-	// laterCounters is how many counters come before the origin in a claim's Later.
+	// retried stands for the origin of a batch that was not new, but its producer's newest, and was not owed.
+	// Any other batch that is empty or not new has 0.
+	retried = 1
+	// claimedOrigins is how many a claim has.
+	claimedOrigins = 4
+	// laterCounters is how many counters come before the extras in a claim's Later.
 	laterCounters = item.MaxCounters - leadingCounters
 )
 
-// An origin is a run that took a producer's batch From as new and not empty. The run's later batches
-// of that producer, up to To, are new too or are retries of new ones: a replay follows a skip, which ends the origin.
-type origin struct {
-	// Run is the upper half of the run's id.
-	Run  uint32 `json:"run"`
-	From uint64 `json:"from"`
-	// To is 0 while it is the producer's last batch.
-	To uint64 `json:"to,omitempty"`
-}
-
-func (l *manifest) originRun() uint32 { return uint32(l.Runs.last() >> 32) }
-
-// hasOpenOrigin reports whether the producer's last batch has an origin.
-func (p progress) hasOpenOrigin() bool {
-	return len(p.Origins) > 0 && p.Origins[len(p.Origins)-1].To == 0
-}
-
-func (p progress) endOf(o origin) uint64 {
-	if o.To == 0 {
-		return p.Batch
+// originOf returns the origin of a batch that is being planned. A machine that is reverted
+// with its memory repeats its epoch and its random numbers, but not the nanosecond of an arrival.
+func (g *group) originOf(o repair.Offer) uint32 {
+	switch {
+	case o.Empty || o.Producer == "":
+	case o.New:
+		return max(uint32(mix(g.epoch, uint64(g.opts.Now().UnixNano()))), retried+1)
+	case o.Numbering == repair.Newest && o.Number > max(g.manifest.Owed[o.Producer], g.manifest.WrittenOff[o.Producer]):
+		return retried
 	}
-	return o.To
+	return 0
 }
 
-// noteOrigin follows each batch that is planned. It logs at most one event for a producer in a run.
-func (g *group) noteOrigin(o repair.Offer) {
-	if o.New && !o.Empty && o.Producer != "" && !g.manifest.Producers[o.Producer].hasOpenOrigin() {
-		g.addEvent(event{Origin: o.Producer})
-	}
-}
-
-// openOrigin records that the present run has taken the producer's last batch as new.
-func (l *manifest) openOrigin(producer string) {
-	l.addOrigin(producer, origin{Run: l.originRun(), From: l.Producers[producer].Batch})
-}
-
-func (l *manifest) addOrigin(producer string, o origin) {
-	p := l.Producers[producer]
-	most := max(fewestOrigins, originsShared/(1+len(l.Producers)))
-	p.Origins = append(slices.Clip(p.Origins[max(len(p.Origins)+1-most, 0):]), o)
-	l.Producers[producer] = p
-}
-
-// closeOrigin is for a skip that starts no run, because it passes for a mistake.
-func (l *manifest) closeOrigin(producer string) {
-	if p := l.Producers[producer]; p.hasOpenOrigin() {
-		p.Origins = p.closedOrigins()
-		l.Producers[producer] = p
-	}
-}
-
-func (p progress) closedOrigins() []origin {
-	closed := slices.Clone(p.Origins)
-	closed[len(closed)-1].To = p.Batch
-	return closed
-}
-
-// nextOrigins returns the producer's origins after its next batch, which a run takes.
-func (p progress) nextOrigins(run uint32) []origin {
-	if p.hasOpenOrigin() && p.Origins[len(p.Origins)-1].Run != run {
-		return p.closedOrigins()
-	}
-	return p.Origins
-}
-
-// withExtras adds the producer's newest origin, or a zero one, and then any hindsight to a claim's Later, which has each counter of p.Later.
+// withExtras adds the producer's hindsight and newest origins to a claim's Later, which has each counter of p.Later.
 func (p progress) withExtras(later []byte) []byte {
-	var o origin
-	if n := len(p.Origins); n > 0 {
-		o = p.Origins[n-1]
-		o.To = p.endOf(o)
-	}
-	later = append(later, make([]byte, laterCounters-len(p.Later))...)
-	later = binary.LittleEndian.AppendUint32(later, o.Run)
-	later = binary.AppendUvarint(binary.AppendUvarint(later, o.From), p.Batch-o.To)
+	later = append(later, make([]byte, laterCounters-len(p.Later)+1)...)
+	later = binary.AppendUvarint(later, p.Hindsight.Batch)
 	if p.Hindsight.Batch > 0 {
-		later = binary.AppendUvarint(binary.AppendUvarint(later, p.Hindsight.Batch), uint64(p.Hindsight.Back))
+		later = binary.AppendUvarint(later, uint64(p.Hindsight.Back))
+	}
+	for back, n := 0, 0; back < len(p.Origins) && n < claimedOrigins; back++ {
+		if origin, _ := p.Origins.back(uint64(back)); origin > retried {
+			later, n = binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, uint64(back)), origin), n+1
+		}
 	}
 	return later
 }
 
-// extrasOf returns the origin and the hindsight in a claim. Each is zero if it has none.
-func extrasOf(c lineage.Claim) (o origin, r hindsight) {
+// extrasOf returns the origins in a claim by the numbers of their batches, and its hindsight, if it has extras.
+func extrasOf(c lineage.Claim) (origins map[uint64]uint32, r hindsight, found bool) {
 	raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
 	d := coding.Decoder{Rest: raw}
 	for range laterCounters {
@@ -116,29 +63,53 @@ func extrasOf(c lineage.Claim) (o origin, r hindsight) {
 			d.Take(4)
 		}
 	}
-	run, from, to := d.Take(4), d.Uvarint(), c.Batch-d.Uvarint()
-	if d.Bad {
-		return o, r
-	} else if len(d.Rest) > 0 {
-		r = hindsight{d.Uvarint(), int64(d.Uvarint())}
+	if d.Uvarint() != 0 || d.Bad {
+		return nil, r, false
 	}
-	return origin{binary.LittleEndian.Uint32(run), from, to}, r
+	r.Batch = d.Uvarint()
+	if r.Batch > 0 {
+		r.Back = int64(d.Uvarint())
+	}
+	origins = map[uint64]uint32{}
+	for len(d.Rest) > 0 && !d.Bad {
+		if back, origin := d.Uvarint(), d.Take(4); !d.Bad {
+			origins[c.Batch-back] = binary.LittleEndian.Uint32(origin)
+		}
+	}
+	return origins, r, true
 }
 
-// retakes reports whether another run than a claim's has taken one of its new numbers as new.
+// retakes reports whether the producer has used the number of one of a claim's new batches for another.
 func (p progress) retakes(c lineage.Claim) bool {
-	claimed, _ := extrasOf(c)
-	return slices.ContainsFunc(p.Origins, func(o origin) bool {
-		return o.Run != claimed.Run && o.From <= claimed.To && claimed.From <= p.endOf(o)
-	})
+	if c.Later == lineage.LaterDropped {
+		return len(p.Origins) > 0
+	}
+	claimed, _, _ := extrasOf(c)
+	retries := 0
+	for number, theirs := range claimed {
+		if ours, _ := p.Origins.back(p.Batch - number); ours == retried {
+			retries++
+		} else if ours != 0 && ours != theirs {
+			return true
+		}
+	}
+	return retries == claimedOrigins // none could be compared, and a replay has only one newest batch
 }
 
 // inheritOrigins gives a producer the origins of the claims that its replay has just borne out, so that its own claims pass them on.
 func (l *manifest) inheritOrigins(producer string) {
 	for _, c := range l.Due[producer] {
-		if o, _ := extrasOf(c); o.To > 0 && c.Batch == l.Producers[producer].Batch && l.BearsOut(producer, c) {
-			l.closeOrigin(producer)
-			l.addOrigin(producer, o)
+		p := l.Producers[producer]
+		if c.Batch != p.Batch || !l.BearsOut(producer, c) {
+			continue
 		}
+		claimed, _, _ := extrasOf(c)
+		for number, origin := range claimed {
+			if back := p.Batch - number; back < uint64(len(p.Sums)) {
+				p.Origins = slices.Concat(make([]uint32, max(int(back)+1-len(p.Origins), 0)), p.Origins)
+				p.Origins[len(p.Origins)-1-int(back)] = origin
+			}
+		}
+		l.Producers[producer] = p
 	}
 }

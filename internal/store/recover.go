@@ -126,6 +126,7 @@ func (f folder) initialize(o owner, first policy) error {
 func (s *Store) recover() (*segment, error) {
 	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
 	s.manifest.upgrade5()
+	s.manifest.assumeHindsight()
 	s.savedCounters = s.saved.Counters
 	s.rows = newRows(len(s.opts.Counters), min(len(s.opts.Counters), s.opts.limits.denseCounters))
 	s.recapper.meter = item.NewMeter(len(s.opts.Counters), s.manifest.Seq)

@@ -228,6 +228,8 @@ type Store struct {
 	diskLow atomic.Bool
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.
 	allowance atomic.Int64
+	// shown is the highest seq that this process has shown to a coordinator (unseen.go).
+	shown atomic.Uint64
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the manifest, the rows'

@@ -8,9 +8,9 @@
 | A lost batch takes its gap or late lines with it | Fixed: 1205 and 1210 |
 | The lost lines are from before the backup, and no survivor knows their producer | Impossible: `TestAnUnknownProducersBacklogIsTheTwinOfNone`. Doubting all earlier windows was tried, and fails `dead-machine-spoils-all-windows` (1210). |
 | A coordinator was away for over 63 restarts | Fixed: 1206. Without the note three restarts can still cost windows, but no wrong answer. |
-| New batches pass for a replay | One form fixed: 1207. Open: 1208 |
-| An acceptance is dated by a wrong clock | A fast one fixed: 1209. A slow one at another coordinator is open: 1208 |
-| A revert with memory, and over 16,384 batches | Shown, and open: 1208 |
+| New batches pass for a replay | Fixed: 1207 and 1208 |
+| An acceptance is dated by a wrong clock | Fixed: 1208 and 1209 |
+| A revert with memory, and over 16,384 batches | Fixed: 1208 |
 | An empty folder under a wrong path counts | Fixed earlier: 1132 |
 | A whole machine goes back unseen, or a producer that nobody knows is lost | Impossible: `TestAMachineThatGoesBackUnseenIsTheTwinOfOneThatRestarts`, `TestAnUnknownProducerIsTheTwinOfNone` |
 | After an unseen revert, a plain producer's skip passes for its mistake | Impossible: `TestAPlainGapAfterAnUnseenRevertIsTheTwinOfAMistake`. No stricter rule than those of 105 was tried. |

@@ -42,4 +42,4 @@ A model that wrote none of the waivers read them against the promises.
 | Lines and crashes | A power cut takes only lines that were never synced. A line whose time and URL are both edited has the bytes of a new request. Unchanged. |
 | One key | A log that has no host cannot give one, as the next line of the manual says. Unchanged. |
 | An incomplete list | `answered.proven` is false in the three exceptions. Unchanged, and no fix was tried. |
-| Unseen losses | The three cases are classes, and the first links to the branch's list. Open: bug 1208. |
+| Unseen losses | The three cases are classes, and the first links to the branch's list. Fixed: bug 1208. |

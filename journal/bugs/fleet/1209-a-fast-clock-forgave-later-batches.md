@@ -10,4 +10,4 @@
 
 **Test.** `fleet.TestAFastClockForgivesNoLaterBatches`.
 
-**What is left.** The other coordinator's clock may be slow instead. Dating its marks by the branch would let one branch's clock decide whom every start waits for, so that was not done: see [bug 1208](../store/1208-a-lost-machine-takes-its-evidence-open.md).
+**What is left.** The other coordinator's clock may be slow instead. Dating its marks by the branch would let one branch's clock decide whom every start waits for, so that was not done: see [bug 1208](../store/1208-a-lost-machine-takes-its-evidence.md).

@@ -10,7 +10,7 @@
 
 To keep only the disk's own record would also doubt a folder that returns after its batches were replayed to another, as after a late mount. A new field of the claim would be dropped by coordinators of `4b159d91`, so the origin follows the counters in `later`, which they pass on unread.
 
-**Still open.** Digests alone decide if no number of the claim's last origin came to this disk as new, if the lost disk had its batches only from a replay, if a run was reverted with its memory and has ended since, or if the branch has over 512 producers. [Bug 1207](1207-a-replay-forgot-which-batches-were-new.md) mends the second, and [1208](1208-a-lost-machine-takes-its-evidence-open.md) has the rest.
+**Still open.** Digests alone decide if no number of the claim's last origin came to this disk as new, if the lost disk had its batches only from a replay, if a run was reverted with its memory and has ended since, or if the branch has over 512 producers. [Bug 1207](1207-a-replay-forgot-which-batches-were-new.md) mends the second, and [1208](1208-a-lost-machine-takes-its-evidence.md) has the rest.
 
 **Test.** `store.TestNewBatchesDoNotPassForAReplayAfterRestarts`, in place of the twin test that asserted the miss.
 

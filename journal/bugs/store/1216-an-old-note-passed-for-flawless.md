@@ -10,4 +10,4 @@
 
 **Test.** `TestAnOldNoteDoesNotPassForOneWithNoFlaws`.
 
-**Cost, and what is left.** After such a write-off, all of the branch's earlier windows are incomplete. A replay costs nothing more. A mark of that release has the same fault, which is part of [bug 1208](1208-a-lost-machine-takes-its-evidence-open.md).
+**Cost, and what is left.** After such a write-off, all of the branch's earlier windows are incomplete. A replay costs nothing more. A mark of that release has the same fault, which is part of [bug 1208](1208-a-lost-machine-takes-its-evidence.md).

@@ -117,12 +117,12 @@
 | [1205](1205-flaws-died-with-the-disk.md) | A restore forgot gaps, late lines and write-offs |
 | [1206](1206-a-mark-from-64-restarts-ago.md) | A mark from over 63 restarts ago reopened a loss |
 | [1207](1207-a-replay-forgot-which-batches-were-new.md) | A replay forgot which batches were new |
+| [1208](1208-a-lost-machine-takes-its-evidence.md) | A mark had too little of a machine that went back |
 | [1210](1210-a-mark-did-not-show-late-lines.md) | Without the note, lost gaps and late lines left no trace |
 | [1211](1211-a-retention-that-the-fleet-had-dropped.md) | A branch forgot by a retention that the fleet had dropped |
 | [1214](1214-the-note-blurred-its-flaws.md) | The note blurred its flaws |
 | [1215](1215-a-mark-forgot-a-write-offs-reach.md) | A mark forgot how far back a write-off reached |
 | [1216](1216-an-old-note-passed-for-flawless.md) | An old note passed for one with no flaws |
 | [1217](1217-a-dispute-was-forgotten.md) | A retention outlived the last coordinator that had it |
-| [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
 | [1557](1557-a-scan-copied-a-word-that-other-readers-set.md) | A scan copied a word that other readers set |
 | [1600](1600-an-early-shipper-left-keys-out-unseen.md) | An early shipper left keys out unseen |
