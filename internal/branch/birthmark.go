@@ -21,7 +21,7 @@ import (
 const BirthmarkFile = "birthmark"
 
 // A birthmark is the absolute path of a file with its own time of birth, a space, its folder's
-// path, a newline, and a count: the store's seq, or the note's serial number.
+// path, a newline, and a count: the store's seq, or the note's serial number. A last line has their checksum.
 type birthmark string
 
 // birthOf returns when a file was made, or "" if its file system does not say.
@@ -40,6 +40,7 @@ func birthOf(path string) string {
 func (b birthmark) check() (original, copied bool, count uint64) {
 	text, err := os.ReadFile(string(b))
 	line, rest, _ := strings.Cut(string(text), "\n")
+	rest, _, _ = strings.Cut(rest, "\n")
 	written, place, _ := strings.Cut(line, " ")
 	born := birthOf(string(b))
 	other := born != "" && written != "" && born != written
@@ -58,8 +59,15 @@ func (b birthmark) renew(count uint64) error {
 		return err
 	}
 	defer file.Close()
-	if _, err := fmt.Fprintf(file, "%s %s\n%d", birthOf(temporary), filepath.Dir(string(b)), count); err != nil {
+	text := fmt.Sprintf("%s %s\n%d", birthOf(temporary), filepath.Dir(string(b)), count)
+	if _, err := file.Write(withSum([]byte(text))); err != nil {
 		return err
 	}
 	return os.Rename(temporary, string(b))
+}
+
+// isSoundBirthmark allows for a power cut, and for earlier releases, whose birthmarks have no checksum.
+func isSoundBirthmark(text string) bool {
+	body := text[:max(len(text)-len(withSum(nil)), 0)]
+	return strings.Count(text, "\n") < 2 || text == string(withSum([]byte(body)))
 }

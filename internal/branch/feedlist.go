@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -28,7 +27,7 @@ import (
 )
 
 const (
-	// feedsFile names the list in the store, and a copy with no checksum, which is read only if the store has none.
+	// feedsFile names the list in the store, and a copy, which is read only if the store has none.
 	// A line has a feed's name and, if it gave one, a tab and its sender. That of a log's feed ends in ofLog.
 	feedsFile = "feeds"
 	ofLog     = "\t\tlog"
@@ -94,16 +93,16 @@ func (f *feeds) read(list string, heard map[string]savedFeed) (sound bool) {
 	return sound && len(heard) == 0
 }
 
-// sealHeard adds a line with the CRC-32 of a text.
-func sealHeard(text []byte) []byte {
-	return fmt.Appendf(nil, "%s\n%08x\n", text, crc32.ChecksumIEEE(text))
+// withSum adds a line with the CRC-32 of a text.
+func withSum(text []byte) []byte {
+	return fmt.Appendf(nil, "%s\n%s\n", text, sumOf(text))
 }
 
 // readHeard returns nothing if heardFile is damaged. It has no checksum from before the store kept the list.
 func readHeard(dir string, sealed bool) (heard map[string]savedFeed) {
 	raw, err := os.ReadFile(filepath.Join(dir, heardFile))
 	text, _, _ := bytes.Cut(raw, []byte("\n"))
-	if err != nil || sealed && !bytes.Equal(raw, sealHeard(text)) || json.Unmarshal(text, &heard) != nil {
+	if err != nil || sealed && !bytes.Equal(raw, withSum(text)) || json.Unmarshal(text, &heard) != nil {
 		return nil
 	}
 	return heard
@@ -201,14 +200,14 @@ func (f *feeds) save() error {
 	changes := f.changes
 	f.mu.Unlock()
 	if raw, err := json.Marshal(saved); err == nil {
-		_ = os.WriteFile(filepath.Join(f.dir, heardFile), sealHeard(raw), 0o600) // see heardFile
+		_ = os.WriteFile(filepath.Join(f.dir, heardFile), withSum(raw), 0o600) // see heardFile
 	}
 	if changes == f.savedChanges {
 		return nil
 	}
 	err := f.store.Keep(feedsFile, names.String())
 	if err == nil {
-		err = replaceFile(filepath.Join(f.dir, feedsFile), names.String())
+		err = replaceSummed(filepath.Join(f.dir, feedsFile), []byte(names.String()))
 	}
 	if err != nil {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch cannot save its list of feeds: %v", err)

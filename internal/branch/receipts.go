@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -59,7 +58,7 @@ func (w *witness) keepReceipts(knownStamp uint32, given map[string]*wire.Receipt
 			}
 		}
 		data, err := proto.Marshal(&wire.Receipts{Whole: next})
-		if err == nil && knownStamp == wire.StampID(w.Stamp()) && durable.Replace(w.receiptsPath, data) == nil {
+		if err == nil && knownStamp == wire.StampID(w.Stamp()) && replaceSummed(w.receiptsPath, data) == nil {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			w.receipts = next

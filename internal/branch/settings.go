@@ -11,11 +11,10 @@ import (
 	"sync/atomic"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/store"
 )
 
-// settingsFile names the settings in the store, and a copy with no checksum, which is read only if the store has none.
+// settingsFile names the settings in the store, and a copy, which is read only if the store has none.
 const settingsFile = "fleet-settings"
 
 // settings keeps the newest of the fleet's settings that a coordinator has sent. Each hello brings them again, and they replace any of the same version.
@@ -91,7 +90,7 @@ func (s *settings) save() {
 		s.mu.Lock()
 		saved, text := s.saved, s.text
 		s.mu.Unlock()
-		if text == saved && s.copied.Load() || s.store.Keep(settingsFile, text) != nil || durable.Replace(s.path, []byte(text)) != nil {
+		if text == saved && s.copied.Load() || s.store.Keep(settingsFile, text) != nil || replaceSummed(s.path, []byte(text)) != nil {
 			return
 		}
 		s.copied.Store(true)

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -65,7 +64,7 @@ func (w *witness) replace(id uint32, stamp []byte) {
 		if id != wire.StampID(w.Stamp()) {
 			return
 		}
-		err := durable.Replace(w.path, stamp)
+		err := replaceSummed(w.path, stamp)
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if err == nil {

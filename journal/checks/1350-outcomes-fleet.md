@@ -36,7 +36,7 @@
 | The one UDP writer waits behind next hops that do not answer ARP. | Open: bug 1362. A test shows it, and no fix was tried. |
 | An idle connection takes 50 to 66 bytes a second with headers, and the manual says about 30. | In `link.TestIdleTraffic` each takes 24 up and 31 down. The manual now gives both figures. The difference was not traced. |
 | With a share of 0.1 on 128 Kb/s and two dead coordinators, a branch is back only after 4 to 20 s. | Speed, not tried. |
-| `verify` passes flipped bits in `stamp`, `birthmark`, and the copies `feeds` and `fleet-settings`. | Open: bug 1367. A test shows it, and no fix was tried. |
+| `verify` passes flipped bits in `stamp`, `birthmark`, and the copies `feeds` and `fleet-settings`. | Fixed: bug 1367. |
 | Debian 13's unit of Varnish is taken for the site's own. | Fixed: bug 1306. |
 | Shippers of `368bc46` stop with no advice, and `bae4d86b` calls a converted `fleet.db` damaged. | Not tried. The second is that release's own message. |
 | The changelog says that the package copies `branch.pem`. | It no longer says so. |

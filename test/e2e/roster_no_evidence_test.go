@@ -119,9 +119,6 @@ func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
 }
 
 func TestVerifyFindsDamageToWhatABranchKeepsForTheFleet(t *testing.T) {
-	if knownbug.Open(t, 1367, "a flipped bit in stamp passes") {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
 	c.await("b1", client.StateUp)
