@@ -157,7 +157,6 @@
 | [1306](1306-debian-13s-varnish-was-refused.md) | Debian 13's Varnish was refused |
 | [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
 | [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
-| [1371](1371-a-late-restore-drops-new-batches-open.md) | A late restore can drop a new machine's batches (open) |
 | [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
 | [1310](1310-a-refused-range-fetches-unseen.md) | A refused range fetches unseen |
 | [1311](1311-a-request-of-many-steps-saves-nothing.md) | A request of many steps saves nothing |
@@ -178,3 +177,4 @@
 | [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
 | [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
+| [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
