@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/cores"
 	"github.com/fernway/treetop/internal/engine"
@@ -81,6 +82,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 				return err
 			}
 			config.Dir, config.Identity, config.HTTP = f.dir, f.identity, f.http
+			config.Note = cmp.Or(config.Note, f.identityFile+branch.ProgressSuffix)
 			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
 			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
 			config.Memory, config.LimitMemory = memoryMiB<<20, func(bytes int) { debug.SetMemoryLimit(int64(bytes)) }
@@ -107,6 +109,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	flags := cmd.Flags()
 	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
+	flags.StringVar(&config.Note, "note", "", "the `FILE`, outside --data, by which it notices that the fleet's store has gone back (default: the identity's path and "+branch.ProgressSuffix+")")
 	// Standing questions put answers into Prometheus. They are off because each loads every link on a timer, though nobody may look. Turn them on
 	// for graphs and alerts. The gain was not measured (journal 106).
 	flags.StringVar(&config.StandingFile, "standing", "", "a `FILE` of questions to keep asking for Prometheus, one on each line, as in: hot by=requests&last=15m&k=10; edits take effect by themselves")

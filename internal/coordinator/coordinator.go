@@ -36,6 +36,8 @@ type Config struct {
 	Dir      string
 	Identity *pki.Identity
 	HTTP     httpapi.Config
+	// Note is a file outside Dir that keeps the last stamp, or "" for none.
+	Note string
 	// BranchAddr is the UDP address that branches dial.
 	BranchAddr string
 	// RosterFile may be empty once a roster is stored. See Node.ReloadRoster.
@@ -165,7 +167,7 @@ func Open(config Config) (_ *Node, err error) {
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Share: config.LinkShare,
-		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory, MayBeOld: n.mayBeOld,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory, MayBeOld: n.mayBeOld, Note: config.Note,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})
@@ -200,7 +202,7 @@ func (n *Node) openLedger() (err error) {
 	if err != nil {
 		return err
 	}
-	n.doubted = len(records[roster.DoubtsKey]) > 0 && (records[roster.FleetKey] != nil || !fleet.MayBeNew(n.config.Identity))
+	n.doubted = len(records[roster.DoubtsKey]) > 0 && (records[roster.FleetKey] != nil || n.fleetIsOlderThan(unwitnessedWithin))
 	// Another fleet's marks would put every branch of the same name in debt.
 	fleetID := n.fleetID()
 	err = roster.Update(context.Background(), n.local, roster.FleetKey, func(old []byte) ([]byte, error) {
@@ -222,7 +224,7 @@ func (n *Node) openLedger() (err error) {
 	}
 	n.ledger = roster.NewLedger(n.shared, n.log)
 	n.ledger.KeepCopy(n.local, n.setRosterAside)
-	if n.mayHaveHadAStore() {
+	if n.fleetIsOlderThan(setUpWithin) {
 		n.ledger.AwaitFormerStore()
 	}
 	return nil
@@ -346,6 +348,11 @@ func (n *Node) load(ctx context.Context) error {
 		return err
 	}
 	_ = n.ledger.PartFromOriginal(ctx) // a disk that takes no write must not stop the start
+	// The file may begin a lost folder before the note's veto, so that branches are admitted and show their receipts.
+	if n.shared != nil || n.ledger.Roster().Version > 0 {
+		n.fleet.HearNote()
+	}
+	defer n.fleet.HearNote()
 	return n.applyRosterFile(ctx, 0, nil)
 }
 
@@ -359,10 +366,6 @@ func (n *Node) work(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.clearDoubts(ctx)
-		return nil
-	})
-	group.Go(func() error {
-		n.noteFirstProgress(ctx)
 		return nil
 	})
 	group.Go(func() error {

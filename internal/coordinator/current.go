@@ -28,7 +28,7 @@ const (
 
 // outdated explains roster.ErrOutdated and roster.ErrOvertaken, and returns nil for nil.
 func outdated(err error) error {
-	advice := "See that it reaches etcd, if it has one. If the fleet's store was lost or put back, put back the newest, or run 'treetop accept-roster'"
+	advice := "See that it reaches etcd, if it has one. In a move to etcd, start the former coordinator there. If the fleet's store was lost or put back, put back the newest, or run 'treetop accept-roster'"
 	switch {
 	case err == nil:
 		return nil

@@ -21,11 +21,14 @@ func TestAFleetIsNewOnlyOnItsFirstDay(t *testing.T) {
 		}
 		n := &Node{config: Config{Identity: identity}}
 		time.Sleep(23 * time.Hour)
-		if n.mayHaveHadAStore() {
+		if n.fleetIsOlderThan(setUpWithin) {
 			t.Error("a fleet that is being set up needs a person's word")
 		}
 		time.Sleep(2 * time.Hour)
-		if !n.mayHaveHadAStore() {
+		if _, err := pki.Rotate(dir, true); err != nil {
+			t.Fatal(err)
+		}
+		if !n.fleetIsOlderThan(setUpWithin) {
 			t.Error("an old fleet may begin an empty etcd")
 		}
 	})

@@ -42,6 +42,8 @@ type Config struct {
 	// MayBeOld reports whether the ledger's store may have gone back in time. The fleet then settles
 	// only after 25 s, or once a branch has shown that it has. It may be nil.
 	MayBeOld func() bool
+	// Note is the file in which this coordinator keeps a stamp, or "" for none.
+	Note string
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
 	// Applications answers the requests of branches for certificates. It may be nil.
@@ -74,6 +76,9 @@ type Fleet struct {
 	running, closed chan struct{}
 	// lostJoins wakes recordLostJoins.
 	lostJoins chan struct{}
+	// noting lets one write of the note run at a time, and guards noteFailed.
+	noting     chan struct{}
+	noteFailed bool
 	// enforcing lets one Enforce run at a time, so none returns while another has yet to end a session. It is taken before every other lock.
 	enforcing sync.Mutex
 	changes   atomic.Uint64
@@ -125,6 +130,7 @@ func New(config Config) (*Fleet, error) {
 		branches: map[string]*branch{},
 
 		lostJoins:   make(chan struct{}, 1),
+		noting:      make(chan struct{}, 1),
 		earlyStamps: map[shownStamp]string{},
 	}
 	var err error
@@ -197,11 +203,6 @@ func (f *Fleet) Run(ctx context.Context) error {
 		}
 		running.Go(func() { s.run(ctx) })
 	}
-}
-
-// MayBeNew reports whether a coordinator's certificate is young enough to be that of a new fleet.
-func MayBeNew(coordinator *pki.Identity) bool {
-	return time.Since(pki.SignedAt(coordinator.Certificate())) <= newFor
 }
 
 // ShareViews offers hints about the views in use to other coordinators, and to

@@ -26,8 +26,6 @@ const (
 	mostFreshStarts = 3
 	// SettleLimit is the longest that branches are waited for, stalls aside.
 	SettleLimit = 30 * time.Second
-	// newFor is how long after its coordinator's certificate was signed an empty disk may pass for that of a new fleet.
-	newFor = time.Hour
 	// usualOutage is the fraction of a fleet that may be down on an ordinary day.
 	usualOutage = 0.02
 	// A branch is expected back if its mark was seen at most expectedWithin before the fleet's newest mark.

@@ -181,11 +181,14 @@ func (s *session) tellStamp(request *wire.Request) *wire.Request {
 	return request
 }
 
-// Publish leaves the ledger's stamp with the branches that are connected, and reports whether any
-// has saved it. Call it before confirming a change, and after Enforce.
+// Publish leaves the ledger's stamp in the note and with the branches that are connected, and reports whether any
+// branch has saved it. Call it before confirming a change, and after Enforce.
 func (f *Fleet) Publish(ctx context.Context) (witnessed bool) {
 	ctx, cancel := context.WithTimeout(ctx, publishPatience)
 	defer cancel()
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(func() { f.keepNote(ctx) })
 	f.mu.Lock()
 	waiting := slices.Clone(f.all)
 	f.mu.Unlock()

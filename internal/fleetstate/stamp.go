@@ -78,8 +78,12 @@ func (s *State) Knows(e Evidence) bool {
 // Replaces reports whether a copy may give way to s, once s has its revocations. Besides one that s knows, that is a
 // false start: a roster file began it in an empty store, and the witnesses of s's own past then vetoed it.
 func (s *State) Replaces(c *State) bool {
-	unknown := func(v Veto) bool { return !s.Knows(v.Evidence) }
-	return s.Knows(c.Evidence()) || c.Stamp.Number == 1 && c.past.V1 == nil && len(c.Vetoes) > 0 && !slices.ContainsFunc(c.Vetoes, unknown)
+	return s.Knows(c.Evidence()) || c.Stamp.Number == 1 && c.past.V1 == nil && len(c.Vetoes) > 0 && s.Answers(c.Vetoes)
+}
+
+// Answers reports whether s knows the evidence of each veto.
+func (s *State) Answers(vetoes []Veto) bool {
+	return !slices.ContainsFunc(vetoes, func(v Veto) bool { return !s.Knows(v.Evidence) })
 }
 
 func (s *State) descendsFrom(e Evidence) bool {

@@ -94,14 +94,15 @@ func (l *Ledger) loadFolder(ctx context.Context) error {
 		return err
 	}
 	wasLone := role != isACopy && !ours.IsEmpty()
-	if wasLone && !l.stored.IsEmpty() && !l.stored.Knows(ours.Evidence()) {
+	awaited := l.stored.Stamp.Number == 0 && ours.Answers(l.stored.Vetoes)
+	if wasLone && !awaited && !l.stored.Knows(ours.Evidence()) {
 		return ErrOtherEra
 	}
 	if err := l.recallMarks(folder); err != nil {
 		return err
 	}
 	l.hints.swap(ctx, l.store)
-	if wasLone && l.stored.IsEmpty() {
+	if wasLone && awaited {
 		if string(folder[DoubtsKey]) == copiedDoubt && len(ours.Vetoes) == 0 && !ours.IsV1() {
 			ours = ours.Parted() // as in PartFromOriginal
 		}

@@ -22,8 +22,8 @@
 | A rehearsal with "no coordinator" does not start. | The runbook now gives `--coordinator ""`. |
 | A stranger who races packets keeps a branch out. | Open: bug 120 has one more attempt that failed. |
 | A revoked machine raises a mark before any witness. | Open: bug 568. The attempt hid acknowledged batches. |
-| The store goes back, and no witness comes, or comes late. | Impossible where the whole machine goes back: `TestALostChangeThatNobodyShowsLooksLikeNoChange`. Open where the identity's disk survives: bug 1363. |
-| A new folder skips the wait for witnesses in a fleet's first hour. | With etcd, bug 985's note covers a fleet that has seen batches. For a lone coordinator it is open: bug 1363. |
+| The store goes back, and no witness comes, or comes late. | Impossible where the whole machine goes back: `TestALostChangeThatNobodyShowsLooksLikeNoChange`. Fixed where the note's disk survives: bug 1363. |
+| A new folder skips the wait for witnesses in a fleet's first hour. | Fixed where the note survives, and after a rotation: bug 1363. With no note it is open: bug 985. |
 | A `coordinator.pem` from before a rotation by `bae4d86b` cannot open later stamps. | Open: bug 1366. A test shows it, and no fix was tried. |
 | A coordinator's disk takes no write while etcd is lost, and voided views return. | Impossible: `TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer`. A record at the branches was not tried. |
 | No rotation changes the fleet's hash secret. | Open: bug 1365. A test shows it, and no fix was tried. |

@@ -112,6 +112,7 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 	for _, fault := range []string{"old", "empty", "empty, and all restart", "empty, and begun by a new folder", "empty, and met by a new folder"} {
 		t.Run(fault, func(t *testing.T) {
 			r := newRig(t, 2, "b1", "b2", "stolen")
+			r.note = r.path("note")
 			r.writeRoster("b1")
 			etcd := r.useEtcd()
 			c, other := r.coordinator(0), r.coordinator(1)
@@ -139,7 +140,7 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 			}
 			begun := strings.Contains(fault, "begun")
 			if begun {
-				r.wipe("pki/coordinator.pem.progress") // or it would not begin etcd
+				r.note = "" // or it would not begin etcd
 			}
 			other = r.coordinator(1)
 			other.awaitLoaded()

@@ -61,6 +61,7 @@ func TestALoneCoordinatorAndItsCloneAreNotBothInForce(t *testing.T) {
 
 func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
 	r := newRig(t, 2, "b1")
+	r.note = r.path("note")
 	old, b := r.coordinator(1), r.branch("b1")
 	b.send("p", 1, "/a", 10)
 	old.awaitTop("", "exact /a=10")
@@ -70,14 +71,15 @@ func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
 	r.useEtcd()
 	c := r.coordinator(0)
 	r.branch("b1")
-	c.awaitReply("/readyz", "etcd has nothing of this fleet")
-	c.wantReply("GET", "/v1/top", "", 503, "etcd has nothing of this fleet")
+	c.awaitReply("/readyz", "outdated")
+	c.wantReply("GET", "/v1/top", "", 503, "start the former coordinator")
 	r.coordinator(1)
 	c.await("b1", client.StateBehind, "behind")
 }
 
 func TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed(t *testing.T) {
 	r := newRig(t, 2, "b1")
+	r.note = r.path("note")
 	old, b := r.coordinator(1), r.branch("b1")
 	b.send("p", 1, "/a", 10)
 	old.awaitTop("", "exact /a=10")

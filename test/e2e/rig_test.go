@@ -44,6 +44,8 @@ type rig struct {
 	// retention and etcd are for the nodes started from now on.
 	retention time.Duration
 	etcd      []string
+	// note is that of the coordinators started from now on. With none, a lost folder stands for a lost machine.
+	note string
 	// prometheus is the address of the one that was started last.
 	prometheus string
 }
@@ -190,7 +192,7 @@ func (r *rig) coordinatorConfig(i int) coordinator.Config {
 	name := fmt.Sprint("coordinator", i)
 	return coordinator.Config{
 		Dir: r.path(name), Identity: must(pki.Load(r.authority.Path(pki.Coordinator)))(r), HTTP: httpapi.Config{Addr: "127.0.0.1:0"},
-		BranchAddr: r.addrs[i], RosterFile: r.path("roster.csv"), Etcd: r.etcd, Retention: r.retention, Now: r.now, Logger: r.logger(name),
+		Note: r.note, BranchAddr: r.addrs[i], RosterFile: r.path("roster.csv"), Etcd: r.etcd, Retention: r.retention, Now: r.now, Logger: r.logger(name),
 	}
 }
 

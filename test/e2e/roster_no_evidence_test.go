@@ -63,10 +63,8 @@ func TestALostChangeIsNoticedIfTheIdentitysDiskSurvives(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []string{"folder", "moment"} {
 		t.Run(lost, func(t *testing.T) {
-			if knownbug.Open(t, 1363, "exact without b2") {
-				return
-			}
 			r := newRig(t, 1, "b1", "b2")
+			r.note = r.path("note")
 			r.writeRoster("b1")
 			r.startAndStopCoordinator()
 			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
@@ -84,8 +82,27 @@ func TestALostChangeIsNoticedIfTheIdentitysDiskSurvives(t *testing.T) {
 			if c.firstVerdict("b1") == "exact" {
 				t.Error("the answer is exact without b2")
 			}
+			c.accept()
+			c.stop()
+			r.coordinator(0).awaitTop("", "exact")
 		})
 	}
+}
+
+// The copy has a stamp that the original lacks, and no branch dials it.
+func TestARehearsedRestoreLeavesTheNoteAlone(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.note = r.path("note")
+	r.branch("b1", r.dialling(0))
+	c := r.coordinator(0)
+	c.awaitTop("", "exact")
+	c.stop()
+	r.copyDir("coordinator1", "coordinator0")
+	trial := r.coordinator(1)
+	trial.awaitReady()
+	r.awaitInFile("coordinator1/fleet.db", "doubts", false)
+	trial.stop()
+	r.coordinator(0).awaitTop("", "exact")
 }
 
 func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {

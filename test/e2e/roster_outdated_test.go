@@ -112,7 +112,7 @@ func TestAnOutdatedCoordinatorDoesNotConfirmItsOldRoster(t *testing.T) {
 func TestARevocationOnAnOldDiskIsNotConfirmedBeforeTheWitnessesHaveCome(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.coordinator(0).loseRevocations("a1")
-	r.ageCoordinatorsCertificate(2 * time.Hour) // or a disk with no marks would pass for a new fleet's
+	r.ageFleet(2 * time.Hour) // or a disk with no marks would pass for a new fleet's
 	c := r.coordinator(0)
 	c.awaitLoaded()
 	replied := make(chan struct{})

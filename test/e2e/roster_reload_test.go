@@ -33,7 +33,7 @@ func (c *heldContext) Done() <-chan struct{} {
 
 // putDuringAReload leaves b2 out of the file, and sends the full roster to a coordinator while coordinator 0 waits to reload.
 func putDuringAReload(r *rig, to func(reloading node) node) {
-	r.ageCoordinatorsCertificate(2 * time.Hour) // so the wait for the branches lasts 25 s, and the reload is sure to begin in it
+	r.ageFleet(2 * time.Hour) // so the wait for the branches lasts 25 s, and the reload is sure to begin in it
 	running := r.openCoordinator(r.coordinatorConfig(0))
 	c := r.run(running.URL(), running.Run)
 	c.awaitLoaded()
@@ -83,7 +83,7 @@ func TestAWaitingReloadGivesWayToSuchAnEditAtAnotherCoordinator(t *testing.T) {
 // The roster arrives before the signal, and is stored while the reload waits.
 func TestAnEarlierEditThatChangedNothingCancelsNoReload(t *testing.T) {
 	r := newRig(t, 1, "b1")
-	r.ageCoordinatorsCertificate(2 * time.Hour) // so the wait for the branches lasts 25 s, and the reload is sure to begin in it
+	r.ageFleet(2 * time.Hour) // so the wait for the branches lasts 25 s, and the reload is sure to begin in it
 	running := r.openCoordinator(r.coordinatorConfig(0))
 	c := r.run(running.URL(), running.Run)
 	c.awaitLoaded()

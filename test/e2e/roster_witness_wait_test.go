@@ -4,7 +4,9 @@ package e2e
 
 import (
 	"context"
+	"encoding/pem"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -55,7 +57,7 @@ func TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld(t *testing.T) {
 		}},
 		"the disk is empty": {keep: func(r *rig) func() { return func() { r.wipe("coordinator0") } }},
 		"the disk is empty, and so is the quick branch's, in a fleet that is not new": {keep: func(r *rig) func() {
-			return func() { r.wipe("coordinator0"); r.wipe("b1"); r.ageCoordinatorsCertificate(2 * time.Hour) }
+			return func() { r.wipe("coordinator0"); r.wipe("b1"); r.ageFleet(2 * time.Hour) }
 		}},
 		"a snapshot of the disk from ten minutes ago comes back": {keep: func(r *rig) func() {
 			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
@@ -87,11 +89,17 @@ func (r *rig) startAndStopCoordinator() {
 	b1.stop()
 }
 
-func (r *rig) ageCoordinatorsCertificate(age time.Duration) {
+// ageFleet gives the coordinator's identity a former authority of some age. Its own certificate stays young, as after a rotation.
+func (r *rig) ageFleet(age time.Duration) {
 	then := time.Now().Add(-age)
 	synctest.Test(r.T, func(t *testing.T) {
 		time.Sleep(time.Until(then))
-		must(r.authority.IssueCoordinator(pki.DefaultLifetime))(t)
+		dir := t.TempDir()
+		must(pki.Init(dir))(t)
+		former, _ := pem.Decode(must(os.ReadFile(filepath.Join(dir, pki.AuthorityFile)))(t))
+		former.Type = "TREETOP FORMER AUTHORITY"
+		path := r.authority.Path(pki.Coordinator)
+		must(0, os.WriteFile(path, append(must(os.ReadFile(path))(t), pem.EncodeToMemory(former)...), 0o600))(t)
 	})
 }
 
@@ -168,7 +176,7 @@ func TestACoordinatorThatBeginsAnEmptyEtcdWaitsForWitnesses(t *testing.T) {
 	for name, before := range map[string]func(r *rig){
 		"alone":                          func(*rig) {},
 		"restarted while it waits":       (*rig).startAndStopCoordinator,
-		"after another has begun it":     func(r *rig) { r.ageCoordinatorsCertificate(2 * time.Hour); another(r) },
+		"after another has begun it":     func(r *rig) { r.ageFleet(2 * time.Hour); another(r) },
 		"the same, but the fleet is new": another,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,7 +202,7 @@ func TestACoordinatorWaitsForWitnessesAfterAnotherHasBegunEtcdFromABackup(t *tes
 				return func() {
 					r.wipe("coordinator0")
 					r.useEtcd()
-					r.ageCoordinatorsCertificate(age)
+					r.ageFleet(age)
 					r.coordinator(1).awaitLoaded()
 				}
 			}, time.Second)
@@ -262,7 +270,7 @@ func loseTwoChanges(r *rig) (backup []byte) {
 	b2.stop()
 	c.stop()
 	r.wipe("coordinator0")
-	r.ageCoordinatorsCertificate(2 * time.Hour)
+	r.ageFleet(2 * time.Hour)
 	return backup
 }
 
@@ -310,7 +318,7 @@ func TestAnEmptyDiskThatAwaitsWitnessesLeavesNoStampOfItsFile(t *testing.T) {
 	b1.stop()
 	c.stop()
 	r.check(os.Rename(r.path("coordinator0"), r.path("kept")))
-	r.ageCoordinatorsCertificate(2 * time.Hour)
+	r.ageFleet(2 * time.Hour)
 	r.writeRoster("b1", "b2", "b3")
 	c = r.coordinator(0)
 	r.branch("b2")
@@ -360,7 +368,7 @@ func TestACoordinatorThatMissedALostChangeCallsNothingExactBeforeItsWitnessDials
 				snapshot = nil
 			} else {
 				r.wipe("coordinator0")
-				r.ageCoordinatorsCertificate(2 * time.Hour)
+				r.ageFleet(2 * time.Hour)
 			}
 			r.restoreEtcd(snapshot)
 
