@@ -66,3 +66,8 @@ func (w *witness) keepReceipts(knownStamp uint32, given map[string]*wire.Receipt
 		}
 	})
 }
+
+// Successor implements link.Witness.
+func (w *witness) Successor(authority string) []byte {
+	return w.heldReceipts()[wire.SuccessorReceipt(authority)].GetText()
+}

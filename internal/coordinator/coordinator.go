@@ -151,6 +151,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	n.ledger.HeedRotations(config.Identity.MissedRotation)
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
 	}

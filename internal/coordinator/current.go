@@ -38,6 +38,8 @@ func outdated(err error) error {
 		advice = "Nothing needs mending"
 	case errors.Is(err, roster.ErrNotBegun):
 		advice = "If the fleet has had a coordinator, start that one on its own folder with the same --etcd. If not, run 'treetop accept-roster' once"
+	case errors.Is(err, roster.ErrMissedRotation):
+		advice = "Give it the newest coordinator.pem, which needs no restart"
 	case errors.Is(err, roster.ErrOnlyACopy):
 		advice = "Start it with --etcd again. To leave etcd for good, stop the other coordinators and run 'treetop accept-roster'"
 	}

@@ -99,3 +99,5 @@ func TestAStampGetsPastAStrangerWhoSpoilsPlainOnes(t *testing.T) {
 		must(0, link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: []string{addr}, Witness: fixedStamp{}}))
 	})
 }
+
+func (fixedStamp) Successor(string) []byte { return nil }

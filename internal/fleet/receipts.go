@@ -57,6 +57,9 @@ func (f *Fleet) ownReceipts() []ownReceipt {
 			text, _ := json.Marshal(receiptText{receipt, len(identity.StolenAuthorities())}) // strings cannot fail
 			own.all = append(own.all, ownReceipt{name, wire.ReceiptID(text), &wire.Receipt{Text: text, Seal: identity.Seal(sealedPart(text))}})
 		}
+		for former, next := range identity.Successors() {
+			own.all = append(own.all, ownReceipt{wire.SuccessorReceipt(former), wire.ReceiptID(next), &wire.Receipt{Text: next}})
+		}
 	}
 	return own.all
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -149,6 +150,8 @@ type target struct {
 	answersPings bool
 	// finishing is how many bytes the last dial has offered since it was answered.
 	finishing atomic.Int64
+	// strangeAuthority names that of a coordinator whose certificate the branch could not verify, until a handshake succeeds.
+	strangeAuthority string
 	// first means that the address is the first that the branch was given.
 	first bool
 	// mux and transport are nil until a dial needs them.
@@ -356,6 +359,10 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		t.spoil()
 	} else {
 		t.shookHands()
+		t.strangeAuthority = ""
+	}
+	if e, ok := errors.AsType[x509.UnknownAuthorityError](err); ok && e.Cert != nil {
+		t.strangeAuthority = e.Cert.Issuer.CommonName
 	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
 		return nil, fmt.Errorf("the coordinator speaks none of %v, so the two are releases apart: upgrade the older", dialledProtocols)

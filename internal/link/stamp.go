@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// stampPrefix starts each name that holds a piece of the stamp. A name has at most 255 bytes.
-	stampPrefix     = "stamp/"
-	stampPieceBytes = 255 - len(stampPrefix)
+	// stampPrefix starts each name that holds a piece of the stamp, and successorPrefix each with a piece of an authority's certificate.
+	stampPrefix, successorPrefix = "stamp/", "successor/"
+	maxProtocolName              = 255
 	// newerStamp follows the reason of a refusal, and is followed by a stamp in base64.
 	newerStamp = "\nstamp: "
 )
@@ -36,34 +36,54 @@ type Witness interface {
 	Stamp() []byte
 	// Replace does nothing if the stamp is no longer old.
 	Replace(old, newer []byte)
+	// Successor returns the certificate of the authority that has replaced the named one, or nil.
+	Successor(authority string) []byte
 }
 
-// showStamp adds the branch's stamp to the hello of a dial, and returns it.
+// showStamp adds the branch's stamp to the hello of a dial, and returns it. A coordinator that has missed a rotation is shown that too.
 func (t *target) showStamp(config *tls.Config) (shown []byte) {
-	if t.config.Witness != nil {
-		shown = t.config.Witness.Stamp()
-	}
-	if len(shown) == 0 {
+	if t.config.Witness == nil {
 		return nil
 	}
-	config.NextProtos = slices.Clone(config.NextProtos)
-	sealed := t.mux.envelopes.seal(0, shown, 0, []byte(stampPrefix))
-	for piece := range slices.Chunk(sealed, stampPieceBytes) {
-		config.NextProtos = append(config.NextProtos, stampPrefix+string(piece))
+	shown = t.config.Witness.Stamp()
+	t.addToHello(config, stampPrefix, shown)
+	if t.strangeAuthority != "" {
+		successor := t.config.Identity.Successors()[t.strangeAuthority]
+		if successor == nil {
+			successor = t.config.Witness.Successor(t.strangeAuthority)
+		}
+		t.addToHello(config, successorPrefix, successor)
 	}
 	return shown
 }
 
-// hearStamp passes on the stamp in a hello, and keeps any newer one in case of a refusal.
-func (l *Listener) hearStamp(hello *tls.ClientHelloInfo) {
+func (t *target) addToHello(config *tls.Config, prefix string, message []byte) {
+	if len(message) == 0 {
+		return
+	}
+	config.NextProtos = slices.Clone(config.NextProtos)
+	for piece := range slices.Chunk(t.mux.envelopes.seal(0, message, 0, []byte(prefix)), maxProtocolName-len(prefix)) {
+		config.NextProtos = append(config.NextProtos, prefix+string(piece))
+	}
+}
+
+func (l *Listener) findInHello(hello *tls.ClientHelloInfo, prefix string) (message []byte, genuine bool) {
 	var sealed []byte
 	for _, name := range hello.SupportedProtos {
-		if piece, ok := strings.CutPrefix(name, stampPrefix); ok {
+		if piece, ok := strings.CutPrefix(name, prefix); ok {
 			sealed = append(sealed, piece...)
 		}
 	}
-	_, stamp, genuine := l.mux.envelopes.open(sealed, []byte(stampPrefix))
-	if genuine && l.config.Witness != nil {
+	_, message, genuine = l.mux.envelopes.open(sealed, []byte(prefix))
+	return message, genuine
+}
+
+// hearStamp passes on the stamp in a hello, and keeps any newer one in case of a refusal.
+func (l *Listener) hearStamp(hello *tls.ClientHelloInfo) {
+	if successor, genuine := l.findInHello(hello, successorPrefix); genuine {
+		l.config.Identity.ShowSuccessor(successor)
+	}
+	if stamp, genuine := l.findInHello(hello, stampPrefix); genuine && l.config.Witness != nil {
 		slot := slotIn(hello.Context())
 		slot.newerStamp = l.config.Witness(stamp, slot.peer.String())
 	}

@@ -286,3 +286,5 @@ func TestABranchThatHasMissedManyRotationsRenewsOverASlowLink(t *testing.T) {
 		}
 	})
 }
+
+func (*keptStamp) Successor(string) []byte { return nil }

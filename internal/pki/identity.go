@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/item"
@@ -25,6 +26,8 @@ type Identity struct {
 	// superseded has a signal once a branch has met a coordinator with a newer authority.
 	superseded chan struct{}
 	publish    func(from, to string) error // as for save
+	// replaced is the authority of which ShowSuccessor last saw a successor, or nil.
+	replaced atomic.Pointer[x509.Certificate]
 
 	mu      sync.Mutex
 	file    os.FileInfo // of the file as it was last read, if that is still in place

@@ -38,6 +38,8 @@ type Ledger struct {
 	// notNew is set by AwaitFormerStore.
 	notNew bool
 	log    *slog.Logger
+	// missedRotation is set by HeedRotations.
+	missedRotation func() bool
 	// process tells this ledger from all others.
 	process string
 

@@ -76,6 +76,9 @@ func (l *Ledger) Recover(ctx context.Context, stolen []string, dryRun bool) (rep
 	if err := l.Refresh(ctx); err != nil {
 		return report, err
 	}
+	if err := l.Outdated(); errors.Is(err, ErrMissedRotation) {
+		return report, err
+	}
 	if v := l.view.Load(); l.copy != nil && v.outdated != nil {
 		sleep(ctx, offerPatience-time.Since(v.outdatedSince))
 	}

@@ -22,6 +22,9 @@ var ErrOnlyACopy = errors.New("its folder has only a copy of what was in etcd")
 // ErrNotBegun is the reason for ErrOutdated at an empty etcd, in a fleet that may have its store elsewhere.
 var ErrNotBegun = errors.New("etcd has nothing of this fleet, which may have had another store")
 
+// ErrMissedRotation is the reason for ErrOutdated at a coordinator whose authority has been replaced, and so may have been stolen.
+var ErrMissedRotation = errors.New("a branch has shown that its identity is from before a rotation")
+
 var errFilling = errors.New("a coordinator has begun to move its fleet.db into this etcd, and must be started again to finish")
 
 // sync reads the store, holds it against all that the ledger has seen or been shown, and records

@@ -20,3 +20,6 @@ func ReceiptID(text []byte) uint64 {
 	sum := sha256.Sum256(text)
 	return binary.LittleEndian.Uint64(sum[:])
 }
+
+// SuccessorReceipt names the receipt whose text is the certificate of an authority's successor. It needs no seal.
+func SuccessorReceipt(authority string) string { return "successor/" + authority }

@@ -24,11 +24,11 @@
 | A revoked machine raises a mark before any witness. | Open: bug 568. The attempt hid acknowledged batches. |
 | The store goes back, and no witness comes, or comes late. | Impossible where the whole machine goes back: `TestALostChangeThatNobodyShowsLooksLikeNoChange`. Fixed where the note's disk survives: bug 1363. |
 | A new folder skips the wait for witnesses in a fleet's first hour. | Fixed where the note survives, and after a rotation: bug 1363. With no note it is open: bug 985. |
-| A `coordinator.pem` from before a rotation by `bae4d86b` cannot open later stamps. | Open: bug 1366. A test shows it, and no fix was tried. |
+| A `coordinator.pem` from before a rotation by `bae4d86b` cannot open later stamps. | Fixed: bug 1366. |
 | A coordinator's disk takes no write while etcd is lost, and voided views return. | Impossible: `TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer`. A record at the branches was not tried. |
 | No rotation changes the fleet's hash secret. | Open: bug 1365. A test shows it, and no fix was tried. |
 | After `rotate --stolen`, a thief's stamp can stop the answers once. | Open: bug 576. A true stamp can have the same bytes. |
-| A coordinator whose whole machine is restored trusts a stolen authority, and a thief can make a branch refuse windows. | Open: bugs 1364 and 1370. Tests show them, and no fix was tried. |
+| A coordinator whose whole machine is restored trusts a stolen authority, and a thief can make a branch refuse windows. | The first is fixed: bug 1364. The second is open: bug 1370. |
 | Answers are `unverified` while each call to etcd takes most of a second. | Bug 965 gave savers turns. What is left is open: bug 1369. |
 | A trial coordinator's stamp makes the real ones outdated. | Open: bug 576. It has the same form as a lost store's. |
 | A lone coordinator's restored backup revives a settled loss. | Ruled out: `TestALoneCoordinatorsBackupRevivesNoAcceptedLoss` passes. |

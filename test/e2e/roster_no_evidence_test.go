@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // firstVerdict waits until a coordinator is outdated, or has heard the named branch. It returns "outdated", or an answer's summary.
@@ -106,14 +107,24 @@ func TestARehearsedRestoreLeavesTheNoteAlone(t *testing.T) {
 }
 
 func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
-	if knownbug.Open(t, 1364, "exact /forged=1000") {
-		return
+	t.Parallel()
+	for name, c := range map[string]struct{ before, after int }{"one theft": {0, 1}, "three thefts": {0, 3}, "between thefts": {1, 2}} {
+		t.Run(name, func(t *testing.T) { restoreAcrossThefts(t, c.before, c.after) })
 	}
+}
+
+// restoreAcrossThefts has some rotations before a machine's backup, and some after.
+func restoreAcrossThefts(t *testing.T, before, after int) {
 	r := newRig(t, 1, "b1")
+	for range before {
+		must(pki.Rotate(r.path("pki"), true))(t)
+	}
 	r.coordinator(0).revokeBefore("b1", "c0ffee")
 	r.copyDir("loot", "pki")
 	r.copyDir("backup", "coordinator0")
-	must(pki.Rotate(r.path("pki"), true))(t)
+	for range after {
+		must(pki.Rotate(r.path("pki"), true))(t)
+	}
 	c, b := r.coordinator(0), r.branch("b1")
 	b.send("p", 1, "/real", 1)
 	authority := must(pki.Load(r.authority.Path(pki.Coordinator)))(t).Authority()
@@ -124,6 +135,9 @@ func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
 		return nil
 	})
 	c.awaitTop("", "exact /real=1")
+	if after > 1 {
+		r.awaitInFile("b1/receipts", wire.SuccessorReceipt(must(pki.Load(r.path("loot/coordinator.pem")))(t).Authority()), true)
+	}
 	c.stop()
 
 	r.copyDir("coordinator0", "backup")
@@ -132,6 +146,13 @@ func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
 	r.branch("b1", func(c *branch.Config) { c.Dir, c.Identity = r.path("thief"), must(pki.Load(forged))(t) }).send("p", 1, "/forged", 1000)
 	if got := c.firstVerdict("b1"); got != "outdated" {
 		t.Errorf("got %s, while the true branch dials", got)
+	}
+	c.wantReply("GET", "/v1/top", "", 503, "the newest coordinator.pem")
+	c.wantReply("POST", "/v1/roster/accept", `{"reason":"test"}`, 503, "the newest coordinator.pem")
+	r.check(os.Rename(r.authority.Path(pki.Coordinator), r.path("loot/coordinator.pem")))
+	c.awaitReady()
+	if got := summary(c.top("")); strings.Contains(got, "forged") {
+		t.Errorf("got %s with the newest identity", got)
 	}
 }
 

@@ -36,7 +36,7 @@
 | [1352](1352-a-redirect-left-tls.md) | A redirect sent the token in the clear |
 | [1353](1353-audit-events-lacked-fields.md) | Some audit events lacked `who` or `from` |
 | [1354](1354-a-failed-join-revoked-a-shop.md) | A join at another fleet's machine revoked the shop's own |
-| [1364](1364-a-restored-machine-trusts-a-thief-open.md) | A restored coordinator trusts a stolen authority (open) |
+| [1364](1364-a-restored-machine-trusts-a-thief.md) | A restored coordinator trusts a stolen authority |
 | [1365](1365-the-hash-secret-stays-open.md) | No rotation changes the hash secret (open) |
-| [1366](1366-a-rotation-that-kept-no-key-open.md) | An identity from before an old rotation opens no later stamp (open) |
+| [1366](1366-a-rotation-that-kept-no-key.md) | An identity from before an old rotation opens no later stamp |
 | [1370](1370-a-thiefs-time-spoils-windows-open.md) | A thief's time spoils a branch's windows (open) |

@@ -1,0 +1,42 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"os"
+	"testing"
+)
+
+// It cannot open a later stamp until it has the newest identity, and so must not answer until then.
+func TestACoordinatorFromBeforeARotationThatKeptNoKeyIsShownThat(t *testing.T) {
+	dir := t.TempDir()
+	restored := copyOf(t, must(Init(dir)).Path(Coordinator))
+	rotateKeepingNoKey(dir)
+	newest := must(Load(rotateKeepingNoKey(dir).Path(Coordinator)))
+	sealed := newest.Seal([]byte("stamp"))
+	restored.ShowSuccessor(newest.Successors()[restored.Authority()])
+	if !restored.MissedRotation() {
+		t.Fatal("the restored coordinator notices nothing")
+	}
+	must(0, os.Rename(newest.Path(), restored.Path()))
+	if _, _, opens := restored.Unseal(sealed); !opens || restored.MissedRotation() {
+		t.Error("the newest identity does not mend it")
+	}
+}
+
+func TestNothingThatANodeHoldsPassesForASuccessor(t *testing.T) {
+	dir, other := t.TempDir(), t.TempDir()
+	a := must(Init(dir))
+	must(Init(other))
+	for range 2 {
+		hq := must(Load(a.Path(Coordinator)))
+		b := hq.latest()
+		forged := must(sign(authorityTemplate(), b.issuer, b.key.Public().(ed25519.PublicKey), b.issuerKey))
+		for _, cert := range append(b.shortcuts, b.authority, b.issuer, b.cert, forged, must(Rotate(other, false)).cert) {
+			hq.ShowSuccessor(cert.Raw)
+			if hq.MissedRotation() {
+				t.Fatalf("%s passes", cert.Subject)
+			}
+		}
+		a = must(Rotate(dir, false))
+	}
+}

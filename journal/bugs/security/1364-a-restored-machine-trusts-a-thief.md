@@ -1,0 +1,17 @@
+# Bug 1364: a restored coordinator trusted a stolen authority
+
+**How it showed.** After `rotate --stolen`, a coordinator's folder and identity were both put back. An answer was exact with the counts of a forged identity, while the true branch dialled.
+
+**Found by** a model listing the known bugs.
+
+**Cause.** Only those two remember the theft. A rotation is no change of the store, so the true branch's stamp is one that the old store knows.
+
+**Fix.** The old authority has signed its successor's certificate, so that proves the rotation, and no node's key can forge it. A branch has its own authority's in its identity, and the earlier ones among its receipts.
+After a dial in which it could not verify the coordinator, it shows the one that fits in each hello. That coordinator is outdated until it has the newest identity, and `accept-roster` does not end that.
+
+**Not chosen.** A stamp of the theft could be written off, with the stolen authority still trusted. A seal's endorsement is by the oldest key, which proves nothing between two thefts.
+
+**Test.** `TestARestoredMachineLearnsOfATheftFromItsBranches` and `pki.TestNothingThatANodeHoldsPassesForASuccessor`.
+
+**Cost.** A coordinator that is late in a routine rotation now gets 503 once a branch has moved, where it gave answers without that branch. Each rotation sends a branch about 500 more bytes once, and 8 in each hello.
+As with any witness, nothing is noticed until a branch that has moved has dialled, here twice.
