@@ -91,6 +91,9 @@ type Invitation struct {
 	Joined int64 `json:"joined,omitempty"`
 	// Beside has the serial numbers of other identities that have been admitted since: those issued by hand later, or that of a join which the store has lost.
 	Beside []string `json:"beside,omitempty"`
+	// Supplanted is when the first join took the name from a machine whose identity was issued by hand, in Unix nanoseconds.
+	// No record has that machine's serial number, so a receipt has this time in place of a revocation.
+	Supplanted int64 `json:"supplanted,omitempty"`
 	// Closed is when format 1 last had one of the branch's invitations used or withdrawn, in Unix nanoseconds.
 	Closed int64 `json:"closed,omitempty"`
 }
@@ -110,14 +113,15 @@ func (a Invitation) JoinedAt() int64 {
 func (a Invitation) HasJoin() bool { return a.Serial != "" || a.JoinedAt() != 0 }
 
 func (a Invitation) equal(b Invitation) bool {
-	return a.Version == b.Version && bytes.Equal(a.Hash, b.Hash) && a.Expires.Equal(b.Expires) && a.Used == b.Used && a.Serial == b.Serial && a.Joined == b.Joined && slices.Equal(a.Beside, b.Beside)
+	return a.Version == b.Version && bytes.Equal(a.Hash, b.Hash) && a.Expires.Equal(b.Expires) && a.Used == b.Used && a.Serial == b.Serial && a.Joined == b.Joined &&
+		a.Supplanted == b.Supplanted && slices.Equal(a.Beside, b.Beside)
 }
 
 // Invite returns s with a branch's invitation in place of any earlier one. Only the withdrawal of
 // an open one is stamped, since a store that loses an invitation admits nobody that it should not.
 func (s *State) Invite(branch string, hash []byte, now, expires time.Time, random Random) *State {
 	old, next := s.Invitations[branch], *s
-	next.Invitations = with(s.Invitations, branch, Invitation{Version: max(now.UnixNano(), old.Version+1), Hash: hash, Expires: expires, Serial: old.Serial, Joined: old.JoinedAt(), Beside: old.Beside})
+	next.Invitations = with(s.Invitations, branch, Invitation{Version: max(now.UnixNano(), old.Version+1), Hash: hash, Expires: expires, Serial: old.Serial, Joined: old.JoinedAt(), Beside: old.Beside, Supplanted: old.Supplanted})
 	if old.OpenAt(now) {
 		return next.stamped(random)
 	}
@@ -126,7 +130,8 @@ func (s *State) Invite(branch string, hash []byte, now, expires time.Time, rando
 
 // Redeem returns s with an invitation used up by the identity with a serial number, and with any that
 // joined under that name before revoked. That identity may repeat it, in case it missed the reply.
-func (s *State) Redeem(branch string, hash []byte, serial string, now time.Time, random Random) (*State, error) {
+// heard means that some machine has been heard under the name.
+func (s *State) Redeem(branch string, hash []byte, serial string, heard bool, now time.Time, random Random) (*State, error) {
 	in, next := s.Invitations[branch], *s
 	switch {
 	case !bytes.Equal(in.Hash, hash):
@@ -143,6 +148,9 @@ func (s *State) Redeem(branch string, hash []byte, serial string, now time.Time,
 			next.Revocations = with(next.Revocations, earlier, client.Revocation{Serial: earlier, Branch: branch, Reason: "the branch joined again", At: now.UTC()})
 		}
 	}
+	if heard && !in.HasJoin() {
+		in.Supplanted = now.UnixNano()
+	}
 	in.Beside = nil
 	in.Version, in.Used, in.Serial, in.Joined = in.Version+1, true, serial, now.UnixNano()
 	next.Invitations = with(s.Invitations, branch, in)
@@ -156,7 +164,7 @@ func (s *State) NoteLostJoin(branch string, at time.Time, random Random) *State 
 	if in.JoinedAt() != 0 {
 		return s
 	}
-	in.Joined, in.Beside = at.UnixNano(), nil
+	in.Joined, in.Supplanted, in.Beside = at.UnixNano(), at.UnixNano(), nil
 	next.Invitations = with(s.Invitations, branch, in)
 	return next.stamped(random)
 }

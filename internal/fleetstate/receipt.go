@@ -13,13 +13,18 @@ import (
 // A Receipt is a part of the state that branches keep under a seal. A stamp shows only that a store has lost something, and a receipt says what.
 type Receipt struct {
 	// Revoked has serial numbers.
-	Revoked  []string        `json:"revoked,omitempty"`
-	Settings client.Settings `json:"settings,omitzero"`
+	Revoked []string `json:"revoked,omitempty"`
+	// Supplanted has that field of invitations, by branch.
+	Supplanted map[string]int64 `json:"supplanted,omitempty"`
+	Settings   client.Settings  `json:"settings,omitzero"`
 }
 
-const revokedPerReceipt = 64
+// ShutsOut reports whether the receipt bars any machine.
+func (r Receipt) ShutsOut() bool { return len(r.Revoked)+len(r.Supplanted) > 0 }
 
-// Receipts returns all those of s, by name. Revocations are in order of time, so a new one changes only the last.
+const revokedPerReceipt, supplantedPerReceipt = 64, 32
+
+// Receipts returns all those of s, by name. Revocations and joins are in order of time, so a new one changes only the last.
 func (s *State) Receipts() map[string]Receipt {
 	all := map[string]Receipt{}
 	serials := slices.SortedFunc(maps.Keys(s.Revocations), func(a, b string) int {
@@ -27,6 +32,14 @@ func (s *State) Receipts() map[string]Receipt {
 	})
 	for some := range slices.Chunk(serials, revokedPerReceipt) {
 		all[revocationsKey+"/"+strconv.Itoa(len(all))] = Receipt{Revoked: some}
+	}
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(s.Invitations)), func(name string) bool { return s.Invitations[name].Supplanted == 0 })
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(s.Invitations[a].Supplanted, s.Invitations[b].Supplanted), cmp.Compare(a, b))
+	})
+	for i, name := range names {
+		key := invitationsKey + "/" + strconv.Itoa(i/supplantedPerReceipt)
+		all[key] = Receipt{Supplanted: with(all[key].Supplanted, name, s.Invitations[name].Supplanted)}
 	}
 	if s.Settings.Version != 0 {
 		all[settingsKey] = Receipt{Settings: s.Settings}
@@ -36,8 +49,15 @@ func (s *State) Receipts() map[string]Receipt {
 
 // Lacks returns what some receipts have and s does not.
 func (s *State) Lacks(receipts ...Receipt) (lacking Receipt) {
+	supplanted := map[string]int64{}
 	for _, r := range receipts {
 		lacking.Revoked = append(lacking.Revoked, r.Revoked...)
+		for name, at := range r.Supplanted {
+			if s.Invitations[name].JoinedAt() == 0 {
+				supplanted[name] = max(supplanted[name], at)
+				lacking.Supplanted = supplanted
+			}
+		}
 		if r.Settings.Version > max(s.Settings.Version, lacking.Settings.Version) {
 			lacking.Settings = r.Settings
 		}
@@ -68,6 +88,17 @@ func (s *State) RevokeAgain(shown Receipt, now time.Time, random Random) *State 
 		return &next
 	}
 	return next.stamped(random)
+}
+
+// TakeJoins returns s with the times of a receipt's joins, once it has no veto.
+func (s *State) TakeJoins(shown Receipt, random Random) *State {
+	if s.IsEmpty() || len(s.Vetoes) > 0 {
+		return s
+	}
+	for name, at := range shown.Supplanted {
+		s = s.NoteLostJoin(name, time.Unix(0, at), random)
+	}
+	return s
 }
 
 // TakeSettings returns s with a receipt's settings, if those are newer. A store that has written nothing off can have lost none.

@@ -140,6 +140,7 @@ func (s *State) takeJoinsAndRevocations(other *State, now time.Time) (changed bo
 		if earlier.JoinedAt() > later.JoinedAt() {
 			later.Joined = earlier.JoinedAt()
 		}
+		later.Supplanted = max(later.Supplanted, earlier.Supplanted)
 		changed = changed || !later.equal(invitations[branch])
 		invitations[branch] = later
 	}

@@ -80,7 +80,7 @@ func (l *Ledger) startRead() *reading {
 func (l *Ledger) mayLag() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.copy != nil || len(l.receipt.Revoked) > 0
+	return l.copy != nil || l.receipt.ShutsOut()
 }
 
 // Refresh returns nil once the ledger has all that the store had at the call.

@@ -83,7 +83,7 @@ func (l *Ledger) Invite(ctx context.Context, branch string, hash []byte, expires
 // Only one identity can succeed, whichever coordinators are asked. That one may repeat it, in case it missed the reply.
 func (l *Ledger) Redeem(ctx context.Context, branch string, hash []byte, serial string) error {
 	return l.change(ctx, func(v *view) (*fleetstate.State, error) {
-		return v.state.Redeem(branch, hash, serial, time.Now(), rand.Uint64)
+		return v.state.Redeem(branch, hash, serial, l.Mark(branch).Seen != 0, time.Now(), rand.Uint64)
 	})
 }
 

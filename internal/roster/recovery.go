@@ -119,7 +119,7 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 	if err != nil || dryRun {
 		return report, true, err
 	}
-	if applied, err := l.replace(ctx, recovery.Next); !applied {
+	if applied, err := l.replace(ctx, recovery.Next.TakeJoins(l.lackingReceipt(), rand.Uint64)); !applied {
 		return report, false, err
 	}
 	if l.isCopy {

@@ -58,7 +58,7 @@ func (l *Ledger) judge(shown []fleetstate.Veto, receipt fleetstate.Receipt) *fle
 	if l.frozen() != nil {
 		return next
 	} else if !l.isCopy {
-		next = next.TakeSettings(receipt, rand.Uint64)
+		next = next.TakeSettings(receipt, rand.Uint64).TakeJoins(receipt, rand.Uint64)
 	}
 	return next.RevokeAgain(receipt, time.Now(), rand.Uint64)
 }

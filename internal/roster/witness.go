@@ -53,7 +53,7 @@ func (l *Ledger) Receipts() map[string]fleetstate.Receipt { return l.state().Rec
 
 // ShowReceipt has the next read hold a receipt against the store. Show its holder's stamp first.
 func (l *Ledger) ShowReceipt(r fleetstate.Receipt) {
-	if lacking := l.lackingReceipt(r); len(lacking.Revoked) > 0 || lacking.Settings.Version != 0 {
+	if lacking := l.lackingReceipt(r); lacking.ShutsOut() || lacking.Settings.Version != 0 {
 		signal(l.readDue)
 	}
 }

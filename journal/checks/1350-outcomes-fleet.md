@@ -9,7 +9,7 @@
 | Polls come no less than 5 s apart. | Fixed: bug 1360. |
 | A replaced machine's reports hold, and an invitation shuts out the true one. | Fixed: bug 1351. |
 | A machine whose first join was written off is admitted, though the manual said not. | It still is, since nothing has replaced it, and the manual now says so. The next join revokes it: bug 1351. |
-| After 2 of 6 joins that were written off, the replaced machine's lower bound stayed, in one random run. | Three more runs gave 0 of 20. One form remains, and is open: bug 1368. |
+| After 2 of 6 joins that were written off, the replaced machine's lower bound stayed, in one random run. | Three more runs gave 0 of 20. The one form that remained is fixed: bug 1368. |
 | A redirect sends the token in the clear. | Fixed: bug 1352. |
 | Audit events lack `who` or `from`. | Fixed: bug 1353. |
 | A join at another fleet's machine revokes the working one. | Fixed: bug 1354. |

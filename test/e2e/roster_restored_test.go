@@ -10,7 +10,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // lowerAfterALostJoin has a join replace a machine that counted 1,000, and the store lose that join. Another branch has counted 1.
@@ -32,6 +31,7 @@ func lowerAfterALostJoin(t *testing.T, restart bool) uint64 {
 	must(enrol.Join(t.Context(), invitation, r.addrs, r.path("joined.pem")))(t)
 	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "c0ffee", Force: true}))(t)
 	r.awaitInFile("b1/receipts", "c0ffee", true)
+	r.awaitInFile("b1/receipts", "supplanted", true)
 	c.stop()
 	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
 	c = r.coordinator(0)
@@ -50,9 +50,6 @@ func TestReceiptsVoidTheReportsOfAMachineThatALostJoinReplaced(t *testing.T) {
 }
 
 func TestALostJoinThatRevokedNothingStillVoidsReports(t *testing.T) {
-	if knownbug.Open(t, 1368, "the lower bound is 1001") {
-		return
-	}
 	if got := lowerAfterALostJoin(t, true); got != 1 {
 		t.Errorf("the lower bound is %d", got)
 	}
