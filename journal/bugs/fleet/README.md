@@ -123,5 +123,8 @@
 | [1363](1363-no-stamp-beside-the-identity-open.md) | A coordinator's identity is no witness (open) |
 | [1367](1367-verify-passes-over-small-files.md) | `verify` passed over some small files |
 | [1368](1368-a-lost-join-has-no-receipt-open.md) | A lost join that revoked nothing has no receipt (open) |
+| [1363](1363-no-stamp-beside-the-identity.md) | A coordinator's identity is no witness |
+| [1367](1367-verify-passes-over-small-files-open.md) | `verify` passes over some small files (open) |
+| [1368](1368-a-lost-join-has-no-receipt.md) | A lost join that revoked nothing has no receipt |
 | [1369](1369-a-slow-etcd-beside-a-busy-coordinator-open.md) | A save through a slow etcd is late beside a busy coordinator (open) |
 | [1559](1559-twins-that-were-polled-in-step-went-unnoticed.md) | Twins that were polled in step went unnoticed |
