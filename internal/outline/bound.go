@@ -59,11 +59,11 @@ type Known struct {
 
 // Bound composes bounds on the branch with place b. It returns nil if it cannot, or if the newest report is better.
 func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
-	since, end, known := r.Window(q.Selection)
+	x, known := r.Extent(q.Selection)
 	if !known {
 		return nil
 	}
-	at, worthIt := r.choose(q, b, k, since, end)
+	at, worthIt := r.choose(q, b, k, x.Since, x.End)
 	if !worthIt {
 		return nil
 	}
@@ -74,11 +74,11 @@ func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
 	for _, roof := range r.Older {
 		pieces = append(pieces, q.RoofPiece(roof.Head.source(r.Head.Branch), roof.Roof))
 	}
-	from := since
+	from := x.From
 	if k.Listing != nil && !q.Selection.Windowed() {
 		from = max(from, r.Shares(k.Listing.Snapshot))
 	}
-	for _, stored := range r.tile(q.Selection.Counter, from, min(at.Seq, end)) {
+	for _, stored := range r.tile(q.Selection.Counter, from, min(at.Seq, x.To)) {
 		pieces = append(pieces, k.Shelf.piece(q, r.Head.Branch, stored))
 	}
 	// A report on more keys is a poor piece, whatever its threshold: its large items from outside the question all count as rivals.

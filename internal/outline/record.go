@@ -140,11 +140,11 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 		return err
 	}
 	lost := recap.Losses != r.Losses || head.Generation != r.Head.Generation
-	if kept := r.confirmed(m, head.Snapshot.Seq, hour); len(kept) > 0 && !lost {
+	if kept := r.confirmed(recap.Doubted); len(kept) > 0 && !lost {
 		// The recap is saved as if it had had them. The branch has sent no such recap, and so must not build on it.
 		times := timesOf(m.Step, hour)
 		m, whole = proto.CloneOf(m), false
-		m.Edges, m.Doubted = tellEdges(times, append(recap.Edges, kept...)), nil
+		m.Edges = tellEdges(times, append(recap.Edges, kept...))
 		recap.Edges = readEdges(times, m.Edges, nil)
 	}
 	r.Told, _ = proto.Marshal(m) // it has only numbers and bytes
@@ -172,6 +172,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 		r.void()
 	}
 	r.Head, r.Step, r.Roofs, r.Losses, r.ID = head, recap.Step, recap.Roofs, recap.Losses, 0
+	r.Doubted = recap.Doubted
 	if !slices.Equal(r.Edges, recap.Edges) {
 		r.Edges = slices.Clip(recap.Edges)
 	}
@@ -183,11 +184,8 @@ func (r *Record) take(head proof.Source, m *wire.Recap, hour int64) error {
 
 // confirmed returns those of a recap's doubted edges that the record has already. An earlier request of this coordinator's has
 // confirmed each, and the branch still puts it after the same batch. A request that comes late takes nothing from that.
-func (r *Record) confirmed(m *wire.Recap, seq uint64, hour int64) item.Edges {
-	if len(m.Doubted) == 0 {
-		return nil
-	}
-	return slices.DeleteFunc(readEdges(timesOf(m.Step, hour), m.Doubted, nil), func(e item.Edge) bool { return e.Seq > seq || !slices.Contains(r.Edges, e) })
+func (r *Record) confirmed(doubted item.Edges) item.Edges {
+	return slices.DeleteFunc(slices.Clone(doubted), func(e item.Edge) bool { return !slices.Contains(r.Edges, e) })
 }
 
 // void gives up all that is not of the head itself.

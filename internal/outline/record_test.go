@@ -379,8 +379,10 @@ func TestALateRequestTakesNoConfirmedEdgeAway(t *testing.T) {
 		saved := l.save()
 		want := func(when string, last int64) {
 			for time := int64(firstSecond + 1); time <= l.millis/1000; time++ {
-				if bounded := l.bound(item.Selection{Since: time}, Point{}) != nil; bounded != (time <= last) {
-					t.Errorf("after %s and %s, step %d is bounded: %t", name, when, time-firstSecond, bounded)
+				s := item.Selection{Since: time}
+				_, _, confirmed := l.record.Window(s)
+				if bounded := l.bound(s, Point{}) != nil; confirmed != (time <= last) || !bounded && (confirmed || c.kept) {
+					t.Errorf("after %s and %s, step %d is confirmed: %t, and bounded: %t", name, when, time-firstSecond, confirmed, bounded)
 				}
 			}
 		}
@@ -402,6 +404,32 @@ func TestALateRequestTakesNoConfirmedEdgeAway(t *testing.T) {
 		l.doubtsFrom = 0
 		l.exchange(Want{})
 		want("a prompt request", l.millis/1000)
+	}
+}
+
+// A pause may have made the branch's clock slow, so any batch since the last confirmed edge may be in the window.
+func TestADoubtedEdgeIsBoundedWhereverItReallyIs(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		l := newLife(t, seed)
+		l.fetchAll(4)
+		saved, confirmed := l.save(), l.millis/1000
+		l.doubtsFrom = confirmed + 1
+		l.fetchAll(6)
+		if seed%2 == 1 {
+			l.kill(saved)
+		}
+		for _, s := range []item.Selection{{Since: confirmed + 6}, {Since: confirmed + 3, Depth: 1}, {Since: confirmed, Until: confirmed + 1}} {
+			b := l.bound(s, Point{})
+			if b == nil {
+				t.Fatalf("%+v is unbounded", s)
+			}
+			for key, value := range itemsOf(s, l.batches[1][seqAt(l.batches[1], confirmed):]) {
+				if least, most := b.Of(reporttest.Secret.ID([]byte(key))); least > 0 || value > most {
+					t.Fatalf("in %+v, %s may be 0 to %d, and is bounded by %d and %d", s, key, value, least, most)
+				}
+			}
+		}
 	}
 }
 

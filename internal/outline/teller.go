@@ -171,6 +171,9 @@ func idOf(r *item.Recap) uint64 {
 	for _, e := range r.Edges {
 		content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
 	}
+	for _, e := range r.Doubted {
+		content = le.AppendUint64(le.AppendUint64(content, ^uint64(e.Time)), e.Seq)
+	}
 	return xxh3.Hash(content) | 1
 }
 
@@ -190,6 +193,9 @@ func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.
 	}
 	times := timesOf(m.Step, hour)
 	r = item.Recap{Step: m.Step, Losses: m.Losses, Edges: readEdges(times, m.Edges, older)}
+	if len(m.Doubted) > 0 {
+		r.Doubted = slices.DeleteFunc(readEdges(times, m.Doubted, nil), func(e item.Edge) bool { return e.Seq > seq })
+	}
 	for _, told := range m.Roofs {
 		roof := item.Roof{SinceSeq: told.SinceSeq, Open: told.Batches == nil, Full: told.Full}
 		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters {

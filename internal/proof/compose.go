@@ -20,6 +20,8 @@ type History struct {
 	// Step is the start of the step in which it was taken.
 	Step  int64
 	Edges item.Edges
+	// Doubted has edges that rest on the branch's clock alone, since no request has confirmed it after them.
+	Doubted item.Edges
 	// Earlier has, by the epochs of some earlier processes, how many batches the branch has shown that it shares with each.
 	Earlier map[uint64]uint64
 }
@@ -27,16 +29,41 @@ type History struct {
 // Window returns the batches that the head has in a selection's window: since+1 to end. They
 // are known only if the branch has answered for those very edges, so not if it left before the window began.
 func (h *History) Window(s item.Selection) (since, end uint64, known bool) {
+	return h.windowBy(h.Edges, s)
+}
+
+func (h *History) windowBy(edges item.Edges, s item.Selection) (since, end uint64, known bool) {
 	start := s.Since
 	if s.Since == 0 && s.Until != 0 {
 		start = item.NoStart
 	}
-	since, known = h.Edges.At(start)
+	since, known = edges.At(start)
 	end = h.Head.Snapshot.Seq
 	if known && s.Until != 0 && s.Until <= max(h.Step, h.Head.Snapshot.TakenAtMillis/1000) {
-		end, known = h.Edges.At(s.Until)
+		end, known = edges.At(s.Until)
 	}
 	return min(since, end), end, known
+}
+
+// An Extent has a window's batches: Since+1 to End by the branch's clock, and surely none outside From+1 to To.
+type Extent struct{ From, Since, End, To uint64 }
+
+// Extent is Window with the doubted edges too. Wherever such an edge really is,
+// the window starts no sooner than a confirmed edge before it, and ends no later than the head.
+func (h *History) Extent(s item.Selection) (x Extent, known bool) {
+	if since, end, known := h.Window(s); known || len(h.Doubted) == 0 {
+		return Extent{since, since, end, end}, known
+	}
+	if x.Since, x.End, known = h.windowBy(slices.Concat(h.Edges, h.Doubted), s); !known {
+		return x, false
+	}
+	x.To, known = h.Head.Snapshot.Seq, x.Since == 0
+	for _, e := range h.Edges {
+		if item.NoWindow < e.Time && e.Time <= s.Since {
+			x.From, known = max(x.From, min(e.Seq, x.Since)), true
+		}
+	}
+	return x, known
 }
 
 // Shares returns how many of a snapshot's batches are known to be the head's too.
@@ -83,16 +110,16 @@ func (q *Question) IsPiece(b int, p *Bounds) bool {
 //
 // The bounds have no names, so they add nothing to a lower bound. They were never asked for, so the branch is missing.
 func (q *Question) Compose(b int, h *History, at Snapshot, pieces []*Bounds) *Bounds {
-	since, end, known := h.Window(q.Selection)
-	if !known || h.Shares(at) < at.Seq || at.Seq < since {
+	x, known := h.Extent(q.Selection)
+	if !known || h.Shares(at) < at.Seq || at.Seq < x.Since {
 		return nil
 	}
-	at.SinceSeq, at.Seq = since, min(at.Seq, end)
 	pieces = slices.DeleteFunc(slices.Clone(pieces), func(p *Bounds) bool { return !q.IsPiece(b, p) })
-	chain, covered := h.cheapest(pieces, at.SinceSeq, at.Seq)
+	chain, covered := h.cheapest(pieces, x.From, min(at.Seq, x.To))
 	if !covered {
 		return nil
 	}
+	at.SinceSeq, at.Seq = x.Since, min(at.Seq, x.End)
 	whole := addPieces(chain, q.Selection)
 	if whole == nil {
 		return nil

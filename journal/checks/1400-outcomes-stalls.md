@@ -24,7 +24,7 @@
 | A question of a long rush is refused for minutes (bug 540). | Open. Its test's longest refusal is 240 s. To admit every claim after 110 s ended that, but 14 of the 40 answers were then incomplete. |
 | A link's first test drops others' packets (bug 124). | Open. A test at 97% of the roster's rate still failed the marked test, as replies of 2 s took over 5, and broke 15 others. |
 | A starved coordinator misses its deadline (bug 222). | Open, and no new fix was tried. Its test needs 160 s of one core for the wording, and ends after 160.7, so no order helps. Only dropping finished answers would. |
-| A missing branch has no bounds in its newest windows, after late requests or a wrong clock. | Open, and not tried beyond reading. No second clock has confirmed the window's edge, so no `since_seq` can be named. An earlier edge would bound it, but the answer would then name another window's batches. |
+| A missing branch has no bounds in its newest windows, after late requests or a wrong clock. | Fixed: bug 1502. |
 | Joins, renewals and `--plan tput` are not paid from the share. | Not tried. |
 | A familiar question on a sliding window, and one by rise, were `over_budget` within a second though all branches answered. | Not reproduced. Through the planner we asked 560 random fleets five or six times each, with counts that grew, fell or were replaced, and 500 more eight times by rise. None gave up early where a first-time question was exact. One by rise gave up on a link of 8 Kb/s, with its budget spent. The cause is unknown. |
 | As a branch on 32 Kb/s came back from a kill, questions waited 28 s for short replies. | Not reproduced. In 40 simulated restarts of a link that had used up its share, a short reply took at most 1.3 s. In a simulated fleet of six such links, questions around a kill took up to 13 s, and 11 without it. |

@@ -6,16 +6,13 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestABranchIsBoundedInAWindowInWhichItWasHeard(t *testing.T) { boundsOutlastABranch(t, 0) }
 
 func TestABranchIsBoundedInAWindowInWhichAWrongClockHeardIt(t *testing.T) {
-	if knownbug.Open(t, 1502, "b has no bounds") {
-		return
-	}
-	boundsOutlastABranch(t, -600)
+	t.Run("behind", func(t *testing.T) { boundsOutlastABranch(t, -600) })
+	t.Run("ahead", func(t *testing.T) { boundsOutlastABranch(t, 600) })
 }
 
 // boundsOutlastABranch has a branch counted in a new hour, while the coordinator's clock is off by so many seconds.

@@ -266,10 +266,10 @@ func TestJudge(t *testing.T) {
 		{"a branch is unbounded in a window in which it was counted", WindowBounded, func(s story) { unboundedSince(s, 10) }},
 		{"a branch is unbounded in a window while it stays cut off", WindowBounded, func(s story) { unboundedSince(s, 10); cutUntil(s, 19.5) }},
 		{"a branch is unbounded in a window after a cut has held its requests", WindowBounded, func(s story) { unboundedSince(s, 10); cutUntil(s, 17.9) }},
-		{"a branch is unbounded in a window whose end only a held request has passed", "", func(s story) { unboundedUntil(s, 16); cutUntil(s, 17.9) }},
+		{"a branch is unbounded in a window whose end only a held request has passed", WindowBounded, func(s story) { unboundedUntil(s, 16); cutUntil(s, 17.9) }},
 		{"a branch is unbounded in a window that has ended while it is cut off", WindowBounded, func(s story) { unboundedUntil(s, 16); cutUntil(s, 19.5) }},
 		{"a branch is unbounded in a window whose end was confirmed before a cut", WindowBounded, func(s story) { unboundedUntil(s, 12); cutUntil(s, 17.9) }},
-		{"a branch is unbounded in a window in which only a wrong clock has counted it", "", func(s story) {
+		{"a branch is unbounded in a window in which only a wrong clock has counted it", WindowBounded, func(s story) {
 			unboundedSince(s, 12)
 			s.Faults = append(s.Faults, &Fault{Part: coordinatorPart, Kind: wrongClock, Began: at(13.5), Ended: at(15)})
 		}},

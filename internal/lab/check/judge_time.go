@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/window"
 )
 
 // freshness checks that each branch that answered was read after the question
@@ -192,12 +191,10 @@ func (j *judge) memory(branch int, readings []*reading) {
 }
 
 // windowMemory checks that a missing branch is bounded in a window that had begun when its coordinator last counted it.
-// It excuses late requests and a coordinator's wrong clock only because bug 1502 is open. The promise does not.
 func (j *judge) windowMemory(branch int, readings []*reading) {
 	name := j.Branches[branch]
-	// A request that took longer than clocks may differ confirms no new edge. It takes none away either, so earlier witnesses stand.
 	witnesses := slices.DeleteFunc(slices.Clone(readings), func(r *reading) bool {
-		return r.missing || !usesMemory(r.Exchange) || r.unverified() || r.TakenAt.Sub(r.oldest()) > window.ClockTolerance(j.Hour)
+		return r.missing || !usesMemory(r.Exchange) || r.unverified()
 	})
 	for i, x := range j.Exchanges {
 		// Nothing bounds the rises at a missing branch.
@@ -206,12 +203,6 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 		}
 		since, until := x.window()
 		if !j.isKept(since, x.Received) || !until.IsZero() && !j.isKept(until, x.Received) {
-			continue
-		}
-		confirmsEnd := func(w *reading) bool {
-			return w.Coordinator == x.Coordinator && w.Received.Before(x.oldest()) && w.oldest().After(until)
-		}
-		if !until.IsZero() && until.Before(x.Received) && !slices.ContainsFunc(witnesses, confirmsEnd) && j.askedLate(branch, readings, x, until) {
 			continue
 		}
 		// A loss or a doubted clock takes the bounds away, and may be noticed long after its fault.
@@ -225,9 +216,6 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 				continue
 			}
 			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
-			if answeredFor := whole && w.since.Equal(since); !answeredFor && j.troubled(node{coordinatorPart, w.Coordinator}, w.oldest(), w.Received, wrongClock) {
-				continue // its requests may confirm no edge either
-			}
 			if (blameless || whole) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
@@ -235,21 +223,6 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 			}
 		}
 	}
-}
-
-// askedLate reports whether, between a time and an answer, the branch may have replied to a request that had taken longer than clocks may differ.
-// It has then been heard beyond that time, without confirming it as an edge. A branch that stays cut off or paused replies to nothing.
-func (j *judge) askedLate(branch int, readings []*reading, x *Exchange, from time.Time) bool {
-	between := func(t time.Time) bool { return t.After(from) && t.Before(x.Received) }
-	lifted := func(f *Fault) bool {
-		return slices.Contains([]Kind{cutBoth, cutUp, cutDown, pause}, f.Kind) && between(f.Lifted)
-	}
-	late := func(r *reading) bool {
-		return r.Coordinator == x.Coordinator && !r.missing && between(r.TakenAt) && r.TakenAt.Sub(r.Sent) > window.ClockTolerance(j.Hour)
-	}
-	own := node{branchPart, branch}
-	return j.troubled(own, from, x.Received, slow, throttle, lossy, congest, hangDisk) || slices.ContainsFunc(j.faults[own], lifted) ||
-		slices.ContainsFunc(j.faults[node{coordinatorPart, x.Coordinator}], lifted) || slices.ContainsFunc(readings, late)
 }
 
 // settleTime is how long after an answer its coordinator may take to file the reports.

@@ -10,5 +10,5 @@
 | [1056](1056-traffic-from-before-counting-began-was-taken-for-none.md) | Traffic from before counting began was taken for none |
 | [1200](1200-rises-from-a-window-counted-in-part.md) | Rises were exact from a window that was counted in part |
 | [1201](1201-the-last-hour-could-not-be-compared.md) | The last hour could not be ranked by rise against the one before |
-| [1502](1502-a-wrong-clock-leaves-a-branch-unbounded-open.md) | A late request or a wrong clock leaves a branch unbounded (open) |
+| [1502](1502-a-wrong-clock-leaves-a-branch-unbounded.md) | A late request or a wrong clock left a branch unbounded |
 | [1503](1503-a-local-midnight-cuts-a-window-short-open.md) | A local midnight cuts a window short (open) |

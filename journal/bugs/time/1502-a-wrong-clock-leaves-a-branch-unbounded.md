@@ -1,0 +1,15 @@
+# Bug 1502: a late request or a wrong clock left a branch unbounded
+
+**How it showed.** A branch was counted after a window had begun, and then went missing. The window had no upper bounds if each request since its start, or since its end, took over 30 s to arrive or came from a coordinator with a wrong clock. The lab's judge waived both: without the waiver for the clock, eight records broke `window-bounded` 11 times in 300.
+
+**Found by** the lab's check, and by a model reading the judges' waivers.
+
+**Cause.** No second clock had confirmed the window's edge. The branch told it as doubted, and the coordinator threw that away.
+
+**Fix.** The record keeps doubted edges. Bounds for such a window cover every batch from the last confirmed edge before it to the snapshot, and add nothing to `lower`. So they hold wherever the edge really was. The answer names the batches by the branch's own clock, on which two clocks have agreed earlier in that boot. Both waivers are gone.
+
+**What is left.** If a virtual machine was paused, and is lost again before its time is corrected, `since_seq` can be too high. The bounds still hold, for those batches and for the true window. A branch that has met no right clock since its boot tells no edges, which is P30's doubted clock.
+
+**Test.** `e2e.TestABranchIsBoundedInAWindowInWhichAWrongClockHeardIt` and `outline.TestADoubtedEdgeIsBoundedWhereverItReallyIs`. `TestALateRequestTakesNoConfirmedEdgeAway` demanded no bounds at a doubted edge. It now demands that such an edge is not confirmed.
+
+**Cost.** None while edges are confirmed. A recap's id now covers its doubted edges, so between releases such a recap is sent whole.
