@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -51,6 +52,23 @@ func (s *store) wantViews(t *testing.T, e *Engine, want int) {
 	}
 }
 
+// wantNewestHeads demands that a kill would leave the views, and what the last answer has heard of each branch.
+func (s *store) wantNewestHeads(t *testing.T, e *Engine) {
+	t.Helper()
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS(e.config.Dir)))
+	heads := func(e *Engine) string {
+		var text strings.Builder
+		e.locked(func(time.Time) { check(t, e.scheduler.HeadsInParts(1)[0].Write(&text)) })
+		return text.String()
+	}
+	for range 2 {
+		if next := s.start(t, dir); next.scheduler.Usage().Views == 0 || heads(next) != heads(e) {
+			t.Errorf("the next process has %d views and the heads %x, want %x", next.scheduler.Usage().Views, heads(next), heads(e))
+		}
+	}
+}
+
 // withEtcd returns an engine that has saved a view, which a kill would not lose.
 func withEtcd(t *testing.T) (*Engine, *store) {
 	s := &store{records: map[string][]byte{}}
@@ -78,7 +96,7 @@ func TestACoordinatorWhoseDiskHangsStillRanks(t *testing.T) {
 		// Only the first answer waits.
 		e.heads.patience = time.Hour
 		check(t, e.answerOnce(t))
-		s.wantViews(t, e, 0)
+		s.wantNewestHeads(t, e)
 		undo()
 		check(t, e.awaitDisk(t.Context()))
 		s.wantViews(t, e, 1)
@@ -92,7 +110,7 @@ func TestACoordinatorWhoseDiskTakesNoChangeStillRanks(t *testing.T) {
 	check(t, e.answerOnce(t))
 	_ = e.awaitDisk(t.Context())
 	undo()
-	s.wantViews(t, e, 0)
+	s.wantNewestHeads(t, e)
 
 	// What the next process learns is safe again at once.
 	e = s.start(t, e.config.Dir)
@@ -109,7 +127,7 @@ func TestADeedThatLandsLateIsVoidToo(t *testing.T) {
 	number := e.heads.deed.nextIfDoubted()
 	check(t, e.answerOnce(t))
 	e.saveDeed(number)
-	s.wantViews(t, e, 0)
+	s.wantNewestHeads(t, e)
 }
 
 func TestNoAnswerLeavesThatNeitherTheDiskNorEtcdHasConfirmed(t *testing.T) {
@@ -147,7 +165,7 @@ func TestAnEtcdThatHasLostTheVoidDeedIsToldAgain(t *testing.T) {
 	check(t, e.answerOnce(t))
 	clear(s.records)
 	check(t, e.answerOnce(t))
-	s.wantViews(t, e, 0)
+	s.wantNewestHeads(t, e)
 }
 
 // Etcd loses its disk after the last answer, and the coordinator is killed some seconds later.
@@ -157,7 +175,7 @@ func TestAnEtcdThatHasLostTheVoidDeedIsToldAgainWithoutAnAnswer(t *testing.T) {
 	check(t, e.answerOnce(t))
 	clear(s.records)
 	e.repeatVoid(t.Context())
-	s.wantViews(t, e, 0)
+	s.wantNewestHeads(t, e)
 }
 
 // Etcd goes back after the last answer, and the coordinator is killed before it can tell etcd again.
@@ -179,9 +197,58 @@ func TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer(t *testing.T) {
 	twin, backup := survivors(), maps.Clone(s.records)
 	e.hang()
 	check(t, e.answerOnce(t))
-	s.wantViews(t, e, 0)
+	s.wantNewestHeads(t, e)
 	s.records = backup
 	if !maps.Equal(survivors(), twin) {
 		t.Error("something shows the answer, so the next process should drop its views")
+	}
+}
+
+func TestViewsAreDroppedIfEtcdLacksSomeOfTheHeads(t *testing.T) {
+	for _, spoil := range []func(s *store, id string){
+		func(s *store, id string) { delete(s.records, headsKey+id+"/07") },
+		func(s *store, id string) { s.records[voidKey+id] = []byte("1") }, // as 4b159d91 wrote it
+	} {
+		e, s := withEtcd(t)
+		e.hang()
+		check(t, e.answerOnce(t))
+		spoil(s, e.heads.deed.id)
+		s.wantViews(t, e, 0)
+	}
+}
+
+func TestEtcdKeepsNoHeadsOnceTheDiskIsWell(t *testing.T) {
+	e, s := withEtcd(t)
+	undo := e.hang()
+	check(t, e.answerOnce(t))
+	undo()
+	check(t, e.awaitDisk(t.Context()))
+	e.repeatVoid(t.Context())
+	check(t, e.answerOnce(t))
+	s.wantNewestHeads(t, e)
+	for key, value := range s.records {
+		if strings.HasPrefix(key, headsKey) && value != nil {
+			t.Errorf("etcd still has %s", key)
+		}
+	}
+}
+
+func TestViewsOutliveARestartOnADiskThatRefusesEveryWrite(t *testing.T) {
+	e, s := withEtcd(t)
+	e.fill()
+	check(t, e.answerOnce(t))
+	s.wantNewestHeads(t, e)
+}
+
+// The disk takes the heads again, but no new deed, so the next process would pass them over.
+func TestNoAnswerLeavesThroughTheDiskUnderAVoidDeed(t *testing.T) {
+	e, s := withEtcd(t)
+	undo := e.hang()
+	check(t, e.answerOnce(t))
+	undo()
+	block(t, filepath.Join(e.config.Dir, deedName))
+	s.down = true
+	if err := e.answerOnce(t); !errors.Is(err, ErrDisk) {
+		t.Errorf("got %v", err)
 	}
 }

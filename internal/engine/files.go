@@ -98,7 +98,7 @@ func (e *Engine) Load() error {
 		e.config.LimitMemory(schedule.CollectorLimit(e.config.Memory))
 	}
 	files, err := os.ReadDir(e.viewsDir())
-	if !e.loadDeed() || e.loadHeads() != nil {
+	if e.loadNewestHeads() != nil {
 		if len(files) > 0 {
 			e.config.Logger.Warn("dropping all saved views, since they are from another version or may be older than the last answers: branches that are away are unbounded until they are back")
 		}

@@ -116,7 +116,7 @@ func TestASlowDiskTakesNoAnswerPastItsDeadline(t *testing.T) {
 			if took := e.crowd(t, 200, schedule.Question{Wait: c.wait, Waited: c.waited}); took > c.most-sharedPatience {
 				t.Errorf("with a wait of %v, after %v elsewhere, the last answer took %v", c.wait, c.waited, took)
 			}
-			s.wantViews(t, e, 0)
+			s.wantNewestHeads(t, e)
 		})
 	}
 }
@@ -132,7 +132,7 @@ func TestADiskThatHangsInACrowdIsGivenUp(t *testing.T) {
 		if took := e.crowd(t, 64, schedule.Question{}); took > slowSync+diskPatience {
 			t.Errorf("the last answer took %v", took)
 		}
-		s.wantViews(t, e, 0)
+		s.wantNewestHeads(t, e)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,7 @@ func TestASavedViewIsDroppedIfDamagedOrFromAnotherFleet(t *testing.T) {
 		check(err)
 		answerFromNothing(e.scheduler, time.Now(), &schedule.Question{K: 1, Selection: item.Selection{Prefix: "/\xff"}}, "a")
 		e.saveFiles(false)
+		check(e.remove("records"))
 		paths, _ := filepath.Glob(filepath.Join(e.viewsDir(), "*"))
 		check(e.awaitDisk(t.Context()))
 		if len(paths) != 1 {
@@ -74,6 +76,7 @@ func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Questio
 		fleet.Roster.Entries = append(fleet.Roster.Entries, answer.Entry{Name: name})
 		fleet.Branches = append(fleet.Branches, schedule.Branch{Name: name, Epoch: 1, Link: plan.Link{RTT: 0.1, Up: 1e6, Down: 1e6, UpCredit: 1e7, DownCredit: 1e7, Share: 1}})
 	}
+	seq := lastSeq.Add(1)
 	s.Observe(fleet)
 	s.Ask(now, q)
 	for {
@@ -86,7 +89,8 @@ func answerFromNothing(s *schedule.Scheduler, now time.Time, q *schedule.Questio
 			var parts []schedule.Part
 			for i, read := range c.Reads.Reads {
 				_ = report.NewReporter(item.Secret{}, report.PageBytes).Answer(reporttest.Table{}, read.Ask, func(tell *wire.Tell) error {
-					parts = append(parts, c.Read(i, report.Page{Branch: names[c.Place], Read: read, Snapshot: report.Snapshot{Epoch: 1}, Asked: now, Tell: tell}, 0))
+					tell.Recap = &wire.Recap{Step: now.Unix() / 300 * 300, Edges: []int64{1}}
+					parts = append(parts, c.Read(i, report.Page{Branch: names[c.Place], Read: read, Snapshot: report.Snapshot{Epoch: 1, Seq: seq}, Asked: now, Tell: tell}, 0))
 					return nil
 				})
 			}
@@ -113,3 +117,6 @@ func TestAStandingViewIsSavedSoonWhenItGainsABranch(t *testing.T) {
 		}
 	}
 }
+
+// lastSeq gives each answer from nothing a newer snapshot.
+var lastSeq atomic.Uint64

@@ -50,13 +50,19 @@ func TestACopyOfOlderHeadsStandsInForNothing(t *testing.T) {
 	wantViewsAfterAKill(t, e, 0)
 }
 
-// The answer has no newer snapshot than the disk, but etcd is told only that the folder is void.
 func TestViewsOutliveARestartAfterTheDiskHasHung(t *testing.T) {
-	if knownbug.Open(t, 224, "the next process has 0 views") {
-		return
-	}
 	e, s := withEtcd(t)
 	e.hang()
 	check(t, e.answerOnce(t))
-	s.wantViews(t, e, 1)
+	s.wantNewestHeads(t, e)
+}
+
+func TestWithNoEtcdViewsOutliveADiskThatRefusesEveryWrite(t *testing.T) {
+	if knownbug.Open(t, 224, "the next process has 0 views") {
+		return
+	}
+	e := withCopiedHeads(t)
+	e.fill()
+	check(t, e.answerOnce(t))
+	wantViewsAfterAKill(t, e, 1)
 }

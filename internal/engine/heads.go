@@ -15,8 +15,8 @@ import (
 )
 
 // The next process must not count a missing branch at an older snapshot than an answer has. So an answer leaves only once the
-// file of the branches' heads is on the disk, or else once it is gone: without that file the next process drops all the others.
-// If the disk does not take even that, the folder is disowned in etcd (deed.go).
+// file of the branches' heads is on the disk, or else once they are in etcd (deed.go).
+// With no etcd it leaves once that file is gone, since the next process then drops all the others.
 const (
 	// diskPatience is how long an answer waits for the disk.
 	diskPatience = 20 * time.Second
@@ -115,7 +115,7 @@ func (e *Engine) takeTurn(earlier uint64) error {
 func (e *Engine) writeHeads(stopping bool) error {
 	k := &e.heads
 	if k.forGood || !k.saved && !stopping && time.Since(k.failed) < resaveEvery {
-		return e.removeHeads()
+		return e.doWithoutHeads()
 	}
 	// The number is drawn before the file is, so that has every answer that has left under an earlier one.
 	number := k.deed.nextIfDoubted()
@@ -126,19 +126,28 @@ func (e *Engine) writeHeads(stopping bool) error {
 		k.gone = false
 		if err := e.storeHeads(file); err != nil {
 			if k.saved {
-				e.config.Logger.Warn("cannot save an answer's snapshots: after a crash, branches that are away will be unbounded", "error", err)
+				e.config.Logger.Warn("cannot save an answer's snapshots: unless etcd takes them, branches that are away will be unbounded after a crash", "error", err)
 			}
 			k.saved, k.failed = false, time.Now()
-			return e.removeHeads()
+			return e.doWithoutHeads()
 		}
 		k.saved = true
 	}
-	if number != 0 {
-		e.saveDeed(number)
+	if number != 0 && e.saveDeed(number) != nil {
+		k.saved, k.failed = false, time.Now()
+		return ErrDisk // the next process would take etcd's heads
 	}
 	e.firstDeed()
 	e.copyHeadsAtRest(stopping)
 	return nil
+}
+
+// doWithoutHeads is called when the disk has not taken them. ErrDisk sends them to etcd.
+func (e *Engine) doWithoutHeads() error {
+	if e.heads.deed.id != "" {
+		return ErrDisk
+	}
+	return e.removeHeads()
 }
 
 // removeHeads needs no room on the disk.

@@ -40,6 +40,13 @@ func (r *Record) savedBase() []byte {
 	return r.Base
 }
 
+// WithFullBase returns the record with a head that has all of its edges, for when the rest may not have been saved for long.
+func (r *Record) WithFullBase(hour int64) *Record {
+	next := *r
+	next.Base, _ = proto.Marshal(&wire.Recap{Step: r.Step, Edges: tellEdges(timesOf(r.Step, hour), r.Edges)}) // it has only numbers
+	return &next
+}
+
 // Restore returns the record that a head and an earlier or later record, which may be nil, amount to.
 func (h Head) Restore(r *Record, hour int64) (*Record, error) {
 	next, m, base := &Record{}, &wire.Recap{}, &wire.Recap{}

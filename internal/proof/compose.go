@@ -54,7 +54,8 @@ func (h *History) Extent(s item.Selection) (x Extent, known bool) {
 	if since, end, known := h.Window(s); known || len(h.Doubted) == 0 {
 		return Extent{since, since, end, end}, known
 	}
-	if x.Since, x.End, known = h.windowBy(slices.Concat(h.Edges, h.Doubted), s); !known {
+	x.Since, x.End, known = h.windowBy(slices.Concat(h.Edges, h.Doubted), s)
+	if !known {
 		return x, false
 	}
 	x.To, known = h.Head.Snapshot.Seq, x.Since == 0

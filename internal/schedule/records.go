@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 	"sync"
 	"time"
@@ -111,10 +112,38 @@ func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
 		return File{}, false
 	}
 	s.headsDue, s.headsSaves = false, s.headsSaves+1
+	return s.headsFile(s.allRecords(), s.encoded.write), true
+}
+
+// HeadsInParts returns the heads as n files, which Load takes in any order. A branch is always in the same one. They need no records' file to bound any window.
+func (s *Scheduler) HeadsInParts(n int) (files []File) {
+	for part := range uint32(n) {
+		records := s.allRecords()
+		for number, r := range records {
+			if r != nil && crc32.ChecksumIEEE([]byte(r.Head.Branch))%uint32(n) != part {
+				records[number] = nil
+			}
+		}
+		files = append(files, s.headsFile(records, func(w io.Writer, records []*outline.Record) error {
+			var heads []byte
+			for _, r := range records {
+				if r != nil {
+					heads = r.WithFullBase(s.hour()).AppendHead(heads)
+				}
+			}
+			_, err := w.Write(heads)
+			return err
+		}))
+	}
+	return files
+}
+
+// headsFile takes records by their branches' numbers, and leaves out those that are nil.
+func (s *Scheduler) headsFile(records []*outline.Record, writeHeads func(io.Writer, []*outline.Record) error) File {
 	const usualPoints = 32
-	records, points := s.allRecords(), make([]byte, 4, 4+usualPoints*len(s.branches))
-	for _, b := range s.branches {
-		if b.record != nil {
+	points := make([]byte, 4, 4+usualPoints*len(s.branches))
+	for number, b := range s.branches {
+		if records[number] != nil {
 			points = appendPoints(points, b.had[:4*len(s.counters)])
 		}
 	}
@@ -123,8 +152,8 @@ func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
 		if _, err := w.Write(points); err != nil {
 			return err
 		}
-		return s.encoded.write(w, records)
-	}}, true
+		return writeHeads(w, records)
+	}}
 }
 
 // appendPoints appends those that are not zero, each after its kind plus one, and then a zero. Each epoch is XORed with the one before.

@@ -10,7 +10,7 @@
 | A hung `varnishncsa` stops the logger. | Fixed: bug 1403. |
 | A panic in a reply's reader, or in a branch's read, ends the node. | Fixed: bug 1404. One that may have changed shared state still does, on purpose. |
 | The race detector cannot see the arrays outside the heap. | Fixed: bug 1405. |
-| A missing branch has no bounds after the coordinator's disk has failed (bug 224). | Fixed for a damaged file and a full disk: bug 1406. Open for a disk that hangs. |
+| A missing branch has no bounds after the coordinator's disk has failed (bug 224). | Fixed for a damaged file, a full disk and a hung one: bugs 1406 and 1800. Open with no etcd, if the disk refuses even to overwrite a file. |
 | The lab's links never reorder, and no rule says that a healthy branch is not left out. | Fixed: bug 1409. On 60 simulated reference links, jitter of up to 250 ms left none out of 2,000 answers. On fast, short links with one branch dead, 100 ms left one out of up to 1% of answers, and 250 ms of up to 10%. That was not traced. |
 | Incomplete answers of the whole fleet lacked healthy branches after rushes. | One cause is fixed: bug 1407. Eight simulated fleets of 110, with rushes and no loss, left none out of 2,400 answers even before that. With 0.1% of loss, one answer in about 2,000 lacked a branch that lagged by just over one repair. |
 | One link of the whole fleet stalled. | Not reproduced. On 1,200 simulated reference links under rushes, with and without loss, none with an open call went 8 s without finishing one. The real cause is unknown. |
