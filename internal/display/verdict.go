@@ -38,6 +38,10 @@ func Verdict(a *client.Answer, now time.Time) string {
 		// Half as much again, since links change and an unused wait costs nothing. No coordinator takes over an hour.
 		wait := min(10*math.Ceil(1.5*a.WaitNeededSeconds/10), 3600)
 		s += fmt.Sprintf(" The proof may need %s: ask again with --wait %.0fs.", age(a.WaitNeededSeconds), wait)
+	} else if i := slices.IndexFunc(a.Missing, func(m client.Missing) bool {
+		return m.Reason == client.OverBudget && !m.Full && !m.Unproven && m.Detail != ""
+	}); i >= 0 {
+		s += fmt.Sprintf(" (%s: %s.)", a.Missing[i].Branch, a.Missing[i].Detail)
 	}
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -50,6 +51,8 @@ var ErrWindow = errors.New("no branch that answers keeps that window: ask for a 
 
 var overBudget = &Absence{Reason: client.OverBudget, Detail: "the proof needs more of its link than the question may use"}
 
+var noPlan = &Absence{Reason: client.OverBudget, Detail: "too many keys survive for the tput plan, so no wait will help: ask with plan=adaptive"}
+
 // conclude answers the questions of a job that has found the top k.
 func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain client.Explanation) {
 	if len(j.questions) == 0 {
@@ -60,6 +63,9 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		// A branch that was lost for some other reason than time keeps that reason.
 		if j.absences[i] == nil || j.absences[i].Reason == client.Late && j.absences[i] != fellSilent {
 			j.absences[i], needed = overBudget, waitForPlan(result.Needed)
+			if needed == 0 {
+				j.absences[i] = noPlan
+			}
 		}
 	}
 	o, err := newOutcome(now, j, explain)
@@ -71,7 +77,10 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	o.Needed = needed
 	o.Totals, o.Sampled = result.Totals, result.Sampled
 	if !result.Exact() {
-		o.Sizes, o.Needed = s.sizes(j), max(o.Needed, j.needed)
+		o.Sizes, o.Needed = s.sizes(j), max(o.Needed, j.needed, j.turns)
+	}
+	if slices.Contains(j.absences, noMemory) || slices.Contains(j.absences, noPlan) {
+		o.Needed = 0
 	}
 	if v := j.view; v != nil && o.Verdict.Question() != nil { // a void verdict must serve no later question
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)

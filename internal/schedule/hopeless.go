@@ -44,7 +44,10 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 }
 
 // waitFor returns the wait to name for replies that take so many seconds of their links' share.
-func waitFor(seconds float64) float64 { return min(waitFactor*seconds, time.Hour.Seconds()) }
+// It is over an hour, which is the longest that can be asked for, only if an hour would not do.
+func waitFor(seconds float64) float64 {
+	return min(waitFactor*seconds, max(time.Hour.Seconds(), waitFactor/2*seconds))
+}
 
 // waitForPlan is waitFor a budget that a plan has asked for. A plan knows nothing of the background.
 func waitForPlan(budget float64) float64 { return max(budget, waitFor(budget/plan.NeededMargin)) }
@@ -53,7 +56,7 @@ func waitForPlan(budget float64) float64 { return max(budget, waitFor(budget/pla
 // Ids are hashes, so the first page of a list of everything tells the size of it all.
 func (s *Scheduler) needs(c *Call) time.Duration {
 	if c.listed > 0 && c.parts[0].read.ListsAll() {
-		return seconds(min(linkSeconds(s.usualLink(c.branch), 0, float64(c.paged)/c.listed), time.Hour.Seconds()))
+		return seconds(min(linkSeconds(s.usualLink(c.branch), 0, float64(c.paged)/c.listed), 1000*time.Hour.Seconds()))
 	}
 	return s.config.Progress(c).Needs
 }

@@ -50,6 +50,9 @@ type job struct {
 	missing  int
 	// needed is the wait, in seconds, for the replies that were too long without one.
 	needed float64
+	// refused counts the bytes of memory that it has not got. turns is the wait for those that other jobs held.
+	refused int
+	turns   float64
 	// pinned says which members have replied, and so hold a snapshot for it.
 	pinned []bool
 

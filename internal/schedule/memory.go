@@ -90,7 +90,21 @@ func (j *job) growth(b *branch, read *plan.Read, paged bool) int {
 	return bytes
 }
 
-var noMemory = &Absence{Reason: client.OverBudget, Detail: "its reply needs more of the coordinator's memory than there is for it"}
+// A reply that could not fit even alone has noMemory, which no wait cures. One that others have kept out is crowdedOut.
+var (
+	noMemory   = &Absence{Reason: client.OverBudget, Detail: "the question needs more memory than the coordinator has for it, so no wait will help: narrow it, or raise --memory"}
+	crowdedOut = &Absence{Reason: client.OverBudget, Detail: "other questions were using the coordinator's memory"}
+)
+
+// refuse returns why a job has not got so many more bytes for a member. It notes a wait in which every job could have the memory in turn.
+func (s *Scheduler) refuse(j *job, member, bytes int) *Absence {
+	j.refused += bytes
+	if j.bytes+j.refused > s.jobLimit() || j.held[member]+bytes > s.branchLimit() {
+		return noMemory
+	}
+	j.turns = min(float64(len(s.jobs))*mostRounds*defaultBudget.Seconds(), time.Hour.Seconds())
+	return crowdedOut
+}
 
 // branchLimit returns how much one branch's replies may hold: an eighth, or twice its part of a small fleet's, and always room for a list.
 func (s *Scheduler) branchLimit() int {
@@ -122,7 +136,7 @@ func (s *Scheduler) holdPlan(now time.Time, j *job) {
 	if !grown || s.stateBytes <= s.jobLimit() || s.isYetToGrow(j) || j.state == s.stateBytes || now.Before(j.lastTurn()) {
 		return
 	}
-	j.refusePlanned()
+	s.refusePlanned(j)
 }
 
 // smallGrowth is too little to wait for.
@@ -135,13 +149,13 @@ func (s *Scheduler) lacksRoomToGrow(j *job) bool {
 }
 
 // refusePlanned loses the members of the job's planned round, for lack of memory.
-func (j *job) refusePlanned() {
+func (s *Scheduler) refusePlanned(j *job) {
 	j.planned.Growth = 0
 	for member, read := range j.planned.Reads {
 		if read != nil {
 			j.planned.Reads[member] = nil
 			j.planned.Overran(member)
-			j.lose(member, noMemory)
+			j.lose(member, s.refuse(j, member, j.growth(j.members[member], read, j.planned.Paged)))
 		}
 	}
 }
@@ -224,7 +238,7 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 		return false
 	}
 	if s.lacksRoomToGrow(j) {
-		j.refusePlanned()
+		s.refusePlanned(j)
 	}
 	s.holdState(j, j.state+j.planned.Growth)
 	s.makeRoom(now, j.need)

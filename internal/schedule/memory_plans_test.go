@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/plan"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
@@ -208,5 +210,62 @@ func TestJobsThatAllWaitForMemoryDoNotWaitForEachOther(t *testing.T) {
 	w.jobs[0].planned = nil
 	if w.hasMemory(w.now, w.jobs[1]) {
 		t.Error("the second job goes on beside the first")
+	}
+}
+
+func TestAQuestionThatOthersKeptOutOfMemoryNamesAWaitThatIsEnough(t *testing.T) {
+	t.Parallel()
+	crowd := func(wait time.Duration) (incomplete int, named time.Duration) {
+		w := newWorld(Config{NoUpkeep: true, Memory: LeastMemory})
+		for i := range 2 {
+			w.add(100*time.Millisecond, 100_000, "west", 100)
+			w.sites[i].working = true
+		}
+		all := w.record()
+		w.planned = func(r *plan.Round) {
+			if r.Purpose != "leaders" {
+				r.State, w.sites[0].delay, w.sites[1].delay = w.memory()/4, 8*time.Second, 8*time.Second
+			}
+		}
+		for i := range 40 {
+			w.put(Question{K: 100, Cold: true, Wait: wait, Asker: fmt.Sprint(i)})
+		}
+		w.run(wait + 70*time.Second)
+		incomplete, named = 40, time.Hour
+		for _, g := range all {
+			if g.exact() {
+				incomplete--
+			} else if g.Answer != nil {
+				named = min(named, seconds(g.WaitNeededSeconds))
+			}
+		}
+		return incomplete, named
+	}
+	incomplete, named := crowd(0)
+	if incomplete == 0 || named == 0 {
+		t.Fatalf("%d answers are incomplete, and the shortest wait that one names is %v", incomplete, named)
+	}
+	if incomplete, _ := crowd(named); incomplete > 0 {
+		t.Errorf("with a wait of %v, %d answers are incomplete", named, incomplete)
+	}
+}
+
+func TestAQuestionThatCannotFitSaysSoAtOnceAndNamesNoWait(t *testing.T) {
+	t.Parallel()
+	for _, up := range []float64{500, 100_000} {
+		w := rogueWorld(Config{NoUpkeep: true, Memory: 8 * leastJobBytes}, 6000)
+		w.sites[0].Link.Up = up
+		w.observe()
+		a, took := w.await(t, &Question{K: 4500})
+		lacks := slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Detail == noMemory.Detail })
+		if !lacks || a.WaitNeededSeconds != 0 || up > 500 && took > 5*time.Second {
+			t.Errorf("after %v it names a wait of %v s, and lacks %+v", took, a.WaitNeededSeconds, a.Missing)
+		}
+	}
+}
+
+func TestAnHourIsNotNamedForAReplyThatTakesLonger(t *testing.T) {
+	if short, long := waitFor(1000), waitFor(5000); short != 3600 || long < 5000 {
+		t.Errorf("replies of 1,000 and 5,000 s get waits of %v and %v s", short, long)
 	}
 }

@@ -114,9 +114,9 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 			continue
 		}
 		b := j.members[member]
-		if !s.hold(j, member, j.growth(b, read, r.paged)) {
+		if bytes := j.growth(b, read, r.paged); !s.hold(j, member, bytes) {
 			planned.Overran(member)
-			j.lose(member, noMemory)
+			j.lose(member, s.refuse(j, member, bytes))
 			continue
 		}
 		l := s.usualLink(b)
@@ -166,8 +166,8 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	r, j := p.round, p.round.job
 	// A reply may be larger than the plan expected. Pages are merged as they come, and take no more.
-	if r.calls[p.member] == c && !r.paged && !s.hold(j, p.member, max(0, unpacked*(got.Bytes-int(p.read.Up)))) {
-		got = Part{Absence: noMemory, Bytes: got.Bytes}
+	if more := max(0, unpacked*(got.Bytes-int(p.read.Up))); r.calls[p.member] == c && !r.paged && !s.hold(j, p.member, more) {
+		got = Part{Absence: s.refuse(j, p.member, more), Bytes: got.Bytes}
 	}
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
 		s.keepReport(j, c.branch, got.Reply.Report)

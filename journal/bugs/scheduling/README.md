@@ -67,3 +67,4 @@
 | [1555](1555-a-standing-answer-was-refused-after-an-accepted-loss.md) | A standing answer was refused after an accepted loss |
 | [1504](1504-no-wait-cures-a-lack-of-memory-open.md) | No wait cures a lack of memory (open) |
 | [1800](1800-a-hung-disk-lost-every-bound.md) | A disk that hung lost every bound at a restart |
+| [1801](1801-answers-named-the-wrong-cure.md) | Answers that lacked memory or hours named the wrong cure |
