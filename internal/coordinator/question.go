@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,7 +56,8 @@ func (n *Node) attended(handler httpapi.Handler) httpapi.Handler {
 			return explain(err)
 		}
 		defer done()
-		return explain(handler(w, r.WithContext(ctx)))
+		park := func(body []byte) io.Reader { return n.engine.Park(ctx, body) }
+		return explain(httpapi.Parking(w, park, func() error { return handler(w, r.WithContext(ctx)) }))
 	}
 }
 

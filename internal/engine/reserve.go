@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"io"
 	"strings"
 
 	"github.com/fernway/treetop/internal/answer"
@@ -21,6 +22,11 @@ const (
 // Attend counts a request against its asker until done is called. See replybudget.Budget.Attend.
 func (e *Engine) Attend(ctx context.Context, asker string, bytes int, hangUp func()) (_ context.Context, done func(), err error) {
 	return e.replies.Attend(ctx, asker, bytes, hangUp)
+}
+
+// Park may move a request's reply to the disk. See replybudget.Park.
+func (e *Engine) Park(ctx context.Context, body []byte) io.Reader {
+	return replybudget.Park(ctx, e.viewsDir(), body)
 }
 
 // Reserve waits until there is room to write an answer that the coordinator has kept.

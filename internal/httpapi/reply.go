@@ -87,15 +87,41 @@ func worthCompressing(r *http.Request, bytes int) bool {
 	return false
 }
 
-// writeBody ignores failures to write, which mean that nobody is left to tell.
+// Parking runs a handler, and offers the body of its reply to park. If that returns a copy,
+// the reply is sent from it once the handler has returned, and so holds none of the handler's memory.
+func Parking(w http.ResponseWriter, park func(body []byte) io.Reader, handle func() error) error {
+	reply, ok := w.(*replyWriter)
+	if !ok {
+		return handle()
+	}
+	reply.park = park
+	err := handle()
+	if reply.sendParked != nil {
+		reply.sendParked()
+	}
+	return err
+}
+
 func writeBody(w http.ResponseWriter, status int, contentType string, body []byte) {
 	body = append(body, '\n')
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("Cache-Control", "no-store")
-	if reply, ok := w.(*replyWriter); !ok || !worthCompressing(reply.request, len(body)) {
-		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	size := len(body)
+	if reply, ok := w.(*replyWriter); ok && reply.park != nil {
+		if parked := reply.park(body); parked != nil {
+			reply.sendParked = func() { sendBody(w, status, parked, size) }
+			return
+		}
+	}
+	sendBody(w, status, bytes.NewReader(body), size)
+}
+
+// sendBody ignores failures to write, which mean that nobody is left to tell.
+func sendBody(w http.ResponseWriter, status int, body io.Reader, size int) {
+	if reply, ok := w.(*replyWriter); !ok || !worthCompressing(reply.request, size) {
+		w.Header().Set("Content-Length", strconv.Itoa(size))
 		w.WriteHeader(status)
-		_, _ = w.Write(body)
+		_, _ = io.Copy(w, body)
 		return
 	}
 	w.Header().Set("Content-Encoding", "gzip")
@@ -103,8 +129,10 @@ func writeBody(w http.ResponseWriter, status int, contentType string, body []byt
 	compressor, chunks := compressors.Get().(*gzip.Writer), bufio.NewWriterSize(w, writeChunk)
 	defer compressors.Put(compressor)
 	compressor.Reset(chunks)
-	_, _ = compressor.Write(body)
-	_, _ = compressor.Close(), chunks.Flush()
+	// Without its end, a body that could not be read does not pass for whole.
+	if _, err := io.Copy(compressor, body); err == nil {
+		_, _ = compressor.Close(), chunks.Flush()
+	}
 }
 
 func writeProblem(w http.ResponseWriter, problem *client.Problem) {
@@ -162,6 +190,9 @@ type replyWriter struct {
 	replaced bool
 	// why is what a refused caller was told.
 	why string
+	// See Parking.
+	park       func(body []byte) io.Reader
+	sendParked func()
 }
 
 func (w *replyWriter) WriteHeader(status int) {

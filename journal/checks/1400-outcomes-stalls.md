@@ -20,7 +20,7 @@
 | A branch that fails in mid-question is listed as `over_budget`. | Fixed: bug 1412. |
 | A census that is sized in an outage is put off for twelve hours. | Fixed: bug 1413. |
 | A large branch's honest list can count as too long. | Fixed earlier: bug 1023. |
-| A large answer gets 503 among many new askers who do not read (bug 51). | Open. We shared the minute out among the askers that wait, and the marked test passed. But of 55 honest askers who each read for 1.4 s, 54 then failed, where 12 do now. To keep unread answers on disk was not tried. |
+| A large answer gets 503 among many new askers who do not read (bug 51). | Fixed, by sending such answers from the disk. To share the minute out among the askers had failed 54 of 55 honest readers. |
 | A question of a long rush is refused for minutes (bug 540). | Open. Its test's longest refusal is 240 s. To admit every claim after 110 s ended that, but 14 of the 40 answers were then incomplete. |
 | A link's first test drops others' packets (bug 124). | Open. A test at 97% of the roster's rate still failed the marked test, as replies of 2 s took over 5, and broke 15 others. |
 | A starved coordinator misses its deadline (bug 222). | Open, and no new fix was tried. Its test needs 160 s of one core for the wording, and ends after 160.7, so no order helps. Only dropping finished answers would. |

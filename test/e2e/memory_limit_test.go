@@ -3,8 +3,12 @@
 package e2e
 
 import (
+	"bufio"
+	"encoding/json"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"runtime"
 	"strings"
 	"testing"
@@ -53,21 +57,7 @@ func TestAnswersThatAreReadSlowlyStayWithinTheMemoryLimit(t *testing.T) {
 	if tier.Alone(t) {
 		return
 	}
-	r := newSerialRig(t, 1, "a")
-	c, a := r.coordinator(0, withLeastMemory), r.branch("a")
-	for batch := range 10 {
-		var body strings.Builder
-		body.WriteString("key\tbytes_saved\n")
-		for i := range 1000 {
-			fmt.Fprintf(&body, "/%d/%d/%s\t%d\n", batch, i, strings.Repeat("x", 500), 1+i)
-		}
-		a.wantReply("POST", "/v1/updates", body.String(), 200, "")
-	}
-	c.await("a", client.StateUp)
-	if answer := c.top("k=10000"); answer.Status != client.Exact {
-		t.Fatalf("missing: %+v", answer.Missing)
-	}
-
+	r, c := withALargeAnswer(t)
 	before := liveHeapNow()
 	var conns []net.Conn
 	for range 100 {
@@ -84,5 +74,60 @@ func TestAnswersThatAreReadSlowlyStayWithinTheMemoryLimit(t *testing.T) {
 	}
 	if held := liveHeapNow() - before; held > schedule.LeastMemory {
 		t.Errorf("for %d askers the coordinator holds %d MiB, and --memory is %d MiB", len(conns), held>>20, schedule.LeastMemory>>20)
+	}
+}
+
+func withALargeAnswer(t *testing.T) (*rig, node) {
+	r := newSerialRig(t, 1, "a")
+	c, a := r.coordinator(0, withLeastMemory), r.branch("a")
+	for batch := range 10 {
+		var body strings.Builder
+		body.WriteString("key\tbytes_saved\n")
+		for i := range 1000 {
+			fmt.Fprintf(&body, "/%d/%d/%s\t%d\n", batch, i, strings.Repeat("x", 500), 1+i)
+		}
+		a.wantReply("POST", "/v1/updates", body.String(), 200, "")
+	}
+	c.await("a", client.StateUp)
+	if answer := c.top("k=10000"); answer.Status != client.Exact {
+		t.Fatalf("missing: %+v", answer.Missing)
+	}
+	return r, c
+}
+
+// Each asker has an address of its own.
+func TestEachOfManyNewAskersIsAnsweredThoughNoneHasReadYet(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
+	_, c := withALargeAnswer(t)
+	before := liveHeapNow()
+	var conns []net.Conn
+	for i := range 60 {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(1+i))}}
+		conn := must(dialer.Dial("tcp", strings.TrimPrefix(c.url, "http://")))(t)
+		defer conn.Close()
+		must(fmt.Fprint(conn, "GET /v1/top?k=10000&max_age=1h HTTP/1.1\r\nHost: localhost\r\n\r\n"))(t)
+		conns = append(conns, conn)
+	}
+	var replies []*http.Response
+	for i, conn := range conns {
+		replies = append(replies, must(http.ReadResponse(bufio.NewReader(conn), nil))(t))
+		if replies[i].StatusCode != http.StatusOK {
+			t.Fatalf("asker %d got %s", i, replies[i].Status)
+		}
+	}
+	if held := liveHeapNow() - before; held > schedule.LeastMemory/4 {
+		t.Errorf("the coordinator holds %d MiB for them", held>>20)
+	}
+	// One that got the room while nobody else waited is sent from memory, and is hung up on.
+	whole := 0
+	for _, reply := range replies {
+		if body, err := io.ReadAll(reply.Body); err == nil && json.Valid(body) {
+			whole++
+		}
+	}
+	if whole < len(replies)*3/4 {
+		t.Errorf("%d of %d answers were whole", whole, len(replies))
 	}
 }

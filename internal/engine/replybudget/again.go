@@ -35,6 +35,8 @@ func (v *visit) awaitAgain(ctx context.Context) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	v.outcome = nil
+	b.crowdedOut++
+	defer func() { b.crowdedOut-- }()
 	for ctx.Err() == nil && b.mayWaitOn(v) {
 		if !b.askingAgain && (b.keptByWaiting()+v.keeps <= b.limit || len(b.large)+len(b.waiting) == 0) {
 			b.askingAgain, v.dropped = true, false

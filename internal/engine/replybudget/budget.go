@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"sync"
 	"time"
 
@@ -52,6 +53,12 @@ type Budget struct {
 	lastTurn int
 	paces    map[string]pace
 	swept    time.Time
+	// parked has each asker's visit whose reply is on the disk. slowWrites counts the calls of writeFile that are overdue.
+	parked     map[string]*visit
+	slowWrites int
+	writeFile  func(dir string, body []byte, all int) *os.File
+	// crowdedOut counts the visits that were dropped, and wait to ask again.
+	crowdedOut int
 	// askingAgain means that a visit which was dropped is getting its outcome anew.
 	askingAgain bool
 	// freed is closed and replaced when a large one ends, or one that waits is dropped.
@@ -79,7 +86,10 @@ type pace struct {
 
 // New returns a Budget with no room yet.
 func New() *Budget {
-	return &Budget{byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, turns: map[string]*turn{}, paces: map[string]pace{}, freed: make(chan struct{})}
+	return &Budget{
+		byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, turns: map[string]*turn{}, paces: map[string]pace{},
+		parked: map[string]*visit{}, writeFile: writeUnnamed, freed: make(chan struct{}),
+	}
 }
 
 // SetLimit sets how many bytes all askers may hold together.
@@ -103,6 +113,9 @@ type visit struct {
 	keeps   int
 	// dropped means that there is no memory for it to wait.
 	dropped bool
+	// If its reply is parked, file has that, in onDisk bytes.
+	file   *os.File
+	onDisk int
 }
 
 type visitKey struct{}
@@ -137,10 +150,17 @@ func (v *visit) add(bytes int) {
 }
 
 func (v *visit) end() {
+	if v.file != nil {
+		_ = v.file.Close() // it has only been read since
+	}
 	b := v.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	v.add(-v.bytes)
+	if b.parked[v.asker] == v {
+		delete(b.parked, v.asker)
+		b.notePace(v)
+	}
 	if b.large[v] {
 		delete(b.large, v)
 		b.notePace(v)
@@ -228,7 +248,19 @@ func (b *Budget) mayWaitOn(v *visit) bool {
 			return false
 		}
 	}
-	return b.paces[v.asker].held <= newPace
+	return b.paceOf(v.asker) <= newPace
+}
+
+// paceOf returns an asker's pace, in which a parked reply counts while it is being read.
+func (b *Budget) paceOf(asker string) time.Duration {
+	p, known := b.paces[asker]
+	if !known {
+		p.held = newPace
+	}
+	if v := b.parked[asker]; v != nil {
+		return max(p.held, min(time.Since(v.since), slowReader))
+	}
+	return p.held
 }
 
 // hasRoom reports whether an answer fits beside those whose turn comes first. One alone may take any amount.
@@ -258,12 +290,8 @@ func (b *Budget) want(asker string, bytes int) {
 
 func (b *Budget) sendBack(asker string) {
 	if t := b.turns[asker]; t != nil {
-		p, known := b.paces[asker]
-		if !known {
-			p.held = newPace
-		}
 		b.lastTurn++
-		t.place, t.number = time.Now().Add(paceWeight*max(p.held, t.used)), b.lastTurn
+		t.place, t.number = time.Now().Add(paceWeight*max(b.paceOf(asker), t.used)), b.lastTurn
 	}
 }
 

@@ -16,6 +16,8 @@ type crowd struct {
 	life context.Context
 	// bytes is the size of each answer, and keeps that of the outcome from which it is worded.
 	bytes, keeps int
+	// dir is where replies are parked. Without one, no file can be made.
+	dir string
 }
 
 const crowdLimit = 10 << 20
@@ -23,7 +25,7 @@ const crowdLimit = 10 << 20
 func inCrowd(t *testing.T, bytes, keeps int, test func(*testing.T, crowd)) {
 	synctest.Test(t, func(t *testing.T) {
 		life, stop := context.WithCancel(t.Context())
-		c := crowd{New(), life, bytes, keeps}
+		c := crowd{New(), life, bytes, keeps, ""}
 		c.SetLimit(crowdLimit)
 		test(t, c)
 		stop()
@@ -51,6 +53,7 @@ func (c crowd) ask(asker string, reading time.Duration) error {
 	if err := Persist(ctx, reserve); err != nil {
 		return err
 	}
+	Park(ctx, c.dir, []byte(asker))
 	select {
 	case <-ctx.Done():
 	case <-time.After(reading):

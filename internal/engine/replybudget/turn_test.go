@@ -2,12 +2,11 @@ package replybudget
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // None of the askers has been seen before, so the budget learns which of them reads only by giving each its turn.
@@ -23,9 +22,10 @@ func TestANewAskerIsAnsweredDuringACrowdsFirstTurn(t *testing.T) {
 }
 
 // askAmongStrangers has so many new askers put one question each. Every fifth reads its answer, and it returns how many of those got none.
-func askAmongStrangers(t *testing.T, askers int) int32 {
+func askAmongStrangers(t *testing.T, askers int, dir string) int32 {
 	var failed atomic.Int32
 	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
+		c.dir = dir
 		var readers sync.WaitGroup
 		for i := range askers {
 			time.Sleep(7 * time.Millisecond)
@@ -50,22 +50,19 @@ func askAmongStrangers(t *testing.T, askers int) int32 {
 
 func TestNewAskersAreAnsweredAmongTwentyWhoDoNotRead(t *testing.T) {
 	t.Parallel()
-	if failed := askAmongStrangers(t, 25); failed > 0 {
+	if failed := askAmongStrangers(t, 25, ""); failed > 0 {
 		t.Errorf("%d readers got no answer", failed)
 	}
 }
 
 func TestNoAnswerWaitsForRoomBeyondAMinuteAfterItsRequest(t *testing.T) {
 	t.Parallel()
-	askAmongStrangers(t, 150)
+	askAmongStrangers(t, 150, "")
 }
 
 func TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 51, "readers got no answer") {
-		return
-	}
-	if failed := askAmongStrangers(t, 125); failed > 0 {
+	if failed := askAmongStrangers(t, 125, t.TempDir()); failed > 0 {
 		t.Errorf("%d readers got no answer", failed)
 	}
 }
@@ -99,6 +96,42 @@ func TestAQuickReaderPassesACrowdThatWaitsForItsFirstTurn(t *testing.T) {
 			began := time.Now()
 			if err := c.ask("regular", time.Millisecond); err != nil || time.Since(began) > roomPatience {
 				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+	})
+}
+
+func TestADiskThatHangsHoldsUpOnlyTheReplyThatWentToIt(t *testing.T) {
+	t.Parallel()
+	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
+		c.writeFile = func(string, []byte, int) *os.File {
+			<-c.life.Done()
+			return nil
+		}
+		var answered atomic.Int32
+		for i := range 20 {
+			go func() {
+				if c.ask(fmt.Sprint(i), 100*time.Millisecond) == nil {
+					answered.Add(1)
+				}
+			}()
+		}
+		time.Sleep(2 * roomPatience)
+		if answered.Load() < 19 {
+			t.Errorf("%d of 20 were answered", answered.Load())
+		}
+	})
+}
+
+func TestACrowdThatKeepsAskingGainsNothingFromTheDisk(t *testing.T) {
+	t.Parallel()
+	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
+		c.dir = t.TempDir()
+		c.pester(50, 900*time.Millisecond, time.Hour)
+		for i := range 10 {
+			time.Sleep(1700 * time.Millisecond)
+			if err := c.ask(fmt.Sprint("newcomer", i), time.Millisecond); err != nil {
+				t.Error(err)
 			}
 		}
 	})

@@ -37,9 +37,11 @@ A new asker that reads cannot be told from new ones that do not until each has b
 The answer of an asker that has not been slow now joins the queue anew every 5 s, until a minute after its request came (`engine/first_turn_test.go`). The cost is that such an asker may wait that long for its 503.
 Simply keeping its place was tried first, and had a known quick reader wait 57 s behind the crowd (`TestAQuickReaderPassesACrowdThatWaitsForItsFirstTurn`).
 
-## What is still open
+## More new askers than a minute has turns
 
-If only one answer fits, a minute has 30 turns of 2 s. With more new askers who do not read, one who does can still get 503 (`TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead`).
-No order of turns avoids that: all look alike until tried, so the reader may be any of those that the minute does not reach. To serve it in time, the coordinator would have to pass `--memory`, or hang up on new askers before an honest one could have read.
+If only one answer fits, a minute has 30 turns of 2 s. With more new askers who did not read, one who did could still get 503. No order of turns avoids that, since all look alike until tried, and shorter turns failed honest readers.
+
+So a turn no longer waits for the reader. While others wait for room, a large reply goes to a file with no name, and is sent from there (`replybudget/park.go`). Each asker may have one, and all together a quarter of the disk's free room. A disk that is full or hangs leaves the turns as they were, and a hung one holds up the replies that were being written to it.
+Over HTTP, 60 new askers who read nothing each had an answer of 6 MB within 6 s. Before, some got 503 after a minute. The tests are `TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead` and `e2e.TestEachOfManyNewAskersIsAnsweredThoughNoneHasReadYet`. With nobody waiting, the cost is one more lock for each reply.
 
 A tester noticed one more cost: while an asker's large answer waits for room, its other questions get 429. That can now last a minute.

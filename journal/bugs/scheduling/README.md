@@ -6,7 +6,7 @@
 | [40](040-kept-answer-age.md) | A kept answer from an outage had the age 0 |
 | [42](042-report-from-before-an-accepted-loss.md) | A saved report outlived an accepted loss |
 | [43](043-the-newest-snapshot.md) | A missing branch was counted at an older snapshot than its newest |
-| [51](051-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory (open) |
+| [51](051-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory |
 | [55](055-a-branch-that-ignores-a-filter.md) | A branch that ignored a filter got an honest one listed as missing |
 | [58](058-saved-views-at-a-start.md) | A start loaded every saved view |
 | [60](060-flood-of-urls.md) | A flood of URLs |
