@@ -6,7 +6,7 @@
 | [40](040-kept-answer-age.md) | A kept answer from an outage had the age 0 |
 | [42](042-report-from-before-an-accepted-loss.md) | A saved report outlived an accepted loss |
 | [43](043-the-newest-snapshot.md) | A missing branch was counted at an older snapshot than its newest |
-| [51](051-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory (open) |
+| [51](051-long-questions-and-unread-answers.md) | One asker took a coordinator past its memory |
 | [55](055-a-branch-that-ignores-a-filter.md) | A branch that ignored a filter got an honest one listed as missing |
 | [58](058-saved-views-at-a-start.md) | A start loaded every saved view |
 | [60](060-flood-of-urls.md) | A flood of URLs |
@@ -66,3 +66,5 @@
 | [1413](1413-an-outage-put-off-the-census.md) | An outage put off the census for twelve hours |
 | [1555](1555-a-standing-answer-was-refused-after-an-accepted-loss.md) | A standing answer was refused after an accepted loss |
 | [1504](1504-no-wait-cures-a-lack-of-memory-open.md) | No wait cures a lack of memory (open) |
+| [1800](1800-a-hung-disk-lost-every-bound.md) | A disk that hung lost every bound at a restart |
+| [1801](1801-answers-named-the-wrong-cure.md) | Answers that lacked memory or hours named the wrong cure |
