@@ -120,11 +120,8 @@
 | [1361](1361-accept-gaps-passed-over-a-branch.md) | `accept-loss --gaps` said nothing of a branch that was down |
 | [1372](1372-an-old-coordinators-revocation.md) | An upgraded coordinator missed a revocation by an old one |
 | [1373](1373-a-yes-wrote-off-more.md) | A yes to `accept-roster` wrote off more than was shown |
-| [1363](1363-no-stamp-beside-the-identity-open.md) | A coordinator's identity is no witness (open) |
 | [1367](1367-verify-passes-over-small-files.md) | `verify` passed over some small files |
-| [1368](1368-a-lost-join-has-no-receipt-open.md) | A lost join that revoked nothing has no receipt (open) |
 | [1363](1363-no-stamp-beside-the-identity.md) | A coordinator's identity is no witness |
-| [1367](1367-verify-passes-over-small-files-open.md) | `verify` passes over some small files (open) |
 | [1368](1368-a-lost-join-has-no-receipt.md) | A lost join that revoked nothing has no receipt |
 | [1369](1369-a-slow-etcd-beside-a-busy-coordinator-open.md) | A save through a slow etcd is late beside a busy coordinator (open) |
 | [1559](1559-twins-that-were-polled-in-step-went-unnoticed.md) | Twins that were polled in step went unnoticed |

@@ -164,16 +164,11 @@
 | [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) | nginx's status in lower case passes for Varnish's |
 | [1320](1320-a-fetch-that-waits-is-miscounted.md) | A fetch that waits is miscounted |
-| [1330](1330-a-restarted-keeper-excuses-a-bypass-open.md) | A restarted keeper excuses a bypass (open) |
-| [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
-| [1331](1331-a-touched-secret-is-a-bypass-open.md) | A touched secret is a bypass (open) |
 | [1700](1700-a-retried-fetch-saved-nothing.md) | A retried fetch saved nothing |
 | [1701](1701-an-abandoned-slice-is-not-logged-open.md) | An abandoned slice is not logged (open) |
 | [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
 | [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
 | [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
-| [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs-open.md) | nginx's status in lower case passes for Varnish's (open) |
-| [1320](1320-a-fetch-that-waits-is-miscounted-open.md) | A fetch that waits is miscounted (open) |
 | [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
 | [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
