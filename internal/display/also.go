@@ -60,20 +60,23 @@ func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
 }
 
 // withAlso adds to the rows of TopRows the bounds of some counters, and the ratios.
-func withAlso(rows [][]string, items []client.Item, also []string) [][]string {
+func withAlso(rows [][]string, a *client.Answer, also []string) [][]string {
 	if len(also) == 0 {
 		return rows
 	}
 	for _, counter := range also {
 		rows[0] = append(rows[0], counter+"_lower", counter+"_upper")
-		for i, it := range items {
+		for i, it := range a.Items {
 			b := it.Also[counter]
+			if _, partly := a.PartlyCounted[counter]; partly {
+				b.Upper = nil
+			}
 			rows[1+i] = append(rows[1+i], decimal(&b.Lower), decimal(b.Upper))
 		}
 	}
 	for _, r := range ratios {
 		rows[0] = append(rows[0], r.name)
-		for i, it := range items {
+		for i, it := range a.Items {
 			text := ""
 			if r.of(it) != nil {
 				text = strconv.FormatFloat(*r.of(it), 'f', -1, 64)

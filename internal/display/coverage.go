@@ -29,6 +29,14 @@ func figure(counter string, b client.Bounds, coverage client.Coverage) string {
 	return amount(counter, b.Lower, nearest)
 }
 
+// countCell is figure for CSV, in which what is unknown is empty.
+func countCell(counter string, n client.Count, coverage client.Coverage) string {
+	if figure(counter, client.Bounds{Lower: n}, coverage) == unknown {
+		return ""
+	}
+	return decimal(&n)
+}
+
 const shareNote = "A share with ≈ is of what was counted at the branches that answered."
 
 // allCounted reports whether an answer's sum of a counter is all of its traffic.

@@ -112,11 +112,7 @@ func HistoryRows(h *client.History) [][]string {
 	for _, point := range h.Points {
 		row := []string{stamp(&point.Since), stamp(&point.Until)}
 		for _, counter := range counters {
-			cell := decimal(new(point.Lower[counter]))
-			if nothingCounted(point.Coverage) {
-				cell = ""
-			}
-			row = append(row, cell)
+			row = append(row, countCell(counter, point.Lower[counter], point.Coverage))
 		}
 		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))},
 			coverageCells(point.Coverage), caveatCells(point.Unverified, point.Missing, point.Coverage)))

@@ -135,7 +135,7 @@ func ItemRows(a *client.ItemAnswer) [][]string {
 	for _, h := range a.Holders {
 		row := append([]string{h.Branch}, labelValues(h.Labels, labels)...)
 		for _, counter := range counters {
-			row = append(row, decimal(new(h.Values[counter])))
+			row = append(row, countCell(counter, h.Values[counter], a.Coverage))
 		}
 		rows = append(rows, slices.Concat(row, []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}

@@ -161,6 +161,6 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	if len(a.Items) == 0 && a.Status != client.Exact {
 		rows = append(rows, append(make([]string, 6), common...))
 	}
-	rows = withCaveats(withAlso(rows, a.Items, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
+	rows = withCaveats(withAlso(rows, a, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
 	return withLateStart(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
 }

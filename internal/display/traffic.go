@@ -75,6 +75,15 @@ var groupRatios = []struct {
 	{"link_share", func(g client.Group) *float64 { return g.LinkShare }},
 }
 
+// coverageOfGroup has what figure needs to know of a group.
+func coverageOfGroup(g client.Group) client.Coverage {
+	coverage := client.Coverage{LateStart: &client.LateStart{NothingCounted: g.Answered == 0 || g.NothingCounted}, PartlyCounted: map[string]client.PartialCount{}}
+	for _, counter := range g.PartlyCounted {
+		coverage.PartlyCounted[counter] = client.PartialCount{}
+	}
+	return coverage
+}
+
 // trafficColumns returns a column for each counter, and for each ratio that some group has.
 func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group) []string) {
 	counters, ratios := slices.Sorted(maps.Keys(t.Total.Counters)), groupRatios[:0:0]
@@ -87,16 +96,8 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 		}
 	}
 	return header, func(g client.Group) (row []string) {
-		coverage := client.Coverage{LateStart: t.LateStart, PartlyCounted: map[string]client.PartialCount{}}
-		for _, counter := range g.PartlyCounted {
-			coverage.PartlyCounted[counter] = client.PartialCount{}
-		}
 		for _, counter := range counters {
-			if g.Answered == 0 || g.NothingCounted {
-				row = append(row, unknown)
-			} else {
-				row = append(row, figure(counter, g.Counters[counter], coverage))
-			}
+			row = append(row, figure(counter, g.Counters[counter], coverageOfGroup(g)))
 		}
 		for _, r := range ratios {
 			switch value := r.of(g); {
@@ -124,11 +125,7 @@ func TrafficRows(t *client.Traffic) [][]string {
 	for _, g := range t.Groups {
 		row := append([]string{g.Name}, labelValues(g.Labels, labels)...)
 		for _, counter := range counters {
-			cell := decimal(new(g.Counters[counter].Lower))
-			if g.Answered == 0 || g.NothingCounted {
-				cell = ""
-			}
-			row = append(row, cell)
+			row = append(row, countCell(counter, g.Counters[counter].Lower, coverageOfGroup(g)))
 		}
 		for _, r := range groupRatios {
 			var cell string

@@ -125,7 +125,7 @@ export function csv(given, also, askedAt) {
   const fields = also.length > 0 ? ratios.map((ratio) => ratio.field) : [];
   const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...fields];
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
-    ...also.flatMap((counter) => [item.also[counter].lower, item.also[counter].upper]), ...fields.map((field) => item[field])]);
+    ...also.flatMap((counter) => [item.also[counter].lower, Object.hasOwn(given.partly_counted ?? {}, counter) ? null : item.also[counter].upper]), ...fields.map((field) => item[field])]);
   if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
   const caveats = [answer.unverified?.reason, answer.missing?.filter((m) => m.gap).length ?? 0, answer.bytes_served?.branches ?? 0];
   const { answered } = answer;

@@ -41,3 +41,4 @@
 | [1853](1853-traffic-lacked-its-caveats.md) | Traffic lacked its caveats |
 | [1854](1854-a-list-of-branches-stayed-with-a-cut-off-coordinator.md) | A list of branches stayed with a cut off coordinator |
 | [1855](1855-a-region-opened-its-neighbours-too.md) | A region opened its neighbours too |
+| [1856](1856-csv-gave-0-for-a-counter-that-was-not-counted.md) | CSV gave 0 for a counter that was not counted |
