@@ -127,3 +127,19 @@ func TestAnUpgradeChangesNoCachesSettings(t *testing.T) {
 		t.Errorf("the upgrade has given Varnish %v and %q", added, ran)
 	}
 }
+
+func TestAReinstallLeavesAShipperOnItsSpool(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	root := t.TempDir()
+	if err := os.CopyFS(root, fstest.MapFS{
+		"var/lib/private/treetop-ship/nginx/state.2": {Data: []byte(`0 {"position":{"spool":{"id":"A"}}}`)},
+		"var/lib/private/treetop-ship/squid/state.1": {},
+		"etc/treetop/ship-squid.env":                 {Data: []byte("TREETOP_MOVED_FROM=/a.log\n")},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if written, _ := filepath.Glob(runPostinst(t, root) + "/etc/systemd/system/*/*"); len(written) > 0 {
+		t.Errorf("it wrote %q", written)
+	}
+}

@@ -22,8 +22,10 @@ const (
 	daemonChanged = "Squid was reloaded, stopped or started, which drops the last lines of its log" + daemonAdvice
 	daemonHidden  = "the shipper cannot see Squid's log daemon, which drops lines at each reload" + daemonAdvice
 	daemonBehind  = "Squid has dropped lines, since its log daemon was too slow" + daemonAdvice
-	loggerChanged = "varnishncsa has stopped or restarted, and skips what was served meanwhile: run 'treetop spool setup varnish'"
+	loggerChanged = "Varnish or varnishncsa has stopped or restarted, and the log lacks what was served meanwhile: run 'treetop spool setup varnish'"
 
+	// loggerAttaches is more than a varnishncsa takes to begin reading, once both it and Varnish run.
+	loggerAttaches = 3 * time.Second
 	// dropWarnedEvery is how long Squid may go on dropping lines after it has warned of that.
 	dropWarnedEvery = 32 * time.Second
 )
@@ -32,6 +34,8 @@ const (
 type daemonCheck struct {
 	at       time.Time
 	expected bool
+	// attached is when a varnishncsa must be reading again, after the last change.
+	attached time.Time
 	// live is the version of the live file.
 	live version
 }
@@ -61,7 +65,7 @@ func (f *follower) readChecked(find LogDaemons) (chunk, error) {
 		return c, err
 	}
 	daemons, expected := find(f.path)
-	now := daemonCheck{at: time.Now(), expected: expected}
+	now := daemonCheck{at: time.Now(), expected: expected, attached: f.checked.attached}
 	if live := f.live(); live != nil {
 		now.live = live.version
 	}
@@ -69,6 +73,8 @@ func (f *follower) readChecked(find LogDaemons) (chunk, error) {
 	case f.Daemons == nil: // nothing is known of the time before
 	case *f.Daemons == "" && strings.HasPrefix(daemons, spool.VarnishLoggers): // earlier releases did not look for it
 	case *f.Daemons != daemons && strings.HasPrefix(*f.Daemons, spool.VarnishLoggers):
+		c.gaps, now.attached = append(c.gaps, gap{since, loggerChanged}), now.at.Add(loggerAttaches)
+	case f.checked.at.Before(f.checked.attached):
 		c.gaps = append(c.gaps, gap{since, loggerChanged})
 	case *f.Daemons != daemons:
 		c.gaps = append(c.gaps, gap{since, daemonChanged})

@@ -71,3 +71,21 @@ func TestALogIsCaughtUpOnlyToWhenItsDaemonWasIdle(t *testing.T) {
 		}
 	})(t)
 }
+
+func TestTheGapOfANewLoggerLastsUntilItCanBeReading(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		w := newWorld(t)
+		logger := w.withDaemon("varnishncsa in one run")
+		w.expectExact()
+		*logger = "varnishncsa in the next"
+		w.expectGap("varnishncsa has")
+		found := len(w.gaps())
+		for range 3 {
+			time.Sleep(loggerAttaches)
+			w.must(w.poll())
+		}
+		if gaps := w.gaps(); len(gaps) != found+1 {
+			t.Errorf("the gaps are %v", gaps)
+		}
+	})(t)
+}

@@ -115,7 +115,7 @@ func newFollower(config Config, known *followed, fromEnd bool) (*follower, error
 	if known != nil {
 		at = *known
 		// The spool has every line of a live file that follows the moved one.
-		if moved, err := statPath(log + spool.MovedSuffix); err == nil && slices.ContainsFunc(at.Marks, func(m mark) bool { return m.Live && m.is(moved.identity) }) {
+		if moved, err := statPath(log + spool.MovedSuffix); err == nil && at.endsWith(moved) {
 			path = log + spool.MovedSuffix
 		}
 	}
@@ -134,6 +134,14 @@ func newFollower(config Config, known *followed, fromEnd bool) (*follower, error
 		return nil, err
 	}
 	return f, nil
+}
+
+// endsWith reports whether the file of a move is the live one of the last look, or has had the live name since.
+func (at followed) endsWith(moved stat) bool {
+	renamedSince := moved.changed >= time.UnixMilli(at.Looked).Add(-closeLooks).UnixNano()
+	return slices.ContainsFunc(at.Marks, func(m mark) bool {
+		return m.Live && (m.is(moved.identity) || renamedSince && m.Modified <= moved.Modified)
+	})
 }
 
 // newMovedFollower finishes a log whose last file was renamed when a spool took over.
@@ -435,6 +443,10 @@ func (f *follower) openArrivals() (arrived []*file, current *file, _ error) {
 // search opens the rotated files that no mark accounts for, and puts those that are due before
 // the live one. They stay due until it has opened them all.
 func (f *follower) search() error {
+	if f.path == "" { // nothing shows which files have only lines from before the spool
+		f.Search = ""
+		return nil
+	}
 	f.Forgotten = min(f.Forgotten, time.Now().UnixNano()) // a clock that was ahead must hide no new file
 	files, failures := f.rotated()
 	live := f.live()

@@ -53,3 +53,29 @@ func TestTheFileOfAnEarlierMoveDoesNotCountAgain(t *testing.T) {
 	w.expectGap("was not left as")
 	w.expectCounted()
 }
+
+func TestAFollowerThatStartsInsideAMoveKeepsOffTheNewLog(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 3)
+	w.expectExact()
+	w.kill()
+	w.rotate(".1")
+	w.serve("/b", 3)
+	w.rotate(spool.MovedSuffix)
+	w.serve("/spooled", 3)
+	delete(w.want, "/spooled")
+	w.expectGap("rotated")
+	w.expectCounted()
+}
+
+func TestAMoveWithNoLastFileReadsNoRotatedOneAgain(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 3)
+	w.expectExact()
+	w.rotate(".1")
+	w.serve("/b", 3)
+	w.expectExact()
+	w.useSpool()
+	w.expectGap("was not left as")
+	w.expectCounted()
+}

@@ -45,3 +45,6 @@
 | Squid dies if it rotates with no spool. | Open (946) where nobody may make the file. Two more ways were tried. |
 | One of Squid's own rotations was a gap, with the shipper restarted 1.5 s after it. | Not reproduced. Squid 5.7's daemon renamed the log up to 0.85 s after the signal, in 20 rotations with and without `buffered_logs`. On a busy machine that may have fallen in the restart, which is the gap that the manual lists. That is an inference, and no shipper ran in the trial. |
 | An import refuses a site that has only another's health checks. | It stays. `grep` on the other log leaves the same bytes, which would count twice (`oldlogs.TestAQuietSiteIsTheTwinOfAnExtract`). The refusal now says how to count both. |
+| Varnish or its old logger restarts under a follower, or inside a move. | Fixed (1653). |
+| A reinstall moves a shipper again, or strands it. | Fixed (1654). |
+| A shipper or a second set-up starts inside a move. | Fixed (1655). |

@@ -55,6 +55,12 @@ func (s site) followedLog() (log string) {
 
 func (s site) move(ctx context.Context, log string) error {
 	moved, path := log+spool.MovedSuffix, s.spool(s.name)
+	// An unfinished move has a spool that no shipper has read. So this file is that of a finished one.
+	if state, err := spool.Look(path); err == nil && state.Taken && s.stage() == 0 && exists(moved) {
+		if err := os.Rename(moved, moved+".earlier"); err != nil {
+			return err
+		}
+	}
 	if !exists(moved) {
 		if err := s.cut(ctx, log); err != nil {
 			return err

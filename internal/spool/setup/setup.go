@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -85,6 +86,11 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	unlock, err := s.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
@@ -101,6 +107,23 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		return err
 	}
 	return s.Start(ctx, s.units...)
+}
+
+// lock waits for any other set-up or removal of the cache's spool to end.
+func (s site) lock(ctx context.Context) (unlock func(), _ error) {
+	file, err := os.OpenFile(s.Root+"/run/treetop-setup-"+s.name+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return func() {}, nil // whoever may not write there fails at the first step, with better advice
+	}
+	for first := true; errors.Is(durable.TryLock(file), durable.ErrLocked); first = false {
+		if first {
+			s.note("Waiting for another 'treetop spool' command to finish with %s.", s.name)
+		} else if ctx.Err() != nil {
+			return nil, errors.Join(ctx.Err(), file.Close())
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return func() { _ = errors.Join(durable.Unlock(file), file.Close()) }, nil
 }
 
 // noteSettings tells the spool's watchers which settings name it, since those may change before their first look.
@@ -202,6 +225,11 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	if err != nil || !exists(s.tmpfile()) {
 		return err
 	}
+	unlock, err := s.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
 	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
 	if s.followedLog() != "" {

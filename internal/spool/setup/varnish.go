@@ -162,11 +162,13 @@ func (v varnishd) reload(ctx context.Context) error {
 
 func (varnishd) hasOpened() (bool, error) { return true, nil }
 
-// loggersOf identifies the processes that write one of Varnish's own logs. While Varnish serves with
-// none, the text keeps changing, since each change is a gap.
+// loggersOf identifies the processes that write one of Varnish's own logs, and the run that they read,
+// since they skip the start of the next. While Varnish serves with none,
+// the text keeps changing, since each change is a gap.
 func (v varnishd) loggersOf(log string) string {
-	if loggers := identify(varnishLoggers(log)); loggers != "" {
-		return spool.VarnishLoggers + loggers
+	pids := varnishLoggers(log)
+	if loggers := identify(pids); loggers != "" {
+		return spool.VarnishLoggers + loggers + " in " + varnish.Config{Name: workdirOf(pids)}.RunID()
 	} else if log == v.Root+"/var/log/varnish/varnishncsa.log" && len(processesOf("varnishd")) > 0 && len(processesOf("varnishncsa")) == 0 {
 		return fmt.Sprint(spool.VarnishLoggers, "absent ", time.Now().Unix()/10)
 	}
@@ -175,19 +177,22 @@ func (v varnishd) loggersOf(log string) string {
 
 var loggersWorkdir = regexp.MustCompile(`\x00-[abcD]*n\x00?([^\x00]+)`)
 
+// workdirOf returns the -n of some varnishncsa processes, or "".
+func workdirOf(loggers []int) string {
+	for _, pid := range loggers {
+		command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
+		if named := loggersWorkdir.FindSubmatch(command); named != nil {
+			return string(named[1])
+		}
+	}
+	return ""
+}
+
 // OddHosts returns accesslog.Parser.OddHosts for a log. It reads the ring of the varnishncsa that
 // writes the log, or else the default one.
 func OddHosts(log string, logger *slog.Logger) func() []byte {
 	log, _ = filepath.Abs(log) // the follower reports such a failure
-	hosts := varnish.OddHosts{Name: func() string {
-		for _, pid := range varnishLoggers(log) {
-			command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)) // it may have ended
-			if named := loggersWorkdir.FindSubmatch(command); named != nil {
-				return string(named[1])
-			}
-		}
-		return ""
-	}}
+	hosts := varnish.OddHosts{Name: func() string { return workdirOf(varnishLoggers(log)) }}
 	warned := false
 	return func() []byte {
 		lines, err := hosts.Next()
@@ -208,6 +213,13 @@ func (v varnishd) beforeCut(log string) error {
 
 // afterCut has the logger start after the renamed file's last request.
 func (v varnishd) afterCut(moved string) error {
+	before, err := os.ReadFile(v.spool("varnish") + spool.SparedSuffix) // an earlier release kept none
+	if err == nil && string(before) != v.loggersOf(strings.TrimSuffix(moved, spool.MovedSuffix)) {
+		v.note("The move is a gap, since Varnish or varnishncsa has restarted in the middle of it.")
+		if err := spool.RecordLoss(v.spool("varnish"), spool.MoveUnproven); err != nil {
+			return err
+		}
+	}
 	file, err := os.Open(moved)
 	if err != nil {
 		return err

@@ -2,10 +2,13 @@ package varnish
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // stateDir has the working folders of Debian's Varnish.
@@ -36,4 +39,13 @@ func (c Config) workdir() string {
 		return at
 	}
 	return slices.MaxFunc(dirs, func(a, b string) int { return changed(a).Compare(changed(b)) })
+}
+
+// RunID identifies the present run of Varnish's worker. It is "" if there is none in sight.
+func (c Config) RunID() string {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, filepath.Join(c.workdir(), ringFolder), 0, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
+		return ""
+	}
+	return fmt.Sprint(stat.Ino, stat.Btime.Sec, stat.Btime.Nsec)
 }
