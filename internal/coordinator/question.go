@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,7 +56,8 @@ func (n *Node) attended(handler httpapi.Handler) httpapi.Handler {
 			return explain(err)
 		}
 		defer done()
-		return explain(handler(w, r.WithContext(ctx)))
+		park := func(body []byte) io.Reader { return n.engine.Park(ctx, body) }
+		return explain(httpapi.Parking(w, park, func() error { return handler(w, r.WithContext(ctx)) }))
 	}
 }
 
@@ -131,6 +133,9 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		return nil, explain(err)
 	}
 	n.suspensions.look(n.config.Uptime, n.engine.Outdate)
+	if q.Rises > 0 {
+		n.keepPace(q)
+	}
 	answer, doubt, err := verified(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
 	})

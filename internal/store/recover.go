@@ -126,6 +126,7 @@ func (f folder) initialize(o owner, first policy) error {
 func (s *Store) recover() (*segment, error) {
 	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
 	s.manifest.upgrade5()
+	s.manifest.assumeHindsight()
 	s.savedCounters = s.saved.Counters
 	s.rows = newRows(len(s.opts.Counters), min(len(s.opts.Counters), s.opts.limits.denseCounters))
 	s.recapper.meter = item.NewMeter(len(s.opts.Counters), s.manifest.Seq)
@@ -151,7 +152,9 @@ func (s *Store) recover() (*segment, error) {
 		return nil, err
 	}
 	s.fresh = &freshKeys{home: s.unusedHome()}
-	return s.replay()
+	newest, err := s.replay()
+	s.judgeEarlyBatches()
+	return newest, err
 }
 
 // loadValues loads the checkpoint's counters, and returns which of its slots are free.

@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // firstVerdict waits until a coordinator is outdated, or has heard the named branch. It returns "outdated", or an answer's summary.
@@ -63,10 +64,8 @@ func TestALostChangeIsNoticedIfTheIdentitysDiskSurvives(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []string{"folder", "moment"} {
 		t.Run(lost, func(t *testing.T) {
-			if knownbug.Open(t, 1363, "exact without b2") {
-				return
-			}
 			r := newRig(t, 1, "b1", "b2")
+			r.note = r.path("note")
 			r.writeRoster("b1")
 			r.startAndStopCoordinator()
 			r.check(os.Link(r.path("coordinator0/fleet.db"), r.path("snapshot")))
@@ -84,19 +83,48 @@ func TestALostChangeIsNoticedIfTheIdentitysDiskSurvives(t *testing.T) {
 			if c.firstVerdict("b1") == "exact" {
 				t.Error("the answer is exact without b2")
 			}
+			c.accept()
+			c.stop()
+			r.coordinator(0).awaitTop("", "exact")
 		})
 	}
 }
 
+// The copy has a stamp that the original lacks, and no branch dials it.
+func TestARehearsedRestoreLeavesTheNoteAlone(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.note = r.path("note")
+	r.branch("b1", r.dialling(0))
+	c := r.coordinator(0)
+	c.awaitTop("", "exact")
+	c.stop()
+	r.copyDir("coordinator1", "coordinator0")
+	trial := r.coordinator(1)
+	trial.awaitReady()
+	r.awaitInFile("coordinator1/fleet.db", "doubts", false)
+	trial.stop()
+	r.coordinator(0).awaitTop("", "exact")
+}
+
 func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
-	if knownbug.Open(t, 1364, "exact /forged=1000") {
-		return
+	t.Parallel()
+	for name, c := range map[string]struct{ before, after int }{"one theft": {0, 1}, "three thefts": {0, 3}, "between thefts": {1, 2}} {
+		t.Run(name, func(t *testing.T) { restoreAcrossThefts(t, c.before, c.after) })
 	}
+}
+
+// restoreAcrossThefts has some rotations before a machine's backup, and some after.
+func restoreAcrossThefts(t *testing.T, before, after int) {
 	r := newRig(t, 1, "b1")
+	for range before {
+		must(pki.Rotate(r.path("pki"), true))(t)
+	}
 	r.coordinator(0).revokeBefore("b1", "c0ffee")
 	r.copyDir("loot", "pki")
 	r.copyDir("backup", "coordinator0")
-	must(pki.Rotate(r.path("pki"), true))(t)
+	for range after {
+		must(pki.Rotate(r.path("pki"), true))(t)
+	}
 	c, b := r.coordinator(0), r.branch("b1")
 	b.send("p", 1, "/real", 1)
 	authority := must(pki.Load(r.authority.Path(pki.Coordinator)))(t).Authority()
@@ -107,6 +135,9 @@ func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
 		return nil
 	})
 	c.awaitTop("", "exact /real=1")
+	if after > 1 {
+		r.awaitInFile("b1/receipts", wire.SuccessorReceipt(must(pki.Load(r.path("loot/coordinator.pem")))(t).Authority()), true)
+	}
 	c.stop()
 
 	r.copyDir("coordinator0", "backup")
@@ -116,12 +147,16 @@ func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
 	if got := c.firstVerdict("b1"); got != "outdated" {
 		t.Errorf("got %s, while the true branch dials", got)
 	}
+	c.wantReply("GET", "/v1/top", "", 503, "the newest coordinator.pem")
+	c.wantReply("POST", "/v1/roster/accept", `{"reason":"test"}`, 503, "the newest coordinator.pem")
+	r.check(os.Rename(r.authority.Path(pki.Coordinator), r.path("loot/coordinator.pem")))
+	c.awaitReady()
+	if got := summary(c.top("")); strings.Contains(got, "forged") {
+		t.Errorf("got %s with the newest identity", got)
+	}
 }
 
 func TestVerifyFindsDamageToWhatABranchKeepsForTheFleet(t *testing.T) {
-	if knownbug.Open(t, 1367, "a flipped bit in stamp passes") {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
 	c.await("b1", client.StateUp)

@@ -17,6 +17,8 @@ const (
 	failedWrite = "Write error, "
 	// onlyQueued ends the Begin record of a request whose write may have failed with no such record.
 	onlyQueued = " queued"
+	// afterFetches, and the ids of its earlier attempts' fetches, are added to a restart's Begin record.
+	afterFetches = " after"
 	// ownLog starts the records in which treetop.vcl gives the host and URL that were asked for.
 	ownLog = "treetop_"
 	// halfPing is half of the time for which a ping's whole second stays the latest, by default.
@@ -28,19 +30,24 @@ const (
 // An attempt is what a transaction hands on when VCL restarts or retries it.
 type attempt struct {
 	// Begin is an ESI part's first record, with "restart" and its first id added. A restart's own
-	// does not name the page.
+	// does not name the page. A retried fetch's names its first attempt.
 	Begin string
-	// Logs are those of treetop.vcl, which has unset their headers by the time of a retry.
+	// Logs have the host and URL that were asked for. A restart has only the changed ones, and
+	// treetop.vcl has unset their headers by the time of a retry.
 	Logs []string
+	// Fetches has afterFetches and the id of each fetch that a request's attempts have started.
+	Fetches string
 }
 
 // amend returns the amended records of a transaction, which describe has checked.
 func (c *cursor) amend(id uint64, records []byte) []byte {
 	d, earlier := &c.ring.dialect, c.Attempts[id]
 	delete(c.Attempts, id)
-	amended := make([]byte, 0, len(records))
+	if earlier.Logs != nil {
+		records = d.named(records, earlier.Logs, "")
+	}
+	whole, amended := records, make([]byte, 0, len(records))
 	var begin, start []byte
-	var logs []string
 	var hasEnd bool
 	for len(records) > 0 {
 		tag, size := d.firstRecord(records)
@@ -51,16 +58,9 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		case d.tagBegin:
 			begin = text
 			if !c.Debugs && d.countsQueued && bytes.HasPrefix(text, []byte("req ")) {
-				record = d.record(record, tag, cmp.Or(earlier.Begin, string(text))+onlyQueued)
-			} else if earlier.Begin != "" {
-				record = d.record(record, tag, earlier.Begin)
-			}
-		case d.tagLog:
-			if bytes.HasPrefix(text, []byte(ownLog)) {
-				if len(logs) < len(earlier.Logs) {
-					text = []byte(earlier.Logs[len(logs)])
-				}
-				logs, record = append(logs, string(text)), d.record(record, tag, string(text))
+				record = d.record(record, tag, cmp.Or(earlier.Begin, string(text))+earlier.Fetches+onlyQueued)
+			} else if earlier.Begin+earlier.Fetches != "" {
+				record = d.record(record, tag, cmp.Or(earlier.Begin, string(text))+earlier.Fetches)
 			}
 		case d.tagLink:
 			var next uint64
@@ -69,7 +69,13 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 					earlier.Begin = fmt.Sprintf("%s restart %d", begin, id)
 				}
 				_, _ = fmt.Sscan(string(text), new(string), &next) // no transaction has the id 0
-				c.Attempts[next] = attempt{earlier.Begin, logs}
+				if bytes.HasPrefix(text, []byte("req ")) {
+					fetch, _, _ := strings.Cut(d.text(whole, tag, "bereq "), " ")
+					earlier.Fetches = strings.TrimRight(cmp.Or(earlier.Fetches, afterFetches)+" "+fetch, " ")
+				} else if earlier.Begin == "" {
+					earlier.Begin = fmt.Sprintf("bereq %d retry", id)
+				}
+				c.Attempts[next] = attempt{earlier.Begin, d.nameOf(whole), earlier.Fetches}
 			}
 		case d.tagDebug:
 			c.Debugs = c.Debugs || !d.debugsSessions
@@ -114,6 +120,9 @@ func (c *cursor) sincePing() string {
 func (c *cursor) notePing(text []byte) {
 	if bytes.HasPrefix(text, []byte("Wr 200 ")) {
 		_, _ = fmt.Sscanf(string(text), "Wr 200 %d PONG %d", new(int), &c.Pinged) // other answers change nothing
+		if c.Since == 0 && bytes.Contains(text, []byte(" PONG ")) {
+			c.Since = (c.Pinged + 1) * 1e6
+		}
 	}
 }
 
