@@ -27,6 +27,8 @@ type Namesakes struct {
 	// Batches has the number of the last batch of each, and Bookmark is that of the newest of those batches, if it had one.
 	Batches  map[string]uint64 `json:"batches,omitempty"`
 	Bookmark string            `json:"bookmark,omitempty"`
+	// Lost has the last batch of each such producer that the branch knows it has lost.
+	Lost map[string]uint64 `json:"lost,omitempty"`
 	// Counted are the counters that some producer had named by the newest batch of the Producers.
 	Counted []string `json:"counted,omitempty"`
 	// CountedUntil is as in a FeedReply.

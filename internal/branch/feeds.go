@@ -331,7 +331,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
 	snap := n.store.Pin()
 	defer snap.Close()
-	found.Batches = namesakes(name, snap.PossibleShippers())
+	found.Batches, found.Lost = namesakes(name, snap.PossibleShippers()), namesakes(name, maps.All(snap.LostBatches()))
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
 	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
 	found.CountedUntil = n.store.LastPlaced()

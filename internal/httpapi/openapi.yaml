@@ -629,6 +629,7 @@ paths:
                   params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
                   settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
                   counted: {type: array, items: {type: string}, description: The counters that some producer had named by the newest batch of these producers.}
+                  lost: {type: object, additionalProperties: {type: integer}, description: "The last batch of each such producer that the branch owes or has written off."}
                   settings_unheard: {type: boolean, description: "The branch has no settings, and has not heard a coordinator since it started. A new shipper then makes no key of a URL with a query."}
         default: {$ref: "#/components/responses/Problem"}
 

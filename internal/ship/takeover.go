@@ -113,7 +113,7 @@ func (s *sender) check(ctx context.Context) error {
 	if !st.allowsFor(others, branch) || !s.knowsOwn(st, branch) {
 		return s.takeOver(ctx)
 	}
-	if st.Others == nil || !maps.Equal(st.Others, others) {
+	if st.Others == nil {
 		if err := s.outbox.update(func(next *sending) { next.Others = others }); err != nil {
 			return err
 		}
@@ -133,9 +133,16 @@ func othersThan(producer string, branch client.Namesakes) map[string]uint64 {
 }
 
 // allowsFor reports whether the other producers' batches are those that this one began beside.
+// A branch that knows that it has lost some needs no gap for them, and a restore may yet bring them back.
 func (st sending) allowsFor(others map[string]uint64, branch client.Namesakes) bool {
 	if st.Others == nil {
 		return len(others) == 0 || branch.Batches[st.Producer] > 0
+	}
+	others = maps.Clone(others)
+	for producer, last := range st.Others {
+		if branch.Lost[producer] >= last {
+			others[producer] = max(others[producer], last)
+		}
 	}
 	return maps.Equal(st.Others, others)
 }

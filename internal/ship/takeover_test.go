@@ -314,3 +314,25 @@ func TestAnOldBookmarkFromTheFutureIsTheTwinOfOneThatHasTheNewLine(t *testing.T)
 		t.Errorf("the two differ: %q", survives)
 	}
 }
+
+func TestAStartOnAnEmptyFolderStopsNoReplay(t *testing.T) {
+	play(t, map[string]func(w *world){"": func(w *world) {
+		w.loseOutbox()
+		w.must(w.poll())
+		w.tick = 0
+		w.serve("/b", 5)
+		w.must(w.poll())
+		backup := w.backup()
+		w.serve("/b", 5)
+		w.must(w.poll())
+		owed, gaps := w.namesakes().Batches, len(w.gaps())
+		for _, disk := range [][]applied{nil, backup} {
+			w.restore(disk)
+			w.fleet.Lost = owed
+			w.must(w.poll())
+		}
+		if got := w.counted()["/b"]; got != 10 || len(w.gaps()) != gaps || len(w.namesakes().Batches) != len(owed) {
+			w.t.Errorf("/b counts %d times, with the gaps %v and the producers %v", got, w.gaps(), w.namesakes().Batches)
+		}
+	}})
+}

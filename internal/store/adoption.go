@@ -77,8 +77,9 @@ type adoption struct {
 	Within bool `json:"within,omitempty"`
 	// Preceding is how many of the store's batches are older than all of that lineage's.
 	Preceding uint64 `json:"preceding,omitempty"`
-	// Unlisted means that nothing says which times its batches told of.
+	// Unlisted means that nothing says which times its batches told of, and Listed that a note has given the very times.
 	Unlisted bool `json:"unlisted,omitempty"`
+	Listed   bool `json:"listed,omitempty"`
 	// Due5 is where format 5 has the event's Due.
 	Due5 map[string]lineage.Claim `json:"due,omitempty"`
 }
@@ -94,7 +95,7 @@ func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 		c.process.Revert(l)
 	}
 	a := &adoption{adopted: adopted{Point: t.Point, Digest: t.Digest, Shared: lostAfter(t, shared), Earlier: slices.Concat(t.Past, t.Held)}}
-	a.Preceding, a.Unlisted = g.precedes(t), g.hidesFlaws(t)
+	a.Preceding, a.Unlisted, a.Listed = g.precedes(t), g.hidesFlaws(t), g.listsFlaws(t)
 	// Only the points that are news are kept, in an array of their own size.
 	a.Earlier = slices.Concat(slices.DeleteFunc(a.Earlier, func(p lineage.Point) bool {
 		has := func(old adopted) bool { return old.includes(p) && old.Shared <= a.Shared }

@@ -73,6 +73,13 @@ func (s *Store) Debts() map[string]uint64 {
 	return debts
 }
 
+// LostBatches returns the last batch of each producer that is owed or written off.
+func (p *Snapshot) LostBatches() map[string]uint64 {
+	lost := cloneMap(p.manifest.Owed)
+	raise(lost, p.manifest.WrittenOff)
+	return lost
+}
+
 // beginEpoch starts an epoch and a run. Open calls it. So does the committer if it finds that the
 // process was reverted with its memory, since seqs are then given out again.
 func (s *Store) beginEpoch() {
@@ -230,7 +237,7 @@ func (l *manifest) addRepair(e *event) {
 		if e.Adopt != nil && e.Adopt.Unlisted && claim.Batch > l.Producers[producer].Batch {
 			l.loseLines(producer, 1)
 		}
-		if e.Adopt != nil && (l.Noted == nil || !slices.Contains(l.Noted.Runs, e.Adopt.Run)) { // a note has the very times
+		if e.Adopt != nil && !e.Adopt.Listed && !e.Adopt.Within {
 			l.loseHindsight(producer, claim)
 		}
 	}

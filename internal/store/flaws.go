@@ -4,6 +4,8 @@ package store
 // can reach back as far. A backup from before then would call those times exact again. So the note lists them,
 // and a folder that heeds it takes over those that it does not know. A mark has no room for lists, so a claim has only a hindsight,
 // and a tip only the batch after which a write-off began.
+//
+// A note's list is always taken over, and stands only for the one tip that it names. The loss of any other goes by its hindsights.
 
 import (
 	"cmp"
@@ -23,21 +25,27 @@ type Flaws struct {
 	// Lines has those of gaps, and Losses those of losses that were written off.
 	Lines  []window.Period `json:"lines,omitempty"`
 	Losses []window.Period `json:"losses,omitempty"`
-	// Misplaced lines are gaps to a folder that lacks their batches, so an event has them among its Lines.
+	// Misplaced lines are gaps to a folder that lacks their batches.
 	Misplaced []misplaced `json:"misplaced,omitempty"`
+	// Of is, in a note, the end of the lineage whose batches have told of no others.
+	Of lineage.Point `json:"of,omitzero"`
 }
 
 func (l *manifest) flaws() Flaws {
-	f := Flaws{Losses: slices.Clone(l.EarlierLosses)}
+	f := Flaws{Losses: slices.Clone(l.EarlierLosses), Misplaced: slices.Clip(l.Misplaced)}
 	for _, gap := range l.LogGaps {
-		f.Lines = append(f.Lines, gap.period())
+		if gap.Late == (item.Span{}) {
+			f.Lines = append(f.Lines, gap.period())
+		} else {
+			f.Misplaced = append(f.Misplaced, misplaced{gap.period(), gap.Late})
+		}
 	}
 	for _, lost := range l.Losses {
 		if !l.isReplayed(lost) {
 			f.Losses = append(f.Losses, l.periodOf(lost, false))
 		}
 	}
-	return Flaws{unite(f.Lines), unite(f.Losses), l.Misplaced}
+	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, lineage.Point{Run: l.Runs.last(), Seq: l.Seq}}
 }
 
 // unite returns in order at most maxLogRecords periods that cover the given ones, which it reorders. It joins no more of the nearest than it must.
@@ -71,23 +79,22 @@ func beyond(periods, known []window.Period, from int64) (news []window.Period) {
 // inherit logs the flaws of a note that the store does not know.
 func (g *group) inherit(n Note) {
 	l := g.manifest
-	if n.Flaws == nil || len(n.Tips) == 0 || l.leadsThrough(n.Tips[0]) {
-		return // the store has that lineage's own records, whose times it may have corrected since
+	if n.Flaws == nil {
+		return
 	}
 	own, from := l.flaws(), int64(0)
 	// A folder that has more than the note's had, such as a newer backup, did not lose what that one wrote off up to then.
-	if l.ownBatches(n.Tips[0]) > 0 {
+	if len(n.Tips) > 0 && l.ownBatches(n.Tips[0]) > 0 {
 		from = l.lastPlaced().unix
 	}
-	lines := slices.Clone(n.Flaws.Lines)
+	news := Flaws{Lines: beyond(n.Flaws.Lines, own.Lines, 0), Losses: beyond(n.Flaws.Losses, own.Losses, from)}
 	for _, m := range n.Flaws.Misplaced {
 		// Another record of the same time is not enough, since it spoils no window that has its batches.
-		if !slices.Contains(own.Misplaced, m) {
-			lines = append(lines, m.Ended)
+		if !slices.Contains(own.Misplaced, m) && len(beyond([]window.Period{m.Ended}, own.Lines, 0)) > 0 {
+			news.Misplaced = append(news.Misplaced, m)
 		}
 	}
-	news := Flaws{Lines: unite(beyond(lines, own.Lines, 0)), Losses: beyond(n.Flaws.Losses, own.Losses, from)}
-	if len(news.Lines)+len(news.Losses) > 0 {
+	if len(news.Lines)+len(news.Misplaced)+len(news.Losses) > 0 {
 		g.addEvent(event{Flaws: &news})
 	}
 }
@@ -97,10 +104,21 @@ func (g *group) hidesFlaws(t lineage.Tip) bool {
 	return slices.ContainsFunc(g.committer.found, func(n Displaced) bool { return n.Flaws == nil && n.hasRun(t.Run) })
 }
 
+// listsFlaws reports whether a note that is being heeded has those of a tip.
+func (g *group) listsFlaws(t lineage.Tip) bool {
+	return slices.ContainsFunc(g.committer.found, func(n Displaced) bool { return n.Flaws != nil && n.Flaws.Of == t.Point })
+}
+
 func (l *manifest) addFlaws(f *Flaws) {
-	for _, p := range f.Lines {
+	add := func(p window.Period, late item.Span) {
 		// A question without a window has the loss itself to warn it.
-		l.LogGaps = addRecord(l.LogGaps, logGap{Since: p[0], Until: moment{unix: p[1]}, Reason: inheritedGap, Seq: l.Seq, Accepted: true})
+		l.LogGaps = addRecord(l.LogGaps, logGap{Since: p[0], Until: moment{unix: p[1]}, Reason: inheritedGap, Seq: l.Seq, Accepted: true, Late: late})
+	}
+	for _, p := range f.Lines {
+		add(p, item.Span{})
+	}
+	for _, m := range f.Misplaced {
+		add(m.Ended, m.Batches)
 	}
 	l.EarlierLosses = unite(slices.Concat(l.EarlierLosses, f.Losses))
 }

@@ -34,6 +34,8 @@ type logGap struct {
 	// Seq is that of the batch that told of it.
 	Seq      uint64 `json:"seq,omitempty"`
 	Accepted bool   `json:"accepted,omitempty"`
+	// Late is set if it stands for the misplaced lines of these batches of another disk, to which they are no gap.
+	Late item.Span `json:"late,omitzero"`
 }
 
 // misplaced says that some of the Batches have lines of requests that Ended in another window.
@@ -121,7 +123,7 @@ func nearest(pairs int, apart func(int) int64) (best int) {
 func (g logGap) period() window.Period { return window.Period{g.Since, g.Until.unix} }
 
 func (g logGap) join(later logGap) logGap {
-	later.Since, later.Accepted = min(g.Since, later.Since), g.Accepted && later.Accepted
+	later.Since, later.Accepted, later.Late = min(g.Since, later.Since), g.Accepted && later.Accepted, item.Span{}
 	later.Until = moment{max(g.Until.unix, later.Until.unix), g.Until.provisional || later.Until.provisional}
 	return later
 }

@@ -165,3 +165,4 @@
 | [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
 | [1331](1331-a-touched-secret-is-a-bypass-open.md) | A touched secret is a bypass (open) |
 | [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
+| [1602](1602-an-empty-folder-stopped-a-replay.md) | A start on an empty folder stopped a shipper's replay |

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/testkit/tier"
+)
+
+// A branch loses its folder, and perhaps its note. It then starts on any row of empty folders and backups
+// before the loss is accepted. A coordinator's mark has every tip since the last acceptance.
+func TestNoRowOfStartsForgetsAFlaw(t *testing.T) {
+	for seed := range uint64(tier.Size(200, 1000)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			n := newNotedStore(t)
+			n.clock.Store(at(4) + 100)
+			st := &lossStory{T: t, rng: rand.New(rand.NewPCG(seed, 2)), clock: n.clock, s: n.s, sent: map[string][]int64{}}
+			starts := []func(){func() { n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock))) }}
+			var mark []lineage.Tip
+			meet := func() {
+				st.s = n.s
+				wantError(t, n.s.Owe(nil, mark...), nil)
+				if own := tipOf(n.s); own.Run != 0 {
+					mark = append(slices.DeleteFunc(mark, func(old lineage.Tip) bool { return own.LeadsThrough(old.Point) }), own)
+				}
+			}
+			for round := range 3 {
+				for range 1 + st.rng.IntN(5) {
+					st.clock.Add(st.rng.Int64N(2) * hour)
+					producer := fmt.Sprint("log", st.rng.IntN(round+1))
+					next := n.s.NextBatch(producer)
+					if next > uint64(len(st.sent[producer])) {
+						st.sent[producer] = append(st.sent[producer], st.clock.Load()-st.rng.Int64N(2)*st.rng.Int64N(5)*hour)
+					}
+					t.Log("batch", next, "of", producer)
+					st.deliver(producer, next)
+					if st.rng.IntN(3) == 0 {
+						t.Log("backup", len(starts))
+						starts = append(starts, n.backUp())
+					}
+				}
+				meet()
+				for range 1 + st.rng.IntN(3) {
+					start, keepsNote := st.rng.IntN(len(starts)), st.rng.IntN(3) > 0
+					t.Log("start on backup", start, "with its note:", keepsNote)
+					if !keepsNote {
+						n.note = Note{}
+					}
+					starts[start]()
+					meet()
+				}
+				wantError(t, n.s.AcceptLoss(), nil)
+				mark = nil
+				meet()
+				st.check()
+			}
+		})
+	}
+}
+
+func TestAFolderThatIsMountedLateGetsNoGapForItsOwnLateLines(t *testing.T) {
+	n := newNotedStore(t)
+	n.clock.Store(at(4) + 20)
+	shipAs(t, n.s, "p", 1, endedAt(at(4)+20), one("/a", 1))
+	shipAs(t, n.s, "p", 2, endedAt(at(1)+20), one("/late", 99))
+	own := copyOf(t, n.s)
+	n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock)))
+	n.start(own)
+	n.wantExact(at(1), 0, true)
+}
