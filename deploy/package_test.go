@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -99,13 +100,13 @@ func TestADeletedSpoolIsMadeAgainBeforeARotation(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeLetsOnlySquidsFollowerSeeProcesses(t *testing.T) {
+func TestAnUpgradeLetsEachFollowerSeeProcesses(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	root := upgraded(t, "lib/private/treetop-ship/nginx", "lib/private/treetop-ship/squid")
 	for _, cache := range []string{"nginx", "squid"} {
 		text := read(t, root+"/etc/systemd/system/treetop-ship@"+cache+".service.d/follow.conf")
-		if strings.Contains(text, "\nProtectProc=default\n") != (cache == "squid") {
+		if !strings.Contains(text, "\nProtectProc=default\n") {
 			t.Errorf("%s's has:\n%s", cache, text)
 		}
 	}
@@ -125,5 +126,17 @@ func TestAnUpgradeChangesNoCachesSettings(t *testing.T) {
 	ran, _ := os.ReadFile(root + "/bin/varnishadm.ran")
 	if added, _ := filepath.Glob(root + "/etc/systemd/system/varnish.service.d/*"); added != nil || ran != nil {
 		t.Errorf("the upgrade has given Varnish %v and %q", added, ran)
+	}
+}
+
+func TestOnlyGoingBackFlushesVarnishsLogger(t *testing.T) {
+	launchtest.Need(t, "dpkg")
+	script := `systemctl() { echo "$@"; }` + "\n" + strings.ReplaceAll(read(t, "package/prerm"), "/run/systemd/system", "/")
+	for version, want := range map[string]string{
+		"0.1.0~dev": "kill --kill-who=main --signal=USR1 treetop-varnishncsa.service\n", "0.2.0~dev": "", "0.2.1": "",
+	} {
+		if out, err := exec.Command("sh", "-c", script, "prerm", "upgrade", version).CombinedOutput(); err != nil || string(out) != want {
+			t.Errorf("to %s: %v, and it ran %q", version, err, out)
+		}
 	}
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -87,6 +89,7 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
 			if every > 0 && spool.Is(keeper.Path) {
 				go watchBypasses(cmd.Context(), setup.Watch{Spool: keeper.Path}, every, logger)
+				go varnish.Witness(cmd.Context(), keeper.Path)
 			}
 			for said := ""; ; {
 				dropped, err := keeper.Keep()
@@ -115,14 +118,20 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 // watchBypasses runs beside the keeper, so that settings which are slow to read never delay the reserve.
 func watchBypasses(ctx context.Context, watch setup.Watch, every time.Duration, logger *slog.Logger) {
 	began := time.Now()
-	pause := func() time.Duration {
-		if watch.StandIn || watch.HasSettings() {
-			return every
+	pause := func() {
+		if !watch.HasSettings() {
+			// The cache may be starting too, and its first settings are those that later ones are held to.
+			time.Sleep(min(every, 100*time.Millisecond+time.Since(began)/4))
+			return
 		}
-		// The cache may be starting too, and its first settings are those that later ones are held to.
-		return min(every, 100*time.Millisecond+time.Since(began)/4)
+		const shortestRest, restPerWork = 200 * time.Millisecond, 20
+		for end := time.Now().Add(every); ctx.Err() == nil && time.Now().Before(end); {
+			start := time.Now()
+			_ = watch.Glance() // the next look meets a failure too
+			time.Sleep(min(time.Until(end), max(shortestRest, restPerWork*time.Since(start))))
+		}
 	}
-	for said := ""; ctx.Err() == nil; time.Sleep(pause()) {
+	for said := ""; ctx.Err() == nil; pause() {
 		found, err := watch.Look()
 		news := fmt.Sprint(found, err)
 		if news != said && (len(found) > 0 || err != nil) {
@@ -142,7 +151,7 @@ func newSpoolVarnishCommand() *cobra.Command {
 
 It takes the place of varnishncsa, which it runs to make the lines, and has the same flags. Unlike
 varnishncsa it also copies what was served while it was stopped. If Varnish no longer has that,
-answers say so.`,
+answers say so. After SIGUSR1 it holds back no line of a download that is under way.`,
 		Example: `  treetop spool varnishncsa -w /var/spool/treetop/varnish.spool -b -c -E -F "$FORMAT"`,
 		Args:    cobra.NoArgs,
 	}
@@ -168,6 +177,9 @@ answers say so.`,
 		}
 		slices.Sort(config.Format[2:])
 		config.Logger = daemonLog(cmd, slog.LevelInfo)
+		flush := make(chan os.Signal, 1)
+		signal.Notify(flush, syscall.SIGUSR1)
+		config.Flush = flush
 		return varnish.Run(cmd.Context(), config)
 	}
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("spool"), cmd.MarkFlagRequired("line")))

@@ -3,10 +3,14 @@
 package accesslog
 
 import (
+	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
@@ -14,19 +18,58 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-func TestARefusedRangeCountsWhatNginxFetched(t *testing.T) {
+func TestARefusedRangeLeavesNginxsFetchPartlyCounted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 1310, "counted nothing as missed") {
-		return
+	for header, want := range map[string]int{"Range: bytes=9999999-": http.StatusRequestedRangeNotSatisfiable, `If-Match: "other"`: http.StatusPreconditionFailed} {
+		cache := cachetest.New(t, "nginx").Start("")
+		get("/kept/cached", 1)(visit{cache, t})
+		for _, path := range []string{"/kept/cached", "/kept/a"} {
+			if status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, path, header)); status != want {
+				t.Fatal(status, err)
+			}
+		}
+		log := string(cache.Log(cache.Spool))
+		if got := countAll(t, Rules{}, log); !slices.Equal(got.causes, []error{errRefusedRange}) || got.unreadable > 0 {
+			t.Errorf("the causes are %v in\n%s", got.causes, log)
+		}
 	}
-	cache := cachetest.New(t, "nginx").Start("")
-	status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/kept/a", "Range: bytes=9999999-"))
-	if status != http.StatusRequestedRangeNotSatisfiable {
-		t.Fatal(status, err)
-	}
-	log := string(cache.Log(cache.Spool))
-	if got := countAll(t, Rules{}, log); got.causes == nil && got.total()[bytesMissed] == 0 {
-		t.Errorf("counted nothing as missed in\n%s", log)
+}
+
+func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		cached bool
+		read   int64
+	}{"cold": {false, 310_000}, "after a fetched slice": {true, 610_000}, "after cached slices alone": {true, 310_000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == "after cached slices alone" && knownbug.Open(t, 1701, "with no mark") {
+				return
+			}
+			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
+				limit_rate_after $http_x_read; limit_rate 1k;`)
+			if c.cached {
+				get("/kept/a", 1, "Range: bytes=0-0", "X-Read: 9999")(visit{cache, t})
+			}
+			conn, err := net.Dial("tcp", cache.Address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.WriteString(conn, cache.Request(http.MethodGet, cachetest.Host, "/kept/a?left", fmt.Sprint("X-Read: ", c.read))+"\r\n\r\n")
+			_, _ = io.CopyN(io.Discard, conn, c.read)
+			conn.Close()
+			var got tally
+			cachetest.Eventually(t, func() error {
+				got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+				if got.requests()[cachetest.Host+"/kept/a?left"] == 0 {
+					return fmt.Errorf("counted only %+v", got)
+				}
+				return nil
+			})
+			if sent := cache.Origin.Sent()["/kept/a"]; got.total()[bytesMissed] != sent && !slices.Contains(got.causes, errLastSlice) {
+				t.Errorf("%d of %d bytes are missed, with no mark", got.total()[bytesMissed], sent)
+			}
+		})
 	}
 }
 
@@ -41,13 +84,10 @@ func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Open(t, 1311, "saved 0 bytes.*nothing shows what a request saved") {
-				return
-			}
 			cache := cachetest.New(t, name).Start(c.site)
 			get("/kept/a", 1, "Range: bytes="+c.cached)(visit{cache, t})
 			get("/kept/a", 1)(visit{cache, t})
-			if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); got.total()[bytesSaved] != c.saved {
+			if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); got.total()[bytesSaved] != c.saved || got.causes != nil {
 				t.Errorf("saved %d bytes, want %d: %v", got.total()[bytesSaved], c.saved, got.causes)
 			}
 		})
@@ -55,8 +95,8 @@ func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
 }
 
 // hostsAtNginx asks for /a once at each host, in a log that has these fields after the combined ones.
-// It wants a key for each host, or a doubt.
-func hostsAtNginx(t *testing.T, fields string, hosts ...string) {
+// It wants a key for each host, or a doubt if nginx's settings are out of sight.
+func hostsAtNginx(t *testing.T, inSight bool, fields string, hosts ...string) {
 	t.Helper()
 	cache := cachetest.New(t, "nginx").Start(ownLog(fields) +
 		`server { listen ADDRESS; server_name www.example blog.example; location / { proxy_cache all; proxy_pass http://ORIGIN; } }`)
@@ -69,9 +109,9 @@ func hostsAtNginx(t *testing.T, fields string, hosts ...string) {
 			t.Fatal(host, status, err)
 		}
 	}
-	got := countOwnLog(t, cache)
+	got := countOwnLog(t, cache, inSight)
 	for _, host := range hosts {
-		if host != "" && got.causes == nil && got.requests()[host+"/a"] == 0 {
+		if host != "" && (inSight || got.causes == nil) && got.requests()[host+"/a"] == 0 {
 			t.Errorf("%s is not a host of its own in %v", host, got.requests())
 		}
 	}
@@ -84,14 +124,18 @@ func ownLog(fields string) string {
 		fields + `'; access_log DIR/own.log own if=$is_asked;`
 }
 
-func countOwnLog(t *testing.T, cache *cachetest.Cache) tally {
+func countOwnLog(t *testing.T, cache *cachetest.Cache, inSight bool) tally {
 	t.Helper()
 	cache.Log(cache.Spool)
 	log, err := os.ReadFile(cache.Dir + "/own.log")
 	if err != nil || len(log) == 0 {
 		t.Fatal("nothing was logged", err)
 	}
-	return countAll(t, Rules{}, string(log))
+	parser := newParser(t, Rules{})
+	if inSight {
+		parser.NginxFormats = setup.NginxFormats(cache.Dir + "/own.log")
+	}
+	return countWith(parser, string(log))
 }
 
 func TestAnUnlabelledNameIsReadRightlyOrDoubted(t *testing.T) {
@@ -99,13 +143,13 @@ func TestAnUnlabelledNameIsReadRightlyOrDoubted(t *testing.T) {
 	t.Run("a machine's name", func(t *testing.T) {
 		t.Parallel()
 		if !knownbug.Open(t, 1312, "not a host of its own") {
-			hostsAtNginx(t, "gate7.fernway.example $upstream_cache_status", "www.example", "blog.example")
+			hostsAtNginx(t, false, "gate7.fernway.example $upstream_cache_status", "www.example", "blog.example")
 		}
 	})
 	t.Run("hosts with no dot", func(t *testing.T) {
 		t.Parallel()
 		if !knownbug.Open(t, 1312, "not a host of its own") {
-			hostsAtNginx(t, "$host $upstream_cache_status", "localhost", "intranet")
+			hostsAtNginx(t, false, "$host $upstream_cache_status", "localhost", "intranet")
 		}
 	})
 }
@@ -115,24 +159,29 @@ func TestAFirstLineWithNoHostMergesNoSites(t *testing.T) {
 	const fields = `"$http_x_forwarded_for" "$http_host" sn="$server_name" $upstream_cache_status`
 	t.Run("control", func(t *testing.T) {
 		t.Parallel()
-		hostsAtNginx(t, fields, "www.example", "", "blog.example")
+		hostsAtNginx(t, false, fields, "www.example", "", "blog.example")
 	})
 	t.Run("first", func(t *testing.T) {
 		t.Parallel()
 		if !knownbug.Open(t, 1313, "blog.example is not a host of its own") {
-			hostsAtNginx(t, fields, "", "www.example", "blog.example")
+			hostsAtNginx(t, false, fields, "", "www.example", "blog.example")
 		}
 	})
 }
 
+func TestNginxsSettingsShowTheHost(t *testing.T) {
+	t.Parallel()
+	hostsAtNginx(t, true, "$host $upstream_cache_status", "localhost", "intranet")
+	hostsAtNginx(t, true, "gate7.fernway.example $host $upstream_cache_status", "www.example", "blog.example")
+	hostsAtNginx(t, true, `"-" "$http_host" sn="$server_name" $upstream_cache_status`, "", "www.example", "blog.example")
+	hostsAtNginx(t, true, `"-" "origin.example" sn="$server_name" $upstream_cache_status`, "www.example")
+}
+
 func TestNginxsStatusInLowerCaseSavesWholeReplies(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 1314, "saved 16384 bytes") {
-		return
-	}
 	cache := cachetest.New(t, "nginx").Start(ownLog("$lower"))
 	get("/a", 2)(visit{cache, t})
-	if got := countOwnLog(t, cache); got.total()[bytesSaved] != object || got.causes != nil {
+	if got := countOwnLog(t, cache, true); got.total()[bytesSaved] != object || got.causes != nil {
 		t.Errorf("saved %d bytes, want %d (%v)", got.total()[bytesSaved], object, got.causes)
 	}
 }

@@ -76,6 +76,9 @@ func (l *Ledger) Recover(ctx context.Context, stolen []string, dryRun bool) (rep
 	if err := l.Refresh(ctx); err != nil {
 		return report, err
 	}
+	if err := l.Outdated(); errors.Is(err, ErrMissedRotation) {
+		return report, err
+	}
 	if v := l.view.Load(); l.copy != nil && v.outdated != nil {
 		sleep(ctx, offerPatience-time.Since(v.outdatedSince))
 	}
@@ -116,7 +119,7 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 	if err != nil || dryRun {
 		return report, true, err
 	}
-	if applied, err := l.replace(ctx, recovery.Next); !applied {
+	if applied, err := l.replace(ctx, recovery.Next.TakeJoins(l.lackingReceipt(), rand.Uint64)); !applied {
 		return report, false, err
 	}
 	if l.isCopy {

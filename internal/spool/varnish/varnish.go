@@ -44,6 +44,8 @@ type Config struct {
 	Name string
 	// Format has varnishncsa's arguments that choose and format transactions.
 	Format []string
+	// While Flush has a signal in it, no line is held back, so the next logger needs no saved memory.
+	Flush  <-chan os.Signal
 	Logger *slog.Logger
 }
 
@@ -78,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	var err error
 	c.runs, err = countRuns(c.workdirs())
 	if err != nil {
-		c.Logger.Warn("cannot watch Varnish's folder, so a short run could pass unseen: raise fs.inotify.max_user_instances", "error", err)
+		c.Logger.Warn("cannot watch Varnish's folder, so a restart of it can be a gap: raise fs.inotify.max_user_instances", "error", err)
 	}
 	defer c.runs.close()
 	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
@@ -117,6 +119,7 @@ func (c *copier) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer c.out.Close()
+	c.noteWorkdirs()
 	if err := c.loadNote(); err != nil {
 		return err
 	}
@@ -232,6 +235,7 @@ func (c *copier) attach() error {
 	if c.cursor != nil {
 		return nil
 	}
+	mayHideRun := c.runs.workdirs == nil && time.Since(c.watched) > shortestRun // with no inotify
 	if err := c.findRing(); err != nil {
 		return err
 	}
@@ -248,7 +252,7 @@ func (c *copier) attach() error {
 	if c.ring == nil || c.ring.name != next.Source {
 		// A power cut under a running logger takes only what was not yet synced.
 		now := time.Now()
-		if next.Absent || !next.Ended && sameBoot || now.Sub(c.watched) > longestUnwatched {
+		if next.Absent || !next.Ended && sameBoot || now.Sub(c.watched) > longestUnwatched || mayHideRun {
 			if err := c.lose(spool.LoggerAbsent); err != nil {
 				return err
 			}
@@ -313,8 +317,12 @@ func (c *copier) copy(runEnded bool) error {
 			}
 			chunk, more = append(chunk, records...), records != nil
 		}
-		if runEnded && !more {
-			chunk = append(chunk, c.cursor.orphans()...)
+		flushes := len(c.Flush) > 0
+		if runEnded && !more || c.cursor.lost || flushes {
+			chunk = append(chunk, c.cursor.releaseFetches()...)
+		}
+		if flushes {
+			chunk = append(chunk, c.cursor.releaseParts()...)
 		}
 		if c.cursor.lost {
 			if err := c.lose(spool.LoggerOverrun); err != nil {

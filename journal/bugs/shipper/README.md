@@ -141,6 +141,9 @@
 | [1272](1272-three-holes-in-the-mends-of-logs.md) | Three holes in the mends of logs |
 | [1273](1273-a-move-overlooked-a-relative-access-log.md) | A move overlooked a relative `access_log` |
 | [1274](1274-a-boot-inside-a-move-of-varnish-was-no-gap.md) | A boot inside a move of Varnish was no gap |
+| [1650](1650-settings-that-no-look-had-seen.md) | Settings that no look had seen could drop the spool |
+| [1651](1651-a-reused-inode-prolonged-a-gap.md) | A reused inode prolonged a gap |
+| [1652](1652-a-bypass-between-two-looks.md) | A bypass between two looks |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
@@ -155,14 +158,19 @@
 | [1307](1307-three-more-bypasses-were-no-gap.md) | Three more bypasses were no gap |
 | [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) | The mends misread quoted statuses and Lua |
 | [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
-| [1310](1310-a-refused-range-fetches-unseen-open.md) | A refused range fetches unseen (open) |
-| [1311](1311-a-request-of-many-steps-saves-nothing-open.md) | A request of many steps saves nothing (open) |
+| [1310](1310-a-refused-range-fetches-unseen.md) | A refused range fetches unseen |
+| [1311](1311-a-request-of-many-steps-saves-nothing.md) | A request of many steps saves nothing |
 | [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
 | [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
-| [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs-open.md) | nginx's status in lower case passes for Varnish's (open) |
-| [1320](1320-a-fetch-that-waits-is-miscounted-open.md) | A fetch that waits is miscounted (open) |
-| [1330](1330-a-restarted-keeper-excuses-a-bypass-open.md) | A restarted keeper excuses a bypass (open) |
-| [1332](1332-a-kill-after-an-edit-hides-a-buffer-open.md) | A kill after an edit hides a buffer (open) |
-| [1331](1331-a-touched-secret-is-a-bypass-open.md) | A touched secret is a bypass (open) |
+| [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) | nginx's status in lower case passes for Varnish's |
+| [1320](1320-a-fetch-that-waits-is-miscounted.md) | A fetch that waits is miscounted |
+| [1700](1700-a-retried-fetch-saved-nothing.md) | A retried fetch saved nothing |
+| [1701](1701-an-abandoned-slice-is-not-logged-open.md) | An abandoned slice is not logged (open) |
+| [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
+| [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
+| [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
+| [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
+| [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
+| [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
 | [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
 | [1602](1602-an-empty-folder-stopped-a-replay.md) | A start on an empty folder stopped a shipper's replay |
