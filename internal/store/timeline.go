@@ -166,6 +166,8 @@ func (l *manifest) endBoot(now, tolerance int64) {
 		case !m.provisional:
 		case (t.Outrun || t.Pausable) && latest && m.unix >= t.Agreed: // nobody can say now whether there was a pause
 			m.unix = now
+		case t.Agreed < t.SetBackUntil && latest: // nor whether a step back was undone while the machine was off
+			m.unix = now
 		case t.Known:
 			m.provisional = false
 			m.allowForDrift(latest, t.Agreed, tolerance)
@@ -183,7 +185,7 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 	t.Pausable = t.Pausable || c.Pausable
 	if c.Boot != "" {
 		l.endBoot(now, tolerance)
-		*t = timeline{Boot: c.Boot, OffsetMicros: c.OffsetMicros, BootSeq: l.Seq, Agreed: t.Agreed, Pausable: c.Pausable}
+		t.Boot, t.OffsetMicros, t.BootSeq, t.Pausable, t.Known, t.Outrun = c.Boot, c.OffsetMicros, l.Seq, c.Pausable, false, false
 		return
 	}
 	if c.Agreed != 0 {
@@ -195,12 +197,14 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 	}
 	// A pause puts in doubt only the times since the last agreement. Any other step may be undoing an earlier one.
 	paused := step > 0 && t.Agreed >= t.SetBackUntil
-	undoes := t.SetBackBy > 0 && step > t.SetBackBy/2
+	// Times that a boot has made final are in doubt too, if they followed a contradiction that has yet to settle.
+	unsettled := t.Known && t.Agreed < t.Settles
+	undoes := t.Known && t.SetBackBy > 0 && step > t.SetBackBy/2
 	for m, latest := range l.moments() {
 		switch {
 		case undoes && latest && m.unix >= t.SetBackTo:
 			m.unix += step
-		case !m.provisional:
+		case !m.provisional && (!unsettled || m.unix < t.Contradicted):
 		case !t.Known && t.Pausable && step != 0 && !latest: // any part of the step may be a pause that came after it
 			*m = moment{unix: t.Agreed}
 		case !t.Known:

@@ -24,7 +24,7 @@
 | A second backup leaves out damaged counts | Fixed earlier: 960 and 1038. Mending keys from their second copy was not tried. |
 | A bad sector stops all updates; a start over a quota; a blank batch that lacks keys; `feeds` has no checksum | Fixed earlier: 860, 859, 857, 855 |
 | A branch forgets by a retention that the fleet has dropped | Fixed: 1211 |
-| A boot makes times final after the whole fleet's clocks were set back wrongly | Not tried. By reading it is real, where two clocks agree on a wrong time. |
+| A boot makes times final after the whole fleet's clocks were set back wrongly | Fixed: 1603 |
 | A repeat that adds `Treetop-Lacks-Keys` is a duplicate | Not tried. By reading it is harmless: a batch that keys were taken out of differs, and gets 412. |
 | A branch with a gap lacks a new counter, and keeps finite bounds | Not tried. Its finder saw true figures. |
 | Late lines of two real shippers; a loss after a baseline that was left unended | Not tried on real processes. The model below has two logs. |
