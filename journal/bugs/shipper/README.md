@@ -176,3 +176,4 @@
 | [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
 | [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
+| [1602](1602-an-empty-folder-stopped-a-replay.md) | A start on an empty folder stopped a shipper's replay |
