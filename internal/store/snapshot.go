@@ -35,6 +35,7 @@ type undoLog struct {
 	// stands in for newest, which would take several times the memory.
 	spills []spill
 	bySlot []uint32
+	slots  uint32 // above every slot that has had an entry
 	// unreadable is the highest position whose spilled entry was found damaged. The snapshots that may need it are lost.
 	unreadable atomic.Uint64
 }
@@ -132,6 +133,7 @@ func (h *undoLog) save(slot uint32, values []uint64) {
 		h.pages = append(h.pages, make([]uint64, pageEntries*h.width))
 	}
 	h.made++
+	h.slots = max(h.slots, slot&slotMask+1)
 	h.setLast(slot, h.made)
 	entry := h.entry(h.made)
 	entry[0], entry[1] = uint64(slot), previous
@@ -154,19 +156,20 @@ func (h *undoLog) trim() {
 	h.freeSpills()
 }
 
-// unindex forgets each slot's last entry if that is before end.
+// unindex forgets each slot's last entry if that is before end. It reads no spill, since that could wait for the disk.
 func (h *undoLog) unindex(end uint64) {
-	for position := h.dropped + 1; position < end; position++ {
-		word, _, ok := h.follow(position, 0)
-		if !ok {
-			for slot := range uint32(len(h.bySlot)) {
-				if last := h.last(slot); last > 0 && last < end {
-					h.setLast(slot, 0)
+	if len(h.spills) > 0 && h.dropped+1 < end {
+		for slot := range h.slots {
+			for _, row := range [...]uint32{slot, sparseRow + slot} {
+				if last := h.last(row); last > 0 && last < end {
+					h.setLast(row, 0)
 				}
 			}
-			return
 		}
-		if slot := uint32(word); h.last(slot) == position {
+		return
+	}
+	for position := h.dropped + 1; position < end; position++ {
+		if slot := uint32(h.entry(position)[0]); h.last(slot) == position {
 			h.setLast(slot, 0)
 		}
 	}

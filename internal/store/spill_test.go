@@ -11,6 +11,23 @@ import (
 	"github.com/fernway/treetop/internal/item"
 )
 
+// A read could wait for the disk, and a snapshot is closed under the store's lock.
+func TestClosingASnapshotReadsNoSpill(t *testing.T) {
+	h := &undoLog{width: 3, pins: []*Snapshot{{slots: pageEntries, position: 1}}}
+	defer h.dropAll()
+	for slot := range uint32(pageEntries) {
+		h.save(slot%2*sparseRow+slot, []uint64{1})
+	}
+	h.pins = append(h.pins, &Snapshot{slots: pageEntries, position: h.nextPosition()})
+	h.save(0, []uint64{2})
+	h.adoptSpill(spill{0, 1, allocate[uint64](pageEntries * h.width)}) // a read would find it damaged
+	h.pins = h.pins[1:]
+	h.trim()
+	if h.unreadable.Load() != 0 || h.last(0) != h.made || h.last(2) != 0 || h.last(sparseRow+pageEntries-1) != 0 {
+		t.Errorf("it has read up to entry %d, or has left a wrong index", h.unreadable.Load())
+	}
+}
+
 func TestADamagedSpillLosesOnlyTheSnapshotsThatNeedIt(t *testing.T) {
 	for name, protection := range map[string]int{"changed": unix.PROT_READ, "unreadable": unix.PROT_NONE} {
 		t.Run(name, func(t *testing.T) {

@@ -125,3 +125,4 @@
 | [1217](1217-a-dispute-was-forgotten.md) | A retention outlived the last coordinator that had it |
 | [1208](1208-a-lost-machine-takes-its-evidence-open.md) | A mark has too little of a machine that went back (open) |
 | [1557](1557-a-scan-copied-a-word-that-other-readers-set.md) | A scan copied a word that other readers set |
+| [1803](1803-closing-a-snapshot-read-the-disk.md) | Closing a snapshot read the disk under the lock |
