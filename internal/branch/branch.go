@@ -198,12 +198,9 @@ func (n *Node) Run(ctx context.Context) error {
 		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
 			Learned: n.settings.learned, LearnedChanged: n.settings.changed,
+			Renew:      func(ctx context.Context) { enrol.KeepRenewed(ctx, n.config.Identity, n.settings.coordinators, n.log) },
 			NewHandler: n.newSession, Witness: n.witness, Logger: n.log, Registerer: n.config.Registry,
 		})
-	})
-	group.Go(func() error {
-		enrol.KeepRenewed(ctx, n.config.Identity, n.settings.coordinators, n.log)
-		return nil
 	})
 	group.Go(func() error {
 		n.config.Identity.LogChanges(ctx, n.log)

@@ -31,6 +31,7 @@ const (
 // Every second round goes in envelopes, in case a stranger spoils the plain ones or answers them for another fleet.
 // The same machine can always run it again with the same invitation.
 func Join(ctx context.Context, in Invitation, coordinators []string, path string) (Settings, error) {
+	ctx = link.WithinShare(ctx)
 	joining := pki.Joining{Name: in.Branch, Path: path, Pin: in.Pin, Invitation: hex.EncodeToString(hash(in.Secret)[:4])}
 	failures := make([]error, len(coordinators))
 	// strangers counts the addresses at which another fleet has answered the last plain round.

@@ -143,6 +143,16 @@ func remind(q *quic.Conn, m *mux) {
 }
 
 func (a applicant) applyAt(ctx context.Context, to netip.AddrPort, config *tls.Config, request []byte) ([]byte, error) {
+	if payer, ok := ctx.Value(payerKey{}).(*target); ok {
+		if err := payer.awaitRoom(ctx); err != nil {
+			return nil, err
+		}
+		open := a.openSocket
+		a.openSocket = func() (net.PacketConn, error) {
+			socket, err := open()
+			return paidSocket{socket, payer.dialer, udp.Route{Remote: to}.HeaderBytes()}, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, applicationTimeout)
 	defer cancel()
 	config.NextProtos = []string{applicationProtocol}
@@ -169,3 +179,36 @@ type smallSocket struct{ net.PacketConn }
 
 func (smallSocket) SetReadBuffer(int) error  { return nil }
 func (smallSocket) SetWriteBuffer(int) error { return nil }
+
+type payerKey struct{}
+
+// WithinShare returns a context whose applications keep to the share of the slowest link. It is for a process that makes no dials.
+func WithinShare(ctx context.Context) context.Context {
+	return (&dialer{origin: time.Now()}).paying(ctx)
+}
+
+func (d *dialer) paying(ctx context.Context) context.Context {
+	return context.WithValue(ctx, payerKey{}, &target{dialer: d, first: true, applies: true})
+}
+
+// A paidSocket counts its packets against a branch's share.
+type paidSocket struct {
+	net.PacketConn
+	payer       *dialer
+	headerBytes int
+}
+
+func (s paidSocket) WriteTo(packet []byte, to net.Addr) (int, error) {
+	s.payer.siteMu.Lock()
+	s.payer.payDial(time.Since(s.payer.origin), len(packet)+s.headerBytes)
+	s.payer.siteMu.Unlock()
+	return s.PacketConn.WriteTo(packet, to)
+}
+
+func (s paidSocket) ReadFrom(packet []byte) (int, net.Addr, error) {
+	n, from, err := s.PacketConn.ReadFrom(packet)
+	if err == nil {
+		s.payer.drew(n + s.headerBytes)
+	}
+	return n, from, err
+}

@@ -58,6 +58,8 @@ type DialConfig struct {
 	NewHandler func() Handler
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
 	TrafficFile string
+	// Renew, if set, runs until its context ends. Applications that are made under that are paid from the share, as dials are.
+	Renew func(context.Context)
 	// Witness, if set, has the stamp that every dial shows.
 	Witness    Witness
 	Logger     *slog.Logger
@@ -123,6 +125,9 @@ func dial(ctx context.Context, openSocket func() (net.PacketConn, error), config
 	for _, addr := range config.Coordinators {
 		d.running.Go(func() { d.maintain(ctx, addr) })
 	}
+	if config.Renew != nil {
+		d.running.Go(func() { config.Renew(d.paying(ctx)) })
+	}
 	if config.Learned != nil {
 		d.followLearned(ctx)
 	}
@@ -151,6 +156,8 @@ type target struct {
 	finishing atomic.Int64
 	// first means that the address is the first that the branch was given.
 	first bool
+	// applies means that it only pays for applications, which draw more than they send.
+	applies bool
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
 	transport *quic.Transport
@@ -439,12 +446,17 @@ func (t *target) dialled(wire int, isAnswered bool) bool {
 	if !finishes && t.site.DialRoom(now, t.first) < wire {
 		return false
 	}
-	t.site.Dialled(now, wire)
+	t.payDial(now, wire)
+	return true
+}
+
+// payDial is called with siteMu.
+func (d *dialer) payDial(now time.Duration, wire int) {
+	d.site.Dialled(now, wire)
 	select {
-	case t.dialsChanged <- struct{}{}:
+	case d.dialsChanged <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 func (d *dialer) drew(wire int) {
@@ -455,7 +467,7 @@ func (d *dialer) drew(wire int) {
 
 // awaitRoom returns once the share has room for a handshake. It looks at random times, so that no address always comes last.
 func (t *target) awaitRoom(ctx context.Context) error {
-	for t.room() < protocol.HandshakeBytes {
+	for t.room() < protocol.HandshakeBytes || t.applies && t.overdrawn() {
 		select {
 		case <-time.After((minBackoff + rand.N(minBackoff)) / 4):
 		case <-ctx.Done():

@@ -38,7 +38,7 @@ func (e *End) creditOvertaken(a ack) {
 		f.arrived = true
 		switch {
 		case f.tested && e.way.tester == e:
-			e.test.arrived += f.wire
+			e.test.cameLate(*f)
 		case f.bulk && !f.tested:
 			e.lag.add(sample{bytes: f.wire}, e.pace())
 		}

@@ -69,6 +69,10 @@ type test struct {
 	lead     sample
 	leadLeft time.Duration
 	bunched  bool
+
+	// fates has the packets that are settled, in the order in which they left. overtaken means that one came after a later one.
+	fates     []fate
+	overtaken bool
 }
 
 // A milestone is how far a test had come with some packet. That left so long after the test began, and arrived at a time on the receiver's clock.
@@ -110,6 +114,25 @@ func (t *test) time(sentAt time.Duration, clock uint16, ackedAt time.Duration) {
 	}
 }
 
+// cameLate takes a packet that had been taken for lost.
+func (t *test) cameLate(late fate) {
+	t.arrived, t.overtaken = t.arrived+late.wire, true
+	if i := slices.IndexFunc(t.fates, func(f fate) bool { return f.number == late.number }); i >= 0 {
+		t.fates[i].arrived = true
+	}
+}
+
+// admitted returns what the link has let in of the test's second half, from the first packet that it dropped there. Its bucket was
+// then empty, and its queue full. That is timed by the sender alone, so jitter cannot change it.
+func (t *test) admitted() (s sample) {
+	if first := slices.IndexFunc(t.fates, func(f fate) bool { return !f.arrived && f.at >= t.began+testTime/2 }); first >= 0 {
+		for _, f := range t.fates[first:] {
+			s.bytes, s.took = s.bytes+f.wire*bit(f.arrived), f.at-t.fates[first].at
+		}
+	}
+	return s
+}
+
 // shown returns the rate that the test has shown, or 0. That is what the link has delivered beyond
 // a bucketful, or since it fell behind. It is never above the average of all packets, or of those since the lead.
 func (t *test) shown() float64 {
@@ -122,6 +145,9 @@ func (t *test) shown() float64 {
 		// A bucket that was empty may still have held nearly a packet, which a bunch draws out.
 		wide := sample{bytes: t.lead.bytes + t.lag.bytes - testPadding*bit(t.bunched), took: max(t.lead.took+t.lag.took, t.latest.left-t.leadLeft)}
 		most := min(all.rate(), wide.rate())
+		if s := t.admitted(); t.overtaken && s.took > testTime/4 {
+			most = min(most, s.rate())
+		}
 		if t.lag.bytes < 2*testPadding {
 			most = min(most, slowestRate) // one packet that a policer let through proves no more than is assumed
 		}

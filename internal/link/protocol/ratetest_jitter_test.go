@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // wantShareUnderJitter fills links whose way up is slower than the roster says.
-func wantShareUnderJitter(t *testing.T, jitter time.Duration) {
+func wantShareUnderJitter(t *testing.T, jitter time.Duration, bucket int) {
 	for seed := range 200 {
-		shape := netmodel.Shape{Kbps: 512, UpKbps: 256, RTT: time.Duration(100+3*seed) * time.Millisecond, Bucket: 11000, Policed: seed%4 > 0, Jitter: jitter}
+		shape := netmodel.Shape{Kbps: 512, UpKbps: 256, RTT: time.Duration(100+3*seed) * time.Millisecond, Bucket: bucket, Policed: seed%4 > 0, Jitter: jitter}
 		r := newRig(t, shape, shape.Kbps, 0)
 		r.link = netmodel.NewLink(uint64(seed), 1)
 		for r.connect(); r.now < 90*time.Second; {
@@ -30,13 +29,12 @@ func wantShareUnderJitter(t *testing.T, jitter time.Duration) {
 func TestTheShareHoldsUnderSomeJitter(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	wantShareUnderJitter(t, 30*time.Millisecond)
+	wantShareUnderJitter(t, 30*time.Millisecond, 11_000)
 }
 
 func TestTheShareHoldsUnderMuchJitter(t *testing.T) {
+	tier.Slow(t)
 	t.Parallel()
-	if knownbug.Open(t, 1408, "% of the link") {
-		return
-	}
-	wantShareUnderJitter(t, 100*time.Millisecond)
+	wantShareUnderJitter(t, 100*time.Millisecond, 11_000)
+	wantShareUnderJitter(t, 250*time.Millisecond, 40_000)
 }

@@ -198,6 +198,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		}
 		if s.tested {
 			e.test.settled, e.test.arrived = e.test.settled+s.wire, e.test.arrived+delivered
+			e.test.fates = append(e.test.fates, fate{number: s.number, wire: s.wire, at: s.at, arrived: arrived})
 		}
 		e.noteLosses(now, a, !arrived)
 		if !arrived {
