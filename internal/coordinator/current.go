@@ -28,7 +28,7 @@ const (
 
 // outdated explains roster.ErrOutdated and roster.ErrOvertaken, and returns nil for nil.
 func outdated(err error) error {
-	advice := "See that it reaches etcd, if it has one. If the fleet's store was lost or put back, put back the newest, or run 'treetop accept-roster'"
+	advice := "See that it reaches etcd, if it has one. In a move to etcd, start the former coordinator there. If the fleet's store was lost or put back, put back the newest, or run 'treetop accept-roster'"
 	switch {
 	case err == nil:
 		return nil
@@ -38,6 +38,8 @@ func outdated(err error) error {
 		advice = "Nothing needs mending"
 	case errors.Is(err, roster.ErrNotBegun):
 		advice = "If the fleet has had a coordinator, start that one on its own folder with the same --etcd. If not, run 'treetop accept-roster' once"
+	case errors.Is(err, roster.ErrMissedRotation):
+		advice = "Give it the newest coordinator.pem, which needs no restart"
 	case errors.Is(err, roster.ErrOnlyACopy):
 		advice = "Start it with --etcd again. To leave etcd for good, stop the other coordinators and run 'treetop accept-roster'"
 	}

@@ -26,8 +26,6 @@ const (
 	mostFreshStarts = 3
 	// SettleLimit is the longest that branches are waited for, stalls aside.
 	SettleLimit = 30 * time.Second
-	// newFor is how long after its coordinator's certificate was signed an empty disk may pass for that of a new fleet.
-	newFor = time.Hour
 	// usualOutage is the fraction of a fleet that may be down on an ordinary day.
 	usualOutage = 0.02
 	// A branch is expected back if its mark was seen at most expectedWithin before the fleet's newest mark.
@@ -148,7 +146,9 @@ func (f *Fleet) watch(ctx context.Context, started time.Time) {
 func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duration) {
 	var lastSeen int64
 	for _, mark := range f.ledger.Marks() {
-		lastSeen = max(lastSeen, mark.Seen)
+		if mark.Seen <= time.Now().Unix() { // or else some clock is wrong
+			lastSeen = max(lastSeen, mark.Seen)
+		}
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
 	fewest, arrivals := math.MaxInt, int64(0)
