@@ -47,3 +47,27 @@ func TestASmallTPUTQuestionPassesAnotherAskersLargeOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestTPUTKeepsToTheShare(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3, 20_000, Config{Cores: 8, Sites: newSites(t, 3, "128kbps/400ms")})
+	f.RunUntil(f.Now().Add(2 * time.Minute))
+	done, most := false, 0
+	f.Ask(0, "", client.Question{By: "requests", K: 10_000, Plan: "tput", Alpha: 0.5}, time.Hour, func(a *client.Answer, err error) {
+		done = true
+		if err != nil || a.Status != client.Exact {
+			t.Errorf("there is no exact answer: %v", err)
+		}
+	})
+	sent := f.Now()
+	for !done {
+		before, _ := f.Carried(0)
+		f.RunUntil(f.Now().Add(20 * time.Second))
+		after, _ := f.Carried(0)
+		most = max(most, int(after.Bytes-before.Bytes))
+	}
+	t.Logf("it took up to %v", f.Now().Sub(sent))
+	if most > 160_000 {
+		t.Errorf("a link of 128 Kb/s carried %d bytes in 20 s", most)
+	}
+}
