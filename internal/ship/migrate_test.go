@@ -172,3 +172,20 @@ func TestAConvertedOutboxLeavesErrorsToTheProducerThatHadThem(t *testing.T) {
 		}
 	}
 }
+
+func TestANewOutboxLeavesOutTheCountersThatTheLastOneDid(t *testing.T) {
+	var last state
+	last.Shunned = []string{"errors_4xx"}
+	last.Position.Skipped.add(1e9, 2e9)
+	w := newWorld(t)
+	w.config.Optional = true
+	w.must(w.read())
+	for _, bookmark := range []string{last.bookmark(label{Latest: 2e9, Tag: 1}), ""} {
+		branch := client.Namesakes{Counters: []string{"requests", "errors_4xx"}, Bookmark: bookmark}
+		w.must(w.ship.sender.shunOthersCounters(&branch))
+		if got := fmt.Sprint(branch.Counters); got != "[requests]" {
+			t.Errorf("after %q it would send %s", bookmark, got)
+		}
+		w.must(w.ship.sender.takeOver(t.Context()))
+	}
+}

@@ -3,6 +3,8 @@ package ship
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
@@ -43,8 +45,17 @@ func (r fleetRules) suffice(lines []byte, own accesslog.Rules) bool {
 
 // shunOthersCounters takes from a branch's counters those that became defaults after another producer had begun to count them.
 func (s *sender) shunOthersCounters(branch *client.Namesakes) error {
-	if gained := s.outbox.current().NewDefaults; gained != nil {
-		shunned := lacking(lacking(branch.Counted, gained), gained)
+	st := s.outbox.current()
+	shunned := st.Shunned
+	if _, theirs, ok := strings.Cut(branch.Bookmark, shunnedMark); ok { // an earlier outbox may have found that
+		shunned = strings.Fields(theirs)
+	} else if st.NewDefaults != nil {
+		shunned = lacking(lacking(branch.Counted, st.NewDefaults), st.NewDefaults)
+	}
+	if !s.Optional {
+		shunned = lacking(s.Rules.Counters, shunned)
+	}
+	if st.NewDefaults != nil || !slices.Equal(shunned, st.Shunned) {
 		if err := s.outbox.update(func(next *sending) { next.Shunned, next.NewDefaults = shunned, nil }); err != nil {
 			return err
 		}

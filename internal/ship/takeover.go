@@ -26,6 +26,8 @@ import (
 const (
 	bookmarkFormat = "2 %d %x"
 	skippedFormat  = " %d %d"
+	// shunnedMark comes last, before the counters that the shipper leaves to another producer.
+	shunnedMark = " but "
 	// bookmarkFormat1 is that of outboxes before version 5: a place, and one or two times in milliseconds.
 	bookmarkFormat1 = "1 %d %d %x %d %d"
 	takeoverGap     = "the shipper's outbox was lost, or does not match the branch"
@@ -38,12 +40,16 @@ func (st state) bookmark(l label) string {
 	}
 	all := dates{l.Latest, st.Position.Skipped}.with(dates{st.OthersLatest, st.OthersSkipped})
 	text := fmt.Sprintf(bookmarkFormat, all.latest, l.Tag)
+	var end string
+	if len(st.Shunned) > 0 {
+		end = shunnedMark + strings.Join(st.Shunned, " ")
+	}
 	for _, p := range all.skipped {
-		if longer := text + fmt.Sprintf(skippedFormat, p[0], p[1]); !p.IsZero() && len(longer) <= client.MaxBookmarkBytes {
+		if longer := text + fmt.Sprintf(skippedFormat, p[0], p[1]); !p.IsZero() && len(longer+end) <= client.MaxBookmarkBytes {
 			text = longer
 		}
 	}
-	return text
+	return text + end
 }
 
 func parseBookmark(text string) (d dates, tag uint64, ok bool) {
@@ -204,7 +210,7 @@ func (s *sender) takeOver(ctx context.Context) error {
 			return
 		}
 		*next = sending{
-			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules,
+			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules, Shunned: next.Shunned,
 			Others: others, OthersLatest: theirs.latest, OthersSkipped: theirs.skipped, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
 		}
 	})

@@ -48,3 +48,5 @@
 | Varnish or its old logger restarts under a follower, or inside a move. | Fixed (1653). |
 | A reinstall moves a shipper again, or strands it. | Fixed (1654). |
 | A shipper or a second set-up starts inside a move. | Fixed (1655). |
+| A new outbox counts errors that another producer has. | Fixed (1656). |
+| A move overlooks a path with a variable. | Fixed (1657). |

@@ -121,7 +121,7 @@ func (n nginx) beforeCut(log string) error {
 	bypasses, err := Bypasses(n.Root+NginxSettings, n.spool("nginx"))
 	starts := n.nginxes()
 	isLog := func(named string) bool {
-		return slices.ContainsFunc(starts, func(start nginxStart) bool { return start.names(named, log) })
+		return slices.ContainsFunc(starts, func(start nginxStart) bool { return start.names(named, log) || start.mayName(named, log) })
 	}
 	for _, b := range bypasses {
 		if slices.ContainsFunc(slices.Concat(b.Logs, b.instead), isLog) {

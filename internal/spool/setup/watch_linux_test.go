@@ -29,6 +29,9 @@ func TestAMoveRefusesEachBlockThatTheFollowedLogCounts(t *testing.T) {
 		`access_log /own.log own if=$some; SPOOL`:                    false,
 		`access_log ../../../own.log;`:                               true,
 		`access_log ../../../own.log own if=$some;`:                  true,
+		`access_log /$site.log;`:                                     true,
+		`access_log /${site}n.log;`:                                  true,
+		`access_log /$site.other;`:                                   false,
 		`access_log logs/own.log;`:                                   false,
 		`access_log /other.log;`:                                     false,
 	} {

@@ -147,6 +147,8 @@
 | [1653](1653-a-restart-of-varnish-under-its-old-logger.md) | A restart of Varnish under its old logger was no gap |
 | [1654](1654-a-reinstall-began-the-move-again.md) | A reinstall began the move again |
 | [1655](1655-a-shipper-or-a-second-set-up-inside-a-move.md) | A shipper or a second set-up inside a move doubled counts |
+| [1656](1656-a-new-outbox-doubled-the-errors.md) | A new outbox doubled the errors |
+| [1657](1657-a-move-overlooked-a-path-with-a-variable.md) | A move overlooked a path with a variable |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
