@@ -5,8 +5,10 @@ package deploy
 import (
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,4 +77,23 @@ func TestASecondMoveCountsNothingOfTheFirstSpoolAgain(t *testing.T) {
 	s.must(s.machine().Setup(t.Context(), "varnish"))
 	s.expectGap()
 	s.must(s.compare(spooled, client.Incomplete))
+}
+
+func TestAMoveFromAnEmptyLogLosesNothingThatAPausedLoggerOwes(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	log := s.root + "/var/log/varnish/varnishncsa.log"
+	s.must(os.Rename(log, log+".1"))
+	s.signal("varnishncsa", syscall.SIGHUP)
+	eventually(t, func() error { return s.shell("test -e " + log) })
+	s.signal("varnishncsa", syscall.SIGSTOP)
+	owed := s.serve("owed", 100)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := s.machine().Setup(ctx, "varnish"); err == nil || !strings.Contains(err.Error(), "paused") {
+		t.Fatalf("the move ended with %v", err)
+	}
+	s.signal("varnishncsa", syscall.SIGCONT)
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	s.expectCounted(owed)
 }

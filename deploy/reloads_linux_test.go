@@ -125,6 +125,7 @@ func TestAMoveIsAGapIfAnotherReloadsAnIdleCache(t *testing.T) {
 			t.Run(cache+" "+how, func(t *testing.T) {
 				t.Parallel()
 				s := following(t, cache, "stdio")
+				var twice *visit
 				goOn := func() {}
 				m, dies := s.machine(), how == "cut short"
 				m.Run = func(ctx context.Context, command ...string) (string, error) {
@@ -141,7 +142,7 @@ func TestAMoveIsAGapIfAnotherReloadsAnIdleCache(t *testing.T) {
 					case strings.HasPrefix(line, "systemctl try-reload-or-restart"):
 						goOn()
 						time.Sleep(time.Second)
-						s.serve("twice", 100)
+						twice = s.serve("twice", 100)
 					}
 					return s.run(ctx, command...)
 				}
@@ -153,6 +154,7 @@ func TestAMoveIsAGapIfAnotherReloadsAnIdleCache(t *testing.T) {
 					t.Fatal("the requests are not in the renamed log, so the reload did not overlap the move")
 				}
 				s.expectGap()
+				s.must(s.compare(twice, client.Incomplete))
 			})
 		}
 	}

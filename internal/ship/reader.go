@@ -282,7 +282,7 @@ func (r *reader) follow() (chunk, error) {
 	r.noteFollowed()
 	r.cut(c)
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
-		if f.live() == nil {
+		if state, _ := spool.Look(r.Log); f.live() == nil || state.Overlaps { // the next step meets any failure
 			r.at.Skip = r.at.LastLine // the cache may have written to both
 		}
 		if r.at.Spool == (spool.Position{}) {

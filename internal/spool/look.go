@@ -14,6 +14,8 @@ type State struct {
 	Reserve int64
 	// Taken says that a shipper may have counted some of the lines.
 	Taken bool
+	// Overlaps says that its first lines may be in the log that it takes over from too.
+	Overlaps bool
 	// HasReader says that a shipper has the spool open.
 	HasReader bool
 	// HasLogger says that a Logger has begun to write it, and LoggerAbsent that it is not running.
@@ -35,6 +37,7 @@ func Look(path string) (s State, _ error) {
 		s.Held, s.Reserve = f.end-f.header.Freed, max(f.header.Reserved-f.end, 0)
 		s.Taken, s.HasReader = f.header.Taken, isLocked(f.fd, readerLock)
 		s.HasLogger, s.LoggerAbsent = f.header.Logger != nil, f.loggerIsAbsent()
+		s.Overlaps = f.header.Cause == MoveOverlapped
 		s.Last, err = f.lastLines()
 		return err
 	})

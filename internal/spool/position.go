@@ -74,6 +74,7 @@ const (
 	Damaged         Cause = "damage"
 	Removed         Cause = "removed"
 	MoveUnproven    Cause = "move"
+	MoveOverlapped  Cause = "overlap"
 	Shortened       Cause = "short"
 	Bypassed        Cause = "bypass"
 	OldWorkers      Cause = "workers"
@@ -98,6 +99,8 @@ func (c Cause) String() string {
 		return "Varnish's logger could not tell which requests had been logged already"
 	case MoveUnproven:
 		return "at the move to the spool, some requests may have reached neither it nor the old log"
+	case MoveOverlapped:
+		return "at the move to the spool, some requests may have reached both it and the old log, or neither"
 	case Shortened:
 		return "the spool has lost its end, with lines that had been synced"
 	case Bypassed:

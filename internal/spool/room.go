@@ -150,6 +150,9 @@ func (f *file) checkRoomSince(free int64) error {
 
 // recordLoss notes a loss in the header, where it needs no room on the disk.
 func (f *file) recordLoss(cause Cause) error {
+	if f.header.Cause == MoveOverlapped && !f.header.Taken { // the reader has yet to act on that
+		cause = MoveOverlapped
+	}
 	f.header.Losses++
 	f.header.Cause, f.header.LostAt = cause, time.Now().Unix()
 	return f.save()

@@ -50,3 +50,5 @@
 | A shipper or a second set-up starts inside a move. | Fixed (1655). |
 | A new outbox counts errors that another producer has. | Fixed (1656). |
 | A move overlooks a path with a variable. | Fixed (1657). |
+| A reload before a move's renaming doubles counts. | Fixed (1658). |
+| A move from an empty log passes a paused `varnishncsa`. | Fixed (1659). |

@@ -74,6 +74,9 @@ func (s site) move(ctx context.Context, log string) error {
 	if err := s.afterCut(moved); err != nil {
 		return err
 	}
+	if state, _ := spool.Look(path); state.Overlaps { // the shipper reports a spool that it cannot read
+		time.Sleep(time.Second) // it skips the spool's lines up to the end of the old log's last second
+	}
 	if err := s.stopFollowing(log); err != nil {
 		return err
 	}
@@ -98,7 +101,7 @@ func (s site) handOver(ctx context.Context, log string) error {
 		return err
 	})
 	if err == nil && (reopened || strays) {
-		err = s.recordGap()
+		err = s.recordGap(spool.MoveUnproven)
 	}
 	if err != nil {
 		return err
@@ -186,19 +189,22 @@ func (s site) checkCut(ctx context.Context, moved string) error {
 	reloading := s.isReloading(ctx, moved)
 	path, log := s.spool(s.name), strings.TrimSuffix(moved, spool.MovedSuffix)
 	state, err := spool.Look(path)
-	if err == nil && s.stage() == renamed && !reloading && len(state.Last) == 0 && isUnopened(path) && isUnopened(log) && isEmpty(log) {
-		return nil
+	if err == nil && s.stage() == renamed && !reloading && len(state.Last) == 0 && isUnopened(path) {
+		if isUnopened(log) && isEmpty(log) {
+			return nil
+		}
+		return s.recordGap(spool.MoveUnproven)
 	}
-	return s.recordGap()
+	return s.recordGap(spool.MoveOverlapped)
 }
 
 // recordGap notes that the cache may have written to both the renamed file and the spool, or to neither.
-func (s site) recordGap() error {
+func (s site) recordGap(cause spool.Cause) error {
 	if state, err := spool.Look(s.spool(s.name)); err != nil || state.HasLogger { // a logger reads every request from Varnish
 		return err
 	}
 	s.note("The move is a gap, since %s may have been reloaded or have reopened its log in the middle of it.", s.name)
-	return spool.RecordLoss(s.spool(s.name), spool.MoveUnproven)
+	return spool.RecordLoss(s.spool(s.name), cause)
 }
 
 func isUnopened(path string) bool {
@@ -245,7 +251,7 @@ func (s site) resume(ctx context.Context, log string) error {
 	if err != nil || unmoved || s.stage() == closed {
 		return err
 	}
-	return s.recordGap()
+	return s.recordGap(spool.MoveUnproven)
 }
 
 // A stage is the last step of an unfinished move that was seen to its end.

@@ -208,6 +208,11 @@ func OddHosts(log string, logger *slog.Logger) func() []byte {
 func (v varnishd) beforeCut(log string) error {
 	err := errors.Join(varnish.StartNow(v.logger()), write(v.spool("varnish")+spool.SparedSuffix, v.loggersOf(log)))
 	time.Sleep(time.Second) // the old varnishncsa reads up to that place within 10 ms
+	for end := time.Now().Add(10 * time.Second); err == nil && isEmpty(log) && !AreIdle(v.loggersOf(log)); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			return errors.New("varnishncsa is paused or is not keeping up: run this again once it has caught up")
+		}
+	}
 	return err
 }
 

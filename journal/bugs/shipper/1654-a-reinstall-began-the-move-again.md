@@ -1,6 +1,6 @@
 # Bug 1654: a reinstall began the move again
 
-**How it showed.** After the package was removed and installed again, `treetop spool setup varnish` counted 200 requests for 100 (`reinstall-moves-varnish-again`), or always failed (`reinstall-strands-varnish`).
+**How it showed.** After the package was removed and installed again, `treetop spool setup varnish` counted 200 requests for 100 (`reinstall-moves-varnish-again`), or always failed (`reinstall-strands-varnish`). At nginx it deleted unread lines (`reinstall-deletes-unread-spool`).
 
 **Found by** a model testing the package's connectors.
 

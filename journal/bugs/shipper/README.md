@@ -149,6 +149,8 @@
 | [1655](1655-a-shipper-or-a-second-set-up-inside-a-move.md) | A shipper or a second set-up inside a move doubled counts |
 | [1656](1656-a-new-outbox-doubled-the-errors.md) | A new outbox doubled the errors |
 | [1657](1657-a-move-overlooked-a-path-with-a-variable.md) | A move overlooked a path with a variable |
+| [1658](1658-a-reload-inside-a-move-doubled-counts.md) | A reload inside a move doubled counts |
+| [1659](1659-a-move-passed-a-paused-logger.md) | A move passed a paused logger |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
