@@ -68,8 +68,10 @@ func (l *faultyLine) restart() {
 		i := l.IntN(len(l.disks))
 		l.tell("the branch goes back to disk %d", i)
 		check(l, errors.Join(os.RemoveAll(l.config.Dir), os.CopyFS(l.config.Dir, os.DirFS(l.disks[i]))))
-		// Only a coordinator could tell a disk of another lineage, or a request that has outlived the disk, from the true one.
-		l.disks, l.delayed = l.disks[:i+1], nil
+		// With no note, only a coordinator could tell a disk of another lineage, or a request that has outlived the disk, from the true one.
+		if l.config.ProgressFile == "" {
+			l.disks, l.delayed = l.disks[:i+1], nil
+		}
 	}
 	l.start()
 }
@@ -131,7 +133,12 @@ func (l *faultyLine) count(key string) uint64 {
 
 // A program saves what Flush returns, and is killed now and then. Whenever Flush succeeds, the branch has
 // everything that was ever confirmed, or knows that it is behind. Nothing counts twice.
-func TestFlushConfirmsOnlyWhatCounts(t *testing.T) {
+func TestFlushConfirmsOnlyWhatCounts(t *testing.T) { playFaultyLines(t, false) }
+
+// Beside a note, any disk may come back, and a proxy may hold a request until it has.
+func TestARequestThatOutlivesADiskHidesNoLoss(t *testing.T) { playFaultyLines(t, true) }
+
+func playFaultyLines(t *testing.T, noted bool) {
 	tier.Slow(t)
 	t.Parallel()
 	authority, err := pki.Init(t.TempDir())
@@ -145,6 +152,9 @@ func TestFlushConfirmsOnlyWhatCounts(t *testing.T) {
 			check(t, err)
 			l := &faultyLine{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), disks: []string{t.TempDir()}}
 			l.config = Config{Dir: t.TempDir(), Identity: identity, HTTP: httpapi.Config{Addr: "127.0.0.1:0"}}
+			if noted {
+				l.config.ProgressFile = filepath.Join(t.TempDir(), "b1.pem"+ProgressSuffix)
+			}
 			l.start()
 			defer func() { l.stop() }()
 			c, err := client.New(client.Config{Servers: []string{"http://branch"}, Transport: l})

@@ -72,7 +72,11 @@ func (e *Engine) save(f schedule.File) error {
 		return err
 	}
 	defer os.Remove(draft.Name())
-	if err := errors.Join(e.write(draft, f), e.syncFile(draft), draft.Close()); err != nil {
+	err = e.write(draft, f)
+	if f.Name == schedule.HeadsFile && err == nil {
+		err = repeat(draft)
+	}
+	if err := errors.Join(err, e.syncFile(draft), draft.Close()); err != nil {
 		return err
 	}
 	return os.Rename(draft.Name(), path)

@@ -3,11 +3,13 @@ package engine
 // The file of heads has a copy, which can stand in for it. The copy is overwritten in place, so it takes no new room
 // on a disk that has filled. An answer waits for only one of the two: the copy is made when the file cannot be,
 // or when the heads are at rest. While the copy is out of date it has another name, and only keeps its room.
+// A busy coordinator has no copy, so the file itself has the heads twice.
 
 import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -98,8 +100,23 @@ func (e *Engine) remove(names ...string) error {
 	return nil
 }
 
+// repeat writes again what has been written to a file.
+func repeat(file *os.File) error {
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err == nil {
+		_, err = io.Copy(file, io.NewSectionReader(file, 0, size))
+	}
+	return err
+}
+
 func (e *Engine) loadHeads() error {
-	body, err := e.readFile(filepath.Join(e.viewsDir(), schedule.HeadsFile))
+	data, _ := os.ReadFile(filepath.Join(e.viewsDir(), schedule.HeadsFile)) // the checksum decides
+	body, err := e.verify(data)                                             // as earlier releases wrote it
+	for _, half := range [][]byte{data[:len(data)/2], data[len(data)/2:]} {
+		if err != nil {
+			body, err = e.verify(half)
+		}
+	}
 	if err != nil {
 		if data, _ := os.ReadFile(filepath.Join(e.viewsDir(), headsCopy)); len(data) >= 4 {
 			body, err = e.verify(data[4:min(4+int64(binary.LittleEndian.Uint32(data)), int64(len(data)))])

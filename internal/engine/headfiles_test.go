@@ -66,3 +66,16 @@ func TestWithNoEtcdViewsOutliveADiskThatRefusesEveryWrite(t *testing.T) {
 	check(t, e.answerOnce(t))
 	wantViewsAfterAKill(t, e, 1)
 }
+
+func TestViewsOutliveABadSectorInTheHeadsOfABusyCoordinator(t *testing.T) {
+	for half := range 2 {
+		e := withCopiedHeads(t)
+		check(t, e.answerOnce(t))
+		path := filepath.Join(e.viewsDir(), headFiles[0])
+		data, err := os.ReadFile(path)
+		check(t, err)
+		clear(data[half*len(data)/2:][:len(data)/2])
+		check(t, os.WriteFile(path, data, 0o600))
+		wantViewsAfterAKill(t, e, 1)
+	}
+}

@@ -15,12 +15,13 @@
 | A whole machine goes back unseen, or a producer that nobody knows is lost | Impossible: `TestAMachineThatGoesBackUnseenIsTheTwinOfOneThatRestarts`, `TestAnUnknownProducerIsTheTwinOfNone` |
 | After an unseen revert, a plain producer's skip passes for its mistake | Impossible: `TestAPlainGapAfterAnUnseenRevertIsTheTwinOfAMistake`. No stricter rule than those of 105 was tried. |
 | Other batches pass for lost ones that have no digest | Impossible: `TestAnotherBatchThanOneWithNoDigestIsTheTwinOfItsReplay` |
-| A proxy holds a request until the disk has gone back | Not tried. By reading, the note makes the number owed, so it needs the whole machine to go back unseen. |
-| Two machines lock one folder on a network file system | Not tried |
+| A proxy holds a request until the disk has gone back | Ruled out beside the note, by 1,000 schedules of `TestARequestThatOutlivesADiskHidesNoLoss`. Without it, the whole machine has gone back. |
+| Two machines lock one folder on a network file system | Not tried: it takes two machines |
+| A busy coordinator is killed, and its heads are damaged | Fixed: 1604. Open for the loss of the whole file: 224 |
 | Every mark that knew an epoch is lost, and a coordinator that missed the acceptance keeps its views | Not tried |
 | A whole replay still needs `accept-loss`: a plain producer has no gap to show, or the backup is very old | Not tried. Each fails closed. |
 | Eight disks in a row with no finished replay, or a fleet's store that is lost twice | Not tried. Each fails closed. |
-| A converted outbox cannot replay batches from before the upgrade | Not tried |
+| A converted outbox cannot replay batches from before the upgrade | Ruled out for plain nginx lines, in one run each from `bae4d86b` and `4b159d91` on real processes. After an upgrade, a backup from three batches and a rotation before it was exact unaided. Lines that today's parser reads otherwise were not tried. |
 | A second backup leaves out damaged counts | Fixed earlier: 960 and 1038. Mending keys from their second copy was not tried. |
 | A bad sector stops all updates; a start over a quota; a blank batch that lacks keys; `feeds` has no checksum | Fixed earlier: 860, 859, 857, 855 |
 | A branch forgets by a retention that the fleet has dropped | Fixed: 1211 |

@@ -49,7 +49,7 @@ Four copies of `TestPanelsOnRealProcesses` on one core failed twice. Its fleet k
 
 ## Leads that nobody followed
 
-- A damaged file of heads loses all bounds if the coordinator was killed within 2 s of an answer.
+- A damaged file of heads loses all bounds if the coordinator was killed within 2 s of an answer. Bug 1604 has since mended that, unless the whole file is lost.
 - One needless gap came with Squid's own rotation.
 - Eight alarms of the outside storm, on P30, P36 and P284, looked harmless but were not reduced.
 - Not tried: the moves of Varnish and Squid under faults, and a branch that leaves during a full list.

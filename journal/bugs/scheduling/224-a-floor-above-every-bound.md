@@ -1,7 +1,7 @@
 # Bug 224 (open, in part): a missing branch that was counted before can be unbounded
 
 **Now.** [Records](../../decisions/proof/430-pieces-of-a-history.md) have replaced the remnants, floors and files of roofs that are described below. That mended the lower `--memory`, the long spell off the roster and the slow disk.
-[Bug 1406](1406-one-file-of-heads.md) mended a damaged file of heads and a full disk, and [bug 1800](1800-a-hung-disk-lost-every-bound.md) a disk that hangs. Still open are damage after a kill within 2 s of an answer, and a lone coordinator whose disk refuses every write (`engine.TestWithNoEtcdViewsOutliveADiskThatRefusesEveryWrite`). It has nowhere to record an answer. To keep the old heads it would have to call every answer unverified, which is worse.
+[Bug 1406](1406-one-file-of-heads.md) mended a damaged file of heads and a full disk, and [bug 1800](1800-a-hung-disk-lost-every-bound.md) a disk that hangs. Still open are the loss of the whole file after a kill within 2 s of an answer ([1604](1604-a-busy-coordinator-had-no-copy-of-its-heads.md)), and a lone coordinator whose disk refuses every write (`engine.TestWithNoEtcdViewsOutliveADiskThatRefusesEveryWrite`). It has nowhere to record an answer. To keep the old heads it would have to call every answer unverified, which is worse.
 
 **How it showed.** Many questions under new prefixes read a branch after the view of all keys last did, and their views were evicted. The branch went away before that view was refreshed, which takes up to two minutes.
 It was then unbounded for every question by that counter, though a branch that has been counted is promised to stay bounded. So it is too after a restart on a disk that had failed.

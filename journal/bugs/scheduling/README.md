@@ -66,5 +66,6 @@
 | [1413](1413-an-outage-put-off-the-census.md) | An outage put off the census for twelve hours |
 | [1555](1555-a-standing-answer-was-refused-after-an-accepted-loss.md) | A standing answer was refused after an accepted loss |
 | [1504](1504-no-wait-cures-a-lack-of-memory-open.md) | No wait cures a lack of memory (open) |
+| [1604](1604-a-busy-coordinator-had-no-copy-of-its-heads.md) | A busy coordinator had no copy of its heads |
 | [1800](1800-a-hung-disk-lost-every-bound.md) | A disk that hung lost every bound at a restart |
 | [1801](1801-answers-named-the-wrong-cure.md) | Answers that lacked memory or hours named the wrong cure |
