@@ -64,11 +64,23 @@ func openFeeds(dir string, st *store.Store, awaited []string, now func() time.Ti
 		f.listed, awaited = false, slices.AppendSeq(awaited, maps.Keys(snap.Progress(0)))
 		snap.Close()
 	}
+	for _, other := range st.KeptBeside(feedsFile) {
+		f.changes++
+		f.read(f.withNewNames(other), nil)
+	}
 	f.addPresumed(awaited)
 	if f.changes > 0 {
 		f.saveSoon()
 	}
 	return f, nil
+}
+
+// withNewNames returns the lines of a list whose names no feed has.
+func (f *feeds) withNewNames(list string) string {
+	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(list)), func(line string) bool {
+		name, _, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "\t")
+		return len(f.named(name)) > 0
+	}), "")
 }
 
 // read adds the feeds of a list, and reports whether it has only sound lines, and one for each feed that was heard.

@@ -163,3 +163,26 @@ func TestLosingTheTimesOfFeedsDropsNoNamesake(t *testing.T) {
 	b.stop()
 	m.wantLogs("nginx", "nginx")
 }
+
+func TestANewMachinesFirstFeedsHideNoneOfItsBackups(t *testing.T) {
+	m := newMachine(t)
+	m.callFeeds(http.MethodPut, "nginx?log=true&sender=dead")
+	m.callFeeds(http.MethodPut, "squid?log=true&sender=dead")
+	restore := m.backUp()
+	notes, err := filepath.Glob(m.ProgressFile + "*")
+	check(t, err)
+	for _, path := range append(notes, m.Dir) {
+		check(t, os.RemoveAll(path))
+	}
+	m.callFeeds(http.MethodPut, "nginx?log=true&sender=new")
+	for range 2 { // so that its list is the later, even within one second
+		m.callFeeds(http.MethodPut, "job")
+		m.callFeeds(http.MethodDelete, "job")
+	}
+	restore()
+	m.wantLogs("nginx", "squid")
+	restore = m.backUp()
+	m.callFeeds(http.MethodDelete, "squid")
+	restore()
+	m.wantLogs("nginx")
+}

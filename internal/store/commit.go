@@ -431,7 +431,6 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if err := g.checkOverflow(b); err != nil {
 		return Receipt{}, err
 	}
-	b.lacksKeys = b.lacksKeys || b.lines == nil && g.mayLeaveKeysOut(b.producer)
 	g.enterRun()
 	g.noteShown()
 	g.noteReplay(offer)

@@ -9,15 +9,6 @@ import (
 	"github.com/fernway/treetop/internal/lineage"
 )
 
-// mayLeaveKeysOut reports whether a producer's batches may lack keys, if they say nothing of their lines.
-func (s *Store) mayLeaveKeysOut(producer string) bool {
-	if s.rows.largest <= item.MaxValue/2 {
-		return false
-	}
-	_, isShipper := client.ShipperOf(producer)
-	return isShipper
-}
-
 // judgeEarlyBatches decides, once for a folder that has just been recovered, whether its batches from before format 5 may lack keys.
 func (s *Store) judgeEarlyBatches() {
 	l := s.manifest
@@ -27,7 +18,7 @@ func (s *Store) judgeEarlyBatches() {
 	}
 	l.EarlyJudged = true
 	for producer, has := range l.Producers {
-		if has.after() > 0 && s.mayLeaveKeysOut(producer) {
+		if _, isShipper := client.ShipperOf(producer); isShipper && has.after() > 0 && s.rows.largest > item.MaxValue/2 {
 			l.lackKeysUpTo(last, 1<<len(s.savedCounters)-1)
 		}
 	}

@@ -25,15 +25,3 @@ func TestKeysThatAnEarlyShipperLeftOutAreMissingFromNoExactAnswer(t *testing.T) 
 		wantLackedKeys(t, reopen(t, s), byShipper)
 	}
 }
-
-func TestAnEarlyShipperThatStillRunsLeavesNoKeyOutUnseen(t *testing.T) {
-	s := mustOpen(t, testOptions(newDisk(readImage("testdata/format4")), newClock()))
-	mustSend(t, s, "log.abcd2345", 1, one("/big", item.MaxValue-1))
-	wantLackedKeys(t, s, false)
-	if _, err := send(s, "log.abcd2345", 2, one("/big", 2), one("/a", 1)); err == nil {
-		t.Fatal("the counter is not full")
-	}
-	s = reopen(t, s)
-	mustSend(t, s, "log.abcd2345", 2, one("/a", 1))
-	wantLackedKeys(t, s, true)
-}

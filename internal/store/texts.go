@@ -2,20 +2,47 @@ package store
 
 // Texts. Answers rest on more than counts: on which shippers the branch waits for, and on the fleet's settings.
 // The store keeps such texts without reading them, so that they are checksummed, verified and backed up as the counts are.
-// The note has them too, which gives a restored or emptied folder the newest.
+// The note has them too, which gives a restored or emptied folder the newest. A text replaces only those that it was
+// made from. Any other is kept beside it, since a folder that began empty or old knows nothing of what it lacks.
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// keptAncestors is how many of the texts that it was made from a text remembers.
+const keptAncestors = 32
 
 // A Text is what the store keeps under one name.
 type Text struct {
 	Value string `json:"value"`
 	// Version rises with each change. It is at least the time of that, so a note from a former machine loses.
 	Version int64 `json:"version"`
+	// From has the ids of the texts that it was made from, oldest first.
+	From []uint32 `json:"from,omitempty"`
+	// Beside has the values of older texts that Value was not made from.
+	Beside []string `json:"beside,omitempty"`
 }
 
-// Keep replaces the text of a name, and returns once that is durable.
+func (t Text) id() uint32 { return uint32(xxh3.HashStringSeed(t.Value, uint64(t.Version))) }
+
+func (t Text) covers(other Text) bool {
+	return other.Version == 0 || t.id() == other.id() || slices.Contains(t.From, other.id())
+}
+
+// madeFrom returns t as the successor of another text.
+func (t Text) madeFrom(old Text) Text {
+	all := slices.Concat(t.From, old.From, []uint32{old.id()})
+	t.From, t.Version = all[max(len(all)-keptAncestors, 0):], max(t.Version, old.Version+1)
+	return t
+}
+
+// Keep replaces the text of a name and any beside it, and returns once that is durable.
 func (s *Store) Keep(name, value string) error {
 	return s.alone(func(g *group) {
-		if old, kept := g.manifest.Texts[name]; !kept || old.Value != value {
-			g.keepNewer(map[string]Text{name: {value, max(old.Version+1, g.now)}})
+		if old, kept := g.manifest.Texts[name]; !kept || old.Value != value || len(old.Beside) > 0 {
+			g.keepNewer(map[string]Text{name: Text{Value: value, Version: g.now}.madeFrom(old)})
 		}
 	})
 }
@@ -28,13 +55,30 @@ func (s *Store) Kept(name string) (value string, kept bool) {
 	return text.Value, kept
 }
 
-// keepNewer logs those of some texts that are newer than the store's.
+// KeptBeside returns the older texts of a name that the kept one was not made from.
+func (s *Store) KeptBeside(name string) []string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.Texts[name].Beside
+}
+
+// keepNewer logs what some texts add to the store's.
 func (g *group) keepNewer(texts map[string]Text) {
 	for name, text := range texts {
-		if text.Version > g.manifest.Texts[name].Version {
-			all := cloneMap(g.manifest.Texts)
-			all[name] = text
-			g.addEvent(event{Texts: all})
+		other := g.manifest.Texts[name]
+		if other.covers(text) {
+			continue
 		}
+		if !text.covers(other) {
+			if text.Version < other.Version {
+				text, other = other, text
+			}
+			beside := slices.Concat(text.Beside, []string{other.Value}, other.Beside)
+			slices.Sort(beside)
+			text = Text{Value: text.Value, Beside: slices.Compact(beside)}.madeFrom(other).madeFrom(text)
+		}
+		all := cloneMap(g.manifest.Texts)
+		all[name] = text
+		g.addEvent(event{Texts: all})
 	}
 }

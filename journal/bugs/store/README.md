@@ -127,3 +127,4 @@
 | [1557](1557-a-scan-copied-a-word-that-other-readers-set.md) | A scan copied a word that other readers set |
 | [1600](1600-an-early-shipper-left-keys-out-unseen.md) | An early shipper left keys out unseen |
 | [1601](1601-a-second-start-forgot-flaws.md) | A second start in one repair forgot the lost flaws |
+| [1605](1605-an-empty-folders-feeds-replaced-a-backups.md) | An empty folder's feeds replaced a backup's |
