@@ -129,6 +129,22 @@ func TestAnUpgradeChangesNoCachesSettings(t *testing.T) {
 	}
 }
 
+func TestAReinstallLeavesAShipperOnItsSpool(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	root := t.TempDir()
+	if err := os.CopyFS(root, fstest.MapFS{
+		"var/lib/private/treetop-ship/nginx/state.2": {Data: []byte(`0 {"position":{"spool":{"id":"A"}}}`)},
+		"var/lib/private/treetop-ship/squid/state.1": {},
+		"etc/treetop/ship-squid.env":                 {Data: []byte("TREETOP_MOVED_FROM=/a.log\n")},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	if written, _ := filepath.Glob(runPostinst(t, root) + "/etc/systemd/system/*/*"); len(written) > 0 {
+		t.Errorf("it wrote %q", written)
+	}
+}
+
 func TestOnlyGoingBackFlushesVarnishsLogger(t *testing.T) {
 	launchtest.Need(t, "dpkg")
 	script := `systemctl() { echo "$@"; }` + "\n" + strings.ReplaceAll(read(t, "package/prerm"), "/run/systemd/system", "/")

@@ -125,6 +125,7 @@
 | [1216](1216-an-old-note-passed-for-flawless.md) | An old note passed for one with no flaws |
 | [1217](1217-a-dispute-was-forgotten.md) | A retention outlived the last coordinator that had it |
 | [1557](1557-a-scan-copied-a-word-that-other-readers-set.md) | A scan copied a word that other readers set |
+| [1803](1803-closing-a-snapshot-read-the-disk.md) | Closing a snapshot read the disk under the lock |
 | [1600](1600-an-early-shipper-left-keys-out-unseen.md) | An early shipper left keys out unseen |
 | [1601](1601-a-second-start-forgot-flaws.md) | A second start in one repair forgot the lost flaws |
 | [1605](1605-an-empty-folders-feeds-replaced-a-backups.md) | An empty folder's feeds replaced a backup's |
