@@ -95,7 +95,7 @@ func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 		c.process.Revert(l)
 	}
 	a := &adoption{adopted: adopted{Point: t.Point, Digest: t.Digest, Shared: lostAfter(t, shared), Earlier: slices.Concat(t.Past, t.Held)}}
-	a.Preceding, a.Unlisted, a.Listed = g.precedes(t), g.hidesFlaws(t), g.listsFlaws(t)
+	a.Preceding, a.Unlisted, a.Listed = g.precedes(t, shared), g.hidesFlaws(t), g.listsFlaws(t)
 	// Only the points that are news are kept, in an array of their own size.
 	a.Earlier = slices.Concat(slices.DeleteFunc(a.Earlier, func(p lineage.Point) bool {
 		has := func(old adopted) bool { return old.includes(p) && old.Shared <= a.Shared }

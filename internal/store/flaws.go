@@ -203,14 +203,29 @@ func (l *manifest) began() int64 {
 	return first.through().unix
 }
 
-// precedes returns how many of the store's batches came before all those of a lineage, if a note says when that began.
-func (g *group) precedes(t lineage.Tip) uint64 {
+// precedes returns how many of the store's batches came before all that it lacks of a lineage, if that is a note's own.
+func (g *group) precedes(t lineage.Tip, shared uint64) (seq uint64) {
+	l := g.manifest
 	for _, n := range g.committer.found {
-		if n.Began > 0 && len(n.Tips) > 0 && n.Tips[0].Point == t.Point {
-			if seq := g.manifest.lastBefore(n.Began, g.manifest.Timeline.Known); seq > g.manifest.Horizon {
-				return seq
+		if len(n.Tips) == 0 || n.Tips[0].Point != t.Point {
+			continue
+		}
+		// The note was beside this folder first. So each lost batch came after its producer's last one here, even if it was a replay there.
+		listsAll := n.Original && l.hasAnyRun(n.Followed) && l.Noted != nil && slices.Contains(l.Noted.Runs, t.Run)
+		if shared == 0 && listsAll && g.committer.foundLate < l.Seq {
+			seq = l.Seq
+			for producer := range t.Claims {
+				if has := l.Producers[producer]; t.Claims[producer].Batch > has.Batch {
+					seq = min(seq, has.Seq)
+				}
 			}
 		}
+		if n.Began > 0 {
+			seq = max(seq, l.lastBefore(n.Began, l.Timeline.Known))
+		}
 	}
-	return 0
+	if seq <= l.Horizon {
+		return 0
+	}
+	return seq
 }

@@ -30,10 +30,10 @@ func TestNoRowOfStartsForgetsAFlaw(t *testing.T) {
 					mark = append(slices.DeleteFunc(mark, func(old lineage.Tip) bool { return own.LeadsThrough(old.Point) }), own)
 				}
 			}
-			for round := range 3 {
-				for range 1 + st.rng.IntN(5) {
+			send := func(batches, producers int) {
+				for range batches {
 					st.clock.Add(st.rng.Int64N(2) * hour)
-					producer := fmt.Sprint("log", st.rng.IntN(round+1))
+					producer := fmt.Sprint("log", st.rng.IntN(producers))
 					next := n.s.NextBatch(producer)
 					if next > uint64(len(st.sent[producer])) {
 						st.sent[producer] = append(st.sent[producer], st.clock.Load()-st.rng.Int64N(2)*st.rng.Int64N(5)*hour)
@@ -45,6 +45,9 @@ func TestNoRowOfStartsForgetsAFlaw(t *testing.T) {
 						starts = append(starts, n.backUp())
 					}
 				}
+			}
+			for round := range 3 {
+				send(1+st.rng.IntN(5), round+1)
 				meet()
 				for range 1 + st.rng.IntN(3) {
 					start, keepsNote := st.rng.IntN(len(starts)), st.rng.IntN(3) > 0
@@ -53,6 +56,8 @@ func TestNoRowOfStartsForgetsAFlaw(t *testing.T) {
 						n.note = Note{}
 					}
 					starts[start]()
+					meet()
+					send(st.rng.IntN(2)*st.rng.IntN(6), round+1)
 					meet()
 				}
 				wantError(t, n.s.AcceptLoss(), nil)
@@ -73,4 +78,24 @@ func TestAFolderThatIsMountedLateGetsNoGapForItsOwnLateLines(t *testing.T) {
 	n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock)))
 	n.start(own)
 	n.wantExact(at(1), 0, true)
+}
+
+func TestAStartOnAnEmptyDiskSpoilsNoWindowBeforeTheBackup(t *testing.T) {
+	n := newNotedStore(t)
+	ship := func(h int64) { shipAs(t, n.s, "p", uint64(h+1), endedAt(at(h)+20), one("/a", 1)) }
+	for h := range int64(4) {
+		n.clock.Store(at(h) + 20)
+		ship(h)
+	}
+	restore := n.backUp()
+	n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock)))
+	for h := range int64(5) {
+		n.clock.Store(at(max(h, 3)) + 20)
+		ship(h)
+	}
+	restore()
+	ship(4)
+	wantBehind(t, n.s, false)
+	n.wantExact(at(1), at(2), true)
+	n.wantExact(at(4), 0, false)
 }

@@ -38,6 +38,8 @@ type Note struct {
 	Flaws *Flaws `json:"flaws,omitempty"`
 	// Began, unless it is 0, is a second before which the first tip has no batch.
 	Began int64 `json:"began,omitempty"`
+	// FoundLate is the highest seq at which an earlier folder found a loss. A backup from before then may not know of it.
+	FoundLate uint64 `json:"found_late,omitempty"`
 	// Ancestry is nil, or a point of the first tip's lineage with all the runs that it holds, of which the tip has only the newest.
 	// It changes about once in a run, so it is saved apart.
 	Ancestry *lineage.Tip `json:"-"`
@@ -76,8 +78,9 @@ type noting struct {
 	aside []Displaced
 	// lostTips are those of the note that was heeded.
 	lostTips []lineage.Tip
-	// followed is as in Note.
-	followed []uint64
+	// These two are as in Note.
+	followed  []uint64
+	foundLate uint64
 	// ancestry is that of the last note, and was made for ancestryKey.
 	ancestry    *lineage.Tip
 	ancestryKey ancestryKey
@@ -146,7 +149,7 @@ func (n *noting) saveNote(l *manifest) error {
 	if (!l.behind() || len(n.followed) > 0) && l.RunCount > 0 && !l.hasAnyRun(n.followed) {
 		n.followed = append(n.followed[max(len(n.followed)+1-notedRuns, 0):], l.Runs[0])
 	}
-	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, Aside: n.aside, Seq: l.Seq}
+	note := Note{Note: l.Note(l, l.knownRuns()), Followed: n.followed, FoundLate: n.foundLate, Aside: n.aside, Seq: l.Seq}
 	if own := l.tip(0); own.Run != 0 {
 		own.Held = l.held(own, notedRuns)
 		note.Ancestry, note.Began = n.ancestryOf(l, own), l.began()
@@ -233,6 +236,12 @@ func (g *group) heed() {
 	for _, found := range c.found {
 		g.keepNewer(found.Texts)
 		g.inherit(found.Note)
+		c.foundLate = max(c.foundLate, found.FoundLate)
+		for _, t := range found.Tips {
+			for _, lost := range t.Losses {
+				c.foundLate = max(c.foundLate, lost.Found)
+			}
+		}
 	}
 	// Formats before 5 made an anonymous name at each start, and the store forgets the older ones.
 	newest := anonymous.Newest(l.Producers)

@@ -11,4 +11,3 @@
 **Test.** `ship.TestAStartOnAnEmptyFolderStopsNoReplay`.
 
 **Cost, and what is left.** If no backup follows, the earlier outbox's batches are written off, even if this one had read their lines too. A branch that does not know of its loss still causes a takeover, whose gap admits it.
-After such a start the branch's earlier windows can be incomplete, though its totals are exact.

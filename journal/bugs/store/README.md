@@ -129,3 +129,4 @@
 | [1600](1600-an-early-shipper-left-keys-out-unseen.md) | An early shipper left keys out unseen |
 | [1601](1601-a-second-start-forgot-flaws.md) | A second start in one repair forgot the lost flaws |
 | [1605](1605-an-empty-folders-feeds-replaced-a-backups.md) | An empty folder's feeds replaced a backup's |
+| [1606](1606-an-empty-start-spoiled-every-window.md) | One start on an empty disk spoiled every window |
