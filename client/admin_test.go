@@ -95,3 +95,22 @@ func TestAChangeIsOfferedElsewhereOnlyOnceItsFirstCopyHasExpired(t *testing.T) {
 		}
 	}
 }
+
+// No other server is tried until then, if this one dies.
+func TestAPatientClientsChangeExpiresWithinAMinute(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		deadline, err := time.Parse(time.RFC3339, r.Header.Get(client.DeadlineHeader))
+		if r.Method == http.MethodPost && (err != nil || time.Until(deadline) > time.Minute) {
+			t.Errorf("it is live until %v", deadline)
+		}
+		io.WriteString(w, "{}")
+	}))
+	defer server.Close()
+	c, err := client.New(client.Config{Servers: []string{server.URL}, Patience: 10 * time.Minute})
+	if err == nil {
+		_, err = c.AcceptLoss(t.Context(), "york", "")
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}

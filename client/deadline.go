@@ -10,6 +10,9 @@ import (
 // DeadlineHeader has the time, in RFC 3339 and by the server's clock, after which an administrator's call is not carried out.
 const DeadlineHeader = "Treetop-Deadline"
 
+// longestLive bounds that time, and so the wait for a server that has died, however patient the client is.
+const longestLive = 50 * time.Second
+
 // openOnce is open for a request that is offered elsewhere when ctx ends. A change says when that is,
 // or a server that had stalled would make it later, on top of whatever came since.
 // If the server itself has not answered, it may still make the change until the time live.
@@ -20,8 +23,9 @@ func (c *Client) openOnce(ctx context.Context, method, server, path string, head
 			return nil, live, err
 		}
 		if !now.IsZero() {
-			header, live = header.Clone(), deadline.Add(time.Second)
-			header.Set(DeadlineHeader, now.Add(time.Until(deadline)).Format(time.RFC3339Nano))
+			left := min(time.Until(deadline), longestLive)
+			header, live = header.Clone(), time.Now().Add(left+time.Second)
+			header.Set(DeadlineHeader, now.Add(left).Format(time.RFC3339Nano))
 		}
 	}
 	reply, err := c.open(ctx, method, server+path, header, body)

@@ -110,7 +110,9 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	if request.OnlyGaps {
 		accept = n.fleet.AcceptGaps
 	}
-	lost, err := accept(r.Context(), name)
+	// A large debt takes minutes. All of it goes to the process that is connected now, so no later loss is accepted.
+	ctx := httpapi.UntilHangUp(r)
+	lost, err := accept(ctx, name)
 	switch {
 	case errors.Is(err, fleet.ErrUnknownBranch):
 		return httpapi.Problemf(http.StatusNotFound, "%v", err)
@@ -121,7 +123,7 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	}
 	n.log.Warn("a loss of data is accepted", "branch", name, "by", n.http.Caller(r), "reason", request.Reason, "last_batches_lost", anonymous.InWords(lost))
 	// The branch itself records the acceptance, so a store that fails only learns of it later.
-	stored := n.ledger.Save(r.Context()) == nil && n.ledger.Outdated() == nil
+	stored := n.ledger.Save(ctx) == nil && n.ledger.Outdated() == nil
 	if err := n.saveAccepted(); err != nil {
 		n.log.Error("cannot save an accepted loss", "error", err)
 		return httpapi.Problemf(http.StatusInternalServerError,

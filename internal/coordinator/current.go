@@ -66,7 +66,17 @@ func (n *Node) enforce() {
 }
 
 // verified returns what ask answers, and why that must leave as unverified, or nil.
-func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ *client.Unverified, _ error) {
+func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (A, *client.Unverified, error) {
+	rules, voidings := n.ledger.Rules(""), n.ledger.Voidings()
+	got, doubt, err := verifiedOnce(ctx, n, q, ask)
+	// The answer may rest on reports that have become void meanwhile. A branch can void its own at will, so there is no third asking.
+	if err == nil && (n.ledger.Voidings() != voidings || n.ledger.HasBarredSince(rules)) {
+		return verifiedOnce(ctx, n, q, ask)
+	}
+	return got, doubt, err
+}
+
+func verifiedOnce[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ *client.Unverified, _ error) {
 	asking, refuse := context.WithCancelCause(ctx)
 	defer refuse(nil)
 	var footing *roster.Footing
@@ -100,7 +110,7 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 			err = unverifiedRefusal(err)
 		case n.rules() != rules:
 			q.Hold = nil
-			return verified(ctx, n, q, ask)
+			return verifiedOnce(ctx, n, q, ask)
 		}
 	}
 	if q.Admitted && errors.Is(err, schedule.ErrBusy) {

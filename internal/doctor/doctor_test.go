@@ -66,3 +66,10 @@ func TestANodeWithHTTPS(t *testing.T) {
 	der[len(der)-1]++ // in its signature
 	expect(t, findingsWith(der)[1], Problem, "not the one in its file")
 }
+
+func TestACoordinatorWithoutItsStoreFails(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"status":"unverified"}`) }))
+	defer server.Close()
+	_, findings := checkRunning(t.Context(), Node{Listen: server.Listener.Addr().String()})
+	expect(t, findings[0], Problem, "the fleet's store")
+}

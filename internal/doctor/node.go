@@ -104,6 +104,9 @@ func checkRunning(ctx context.Context, n Node) (_ *state, findings []Finding) {
 	if s.Status == "outdated" {
 		return nil, append(findings, c.fail("its roster or revocations are out of date, so it answers no question", "See its log, and 'treetop accept-roster --help'."))
 	}
+	if s.Status == "unverified" {
+		return &s, append(findings, c.fail("it cannot read or write the fleet's store, so no answer is exact", "See its log. Mend etcd and the --etcd flags or, if it has none, its disk."))
+	}
 	return &s, append(findings, c.ok("%s says that it is ready", url))
 }
 

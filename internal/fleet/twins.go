@@ -20,13 +20,19 @@ type farTwin struct {
 	aloneSince, seen time.Time
 	// sooner moves the next poll. Coordinators that poll twins in step undo each other's ending, and would never see it.
 	sooner time.Duration
+	// version is that of the session's epoch in the mark at its last reply, if known is set.
+	version uint64
+	known   bool
 }
 
 func (t *farTwin) isAlive() bool { return !t.seen.IsZero() && time.Since(t.seen) < farTwinFor }
 
 // lookForTwin is called for each reply, before that raises the mark. The caller holds the branch's mu.
 func (s *session) lookForTwin(asked time.Time, epochs []roster.Epoch) {
-	ended := func(e roster.Epoch) bool { return e.ID == s.epoch && e.Ended }
+	// A third coordinator may have revived the epoch already. Its ending and that each take a version.
+	ended := func(e roster.Epoch) bool {
+		return e.ID == s.epoch && (e.Ended || s.twin.known && e.Version >= s.twin.version+2)
+	}
 	rival := func(e roster.Epoch) bool { return e.ID != s.epoch && !e.Ended }
 	s.twin.sooner = 0
 	switch t := &s.twin; {
@@ -40,5 +46,10 @@ func (s *session) lookForTwin(asked time.Time, epochs []roster.Epoch) {
 		t.seen = time.Now()
 	case slices.ContainsFunc(epochs, rival):
 		t.sooner = rand.N(pollEvery)
+	}
+	for _, e := range epochs {
+		if e.ID == s.epoch {
+			s.twin.version, s.twin.known = max(s.twin.version, e.Version), true
+		}
 	}
 }

@@ -17,10 +17,14 @@ func TestOnlyTheJoinedMachineSaysWhenAnUndatedJoinWas(t *testing.T) {
 	}
 }
 
-func TestACopysStampOutdatesOnlyItsUnchangedOriginal(t *testing.T) {
+func TestACopysStampOutdatesOnlyItsUnchangedOriginalAndEarlierCopies(t *testing.T) {
 	original := new(State).SetRoster(nil, rand.Uint64)
-	parted := original.Parted().Evidence()
-	if original.Knows(parted) || !original.Parted().Knows(parted) || !original.SetRoster(nil, rand.Uint64).Knows(parted) {
+	first, second := original.Parted(time.Unix(1e9, 0)), original.Parted(time.Unix(1e9, 1e6))
+	parted := first.Evidence()
+	if original.Knows(parted) || !second.Knows(parted) || !original.SetRoster(nil, rand.Uint64).Knows(parted) {
 		t.Error("it must be known to a second restore and to a newer store, and to no other")
+	}
+	if first.Knows(second.Evidence()) {
+		t.Error("two restores of one backup are both in force")
 	}
 }

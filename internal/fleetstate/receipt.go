@@ -33,7 +33,7 @@ func (s *State) Receipts() map[string]Receipt {
 	for some := range slices.Chunk(serials, revokedPerReceipt) {
 		all[revocationsKey+"/"+strconv.Itoa(len(all))] = Receipt{Revoked: some}
 	}
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(s.Invitations)), func(name string) bool { return s.Invitations[name].Supplanted == 0 })
+	names := s.Supplanted()
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(s.Invitations[a].Supplanted, s.Invitations[b].Supplanted), cmp.Compare(a, b))
 	})
@@ -45,6 +45,11 @@ func (s *State) Receipts() map[string]Receipt {
 		all[settingsKey] = Receipt{Settings: s.Settings}
 	}
 	return all
+}
+
+// Supplanted names the branches whose invitations have that field.
+func (s *State) Supplanted() []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.Invitations)), func(name string) bool { return s.Invitations[name].Supplanted == 0 })
 }
 
 // Lacks returns what some receipts have and s does not.

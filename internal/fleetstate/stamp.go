@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // A Stamp names one state of the fleet. The zero Stamp is that of an empty store.
@@ -93,8 +94,18 @@ func (s *State) descendsFrom(e Evidence) bool {
 	case e.Era == v1Era:
 		return s.past.V1.covers(e.V1, s.Revocations)
 	}
-	before := e.ID - partingStep
-	return slices.Contains(s.ids, e.ID) || before != s.Stamp.ID && slices.Contains(s.ids, before)
+	return slices.Contains(s.ids, e.ID) || s.outlivesParting(e)
+}
+
+// outlivesParting reports whether e is a parting from a state of which s has a change, or a later parting.
+func (s *State) outlivesParting(e Evidence) bool {
+	if e.Number < 2 || e.Number > uint64(len(s.ids)) {
+		return false
+	}
+	common := s.ids[e.Number-2]
+	theirs, ours := e.ID-common, s.ids[e.Number-1]-common
+	changed := ours >= maxPartingStep || e.Number < s.Stamp.Number
+	return theirs < maxPartingStep && (changed || (ours-theirs)%maxPartingStep < maxPartingStep/2)
 }
 
 // A Veto is evidence that a store did not know when it was read afresh.
@@ -136,15 +147,20 @@ func (s *State) Veto(v Veto) *State {
 type Random func() uint64
 
 // Parted returns s with a stamp that s does not know, though nothing else has changed.
-// It follows from the one before, so any later state knows it, and so does another copy once that has parted.
-func (s State) Parted() *State {
-	s.Stamp.Number, s.Stamp.ID = s.Stamp.Number+1, s.Stamp.ID+partingStep
+// Its id is the last one plus the time, so any later state can tell that it holds no change. Of two
+// copies that have parted, only the later knows the other. A wrong clock only changes which one that is.
+func (s State) Parted(now time.Time) *State {
+	s.Stamp.Number++
+	s.Stamp.ID += 1 + uint64(now.UnixMilli())%(maxPartingStep-1)
 	s.ids = append(slices.Clip(s.ids), s.Stamp.ID)
 	return &s
 }
 
-// partingStep takes a change's id to that of the parting after it.
-const partingStep = 1_000_003
+// maxPartingStep is two years of milliseconds, after which the step wraps round. One random id in 2^28 is that near to the one before.
+const maxPartingStep = 1 << 36
+
+// Moved returns s as it goes to another store. No copy of the former store knows its stamp.
+func (s State) Moved(random Random) *State { return s.stamped(random) }
 
 // stamped returns s with one more change in its era.
 func (s State) stamped(random Random) *State {

@@ -59,8 +59,8 @@ type State struct {
 	past past
 	// head and seats are those records as they were read, or nil.
 	head, seats []byte
-	// v1Revocations is the record of the revocations as it was read, if the store has format 1.
-	v1Revocations []byte
+	// v1Unseated has the records of revocations and invitations as they were read, or nil for each that is absent, if the store has format 1.
+	v1Unseated Records
 }
 
 // A Head is the value of HeadKey.
@@ -99,6 +99,8 @@ type record struct {
 
 func idsKey(record int) string { return fmt.Sprintf("%s%06d", eraKey, record) }
 
+func invitationsShard(n int) string { return fmt.Sprintf("%s/%02d", invitationsKey, n) }
+
 func damaged(key string, err error) error {
 	return fmt.Errorf("the stored record %q is damaged: %w", key, err)
 }
@@ -129,7 +131,10 @@ func Decode(records Records, now time.Time) (*State, error) {
 	}
 	s.Roster, s.Files, s.Resent, s.Revocations, s.Invitations = *all.Roster, all.Files, all.Resent, all.Revocations, all.Invitations
 	if s.IsV1() {
-		s.v1Revocations = records[revocationsKey]
+		s.v1Unseated = Records{revocationsKey: records[revocationsKey]}
+		for n := range Shards {
+			s.v1Unseated[invitationsShard(n)] = records[invitationsShard(n)]
+		}
 		return s.fromV1(records[rosterKey], now)
 	}
 	for n := 0; uint64(len(s.ids)) < s.Stamp.Number; n++ {
@@ -168,7 +173,7 @@ func (s *State) since(old *State) Records {
 		records[fmt.Sprintf("%s/%02d", revocationsKey, n)] = encode(record{Revocations: shard})
 	}
 	for n, shard := range changedShards(old.Invitations, s.Invitations, Invitation.equal) {
-		records[fmt.Sprintf("%s/%02d", invitationsKey, n)] = encode(record{Invitations: shard})
+		records[invitationsShard(n)] = encode(fenced{record{Invitations: shard}, noSeats})
 	}
 	if s.Settings.Version != old.Settings.Version {
 		records[settingsKey] = encode(s.Settings)

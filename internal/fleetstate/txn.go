@@ -56,7 +56,12 @@ func (s *State) Replace(next *State, random Random) (txns []Txn, stored *State) 
 	}
 	condition := s.Condition()
 	if s.IsV1() {
-		condition[revocationsKey], records[revocationsKey] = s.v1Revocations, fence(s.v1Revocations)
+		for key, read := range s.v1Unseated {
+			condition[key] = read
+			if records[key] == nil {
+				records[key] = fence(read)
+			}
+		}
 	}
 	batches := Batches(records)
 	if len(batches) == 0 {

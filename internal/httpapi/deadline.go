@@ -24,6 +24,16 @@ func inTime(handler Handler) Handler {
 		if ctx.Err() != nil {
 			return Laterf(http.StatusServiceUnavailable, "nothing was done, since the call's deadline had passed by this node's clock: send it again, and check the clock of any proxy")
 		}
-		return handler(w, r.WithContext(ctx))
+		return handler(w, r.WithContext(context.WithValue(ctx, callersKey{}, r.Context())))
 	}
+}
+
+type callersKey struct{}
+
+// UntilHangUp returns a context that outlasts the call's deadline, for long work that has begun in time and can touch nothing newer.
+func UntilHangUp(r *http.Request) context.Context {
+	if callers, ok := r.Context().Value(callersKey{}).(context.Context); ok && r.Context().Err() == nil {
+		return callers
+	}
+	return r.Context()
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -103,8 +104,8 @@ func (l *Ledger) loadFolder(ctx context.Context) error {
 	}
 	l.hints.swap(ctx, l.store)
 	if wasLone && awaited {
-		if string(folder[DoubtsKey]) == copiedDoubt && len(ours.Vetoes) == 0 && !ours.IsV1() {
-			ours = ours.Parted() // as in PartFromOriginal
+		if len(ours.Vetoes) == 0 && !ours.IsV1() {
+			ours = ours.Moved(rand.Uint64) // the folder may be a copy, or go back to before the move
 		}
 		if err := l.handOver(ctx, ours); err != nil {
 			return err

@@ -81,6 +81,8 @@ type Ledger struct {
 type view struct {
 	state  *fleetstate.State
 	roster *Roster
+	// supplanted counts the invitations that have that field.
+	supplanted int
 	// outdated is nil, or wraps ErrOutdated. It has not been nil since outdatedSince.
 	outdated      error
 	outdatedSince time.Time
@@ -183,20 +185,23 @@ func (l *Ledger) Roster() *Roster { return l.view.Load().roster }
 type Rules struct {
 	authority string
 	stamp     fleetstate.Stamp
-	// revocations is their number, which identifies them since none is ever dropped.
-	revocations int
+	// barred counts the revocations, and the joins that stand for one. That identifies them, since none is ever dropped.
+	barred int
 }
 
 // TrustAlike reports whether both have the same authority and revocations, whatever their rosters.
 func (r Rules) TrustAlike(other Rules) bool {
-	return r.authority == other.authority && r.revocations == other.revocations
+	return r.authority == other.authority && r.barred == other.barred
 }
 
 // Rules returns the rules in force, under the named authority.
 func (l *Ledger) Rules(authority string) Rules {
-	state := l.state()
-	return Rules{authority, state.Stamp, len(state.Revocations)}
+	v := l.view.Load()
+	return Rules{authority, v.state.Stamp, len(v.state.Revocations) + v.supplanted}
 }
+
+// HasBarredSince reports whether some machine has been revoked or replaced since those rules.
+func (l *Ledger) HasBarredSince(r Rules) bool { return !l.Rules(r.authority).TrustAlike(r) }
 
 // Revoked reports whether the certificate with this serial number is barred.
 func (l *Ledger) Revoked(serial string) bool { return l.state().Revoked(serial) }

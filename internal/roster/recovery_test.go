@@ -373,3 +373,16 @@ func TestARecoveryMakesEveryLostRevocationAgainAndNoOther(t *testing.T) {
 		}
 	}
 }
+
+// Kept answers hold for as long as the rules trust alike.
+func TestAJoinThatRevokesNothingEndsTheTrustInAnEarlierMachine(t *testing.T) {
+	l := live(t, newMemoryStore(), "heard")
+	l.Raise("heard", Mark{Seen: 1})
+	for name, replaces := range map[string]bool{"heard": true, "new": false} {
+		before := l.Rules("")
+		check(t, errors.Join(l.Invite(t.Context(), name, []byte(name), time.Now().Add(time.Hour)), l.Redeem(t.Context(), name, []byte(name), name)))
+		if l.HasBarredSince(before) != replaces {
+			t.Errorf("the join of %q bars a machine: %v", name, !replaces)
+		}
+	}
+}

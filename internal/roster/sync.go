@@ -82,7 +82,7 @@ func (l *Ledger) lacksView(state *fleetstate.State) bool {
 // adopt makes a state of the store the view, unless that would lose anything. The caller has the turn.
 func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 	old := l.view.Load()
-	next := view{state: old.state, roster: old.roster, outdatedSince: old.outdatedSince}
+	next := view{state: old.state, roster: old.roster, supplanted: old.supplanted, outdatedSince: old.outdatedSince}
 	lacks := l.lacksView(state)
 	switch {
 	case l.isCopy:
@@ -101,6 +101,9 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 	}
 	if !lacks {
 		next.state = state
+		if state != old.state {
+			next.supplanted = len(state.Supplanted())
+		}
 		if state.Roster.Version != old.roster.Version || !bytes.Equal(state.Roster.CSV, old.state.Roster.CSV) {
 			next.roster, err = unpackRoster(state.Roster)
 			if err != nil {

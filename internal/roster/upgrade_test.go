@@ -191,18 +191,26 @@ func TestTheEarliestEtcdIsMovedOnceAndClosedToItsCoordinators(t *testing.T) {
 
 // Such a coordinator does not change the head, so the upgraded ones would not read what it wrote.
 func TestAnUpgradeLosesNoRevocationOfACoordinatorThatTakesNoSeat(t *testing.T) {
+	wantClosedByAnUpgrade(t, "revocations")
+}
+
+func TestAnUpgradeLosesNoInvitationOfACoordinatorThatTakesNoSeat(t *testing.T) {
+	wantClosedByAnUpgrade(t, "invitations/63")
+}
+
+func wantClosedByAnUpgrade(t *testing.T, key string) {
 	etcd, _ := fixtureEtcd(t)
 	delete(etcd.records, "seats")
-	late := etcd.records["revocations"]
-	delete(etcd.records, "revocations")
+	late := []byte("{}")
+	delete(etcd.records, key)
 	read, err := fleetstate.Decode(etcd.records, time.Now())
 	check(t, err)
 	txns, _ := read.Replace(read, func() uint64 { return 1 })
 	upgraded, _ := txns[0].Apply(etcd.records)
-	if text := upgraded["revocations"]; text == nil || json.Unmarshal(text, &struct{ Marks map[string]Mark }{}) == nil {
+	if text := upgraded[key]; text == nil || json.Unmarshal(text, &struct{ Marks map[string]Mark }{}) == nil {
 		t.Error("it can still confirm one after the upgrade")
 	}
-	etcd.records["revocations"] = late
+	etcd.records[key] = late
 	if _, applied := txns[0].Apply(etcd.records); applied {
 		t.Error("the upgrade passes over one that came after its read")
 	}

@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/fernway/treetop/internal/fleetstate"
 )
@@ -99,7 +100,7 @@ func (l *Ledger) PartFromOriginal(ctx context.Context) error {
 	if err != nil || string(found[DoubtsKey]) != copiedDoubt {
 		return err
 	}
-	if err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Parted(), nil }); err != nil {
+	if err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Parted(time.Now()), nil }); err != nil {
 		return err
 	}
 	return putAll(ctx, l.store, doubted(records{}))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/pki"
 )
 
@@ -106,4 +107,19 @@ func TestALoneCoordinatorAndItsCloneOnEtcdAreNotBothInForce(t *testing.T) {
 	clone := r.coordinator(1)
 	c.awaitReply("/readyz", "outdated")
 	clone.awaitTop("", "exact")
+}
+
+func TestALoneStoreFromBeforeAMoveToEtcdIsOutdated(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	c := r.coordinator(0)
+	r.branch("b1")
+	c.awaitTop("", "exact")
+	c.stop()
+	before := r.awaitStamp("b1")
+	r.copyDir("coordinator1", "coordinator0")
+	r.useEtcd()
+	c = r.coordinator(0)
+	r.awaitInFile("b1/stamp", string(before), false)
+	r.coordinator(1, func(c *coordinator.Config) { c.Etcd = nil }).awaitReply("/readyz", "outdated")
+	c.awaitTop("", "exact")
 }

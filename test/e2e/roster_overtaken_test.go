@@ -52,3 +52,23 @@ func TestAQuestionThatAcceptRosterOvertakesIsRefusedAndTheClientAsksAgain(t *tes
 	cut.Store(false)
 	asking.Wait()
 }
+
+func TestAQuestionThatARevocationOvertakesHasNoneOfThatMachinesCounts(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	var cut atomic.Bool
+	c, b1 := r.coordinator(0), r.branch("b1")
+	b1.send("p", 1, "/void", 500)
+	r.branch("b2", func(c *branch.Config) { c.Coordinators = []string{r.cuttableLink(0, &cut)} }).send("p", 1, "/b", 2)
+	c.awaitTop("", "exact /void=500 /b=2")
+	cut.Store(true)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cut.Store(false)
+	asking.Go(func() {
+		if status, text := c.do("GET", "/v1/top?k=5&wait=1m", ""); strings.Contains(text, "/void") {
+			t.Errorf("got %d %s", status, text)
+		}
+	})
+	c.awaitReply("/v1/questions", `"seconds"`)
+	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("b1")), 200, "")
+}

@@ -125,3 +125,9 @@
 | [1368](1368-a-lost-join-has-no-receipt.md) | A lost join that revoked nothing has no receipt |
 | [1369](1369-a-slow-etcd-beside-a-busy-coordinator-open.md) | A save through a slow etcd is late beside a busy coordinator (open) |
 | [1559](1559-twins-that-were-polled-in-step-went-unnoticed.md) | Twins that were polled in step went unnoticed |
+| [1750](1750-accept-loss-waited-ten-minutes.md) | `accept-loss` waited ten minutes for a dead coordinator |
+| [1751](1751-two-stores-stayed-in-force.md) | Two stores of one fleet stayed in force |
+| [1752](1752-an-old-coordinators-invitation.md) | An upgraded coordinator missed an invitation by an old one |
+| [1753](1753-doctor-passed-an-unverified-coordinator.md) | `doctor` passed a coordinator that had no store |
+| [1754](1754-an-answer-outlived-a-revocation.md) | An answer outlived a revocation, a join or an accepted loss |
+| [1755](1755-twins-at-three-coordinators.md) | A twin that reached two coordinators was counted |
