@@ -629,6 +629,7 @@ paths:
                   params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
                   settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
                   counted: {type: array, items: {type: string}, description: The counters that some producer had named by the newest batch of these producers.}
+                  lost: {type: object, additionalProperties: {type: integer}, description: "The last batch of each such producer that the branch owes or has written off."}
                   settings_unheard: {type: boolean, description: "The branch has no settings, and has not heard a coordinator since it started. A new shipper then makes no key of a URL with a query."}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -1066,6 +1067,7 @@ components:
               lower: {$ref: "#/components/schemas/Count"}
               upper: {type: string, nullable: true, pattern: "^[0-9]+$", description: "Null if a branch did not answer, is full, or lacks lines of its log."}
         partly_counted: {type: array, items: {type: string}, description: The counters that some batch of these branches left out. No ratio rests on one.}
+        late_start: {type: integer, description: "How many of these branches were not counting yet when the window began. Their links took more than `link_share` says."}
         nothing_counted: {type: boolean, description: "None of these branches had begun to count, so their zeros say nothing of their traffic."}
         hit_ratio: {type: number, minimum: 0, maximum: 1}
         byte_hit_ratio: {type: number, minimum: 0, maximum: 1}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -84,12 +86,18 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	unlock, err := s.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
 		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
+		s.noteSettings()
 		err = spool.SetOff(s.spool(name), false)
 	}
 	if err == nil {
@@ -99,6 +107,34 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		return err
 	}
 	return s.Start(ctx, s.units...)
+}
+
+// lock waits for any other set-up or removal of the cache's spool to end.
+func (s site) lock(ctx context.Context) (unlock func(), _ error) {
+	file, err := os.OpenFile(s.Root+"/run/treetop-setup-"+s.name+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return func() {}, nil // whoever may not write there fails at the first step, with better advice
+	}
+	for first := true; errors.Is(durable.TryLock(file), durable.ErrLocked); first = false {
+		if first {
+			s.note("Waiting for another 'treetop spool' command to finish with %s.", s.name)
+		} else if ctx.Err() != nil {
+			return nil, errors.Join(ctx.Err(), file.Close())
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return func() { _ = errors.Join(durable.Unlock(file), file.Close()) }, nil
+}
+
+// noteSettings tells the spool's watchers which settings name it, since those may change before their first look.
+func (s site) noteSettings() {
+	for _, c := range watchedCaches {
+		if c.name != s.name {
+			continue
+		} else if err := settingsNote.save(s.spool(s.name), c.name+" "+s.Root+c.settings+"\n"); err != nil {
+			s.note("The spool's file system lacks something: %v.", err)
+		}
+	}
 }
 
 // takeUp reloads the cache, and makes sure that it has opened the spool. A reload reports no failure,
@@ -174,6 +210,10 @@ func (s site) makeSpool(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w: install the package, and run this as root", err)
 	}
+	if folder, err := os.Open(filepath.Dir(path)); err == nil {
+		spool.WriteInPlace(folder) // systemd makes the next spool, and only its owner could ask
+		folder.Close()
+	}
 	_, err = spool.Keep(path, spool.DefaultReserve)
 	return err
 }
@@ -185,6 +225,11 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	if err != nil || !exists(s.tmpfile()) {
 		return err
 	}
+	unlock, err := s.lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
 	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
 	if s.followedLog() != "" {
