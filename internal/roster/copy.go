@@ -133,7 +133,7 @@ func (l *Ledger) handOver(ctx context.Context, ours *fleetstate.State) error {
 	}
 	applied, err := l.replace(ctx, &fleetstate.State{Head: fleetstate.Head{Filling: true}})
 	if applied {
-		_, applied, err = l.putMarks(ctx, l.marks.packAll())
+		_, applied, err = l.putMarks(ctx, l.marks.packAll(), "")
 	}
 	if applied {
 		applied, err = l.replace(ctx, ours)

@@ -143,7 +143,7 @@ func TestATicketDoesNotWaitForASilentMember(t *testing.T) {
 	check(t, err)
 	defer store.Close()
 	for l := NewLedger(store, quiet); held.Load() < 3; {
-		ticket, err := l.joinQueue(t.Context())
+		ticket, err := l.joinQueue(t.Context(), 0)
 		check(t, err)
 		l.leaveQueue(t.Context(), ticket)
 	}

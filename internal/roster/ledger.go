@@ -65,6 +65,9 @@ type Ledger struct {
 	queue       queue
 	// wroteMarks is when the marks were last stored, or the start.
 	wroteMarks time.Time
+	// writeTook is how long the last write of marks took. outpaced means that a slow one has lost a race, and each read since has found new marks.
+	writeTook time.Duration
+	outpaced  bool
 	// isCopy means that the store is a folder's copy of etcd, so that only a recovery can put it in force.
 	isCopy bool
 

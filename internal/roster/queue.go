@@ -19,10 +19,11 @@ import (
 const (
 	// queueKey is followed by a ticket's number and a random name, so the keys sort in order of turn.
 	queueKey = "queue/"
-	// lossesBeforeTicket spares a chance collision the two writes that a ticket takes.
-	lossesBeforeTicket = 2
+	// lossesBeforeTicket spares a chance collision the write that a ticket takes. A write that takes slowWrite has no chance without one.
+	lossesBeforeTicket, slowWrite = 2, 250 * time.Millisecond
 	// ticketPatience is how long a ticket is heeded, since its coordinator may have died.
-	ticketPatience = 3 * time.Second
+	// Its value may ask for up to longestTicket, which leaves the others time for their own saves.
+	ticketPatience, longestTicket = 3 * time.Second, storePatience * 6 / 10
 	// lookAtQueueEvery is the pause between the reads of one who waits.
 	lookAtQueueEvery = 10 * time.Millisecond
 	// yieldFor is how long marks that nobody waits for may stay unsaved, before their write takes a ticket too.
@@ -32,16 +33,17 @@ const (
 // unawaited is the key that marks the context of such a write. If that gives way, its last read asks for another.
 type unawaited struct{}
 
-// A queue has the time at which this process first read each ticket that is in the store, by its key.
+// A queue has the time until which this process heeds each ticket that is in the store, by its key.
 type queue map[string]time.Time
 
 // after returns the queue that a read has found.
 func (q queue) after(found records) queue {
 	next := queue{}
-	for key := range fleetstate.Under(found, queueKey) {
-		next[key] = time.Now()
-		if seen, known := q[key]; known {
-			next[key] = seen
+	for key, value := range fleetstate.Under(found, queueKey) {
+		asked, _ := time.ParseDuration(string(value)) // any other value asks for nothing
+		next[key] = time.Now().Add(min(max(asked, ticketPatience), longestTicket))
+		if until, known := q[key]; known {
+			next[key] = until
 		}
 	}
 	return next
@@ -60,8 +62,8 @@ func (q queue) newTicket() string {
 
 // holdsBack reports whether the holder of a ticket must wait. One who has none gives "", and comes last.
 func (q queue) holdsBack(ticket string) bool {
-	for key, seen := range q {
-		if (ticket == "" || key < ticket) && time.Since(seen) < ticketPatience {
+	for key, until := range q {
+		if (ticket == "" || key < ticket) && time.Now().Before(until) {
 			return true
 		}
 	}
@@ -78,10 +80,10 @@ func (l *Ledger) awaitQueue(ctx context.Context, ticket string) error {
 	return nil
 }
 
-// joinQueue stores a new ticket, and returns it. The caller has the turn.
-func (l *Ledger) joinQueue(ctx context.Context) (string, error) {
+// joinQueue stores a new ticket for a turn of some length, and returns it. The caller has the turn.
+func (l *Ledger) joinQueue(ctx context.Context, length time.Duration) (string, error) {
 	ticket := l.queue.newTicket()
-	return ticket, putAll(ctx, l.store, records{ticket: []byte(l.process)})
+	return ticket, putAll(ctx, l.store, records{ticket: []byte(length.String())})
 }
 
 // leaveQueue deletes a ticket, if there is one, and all that have expired. The caller has the turn.
@@ -90,8 +92,8 @@ func (l *Ledger) leaveQueue(ctx context.Context, ticket string) {
 	if ticket != "" {
 		l.queue[ticket] = time.Time{}
 	}
-	for key, seen := range l.queue {
-		if time.Since(seen) >= ticketPatience {
+	for key, until := range l.queue {
+		if !time.Now().Before(until) {
 			deletions[key] = nil
 		}
 	}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,7 +54,7 @@ func TestABusyCoordinatorDoesNotStarveADistantOne(t *testing.T) {
 func TestTheTicketOfADeadCoordinatorExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		etcd := newMemoryStore()
-		ticket, err := started(t, newMemoryStore(), etcd).joinQueue(t.Context())
+		ticket, err := started(t, newMemoryStore(), etcd).joinQueue(t.Context(), 0)
 		check(t, err)
 		l, began := started(t, newMemoryStore(), etcd), time.Now()
 		l.Raise("a", Mark{Progress: Progress{"p": 1}})
@@ -87,4 +88,71 @@ func TestASaveThatNobodyAwaitsHoldsUpNoOther(t *testing.T) {
 			t.Errorf("the store has %v", got)
 		}
 	})
+}
+
+// A sluggishStore takes so long for each call.
+type sluggishStore struct {
+	Store
+	delay time.Duration
+}
+
+func (s sluggishStore) Read(ctx context.Context, prefixes ...string) (fleetstate.Records, error) {
+	time.Sleep(s.delay)
+	return s.Store.Read(ctx, prefixes...)
+}
+
+func (s sluggishStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error) {
+	time.Sleep(s.delay)
+	return s.Store.Commit(ctx, txn)
+}
+
+func TestACoordinatorWithASlowEtcdSavesInTimeBesideABusyOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		etcd := newMemoryStore()
+		near, far := started(t, newMemoryStore(), etcd), started(t, newMemoryStore(), sluggishStore{etcd, 800 * time.Millisecond})
+		busy, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer time.Sleep(time.Minute)
+		defer stop()
+		go func() {
+			for batch := uint64(1); sleep(busy, 100*time.Millisecond); batch++ {
+				near.Raise("a", Mark{Progress: Progress{"p": batch}})
+				_, _ = near.Refresh(busy), near.Save(busy)
+			}
+		}()
+		began := time.Now()
+		far.Raise("b", Mark{Progress: Progress{"p": 1}})
+		check(t, far.Save(t.Context()))
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("a save took %v, and a question gives it 5 s", took)
+		}
+	})
+}
+
+// Both also read and save by themselves, which a question may have to wait for.
+func TestNeitherASlowCoordinatorNorABusyOneIsUnverified(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond, time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			etcd := newMemoryStore()
+			live(t, etcd, "a")
+			running, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			var all sync.WaitGroup
+			for name, store := range map[string]Store{"near": etcd, "far": sluggishStore{etcd, delay}} {
+				l := started(t, newMemoryStore(), store)
+				all.Go(func() { l.Run(running) })
+				all.Go(func() {
+					for batch := uint64(1); sleep(running, 100*time.Millisecond); batch++ {
+						footing := l.Begin(t.Context())
+						l.Raise(name, Mark{Progress: Progress{"p": batch}})
+						if doubt, err := footing.Verify(t.Context()); doubt != nil || err != nil {
+							t.Errorf("at %v a call, the %s one got %v, %v", delay, name, doubt, err)
+							return
+						}
+					}
+				})
+			}
+			all.Wait()
+			time.Sleep(time.Minute)
+		})
+	}
 }

@@ -18,6 +18,9 @@ const marksTxnKey = packedKey + "txn"
 // whatever is compacted, and takes up to twice their size: 1.6 GB. The marks of 3,000 fed branches fit in one.
 const maxSharedPut = 160_000
 
+// callsPerTurn covers the read and the write that follow a ticket, with one to spare.
+const callsPerTurn = 3
+
 var marksPrefixes = []string{packedKey, v1MarksKey}
 
 func stillTxn(marksTxn []byte) []byte { return marksTxn[:min(len(marksTxn), 8)] }
@@ -71,12 +74,16 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 		}
 	}()
 	yields := ctx.Value(unawaited{}) != nil && time.Since(l.wroteMarks) < yieldFor
-	if yields && l.queue.holdsBack(ticket) {
+	contested := l.outpaced || l.queue.holdsBack(ticket)
+	if yields && contested {
 		return 0, l.sync(ctx)
 	}
 	// Without a ticket of its own, it could wait for ever behind others that take turns.
-	if l.queue.holdsBack(ticket) {
-		ticket, err = l.joinQueue(ctx)
+	if contested {
+		ticket, err = l.joinQueue(ctx, callsPerTurn*l.writeTook)
+		if err == nil && l.outpaced {
+			err = l.sync(ctx)
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -89,10 +96,12 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 		}
 		changes, outdated := l.marks.changes.Load(), l.view.Load().outdated != nil
 		packed, count := l.marks.pack(l.saved.Load(), outdated)
-		size, applied, err := l.putMarks(ctx, packed)
+		size, applied, err := l.putMarks(ctx, packed, ticket)
 		if err != nil {
 			return 0, err
 		} else if applied {
+			delete(l.queue, ticket)
+			ticket = ""
 			l.wroteMarks = time.Now()
 			if !outdated {
 				l.marks.noteStored(changes)
@@ -103,11 +112,11 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 		if first == nil && !outdated {
 			first = l.marks.lastAttempt(changes)
 		}
-		if ticket == "" && losses >= lossesBeforeTicket {
+		if ticket == "" && (losses >= lossesBeforeTicket || l.outpaced) {
 			if yields {
 				return 0, l.sync(ctx)
 			}
-			ticket, err = l.joinQueue(ctx)
+			ticket, err = l.joinQueue(ctx, callsPerTurn*l.writeTook)
 			if err != nil {
 				return 0, err
 			}
@@ -124,8 +133,9 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 	}
 }
 
-// putMarks writes those of some records that the store lacks, and returns their size. The caller has the turn.
-func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applied bool, err error) {
+// putMarks writes those of some records that the store lacks, and returns their size. It deletes a ticket with them, if there is one.
+// The caller has the turn.
+func (l *Ledger) putMarks(ctx context.Context, packed records, ticket string) (size int, applied bool, err error) {
 	if l.frozen() != nil && l.view.Load().outdated == nil {
 		if applied, err := l.putV1Marks(ctx); !applied {
 			return 0, false, err
@@ -136,6 +146,9 @@ func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applie
 		for key := range fleetstate.Under(l.storedMarks, v1MarksKey) {
 			groups = append(groups, []string{key}) // packed has no value for it, so it is deleted
 		}
+	}
+	if ticket != "" {
+		groups = append(groups, []string{ticket})
 	}
 	maxBytes := fleetstate.MaxPutBytes
 	if l.copy != nil {
@@ -148,7 +161,10 @@ func (l *Ledger) putMarks(ctx context.Context, packed records) (size int, applie
 			still = binary.LittleEndian.AppendUint64(nil, rand.Uint64())
 		}
 		txn.If[marksTxnKey], put[marksTxnKey] = last, binary.LittleEndian.AppendUint64(still, rand.Uint64())
+		began := time.Now()
 		applied, err = l.store.Commit(ctx, txn)
+		l.writeTook = time.Since(began)
+		l.outpaced = l.outpaced || !applied && err == nil && l.writeTook >= slowWrite
 		if !applied {
 			return size, false, err
 		}

@@ -130,9 +130,18 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 // read brings l.stored and the marks up to date. If nothing has changed it takes two small records. The caller has the turn.
 func (l *Ledger) read(ctx context.Context) error {
 	had := l.storedMarks[marksTxnKey]
-	found, err := l.store.Read(ctx, fleetstate.HeadKey, marksTxnKey, queueKey)
+	ofMarks := marksTxnKey
+	if l.outpaced {
+		ofMarks = packedKey // they have most likely changed, so this saves a call
+	}
+	found, err := l.store.Read(ctx, fleetstate.HeadKey, ofMarks, queueKey)
 	if err == nil {
 		l.queue = l.queue.after(found)
+		l.outpaced = l.outpaced && !bytes.Equal(found[marksTxnKey], had)
+		if ofMarks == packedKey && l.stored.Unchanged(found[fleetstate.HeadKey]) {
+			maps.Copy(found, fleetstate.Under(l.storedMarks, v1MarksKey))
+			return l.absorbMarks(found)
+		}
 	}
 	onlyMoved := func() bool {
 		return err == nil && l.stored.Unchanged(found[fleetstate.HeadKey]) && bytes.Equal(stillTxn(found[marksTxnKey]), stillTxn(had))

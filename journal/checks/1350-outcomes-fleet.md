@@ -29,7 +29,7 @@
 | No rotation changes the fleet's hash secret. | Open: bug 1365. A test shows it, and no fix was tried. |
 | After `rotate --stolen`, a thief's stamp can stop the answers once. | Open: bug 576. A true stamp can have the same bytes. |
 | A coordinator whose whole machine is restored trusts a stolen authority, and a thief can make a branch refuse windows. | The first is fixed: bug 1364. The second is open: bug 1370. |
-| Answers are `unverified` while each call to etcd takes most of a second. | Bug 965 gave savers turns. What is left is open: bug 1369. |
+| Answers are `unverified` while each call to etcd takes most of a second. | Fixed: bug 1369. They still can be from about 1.3 s a call. |
 | A trial coordinator's stamp makes the real ones outdated. | Open: bug 576. It has the same form as a lost store's. |
 | A lone coordinator's restored backup revives a settled loss. | Ruled out: `TestALoneCoordinatorsBackupRevivesNoAcceptedLoss` passes. |
 | `accept-roster` may write off more than its preview listed. | Fixed for the time that a person takes to answer: bug 1373. |

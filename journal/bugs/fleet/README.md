@@ -123,7 +123,7 @@
 | [1367](1367-verify-passes-over-small-files.md) | `verify` passed over some small files |
 | [1363](1363-no-stamp-beside-the-identity.md) | A coordinator's identity is no witness |
 | [1368](1368-a-lost-join-has-no-receipt.md) | A lost join that revoked nothing has no receipt |
-| [1369](1369-a-slow-etcd-beside-a-busy-coordinator-open.md) | A save through a slow etcd is late beside a busy coordinator (open) |
+| [1369](1369-a-slow-etcd-beside-a-busy-coordinator.md) | A save through a slow etcd is late beside a busy coordinator |
 | [1559](1559-twins-that-were-polled-in-step-went-unnoticed.md) | Twins that were polled in step went unnoticed |
 | [1750](1750-accept-loss-waited-ten-minutes.md) | `accept-loss` waited ten minutes for a dead coordinator |
 | [1751](1751-two-stores-stayed-in-force.md) | Two stores of one fleet stayed in force |
