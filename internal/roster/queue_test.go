@@ -133,7 +133,7 @@ func TestNeitherASlowCoordinatorNorABusyOneIsUnverified(t *testing.T) {
 	for _, delay := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			etcd := newMemoryStore()
-			live(t, etcd, "a")
+			setRosters(t, started(t, newMemoryStore(), etcd), "a")
 			running, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
 			var all sync.WaitGroup

@@ -9,10 +9,10 @@
 **Fix.** Once a write of 250 ms or more has lost a race, the coordinator is *outpaced* until a read finds no new marks. It then takes a ticket first, reads in one call, and tries no save that nobody awaits.
 The write of the marks deletes the ticket, so a save takes three or four calls. A ticket may ask for up to 6 s.
 
-**Tried first.** Only taking the ticket after one loss passed the first test, but questions still failed at 1 s a call, behind the background saves.
+**Not chosen.** Only taking the ticket after one loss passed the first test, but left a question behind the background saves.
 A record of marks for each coordinator would need no turns, but those of `4b159d91` would not read it during an upgrade.
 
 **Test.** `roster.TestACoordinatorWithASlowEtcdSavesInTimeBesideABusyOne` and `TestNeitherASlowCoordinatorNorABusyOneIsUnverified`.
 
 **Cost, and what is left.** A write reads the clock twice more. The nearer coordinator waits for two of the slow one's calls whenever that one answers.
-At 1.2 s a call, 60 of 60 modelled minutes had no `unverified` answer. At 1.4 s most had one, since a question can wait for about eight calls and gives the store 10 s.
+Of 20 modelled minutes at 0.8 s a call, 3 had an `unverified` answer before, and from 1 s all had. Now none has, up to 1.4 s. At 1.6 s some do, and at 1.9 s all, since a question can wait for seven calls and gives the store 10 s.
