@@ -29,11 +29,11 @@
 | No rotation changes the fleet's hash secret. | Open: bug 1365. A test shows it, and no fix was tried. |
 | After `rotate --stolen`, a thief's stamp can stop the answers once. | Open: bug 576. A true stamp can have the same bytes. |
 | A coordinator whose whole machine is restored trusts a stolen authority, and a thief can make a branch refuse windows. | The first is fixed: bug 1364. The second is open: bug 1370. |
-| Answers are `unverified` while each call to etcd takes most of a second. | Fixed: bug 1369. They still can be from about 1.3 s a call. |
+| Answers are `unverified` while each call to etcd takes most of a second. | Fixed: bug 1369. They still can be beyond 1.4 s a call. |
 | A trial coordinator's stamp makes the real ones outdated. | Open: bug 576. It has the same form as a lost store's. |
 | A lone coordinator's restored backup revives a settled loss. | Ruled out: `TestALoneCoordinatorsBackupRevivesNoAcceptedLoss` passes. |
 | `accept-roster` may write off more than its preview listed. | Fixed for the time that a person takes to answer: bug 1373. |
-| The one UDP writer waits behind next hops that do not answer ARP. | Open: bug 1362. A test shows it, and no fix was tried. |
+| The one UDP writer waits behind next hops that do not answer ARP. | Fixed: bug 1362. |
 | An idle connection takes 50 to 66 bytes a second with headers, and the manual says about 30. | In `link.TestIdleTraffic` each takes 24 up and 31 down. The manual now gives both figures. The difference was not traced. |
 | With a share of 0.1 on 128 Kb/s and two dead coordinators, a branch is back only after 4 to 20 s. | Speed, not tried. |
 | `verify` passes flipped bits in `stamp`, `birthmark`, and the copies `feeds` and `fleet-settings`. | Fixed: bug 1367. |

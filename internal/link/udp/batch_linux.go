@@ -95,25 +95,26 @@ func (l *label) address(to Route, ipv4 bool) (control int) {
 	return unix.CmsgSpace(size)
 }
 
-// send sends up to batchSize packets, and returns for how many the host had no room within the socket's timeout.
-func (b *batch) send(fd int32, ipv4 bool, packets []outgoing) (dropped int) {
+// send sends up to batchSize packets, and returns with how many it is done. It stops after one that it has dropped
+// because the socket is full: for all of its timeout, if mayWait is set.
+func (b *batch) send(fd int32, ipv4 bool, packets []outgoing, mayWait bool) (done int, full bool) {
 	for i := range packets {
 		b.point(i, packets[i].Data, b.labels[i].address(packets[i].Peer, ipv4))
 	}
 	for rest := b.headers[:len(packets)]; len(rest) > 0; {
 		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&rest[0])), uintptr(len(rest)), unix.MSG_DONTWAIT, 0, 0)
-		for waits := errno == unix.EAGAIN; waits; waits = errno == unix.EINTR {
+		for waits := mayWait && errno == unix.EAGAIN; waits; waits = errno == unix.EINTR {
 			sent, _, errno = unix.Syscall6(unix.SYS_SENDMMSG, uintptr(fd), uintptr(unsafe.Pointer(&rest[0])), 1, 0, 0, 0)
 		}
 		if errno == unix.EAGAIN {
-			dropped++
+			return len(packets) - len(rest) + 1, true
 		}
 		if errno != 0 {
 			sent = 1 // an error is the first packet's alone
 		}
 		rest = rest[sent:]
 	}
-	return dropped
+	return len(packets), false
 }
 
 // An inbox is one reader's room for a batch.

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -23,9 +22,6 @@ func TestDeadNeighboursHoldUpNoOtherPacket(t *testing.T) {
 	const setUp = "ip link set lo up && ip link add near type veth peer name far && ip link set far up && ip link set near up && ip address add 10.9.0.1/16 dev near"
 	if out, err := exec.Command("unshare", "-rn", "sh", "-c", setUp).CombinedOutput(); err != nil {
 		t.Skipf("this kernel gives no network namespace with veth, which no package can add: %v: %s", err, out)
-	}
-	if knownbug.Open(t, 1362, "a live branch's packet") {
-		return
 	}
 	again := exec.Command("unshare", "-rn", "sh", "-c", setUp+` && exec "$@"`, "sh", os.Args[0], "-test.run", t.Name())
 	again.Env = append(os.Environ(), inside+"=1")
@@ -45,7 +41,13 @@ func sendPastDeadNeighbours(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer live.Close()
-	for i := range 3 * 300 {
+	heard := make(chan struct{})
+	go s.Receive(func([]byte, Route) { close(heard) })
+	if _, err := live.Write([]byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	<-heard
+	for i := range 20 * 300 {
 		dead := netip.AddrFrom4([4]byte{10, 9, byte(1 + i%3), byte(1 + i%100)})
 		s.Send(make([]byte, 50), Route{Remote: netip.AddrPortFrom(dead, 7170)})
 	}
@@ -53,5 +55,14 @@ func sendPastDeadNeighbours(t *testing.T) {
 	_ = live.SetReadDeadline(time.Now().Add(time.Second))
 	if _, err := live.Read(make([]byte, 1)); err != nil {
 		t.Errorf("a live branch's packet has not come within a second: %v", err)
+	}
+}
+
+func BenchmarkRoll(b *testing.B) {
+	r := new(roll)
+	for i := 0; b.Loop(); i++ {
+		addr := netip.AddrFrom4([4]byte{10, 9, byte(i >> 8), byte(i)})
+		r.hear(addr, time.Minute)
+		r.isSilent(addr, time.Minute)
 	}
 }

@@ -49,6 +49,10 @@ type Port struct {
 	mu  sync.RWMutex
 	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
 
+	heard roll
+	// cloggedUntil counts from waitsBegan, and belongs to the writer.
+	cloggedUntil time.Duration
+
 	outbox outbox
 	writer sync.WaitGroup
 	// sending and reading are how long packets have lately waited for the writer and for a reader.
@@ -73,7 +77,7 @@ func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
 	s.outbox.filled.L = &s.outbox.mu
 	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
-	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < readers()) {
+	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < max(readers(), 2)) {
 		fd, bound, err := bind(addr, len(s.fds) > 0)
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
@@ -178,8 +182,13 @@ func (s *Port) readTurns(fds []unix.PollFd, buffer *inbox, take func([]byte, Rou
 	if _, err := unix.Poll(fds, int(patience.Milliseconds())); err != nil && err != unix.EINTR {
 		return false, err
 	}
+	now := time.Since(waitsBegan)
+	hear := func(packet []byte, from Route) {
+		s.heard.hear(from.Remote.Addr(), now)
+		take(packet, from)
+	}
 	for _, fd := range fds {
-		if fd.Revents != 0 && buffer.receive(fd.Fd, s.preview, take) == batchSize {
+		if fd.Revents != 0 && buffer.receive(fd.Fd, s.preview, hear) == batchSize {
 			more = true
 		}
 	}
@@ -240,11 +249,12 @@ func (s *Port) Dropped() int64 {
 // drain is the writer. Close waits for it, so the descriptor is still ours.
 func (s *Port) drain() {
 	var taken letters
-	b, ipv4, pause := new(batch), s.addr.IP.To4() != nil, time.Duration(0)
+	b, pause := new(batch), time.Duration(0)
 	for s.outbox.swap(&taken) {
 		for packets := range slices.Chunk(taken.packets, batchSize) {
-			s.sending.note(time.Since(waitsBegan) - packets[0].queued - pause)
-			s.unsent.Add(int64(b.send(s.fds[0].Fd, ipv4, packets)))
+			now := time.Since(waitsBegan)
+			s.sending.note(now - packets[0].queued - pause)
+			s.sendBatch(b, packets, now)
 		}
 		pause = 0
 		if len(taken.packets) < batchSize {

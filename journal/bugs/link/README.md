@@ -39,6 +39,6 @@
 | [1357](1357-a-dial-lost-its-room.md) | A restarted branch's dial hung for 20 s |
 | [1407](1407-waiting-for-the-share-counted-as-lag.md) | A wait for the share counted as lag |
 | [1408](1408-much-jitter-overrates-a-link.md) | Much jitter can make a test overrate a link |
-| [1362](1362-dead-neighbours-hold-up-the-writer-open.md) | Dead neighbours hold up the UDP writer (open) |
+| [1362](1362-dead-neighbours-hold-up-the-writer.md) | Dead neighbours hold up the UDP writer |
 | [1802](1802-applications-were-outside-the-share.md) | Joins and renewals were outside the share |
 | [1804](1804-tput-was-outside-the-share.md) | `--plan tput` was outside the share |
