@@ -47,6 +47,8 @@ type Status struct {
 	Generation uint64
 	// Setbacks rises when a disk whose snapshots have been counted is found to be behind. Those may have lacked batches too.
 	Setbacks uint64
+	// NewestGap is when the request was sent whose reply first told of the newest gap in its logs.
+	NewestGap time.Time
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
@@ -132,15 +134,15 @@ func (m *Member) Status() Status {
 	b.mu.Lock()
 	v := b.judge()
 	b.changed.Store(false)
-	absence, setbacks := b.absence, b.setbacks
+	absence, setbacks, gap := b.absence, b.setbacks, b.newestGap
 	b.mu.Unlock()
 	mark := b.account.Mark()
 	if v.usable {
-		return Status{Generation: mark.Since, Setbacks: setbacks, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Generation: mark.Since, Setbacks: setbacks, NewestGap: gap, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
-		Absence: absence, Generation: mark.Since, Setbacks: setbacks, LastContact: v.lastContact(mark),
+		Absence: absence, Generation: mark.Since, Setbacks: setbacks, NewestGap: gap, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }

@@ -188,6 +188,21 @@ func (r *Record) confirmed(doubted item.Edges) item.Edges {
 	return slices.DeleteFunc(slices.Clone(doubted), func(e item.Edge) bool { return !slices.Contains(r.Edges, e) })
 }
 
+// Withdraws reports whether the record lacks an edge that an earlier one had, and that is still kept. The
+// branch has then found something amiss, such as a gap in its log, of which its earlier reports do not tell.
+func (r *Record) Withdraws(earlier *Record, hour int64) bool {
+	if earlier == nil || slices.Equal(r.Edges, earlier.Edges) {
+		return false
+	}
+	return slices.ContainsFunc(earlier.Edges, func(e item.Edge) bool {
+		if _, has := r.Edges.At(e.Time); has {
+			return false
+		}
+		_, doubted := r.Doubted.At(e.Time)
+		return !doubted && slices.Contains(timesOf(r.Step, hour), e.Time)
+	})
+}
+
 // void gives up all that is not of the head itself.
 func (r *Record) void() {
 	r.Older, r.Passed, r.Outlines, r.Lineage, r.Earlier = nil, nil, nil, Lineage{}, nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math"
 	"sync"
 	"time"
 
@@ -85,9 +86,27 @@ func (b *branch) askForRecap(ask *wire.Ask) {
 
 // hear takes a reply to a read that has pinned a snapshot, whether or not its job still wants it.
 func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err error) {
-	b.record, err = b.record.Hear(reply, ask.Recap, s.hour())
+	earlier := b.record
+	b.record, err = earlier.Hear(reply, ask.Recap, s.hour())
+	if reply.Recap != nil && b.record.Withdraws(earlier, s.hour()) {
+		// Earlier reports now serve only as pieces, in the windows that the record still vouches for.
+		head := b.record.Head.Snapshot
+		for kind := range b.had {
+			b.had[kind] = outline.Point{Epoch: head.Epoch, Seq: head.Seq}
+		}
+		b.forgotten, s.headsDue = b.had, true
+		s.Outdate()
+	}
 	b.unconfirmed, s.recordsChanged = b.unconfirmed || reply.Recap != nil, s.recordsChanged || reply.Recap != nil
 	return err
+}
+
+// remembered returns the branch's record, and what is forgotten of some kind. Nothing bounds a branch that has told of a gap since it was last read.
+func (b *branch) remembered(kind int) (*outline.Record, outline.Point) {
+	if !b.NewestGap.IsZero() && b.record != nil && b.record.Head.Asked.Before(b.NewestGap) {
+		return nil, outline.Point{Seq: math.MaxUint64}
+	}
+	return b.record, b.forgotten[kind]
 }
 
 // keepReport gives a job's view a report that has just come.

@@ -305,7 +305,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
 		b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
 		lacking = lacking || b.Last == nil
-		b.Record, b.Forgotten = s.branches[b.Number].record, s.branches[b.Number].forgotten[kind]
+		b.Record, b.Forgotten = s.branches[b.Number].remembered(kind)
 	}
 	if s.census.reaches(j.selection) {
 		s.addStandings(branches)

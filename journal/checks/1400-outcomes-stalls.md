@@ -22,9 +22,9 @@
 | A census that is sized in an outage is put off for twelve hours. | Fixed: bug 1413. |
 | A large branch's honest list can count as too long. | Fixed earlier: bug 1023. |
 | A large answer gets 503 among many new askers who do not read (bug 51). | Fixed, by sending such answers from the disk. To share the minute out among the askers had failed 54 of 55 honest readers. |
-| A question of a long rush is refused for minutes (bug 540). | Open. Its test's longest refusal is 240 s. To admit every claim after 110 s ended that, but 14 of the 40 answers were then incomplete. |
+| A question of a long rush is refused for minutes (bug 540). | Open. Its test's longest refusal is 240 s. To admit every claim after 110 s ended that, but 14 of the 40 answers were then incomplete. To share equal cold questions passed the test, but not with distinct ones. |
 | A link's first test drops others' packets (bug 124). | Open. A test at 97% of the roster's rate still failed the marked test, as replies of 2 s took over 5, and broke 15 others. |
-| A starved coordinator misses its deadline (bug 222). | Open, and no new fix was tried. Its test needs 160 s of one core for the wording, and ends after 160.7, so no order helps. Only dropping finished answers would. |
+| A starved coordinator misses its deadline (bug 222). | Open. Refusing by the pace of the last wording helped only after a first answer. Its test needs 160 s of one core for the wording, and ends after 160.7, so no order helps. Only dropping finished answers would. |
 | A missing branch has no bounds in its newest windows, after late requests or a wrong clock. | Fixed: bug 1502. |
 | Joins and renewals are not paid from the share. | Fixed: bug 1802. |
 | `--plan tput` is not paid from the share. | Fixed: bug 1804. |
@@ -32,3 +32,5 @@
 | As a branch on 32 Kb/s came back from a kill, questions waited 28 s for short replies. | Not reproduced. In 40 simulated restarts of a link that had used up its share, a short reply took at most 1.3 s. In a simulated fleet of six such links, questions around a kill took up to 13 s, and 11 without it. |
 | A question of a client that fails over had no answer after 120 s. | No hang was found. In three lab runs with about 1,150 faults, no question with `alpha=0.95` took over 27 s, and none at all over 43. [Check 710](710-the-fifteenth-check.md) got the same from repeated failures at headquarters, with no single attempt over 64 s. |
 | A coordinator on two cores never had all of 9,600 stand-ins connected. | Not reproduced at a quarter of the size. That one had got 0.8 of a core. A real one that shared one core with three busy loops got 0.25, connected all of 2,400, and answered exactly 90 s later. The full size was not tried. |
+| No wait cures a lack of memory (bug 1504). | Answers now name the right cure: bug 1801. A question that cannot fit still has no exact answer. |
+| An earlier report or answer hides a gap that the coordinator knows of. | Fixed: bug 1805. |

@@ -283,6 +283,11 @@ func TestJudge(t *testing.T) {
 			unboundedSince(s, 10)
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(4), Ended: at(5)})
 		}},
+		{"a branch is unbounded from an edge at which it booted with a wrong clock", "", func(s story) {
+			since(s.Exchanges[1], at(8))
+			unboundedSince(s, 10)
+			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(9), Ended: at(9.9)})
+		}},
 		{"a branch is unbounded in the misses of groups", WindowBounded, func(s story) {
 			unboundedSince(s, 10)
 			q := &s.Exchanges[len(s.Exchanges)-1].Question

@@ -216,6 +216,13 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 				continue
 			}
 			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
+			// A branch that boots with a wrong clock cannot place the edges from then until it meets a coordinator, though it serves windows around them.
+			placed := func(edge time.Time) bool {
+				return !j.troubled(node{branchPart, branch}, w.since, w.Received, wrongClock) || slices.ContainsFunc(readings, func(r *reading) bool {
+					return r.life == w.life && !r.missing && r.Received.Before(edge)
+				})
+			}
+			whole = whole && (w.since.Equal(since) || placed(since)) && (until.IsZero() || placed(until))
 			if (blameless || whole) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))

@@ -10,6 +10,8 @@ In one of them a branch then connected anew, and was listed as `restarted`.
 **What was tried.** Jobs ended their rounds earlier, by twice the longest time that any plan had lately taken. Of three fleets that fail, one then passed; the others' first late answers took 74 and 72 s instead of 75 and 91 s.
 It also listed a working branch as `late` (`TestTimeSpentOnPlanningMakesNoWorkingBranchLate`), and did nothing for the time that wording takes, so it was not kept.
 
+We also tried, in the simulation, to refuse a question if the answers ahead of it would take over 20 s at the last wording's pace. After one earlier answer, 17 of 20 were refused and the rest ended in 25 s. The marked test still took 161 s, since its burst comes before any wording has been timed, and no question may be refused later. It does nothing for plans that wait for a core, so it was not kept.
+
 Nothing can end a computation in time that gets no processor. `TestPromises` therefore excuses a question during which work waited over a second for a core. Its older limit of three minutes still holds for those.
 
 **Test.** `sim.TestAStarvedCoordinatorKeepsItsDeadlines`, marked as expected to fail.

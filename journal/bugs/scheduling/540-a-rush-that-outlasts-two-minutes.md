@@ -29,4 +29,6 @@ If all were admitted within two minutes, some could not end 70 s later, and woul
 
 Questions have since become cheaper, and twenty fit. The cause is unchanged, so the test now has forty.
 
+**Sharing the work.** We let equal `cold` questions share a job, as others do. The marked test then had no refusal. But 40 questions with different filters were still refused for 244 s, so that would only have hidden the bug, and was not kept. They take 1.16 MB of a link whose share is 8 KB a second, which is 145 s at best. It carried 4.6 KB a second, so there is speed to gain, but 60 such questions could not fit.
+
 **Test.** `sim.TestNoQuestionOfALargeRushIsRefusedForMinutes`, marked as expected to fail. `sim.TestARushIsRefusedNoLongerThanItsWorkTakes` holds what is true: each gets an exact answer in its turn.

@@ -68,3 +68,4 @@
 | [1504](1504-no-wait-cures-a-lack-of-memory-open.md) | No wait cures a lack of memory (open) |
 | [1800](1800-a-hung-disk-lost-every-bound.md) | A disk that hung lost every bound at a restart |
 | [1801](1801-answers-named-the-wrong-cure.md) | Answers that lacked memory or hours named the wrong cure |
+| [1805](1805-an-old-report-hid-a-known-gap.md) | An old report hid a known gap |

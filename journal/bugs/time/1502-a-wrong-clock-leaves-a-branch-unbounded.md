@@ -10,6 +10,8 @@
 
 **What is left.** If a virtual machine was paused, and is lost again before its time is corrected, `since_seq` can be too high. The bounds still hold, for those batches and for the true window. A branch that has met no right clock since its boot tells no edges, which is P30's doubted clock.
 
+So is an edge between a boot with a wrong clock and the first contact. An earlier edge would bound it, but there no clock can name a `since_seq`, and a false one is a wrong answer. The judge demanded bounds there if the branch had served a wider window, and so failed one of six new runs, as it did before this fix. It now does so only once that process has been counted before the edge. The six records make 881 demands, where they made 913.
+
 **Test.** `e2e.TestABranchIsBoundedInAWindowInWhichAWrongClockHeardIt` and `outline.TestADoubtedEdgeIsBoundedWhereverItReallyIs`. `TestALateRequestTakesNoConfirmedEdgeAway` demanded no bounds at a doubted edge. It now demands that such an edge is not confirmed.
 
 **Cost.** None while edges are confirmed. A recap's id now covers its doubted edges, so between releases such a recap is sent whole.
