@@ -82,7 +82,7 @@ func (l *Ledger) lacksView(state *fleetstate.State) bool {
 // adopt makes a state of the store the view, unless that would lose anything. The caller has the turn.
 func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 	old := l.view.Load()
-	next := view{state: old.state, roster: old.roster, outdatedSince: old.outdatedSince}
+	next := view{state: old.state, roster: old.roster, supplanted: old.supplanted, outdatedSince: old.outdatedSince}
 	lacks := l.lacksView(state)
 	switch {
 	case l.isCopy:
@@ -101,6 +101,9 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 	}
 	if !lacks {
 		next.state = state
+		if state != old.state {
+			next.supplanted = len(state.Supplanted())
+		}
 		if state.Roster.Version != old.roster.Version || !bytes.Equal(state.Roster.CSV, old.state.Roster.CSV) {
 			next.roster, err = unpackRoster(state.Roster)
 			if err != nil {
@@ -127,9 +130,18 @@ func (l *Ledger) adopt(state *fleetstate.State) (err error) {
 // read brings l.stored and the marks up to date. If nothing has changed it takes two small records. The caller has the turn.
 func (l *Ledger) read(ctx context.Context) error {
 	had := l.storedMarks[marksTxnKey]
-	found, err := l.store.Read(ctx, fleetstate.HeadKey, marksTxnKey, queueKey)
+	ofMarks := marksTxnKey
+	if l.outpaced {
+		ofMarks = packedKey // they have most likely changed, so this saves a call
+	}
+	found, err := l.store.Read(ctx, fleetstate.HeadKey, ofMarks, queueKey)
 	if err == nil {
 		l.queue = l.queue.after(found)
+		l.outpaced = l.outpaced && !bytes.Equal(found[marksTxnKey], had)
+		if ofMarks == packedKey && l.stored.Unchanged(found[fleetstate.HeadKey]) {
+			maps.Copy(found, fleetstate.Under(l.storedMarks, v1MarksKey))
+			return l.absorbMarks(found)
+		}
 	}
 	onlyMoved := func() bool {
 		return err == nil && l.stored.Unchanged(found[fleetstate.HeadKey]) && bytes.Equal(stillTxn(found[marksTxnKey]), stillTxn(had))
