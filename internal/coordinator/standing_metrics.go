@@ -151,6 +151,9 @@ const longestShown = 8
 // The first kind may be base64, and so goes on past a slash.
 var pathToken = regexp.MustCompile(`(;[\w.-]{0,16}=)([^;&]*)|(=|%3[Dd]|eyJ)([^/;&]*)`)
 
+// restOfToken finds what may be more of a value in base64, further on in its path.
+var restOfToken = regexp.MustCompile(fmt.Sprintf(`/[A-Za-z0-9+%%~]{%d,}`, longestShown+1))
+
 // maskTokens replaces each longer value by a keyed hash of it. Keys stay distinct, since a hash is itself longer than that.
 func maskTokens(secret item.Secret, key string) string {
 	mask := func(value string) string { return fmt.Sprintf("~%x", secret.ID([]byte(value)).Append(nil)[:6]) }
@@ -163,6 +166,9 @@ func maskTokens(secret item.Secret, key string) string {
 		return token
 	}
 	path = pathToken.ReplaceAllStringFunc(path, maskFound)
+	if name, rest, ok := strings.Cut(path, "="); ok {
+		path = name + "=" + restOfToken.ReplaceAllStringFunc(rest, func(more string) string { return "/" + mask(more) })
+	}
 	if !found {
 		return path
 	}

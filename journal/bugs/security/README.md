@@ -40,3 +40,4 @@
 | [1365](1365-the-hash-secret-stays-open.md) | No rotation changes the hash secret (open) |
 | [1366](1366-a-rotation-that-kept-no-key.md) | An identity from before an old rotation opens no later stamp |
 | [1370](1370-a-thiefs-time-spoils-windows-open.md) | A thief's time spoils a branch's windows (open) |
+| [1857](1857-the-rest-of-a-token-reached-a-label.md) | The rest of a token reached a label |
