@@ -27,6 +27,8 @@ type Flaws struct {
 	Losses []window.Period `json:"losses,omitempty"`
 	// Misplaced lines are gaps to a folder that lacks their batches.
 	Misplaced []misplaced `json:"misplaced,omitempty"`
+	// Unlisted has, by producer, how far back the lost batches reached whose flaws no note listed.
+	Unlisted map[string]hindsight `json:"unlisted,omitempty"`
 	// Of is, in a note, the end of the lineage whose batches have told of no others.
 	Of lineage.Point `json:"of,omitzero"`
 }
@@ -45,7 +47,7 @@ func (l *manifest) flaws() Flaws {
 			f.Losses = append(f.Losses, l.periodOf(lost, false))
 		}
 	}
-	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, lineage.Point{Run: l.Runs.last(), Seq: l.Seq}}
+	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, l.Unlisted, lineage.Point{Run: l.Runs.last(), Seq: l.Seq}}
 }
 
 // unite returns in order at most maxLogRecords periods that cover the given ones, which it reorders. It joins no more of the nearest than it must.
@@ -87,14 +89,23 @@ func (g *group) inherit(n Note) {
 	if len(n.Tips) > 0 && l.ownBatches(n.Tips[0]) > 0 {
 		from = l.lastPlaced().unix
 	}
-	news := Flaws{Lines: beyond(n.Flaws.Lines, own.Lines, 0), Losses: beyond(n.Flaws.Losses, own.Losses, from)}
+	unlisted := map[string]hindsight{}
+	for producer, r := range n.Flaws.Unlisted {
+		if reach := l.reachOf(producer, r, l.Seq); reach != 0 {
+			from = min(from, reach)
+		}
+		if known := l.Unlisted[producer]; known.join(r) != known {
+			unlisted[producer] = r
+		}
+	}
+	news := Flaws{Lines: beyond(n.Flaws.Lines, own.Lines, 0), Losses: beyond(n.Flaws.Losses, own.Losses, from), Unlisted: unlisted}
 	for _, m := range n.Flaws.Misplaced {
 		// Another record of the same time is not enough, since it spoils no window that has its batches.
 		if !slices.Contains(own.Misplaced, m) && len(beyond([]window.Period{m.Ended}, own.Lines, 0)) > 0 {
 			news.Misplaced = append(news.Misplaced, m)
 		}
 	}
-	if len(news.Lines)+len(news.Misplaced)+len(news.Losses) > 0 {
+	if len(news.Lines)+len(news.Misplaced)+len(news.Losses)+len(unlisted) > 0 {
 		g.addEvent(event{Flaws: &news})
 	}
 }
@@ -119,6 +130,9 @@ func (l *manifest) addFlaws(f *Flaws) {
 	}
 	for _, m := range f.Misplaced {
 		add(m.Ended, m.Batches)
+	}
+	for producer, r := range f.Unlisted {
+		l.addUnlisted(producer, r)
 	}
 	l.EarlierLosses = unite(slices.Concat(l.EarlierLosses, f.Losses))
 }
@@ -170,12 +184,33 @@ func (l *manifest) assumeHindsight() {
 // A log's claim with no extras is of an earlier release, and sets no limit.
 func (l *manifest) loseHindsight(producer string, c lineage.Claim) {
 	_, r, found := extrasOf(c)
-	switch has := l.Producers[producer].Batch; {
-	case !found && c.Batch > has && (l.lineReached(producer) > 0 || c.Later == lineage.LaterDropped):
-		l.loseLines(producer, 1)
-	case r.Batch > has:
-		l.loseLines(producer, max(l.earliestArrival(l.lastLoss().FromSeq, l.Timeline.Known)-r.Back, 1))
+	if !found {
+		r = hindsight{c.Batch, noLimit}
 	}
+	if reach := l.reachOf(producer, r, l.lastLoss().FromSeq); reach != 0 || c.Later == lineage.LaterDropped {
+		l.loseLines(producer, max(reach, 1))
+		l.addUnlisted(producer, r)
+	}
+}
+
+// noLimit is the Back of a claim with no extras. It means nothing for a producer that is known to have no log.
+const noLimit = 1 << 40
+
+// reachOf returns the earliest second that a producer's lost batches, which came after a seq, may have told of, or 0.
+func (l *manifest) reachOf(producer string, r hindsight, after uint64) int64 {
+	if r.Batch <= l.Producers[producer].Batch || r.Back == noLimit && l.lineReached(producer) == 0 {
+		return 0
+	}
+	return max(l.earliestArrival(after, l.Timeline.Known)-r.Back, 1)
+}
+
+func (r hindsight) join(other hindsight) hindsight {
+	return hindsight{max(r.Batch, other.Batch), max(r.Back, other.Back)}
+}
+
+func (l *manifest) addUnlisted(producer string, r hindsight) {
+	l.Unlisted = cloneMap(l.Unlisted)
+	l.Unlisted[producer] = l.Unlisted[producer].join(r)
 }
 
 // passOnWriteOff has the tip say how far back the loss that is being accepted reaches, with the flaws that a note told of.

@@ -99,3 +99,26 @@ func TestAStartOnAnEmptyDiskSpoilsNoWindowBeforeTheBackup(t *testing.T) {
 	n.wantExact(at(1), at(2), true)
 	n.wantExact(at(4), 0, false)
 }
+
+// The loss of a dead machine is accepted on its empty successor, and only then is a backup found.
+func TestABackupThatIsFoundLateDoesNotUndoTheWriteOffOfLateLines(t *testing.T) {
+	n := newNotedStore(t)
+	for h := range int64(6) {
+		n.clock.Store(at(h) + 20)
+		shipAs(t, n.s, "p", uint64(h+1), endedAt(at(h)+20), one("/a", 1))
+	}
+	restore := n.backUp()
+	shipAs(t, n.s, "p", 7, endedAt(at(3)+30), one("/late", 99))
+	mark := tipOf(n.s)
+	n.note = Note{}
+	n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock)))
+	wantError(t, n.s.Owe(nil, mark), nil)
+	wantError(t, n.s.AcceptLoss(), nil)
+	for range 2 {
+		restore()
+		wantError(t, n.s.AcceptLoss(), nil)
+		if lost := n.s.published().EarlierLosses; len(lost) == 0 || lost[0][0] > at(3)+30 {
+			t.Errorf("it has taken over the losses %v", lost)
+		}
+	}
+}

@@ -27,6 +27,8 @@ type manifest struct {
 	LossCount uint64 `json:"loss_count,omitempty"`
 	// EarlierLosses has the times of those that other disks wrote off (flaws.go). It is replaced and never changed.
 	EarlierLosses []window.Period `json:"earlier_losses,omitempty"`
+	// Unlisted is as in Flaws. It is replaced and never changed.
+	Unlisted map[string]hindsight `json:"unlisted,omitempty"`
 
 	// Baselines are in order of Seq.
 	Baselines []baseline `json:"baselines,omitempty"`

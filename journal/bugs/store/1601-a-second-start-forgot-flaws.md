@@ -10,4 +10,6 @@
 
 **Test.** `TestNoRowOfStartsForgetsAFlaw` plays empty folders, backups and lost notes beside a mark, and failed in 37 of 1,000 seeds. `TestAFolderThatIsMountedLateGetsNoGapForItsOwnLateLines`.
 
+With 15,000 seeds it found one more form. A backup that was restored after an empty folder's acceptance cut that write-off short at its own last batch. The note now also has the hindsights of unlisted batches (`TestABackupThatIsFoundLateDoesNotUndoTheWriteOffOfLateLines`).
+
 **Cost.** After a second start, a write-off of late lines or a gap reaches as far back as a mark's would. If a crash parts the log from the note just as a gap's time is corrected, both times are gaps.
