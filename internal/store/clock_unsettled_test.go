@@ -3,6 +3,8 @@ package store
 import (
 	"fmt"
 	"testing"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // The whole fleet's clocks are wrong for six hours, in which the machine boots.
@@ -41,5 +43,29 @@ func TestABootMakesNoWrongTimeFinal(t *testing.T) {
 				m.want(14, 15, 1<<14)
 			})
 		}
+	}
+}
+
+func TestAStepForwardThatIsUndoneWhileOffShiftsNoWindow(t *testing.T) {
+	if knownbug.Open(t, 1608, "hour 4 has 4") {
+		return
+	}
+	m := startMachine(t, 0)
+	m.add(0, 1)
+	m.Add(300)
+	m.meet(0)
+	m.wallError.Store(2 * hour)
+	for h := int64(0); h < 5; h++ {
+		m.Add(300)
+		m.meet(2 * hour)
+		m.add(h, 1<<h)
+	}
+	m.Add(300)
+	m.meet(2 * hour)
+	m.wallError.Store(0)
+	m.reboot(8 * hour)
+	m.meet(0)
+	if got, err := m.value(at(4), at(5)); err == nil && got != 1<<4 {
+		t.Errorf("hour 4 has %d", got)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // The last run of the lost disk has only batch 5, which reaches the old disk in a retry.
@@ -140,5 +141,23 @@ func TestAnUpgradedClaimAllowsForTheLateLinesOfBefore(t *testing.T) {
 	old.assumeHindsight()
 	if got := old.Producers["p"].Hindsight; got != want || want.Back == 0 {
 		t.Errorf("its hindsight is %+v, want %+v", got, want)
+	}
+}
+
+// The reverted machine meets only a coordinator that lacks the mark.
+func TestARevertIsNoticedThoughAnotherCoordinatorHasSeenTheBatchesSince(t *testing.T) {
+	if knownbug.Open(t, 1607, "it holds the lost lineage") {
+		return
+	}
+	s, _ := forkedJob(t)
+	lost := tipOf(s)
+	lost.Digest++
+	runJob(t, s, true, 6, 1000)
+	p := s.Pin()
+	p.Show()
+	p.Close()
+	runJob(t, s, true, 1001, 6+longestTrail)
+	if s.published().leadsThrough(lost) {
+		t.Error("it holds the lost lineage")
 	}
 }

@@ -10,7 +10,7 @@
 | A coordinator was away for over 63 restarts | Fixed: 1206. Without the note three restarts can still cost windows, but no wrong answer. |
 | New batches pass for a replay | Fixed: 1207 and 1208 |
 | An acceptance is dated by a wrong clock | Fixed: 1208 and 1209 |
-| A revert with memory, and over 16,384 batches | Fixed: 1208 |
+| A revert with memory, and over 16,384 batches | Fixed: 1208. Open beside a coordinator that lacks the mark: 1607 |
 | An empty folder under a wrong path counts | Fixed earlier: 1132 |
 | A whole machine goes back unseen, or a producer that nobody knows is lost | Impossible: `TestAMachineThatGoesBackUnseenIsTheTwinOfOneThatRestarts`, `TestAnUnknownProducerIsTheTwinOfNone` |
 | After an unseen revert, a plain producer's skip passes for its mistake | Impossible: `TestAPlainGapAfterAnUnseenRevertIsTheTwinOfAMistake`. No stricter rule than those of 105 was tried. |
@@ -25,7 +25,9 @@
 | A second backup leaves out damaged counts | Fixed earlier: 960 and 1038. Mending keys from their second copy was not tried. |
 | A bad sector stops all updates; a start over a quota; a blank batch that lacks keys; `feeds` has no checksum | Fixed earlier: 860, 859, 857, 855 |
 | A branch forgets by a retention that the fleet has dropped | Fixed: 1211 |
-| A boot makes times final after the whole fleet's clocks were set back wrongly | Fixed: 1603 |
+| A boot makes times final after the whole fleet's clocks were set back wrongly | Fixed: 1603. Open for a step forward that is undone while the machine is off: 1608 |
+| A second start in one repair forgets flaws or feeds, stops a replay, or spoils every window | Fixed: 1601, 1605, 1602, 1606 |
+| A late restore drops a new machine's batches; an early shipper left out full keys; `verify` passes over small files | Fixed: 1371, 1600, 1367 |
 | A repeat that adds `Treetop-Lacks-Keys` is a duplicate | Not tried. By reading it is harmless: a batch that keys were taken out of differs, and gets 412. |
 | A branch with a gap lacks a new counter, and keeps finite bounds | Not tried. Its finder saw true figures. |
 | Late lines of two real shippers; a loss after a baseline that was left unended | Not tried on real processes. The model below has two logs. |
@@ -37,5 +39,6 @@
 | --- | --- | --- |
 | `branch.TestFeedsAndNotesAgainstTheModel` | Reports, retirements, batches, restores, old and empty folders and lost files, on a real branch | the note's texts, in 35 of 40 seeds; the fix of 1204, in 6 |
 | `store.TestWindowsHoldTheirOwnRequestsThroughAnyRestores` | Lines in any order, any backup beside the note, replays and acceptances | the fix of 1205, in 1 of 300 seeds |
+| `store.TestNoRowOfStartsForgetsAFlaw` | Empty folders, backups and lost notes beside a mark | the fix of 1601, in 37 of 1,000 seeds |
 
-Neither found a new bug. Neither has coordinators, which `fleet`'s stories have.
+The last found one more form of 1601. None has coordinators, which `fleet`'s stories have.

@@ -130,3 +130,4 @@
 | [1601](1601-a-second-start-forgot-flaws.md) | A second start in one repair forgot the lost flaws |
 | [1605](1605-an-empty-folders-feeds-replaced-a-backups.md) | An empty folder's feeds replaced a backup's |
 | [1606](1606-an-empty-start-spoiled-every-window.md) | One start on an empty disk spoiled every window |
+| [1607](1607-an-old-digest-is-not-kept-open.md) | A mark from over 16,384 batches ago is not compared (open) |
