@@ -97,3 +97,20 @@ func TestAMoveFromAnEmptyLogLosesNothingThatAPausedLoggerOwes(t *testing.T) {
 	s.must(s.machine().Setup(t.Context(), "varnish"))
 	s.expectCounted(owed)
 }
+
+func TestAMoveEndsThoughItsLoggerWasStartedByHand(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	s.cutMoveShort("systemctl try-reload-or-restart")
+	s.start(logger)
+	both := s.serve("both", 100)
+	eventually(t, func() error {
+		if strings.Count(read(t, s.root+"/var/log/varnish/varnishncsa.log"+spool.MovedSuffix), "/both/") < 100 || len(s.look().Last) == 0 {
+			return errors.New("a logger has yet to write")
+		}
+		return nil
+	})
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	s.expectGap()
+	s.must(s.compare(both, client.Incomplete))
+}

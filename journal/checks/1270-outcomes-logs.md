@@ -52,3 +52,5 @@
 | A move overlooks a path with a variable. | Fixed (1657). |
 | A reload before a move's renaming doubles counts. | Fixed (1658). |
 | A move from an empty log passes a paused `varnishncsa`. | Fixed (1659). |
+| Settings that nothing loaded, or that the cache has left, are a lasting gap. | Fixed (1660). |
+| A killed set-up turns Squid's own log off, or a running logger blocks the next. | Fixed (1661). |

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fernway/treetop/internal/uptime"
 )
 
@@ -29,6 +31,23 @@ type loads struct {
 	sound, suspects []string
 	// accepted is the version of the list of accepted bypasses under which the suspects were found.
 	accepted string
+	// cleanAt is the tick of this boot at which a glance last found no bypass. cleanSockets were there then.
+	cleanAt      int64
+	cleanSockets []string
+}
+
+// ticksSinceBoot is in the unit in which the kernel gives a process's start.
+func ticksSinceBoot() int64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // 0 clears no worker
+	return now.Nano() / 1e7
+}
+
+// isSound reports whether a thing was there at a time when the settings had no bypass.
+func (l *loads) isSound(thing string) bool {
+	var pid, started int64
+	_, isSocket := fmt.Sscanf(thing, "%d/%d/", &pid, &started)
+	return isSocket == nil && started <= l.cleanAt || slices.Contains(l.cleanSockets, thing) || slices.Contains(l.sound, thing)
 }
 
 // stillBypass takes the things that were there just before a look at the settings, and reports whether any is suspect.
@@ -39,9 +58,9 @@ func (l *loads) stillBypass(path string, present []string, settingsBypass bool) 
 		l.accepted, l.suspects, l.sound = lines[0], strings.Fields(lines[1]), strings.Fields(lines[2])
 	}
 	before, accepted := *l, fmt.Sprint(acceptedAt(path).UnixMicro())
-	*l = loads{accepted: accepted}
+	*l = loads{accepted: accepted, cleanAt: l.cleanAt, cleanSockets: l.cleanSockets}
 	for _, thing := range present {
-		if slices.Contains(before.suspects, thing) && accepted == before.accepted || settingsBypass && !slices.Contains(before.sound, thing) {
+		if slices.Contains(before.suspects, thing) && accepted == before.accepted || settingsBypass && !before.isSound(thing) {
 			l.suspects = append(l.suspects, thing)
 		} else {
 			l.sound = append(l.sound, thing)

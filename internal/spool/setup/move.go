@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -244,7 +245,8 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 // resume goes on with a move that stopped after the renaming. If the cache has since closed the
 // renamed file, it may have done so only to open its log again, with no spool.
 func (s site) resume(ctx context.Context, log string) error {
-	if err := errors.Join(s.stop(ctx, "treetop-ship@"+s.name), inTurn(ctx, s.makeSpool, s.install)); err != nil {
+	allButKeeper := slices.DeleteFunc(slices.Clone(s.units), func(unit string) bool { return unit == "treetop-spool@"+s.name })
+	if err := errors.Join(s.stop(ctx, allButKeeper...), inTurn(ctx, s.makeSpool, s.install)); err != nil {
 		return err
 	}
 	unmoved, err := spool.HasWriter(log + spool.MovedSuffix)

@@ -110,15 +110,8 @@ func TestABufferLastsAsLongAsItsWorkers(t *testing.T) {
 	var b Buffers
 	dir := t.TempDir()
 	settings := dir + "/nginx.conf"
-	master := exec.Command("bash", "-c", `(exec -a "nginx: worker process" "$0" -c "echo; read line"); :`, dir+"/nginx", "-c", settings)
-	err := os.Symlink(master.Path, dir+"/nginx")
-	master.Path, master.Args[0] = dir+"/nginx", "nginx: master process nginx -c "+settings
-	input, inErr := master.StdinPipe()
-	output, outErr := master.StdoutPipe()
-	if err := errors.Join(err, inErr, outErr, master.Start()); err != nil {
-		t.Fatal(err)
-	}
-	_, err = output.Read(make([]byte, 1))
+	stop := standInNginx(t, settings)
+	var err error
 	for _, options := range []string{"buffer=1k flush=7s", ""} {
 		err = errors.Join(err, write(settings, "http { access_log "+dir+"/a.log main "+options+"; }"))
 		if got := b.Delay(dir + "/a.log"); got != 7*time.Second || err != nil {
@@ -128,8 +121,56 @@ func TestABufferLastsAsLongAsItsWorkers(t *testing.T) {
 		b = Buffers{} // the shipper restarts
 		b.Carry(saved)
 	}
-	err = errors.Join(input.Close(), master.Wait())
+	err = stop()
 	if got := b.Delay(dir + "/a.log"); got != 0 || err != nil {
 		t.Errorf("after the worker's end the delay is %v (%v)", got, err)
+	}
+}
+
+// standInNginx starts a master and a worker.
+func standInNginx(t *testing.T, settings string) (stop func() error) {
+	dir := t.TempDir()
+	master := exec.Command("bash", "-c", `(exec -a "nginx: worker process" "$0" -c "echo; read line"); :`, dir+"/nginx", "-c", settings)
+	err := os.Symlink(master.Path, dir+"/nginx")
+	master.Path, master.Args[0] = dir+"/nginx", "nginx: master process nginx -c "+settings
+	input, inErr := master.StdinPipe()
+	output, outErr := master.StdoutPipe()
+	if err := errors.Join(err, inErr, outErr, master.Start()); err != nil {
+		t.Fatal(err)
+	}
+	_, err = output.Read(make([]byte, 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stop = func() error { return errors.Join(input.Close(), master.Wait()) }
+	t.Cleanup(func() { _ = stop() })
+	return stop
+}
+
+func TestSettingsThatNoWorkerLoadedAreNoLastingBypass(t *testing.T) {
+	for name, story := range map[string]func(m Machine, w *Watch) error{
+		"an edit that is undone": func(m Machine, w *Watch) error {
+			standInNginx(t, m.Root+NginxSettings)
+			clean := w.Glance()
+			writeServer(t, m, "access_log off;")
+			bad := w.Glance()
+			writeServer(t, m, "")
+			return errors.Join(clean, bad)
+		},
+		"a file that is left": func(m Machine, _ *Watch) error {
+			err := os.Rename(m.Root+NginxSettings, m.Root+"/next.conf")
+			writeServer(t, m, "access_log off;")
+			standInNginx(t, m.Root+"/next.conf")
+			return err
+		},
+	} {
+		m := Machine{Root: t.TempDir()}
+		w := watchOf(m)
+		writeServer(t, m, "")
+		_, first := w.Look()
+		err := story(m, w)
+		if found, second := w.Look(); len(found) > 0 || errors.Join(first, err, second) != nil {
+			t.Errorf("%s gives %v (%v)", name, found, errors.Join(first, err, second))
+		}
 	}
 }

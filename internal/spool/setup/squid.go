@@ -44,7 +44,11 @@ func (s squid) install(ctx context.Context) error {
 	}
 	ports := squidPorts.FindString(text)
 	text = strings.TrimSuffix(text, ports)
-	return try(map[string]string{s.conf(): text, s.portsConf(): ports}, func() error {
+	// The first write must already keep that log, since this may be killed. Squid has the last word below.
+	withOwnLog := map[bool]string{false: text, true: text + strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1)}
+	before, _ := parseSquid(s.Root+SquidSettings, 0) // the next reading reports a failure
+	implicit := !slices.ContainsFunc(before, func(l squidLine) bool { return l.words[0] == "access_log" && l.file != s.conf() })
+	return try(map[string]string{s.conf(): withOwnLog[implicit], s.portsConf(): ports}, func() error {
 		lines, err := parseSquid(s.Root+SquidSettings, 0)
 		if err == nil {
 			err = s.closePorts(ports, lines)
@@ -60,9 +64,7 @@ func (s squid) install(ctx context.Context) error {
 		if n := strings.Count(strings.Join(logs, "\n"), s.spool("squid")); n != 1 {
 			return fmt.Errorf("squid.conf must include %s, and name the spool nowhere else: it would be written %d times", s.conf(), n)
 		}
-		if len(logs) == 1 {
-			err = write(s.conf(), text+strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1))
-		}
+		err = write(s.conf(), withOwnLog[len(logs) == 1 || implicit && len(logs) == 2])
 		bypasses := squidsBypasses(lines, s.spool("squid"))
 		for _, b := range bypasses {
 			s.note("%s. %s", b.Harm(), b.Advice())

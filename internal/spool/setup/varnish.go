@@ -218,6 +218,10 @@ func (v varnishd) beforeCut(log string) error {
 
 // afterCut has the logger start after the renamed file's last request.
 func (v varnishd) afterCut(moved string) error {
+	if state, err := spool.Look(v.spool("varnish")); err == nil && len(state.Last) > 0 {
+		v.note("The move is a gap, since treetop-varnishncsa was started in the middle of it.")
+		return spool.RecordLoss(v.spool("varnish"), spool.MoveOverlapped)
+	}
 	before, err := os.ReadFile(v.spool("varnish") + spool.SparedSuffix) // an earlier release kept none
 	if err == nil && string(before) != v.loggersOf(strings.TrimSuffix(moved, spool.MovedSuffix)) {
 		v.note("The move is a gap, since Varnish or varnishncsa has restarted in the middle of it.")

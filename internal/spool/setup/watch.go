@@ -108,8 +108,19 @@ func (w *Watch) Look() ([]Bypass, error) {
 // reads only the known files unless they have a bypass, and records a loss only if a load is suspect.
 func (w *Watch) Glance() error {
 	path, err := filepath.Abs(w.Spool)
-	if err != nil || w.StandIn || len(w.judge(path).found) == 0 {
+	if err != nil || w.StandIn {
 		return err
+	}
+	// Workers are slow to list, but show when they began. Sockets do not.
+	now, sockets := ticksSinceBoot(), []string{}
+	for _, settings := range w.settings["squid"] {
+		sockets = append(sockets, squidListeners(settings)...)
+	}
+	if v := w.judge(path); len(v.found) == 0 {
+		if !v.unparsed {
+			w.loads.cleanAt, w.loads.cleanSockets = now, sockets
+		}
+		return nil
 	}
 	before, present := w.loads.suspects, w.loaded()
 	if w.loads.stillBypass(path, present, len(w.judge(path).found) > 0) && !slices.Equal(before, w.loads.suspects) {
@@ -138,7 +149,10 @@ func (w *Watch) findSettings(path string) error {
 		// A cache that has moved to other settings leaves these behind.
 		for _, settings := range slices.Clone(all[c.name]) {
 			others := slices.DeleteFunc(slices.Clone(all[c.name]), func(s string) bool { return s == settings })
-			if slices.ContainsFunc(others, func(s string) bool { return c.names(s, path) }) && !c.names(settings, path) && !slices.Contains(c.running(), settings) {
+			succeeds := func(s string) bool {
+				return c.names(s, path) && (!c.names(settings, path) || slices.Contains(c.running(), s))
+			}
+			if slices.ContainsFunc(others, succeeds) && !slices.Contains(c.running(), settings) {
 				all[c.name] = others
 			} else {
 				text += c.name + " " + settings + "\n"

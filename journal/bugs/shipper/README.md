@@ -151,6 +151,8 @@
 | [1657](1657-a-move-overlooked-a-path-with-a-variable.md) | A move overlooked a path with a variable |
 | [1658](1658-a-reload-inside-a-move-doubled-counts.md) | A reload inside a move doubled counts |
 | [1659](1659-a-move-passed-a-paused-logger.md) | A move passed a paused logger |
+| [1660](1660-settings-that-nobody-loaded-were-a-gap.md) | Settings that nobody had loaded were a lasting gap |
+| [1661](1661-two-set-ups-that-were-cut-short.md) | Two set-ups that were cut short |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
