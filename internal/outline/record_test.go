@@ -433,6 +433,15 @@ func TestADoubtedEdgeIsBoundedWhereverItReallyIs(t *testing.T) {
 	}
 }
 
+func TestADoubtedEdgeNeedsNoConfirmedOneBeforeIt(t *testing.T) {
+	l := newLife(t, 1)
+	l.doubtsFrom = item.NoStart
+	l.fetchAll(4)
+	if l.bound(item.Selection{Since: firstSecond + 2}, Point{}) == nil {
+		t.Error("it is unbounded")
+	}
+}
+
 // The late recap has just the edges that the branch knows the record to have. But that has gained more since.
 func TestALateRecapBuildsOnNoEarlierOne(t *testing.T) {
 	t.Parallel()

@@ -49,7 +49,7 @@ func (h *History) windowBy(edges item.Edges, s item.Selection) (since, end uint6
 type Extent struct{ From, Since, End, To uint64 }
 
 // Extent is Window with the doubted edges too. Wherever such an edge really is,
-// the window starts no sooner than a confirmed edge before it, and ends no later than the head.
+// the window starts no sooner than any confirmed edge before it, and ends no later than the head.
 func (h *History) Extent(s item.Selection) (x Extent, known bool) {
 	if since, end, known := h.Window(s); known || len(h.Doubted) == 0 {
 		return Extent{since, since, end, end}, known
@@ -58,13 +58,13 @@ func (h *History) Extent(s item.Selection) (x Extent, known bool) {
 	if !known {
 		return x, false
 	}
-	x.To, known = h.Head.Snapshot.Seq, x.Since == 0
+	x.To = h.Head.Snapshot.Seq
 	for _, e := range h.Edges {
 		if item.NoWindow < e.Time && e.Time <= s.Since {
-			x.From, known = max(x.From, min(e.Seq, x.Since)), true
+			x.From = max(x.From, min(e.Seq, x.Since))
 		}
 	}
-	return x, known
+	return x, true
 }
 
 // Shares returns how many of a snapshot's batches are known to be the head's too.

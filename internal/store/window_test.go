@@ -35,7 +35,7 @@ func TestBaselinesKept(t *testing.T) {
 	settle(s)
 	s = reopen(t, s)
 	for h := int64(0); h <= now; h++ {
-		hourly, daily := h >= now-hourlyBaselines, h%24 == 0 && h >= now-dailyBaselines*24
+		hourly, daily := h >= now-hourlyBaselines-1, h%24 == 0 && h >= now-dailyBaselines*24
 		got, err := valueOf(s, "/a", at(h), 0)
 		if err == nil && got != uint64(now-h+1) || err != nil && (hourly || daily) {
 			t.Errorf("since hour %d: %d, %v", h, got, err)
@@ -55,7 +55,7 @@ func TestBaselinesKept(t *testing.T) {
 			baselines++
 		}
 	}
-	if baselines > hourlyBaselines+1+dailyBaselines {
+	if baselines > hourlyBaselines+2+dailyBaselines {
 		t.Errorf("%d files of baselines", baselines)
 	}
 }

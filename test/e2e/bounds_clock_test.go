@@ -4,8 +4,10 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestABranchIsBoundedInAWindowInWhichItWasHeard(t *testing.T) { boundsOutlastABranch(t, 0) }
@@ -30,7 +32,26 @@ func boundsOutlastABranch(t *testing.T, off int64) {
 	b.stop()
 	c.awaitTop("", "incomplete b:unreachable")
 	wall.off.Store(0)
-	if answer := c.want(window(1, 100), "incomplete b:unreachable"); answer.UnlistedUpper == nil {
-		t.Errorf("b has no bounds, though it was counted after the window began: %+v", answer.Missing)
+	for _, query := range []string{window(1, 100), window(0, 1)} {
+		if answer := c.want(query, "incomplete b:unreachable"); answer.UnlistedUpper == nil {
+			t.Errorf("b has no bounds in %s, though it was counted after that began: %+v", query, answer.Missing)
+		}
+	}
+}
+
+func TestABranchThatBootedWithAWrongClockIsBoundedInAWindow(t *testing.T) {
+	if knownbug.Open(t, 1806, "b has no bounds") {
+		return
+	}
+	r := newRig(t, 1, "b")
+	r.setHour(0)
+	c, b := r.coordinator(0), r.branch("b", r.wallClock(-3*time.Hour).boot("only"))
+	for hour := range 3 {
+		r.setHour(hour)
+		b.send("p", hour+1, "/a", 1)
+	}
+	c.awaitTop("", "exact /a=3")
+	if c.want(window(1, 100), "incomplete b:behind").UnlistedUpper == nil {
+		t.Error("b has no bounds")
 	}
 }

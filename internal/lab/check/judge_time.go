@@ -217,6 +217,7 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 			}
 			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
 			// A branch that boots with a wrong clock cannot place the edges from then until it meets a coordinator, though it serves windows around them.
+			// That is excused only because bug 1806 is open.
 			placed := func(edge time.Time) bool {
 				return !j.troubled(node{branchPart, branch}, w.since, w.Received, wrongClock) || slices.ContainsFunc(readings, func(r *reading) bool {
 					return r.life == w.life && !r.missing && r.Received.Before(edge)

@@ -128,3 +128,4 @@
 | [1803](1803-closing-a-snapshot-read-the-disk.md) | Closing a snapshot read the disk under the lock |
 | [1600](1600-an-early-shipper-left-keys-out-unseen.md) | An early shipper left keys out unseen |
 | [1601](1601-a-second-start-forgot-flaws.md) | A second start in one repair forgot the lost flaws |
+| [1807](1807-the-oldest-hour-went-under-a-question.md) | The oldest hour went while a question was under way |

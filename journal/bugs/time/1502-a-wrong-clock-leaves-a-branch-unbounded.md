@@ -6,11 +6,13 @@
 
 **Cause.** No second clock had confirmed the window's edge. The branch told it as doubted, and the coordinator threw that away.
 
-**Fix.** The record keeps doubted edges. Bounds for such a window cover every batch from the last confirmed edge before it to the snapshot, and add nothing to `lower`. So they hold wherever the edge really was. The answer names the batches by the branch's own clock, on which two clocks have agreed earlier in that boot. Both waivers are gone.
+**Fix.** The record keeps doubted edges. Bounds for such a window cover every batch from the last confirmed edge before it, or else from the first, to the snapshot, and add nothing to `lower`. So they hold wherever the edge really was. The answer names the batches by the branch's own clock, on which two clocks have agreed earlier in that boot. Both waivers are gone.
 
-**What is left.** If a virtual machine was paused, and is lost again before its time is corrected, `since_seq` can be too high. The bounds still hold, for those batches and for the true window. A branch that has met no right clock since its boot tells no edges, which is P30's doubted clock.
+**What is left.** If a virtual machine was paused, and is lost again before its time is corrected, `since_seq` can be too high. The bounds still hold, for those batches and for the true window, unless the pause has also misdated a gap or a loss. A branch that has met no right clock since its boot tells no edges, which is [bug 1806](1806-an-edge-that-no-clock-placed-open.md).
 
 So is an edge between a boot with a wrong clock and the first contact. An earlier edge would bound it, but there no clock can name a `since_seq`, and a false one is a wrong answer. The judge demanded bounds there if the branch had served a wider window, and so failed one of six new runs, as it did before this fix. It now does so only once that process has been counted before the edge. The six records make 881 demands, where they made 913.
+
+At first we demanded a confirmed edge before the doubted one. One of three mixed runs then broke `window-bounded` (seed 1873), after a loss and a coordinator's restart with a wrong clock. We infer that it had none, but could not replay that.
 
 **Test.** `e2e.TestABranchIsBoundedInAWindowInWhichAWrongClockHeardIt` and `outline.TestADoubtedEdgeIsBoundedWhereverItReallyIs`. `TestALateRequestTakesNoConfirmedEdgeAway` demanded no bounds at a doubted edge. It now demands that such an edge is not confirmed.
 

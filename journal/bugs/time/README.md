@@ -14,3 +14,4 @@
 | [1503](1503-a-local-midnight-cuts-a-window-short-open.md) | A local midnight cuts a window short (open) |
 | [1603](1603-a-boot-made-wrong-times-final.md) | A boot made wrong times final |
 | [1852](1852-a-held-question-invented-a-rise.md) | A held question invented a rise |
+| [1806](1806-an-edge-that-no-clock-placed-open.md) | An edge that no clock has placed leaves a branch unbounded (open) |
