@@ -73,7 +73,7 @@ func (p *Parser) readExtras(c *combinedLine, afterSize int) error {
 	if e.url == "" {
 		return errNoScheme
 	}
-	c.byNginx = p.labelByFormat(c)
+	names := p.readByFormat(c)
 	for i := afterSize + 1; i < len(fields) && c.agent == 0; i++ {
 		if a, b := fields[i-1], fields[i]; a.quoted && b.quoted && a.label == "" && b.label == "" {
 			c.agent = i
@@ -90,6 +90,7 @@ func (p *Parser) readExtras(c *combinedLine, afterSize int) error {
 	if e.url[0] == '/' || e.url[0] == '?' {
 		p.setTrait(logsPaths, 1)
 		p.findHost(c)
+		p.correctHost(c, names)
 	}
 	return nil
 }

@@ -20,10 +20,7 @@ func (p *Parser) findHost(c *combinedLine) {
 		e.host = host
 		return
 	} else if host, ok := c.labelled(serverRole); ok && isDomain(host) {
-		e.host = host
-		if !c.byNginx {
-			e.host = cmp.Or(p.hostBesideServer(c, host), host)
-		}
+		e.host = cmp.Or(p.hostBesideServer(c, host), host)
 		return
 	}
 	first := 0 // the first field after any prefix that ends in a tag, as "web-1 |" or "gate nginx:"

@@ -21,6 +21,7 @@
 | A purge by an unknown method counts as a request. | Fixed in Varnish's spool: bug 1702. Other logs still go by a list of methods. |
 | A user named `HIT` passes for a cache status, and a host in the user's place for a name. | A twin: `TestTheUsersPlaceHasTwins`. |
 | An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Fixed where nginx's `log_format` is in sight. Open elsewhere: bug 1312. |
+| A line of another format, or with two upstreams, gets a wrong host from nginx's `log_format`. | Fixed: bug 1705. |
 | A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify, fixed: bug 1703. |
 | Squid's line is cut before its request. | Ruled out for a full disk, by cutting real lines at each byte. Native lines gave a gap at every cut, and common or combined ones at a page's end. Elsewhere such a piece passes for a user's name, as at nginx. |
 | `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |

@@ -174,6 +174,7 @@
 | [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
 | [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
 | [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
+| [1705](1705-a-field-of-another-format-became-the-host.md) | A field of another format became the host |
 | [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
 | [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
