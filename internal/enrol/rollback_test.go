@@ -99,6 +99,8 @@ func TestAFleetGoesBackAndIsUpgradedAgain(t *testing.T) {
 			restartShop(func() {
 				b.check(os.Rename(b.path("leeds"), b.path("leeds.newer")))
 				b.run("restore leeds.tar --data leeds")
+				b.copy("leeds/fleet-settings", "leeds.newer/fleet-settings")
+				b.copy("leeds/feeds", "leeds.newer/feeds")
 			})
 			serve("/shop-is-back")
 			restartCoordinators()

@@ -1,4 +1,4 @@
-# Bug 568: a revoked machine raises its branch's mark before any witness has come (open)
+# Bug 568: a revoked machine raises its branch's mark before any witness has come
 
 This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
@@ -9,14 +9,14 @@ The real branch, or the machine that takes its place, is then `behind` until a p
 
 **Cause.** Until a witness comes, the thief looks like an honest twin, whose batches must not be missed. A mark falls only by an acceptance.
 
-**Why it is open.** A coordinator could keep marks back while it waits for witnesses, or cannot read etcd. A kill would then lose them, and a branch that lost its disk too would be counted in exact answers.
+**Why it stays.** A coordinator could keep marks back while it waits for witnesses, or cannot read etcd. A kill would then lose them, and a branch that lost its disk too would be counted in exact answers.
 That is worse than a branch that needs a person.
 
 Nor can the thief's batches be taken out of the mark once the witness has come. That machine was honest until it was stolen, and an old disk learns of its last honest batches only from it.
 Nothing but the machine's own word says which came after the revocation. To forgive them all would give exact answers that lack acknowledged batches.
 The thief's process is also one that no acceptance names, so a loss that only the newer `fleet.db` had accepted is owed again with its batches.
 
-**Tests.** These are marked: `coordinator.TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt`, the case `8` of `TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked`,
+**Tests.** These were marked: `coordinator.TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt`, the case `8` of `TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked`,
 and `roster.TestARevokedMachineThatDialsBeforeAnyWitnessUndoesNoAcceptance`.
 
 **Meanwhile.** Check that the branch owes only the thief's batches, and accept the loss.
@@ -35,6 +35,12 @@ So the mark is forgiven just when it would have been with its reports kept. Two 
 ## A later attempt
 
 [Receipts](../security/984-a-lost-revocation.md) now bring the lost revocation back. So we tried taking a mark back to where it was at the start, if only the revoked machine had raised it since.
-`TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt` then passed. But `TestWhatAMachineAcknowledgedBeforeItsLostRevocationIsOwed` gave an exact answer without acknowledged batches, so it was not kept. The first is marked.
+`TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt` then passed. But `TestWhatAMachineAcknowledgedBeforeItsLostRevocationIsOwed` gave an exact answer without acknowledged batches, so it was not kept.
 
 The two differ only in whether the batches came before the revocation, and no coordinator saw them until after it. A receipt with the mark as of the revocation would tell apart only batches that one had seen. That was not built.
+
+## No fix is possible
+
+The machine is out of contact from before its revocation until it dials. So its batches change no byte elsewhere, and the revocation none on it, and both orders leave the same bytes: `TestAThiefsBatchesLookLikeThoseFromBeforeALostRevocation`.
+Any record of a batch's time would be the thief's to write. The mark as of the revocation lacks the batches in both orders. What is left is the refusal that we have, and `accept-loss` ends it.
+A coordinator whose [note](1363-no-stamp-beside-the-identity.md) survives has its witness before any machine dials.

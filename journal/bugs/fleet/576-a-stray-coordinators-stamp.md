@@ -1,4 +1,4 @@
-# Bug 576: a stray coordinator's stamp stops all answers (open)
+# Bug 576: a stray coordinator's stamp stops all answers
 
 This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
@@ -18,4 +18,7 @@ Answers were then exact without a branch, for good, where they had been 503.
 
 A thief of `coordinator.pem` can do the same once after `rotate --stolen`, since [a true stamp can have the same bytes](326-stamps-after-a-theft.md).
 
-**Test.** `roster.TestAStrayCoordinatorsStampStopsNoAnswers` and `TestAThiefsStampStopsNoAnswers`, marked as expected to fail.
+**No fix is possible.** A trial and a lost first store take the same steps, and differ only in what their operator meant. So they leave the same records, whichever we keep. A thief has the key, and can seal any record that the fleet could have made and lost.
+A record of the store's last stamp would not help, since it can go back with the store. What is left is the refusal that we have, and one command ends it. A trial that shares the fleet's [note](1363-no-stamp-beside-the-identity.md) is itself outdated, and leaves no stamp.
+
+**Test.** `roster.TestAStrayCoordinatorsStampLooksLikeALostStores` and `TestAThiefsStampLooksLikeThatOfALostChange`. They replace two marked tests that demanded answers.

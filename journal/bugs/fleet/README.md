@@ -85,10 +85,10 @@
 | [565](565-an-outdated-coordinator-confirmed-changes.md) | An outdated coordinator confirmed changes that its recovery undid |
 | [566](566-a-revoked-machine-was-read.md) | What a revoked machine sent after its revocation was served |
 | [567](567-an-early-snapshot-of-etcd.md) | An early snapshot of etcd passed for a new fleet |
-| [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come (open) |
+| [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come |
 | [574](574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
 | [575](575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd |
-| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
+| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers |
 | [577](577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
 | [585](585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
 | [586](586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |
@@ -131,3 +131,4 @@
 | [1753](1753-doctor-passed-an-unverified-coordinator.md) | `doctor` passed a coordinator that had no store |
 | [1754](1754-an-answer-outlived-a-revocation.md) | An answer outlived a revocation, a join or an accepted loss |
 | [1755](1755-twins-at-three-coordinators.md) | A twin that reached two coordinators was counted |
+| [1756](1756-a-rollback-forgot-the-coordinators.md) | A rollback forgot the coordinators' addresses |

@@ -15,3 +15,4 @@ After a dial in which it could not verify the coordinator, it shows the one that
 
 **Cost.** A coordinator that is late in a routine rotation now gets 503 once a branch has moved, where it gave answers without that branch. Each rotation sends a branch about 500 more bytes once, and 8 in each hello.
 As with any witness, nothing is noticed until a branch that has moved has dialled, here twice.
+A coordinator that has missed several rotations is shown that from a receipt, which a branch gets with its first poll, up to 5 s after it connects.

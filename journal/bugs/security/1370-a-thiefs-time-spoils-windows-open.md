@@ -6,6 +6,8 @@
 
 **Cause.** The branch placed that batch by a time that no real coordinator bears out. This is what was left of bug 48.
 
-**Why it is open.** Until the rotation, a branch cannot tell the thief from a coordinator that corrects its clock. No fix was tried.
+**Why it is open.** Until the rotation, a branch cannot tell the thief from a coordinator that corrects its clock. We tried a branch that ignores a correction while its wall clock and its uptime agree.
+That passed this test, but a paused virtual machine has just those clocks, and four tests of the store failed, among them `TestAPauseThatStopsUptimeCostsItsOwnHours`. It was not kept.
+A fix would keep each batch's uptime, so that a later correction could place it again.
 
 **Test.** `TestAThiefOfTheCoordinatorsIdentityCannotSpoilWindows`, marked as expected to fail.

@@ -1,0 +1,34 @@
+package roster
+
+import (
+	"reflect"
+	"testing"
+)
+
+// The first store is a trial's, or the fleet's lost one. The second is then the fleet's, or was begun by a stale
+// file. Both histories have these very steps, and in the latter an exact answer would lack b.
+func TestAStrayCoordinatorsStampLooksLikeALostStores(t *testing.T) {
+	first, second := live(t, newMemoryStore(), "b"), live(t, newMemoryStore(), "a")
+	show(second, first)
+	if second.Outdated() == nil {
+		t.Fatal("a lost roster goes unnoticed")
+	}
+	accept(t, second)
+	if !show(second, first) || second.Outdated() != nil {
+		t.Error("one command does not settle it")
+	}
+}
+
+// A thief has the key that sealed the true stamp, so it can do to a copy of the store whatever the fleet could have done and lost.
+func TestAThiefsStampLooksLikeThatOfALostChange(t *testing.T) {
+	backup := live(t, newMemoryStore(), "a").store.(*memoryStore)
+	before := backup.clone().records
+	stamp, _ := live(t, backup, "!c0ffee").Stamp()
+	if !reflect.DeepEqual(backup.records, before) {
+		t.Fatal("the store that survives tells the two histories apart")
+	}
+	l := live(t, backup, "")
+	if l.Witness(stamp, "first", true, "a branch") || l.Outdated() == nil {
+		t.Error("a lost revocation goes unnoticed")
+	}
+}
