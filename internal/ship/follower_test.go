@@ -501,6 +501,14 @@ func TestSomeChangesLeaveTheBytesOfHonestTraffic(t *testing.T) {
 			func(w *world) { w.serve("/a", 20) },
 			func(w *world) { w.write(w.content(".1")) },
 		},
+		"a person puts one second of a rotated file back": {
+			func(w *world) { w.serve("/a", 20); w.serve("/b", 5) },
+			func(w *world) { w.put("", w.content(".1")+w.lines("/b", 5)) },
+		},
+		"an empty log has the same lines on both sides of copytruncate": {
+			func(w *world) { w.serve("/same", 10); w.put(".2", w.content("")); w.serve("/same", 5) },
+			func(w *world) { w.serve("/same", 10); w.put(".2", w.content("")); w.truncate(); w.serve("/same", 15) },
+		},
 		"a person appends old lines with new times": {
 			func(w *world) { w.clock = w.clock.Add(time.Hour); w.serve("/a", 20) },
 			func(w *world) { w.write(strings.ReplaceAll(w.content(".1"), "1999:09", "1999:10")) },

@@ -117,7 +117,11 @@ func (f *follower) measure(p *part) error {
 // rewritten deals with a file that no longer has what it had. That loses nothing only if it was closed.
 func (f *follower) rewritten(p *part) {
 	if p.Closed {
+		read := p.drained
 		f.release(p)
+		if f.HadLive {
+			p.version = read // what it has now is unknown, and is for the next search to judge
+		}
 		return
 	}
 	f.report("the log was truncated or rewritten, as by copytruncate")
@@ -182,11 +186,11 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 	if p.Origin == unbidden && f.hasGrownSinceRelease(p) {
 		f.report("a log file was written long after its rotation")
 	} else if p.Origin == unbidden {
-		if !f.areLater(lines) {
+		if !f.areUnread(lines) {
 			f.release(p)
 			return nil, false, nil
 		}
-		f.report("a file that never had the live name has later lines than the log")
+		f.report("a file that never had the live name has lines that the log never showed")
 	}
 	// What is left of a half-shredded file cannot be told from new lines.
 	if p.Origin == afterGap && !p.Live && f.HadLive && startsBadly(f.scout, body) {
@@ -244,6 +248,9 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 		last = lastTimeBy(f.scout, lines, now+disorder) // or the next file would seem to start within this one
 	}
 	p.Last = max(p.Last, last)
+	if n := len(lines); n > 0 {
+		p.Foot = xxh3.Hash(lines[bytes.LastIndexByte(lines[:n-1], '\n')+1:])
+	}
 	seenCut := beginsAnew(f.scout, before, lines, p.Unfinished)
 	if seenCut {
 		f.report(leftUnfinished)

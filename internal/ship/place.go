@@ -41,6 +41,8 @@ type contents struct {
 	Head  uint64 `json:"head,omitzero"`
 	First int64  `json:"first,omitzero"`
 	Last  int64  `json:"last,omitzero"`
+	// Foot is the XXH3 of the last line that was read.
+	Foot uint64 `json:"foot,omitzero"`
 	// Skip, if not 0, passes over the lines before the first that is later than this Unix time.
 	Skip int64 `json:"skip,omitzero"`
 	// SkipTo passes over the lines that start before this offset.
@@ -87,11 +89,16 @@ func (p *part) seemsToRepeat(earlier *part, early int64) bool {
 	return sameLine && (earlier.Done || earlier.now.deleted || copiesLive) || sameTime || within(disorder)
 }
 
-// areLater reports whether some lines end later than every file that has been read, and so are no copy.
-func (f *follower) areLater(lines []byte) bool {
-	head, _ := firstRequest(f.scout, lines)
+// areUnread reports whether some lines are no copy of what has been read: they end later than every
+// such file, or than all but those that began after them.
+func (f *follower) areUnread(lines []byte) bool {
+	head, first := firstRequest(f.scout, lines)
 	last := lastTime(f.scout, lines)
-	return head != 0 && last != 0 && !slices.ContainsFunc(f.parts, func(p *part) bool { return p.Head == head || last <= p.Last })
+	follows := func(p *part) bool { return first < p.First && last <= p.First }
+	precedes := func(p *part) bool { return p.Last != 0 && p.Last <= first }
+	isOldest := !slices.ContainsFunc(f.parts, precedes)
+	mayHave := func(p *part) bool { return p.Head == head || last <= p.Last && (isOldest || !follows(p)) }
+	return head != 0 && last != 0 && !slices.ContainsFunc(f.parts, mayHave)
 }
 
 // hasGrownSinceRelease reports whether a file is one that was taken for closed, with more lines.
@@ -133,6 +140,8 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	}
 	if i := slices.IndexFunc(f.parts, func(q *part) bool { return f.isRedated(q, p, lines) }); i >= 0 {
 		p.SkipTo, repeated = f.parts[i].Offset, nil
+	} else if len(repeated) == 0 && p.Origin == afterGap {
+		p.SkipTo = f.endOfOverlap(p, lines)
 	}
 	for _, q := range repeated {
 		p.Skip = max(p.Skip, cmp.Or(q.Last, skipAll))
@@ -148,6 +157,24 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 	}
 	p.Origin = ""
 	return false, nil
+}
+
+// endOfOverlap returns the offset at which a new file that starts within an earlier one has had
+// that one's last line, or 0. By their times alone, the lines before might be slow requests.
+func (f *follower) endOfOverlap(p *part, lines []byte) (end int64) {
+	for _, earlier := range f.parts {
+		if p.First < earlier.First || p.First >= earlier.Last {
+			continue
+		}
+		at := p.Offset
+		for line := range bytes.Lines(lines) {
+			at += int64(len(line))
+			if xxh3.Hash(line) == earlier.Foot {
+				end = max(end, at)
+			}
+		}
+	}
+	return end
 }
 
 // isForgotten reports whether a new file is from the time of those whose marks were dropped.

@@ -94,36 +94,62 @@ func playLogrotate(w *world, random *rand.Rand, logrotate string, options []stri
 	}
 }
 
-// These programs read the log from a pipe, and start a new file each second or at a size.
+// A pipedLogger reads the log from a pipe, and starts a new file each second or at a size.
+type pipedLogger struct {
+	command, rotated string
+	// strays means that it leaves the live name on its first file, so that each other one is a gap.
+	strays bool
+}
+
 func TestRealPipedLoggers(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ command, rotated string }{
-		{"cronolog access.log.%Y%m%d%H%M%S", ""},
-		{"cronolog %H/%M/%S/access.log", "*/*/*/access.log"},
-		{"rotatelogs -L access.log access.log 1", ""},
-		{"rotatelogs -f -c access.%Y-%m-%d-%H_%M_%S.log 1", ""},
-		{"rotatelogs -L access.log access.log.%Y%m%d%H%M%S 4K", ""},
-		{"rotatelogs -n 4 -L access.log ring 4K", "ring*"},
+	for _, c := range []pipedLogger{
+		{"cronolog access.log.%Y%m%d%H%M%S", "", false},
+		{"cronolog %H/%M/%S/access.log", "*/*/*/access.log", false},
+		{"rotatelogs -L access.log access.log 1", "", false},
+		{"rotatelogs -f -c access.%Y-%m-%d-%H_%M_%S.log 1", "", false},
+		{"rotatelogs -L access.log access.log.%Y%m%d%H%M%S 4K", "", false},
+		{"rotatelogs -n 4 -L access.log ring 4K", "ring*", false},
+		{"cronolog --symlink access.log access.log.%Y-%m-%dT%H%M%S", "", true},
+		{"cronolog --hardlink access.log access-%Y%m%d%H%M%S.log", "", true},
+		{"cronolog --symlink access.log %H/%M/%S/access.log", "*/*/*/access.log", true},
+		{"rotatelogs -n 4 access.log 4K", "", true},
 	} {
-		t.Run(c.command, func(t *testing.T) {
-			t.Parallel()
-			words, w := strings.Fields(c.command), newWorld(t)
-			w.config.Rotated = strings.Fields(c.rotated)
-			w.remove("")
-			cmd := exec.Command(launchtest.Need(t, words[0]), words[1:]...)
-			cmd.Dir = filepath.Dir(w.config.Log)
-			pipe, err := cmd.StdinPipe()
-			w.must(err)
-			w.must(cmd.Start())
-			defer func() { pipe.Close(); _ = cmd.Wait() }()
-			for round := range 60 {
-				_, err := pipe.Write([]byte(w.lines(fmt.Sprint("/", round), 1+round%12)))
-				w.must(err)
-				for end := time.Now().Add(20 * time.Second); !maps.Equal(w.counted(), w.want) && time.Now().Before(end); time.Sleep(lookEvery) {
-					_ = w.poll() // at first there is no file
-				}
-				w.expectExact()
-			}
-		})
+		for _, kills := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, kills=%t", c.command, kills), func(t *testing.T) {
+				t.Parallel()
+				c.play(t, kills)
+			})
+		}
+	}
+}
+
+func (c pipedLogger) play(t *testing.T, kills bool) {
+	words, w := strings.Fields(c.command), newWorld(t)
+	w.config.Rotated = strings.Fields(c.rotated)
+	w.remove("")
+	cmd := exec.Command(launchtest.Need(t, words[0]), words[1:]...)
+	cmd.Dir = filepath.Dir(w.config.Log)
+	pipe, err := cmd.StdinPipe()
+	w.must(err)
+	w.must(cmd.Start())
+	defer func() { pipe.Close(); _ = cmd.Wait() }()
+	poll := w.poll
+	if c.strays {
+		poll = w.searchAndPoll
+	}
+	for round := range 60 {
+		if kills && round%3 == 2 {
+			w.kill()
+		}
+		_, err := pipe.Write([]byte(w.lines(fmt.Sprint("/", round), 1+round%12)))
+		w.must(err)
+		for end := time.Now().Add(20 * time.Second); !maps.Equal(w.counted(), w.want) && time.Now().Before(end); time.Sleep(lookEvery) {
+			_ = poll() // at first there is no file
+		}
+		w.expectCounted()
+		if !kills && !c.strays {
+			w.expectExact()
+		}
 	}
 }
