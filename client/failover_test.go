@@ -103,6 +103,15 @@ func onStage(t *testing.T, servers string) (*Client, *stage) {
 	return c, s
 }
 
+func TestALoneServerMayTakeAnyTimeWithNoWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := onStage(t, "slow")
+		if _, err := c.Top(t.Context(), Question{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestFailOver(t *testing.T) {
 	for _, test := range []struct {
 		servers, want string

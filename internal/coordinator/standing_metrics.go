@@ -166,8 +166,8 @@ func maskTokens(secret item.Secret, key string) string {
 		return token
 	}
 	path = pathToken.ReplaceAllStringFunc(path, maskFound)
-	if name, rest, ok := strings.Cut(path, "="); ok {
-		path = name + "=" + restOfToken.ReplaceAllStringFunc(rest, func(more string) string { return "/" + mask(more) })
+	if at := pathToken.FindStringIndex(path); at != nil {
+		path = path[:at[0]] + restOfToken.ReplaceAllStringFunc(path[at[0]:], func(more string) string { return "/" + mask(more) })
 	}
 	if !found {
 		return path

@@ -34,6 +34,7 @@ func TestTokensStayOutOfLabels(t *testing.T) {
 		"/v/token%3D39dd0a77c1/s.ts":                  "/v/token%3DHASH/s.ts",
 		"/v/s.ts;sig=ab/39dd0a77c1":                   "/v/s.ts;sig=HASH",
 		"/v/token=ab/39dd0a77c1+/s.ts":                "/v/token=ab/HASH/s.ts",
+		"/v/token%3Dab/39dd0a77c1/s.ts":               "/v/token%3Dab/HASH/s.ts",
 		"/s.ts?eyJhbGciOiJIUzI1NiJ9.e30.c2ln=1":       "/s.ts?eyJHASH1",
 		"/p?id=12345678&v=&w":                         "/p?id=12345678&v=&w",
 		"/s.ts?id=1&token=39dd0a77c1":                 "/s.ts?id=1&token=HASH",

@@ -4,12 +4,17 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 func befores(a *client.Answer) string {
@@ -187,13 +192,7 @@ func TestAHeldRiseIsOfWindowsOfOneLength(t *testing.T) {
 	c.awaitTop("", "exact")
 	away.stop()
 	r.clock.Add(60)
-	steps := func(n int) {
-		for range n {
-			r.clock.Add(5 * 60)
-			a.post("key\tbytes_saved\n/steady\t10\n")
-		}
-	}
-	steps(16)
+	r.steadySteps(a, 16)
 	a.post("key\tbytes_saved\n/new\t7\n")
 	since := c.want("last=5m&compare=1h&sort=rise&where=name%3Da", "exact /new=7").Since
 	c.stop()
@@ -206,7 +205,44 @@ func TestAHeldRiseIsOfWindowsOfOneLength(t *testing.T) {
 		}
 	})
 	time.Sleep(300 * time.Millisecond) // if the question comes later, it has the same answer
-	steps(2)
+	r.steadySteps(a, 2)
 	r.branch("away")
 	asking.Wait()
+}
+
+// steadySteps moves the clock on by some steps, with the same batch in each.
+func (r *rig) steadySteps(b node, steps int) {
+	for range steps {
+		r.clock.Add(5 * 60)
+		b.post("key\tbytes_saved\n/steady\t10\n")
+	}
+}
+
+func TestAStepThatEndsWhileAQuestionIsOnItsWayMakesNoRise(t *testing.T) {
+	if knownbug.Open(t, 1858, "got exact /steady") {
+		return
+	}
+	r := newRig(t, 1, "a", "near")
+	r.setHour(-3)
+	var cut atomic.Bool
+	c := r.coordinator(0)
+	a := r.branch("a", func(c *branch.Config) { c.Coordinators = []string{r.cuttableLink(0, &cut)} })
+	endStep := sync.OnceFunc(func() {
+		r.clock.Add(2)
+		a.post("key\tbytes_saved\n/steady\t10\n")
+		cut.Store(false)
+	})
+	r.rogue("near", func(request *wire.Request, _ *wire.Reply) {
+		if slices.ContainsFunc(request.GetReads().GetReads(), func(read *wire.Read) bool { return read.GetAsk().GetBefore() != nil }) {
+			endStep()
+		}
+	})
+	c.awaitTop("", "exact /rogue=1000")
+	r.clock.Add(5*60 - 1)
+	r.steadySteps(a, 16)
+	a.post("key\tbytes_saved\n/new\t7\n")
+	cut.Store(true)
+	if got := summary(c.top("last=5m&compare=1h&sort=rise")); strings.HasPrefix(got, "exact") && got != "exact /new=7" {
+		t.Errorf("got %s", got)
+	}
 }

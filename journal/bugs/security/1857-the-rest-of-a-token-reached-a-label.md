@@ -6,7 +6,7 @@
 
 **Cause.** Base64 has slashes, but only a value after `;name=` went on past one.
 
-**Fix.** After a path's first `=`, each name that starts with over 8 characters of base64 is hashed.
+**Fix.** After a path's first value, also one after `%3D`, which a model testing this fix found missing, each name that starts with over 8 characters of base64 is hashed.
 
 **Test.** `coordinator.TestTokensStayOutOfLabels`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `e2e.TestAHeldRiseIsOfWindowsOfOneLength`.
 
-**Cost, and what is left.** A step can still end between then and a branch's snapshot. The rise is true for the batches that the answer names, and `length_ratio` shows it. To end the open window at the step would give it an `until` that nobody asked for, and to ask again would pass three round trips.
+**What is left.** A step can still end between then and a branch's snapshot: bug 1858.
