@@ -9,8 +9,8 @@ import (
 // findHost looks for the host among the fields of a line whose request has only a path.
 //
 // A labelled field is the host. So is a domain name before the request, outside the user's name.
-// A domain name elsewhere is the host only if the rules name none. If its place may be a header's,
-// most of the log's first lines must also have had one there.
+// So is one elsewhere, but if its place may be a header's, most of the log's first lines must also have
+// had one there. The rules' host stays if there are several.
 func (p *Parser) findHost(c *combinedLine) {
 	e, user := &p.entry, c.userStart()
 	for i := user; i < c.clock; i++ {
@@ -64,7 +64,7 @@ func (p *Parser) findHost(c *combinedLine) {
 			p.voteForHost(c.place(at), trusted)
 		}
 		p.unsure = p.unsure || !sure && p.trait(hostVotes) < 2
-		if sure || p.rules.Host == "" && (trusted || c.place(at) == p.trait(hostPlace)) {
+		if sure || (p.rules.Host == "" || !several) && (trusted || c.place(at) == p.trait(hostPlace)) {
 			e.host = hostIn(c.fields[at])
 			if several {
 				e.badKey = errWhichHost

@@ -64,3 +64,13 @@ func TestNoRunOfRequestsMovesTheHost(t *testing.T) {
 		}
 	}
 }
+
+func TestAGivenHostOnlyFillsInAMissingOne(t *testing.T) {
+	var log string
+	for _, end := range []string{"- blog.example", "10.0.0.8:80 blog.example", "10.0.0.8:80, 10.0.0.9:80 blog.example", "10.0.0.8:80 : 10.0.0.9:80 blog.example", "- -"} {
+		log += plainRequest + " " + end + " MISS\n"
+	}
+	if got := countAll(t, Rules{Host: "shop.example"}, log).requests(); !maps.Equal(got, map[string]uint64{"blog.example/a": 4, "shop.example/a": 1}) {
+		t.Error(got)
+	}
+}

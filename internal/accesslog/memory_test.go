@@ -2,6 +2,8 @@ package accesslog
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -48,5 +50,36 @@ func BenchmarkFullestMemory(b *testing.B) {
 	}
 	for b.Loop() {
 		b.SetBytes(int64(len(p.Memory())))
+	}
+}
+
+func TestARestartedRequestIsChargedWithItsEarlierFetchOrDoubted(t *testing.T) {
+	fetch, restart := varnishFetch(3, "bereq 2 fetch", 503, 100), varnishRequest(4, "req 2 restart after 3", "-", "hit", 900)
+	slow := strings.Replace(fetch, "1799067601.", "1799067301.", 1)
+	first := strings.ReplaceAll(varnishRequest(1, "req 0 rxreq", "-", "hit", 0), "17990676", "17990670")
+	for name, lines := range map[string][2]string{"quick": {fetch, restart}, "slow": {slow, restart}, "slow and logged last": {restart, slow}} {
+		before, after := newParser(t, Rules{}), newParser(t, Rules{})
+		countWith(before, first+lines[0])
+		after.Recall(before.Memory())
+		for _, p := range []*Parser{before, after} {
+			if got := countWith(p, lines[1]); got.total()[bytesSaved] != 800 || got.causes != nil {
+				t.Errorf("%s, resumed %v: counted %+v", name, p == after, got)
+			}
+		}
+	}
+	if got := countAll(t, Rules{}, restart); !slices.Equal(got.causes, []error{errManySteps}) {
+		t.Errorf("with no memory of the fetch, counted %+v", got)
+	}
+}
+
+func TestErrorsLeaveNothingInTheMemory(t *testing.T) {
+	fetch := varnishFetch(3, "bereq 2 fetch", 404, 100)
+	request := strings.Replace(varnishRequest(2, "req 1 rxreq", "bereq 3 fetch", "miss", 100), " 200 ", " 404 ", 1)
+	for _, lines := range []string{fetch + request, request + fetch} {
+		p := newParser(t, Rules{})
+		countWith(p, lines)
+		if strings.Contains(p.Memory(), " ") {
+			t.Errorf("it remembers %s of\n%s", p.Memory(), lines)
+		}
 	}
 }

@@ -10,8 +10,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
 	"github.com/fernway/treetop/internal/spool/setup"
@@ -73,6 +76,54 @@ func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 	}
 }
 
+func TestNginxWithoutSlicesIsNotDoubted(t *testing.T) {
+	t.Parallel()
+	const stale = "proxy_cache_use_stale updating; proxy_cache_background_update on;"
+	for name, c := range map[string]struct{ site, method, header string }{
+		"a stale HEAD":     {stale, http.MethodHead, "X-A: b"},
+		"a stale hit left": {stale, http.MethodGet, "X-A: b"},
+		"a range left":     {"proxy_set_header Range $http_range;", http.MethodGet, "Range: bytes=0-"},
+		"a sliced HEAD":    {"slice 300000; proxy_set_header Range $slice_range;", http.MethodHead, "X-A: b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cache := cachetest.New(t, "nginx").Start(c.site + `proxy_cache_key $uri; map $args $rate { left 100k; default 0; } limit_rate $rate;`)
+			if c.site == stale {
+				get("/stale/a", 1)(visit{cache, t})
+				time.Sleep(2100 * time.Millisecond) // its life ends within two of nginx's whole seconds
+			}
+			conn, err := net.Dial("tcp", cache.Address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, _ = io.WriteString(conn, cache.Request(c.method, cachetest.Host, "/stale/a?left", c.header, "Connection: close")+"\r\n\r\n")
+			_, _ = io.CopyN(io.Discard, conn, 150_000)
+			conn.Close()
+			var got tally
+			cachetest.Eventually(t, func() error {
+				got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+				if got.requests()[cachetest.Host+"/stale/a?left"] == 0 {
+					return fmt.Errorf("counted only %+v", got)
+				}
+				return nil
+			})
+			if got.causes != nil {
+				t.Error(got.causes)
+			}
+		})
+	}
+}
+
+func TestNginxsOwnLogKeepsItsRequestCompletion(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
+		log_format own '$uri [$request_completion]'; access_log DIR/own.log own if=$treetop_is_request;`)
+	get("/kept/a", 1)(visit{cache, t})
+	if log := string(cache.Log(cache.Dir + "/own.log")); !strings.Contains(log, "/kept/a [OK]") {
+		t.Error(log)
+	}
+}
+
 func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -91,6 +142,19 @@ func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
 				t.Errorf("saved %d bytes, want %d: %v", got.total()[bytesSaved], c.saved, got.causes)
 			}
 		})
+	}
+}
+
+// varnishncsa does not name a restart's earlier fetches, and nor did earlier releases of the logger.
+func TestARestartThatVarnishncsaLogsIsPartlyCounted(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "varnish").Start(`sub vcl_deliver { if (req.restarts == 0) { return (restart); } }`)
+	log, format := cache.Dir+"/plain.log", regexp.MustCompile(`(?s) -F '(.*)'`).FindStringSubmatch(cache.Deployed("varnishncsa.conf"))[1]
+	cache.Varnishncsa("-w", log, "-b", "-c", "-F", strings.ReplaceAll(format, "%%", "%"))
+	cache.Log(log)
+	get("/kept/a", 2)(visit{cache, t})
+	if got := countAll(t, Rules{}, string(cache.Log(log))); got.total()[bytesSaved] != 0 || !slices.Contains(got.causes, errManySteps) {
+		t.Errorf("counted %+v", got)
 	}
 }
 
@@ -183,6 +247,9 @@ func TestNginxsStatusInLowerCaseSavesWholeReplies(t *testing.T) {
 	get("/a", 2)(visit{cache, t})
 	if got := countOwnLog(t, cache, true); got.total()[bytesSaved] != object || got.causes != nil {
 		t.Errorf("saved %d bytes, want %d (%v)", got.total()[bytesSaved], object, got.causes)
+	}
+	if got := countOwnLog(t, cache, false); got.total()[bytesSaved] != object && !slices.Contains(got.causes, errOnlyQueued) {
+		t.Errorf("away from the settings it saved %d bytes of %d, with no mark", got.total()[bytesSaved], object)
 	}
 }
 

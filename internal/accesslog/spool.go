@@ -81,7 +81,7 @@ func (p *Parser) readNginxSpool(line string) error {
 	// nginx hangs up on a reply that fails the client's range or condition, and logs none of its body.
 	if (status == "416" || status == "412") && e.outcome == miss && !isEmpty(cache) && fetched == 0 {
 		e.whyMoreFetched = errRefusedRange
-	} else if promised, _ := number(p.fields[len(p.fields)-3].label); sent < promised && !isEmpty(cache) {
+	} else if promised, _ := number(p.fields[len(p.fields)-3].label); sent < promised && !isEmpty(cache) && e.method != "HEAD" {
 		e.whyMoreFetched = errLastSlice
 	}
 	unlisted, known := p.unlistedFetches()

@@ -24,7 +24,7 @@ type transaction struct {
 	packed        uint64 // the size of what was sent before Varnish unpacked it, or 0
 	firstPart     uint64 // the id of the first part that was seen
 	cached        bool   // the body came from the cache: a request was a hit, or a fetch got a 304
-	savesNothing  bool   // it is a fetch of the very body that its request is sent
+	savesNothing  bool   // it stands for a request that failed, whose fetch has yet to come
 }
 
 // A varnishMemory holds between one and two times rememberedTransactions, by their ids.
@@ -134,14 +134,14 @@ func (p *Parser) readVarnishSpool(line string) error {
 		return errUnfinished
 	}
 
+	p.varnish.makeRoom(e.ended)
 	if !isSuccess(code) {
+		if child.side == "bereq" && parent.side != "bereq" {
+			p.varnish.pair(child.id, transaction{began: began, savesNothing: true}) // or its fetch would be kept
+		}
 		e.outcome, child = miss, relation{} // an error saves nothing
 	}
-	p.varnish.makeRoom(e.ended)
-	t := transaction{
-		began: began, sent: sent, packed: packed, fetched: fetched, cached: e.outcome == hit || originStatus == "304",
-		savesNothing: parent.side == "bereq" && parent.reason != "bgfetch" && originStatus != "304",
-	}
+	t := transaction{began: began, sent: sent, packed: packed, fetched: fetched, cached: e.outcome == hit || originStatus == "304"}
 	if parent.reason == "restart" || parent.firstTry != 0 {
 		child = p.joinAttempts(&t, child, strings.Fields(earlier), joined)
 	}
@@ -149,14 +149,18 @@ func (p *Parser) readVarnishSpool(line string) error {
 	return nil
 }
 
+// longestAttempts bounds the time from a fetch to a restart, which may follow several timeouts.
+const longestAttempts = time.Hour
+
 // joinAttempts charges a restarted request with its earlier fetches, which may be of the very body that
 // is now a hit. One whose line has yet to come takes the place of its own fetch, which it returns.
+// One that may have been forgotten leaves the saving unknown.
 func (p *Parser) joinAttempts(t *transaction, child relation, fetches []string, known bool) relation {
 	for _, text := range fetches {
 		id, _ := strconv.ParseUint(text, 10, 64) // no fetch has the id 0
-		if fetch := p.varnish.take(id); t.began.Sub(fetch.began).Abs() <= time.Minute {
+		if fetch := p.varnish.take(id); t.began.Sub(fetch.began).Abs() <= longestAttempts {
 			t.fetched += fetch.fetched
-		} else if child.side != "bereq" {
+		} else if child.side != "bereq" && fetch.began.IsZero() && t.began.After(p.varnish.since) {
 			child = relation{side: "bereq", id: id}
 		} else {
 			known = false
@@ -209,7 +213,8 @@ func (m *varnishMemory) saved(id uint64, parent, child relation, t transaction) 
 // pair takes a fetch or its request, which come in either order. The second shows the saving.
 func (m *varnishMemory) pair(fetchID uint64, t transaction) uint64 {
 	other := m.take(fetchID)
-	if t.began.Sub(other.began).Abs() > time.Minute {
+	beganMeanwhile := other.began.After(t.began) && other.began.Before(m.latest.Add(time.Minute))
+	if !beganMeanwhile && t.began.Sub(other.began).Abs() > time.Minute {
 		m.put(fetchID, t)
 	} else if t.cached || other.cached {
 		return less(t.sent+other.sent, t.fetched+other.fetched)
