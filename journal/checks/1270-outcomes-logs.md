@@ -50,3 +50,7 @@
 | A shipper or a second set-up starts inside a move. | Fixed (1655). |
 | A new outbox counts errors that another producer has. | Fixed (1656). |
 | A move overlooks a path with a variable. | Fixed (1657). |
+| A reload before a move's renaming doubles counts. | Fixed (1658). |
+| A move from an empty log passes a paused `varnishncsa`. | Fixed (1659). |
+| Settings that nothing loaded, or that the cache has left, are a lasting gap. | Fixed (1660). |
+| A killed set-up turns Squid's own log off, or a running logger blocks the next. | Fixed (1661). |
