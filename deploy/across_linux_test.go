@@ -14,6 +14,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/spool"
@@ -165,5 +166,22 @@ func TestALoggerThatIsToldToFlushLeavesNoFetchToItsSuccessor(t *testing.T) {
 	_, err = io.Copy(io.Discard, download.Body)
 	s.must(errors.Join(err, download.Body.Close()))
 	s.expectBytes("requests", "/film", map[string]uint64{"/film": 1})
+	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
+}
+
+func TestAFlushThatArrivesJustAfterTheStopIsObeyed(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "varnish")
+	s.open()
+	download, err := http.Get("http://" + s.address() + "/film")
+	s.must(err)
+	defer download.Body.Close()
+	s.awaitFetchOfFilm()
+	s.expectCounted(s.serve("before", 10))
+	s.signal(logger, syscall.SIGTERM)
+	time.Sleep(20 * time.Millisecond) // or the kernel would give the lower signal first
+	s.signal(logger, syscall.SIGUSR1)
+	s.stop(logger)
+	s.start(logger)
 	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
 }

@@ -112,6 +112,25 @@ func TestAnUpgradeLetsEachFollowerSeeProcesses(t *testing.T) {
 	}
 }
 
+func TestASpoolsShipperSeesNoProcesses(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	root := t.TempDir()
+	if err := os.CopyFS(root, fstest.MapFS{"var/lib/private/treetop-ship/nginx/state.1": {}, "etc/tmpfiles.d/treetop-spool-nginx.conf": {}}); err != nil {
+		t.Fatal(err)
+	}
+	var unit string
+	for _, pattern := range []string{"systemd/treetop-ship@.service", "systemd/treetop-.service.d/*", "systemd/treetop-ship@*.d/*", runPostinst(t, root) + "/etc/systemd/system/*.d/*"} {
+		files, _ := filepath.Glob(pattern)
+		for _, file := range files {
+			unit += read(t, file)
+		}
+	}
+	if !strings.Contains(unit, "\nProtectProc=invisible\n") || strings.Count(unit, "ProtectProc=") > 1 {
+		t.Errorf("its unit is:\n%s", unit)
+	}
+}
+
 func TestAnUpgradeChangesNoCachesSettings(t *testing.T) {
 	tier.Slow(t)
 	root := t.TempDir()

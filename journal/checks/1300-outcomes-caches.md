@@ -11,19 +11,19 @@
 | An abandoned ESI part. | Fixed: bug 1304. |
 | A later bypass of files, a widened ACL, and a bypass beside a stopped keeper. | Fixed: bug 1307. |
 | Squid dies of a missing spool. | Open: bug 946. The spool is now back at once, if the keeper is the package's or root's. |
-| A fetch counts under the URL that `vcl_recv` has changed. | Fixed: bug 1305. That fix lost, doubled or misnamed some fetches, which bug 1320 mends. |
-| A request that VCL restarts saves nothing. | Fixed: bug 1311, bug 1700 for a retried fetch, and bug 1708 after a timeout or a restart of the shipper. |
+| A fetch counts under the URL that `vcl_recv` has changed. | Fixed: bug 1305. That fix lost, doubled or misnamed some fetches, which bugs 1320 and 1714 mend. |
+| A request that VCL restarts saves nothing. | Fixed: bug 1311, bug 1700 for a retried fetch, and bug 1713 after a timeout or a restart of the shipper. |
 | A request with over 250 fetches at nginx saves nothing. | Fixed: bug 1311. |
 | Squid fetches a whole object for several ranges. | Ruled out: `bytes_missed` is partly counted (`TestSquidDoubtsWhatItFetchedForSeveralRanges`). |
 | nginx answers 416 on a miss, and hangs up on the origin. | Fixed: bug 1310. Nothing has the true figure, so it is marked as partly counted. |
 | Varnish hangs up after a range of a private object. | Shown: it counted the 320 kB that it had read, of 1 MB that the origin had written. No cache knows what was on its way. No mark was tried. |
 | A client leaves nginx during a slice. | Marked after a fetched slice. Open after cached ones alone: bug 1701. |
-| That mark reaches requests with no slices, and empties the site's `$request_completion`. | Fixed: bug 1707. |
-| `--host` overrules the host of a line with two upstreams. | Fixed: bug 1706. |
+| That mark reaches requests with no slices, and empties the site's `$request_completion`. | Fixed: bug 1712. |
+| `--host` overrules the host of a line with two upstreams. | Fixed: bug 1711. |
 | A purge by an unknown method counts as a request. | Fixed in Varnish's spool: bug 1702. Other logs still go by a list of methods. |
 | A user named `HIT` passes for a cache status, and a host in the user's place for a name. | A twin: `TestTheUsersPlaceHasTwins`. |
 | An unlabelled machine's name passes for the host, and an unlabelled `localhost` does not. | Fixed where nginx's `log_format` is in sight. Open elsewhere: bug 1312. |
-| A line of another format, or with two upstreams, gets a wrong host from nginx's `log_format`. | Fixed: bug 1705. |
+| A line of another format, or with two upstreams, gets a wrong host from nginx's `log_format`. | Fixed: bug 1710. |
 | A short run of Varnish beside no logger. | A twin: `TestARunOfVarnishThatNobodySawLeavesNoTrace`. With no inotify, fixed: bug 1703. |
 | Squid's line is cut before its request. | Ruled out for a full disk, by cutting real lines at each byte. Native lines gave a gap at every cut, and common or combined ones at a page's end. Elsewhere such a piece passes for a user's name, as at nginx. |
 | `join --ship varnish` on Debian 13. | Fixed: bug 1306. There nginx and Squid counted too, and Varnish saved 2.4 MB of an abandoned 50. |

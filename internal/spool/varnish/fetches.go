@@ -89,6 +89,16 @@ func (d dialect) named(records []byte, name []string, end string) []byte {
 	return named
 }
 
+// holdsLines reports whether any fetch or part waits.
+func (c *cursor) holdsLines() bool {
+	for _, fetches := range c.Fetched {
+		if slices.ContainsFunc(fetches, func(records []byte) bool { return len(records) > 0 }) {
+			return true
+		}
+	}
+	return len(c.Waiting) > 0
+}
+
 // releaseFetches ends the wait of each fetch, for when the end of its request may never be read.
 func (c *cursor) releaseFetches() (records []byte) {
 	for _, id := range slices.Sorted(maps.Keys(c.Fetched)) {

@@ -30,6 +30,9 @@ const (
 	// pollEvery is well below the shortest run of a Varnish that does not fail.
 	pollEvery  = 250 * time.Millisecond
 	retryEvery = time.Second
+	// signalGrace is how long a logger that holds lines back goes on after it is told to stop. A signal
+	// to flush that was sent just before can reach it later.
+	signalGrace = time.Second
 	// longestUnwatched is how long the logger may look away between two runs of Varnish. After that
 	// it must assume that there was a third.
 	longestUnwatched = 10 * time.Second
@@ -123,7 +126,7 @@ func (c *copier) run(ctx context.Context) (err error) {
 	if err := c.loadNote(); err != nil {
 		return err
 	}
-	for last := false; !last; {
+	for last, grace := false, signalGrace; !last; {
 		last = ctx.Err() != nil
 		began := time.Now()
 		if err := c.step(); err != nil {
@@ -131,6 +134,10 @@ func (c *copier) run(ctx context.Context) (err error) {
 		}
 		if err := c.out.Reach(began); err != nil {
 			return err
+		}
+		if last && grace > 0 && c.cursor != nil && c.cursor.holdsLines() {
+			last, grace = false, grace-pollEvery
+			time.Sleep(pollEvery)
 		}
 		select {
 		case <-ctx.Done():

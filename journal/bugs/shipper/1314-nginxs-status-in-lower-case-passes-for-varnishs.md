@@ -12,4 +12,4 @@ Since [1308](1308-the-mends-misread-quoted-statuses-and-lua.md) a status in quot
 
 **Test.** `accesslog.TestNginxsStatusInLowerCaseSavesWholeReplies`, whose parser is now given the formats as the shipper's is. Also `setup.TestTheFormatsOfALog`, and a row of `TestALargeReplyInAnyLogOfVarnishsIsOnlyPartlyCounted`.
 
-**Cost, and what is left.** The settings are read every 5 s while lines come. A line takes 2.9 µs with its format, and 3.5 µs without (`BenchmarkNginxFormat`). [1705](1705-a-field-of-another-format-became-the-host.md) mends this fix. A log in lower case that is away from nginx's settings is the twin of Varnish's. It stays partly counted, and the cause now names `--format`.
+**Cost, and what is left.** The settings are read every 5 s while lines come. A line takes 2.9 µs with its format, and 3.5 µs without (`BenchmarkNginxFormat`). [1710](1710-a-field-of-another-format-became-the-host.md) mends this fix. A log in lower case that is away from nginx's settings is the twin of Varnish's. It stays partly counted, and the cause now names `--format`.

@@ -10,4 +10,4 @@
 
 **Test.** `setup.TestAKilledWorkerIsFoundThoughItsBufferWasEditedOut`, `TestOnlyAReloadEndsABuffer` and `TestABufferLastsAsLongAsItsWorkers`.
 
-**Cost, and what is left.** That follower can now read other processes' command lines. With the workers out of sight nothing shows a reload. A kill is then a gap until the shipper restarts, and the delay is that of the files (1257).
+**Cost, and what is left.** nginx's follower can list other users' processes. A spool's shipper still cannot (`deploy.TestASpoolsShipperSeesNoProcesses`). That follower can now read other processes' command lines. With the workers out of sight nothing shows a reload. A kill is then a gap until the shipper restarts, and the delay is that of the files (1257).

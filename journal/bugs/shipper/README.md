@@ -178,10 +178,11 @@
 | [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
 | [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
 | [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
-| [1705](1705-a-field-of-another-format-became-the-host.md) | A field of another format became the host |
-| [1706](1706-a-given-host-overruled-a-logged-one.md) | A given host overruled a logged one |
-| [1707](1707-the-mark-for-slices-reached-other-requests.md) | The mark for slices reached other requests |
-| [1708](1708-a-restart-waited-for-a-fetch-that-had-passed.md) | A restart waited for a fetch that had passed |
+| [1710](1710-a-field-of-another-format-became-the-host.md) | A field of another format became the host |
+| [1711](1711-a-given-host-overruled-a-logged-one.md) | A given host overruled a logged one |
+| [1712](1712-the-mark-for-slices-reached-other-requests.md) | The mark for slices reached other requests |
+| [1713](1713-a-restart-waited-for-a-fetch-that-had-passed.md) | A restart waited for a fetch that had passed |
+| [1714](1714-a-stop-overtook-the-signal-to-flush.md) | A stop overtook the signal to flush |
 | [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
 | [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |

@@ -1,4 +1,4 @@
-# Bug 1705: A field of another format became the host
+# Bug 1710: A field of another format became the host
 
 **How it showed.** An nginx log ended in `$host`. The operator made that `$scheme $host`, and for 5 s the keys were `http/a`, with no mark. So was all of a rotated log in the longer format. And a line with two upstreams lost a host such as `intranet`, or took the origin's name.
 

@@ -1,4 +1,4 @@
-# Bug 1707: The mark for slices reached other requests
+# Bug 1712: The mark for slices reached other requests
 
 **How it showed.** At an nginx with no slices, `bytes_missed` was right but partly counted after a HEAD of a stale object, or a client that left one, or left a range that was passed on. And the site's own log had an empty `$request_completion` for every request with a subrequest.
 

@@ -1,4 +1,4 @@
-# Bug 1708: A restart waited for a fetch that had passed
+# Bug 1713: A restart waited for a fetch that had passed
 
 **How it showed.** VCL restarted a failed request to a cached page, which saved nothing, with no mark. Either the origin had hung for Varnish's default 60 s, or the shipper was restarted during the download.
 

@@ -1,4 +1,4 @@
-# Bug 1706: A given host overruled a logged one
+# Bug 1711: A given host overruled a logged one
 
 **How it showed.** With `--host`, and nginx's settings out of sight, a line with two upstreams before its host counted under the given host, or under an upstream's address.
 
