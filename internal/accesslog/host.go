@@ -3,6 +3,7 @@ package accesslog
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"strings"
 )
 
@@ -10,7 +11,7 @@ import (
 //
 // A labelled field is the host. So is a domain name before the request, outside the user's name.
 // So is one elsewhere, but if its place may be a header's, most of the log's first lines must also have
-// had one there. The rules' host stays if there are several.
+// had one there. If the rules name a host, only the log's usual place overrules it.
 func (p *Parser) findHost(c *combinedLine) {
 	e, user := &p.entry, c.userStart()
 	for i := user; i < c.clock; i++ {
@@ -64,7 +65,7 @@ func (p *Parser) findHost(c *combinedLine) {
 			p.voteForHost(c.place(at), trusted)
 		}
 		p.unsure = p.unsure || !sure && p.trait(hostVotes) < 2
-		if sure || (p.rules.Host == "" || !several) && (trusted || c.place(at) == p.trait(hostPlace)) {
+		if sure || (p.rules.Host == "" || !several && p.isPushedOn(c, usual, at)) && (trusted || c.place(at) == p.trait(hostPlace)) {
 			e.host = hostIn(c.fields[at])
 			if several {
 				e.badKey = errWhichHost
@@ -91,6 +92,13 @@ func (p *Parser) findHost(c *combinedLine) {
 	case isLetter(name[0]) && len(name) < 32 && p.rules.Host == "": // a request's id is longer
 		e.badKey, p.unsure = errWhichHost, true // it may as well be the name of the machine
 	}
+}
+
+// isPushedOn reports whether a list, as of two upstreams, may have moved the host from its usual field to a later one.
+func (p *Parser) isPushedOn(c *combinedLine, usual, at int) bool {
+	return c.status < usual && usual < at && p.trait(hostCameLate) == 0 && slices.ContainsFunc(c.fields[c.status:at], func(f field) bool {
+		return !f.quoted && (f.text == ":" || strings.HasSuffix(f.text, ","))
+	})
 }
 
 // rivalOf returns a later field that is the host in spite of the usual one, or 0. The usual place may be

@@ -3,6 +3,7 @@ package accesslog
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 )
 
@@ -66,11 +67,15 @@ func TestNoRunOfRequestsMovesTheHost(t *testing.T) {
 }
 
 func TestAGivenHostOnlyFillsInAMissingOne(t *testing.T) {
-	var log string
+	log := strings.Repeat(plainRequest+" - blog.example HIT\n", 25)
 	for _, end := range []string{"- blog.example", "10.0.0.8:80 blog.example", "10.0.0.8:80, 10.0.0.9:80 blog.example", "10.0.0.8:80 : 10.0.0.9:80 blog.example", "- -"} {
 		log += plainRequest + " " + end + " MISS\n"
 	}
-	if got := countAll(t, Rules{Host: "shop.example"}, log).requests(); !maps.Equal(got, map[string]uint64{"blog.example/a": 4, "shop.example/a": 1}) {
+	if got := countAll(t, Rules{Host: "shop.example"}, log).requests(); !maps.Equal(got, map[string]uint64{"blog.example/a": 29, "shop.example/a": 1}) {
 		t.Error(got)
+	}
+	log = strings.Repeat(plainRequest+" 10.0.0.8:80 MISS\n", 25) + strings.Repeat(plainRequest+" origin.example MISS\n", 5)
+	if got := countAll(t, Rules{Host: "shop.example"}, log).requests(); got["shop.example/a"] != 30 {
+		t.Errorf("a log with no host gives %v", got)
 	}
 }

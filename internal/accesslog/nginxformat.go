@@ -40,6 +40,8 @@ var nginxKinds = []struct {
 	{regexp.MustCompile(`^host$`), isNginxHost},
 }
 
+var nameVariable = regexp.MustCompile(`^(?:(?:http_|proxy_)?host|hostname|server_name|upstream_addr)$`)
+
 func orEmpty(is func(string) bool) func(string) bool {
 	return func(text string) bool { return isEmpty(text) || is(text) }
 }
@@ -62,6 +64,7 @@ var nginxVariables = regexp.MustCompile(`(?:\$\w+|\$\{\w+\})+`)
 
 func parseNginxFormat(text string) nginxFormat {
 	f, front := nginxFormat{literals: nginxVariables.Split(text, -1)}, ""
+	hasBareName := false
 	for i, name := range nginxVariables.FindAllString(text, -1) {
 		name, next := strings.Trim(name, "${}"), f.literals[i+1]
 		front += f.literals[i]
@@ -74,8 +77,13 @@ func parseNginxFormat(text string) nginxFormat {
 			}
 		}
 		mayList := v.isOfKind == nil || strings.HasPrefix(name, "upstream_")
-		v.listed = mayList && !enclosed && !strings.HasPrefix(next, ",") && !strings.HasPrefix(next, " :")
+		v.listed = mayList && (!enclosed || v.isOfKind != nil) && !strings.HasPrefix(next, ",") && !strings.HasPrefix(next, " :")
 		f.variables = append(f.variables, v)
+		hasBareName = hasBareName || nameVariable.MatchString(name) && !enclosed && !strings.HasSuffix(front, "=")
+	}
+	// Spaces cannot move a name that is in quotes or has a label.
+	for i, v := range f.variables {
+		f.variables[i].enclosed = v.enclosed || !hasBareName && v.isOfKind == nil && !nameVariable.MatchString(v.name)
 	}
 	return f
 }
@@ -89,7 +97,7 @@ func (v nginxVariable) head(text string) (n int) {
 		word, rest, more := strings.Cut(text[n:], " ")
 		if v.isOfKind != nil && !v.isOfKind(strings.TrimSuffix(word, ",")) {
 			break
-		} else if more && strings.HasSuffix(word, ",") {
+		} else if more && (strings.HasSuffix(word, ",") || strings.HasSuffix(word, ";")) {
 			n += len(word) + len(" ")
 		} else if strings.HasPrefix(rest, ": ") {
 			n += len(word) + len(" : ")
@@ -185,7 +193,7 @@ func (p *Parser) correctHost(c *combinedLine, names lineNames) {
 		names.host = cmp.Or(names.host, server)
 	}
 	e := &p.entry
-	if names.host == "" && !names.isOther(e.host) {
+	if names.host == "" && !names.isOther(e.host) && (e.host != names.server || e.host == "") {
 		return
 	}
 	e.host = cmp.Or(names.host, names.server)

@@ -22,6 +22,10 @@ func TestNginxsFormatSaysWhichNameIsTheHost(t *testing.T) {
 		{`% $host host=$site`, `% blog.example host=shop.example`, "", "shop.example/a"},
 		{`% $host $upstream_cache_status $upstream_response_time`, `% intranet MISS 0.001 : 0.002`, "", "intranet/a"},
 		{`% $upstream_addr $proxy_host $host`, `% 10.0.0.1:80, 10.0.0.2:80 origin.example intranet`, "", "intranet/a"},
+		{`% "$proxy_host" "$host" "$upstream_response_time"`, `% "origin.example" "shop.example" "0.000, 0.001"`, "", "shop.example/a"},
+		{`% $server_name $proxy_host`, `% shop.example origin.example`, "", "shop.example/a"},
+		{`% $proxy_host $host $sent_http_content_type`, `% origin.example intranet text/html; charset=utf-8`, "", "intranet/a"},
+		{`% sn=$server_name "$proxy_host" $http_x_a`, `% sn=shop.example "origin.example" a b`, "", "shop.example/a"},
 		// The host's place is unsure, or the line is of another format.
 		{`% $http_x_a $host`, `% a b shop.example`, "", "shop.example/a"},
 		{`% $hostname rt=$request_time`, `% shop.example`, "", "shop.example/a"},
@@ -59,6 +63,7 @@ var modelFields = []modelField{
 	{"$upstream_addr", modelWord, []string{"-", "10.0.0.1:80", "10.0.0.1:80, 10.0.0.2:80", "10.0.0.1:80 : 10.0.0.2:80"}},
 	{"$upstream_response_time", `[\d.-]+(?:(?:, | : )[\d.-]+)*`, []string{"-", "0.001", "0.001, 0.002", "0.001 : 0.002"}},
 	{`"$http_x_forwarded_for"`, `"[^"]*"`, []string{`"-"`, `"192.0.2.7, 192.0.2.8"`, `"proxy.example"`}},
+	{`"$upstream_status"`, `"[\d, :-]+"`, []string{`"-"`, `"200"`, `"502, 200"`, `"404 : 200"`}},
 	{"$http_x_note", modelWord, []string{"-", "-", "-", "a", "a b"}},
 }
 

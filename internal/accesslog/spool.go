@@ -78,13 +78,15 @@ func (p *Parser) readNginxSpool(line string) error {
 		return errBadNumber
 	}
 	e.fetched = fetched
+	unlisted, known := p.unlistedFetches()
+	promised, _ := number(p.fields[len(p.fields)-3].label) // only a request that fetched slices has one
+	lacksSlice := sent < promised || promised > 0 && e.outcome == miss && isEmpty(partHit) && sent > fetched+fetchedByParts+unlisted
 	// nginx hangs up on a reply that fails the client's range or condition, and logs none of its body.
 	if (status == "416" || status == "412") && e.outcome == miss && !isEmpty(cache) && fetched == 0 {
 		e.whyMoreFetched = errRefusedRange
-	} else if promised, _ := number(p.fields[len(p.fields)-3].label); sent < promised && !isEmpty(cache) && e.method != "HEAD" {
+	} else if lacksSlice && !isEmpty(cache) && e.method != "HEAD" {
 		e.whyMoreFetched = errLastSlice
 	}
-	unlisted, known := p.unlistedFetches()
 	if !e.part && (e.outcome == hit || !isEmpty(partHit)) {
 		e.saved = less(sent, fetched+fetchedByParts+unlisted)
 	}

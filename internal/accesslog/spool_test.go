@@ -125,3 +125,12 @@ func TestNoContentRangeHidesALineOfSquids(t *testing.T) {
 		}
 	}
 }
+
+func TestSlicesThatSendMoreThanTheyFetchedAreDoubted(t *testing.T) {
+	for parts, want := range map[string][]error{"": {errLastSlice}, " 500": nil} {
+		line := "\ttreetop nginx1 1799067602.123 1 " + `"GET" "shop" "/a" 206 700 "MISS" "500" 700="600" "` + parts + `" "" .`
+		if got := countAll(t, Rules{}, line); !slices.Equal(got.causes, want) {
+			t.Errorf("%s gives %+v", line, got)
+		}
+	}
+}

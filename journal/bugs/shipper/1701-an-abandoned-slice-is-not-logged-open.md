@@ -6,7 +6,7 @@
 
 **Cause.** nginx ends that slice's subrequest without logging it.
 
-**Fix.** In part. If a request has fetched a slice and sends less than its `Content-Length`, `bytes_missed` is partly counted. `$request_completion` alone was tried first, and marked clients that had read everything. If all earlier slices were hits, nothing shows whether the last one was. A mark there would follow every seek in a cached video, so up to one slice is still missing, and what was sent of it counts as saved.
+**Fix.** In part. If a request has fetched a slice and sends less than its `Content-Length`, `bytes_missed` is partly counted. `$request_completion` alone was tried first, and marked clients that had read everything. If all earlier slices were hits, nothing shows whether the last one was. A mark there would follow every seek in a cached video, so up to one slice is still missing, and what was sent of it counts as saved. A client that reads all of a range can leave before its last slice is fetched, too. That is marked only if no slice was a hit, and more was sent than fetched (`TestSlicesThatSendMoreThanTheyFetchedAreDoubted`).
 
 **Test.** `accesslog.TestTheSliceThatAClientLeavesIsCountedOrDoubted`, whose case "after cached slices alone" is expected to fail.
 

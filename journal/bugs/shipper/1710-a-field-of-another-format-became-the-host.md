@@ -6,8 +6,8 @@
 
 **Cause.** A variable could swallow spaces, so a format fitted lines with more fields. A line whose places were unsure fell to the guesser, which had learnt nothing, because it saw the other lines with labels.
 
-**Fix.** The guesser reads every line as it is. The format then overrules it only if each variable has one field or one list, of its own kind. Labelling the fields and teaching the guesser afterwards was tried first: in 5,000 random logs some 80 lines differed from both the truth and the guess, as a hidden name made it take another.
+**Fix.** The guesser reads every line as it is. The format then overrules it only if each variable has one field or one list, of its own kind. Labelling the fields and teaching the guesser afterwards was tried first: in 5,000 random logs some 80 lines differed from both the truth and the guess, as a hidden name made it take another. A second tester found the first rule too strict: it refused a list in quotes, `$server_name` before `$proxy_host`, and a header with spaces beside names in quotes.
 
-**Test.** `accesslog.TestAFormatGivesTheTrueHostOrLeavesTheGuess`, over 2,000 random formats and their edits (100,000 passed once), and four rows of `TestNginxsFormatSaysWhichNameIsTheHost`.
+**Test.** `accesslog.TestAFormatGivesTheTrueHostOrLeavesTheGuess`, over 2,000 random formats and their edits (100,000 passed once), and eight rows of `TestNginxsFormatSaysWhichNameIsTheHost`.
 
-**Cost, and what is left.** A line with its format takes 4.3 µs, from 2.9 (`BenchmarkNginxFormat`). A line with spaces in an unquoted header is guessed at. An old line that the present format could have written is read by that, as after `$host` and `$proxy_host` change places.
+**Cost, and what is left.** A line with its format takes 4.3 µs, from 2.9 (`BenchmarkNginxFormat`). A line with spaces in an unquoted header, beside a name with no quotes or label, is guessed at. An old line that the present format could have written is read by that, as after `$host` and `$proxy_host` change places.

@@ -6,6 +6,6 @@
 
 **Cause.** With `--host`, an unlabelled name counted only in its usual place.
 
-**Fix.** A line's only domain name is read as it is without `--host`. Beside several, the given host still settles the doubt.
+**Fix.** It also counts where a list has pushed it on from that place. Taking any line's only domain name was tried first, and gave a log with no host its origin's name.
 
 **Test.** `accesslog.TestAGivenHostOnlyFillsInAMissingOne`.
