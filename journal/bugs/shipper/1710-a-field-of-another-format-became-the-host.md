@@ -8,6 +8,6 @@
 
 **Fix.** The guesser reads every line as it is. The format then overrules it only if each variable has one field or one list, of its own kind. Labelling the fields and teaching the guesser afterwards was tried first: in 5,000 random logs some 80 lines differed from both the truth and the guess, as a hidden name made it take another. A second tester found the first rule too strict: it refused a list in quotes, `$server_name` before `$proxy_host`, and a header with spaces beside names in quotes.
 
-**Test.** `accesslog.TestAFormatGivesTheTrueHostOrLeavesTheGuess`, over 2,000 random formats and their edits (100,000 passed once), and eight rows of `TestNginxsFormatSaysWhichNameIsTheHost`.
+**Test.** `accesslog.TestAFormatGivesTheTrueHostOrLeavesTheGuess`, over 2,000 random formats and their edits (of 100,000 run once, 2 failed: two quoted fields had changed places, and an unquoted header could have held the added one), and eight rows of `TestNginxsFormatSaysWhichNameIsTheHost`.
 
 **Cost, and what is left.** A line with its format takes 4.3 µs, from 2.9 (`BenchmarkNginxFormat`). A line with spaces in an unquoted header, beside a name with no quotes or label, is guessed at. An old line that the present format could have written is read by that, as after `$host` and `$proxy_host` change places.
