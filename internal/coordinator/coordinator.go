@@ -151,6 +151,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	config.Identity.KeepSuccessorIn(filepath.Join(config.Dir, "next-authority"))
 	n.ledger.HeedRotations(config.Identity.MissedRotation)
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
@@ -165,10 +166,14 @@ func Open(config Config) (_ *Node, err error) {
 		Settings:       enrol.Settings{Counters: config.Counters, Hour: config.Hour},
 		Retention:      n.retentionForJoins,
 	}
+	storePath, err := filepath.Abs(filepath.Join(config.Dir, roster.FileName))
+	if err != nil {
+		return nil, err
+	}
 	secret := config.Identity.Secret()
 	n.fleet, err = fleet.New(fleet.Config{
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Share: config.LinkShare,
-		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory, MayBeOld: n.mayBeOld, Note: config.Note,
+		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory, MayBeOld: n.mayBeOld, Note: config.Note, Store: storePath,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
 	})
@@ -325,8 +330,8 @@ func (n *Node) catchUp(ctx context.Context) error {
 			n.caughtUp.Store(true)
 			return nil
 		case errors.Is(err, roster.ErrOtherEra):
-			return fmt.Errorf("%w. To keep etcd's, move %s away. To keep the folder's, stop the other coordinators, empty their folders, "+
-				"run 'etcdctl del --prefix treetop/%s/', and start this one first", err, filepath.Join(n.config.Dir, roster.FileName), n.fleetID())
+			return fmt.Errorf("%w. To keep etcd's, move %s and the note %s away. To keep the folder's, stop the other coordinators, empty their folders, delete their notes, "+
+				"run 'etcdctl del --prefix treetop/%s/', and start this one first", err, filepath.Join(n.config.Dir, roster.FileName), n.config.Note, n.fleetID())
 		case n.shared == nil:
 			return err
 		}
@@ -349,6 +354,9 @@ func (n *Node) load(ctx context.Context) error {
 		return err
 	}
 	_ = n.ledger.PartFromOriginal(ctx) // a disk that takes no write must not stop the start
+	if n.ledger.Roster().Version > 0 {
+		n.fleet.DropFalseStart()
+	}
 	// The file may begin a lost folder before the note's veto, so that branches are admitted and show their receipts.
 	if n.shared != nil || n.ledger.Roster().Version > 0 {
 		n.fleet.HearNote()

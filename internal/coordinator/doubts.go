@@ -19,7 +19,7 @@ func (n *Node) clearDoubts(ctx context.Context) {
 		// The ledger reports a disk that fails.
 		if !n.fleet.AwaitsWitnesses() && n.ledger.Outdated() == nil &&
 			roster.Update(ctx, n.local, roster.DoubtsKey, func([]byte) ([]byte, error) { return nil, nil }) == nil {
-			n.fleet.BeginNote(ctx)
+			n.fleet.KeepNote(ctx)
 			return
 		}
 		select {

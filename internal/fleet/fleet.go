@@ -42,8 +42,8 @@ type Config struct {
 	// MayBeOld reports whether the ledger's store may have gone back in time. The fleet then settles
 	// only after 25 s, or once a branch has shown that it has. It may be nil.
 	MayBeOld func() bool
-	// Note is the file in which this coordinator keeps a stamp, or "" for none.
-	Note string
+	// Note is the file in which this coordinator keeps a stamp, or "" for none. Store is the absolute path of its fleet.db.
+	Note, Store string
 	// Hello holds the settings that every branch must share.
 	Hello *wire.Hello
 	// Applications answers the requests of branches for certificates. It may be nil.
@@ -278,7 +278,11 @@ func (f *Fleet) admit(name string, cert *x509.Certificate) (kbps int, err error)
 func (f *Fleet) Enforce() {
 	f.enforcing.Lock()
 	defer f.enforcing.Unlock()
+	tag := f.theftTag()
 	f.mu.Lock()
+	if f.members != nil && f.members.Revoked.Tag != tag {
+		f.members = nil
+	}
 	branches := f.all
 	f.mu.Unlock()
 	rules, now := f.ledger.Rules(f.config.Identity.Authority()), time.Now()

@@ -72,15 +72,29 @@ func (f *Fleet) Members() *Members {
 	return f.members
 }
 
-func senderOf(serial string) proof.Sender {
+// senderOf takes a theftTag.
+func senderOf(serial string, tag proof.Sender) proof.Sender {
 	sum := sha256.Sum256([]byte(serial))
-	return proof.Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
+	sender := proof.Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
+	if tag == 0 {
+		return sender
+	}
+	return sender&^proof.TagBits | tag
+}
+
+// theftTag stands for the last authority that was stolen, or is 0. Its thief could forge any serial number, so all earlier reports are void.
+func (f *Fleet) theftTag() proof.Sender {
+	stolen := f.config.Identity.StolenAuthorities()
+	if len(stolen) == 0 {
+		return 0
+	}
+	return senderOf(stolen[0], 0)&proof.TagBits | 1<<63
 }
 
 // revokedSenders has those whose reports are void. Under a name that has joined, that is every identity
 // but the one on record and any that have been admitted beside it. The caller holds mu.
 func (f *Fleet) revokedSenders() proof.Senders {
-	revoked := proof.Senders{Listed: map[proof.Sender]bool{}, AllOthersOf: map[string]bool{}}
+	revoked := proof.Senders{Listed: map[proof.Sender]bool{}, AllOthersOf: map[string]bool{}, Tag: f.theftTag()}
 	for name, in := range f.ledger.Invitations() {
 		if !in.HasJoin() {
 			continue
@@ -88,12 +102,12 @@ func (f *Fleet) revokedSenders() proof.Senders {
 		revoked.AllOthersOf[name] = true
 		_, beside := f.branchLocked(name).sortOffRecord(in)
 		for _, serial := range slices.Concat(in.Beside, beside, []string{in.Serial}) {
-			revoked.Listed[senderOf(serial)] = false
+			revoked.Listed[senderOf(serial, revoked.Tag)] = false
 		}
 	}
 	for _, r := range f.ledger.Revocations() {
 		// A report that was saved without its sender has 0, and may be from any of them.
-		revoked.Listed[senderOf(r.Serial)], revoked.Listed[0] = true, true
+		revoked.Listed[senderOf(r.Serial, revoked.Tag)], revoked.Listed[0] = true, true
 	}
 	return revoked
 }

@@ -119,7 +119,7 @@ func newSession(b *branch, conn *link.Conn) *session {
 	serial := pki.Serial(conn.Certificate())
 	entry, _ := b.fleet.ledger.Roster().Find(b.name)
 	return &session{
-		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), serial: serial, sender: senderOf(serial), wake: make(chan struct{}, 1),
+		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), serial: serial, sender: senderOf(serial, b.fleet.theftTag()), wake: make(chan struct{}, 1),
 		prefetchConn: conn.Prefetcher(), facts: facts{certificate: conn.Certificate(), tip: tip},
 	}
 }

@@ -188,7 +188,7 @@ func (f *Fleet) Publish(ctx context.Context) (witnessed bool) {
 	defer cancel()
 	var noting sync.WaitGroup
 	defer noting.Wait()
-	noting.Go(func() { f.keepNote(ctx) })
+	noting.Go(func() { f.KeepNote(ctx) })
 	f.mu.Lock()
 	waiting := slices.Clone(f.all)
 	f.mu.Unlock()

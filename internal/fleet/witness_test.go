@@ -113,7 +113,7 @@ func TestARevocationNamesItsSenderAndAnyThatIsUnknown(t *testing.T) {
 	r := newRig(t, 1)
 	before := r.Members()
 	must(r.ledger.Revoke(t.Context(), client.Revocation{Serial: "c1"}))
-	if now := r.Members().Revoked.Listed; len(before.Revoked.Listed) > 0 || !now[senderOf("c1")] || !now[0] || now[senderOf("c2")] {
+	if now := r.Members().Revoked.Listed; len(before.Revoked.Listed) > 0 || !now[senderOf("c1", 0)] || !now[0] || now[senderOf("c2", 0)] {
 		t.Errorf("%v were revoked, and now %v", before.Revoked, now)
 	}
 }
@@ -132,7 +132,7 @@ func TestAJoinRevokesTheIdentityThatWasIssuedByHand(t *testing.T) {
 			must(0, r.ledger.Redeem(t.Context(), first, []byte("hash"), pki.Serial(joined)))
 		}
 		must(r.admitOnceRunning(first, joined))
-		for began := time.Now(); !r.Members().Revoked.Listed[senderOf(pki.Serial(old))]; time.Sleep(time.Millisecond) {
+		for began := time.Now(); !r.Members().Revoked.Listed[senderOf(pki.Serial(old), 0)]; time.Sleep(time.Millisecond) {
 			if time.Since(began) > 20*time.Second {
 				t.Fatalf("the replaced machine's reports still hold; the join was lost: %t", lost)
 			}

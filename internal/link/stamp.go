@@ -36,7 +36,7 @@ type Witness interface {
 	Stamp() []byte
 	// Replace does nothing if the stamp is no longer old.
 	Replace(old, newer []byte)
-	// Successor returns the certificate of the authority that has replaced the named one, or nil.
+	// Successor returns the certificate of the authority that has replaced the named one, if a coordinator has served under that or a later one.
 	Successor(authority string) []byte
 }
 

@@ -28,6 +28,8 @@ type Identity struct {
 	publish    func(from, to string) error // as for save
 	// replaced is the authority of which ShowSuccessor last saw a successor, or nil.
 	replaced atomic.Pointer[x509.Certificate]
+	// successorPath is set by KeepSuccessorIn.
+	successorPath string
 
 	mu      sync.Mutex
 	file    os.FileInfo // of the file as it was last read, if that is still in place
@@ -117,6 +119,9 @@ func (id *Identity) LogChanges(ctx context.Context, log *slog.Logger) {
 		case <-time.After(time.Second):
 		}
 		b, err := id.latest(), id.RenewalError()
+		if err == nil && id.MissedRotation() {
+			err = fmt.Errorf("a branch has shown that %s is from before a rotation, so no question is answered: put the newest in its place", id.path)
+		}
 		if !b.cert.Equal(logged) {
 			logged = b.cert
 			log.Info("using a new certificate", "expires", b.cert.NotAfter, "authority", b.authority.Subject.CommonName)

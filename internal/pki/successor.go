@@ -6,24 +6,36 @@ package pki
 
 import (
 	"crypto/x509"
+	"os"
 	"slices"
 )
 
 // Successors returns the certificate of each authority in the bundle that has replaced another, by the name of that other.
+// A branch's bundle that was issued by hand gives none, since no coordinator may have its authority yet.
 func (id *Identity) Successors() map[string][]byte {
-	all := map[string][]byte{}
-	for _, a := range id.latest().authorities() {
-		if !slices.Equal(a.RawIssuer, a.RawSubject) {
+	b, all := id.latest(), map[string][]byte{}
+	for _, a := range b.authorities() {
+		if b.issuer != nil && !slices.Equal(a.RawIssuer, a.RawSubject) {
 			all[a.Issuer.CommonName] = a.Raw
 		}
 	}
 	return all
 }
 
+// KeepSuccessorIn has a coordinator remember in a file what it is shown. Call it before any dial can come.
+func (id *Identity) KeepSuccessorIn(path string) {
+	kept, _ := os.ReadFile(path) // as a rule there is none
+	id.ShowSuccessor(kept)
+	id.successorPath = path
+}
+
 // ShowSuccessor notes a rotation, if a certificate is that of a successor of the present authority.
 func (id *Identity) ShowSuccessor(der []byte) {
 	ours := id.latest().authority
 	if next, err := x509.ParseCertificate(der); err == nil && !slices.Equal(next.RawSubject, ours.RawSubject) && succeeds(next, ours) {
+		if kept, _ := os.ReadFile(id.successorPath); id.successorPath != "" && !slices.Equal(kept, der) {
+			_ = save(id.successorPath, der, os.Rename, true) // the next dial tries again
+		}
 		id.replaced.Store(ours)
 	}
 }

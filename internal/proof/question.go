@@ -44,12 +44,17 @@ type Senders struct {
 	Listed map[Sender]bool
 	// AllOthersOf names the branches whose unlisted senders are in it.
 	AllOthersOf map[string]bool
+	// Tag, unless it is 0, puts in it every sender that has other TagBits.
+	Tag Sender
 }
+
+// TagBits are those of a sender that can say since which theft it was admitted.
+const TagBits Sender = 0xffffff << 40
 
 // Has reports whether the sender of a reply is in the set.
 func (s Senders) Has(reply *Source) bool {
 	in, listed := s.Listed[reply.Sender]
-	return in || !listed && s.AllOthersOf[reply.Branch]
+	return in || !listed && s.AllOthersOf[reply.Branch] || s.Tag != 0 && reply.Sender&TagBits != s.Tag
 }
 
 // A Source says what a reply speaks for. It is noted where the reply arrives, from

@@ -60,8 +60,15 @@ func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revoca
 	err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Revoke(r, rand.Uint64), nil })
 	if errors.Is(err, ErrOutdated) {
 		_ = l.inTurn(ctx, func() (err error) {
-			for err == nil && (len(l.stored.Vetoes) > 0 || l.isCopy || l.awaitsFormer(l.stored)) && !l.stored.Revoked(r.Serial) && l.frozen() == nil {
-				_, err = l.replace(ctx, l.stored.RevokeUnstamped(r))
+			for err == nil && !l.stored.Revoked(r.Serial) && l.frozen() == nil {
+				switch {
+				case len(l.stored.Vetoes) > 0 || l.isCopy || l.awaitsFormer(l.stored):
+					_, err = l.replace(ctx, l.stored.RevokeUnstamped(r))
+				case l.view.Load().outdated == nil && errors.Is(l.Outdated(), ErrMissedRotation):
+					_, err = l.replace(ctx, l.stored.Revoke(r, rand.Uint64)) // no recovery will stamp it
+				default:
+					return nil
+				}
 				if err == nil {
 					err = l.sync(ctx)
 				}

@@ -1,8 +1,11 @@
 package roster
 
 import (
+	"errors"
 	"reflect"
 	"testing"
+
+	"github.com/fernway/treetop/client"
 )
 
 // The first store is a trial's, or the fleet's lost one. The second is then the fleet's, or was begun by a stale
@@ -30,5 +33,14 @@ func TestAThiefsStampLooksLikeThatOfALostChange(t *testing.T) {
 	l := live(t, backup, "")
 	if l.Witness(stamp, "first", true, "a branch") || l.Outdated() == nil {
 		t.Error("a lost revocation goes unnoticed")
+	}
+}
+
+func TestARevocationIsStoredThoughARotationWasMissed(t *testing.T) {
+	l := live(t, newMemoryStore(), "a")
+	before := l.state().Stamp
+	l.HeedRotations(func() bool { return true })
+	if _, err := l.Revoke(t.Context(), client.Revocation{Serial: "ab"}); !errors.Is(err, ErrOutdated) || !l.Revoked("ab") || l.state().Stamp == before {
+		t.Errorf("got %v, and the revocations are %v", err, l.Revocations())
 	}
 }

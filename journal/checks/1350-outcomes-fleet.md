@@ -44,4 +44,4 @@
 | A lost outbox after a move to a spool leaves `not_fed` for good. | Ruled out: the case `lost-outbox-after-move` passes. |
 | Varnish's live ring is ignored after a wrong `-n`; a move that is cut short records no gap; a relative `access_log` passes the check of a move. | The first is [ruled out](1270-outcomes-logs.md). The others are fixed: bugs 1274 and 1273. |
 | An old coordinator's revocation is missed in an upgrade from `368bc46`. | Fixed: bug 1372. From `bae4d86b` and `4b159d91` it holds. |
-| An invitation at such a coordinator; a large outbox on a small disk; renewals while protocols differ; the image under podman. | Not tried. |
+| An invitation at such a coordinator; a large outbox on a small disk; renewals while protocols differ; the image under podman. | The first is fixed: bug 1752. The next two are ruled out on real processes. A conversion of 400,000 lines stopped on a full disk and said so, and with room it replayed them all. Branches of `368bc46` and `bae4d86b` went on renewing, and their logs said to upgrade. The image was not tried. |

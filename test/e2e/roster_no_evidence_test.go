@@ -5,6 +5,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,78 @@ func TestARehearsedRestoreLeavesTheNoteAlone(t *testing.T) {
 	r.coordinator(0).awaitTop("", "exact")
 }
 
+func TestARehearsalThatAcceptsAnOldBackupLeavesTheNoteAlone(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.note = r.path("note")
+	r.startAndStopCoordinator()
+	r.copyDir("coordinator1", "coordinator0")
+	c := r.coordinator(0)
+	c.awaitLoaded()
+	c.wantReply("POST", "/v1/revocations", revoking("abc"), 200, "")
+	c.stop()
+	trial := r.coordinator(1)
+	trial.awaitReply("/readyz", "outdated")
+	trial.accept()
+	trial.stop()
+	r.branch("b1")
+	r.coordinator(0).awaitTop("", "exact")
+}
+
+func TestTheNoteOfAFalseStartStopsNobody(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.useEtcd()
+	c := r.coordinator(0)
+	r.branch("b1", r.dialling(0))
+	c.awaitTop("", "exact")
+	r.note = r.path("note")
+	stray := r.coordinator(1, func(c *coordinator.Config) { c.Etcd = nil })
+	r.awaitInFile("note", "coordinator", true)
+	stray.stop()
+	r.wipe("coordinator1")
+	r.coordinator(1).awaitReady()
+	c.want("", "exact")
+}
+
+func TestAnEditAtAStartThatAwaitsWitnessesReachesTheNote(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2")
+	r.note = r.path("note")
+	r.writeRoster("b1")
+	r.coordinator(0).revokeBefore("b1", "c0ffee")
+	before := must(os.ReadFile(r.note))(t)
+	r.check(os.Chtimes(r.path("coordinator0/fleet.db"), time.Time{}, time.Now().Add(-time.Hour)))
+	r.writeRoster("b1", "b2")
+	r.coordinator(0).awaitRoster("b1", "b2")
+	r.awaitInFile("note", string(before), false)
+}
+
+func TestAnIdentityFromARotationThatNoCoordinatorHasStopsNobody(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	r.branch("b1")
+	r.copyDir("laptop", "pki")
+	early := must(must(pki.Rotate(r.path("laptop"), false))(t).Issue("new", time.Hour))(t)
+	b := r.branch("b1", func(c *branch.Config) { c.Dir, c.Identity = r.path("new"), must(pki.Load(early))(t) })
+	r.eventually(func() error {
+		if _, text := b.do("GET", "/metrics", ""); !regexp.MustCompile(`(?m)^\w*treetop_link_connect_failures_total ([3-9]|\d\d)`).MatchString(text) {
+			return errors.New("it has not dialled three times")
+		}
+		return nil
+	})
+	c.awaitTop("", "exact")
+}
+
+func TestARotationAfterATheftVoidsTheReportsBeforeIt(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, thief := r.coordinator(0), r.branch("b1")
+	thief.send("p", 1, "/forged", 1000)
+	c.awaitTop("", "exact /forged=1000")
+	thief.stop()
+	must(pki.Rotate(r.path("pki"), true))(t)
+	if items := c.top("").Items; len(items) > 0 {
+		t.Errorf("the answer has %+v", items)
+	}
+}
+
 func TestARestoredMachineLearnsOfATheftFromItsBranches(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ before, after int }{"one theft": {0, 1}, "three thefts": {0, 3}, "between thefts": {1, 2}} {
@@ -135,9 +208,7 @@ func restoreAcrossThefts(t *testing.T, before, after int) {
 		return nil
 	})
 	c.awaitTop("", "exact /real=1")
-	if after > 1 {
-		r.awaitInFile("b1/receipts", wire.SuccessorReceipt(must(pki.Load(r.path("loot/coordinator.pem")))(t).Authority()), true)
-	}
+	r.awaitInFile("b1/receipts", wire.SuccessorReceipt(must(pki.Load(r.path("loot/coordinator.pem")))(t).Authority()), true)
 	c.stop()
 
 	r.copyDir("coordinator0", "backup")
@@ -147,6 +218,10 @@ func restoreAcrossThefts(t *testing.T, before, after int) {
 	if got := c.firstVerdict("b1"); got != "outdated" {
 		t.Errorf("got %s, while the true branch dials", got)
 	}
+	b.stop()
+	c.stop()
+	c = r.coordinator(0, func(c *coordinator.Config) { c.Identity = must(pki.Load(r.path("loot/coordinator.pem")))(t) })
+	c.awaitReply("/readyz", "outdated")
 	c.wantReply("GET", "/v1/top", "", 503, "the newest coordinator.pem")
 	c.wantReply("POST", "/v1/roster/accept", `{"reason":"test"}`, 503, "the newest coordinator.pem")
 	r.check(os.Rename(r.authority.Path(pki.Coordinator), r.path("loot/coordinator.pem")))

@@ -53,6 +53,22 @@ func TestAQuestionThatAcceptRosterOvertakesIsRefusedAndTheClientAsksAgain(t *tes
 	asking.Wait()
 }
 
+func TestARevocationDuringAWaitDoesNotDoubleIt(t *testing.T) {
+	const wait = 8 * time.Second
+	r := newRig(t, 1, "b1")
+	var cut atomic.Bool
+	c := r.coordinator(0)
+	r.branch("b1", func(c *branch.Config) { c.Coordinators = []string{r.cuttableLink(0, &cut)} })
+	c.awaitTop("", "exact")
+	cut.Store(true)
+	asked, got := time.Now(), c.askMeanwhile(wait)
+	c.awaitReply("/v1/questions", `"seconds"`)
+	c.wantReply("POST", "/v1/revocations", revoking("abc"), 200, "")
+	if got, took := <-got, time.Since(asked); took >= 2*wait {
+		t.Errorf("got %q after %v", got, took)
+	}
+}
+
 func TestAQuestionThatARevocationOvertakesHasNoneOfThatMachinesCounts(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2")
 	var cut atomic.Bool

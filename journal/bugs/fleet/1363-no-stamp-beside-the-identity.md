@@ -10,8 +10,11 @@
 The note replaces the one of [bug 985](985-a-move-to-etcd-in-the-wrong-order.md). It vetoes an empty etcd, so a hand-over now goes ahead at an etcd that has only vetoes which the lone store answers.
 The hour without a wait now runs from `pki init`. What it can still hide, where the note is lost too, is part of bug 985.
 
-**Tried first.** A note that followed the store every second would have taken the stamp of a rehearsed restore on the same machine, and stopped the real coordinator. So only a confirmed change replaces it.
+**Tried first.** A note that followed the store every second would have taken the stamp of a rehearsed restore on the same machine, and stopped the real coordinator. It is written at a confirmed change, and when the wait for witnesses ends.
 A note that was heard before the roster file left a lost folder with no roster, so no branch could show its receipts before `accept-roster`.
+
+**What it broke.** A model testing this fix stopped a healthy fleet twice: with the note of a false start whose folder was then given up, and with `accept-roster` at a rehearsal that shared the note.
+So a note with only a first roster now gives way to a store that was not empty, and a note names the store whose coordinator may write it (`TestTheNoteOfAFalseStartStopsNobody` and `TestARehearsalThatAcceptsAnOldBackupLeavesTheNoteAlone`).
 
 **Test.** `TestALostChangeIsNoticedIfTheIdentitysDiskSurvives`, `TestARehearsedRestoreLeavesTheNoteAlone`, and those that call `ageFleet`.
 

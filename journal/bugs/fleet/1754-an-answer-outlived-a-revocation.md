@@ -10,4 +10,5 @@
 
 **Test.** `TestAQuestionThatARevocationOvertakesHasNoneOfThatMachinesCounts` and `roster.TestAJoinThatRevokesNothingEndsTheTrustInAnEarlierMachine`.
 
-**Cost, and what is left.** Such a question can take its `wait` twice. Other questions pay four atomic loads. A second such change, during the second asking, counts as made after the answer: a branch can void its own reports at will, and must not stop all answers.
+**Cost, and what is left.** Other questions pay four atomic loads. A model testing this showed that the second asking took the whole `wait` again, and outlived a second revocation. It now begins within 0.5 s, and has only the rest (`TestARevocationDuringAWaitDoesNotDoubleIt`), and a second revocation gives 503.
+A loss that is accepted during the second asking counts as made after the answer: a branch can void its own reports at will, and must not stop all answers.

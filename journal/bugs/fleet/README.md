@@ -132,3 +132,4 @@
 | [1754](1754-an-answer-outlived-a-revocation.md) | An answer outlived a revocation, a join or an accepted loss |
 | [1755](1755-twins-at-three-coordinators.md) | A twin that reached two coordinators was counted |
 | [1756](1756-a-rollback-forgot-the-coordinators.md) | A rollback forgot the coordinators' addresses |
+| [1757](1757-a-thiefs-report-outlived-the-rotation.md) | A thief's report outlived the rotation |
