@@ -208,11 +208,20 @@ func OddHosts(log string, logger *slog.Logger) func() []byte {
 func (v varnishd) beforeCut(log string) error {
 	err := errors.Join(varnish.StartNow(v.logger()), write(v.spool("varnish")+spool.SparedSuffix, v.loggersOf(log)))
 	time.Sleep(time.Second) // the old varnishncsa reads up to that place within 10 ms
+	for end := time.Now().Add(10 * time.Second); err == nil && isEmpty(log) && !AreIdle(v.loggersOf(log)); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			return errors.New("varnishncsa is paused or is not keeping up: run this again once it has caught up")
+		}
+	}
 	return err
 }
 
 // afterCut has the logger start after the renamed file's last request.
 func (v varnishd) afterCut(moved string) error {
+	if state, err := spool.Look(v.spool("varnish")); err == nil && len(state.Last) > 0 {
+		v.note("The move is a gap, since treetop-varnishncsa was started in the middle of it.")
+		return spool.RecordLoss(v.spool("varnish"), spool.MoveOverlapped)
+	}
 	before, err := os.ReadFile(v.spool("varnish") + spool.SparedSuffix) // an earlier release kept none
 	if err == nil && string(before) != v.loggersOf(strings.TrimSuffix(moved, spool.MovedSuffix)) {
 		v.note("The move is a gap, since Varnish or varnishncsa has restarted in the middle of it.")
