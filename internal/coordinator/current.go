@@ -24,8 +24,6 @@ const (
 	// admitted or refused. It then waits in the queue.
 	holdAfter  = 100 * time.Millisecond
 	checkEvery = 50 * time.Millisecond
-	// lookForVoidEvery is how soon a question with a wait starts again, once some report has become void.
-	lookForVoidEvery = 500 * time.Millisecond
 )
 
 // outdated explains roster.ErrOutdated and roster.ErrOvertaken, and returns nil for nil.
@@ -69,31 +67,18 @@ func (n *Node) enforce() {
 
 // verified returns what ask answers, and why that must leave as unverified, or nil.
 func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (A, *client.Unverified, error) {
-	began, rules, voidings := time.Now(), n.ledger.Rules(""), n.ledger.Voidings()
-	voided := func() bool { return n.ledger.Voidings() != voidings || n.ledger.HasBarredSince(rules) }
-	first, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	if q.Wait > 0 {
-		// The second asking should have all the rest of the wait.
-		go func() {
-			for first.Err() == nil && !voided() {
-				time.Sleep(lookForVoidEvery)
-			}
-			giveUp()
-		}()
-	}
-	got, doubt, err := verifiedOnce(first, n, q, ask)
-	if err != nil && first.Err() == nil || ctx.Err() != nil || !voided() {
+	began, voidings := time.Now(), n.ledger.Voidings()
+	got, doubt, err := verifiedOnce(ctx, n, q, ask)
+	if err != nil || n.ledger.Voidings() == voidings {
 		return got, doubt, err
 	}
-	// The answer may rest on reports that have become void meanwhile.
+	// The answer may rest on reports from before an accepted loss. A branch can claim those at will, so a refusal would let it stop all answers.
 	spent := time.Since(began)
 	ofWait := min(spent, max(q.Wait-time.Millisecond, 0)) // a wait of 0 would be the default
-	q.Wait, q.Waited, rules = q.Wait-ofWait, q.Waited+spent-ofWait, n.ledger.Rules("")
+	q.Wait, q.Waited = q.Wait-ofWait, q.Waited+spent-ofWait
 	got, doubt, err = verifiedOnce(ctx, n, q, ask)
-	// A branch can void its own at will, so that does not refuse the second asking.
-	if err == nil && n.ledger.HasBarredSince(rules) || errors.Is(err, schedule.ErrBusy) {
-		err = httpapi.Laterf(http.StatusServiceUnavailable, "some reports became void during this question: ask again")
+	if errors.Is(err, schedule.ErrBusy) {
+		err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
 	}
 	return got, doubt, err
 }

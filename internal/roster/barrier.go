@@ -167,10 +167,22 @@ func (f *Footing) Verify(ctx context.Context) (*client.Unverified, error) {
 		doubt = l.writes.await(ctx, l.Save)
 	}
 	doubt, err = f.conclude(doubt)
-	if doubt == nil && err == nil && l.retractions.Load() != f.retractions {
+	if doubt == nil && err == nil && (l.retractions.Load() != f.retractions || l.view.Load().barsMoreThan(f.began)) {
 		return nil, errRetracted
 	}
 	return doubt, err
+}
+
+// barsMoreThan reports whether a machine of some branch has been revoked or replaced since an earlier view.
+func (v *view) barsMoreThan(earlier *view) bool {
+	if len(v.state.Revocations) != len(earlier.state.Revocations) {
+		for serial, r := range v.state.Revocations {
+			if r.Branch != "" && !earlier.state.Revoked(serial) {
+				return true
+			}
+		}
+	}
+	return v.supplanted > earlier.supplanted
 }
 
 // Unverified says why an answer that was given now would be unverified, or is nil.

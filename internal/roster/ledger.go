@@ -203,9 +203,6 @@ func (l *Ledger) Rules(authority string) Rules {
 	return Rules{authority, v.state.Stamp, len(v.state.Revocations) + v.supplanted}
 }
 
-// HasBarredSince reports whether some machine has been revoked or replaced since those rules.
-func (l *Ledger) HasBarredSince(r Rules) bool { return !l.Rules(r.authority).TrustAlike(r) }
-
 // Revoked reports whether the certificate with this serial number is barred.
 func (l *Ledger) Revoked(serial string) bool { return l.state().Revoked(serial) }
 

@@ -381,7 +381,7 @@ func TestAJoinThatRevokesNothingEndsTheTrustInAnEarlierMachine(t *testing.T) {
 	for name, replaces := range map[string]bool{"heard": true, "new": false} {
 		before := l.Rules("")
 		check(t, errors.Join(l.Invite(t.Context(), name, []byte(name), time.Now().Add(time.Hour)), l.Redeem(t.Context(), name, []byte(name), name)))
-		if l.HasBarredSince(before) != replaces {
+		if l.Rules("").TrustAlike(before) == replaces {
 			t.Errorf("the join of %q bars a machine: %v", name, !replaces)
 		}
 	}

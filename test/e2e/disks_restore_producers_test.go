@@ -14,7 +14,7 @@ import (
 // The producer q began after the backup, and the coordinator has lost its marks. The branch knows that
 // it is restored, and the coordinator that it has no mark, so both know that nobody can vouch for the branch.
 func TestARestoredBranchIsNotCountedWithoutAProducerThatNoDiskKnows(t *testing.T) {
-	r := newRig(t, 1, "b1")
+	r := newRig(t, 1, "b1").withoutNotes()
 	c, b := r.coordinator(0), r.branch("b1")
 	b.send("p", 1, "/a", 1)
 	backup := must(b.api.Backup(t.Context()))(t)

@@ -74,7 +74,7 @@ func TestARestoreThatMeetsNoMarkWaitsForAnAdministrator(t *testing.T) {
 	t.Parallel()
 	for _, before := range []string{"nothing", "an empty folder", "another restore"} {
 		t.Run("after "+before, func(t *testing.T) {
-			r := newRig(t, 1, "b1")
+			r := newRig(t, 1, "b1").withoutNotes()
 			c := r.coordinator(0)
 			restore := loseDiskAfterBackup(c)
 			c.stop()

@@ -140,7 +140,7 @@ func TestOneCommandAfterEtcdIsLostKeepsAllThatAnyCopyHas(t *testing.T) {
 			}
 			begun := strings.Contains(fault, "begun")
 			if begun {
-				r.note = "" // or it would not begin etcd
+				r.withoutNotes() // or it would not begin etcd
 			}
 			other = r.coordinator(1)
 			other.awaitLoaded()

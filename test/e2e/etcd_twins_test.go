@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
@@ -62,7 +63,17 @@ func TestALoneCoordinatorAndItsCloneAreNotBothInForce(t *testing.T) {
 
 func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
 	r := newRig(t, 2, "b1")
+	r.ageFleet(25 * time.Hour)
+	r.moveInTheWrongOrder("etcd has nothing of this fleet")
+}
+
+func TestANoteShowsAMoveToEtcdInTheWrongOrderOnTheFirstDay(t *testing.T) {
+	r := newRig(t, 2, "b1")
 	r.note = r.path("note")
+	r.moveInTheWrongOrder("the note")
+}
+
+func (r *rig) moveInTheWrongOrder(reason string) {
 	old, b := r.coordinator(1), r.branch("b1")
 	b.send("p", 1, "/a", 10)
 	old.awaitTop("", "exact /a=10")
@@ -72,15 +83,15 @@ func TestAMoveToEtcdInTheWrongOrderHidesNoLoss(t *testing.T) {
 	r.useEtcd()
 	c := r.coordinator(0)
 	r.branch("b1")
-	c.awaitReply("/readyz", "outdated")
-	c.wantReply("GET", "/v1/top", "", 503, "start the former coordinator")
+	c.awaitReply("/readyz", reason)
+	c.wantReply("GET", "/v1/top", "", 503, reason)
 	r.coordinator(1)
 	c.await("b1", client.StateBehind, "behind")
 }
 
 func TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed(t *testing.T) {
 	r := newRig(t, 2, "b1")
-	r.note = r.path("note")
+	r.ageFleet(25 * time.Hour)
 	old, b := r.coordinator(1), r.branch("b1")
 	b.send("p", 1, "/a", 10)
 	old.awaitTop("", "exact /a=10")

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,8 +45,9 @@ type rig struct {
 	// retention and etcd are for the nodes started from now on.
 	retention time.Duration
 	etcd      []string
-	// note is that of the coordinators started from now on. With none, a lost folder stands for a lost machine.
-	note string
+	// note, if set, is shared by the coordinators started from now on. Otherwise each has its own, unless noNotes is set.
+	note    string
+	noNotes bool
 	// prometheus is the address of the one that was started last.
 	prometheus string
 }
@@ -74,6 +76,12 @@ func newSerialRig(t *testing.T, coordinators int, names ...string) *rig {
 		defer socket.Close()
 		r.addrs = append(r.addrs, socket.LocalAddr().String())
 	}
+	return r
+}
+
+// withoutNotes is for a test in which a coordinator's note is lost with its store, so that only branches are witnesses.
+func (r *rig) withoutNotes() *rig {
+	r.noNotes = true
 	return r
 }
 
@@ -190,9 +198,13 @@ func (r *rig) branch(name string, changes ...func(*branch.Config)) node {
 
 func (r *rig) coordinatorConfig(i int) coordinator.Config {
 	name := fmt.Sprint("coordinator", i)
+	note := cmp.Or(r.note, r.path(name+".note"))
+	if r.noNotes {
+		note = ""
+	}
 	return coordinator.Config{
 		Dir: r.path(name), Identity: must(pki.Load(r.authority.Path(pki.Coordinator)))(r), HTTP: httpapi.Config{Addr: "127.0.0.1:0"},
-		Note: r.note, BranchAddr: r.addrs[i], RosterFile: r.path("roster.csv"), Etcd: r.etcd, Retention: r.retention, Now: r.now, Logger: r.logger(name),
+		Note: note, BranchAddr: r.addrs[i], RosterFile: r.path("roster.csv"), Etcd: r.etcd, Retention: r.retention, Now: r.now, Logger: r.logger(name),
 	}
 }
 

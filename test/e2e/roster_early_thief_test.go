@@ -37,7 +37,7 @@ func (r *rig) wantUntouched(step func(), folders ...string) {
 // afterAnEarlyThief has a revoked machine dial a restored coordinator before any witness, and returns the answer once an empty machine has taken its place.
 // The first machine's batches came before its revocation if they are honest, and otherwise after.
 func afterAnEarlyThief(t *testing.T, honest bool) string {
-	r := newRig(t, 1, "a1", "b1")
+	r := newRig(t, 1, "a1", "b1").withoutNotes()
 	count := func() { r.wantUntouched(func() { r.startThief().stop() }, "coordinator0", "b1", "pki") }
 	if honest {
 		count()

@@ -128,7 +128,7 @@ func TestACoordinatorThatLacksManyRevocationsStillRaisesMarks(t *testing.T) {
 
 // A recent snapshot of the whole disk comes back, so the coordinator answers before the witness has dialled.
 func TestWhatWasReadFromARevokedMachineBeforeAnyWitnessDoesNotOutlastTheRecovery(t *testing.T) {
-	r := newRig(t, 1, "a1", "b1")
+	r := newRig(t, 1, "a1", "b1").withoutNotes()
 	c, b1, path := r.coordinator(0), r.branch("b1"), r.path("coordinator0/fleet.db")
 	c.await("b1", client.StateUp)
 	c.awaitReady()
@@ -153,7 +153,7 @@ func TestWhatWasReadFromARevokedMachineBeforeAnyWitnessDoesNotOutlastTheRecovery
 // Until a witness has come, the restored coordinator has the very bytes of one that never revoked the machine.
 // So it stores the thief's batches as it would an honest machine's, and the next machine owes them.
 func TestARevokedMachineThatDialsBeforeAnyWitnessLeavesADebtThatAcceptLossEnds(t *testing.T) {
-	r := newRig(t, 1, "a1", "b1")
+	r := newRig(t, 1, "a1", "b1").withoutNotes()
 	r.coordinator(0).loseRevocations(r.serialOf("a1"))
 	thief, c := r.startThief(), r.coordinator(0)
 	r.eventually(func() error {

@@ -50,7 +50,7 @@ func TestWhatAnOldDiskReadFromARevokedMachineIsDropped(t *testing.T) {
 		restart bool
 	}{"eight more followed": {8, false}, "it restarted before a witness came": {0, true}, "both": {8, true}} {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, 1, "a1", "b1")
+			r := newRig(t, 1, "a1", "b1").withoutNotes()
 			c, serials, _ := readAThief(r, story.later)
 			if story.restart {
 				c.stop()
@@ -70,7 +70,7 @@ func TestWhatAnOldDiskReadFromARevokedMachineIsDropped(t *testing.T) {
 
 // No witness ever shows the loss.
 func TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked(t *testing.T) {
-	r := newRig(t, 1, "a1", "b1")
+	r := newRig(t, 1, "a1", "b1").withoutNotes()
 	c, _, newest := readAThief(r, 0)
 	c.stop()
 	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), newest, 0o600))
@@ -79,7 +79,7 @@ func TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked(t *testing
 
 func TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead(t *testing.T) {
 	t.Parallel()
-	r := newSerialRig(t, 1, "a1", "b1")
+	r := newSerialRig(t, 1, "a1", "b1").withoutNotes()
 	c, serials, _ := readAThief(r, 0)
 	c.revokeAgain(serials)
 	c.wantNoPoison()
@@ -90,7 +90,7 @@ func TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead(t *testing.T
 
 // That file is recent and no copy, so nothing is doubted.
 func TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMeanwhile(t *testing.T) {
-	r := newRig(t, 1, "a1", "b1")
+	r := newRig(t, 1, "a1", "b1").withoutNotes()
 	c, b1, path := r.coordinator(0), r.branch("b1"), r.path("coordinator0/fleet.db")
 	c.await("b1", client.StateUp)
 	c.awaitReady()
@@ -111,7 +111,7 @@ func TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMeanwhile(t *testing.T) 
 }
 
 func TestAThiefCannotKeepItsReportsByClaimingAHighGeneration(t *testing.T) {
-	r := newRig(t, 1, "a1", "b1")
+	r := newRig(t, 1, "a1", "b1").withoutNotes()
 	first, a1 := r.coordinator(0), r.branch("a1")
 	first.await("a1", client.StateUp)
 	a1.stop()
@@ -147,7 +147,7 @@ func TestARevocationTakesTheBoundsOfItsOwnBranchOnly(t *testing.T) {
 
 // The first start makes a new fleet.db, which the second takes for its own.
 func TestAThiefsReportsGoWithALostFleetDBThoughTheFirstStartMissedEtcd(t *testing.T) {
-	r := newRig(t, 2, "a1", "b1")
+	r := newRig(t, 2, "a1", "b1").withoutNotes()
 	r.check(os.MkdirAll(r.path("thief"), 0o700))
 	line := "treetop-generation-v1 7 "
 	r.check(os.WriteFile(r.path("thief/generation"), fmt.Appendf(nil, "%s%08x\n", line, crc32.ChecksumIEEE([]byte(line))), 0o600))

@@ -27,7 +27,7 @@ func TestAWitnessFromAfterARotationShowsThatTheRosterIsOld(t *testing.T) {
 }
 
 func goBackToBeforeRotations(t *testing.T, rotations int) {
-	r := newSerialRig(t, 1, "b1")
+	r := newSerialRig(t, 1, "b1").withoutNotes()
 	identity := r.authority.Path(pki.Coordinator)
 	certificate := must(os.ReadFile(identity))(t)
 	c := r.coordinator(0)
@@ -56,7 +56,7 @@ func goBackToBeforeRotations(t *testing.T, rotations int) {
 }
 
 func TestARevokedBranchWitnessesItsOwnRevocation(t *testing.T) {
-	r := newRig(t, 1, "b1")
+	r := newRig(t, 1, "b1").withoutNotes()
 	c := r.coordinator(0)
 	r.branch("b1").send("", 0, "/forged", 1000)
 	stampOtherThan := func(old string) (stamp string) {
@@ -103,7 +103,7 @@ func TestALostChangeThatNobodyShowsLooksLikeNoChange(t *testing.T) {
 		"a moment of a new folder's etcd", "a moment of the disk, before a move",
 	} {
 		t.Run(lost, func(t *testing.T) {
-			r := newRig(t, 2, "b1", "b2")
+			r := newRig(t, 2, "b1", "b2").withoutNotes()
 			r.writeRoster("b1")
 			editor, path := 0, r.path("coordinator0/fleet.db")
 			lose := func() { r.wipe("coordinator0") }

@@ -35,7 +35,7 @@ func loseAnEdit(r *rig) (b1 node) {
 }
 
 func TestAnOutdatedCoordinatorSaysSoUntilTheLossIsAccepted(t *testing.T) {
-	r := newRig(t, 1, "b1", "b2")
+	r := newRig(t, 1, "b1", "b2").withoutNotes()
 	loseAnEdit(r).stop()
 	r.branch("b1")
 	c := r.coordinator(0)
@@ -118,7 +118,7 @@ func TestARestartDoesNotMakeACoordinatorForgetThatItIsOutdated(t *testing.T) {
 
 // The roster that the coordinator falls back to does not admit the only witness.
 func TestARefusedBranchShowsThatTheRosterIsOld(t *testing.T) {
-	r := newRig(t, 1, "b1", "b2")
+	r := newRig(t, 1, "b1", "b2").withoutNotes()
 	r.writeRoster("b1")
 	c := r.coordinator(0)
 	c.awaitLoaded()
@@ -147,7 +147,7 @@ func TestARefusedBranchShowsThatTheRosterIsOld(t *testing.T) {
 
 // b1 falls silent, so accept-roster waits for it, and an edit is stored meanwhile.
 func TestAcceptRosterNamesItsOwnVersionThoughAnEditFollows(t *testing.T) {
-	r := newRig(t, 1, "b1")
+	r := newRig(t, 1, "b1").withoutNotes()
 	var cut atomic.Bool
 	c := r.coordinator(0)
 	r.branch("b1", func(c *branch.Config) { c.Coordinators = []string{r.cuttableLink(0, &cut)} })
@@ -216,7 +216,7 @@ func TestABranchWhoseCertificateNoLongerServesShowsThatTheRosterIsOld(t *testing
 
 // The edit would make a second version 2, and the lost one could then not simply be stored again.
 func TestAnOutdatedCoordinatorDoesNotApplyItsRosterFileAtAStart(t *testing.T) {
-	r := newRig(t, 1, "b1")
+	r := newRig(t, 1, "b1").withoutNotes()
 	c, b1 := r.coordinator(0), r.branch("b1")
 	c.await("b1", client.StateUp)
 	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
@@ -243,7 +243,7 @@ func TestAnOutdatedCoordinatorListsNoInvitations(t *testing.T) {
 
 // The lost roster was never edited, and the only branch that is heard before the edit has lost its disk too.
 func TestAnEditOnAnEmptyDiskDoesNotBuryTheFleetsFirstRoster(t *testing.T) {
-	r := newRig(t, 1, "b1", "b2")
+	r := newRig(t, 1, "b1", "b2").withoutNotes()
 	c, b2 := r.coordinator(0), r.branch("b2")
 	r.awaitStamp("b2")
 	b2.stop()

@@ -109,7 +109,7 @@ func TestAWitnessThatWaitsForRoomOnItsLinkShowsThatTheRosterIsOld(t *testing.T) 
 }
 
 func wantASlowWitnessHeard(r *rig, keep func(*rig) (lose func()), late time.Duration) {
-	r.writeRoster("b1")
+	r.withoutNotes().writeRoster("b1")
 	c, b1 := r.coordinator(0), r.branch("b1")
 	c.awaitTop("", "exact")
 	r.awaitStamp("b1")
@@ -229,7 +229,7 @@ func TestANewFleetOfTwoCoordinatorsAwaitsNoWitness(t *testing.T) {
 
 // With no branch in sight, it had taken the fleet for a new one.
 func TestACoordinatorThatHasBegunEtcdWaitsForWitnessesIfTheFirstBranchIsLate(t *testing.T) {
-	r := newRig(t, 1, "b1", "b2")
+	r := newRig(t, 1, "b1", "b2").withoutNotes()
 	r.writeRoster("b1")
 	c, b1 := r.coordinator(0), r.branch("b1")
 	r.awaitStamp("b1")
@@ -310,7 +310,7 @@ func TestAnInvitationOnAnEmptyDiskIsNotMadeBeforeTheWitnessesHaveCome(t *testing
 
 // The coordinator's disk is away for one start, and its file is stale. The new branch b2 dials first.
 func TestAnEmptyDiskThatAwaitsWitnessesLeavesNoStampOfItsFile(t *testing.T) {
-	r := newRig(t, 1, "b1", "b2", "b3")
+	r := newRig(t, 1, "b1", "b2", "b3").withoutNotes()
 	r.writeRoster("b1", "b2")
 	c, b1 := r.coordinator(0), r.branch("b1")
 	r.awaitStamp("b1")
@@ -334,7 +334,7 @@ func TestAnEmptyDiskThatAwaitsWitnessesLeavesNoStampOfItsFile(t *testing.T) {
 }
 
 func TestAcceptRosterWaitsForALaterWitness(t *testing.T) {
-	r := newRig(t, 1, "b1", "b2")
+	r := newRig(t, 1, "b1", "b2").withoutNotes()
 	loseTwoChanges(r)
 	c := outdatedByB1(r)
 	var accepting sync.WaitGroup

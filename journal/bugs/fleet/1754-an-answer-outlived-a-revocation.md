@@ -6,9 +6,9 @@
 
 **Cause.** A question was refused only if a revocation took back an unsaved mark. And such a join adds no revocation, whose number was all that a kept answer compared.
 
-**Fix.** The rules count such joins too. A question during which any machine was barred, or any report voided, is asked once more.
+**Fix.** The rules count such joins too. A question during which a branch's machine was barred gets 503. After an accepted loss it is asked once more, in the rest of its `wait`: a branch can claim those at will, and must not stop all answers.
+At first every such question was asked again in full. A model testing that showed that it doubled the `wait`, and outlived a second revocation (`TestARevocationDuringAWaitDoesNotDoubleIt`).
 
 **Test.** `TestAQuestionThatARevocationOvertakesHasNoneOfThatMachinesCounts` and `roster.TestAJoinThatRevokesNothingEndsTheTrustInAnEarlierMachine`.
 
-**Cost, and what is left.** Other questions pay four atomic loads. A model testing this showed that the second asking took the whole `wait` again, and outlived a second revocation. It now begins within 0.5 s, and has only the rest (`TestARevocationDuringAWaitDoesNotDoubleIt`), and a second revocation gives 503.
-A loss that is accepted during the second asking counts as made after the answer: a branch can void its own reports at will, and must not stop all answers.
+**Cost, and what is left.** A question pays three atomic loads. Two changes still count as made after the answer: a loss that is accepted during the second asking, and a revocation with `--force` of a serial number that the coordinator cannot tie to a branch.
