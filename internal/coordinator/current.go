@@ -67,11 +67,18 @@ func (n *Node) enforce() {
 
 // verified returns what ask answers, and why that must leave as unverified, or nil.
 func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (A, *client.Unverified, error) {
-	rules, voidings := n.ledger.Rules(""), n.ledger.Voidings()
+	began, voidings := time.Now(), n.ledger.Voidings()
 	got, doubt, err := verifiedOnce(ctx, n, q, ask)
-	// The answer may rest on reports that have become void meanwhile. A branch can void its own at will, so there is no third asking.
-	if err == nil && (n.ledger.Voidings() != voidings || n.ledger.HasBarredSince(rules)) {
-		return verifiedOnce(ctx, n, q, ask)
+	if err != nil || n.ledger.Voidings() == voidings {
+		return got, doubt, err
+	}
+	// The answer may rest on reports from before an accepted loss. A branch can claim those at will, so a refusal would let it stop all answers.
+	spent := time.Since(began)
+	ofWait := min(spent, max(q.Wait-time.Millisecond, 0)) // a wait of 0 would be the default
+	q.Wait, q.Waited = q.Wait-ofWait, q.Waited+spent-ofWait
+	got, doubt, err = verifiedOnce(ctx, n, q, ask)
+	if errors.Is(err, schedule.ErrBusy) {
+		err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
 	}
 	return got, doubt, err
 }
