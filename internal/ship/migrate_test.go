@@ -128,7 +128,7 @@ func flipInOldOutbox(w *world, bit int) {
 	data, err := os.ReadFile(path)
 	w.must(err)
 	for at := bit; at < len(data); at += 8 {
-		if data[at] == 0 || at%tier.Size(127, 13) != 0 && at%4096 > tier.Size(0, 128) {
+		if data[at] == 0 || at%tier.Size(127, 3) != 0 && at%4096 > tier.Size(0, 128) {
 			continue
 		}
 		w.loseOutbox()

@@ -275,6 +275,28 @@ var oddHistories = map[string]func(w *world){
 		w.expectExact()
 		w.put(".1", w.lines("/c", 5))
 	},
+	"33 a log is moved by hours and masked":     func(w *world) { w.put("", w.moved(12*time.Hour, "10.0.0.0")) },
+	"111 a new outbox starts after the restore": func(w *world) { w.loseOutbox(); w.serve("/b", 30) },
+	"111 a new outbox's batch straddles a backup's bookmark": func(w *world) {
+		backup := w.backup()
+		w.loseOutbox()
+		w.restore(nil)
+		w.serve("/b", 5)
+		w.expectExact()
+		w.restore(backup)
+	},
+	"111 a backup from within a backlog": func(w *world) {
+		w.kill()
+		for range 2 {
+			w.serve("/b", 400)
+			w.create()
+		}
+		w.serve("/c", 400)
+		w.must(w.poll())
+		all := w.backup()
+		w.loseOutbox()
+		w.restore(all[:len(all)-2])
+	},
 	"357 late lines in a file that goes": func(w *world) {
 		w.rename("", ".1")
 		w.put("", "")

@@ -154,8 +154,8 @@ func (r *crashRun) run(batches int) error {
 		losses := r.losses
 		r.losses = nil
 		r.mu.Unlock()
-		for _, loss := range losses { // moves have many more steps, so fewer of those are followed by a second loss
-			if err := r.check(loss, r.rng.IntN(20+10*r.memoryKeys) == 0); err != nil {
+		for _, loss := range losses { // moves have many more steps, so the quick tier follows fewer of those by a second loss
+			if err := r.check(loss, r.rng.IntN(20+tier.Size(10*r.memoryKeys, 0)) == 0); err != nil {
 				return fmt.Errorf("power loss before a %s, at batch %d: %w", loss.before, n, err)
 			}
 		}

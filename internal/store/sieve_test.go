@@ -32,7 +32,7 @@ func TestFiltersAndDepthsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 
 func TestPathsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, 0, item.ByPath, "?") }
 
 func TestPathsWithATailAgainstModel(t *testing.T) {
-	selectionsAgainstModel(t, 40, 80, item.ByPath, "?")
+	selectionsAgainstModel(t, 80, 80, item.ByPath, "?")
 }
 
 func selectionsAgainstModel(t *testing.T, steps, memoryKeys, byPath int, letters ...string) {
