@@ -297,6 +297,19 @@ var oddHistories = map[string]func(w *world){
 		w.loseOutbox()
 		w.restore(all[:len(all)-2])
 	},
+	"1903 a closed copy is masked in place": func(w *world) {
+		w.quieten()
+		w.serve("/b", 10)
+		w.expectExact()
+		w.copytruncate()
+		w.must(w.poll())
+		w.tick = time.Second
+		w.serve("/c", 10)
+		w.must(w.poll())
+		w.put(".1", strings.ReplaceAll(w.content(".1"), "10.0.0.17", "10.0.0.0"))
+		w.must(w.poll())
+		w.copytruncate()
+	},
 	"357 late lines in a file that goes": func(w *world) {
 		w.rename("", ".1")
 		w.put("", "")

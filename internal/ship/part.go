@@ -117,10 +117,10 @@ func (f *follower) measure(p *part) error {
 // rewritten deals with a file that no longer has what it had. That loses nothing only if it was closed.
 func (f *follower) rewritten(p *part) {
 	if p.Closed {
-		read := p.drained
+		text, _ := p.text(0, chunkBytes)
 		f.release(p)
-		if f.HadLive {
-			p.version = read // what it has now is unknown, and is for the next search to judge
+		if f.HadLive && f.areUnread(text) {
+			p.version = p.drained // so that the next search takes it up
 		}
 		return
 	}
