@@ -65,6 +65,10 @@ func openFeeds(dir string, st *store.Store, awaited []string, now func() time.Ti
 		snap.Close()
 	}
 	for _, other := range st.KeptBeside(feedsFile) {
+		if other == store.UnknownText {
+			text, err := os.ReadFile(filepath.Join(dir, feedsFile))
+			other, f.listed = string(text), err == nil
+		}
 		f.changes++
 		f.read(f.withNewNames(other), nil)
 	}

@@ -169,11 +169,7 @@ func TestANewMachinesFirstFeedsHideNoneOfItsBackups(t *testing.T) {
 	m.callFeeds(http.MethodPut, "nginx?log=true&sender=dead")
 	m.callFeeds(http.MethodPut, "squid?log=true&sender=dead")
 	restore := m.backUp()
-	notes, err := filepath.Glob(m.ProgressFile + "*")
-	check(t, err)
-	for _, path := range append(notes, m.Dir) {
-		check(t, os.RemoveAll(path))
-	}
+	m.die()
 	m.callFeeds(http.MethodPut, "nginx?log=true&sender=new")
 	for range 2 { // so that its list is the later, even within one second
 		m.callFeeds(http.MethodPut, "job")
@@ -185,4 +181,23 @@ func TestANewMachinesFirstFeedsHideNoneOfItsBackups(t *testing.T) {
 	m.callFeeds(http.MethodDelete, "squid")
 	restore()
 	m.wantLogs("nginx")
+}
+
+func TestANewMachinesFirstFeedsHideNoShipperOfABackupWithNoList(t *testing.T) {
+	m := newMachine(t)
+	m.send("squid.abcdefgh", "squid").stop()
+	restore := m.backUp()
+	m.die()
+	m.callFeeds(http.MethodPut, "nginx?log=true&sender=new")
+	restore()
+	m.wantLogs("nginx", "squid")
+}
+
+// die loses the folder and the note.
+func (m *machine) die() {
+	notes, err := filepath.Glob(m.ProgressFile + "*")
+	check(m, err)
+	for _, path := range append(notes, m.Dir) {
+		check(m, os.RemoveAll(path))
+	}
 }

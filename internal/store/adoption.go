@@ -132,6 +132,9 @@ func (g *group) adoptWithin(t lineage.Tip) bool {
 	due := map[string]lineage.Claim{}
 	for producer, claim := range t.Claims {
 		has := l.Producers[producer]
+		if claim.Later == lineage.LaterDropped {
+			claim.Later = "" // the claim of the lineage that includes it decides
+		}
 		_, kept := has.sumAt(claim.Batch)
 		switch {
 		case claim.Batch > max(has.Batch, l.Owed[producer]):

@@ -27,6 +27,8 @@ type Flaws struct {
 	Losses []window.Period `json:"losses,omitempty"`
 	// Misplaced lines are gaps to a folder that lacks their batches.
 	Misplaced []misplaced `json:"misplaced,omitempty"`
+	// Own is how many of the first of those are in the batches of the note's own folder.
+	Own int `json:"own,omitempty"`
 	// Unlisted has, by producer, how far back the lost batches reached whose flaws no note listed.
 	Unlisted map[string]hindsight `json:"unlisted,omitempty"`
 	// Of is, in a note, the end of the lineage whose batches have told of no others.
@@ -47,7 +49,7 @@ func (l *manifest) flaws() Flaws {
 			f.Losses = append(f.Losses, l.periodOf(lost, false))
 		}
 	}
-	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, l.Unlisted, lineage.Point{Run: l.Runs.last(), Seq: l.Seq}}
+	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, len(l.Misplaced), l.Unlisted, lineage.Point{Run: l.Runs.last(), Seq: l.Seq}}
 }
 
 // unite returns in order at most maxLogRecords periods that cover the given ones, which it reorders. It joins no more of the nearest than it must.
@@ -99,9 +101,11 @@ func (g *group) inherit(n Note) {
 		}
 	}
 	news := Flaws{Lines: beyond(n.Flaws.Lines, own.Lines, 0), Losses: beyond(n.Flaws.Losses, own.Losses, from), Unlisted: unlisted}
-	for _, m := range n.Flaws.Misplaced {
+	for i, m := range n.Flaws.Misplaced {
+		goesOn := i < n.Flaws.Own && l.leadsThrough(lineage.Tip{Point: n.Flaws.Of})
 		// Another record of the same time is not enough, since it spoils no window that has its batches.
-		if !slices.Contains(own.Misplaced, m) && len(beyond([]window.Period{m.Ended}, own.Lines, 0)) > 0 {
+		joined := func(has misplaced) bool { return goesOn && has.join(m) == has }
+		if !slices.Contains(own.Misplaced, m) && !slices.ContainsFunc(l.Misplaced, joined) && len(beyond([]window.Period{m.Ended}, own.Lines, 0)) > 0 {
 			news.Misplaced = append(news.Misplaced, m)
 		}
 	}
@@ -247,7 +251,9 @@ func (g *group) precedes(t lineage.Tip, shared uint64) (seq uint64) {
 		}
 		// The note was beside this folder first. So each lost batch came after its producer's last one here, even if it was a replay there.
 		listsAll := n.Original && l.hasAnyRun(n.Followed) && l.Noted != nil && slices.Contains(l.Noted.Runs, t.Run)
-		if shared == 0 && listsAll && g.committer.foundLate < l.Seq {
+		// A folder that has given up a producer's old batches places its next lines at any time.
+		gaveUp := n.Flaws == nil || slices.Contains(n.Unheard, repair.Reused) || len(beyond(n.Flaws.Losses, nil, l.lastPlaced().unix)) > 0
+		if shared == 0 && listsAll && !gaveUp && g.committer.foundLate < l.Seq {
 			seq = l.Seq
 			for producer := range t.Claims {
 				if has := l.Producers[producer]; t.Claims[producer].Batch > has.Batch {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // A branch loses its folder, and perhaps its note. It then starts on any row of empty folders and backups
@@ -120,5 +121,38 @@ func TestABackupThatIsFoundLateDoesNotUndoTheWriteOffOfLateLines(t *testing.T) {
 		if lost := n.s.published().EarlierLosses; len(lost) == 0 || lost[0][0] > at(3)+30 {
 			t.Errorf("it has taken over the losses %v", lost)
 		}
+	}
+}
+
+func TestAKillBeforeTheNoteMakesNoGapOfLateLines(t *testing.T) {
+	n := newNotedStore(t)
+	n.clock.Store(at(4) + 20)
+	shipAs(t, n.s, "p", 1, endedAt(at(4)+20), one("/a", 1))
+	var before Note
+	for i := range int64(maxLogRecords + 1) {
+		before = n.note
+		shipAs(t, n.s, "p", uint64(i+2), endedAt(at(1)+20*i), one("/late", 1))
+	}
+	n.note = before
+	n.start(reopen(t, n.s))
+	n.wantExact(at(0), 0, true)
+}
+
+func TestAnEmptyFolderThatWroteOffItsPastMayHaveLinesOfAnyTime(t *testing.T) {
+	n := newNotedStore(t)
+	for h := range int64(4) {
+		n.clock.Store(at(h) + 20)
+		shipAs(t, n.s, "p", uint64(h+1), endedAt(at(h)+20), one("/a", 1))
+	}
+	restore := n.backUp()
+	n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock)))
+	wantError(t, n.s.AcceptLoss(), nil)
+	for number := range uint64(4) {
+		shipAs(t, n.s, "p", number+1, window.Lines{})
+	}
+	shipAs(t, n.s, "p", 5, endedAt(at(1)+30), one("/late", 99))
+	restore()
+	if lost := n.s.published().lastLoss(); lost.FromSeq > 2 {
+		t.Errorf("its loss is %+v", *lost)
 	}
 }

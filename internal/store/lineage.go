@@ -266,7 +266,7 @@ func (l *manifest) findRun(id uint64) (start, end uint64, found bool) {
 // contradicts reports whether the lineage is known to have had another digest at the tip's seq, or never to have shown that.
 func (l *manifest) contradicts(t lineage.Tip) bool {
 	digest, kept := l.Digests.back(l.Seq - t.Seq)
-	return kept && t.Digest != 0 && digest != t.Digest || l.neverShowed(t.Seq, t.Digest)
+	return kept && t.Digest != 0 && digest != t.Digest || l.neverShowed(t)
 }
 
 // leadsThrough reports whether the tip is a point of the store's own lineage.

@@ -161,3 +161,32 @@ func TestARevertIsNoticedThoughAnotherCoordinatorHasSeenTheBatchesSince(t *testi
 		t.Error("it holds the lost lineage")
 	}
 }
+
+func TestARestartForgetsNoTipThatWasShown(t *testing.T) {
+	t.Parallel()
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	runJob(t, s, true, 1, 1500)
+	p := s.Pin()
+	p.Show()
+	p.Close()
+	shown := tipOf(s)
+	s = reopen(t, s)
+	runJob(t, s, true, 1501, 1600+longestTrail)
+	wantHeld(t, s, shown, true)
+}
+
+func TestAMarkWithNoRoomForOriginsDoubtsNoReplayThatTheNoteBearsOut(t *testing.T) {
+	n := newNotedStore(t)
+	runJob(t, n.s, true, 1, 2)
+	restore := n.backUp()
+	runJob(t, n.s, true, 3, 3)
+	mark := tipOf(n.s)
+	claim := mark.Claims["job"]
+	claim.Later = lineage.LaterDropped
+	mark.Claims["job"] = claim
+	runJob(t, n.s, true, 4, 4)
+	restore()
+	wantError(t, n.s.Owe(nil, mark), nil)
+	runJob(t, n.s, false, 3, 4)
+	wantBehind(t, n.s, false)
+}

@@ -253,7 +253,9 @@ func (l *manifest) periodOf(lost loss, trustProvisional bool) window.Period {
 }
 
 // hasWrittenOff reports whether any loss was ever accepted. That is all that tells of the losses of earlier releases, which lack Replayed.
-func (l *manifest) hasWrittenOff() bool { return l.ForgivenRuns > 0 || len(l.WrittenOff) > 0 }
+func (l *manifest) hasWrittenOff() bool {
+	return l.ForgivenRuns > 0 || len(l.WrittenOff) > 0 || slices.ContainsFunc(l.Adopted, func(a adopted) bool { return a.Forgiven })
+}
 
 // earliestArrival returns a time before which batch seq cannot have come, or 0.
 func (l *manifest) earliestArrival(seq uint64, trustProvisional bool) int64 {

@@ -234,7 +234,7 @@ func (g *group) heed() {
 	}
 	note, original, shared := l.joinNotes(c.found)
 	for _, found := range c.found {
-		g.keepNewer(found.Texts)
+		g.keepNewer(l.textsOf(found.Note))
 		g.inherit(found.Note)
 		c.foundLate = max(c.foundLate, found.FoundLate)
 		for _, t := range found.Tips {

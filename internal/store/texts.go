@@ -82,3 +82,18 @@ func (g *group) keepNewer(texts map[string]Text) {
 		g.addEvent(event{Texts: all})
 	}
 }
+
+// UnknownText is kept beside a text in place of one that the folder may have had outside its store, as before format 9.
+const UnknownText = "?"
+
+// textsOf returns a note's texts. They know nothing of a folder that the note was never beside.
+func (l *manifest) textsOf(n Note) map[string]Text {
+	texts := cloneMap(n.Texts)
+	for name, text := range texts {
+		if _, kept := l.Texts[name]; !kept && l.Seq > 0 && !l.hasAnyRun(n.Followed) {
+			text.Beside = append(slices.Clip(text.Beside), UnknownText)
+			texts[name] = text
+		}
+	}
+	return texts
+}

@@ -4,7 +4,10 @@ package store
 // that the tip is of a lost lineage. The trail drops that digest after so many batches. A tip from before the trail
 // is usually just old, but not if it lies where this lineage was never shown to a coordinator.
 
-import "github.com/fernway/treetop/internal/item"
+import (
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/lineage"
+)
 
 // showingStride is how many batches the log may be behind on what was shown, before a crash adds to that.
 const showingStride = 256
@@ -51,8 +54,14 @@ func (s *showing) dropDigest(seq, digest uint64) {
 	}
 }
 
-// neverShowed reports whether no coordinator can have had this digest from the lineage, at a seq that has left the trail.
-func (s *showing) neverShowed(seq, digest uint64) bool {
-	i := seq - s.Unseen[0]
-	return digest != 0 && s.Unseen[0] <= seq && seq <= s.Unseen[1] && (i >= uint64(len(s.Parting)) || s.Parting[i] != digest)
+// neverShowed reports whether no coordinator can have had a tip from the lineage, at a seq that has left the trail.
+func (l *manifest) neverShowed(t lineage.Tip) bool {
+	if t.Digest == 0 || t.Seq < l.Unseen[0] || t.Seq > l.Unseen[1] {
+		return false
+	} else if i := t.Seq - l.Unseen[0]; i < uint64(len(l.Parting)) {
+		return l.Parting[i] != t.Digest
+	}
+	// Only a later batch of the same process logs what was shown.
+	_, end, _ := l.findRun(t.Run)
+	return t.Seq+showingStride <= end
 }
