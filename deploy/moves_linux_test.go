@@ -5,8 +5,10 @@ package deploy
 import (
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,4 +77,40 @@ func TestASecondMoveCountsNothingOfTheFirstSpoolAgain(t *testing.T) {
 	s.must(s.machine().Setup(t.Context(), "varnish"))
 	s.expectGap()
 	s.must(s.compare(spooled, client.Incomplete))
+}
+
+func TestAMoveFromAnEmptyLogLosesNothingThatAPausedLoggerOwes(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	log := s.root + "/var/log/varnish/varnishncsa.log"
+	s.must(os.Rename(log, log+".1"))
+	s.signal("varnishncsa", syscall.SIGHUP)
+	eventually(t, func() error { return s.shell("test -e " + log) })
+	s.signal("varnishncsa", syscall.SIGSTOP)
+	owed := s.serve("owed", 100)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := s.machine().Setup(ctx, "varnish"); err == nil || !strings.Contains(err.Error(), "paused") {
+		t.Fatalf("the move ended with %v", err)
+	}
+	s.signal("varnishncsa", syscall.SIGCONT)
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	s.expectCounted(owed)
+}
+
+func TestAMoveEndsThoughItsLoggerWasStartedByHand(t *testing.T) {
+	t.Parallel()
+	s := following(t, "varnish", "")
+	s.cutMoveShort("systemctl try-reload-or-restart")
+	s.start(logger)
+	both := s.serve("both", 100)
+	eventually(t, func() error {
+		if strings.Count(read(t, s.root+"/var/log/varnish/varnishncsa.log"+spool.MovedSuffix), "/both/") < 100 || len(s.look().Last) == 0 {
+			return errors.New("a logger has yet to write")
+		}
+		return nil
+	})
+	s.must(s.machine().Setup(t.Context(), "varnish"))
+	s.expectGap()
+	s.must(s.compare(both, client.Incomplete))
 }

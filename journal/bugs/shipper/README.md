@@ -149,6 +149,10 @@
 | [1655](1655-a-shipper-or-a-second-set-up-inside-a-move.md) | A shipper or a second set-up inside a move doubled counts |
 | [1656](1656-a-new-outbox-doubled-the-errors.md) | A new outbox doubled the errors |
 | [1657](1657-a-move-overlooked-a-path-with-a-variable.md) | A move overlooked a path with a variable |
+| [1658](1658-a-reload-inside-a-move-doubled-counts.md) | A reload inside a move doubled counts |
+| [1659](1659-a-move-passed-a-paused-logger.md) | A move passed a paused logger |
+| [1660](1660-settings-that-nobody-loaded-were-a-gap.md) | Settings that nobody had loaded were a lasting gap |
+| [1661](1661-two-set-ups-that-were-cut-short.md) | Two set-ups that were cut short |
 | [1300](1300-varnishs-queued-bytes-passed-for-sent.md) | Varnish's queued bytes passed for sent |
 | [1301](1301-a-bypass-ended-before-the-caches-reload.md) | A bypass ended before the cache's reload |
 | [1302](1302-a-move-of-varnish-miscounted-what-was-under-way.md) | A move of Varnish miscounted what was under way |
@@ -174,8 +178,13 @@
 | [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
 | [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
 | [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
+| [1705](1705-a-field-of-another-format-became-the-host.md) | A field of another format became the host |
 | [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
 | [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
 | [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
 | [1602](1602-an-empty-folder-stopped-a-replay.md) | A start on an empty folder stopped a shipper's replay |
+| [1900](1900-overlapping-files-after-an-outage.md) | Overlapping files counted twice after an outage |
+| [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
+| [1902](1902-overlapping-files-at-a-first-run-open.md) | Overlapping files at a first run (open) |
+| [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
