@@ -79,3 +79,20 @@ func TestAMoveWithNoLastFileReadsNoRotatedOneAgain(t *testing.T) {
 	w.expectGap("was not left as")
 	w.expectCounted()
 }
+
+// Workers flush their buffers in any order.
+func TestAnOverlapCountsOnceThoughTheOldLogsLastLineIsNotItsLatest(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 3)
+	w.expectExact()
+	early, late := w.lines("/early", 3), w.lines("/late", 3)
+	w.write(late + early)
+	w.must(os.Chtimes(w.config.Log, time.Time{}, w.clock))
+	w.moveToSpool()
+	w.must(spool.RecordLoss(w.config.Log, spool.MoveOverlapped))
+	w.write(early + late)
+	w.clock = w.clock.Add(time.Minute)
+	w.serve("/after", 3)
+	w.must(w.poll())
+	w.expectCounted()
+}

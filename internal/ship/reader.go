@@ -283,7 +283,10 @@ func (r *reader) follow() (chunk, error) {
 	r.cut(c)
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
 		if state, _ := spool.Look(r.Log); f.live() == nil || state.Overlaps { // the next step meets any failure
-			r.at.Skip = r.at.LastLine // the cache may have written to both
+			r.at.Skip = r.at.LastLine            // the cache may have written to both
+			if moved := f.live(); moved != nil { // its last line need not be its latest, nor give its request's end
+				r.at.Skip = max(r.at.Skip, moved.now.Modified/int64(time.Second))
+			}
 		}
 		if r.at.Spool == (spool.Position{}) {
 			r.at.Spool = r.startAfterMove(f.path)

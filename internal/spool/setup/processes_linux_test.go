@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/spool"
 )
 
 // standIn starts a process with a program's name and command, which waits for input until the test ends.
@@ -172,5 +174,34 @@ func TestSettingsThatNoWorkerLoadedAreNoLastingBypass(t *testing.T) {
 		if found, second := w.Look(); len(found) > 0 || errors.Join(first, err, second) != nil {
 			t.Errorf("%s gives %v (%v)", name, found, errors.Join(first, err, second))
 		}
+	}
+}
+
+func TestAGlanceAtOtherSettingsClearsNoWorker(t *testing.T) {
+	m := Machine{Root: t.TempDir()}
+	w, next := watchOf(m), m.Root+"/next.conf"
+	writeServer(t, m, "")
+	_, kept := spool.Keep(w.Spool, 1<<20)
+	_, first := w.Look()
+	writeServer(t, m, "access_log /own.log;")
+	err := os.Rename(m.Root+NginxSettings, next)
+	writeServer(t, m, "")
+	standInNginx(t, next)
+	err = errors.Join(err, w.Glance())
+	_, second := w.Look()
+	err = errors.Join(err, os.Rename(m.Root+NginxSettings, next))
+	if found, third := w.Look(); len(found) == 0 || errors.Join(kept, first, err, second, third) != nil {
+		t.Errorf("with no reload, the look finds %v (%v)", found, errors.Join(kept, first, err, second, third))
+	}
+}
+
+func TestAWorkerDoesNotPassForAnNginxWithDebiansSettings(t *testing.T) {
+	c := watchedCaches[0]
+	c.name = fmt.Sprint("nginx", os.Getpid()) // the machine may run a real one
+	standIn(t, c.name, "nginx: master process nginx -c /next.conf")
+	standIn(t, c.name, "nginx: worker process")
+	standIn(t, c.name, "nginx: cache manager process")
+	if got := c.running(); len(got) != 1 || got[0] != "/next.conf" {
+		t.Errorf("the running settings are %q", got)
 	}
 }

@@ -158,6 +158,9 @@ func (w *Watch) findSettings(path string) error {
 				text += c.name + " " + settings + "\n"
 			}
 		}
+		if slices.ContainsFunc(all[c.name], func(s string) bool { return !slices.Contains(w.settings[c.name], s) }) {
+			w.loads.cleanAt, w.loads.cleanSockets = 0, nil // no glance has read that file
+		}
 	}
 	w.settings = all
 	if text == noted {
@@ -246,6 +249,9 @@ func (c watchedCache) candidates(known []string) []string {
 func (c watchedCache) running() (files []string) {
 	for _, process := range processesOf(c.name) {
 		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
+		if title, ok := strings.CutPrefix(string(command), "nginx: "); ok && !strings.HasPrefix(title, "master") {
+			continue // it has its master's
+		}
 		settings := c.settings
 		if match := c.command.FindSubmatch(command); match != nil {
 			settings = string(match[1])
