@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // standIn starts a process with a program's name and command, which waits for input until the test ends.
@@ -203,5 +204,25 @@ func TestAWorkerDoesNotPassForAnNginxWithDebiansSettings(t *testing.T) {
 	standIn(t, c.name, "nginx: cache manager process")
 	if got := c.running(); len(got) != 1 || got[0] != "/next.conf" {
 		t.Errorf("the running settings are %q", got)
+	}
+}
+
+// The keeper has noted that nginx runs from other settings. The shipper sees no process.
+func TestAShipperThatSeesNoProcessDropsSettingsThatWereLeft(t *testing.T) {
+	if knownbug.Open(t, 1611, "it still finds") {
+		return
+	}
+	m := Machine{Root: t.TempDir()}
+	w, next := watchOf(m), m.Root+"/next.conf"
+	w.StandIn = true
+	writeServer(t, m, "")
+	_, err := spool.Keep(w.Spool, 1<<20)
+	err = errors.Join(err, os.Rename(m.Root+NginxSettings, next), write(w.Spool+acceptedSuffix, ""), settingsNote.save(w.Spool, "nginx "+next+"\n"))
+	writeServer(t, m, "access_log /own.log;")
+	found, looked := w.Look()
+	if err := errors.Join(err, looked); err != nil {
+		t.Fatal(err)
+	} else if len(found) > 0 {
+		t.Errorf("it still finds %v", found)
 	}
 }
