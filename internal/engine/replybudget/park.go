@@ -12,7 +12,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Park returns a copy of the context's reply on the disk of a folder, and frees its room. The caller must then let the body go.
+// diskPatience is how long a reply waits for its file. It is well under slowReader, so that no asker is hung up on for the disk.
+const diskPatience = slowReader / 4
+
+// Park returns a copy of the context's reply on the disk of a folder, and frees its room. The caller must then let the body go, and must never change it.
 // It returns nil if the reply is to be sent from memory. The copy lasts as long as the request.
 func Park(ctx context.Context, dir string, body []byte) io.Reader {
 	v, _ := ctx.Value(visitKey{}).(*visit)
@@ -25,7 +28,7 @@ func Park(ctx context.Context, dir string, body []byte) io.Reader {
 		b.mu.Unlock()
 		return nil
 	}
-	b.parked[v.asker], v.onDisk = v, len(body)
+	b.parked[v.asker], v.onDisk, v.since = v, len(body), time.Now()
 	all := 0
 	for _, other := range b.parked {
 		all += other.onDisk
@@ -36,34 +39,36 @@ func Park(ctx context.Context, dir string, body []byte) io.Reader {
 	go func() { written <- b.writeFile(dir, body, all) }()
 	select {
 	case v.file = <-written:
-	case <-time.After(slowReader):
-		// The body is in use until the write ends. No other reply follows it to that disk, so its room can be given away.
-		b.mu.Lock()
-		b.slowWrites++
-		v.vacate()
-		b.mu.Unlock()
-		v.file = <-written
-		b.mu.Lock()
-		b.slowWrites--
-		b.mu.Unlock()
+	case <-time.After(diskPatience):
+		b.abandon(written)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	v.since = time.Now()
 	if v.file == nil {
 		delete(b.parked, v.asker)
 		return nil
 	}
-	v.vacate()
-	v.since = time.Now()
+	v.add(-v.answers)
+	v.answers = 0
+	delete(b.large, v)
+	b.wake()
 	return v.file
 }
 
-// vacate gives up the room of a visit's answers.
-func (v *visit) vacate() {
-	v.add(-v.answers)
-	v.answers = 0
-	delete(v.budget.large, v)
-	v.budget.wake()
+// abandon gives up an overdue write. That keeps its body alive, so no other reply follows it to the disk until it ends.
+func (b *Budget) abandon(written <-chan *os.File) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.slowWrites++
+	go func() {
+		if file := <-written; file != nil {
+			_ = file.Close() // nobody reads it
+		}
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.slowWrites--
+	}()
 }
 
 // writeUnnamed returns nil if it fails, or if all parked replies would take over a quarter of the disk's free room.

@@ -101,7 +101,7 @@ func TestAQuickReaderPassesACrowdThatWaitsForItsFirstTurn(t *testing.T) {
 	})
 }
 
-func TestADiskThatHangsHoldsUpOnlyTheReplyThatWentToIt(t *testing.T) {
+func TestADiskThatHangsCostsNoReply(t *testing.T) {
 	t.Parallel()
 	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
 		c.writeFile = func(string, []byte, int) *os.File {
@@ -117,7 +117,7 @@ func TestADiskThatHangsHoldsUpOnlyTheReplyThatWentToIt(t *testing.T) {
 			}()
 		}
 		time.Sleep(2 * roomPatience)
-		if answered.Load() < 19 {
+		if answered.Load() < 20 {
 			t.Errorf("%d of 20 were answered", answered.Load())
 		}
 	})

@@ -41,7 +41,7 @@ Simply keeping its place was tried first, and had a known quick reader wait 57 s
 
 If only one answer fits, a minute has 30 turns of 2 s. With more new askers who did not read, one who did could still get 503. No order of turns avoids that, since all look alike until tried, and shorter turns failed honest readers.
 
-So a turn no longer waits for the reader. While others wait for room, a large reply goes to a file with no name, and is sent from there (`replybudget/park.go`). Each asker may have one, and all together a quarter of the disk's free room. A disk that is full or hangs leaves the turns as they were, and a hung one holds up the replies that were being written to it.
+So a turn no longer waits for the reader. While others wait for room, a large reply goes to a file with no name, and is sent from there (`replybudget/park.go`). Each asker may have one, and all together a quarter of the disk's free room. A disk that is full or hangs leaves the turns as they were (bug 1810).
 Over HTTP, 60 new askers who read nothing each had an answer of 6 MB within 6 s. Before, some got 503 after a minute. The tests are `TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead` and `e2e.TestEachOfManyNewAskersIsAnsweredThoughNoneHasReadYet`. With nobody waiting, the cost is one more lock for each reply.
 
 A tester noticed one more cost: while an asker's large answer waits for room, its other questions get 429. That can now last a minute.

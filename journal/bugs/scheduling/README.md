@@ -70,3 +70,4 @@
 | [1800](1800-a-hung-disk-lost-every-bound.md) | A disk that hung lost every bound at a restart |
 | [1801](1801-answers-named-the-wrong-cure.md) | Answers that lacked memory or hours named the wrong cure |
 | [1805](1805-an-old-report-hid-a-known-gap.md) | An old report hid a known gap |
+| [1810](1810-a-slow-disk-cut-a-parked-reply.md) | A slow disk cut off a parked reply |
