@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
@@ -21,6 +22,23 @@ func wantRefusal(t *testing.T, s *Store, since, until int64, want error) {
 	t.Helper()
 	_, err := valueOf(s, "/a", since, until)
 	wantError(t, err, want)
+}
+
+func TestTheOldestMidnightServesAQuestionFromJustBeforeTheNext(t *testing.T) {
+	if knownbug.Open(t, 1859, "the oldest midnight has gone") {
+		return
+	}
+	c := newClock()
+	s := mustOpen(t, testOptions(newDisk(nil), c))
+	const now = 40 * 24
+	for h := range int64(now + 1) {
+		c.Store(at(h) + 1)
+		mustSend(t, s, "", 0, one("/a", 1))
+	}
+	settle(s)
+	if _, err := valueOf(reopen(t, s), "/a", at(now-(dailyBaselines+1)*24), 0); err != nil {
+		t.Errorf("the oldest midnight has gone: %v", err)
+	}
 }
 
 func TestBaselinesKept(t *testing.T) {

@@ -6,7 +6,7 @@
 
 **Cause.** A branch kept a spare step for such a question, but no spare hour.
 
-**Fix.** It keeps one. There is no spare day: whether the oldest midnight can go likewise was not tried.
+**Fix.** It keeps one. There is no spare day, which is bug 1859.
 
 **Test.** `store.TestBaselinesKept`, which now demands that hour and allows its file.
 
