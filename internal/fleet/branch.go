@@ -80,9 +80,9 @@ type branch struct {
 	// setbacks counts the times that the disk of such a snapshot has turned out to be old.
 	counted                        lineage.Point
 	countedEpoch, losses, setbacks uint64
-	// gaps is how many its logs have, on any connection. That last rose in the reply to a request of the time newestGap.
-	gaps      int
-	newestGap time.Time
+	// gaps and lastGap are those of its Status. They outlast a connection.
+	gaps    int
+	lastGap uint64
 	// since is the mark's Since at the last review.
 	since uint64
 	// up is the session of the last judgement if that was up, or else nil.

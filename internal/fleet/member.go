@@ -47,8 +47,9 @@ type Status struct {
 	Generation uint64
 	// Setbacks rises when a disk whose snapshots have been counted is found to be behind. Those may have lacked batches too.
 	Setbacks uint64
-	// NewestGap is when the request was sent whose reply first told of the newest gap in its logs.
-	NewestGap time.Time
+	// Gaps counts those in its logs that are not accepted. LastGap is the last batch that told of any.
+	Gaps    int
+	LastGap uint64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
@@ -134,15 +135,15 @@ func (m *Member) Status() Status {
 	b.mu.Lock()
 	v := b.judge()
 	b.changed.Store(false)
-	absence, setbacks, gap := b.absence, b.setbacks, b.newestGap
+	absence, setbacks, gaps, lastGap := b.absence, b.setbacks, b.gaps, b.lastGap
 	b.mu.Unlock()
 	mark := b.account.Mark()
 	if v.usable {
-		return Status{Generation: mark.Since, Setbacks: setbacks, NewestGap: gap, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Generation: mark.Since, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
-		Absence: absence, Generation: mark.Since, Setbacks: setbacks, NewestGap: gap, LastContact: v.lastContact(mark),
+		Absence: absence, Generation: mark.Since, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }
@@ -309,7 +310,8 @@ func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 		s.branch.mu.Lock()
 		absence := s.observe(reply, c.before)
 		if c.next.Coverage != nil {
-			c.next.Coverage.NotFed = s.notFed()
+			told := reply.Standing.Coverage
+			c.next.Coverage.NotFed, c.next.Coverage.LastFlaw = s.notFed(), max(told.LastGap, told.LastMisplaced)
 		}
 		s.branch.mu.Unlock()
 		if absence != nil {

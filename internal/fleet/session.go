@@ -386,11 +386,10 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if newest {
 		s.answered, s.troubles = before.at, standing.GetTroubles()
 		s.gaps.hear(standing)
-		if s.gaps.count > b.gaps {
-			b.newestGap = before.at
+		if last := standing.GetCoverage().GetLastGap(); last != b.lastGap || s.gaps.count != b.gaps {
+			b.gaps, b.lastGap = s.gaps.count, last
 			b.change(b.absence, b.epoch)
 		}
-		b.gaps = s.gaps.count
 		if behind && !s.behind {
 			signal(s.wake)
 		}

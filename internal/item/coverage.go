@@ -24,6 +24,8 @@ type Coverage struct {
 	BytesServed Span `json:"bytes_served,omitzero"`
 	// NotFed means that one of the branch's feeds had stopped, or was far behind. A coordinator fills it in for a report.
 	NotFed bool `json:"not_fed,omitempty"`
+	// LastFlaw is the last batch that told of a gap or had misplaced lines, or 0. A coordinator fills that in for a report too.
+	LastFlaw uint64 `json:"-"`
 }
 
 // An Omission describes counters that some of a branch's batches have left out. Those with the same spans share one.

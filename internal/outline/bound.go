@@ -45,6 +45,32 @@ func (r *Record) Allows(s *proof.Source, forgotten Point) bool {
 	return s.Snapshot.Epoch == r.Head.Snapshot.Epoch && s.Snapshot.Seq >= min(forgotten.Seq, r.Head.Snapshot.Seq)
 }
 
+// LastFlaw is that of the head's coverage.
+func (r *Record) LastFlaw() uint64 {
+	if r == nil || r.Head.Coverage == nil {
+		return 0
+	}
+	return r.Head.Coverage.LastFlaw
+}
+
+// Vouches reports whether the branch knew of nothing amiss at the head, from the start of a selection's window on.
+func (r *Record) Vouches(s item.Selection) bool {
+	if r == nil {
+		return false
+	}
+	_, known := r.Extent(s)
+	return known
+}
+
+// Outdates reports whether a report was read before the branch found a flaw in its logs that may be in its window.
+func (r *Record) Outdates(s *proof.Source) bool {
+	read := s.Snapshot.Seq
+	if s.Coverage != nil {
+		read = s.Coverage.Seq // the snapshot of a closed window stops at its end
+	}
+	return read < r.LastFlaw() && !r.Vouches(s.Selection)
+}
+
 // Known is what a query has of a branch, beside its record. Any part may be nil.
 type Known struct {
 	// Newest is the newest report that covers the question, unless that is before Forgotten.

@@ -15,7 +15,8 @@ type (
 	gapNumbers  [6]uint64
 )
 
-const hasCoverage, notFed = 1, 2
+// With hasFlaw, the last flaw follows the head's numbers.
+const hasCoverage, notFed, hasFlaw = 1, 2, 4
 
 // AppendHead appends the SavedHead of a record that is not nil.
 func (r *Record) AppendHead(b []byte) []byte {
@@ -26,12 +27,18 @@ func (r *Record) AppendHead(b []byte) []byte {
 	if c.NotFed {
 		flags |= notFed
 	}
+	if c.LastFlaw != 0 {
+		flags |= hasFlaw
+	}
 	head := headNumbers{
 		r.Serial, r.Voids, s.Snapshot.Epoch, s.Snapshot.Seq, uint64(s.Snapshot.TakenAtMillis), uint64(s.Sender), s.Generation, flags,
 		c.Seq ^ s.Snapshot.Seq, c.Epoch ^ s.Snapshot.Epoch, uint64(c.Counters), uint64(c.KeptSince), c.BytesServed[0], c.BytesServed[1],
 		s.Snapshot.SinceSeq, uint64(len(c.Gaps)),
 	}
 	b = appendNumbers(b, head[:])
+	if c.LastFlaw != 0 {
+		b = binary.AppendUvarint(b, c.LastFlaw)
+	}
 	for _, g := range c.Gaps {
 		gap := gapNumbers{uint64(g.Counters), g.LeftOut[0], g.LeftOut[1], g.Named[0], g.Named[1], uint64(g.Since)}
 		b = appendNumbers(b, gap[:])
@@ -63,6 +70,11 @@ func CutHead(data []byte) (h Head, rest []byte, whole bool) {
 	read(n[:])
 	c := item.Coverage{
 		Seq: n[8] ^ n[3], Epoch: n[9] ^ n[2], Counters: int(n[10]), KeptSince: int64(n[11]), BytesServed: item.Span{n[12], n[13]}, NotFed: n[7]&notFed != 0,
+	}
+	if n[7]&hasFlaw != 0 {
+		var flaw [1]uint64
+		read(flaw[:])
+		c.LastFlaw = flaw[0]
 	}
 	for whole && uint64(len(c.Gaps)) < n[15] {
 		var g gapNumbers

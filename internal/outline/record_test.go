@@ -381,7 +381,7 @@ func TestALateRequestTakesNoConfirmedEdgeAway(t *testing.T) {
 			for time := int64(firstSecond + 1); time <= l.millis/1000; time++ {
 				s := item.Selection{Since: time}
 				_, _, confirmed := l.record.Window(s)
-				if bounded := l.bound(s, Point{}) != nil; confirmed != (time <= last) || !bounded && (confirmed || c.kept) {
+				if bounded := l.bound(s, Point{}) != nil; confirmed != (time <= last) || !bounded {
 					t.Errorf("after %s and %s, step %d is confirmed: %t, and bounded: %t", name, when, time-firstSecond, confirmed, bounded)
 				}
 			}

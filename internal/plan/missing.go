@@ -17,7 +17,7 @@ func (q *Query) standIn(b int) (best *report.Report) {
 	allowed := false // any that is newer than an allowed one is allowed too
 	forgotten := m.Forgotten
 	for _, r := range reports {
-		if !q.admits(b, r) {
+		if !q.admits(b, r) || m.Record.Outdates(&r.Source) {
 			continue
 		}
 		allowed = allowed || m.Record.Allows(&r.Source, m.Forgotten)

@@ -34,9 +34,10 @@ type Branch struct {
 	Generation uint64
 	// Setbacks rises when its earlier snapshots turn out to have lacked batches.
 	Setbacks uint64
-	// A snapshot that was asked for before NewestGap may not tell of a gap that its log is known to have.
-	NewestGap time.Time
-	Link      plan.Link
+	// Gaps counts those in its logs that are not accepted. LastGap is the last batch that told of any.
+	Gaps    int
+	LastGap uint64
+	Link    plan.Link
 	// Nominal is the link's rate by the roster, in bytes a second.
 	Nominal float64
 	// Slowed means that the link has been seen to deliver far less than it used to.
@@ -158,7 +159,7 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	if seen.Epoch != 0 && seen.Epoch != b.Epoch && b.lingering != nil {
 		s.cancel(b.lingering)
 	}
-	if seen.Generation != b.Generation || seen.Setbacks != b.Setbacks || !seen.NewestGap.Equal(b.NewestGap) {
+	if seen.Generation != b.Generation || seen.Setbacks != b.Setbacks || seen.Gaps > b.Gaps {
 		s.era++
 	}
 	b.Branch = *seen

@@ -30,6 +30,8 @@ type recorded struct {
 	record *outline.Record
 	// unconfirmed means that a recap has come, which the branch will send again until it is told so.
 	unconfirmed bool
+	// unvouched means that a kept answer may count it in a window whose edges the record lacks.
+	unvouched bool
 	// had and forgotten have the newest snapshots of the reports that views have had and have let go, by kindOf.
 	had, forgotten [4 * item.MaxCounters]outline.Point
 }
@@ -88,22 +90,31 @@ func (b *branch) askForRecap(ask *wire.Ask) {
 func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err error) {
 	earlier := b.record
 	b.record, err = earlier.Hear(reply, ask.Recap, s.hour())
-	if reply.Recap != nil && b.record.Withdraws(earlier, s.hour()) {
-		// Earlier reports now serve only as pieces, in the windows that the record still vouches for.
+	flawed := b.record.LastFlaw() != earlier.LastFlaw()
+	withdrawn := reply.Recap != nil && b.record.Withdraws(earlier, s.hour())
+	if withdrawn && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
+		// No new batch is named as the cause, so all earlier reports now serve only as pieces.
 		head := b.record.Head.Snapshot
 		for kind := range b.had {
 			b.had[kind] = outline.Point{Epoch: head.Epoch, Seq: head.Seq}
 		}
 		b.forgotten, s.headsDue = b.had, true
+	}
+	// A cause that lasts makes a flaw of every batch. So kept answers go only if one may rest on what this flaw touches.
+	if withdrawn || flawed && b.unvouched {
+		b.unvouched = false
 		s.Outdate()
 	}
+	s.headsDue = s.headsDue || flawed
+	_, whole := reply.Unnamed.Most(reply.Selection.Counter)
+	b.unvouched = b.unvouched || whole && !b.record.Vouches(reply.Selection)
 	b.unconfirmed, s.recordsChanged = b.unconfirmed || reply.Recap != nil, s.recordsChanged || reply.Recap != nil
 	return err
 }
 
 // remembered returns the branch's record, and what is forgotten of some kind. Nothing bounds a branch that has told of a gap since it was last read.
 func (b *branch) remembered(kind int) (*outline.Record, outline.Point) {
-	if !b.NewestGap.IsZero() && b.record != nil && b.record.Head.Asked.Before(b.NewestGap) {
+	if b.record != nil && b.record.Head.Snapshot.Seq < b.LastGap {
 		return nil, outline.Point{Seq: math.MaxUint64}
 	}
 	return b.record, b.forgotten[kind]

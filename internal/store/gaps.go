@@ -196,6 +196,17 @@ func (p *Snapshot) Gaps() (gaps []window.Gap) {
 	return gaps
 }
 
+// LastFlaws returns the last batch that told of a gap, and the last that had misplaced lines, or 0.
+func (p *Snapshot) LastFlaws() (gap, misplaced uint64) {
+	for _, g := range p.manifest.LogGaps {
+		gap = max(gap, g.Seq)
+	}
+	for _, m := range p.manifest.Misplaced {
+		misplaced = max(misplaced, m.Batches[1])
+	}
+	return gap, misplaced
+}
+
 // Imported returns how much imports have counted of each file. The caller must not change it.
 func (p *Snapshot) Imported() []window.ImportedFile { return p.manifest.Imported }
 

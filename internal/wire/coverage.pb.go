@@ -217,7 +217,10 @@ type Coverage struct {
 	FirstBytesServed uint64 `protobuf:"varint,5,opt,name=first_bytes_served,json=firstBytesServed,proto3" json:"first_bytes_served,omitempty"`
 	AfterBytesServed uint64 `protobuf:"varint,6,opt,name=after_bytes_served,json=afterBytesServed,proto3" json:"after_bytes_served,omitempty"`
 	// How many gaps in its logs have not been accepted.
-	LogGaps       uint32 `protobuf:"varint,7,opt,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
+	LogGaps uint32 `protobuf:"varint,7,opt,name=log_gaps,json=logGaps,proto3" json:"log_gaps,omitempty"`
+	// The last batch that told of a gap, accepted or not, and the last whose lines missed their window. 0 is none.
+	LastGap       uint64 `protobuf:"varint,8,opt,name=last_gap,json=lastGap,proto3" json:"last_gap,omitempty"`
+	LastMisplaced uint64 `protobuf:"varint,9,opt,name=last_misplaced,json=lastMisplaced,proto3" json:"last_misplaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +293,20 @@ func (x *Coverage) GetAfterBytesServed() uint64 {
 func (x *Coverage) GetLogGaps() uint32 {
 	if x != nil {
 		return x.LogGaps
+	}
+	return 0
+}
+
+func (x *Coverage) GetLastGap() uint64 {
+	if x != nil {
+		return x.LastGap
+	}
+	return 0
+}
+
+func (x *Coverage) GetLastMisplaced() uint64 {
+	if x != nil {
+		return x.LastMisplaced
 	}
 	return 0
 }
@@ -397,7 +414,7 @@ const file_coverage_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
 	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xe9\x01\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xab\x02\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
@@ -405,7 +422,9 @@ const file_coverage_proto_rawDesc = "" +
 	"kept_since\x18\x03 \x01(\x03R\tkeptSince\x12,\n" +
 	"\x12first_bytes_served\x18\x05 \x01(\x04R\x10firstBytesServed\x12,\n" +
 	"\x12after_bytes_served\x18\x06 \x01(\x04R\x10afterBytesServed\x12\x19\n" +
-	"\blog_gaps\x18\a \x01(\rR\alogGapsJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
+	"\blog_gaps\x18\a \x01(\rR\alogGaps\x12\x19\n" +
+	"\blast_gap\x18\b \x01(\x04R\alastGap\x12%\n" +
+	"\x0elast_misplaced\x18\t \x01(\x04R\rlastMisplacedJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
 	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +

@@ -71,3 +71,4 @@
 | [1801](1801-answers-named-the-wrong-cure.md) | Answers that lacked memory or hours named the wrong cure |
 | [1805](1805-an-old-report-hid-a-known-gap.md) | An old report hid a known gap |
 | [1810](1810-a-slow-disk-cut-a-parked-reply.md) | A slow disk cut off a parked reply |
+| [1811](1811-reports-were-not-dated-against-flaws.md) | Reports were not dated against the flaws in a log |

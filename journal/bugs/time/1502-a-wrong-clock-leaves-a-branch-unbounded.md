@@ -14,6 +14,6 @@ So is an edge between a boot with a wrong clock and the first contact. An earlie
 
 At first we demanded a confirmed edge before the doubted one. One of three mixed runs then broke `window-bounded` (seed 1873), after a loss and a coordinator's restart with a wrong clock. We infer that it had none, but could not replay that.
 
-**Test.** `e2e.TestABranchIsBoundedInAWindowInWhichAWrongClockHeardIt` and `outline.TestADoubtedEdgeIsBoundedWhereverItReallyIs`. `TestALateRequestTakesNoConfirmedEdgeAway` demanded no bounds at a doubted edge. It now demands that such an edge is not confirmed.
+**Test.** `e2e.TestABranchIsBoundedInAWindowInWhichAWrongClockHeardIt` and `outline.TestADoubtedEdgeIsBoundedWhereverItReallyIs`. `TestALateRequestTakesNoConfirmedEdgeAway` demanded no bounds at a doubted edge. It now demands that such an edge is bounded, and not confirmed.
 
 **Cost.** None while edges are confirmed. A recap's id now covers its doubted edges, so between releases such a recap is sent whole.
