@@ -178,12 +178,18 @@
 | [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
 | [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
 | [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
-| [1705](1705-a-field-of-another-format-became-the-host.md) | A field of another format became the host |
+| [1710](1710-a-field-of-another-format-became-the-host.md) | A field of another format became the host |
+| [1711](1711-a-given-host-overruled-a-logged-one.md) | A given host overruled a logged one |
+| [1712](1712-the-mark-for-slices-reached-other-requests.md) | The mark for slices reached other requests |
+| [1713](1713-a-restart-waited-for-a-fetch-that-had-passed.md) | A restart waited for a fetch that had passed |
+| [1714](1714-a-stop-overtook-the-signal-to-flush.md) | A stop overtook the signal to flush |
 | [1330](1330-a-restarted-keeper-excused-a-bypass.md) | A restarted keeper excused a bypass |
 | [1332](1332-a-kill-after-an-edit-hid-a-buffer.md) | A kill after an edit hid a buffer |
 | [1331](1331-a-touched-secret-was-a-bypass.md) | A touched secret was a bypass |
 | [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
 | [1602](1602-an-empty-folder-stopped-a-replay.md) | A start on an empty folder stopped a shipper's replay |
+| [1610](1610-four-holes-in-the-mends-of-moves.md) | Four holes in the mends of moves and bypasses |
+| [1611](1611-a-blind-shipper-keeps-left-settings-open.md) | A packaged shipper keeps settings that nginx has left (open) |
 | [1900](1900-overlapping-files-after-an-outage.md) | Overlapping files counted twice after an outage |
 | [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
 | [1902](1902-overlapping-files-at-a-first-run-open.md) | Overlapping files at a first run (open) |
