@@ -4,6 +4,9 @@ import (
 	"crypto/ed25519"
 	"os"
 	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // It cannot open a later stamp until it has the newest identity, and so must not answer until then.
@@ -38,5 +41,18 @@ func TestNothingThatANodeHoldsPassesForASuccessor(t *testing.T) {
 			}
 		}
 		a = must(Rotate(dir, false))
+	}
+}
+
+func TestAnIdentityIssuedAfterATheftShowsTheRotation(t *testing.T) {
+	if knownbug.Open(t, 1951, "notices nothing") {
+		return
+	}
+	dir := t.TempDir()
+	restored := copyOf(t, must(Init(dir)).Path(Coordinator))
+	issued := branch(must(Rotate(dir, true)), "shop", time.Hour)
+	restored.ShowSuccessor(issued.Successors()[restored.Authority()])
+	if !restored.MissedRotation() {
+		t.Error("the restored coordinator notices nothing")
 	}
 }

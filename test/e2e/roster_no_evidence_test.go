@@ -251,3 +251,31 @@ func TestVerifyFindsDamageToWhatABranchKeepsForTheFleet(t *testing.T) {
 		r.check(os.WriteFile(path, data, 0o600))
 	}
 }
+
+func TestANoteFollowsAFolderThatWasCopiedElsewhere(t *testing.T) {
+	if knownbug.Open(t, 1950, "exact without b2") {
+		return
+	}
+	r := newRig(t, 1, "b1", "b2")
+	r.note = r.path("note")
+	r.writeRoster("b1")
+	c := r.coordinator(0)
+	c.awaitLoaded()
+	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "abc", Force: true}))(t)
+	c.stop()
+	r.copyDir("moved", "coordinator0")
+	moved := func(c *coordinator.Config) { c.Dir = r.path("moved") }
+	c = r.coordinator(0, moved)
+	b := r.branch("b1")
+	c.awaitTop("", "exact")
+	b.stop()
+	r.check(os.Link(r.path("moved/fleet.db"), r.path("snapshot")))
+	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
+	c.stop()
+	r.check(os.Rename(r.path("snapshot"), r.path("moved/fleet.db")))
+	c = r.coordinator(0, moved)
+	r.branch("b1")
+	if c.firstVerdict("b1") == "exact" {
+		t.Error("the answer is exact without b2")
+	}
+}

@@ -133,3 +133,4 @@
 | [1755](1755-twins-at-three-coordinators.md) | A twin that reached two coordinators was counted |
 | [1756](1756-a-rollback-forgot-the-coordinators.md) | A rollback forgot the coordinators' addresses |
 | [1757](1757-a-thiefs-report-outlived-the-rotation.md) | A thief's report outlived the rotation |
+| [1950](1950-a-copied-folder-freezes-the-note-open.md) | A copied folder freezes the note (open) |
