@@ -3,6 +3,7 @@
 package accesslog
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"log/slog"
@@ -73,6 +74,36 @@ func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 				t.Errorf("%d of %d bytes are missed, with no mark", got.total()[bytesMissed], sent)
 			}
 		})
+	}
+}
+
+func TestTheLastSliceOfAWholeRangeIsCountedOrDoubted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 1701, "with no mark") {
+		return
+	}
+	cache := cachetest.New(t, "nginx").Start(`slice 500000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range; proxy_limit_rate 100k;`)
+	conn, err := net.Dial("tcp", cache.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.WriteString(conn, cache.Request(http.MethodGet, cachetest.Host, "/kept/a", "Range: bytes=400000-509999")+"\r\n\r\n")
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.Copy(io.Discard, reply.Body)
+	conn.Close()
+	var got tally
+	cachetest.Eventually(t, func() error {
+		got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+		if got.total()[requests] == 0 {
+			return fmt.Errorf("counted only %+v", got)
+		}
+		return nil
+	})
+	if got.total()[bytesMissed] != object && !slices.Contains(got.causes, errLastSlice) {
+		t.Errorf("%d of %d bytes are missed, with no mark", got.total()[bytesMissed], object)
 	}
 }
 
