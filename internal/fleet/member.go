@@ -47,8 +47,9 @@ type Status struct {
 	Generation uint64
 	// Setbacks rises when a disk whose snapshots have been counted is found to be behind. Those may have lacked batches too.
 	Setbacks uint64
-	// NewestGap is when the request was sent whose reply first told of the newest gap in its logs.
-	NewestGap time.Time
+	// Gaps counts those in its logs that are not accepted. LastGap is the last batch that told of any.
+	Gaps    int
+	LastGap uint64
 	// LastContact is zero if no coordinator has heard from the branch.
 	LastContact time.Time
 	// Stats has the nominal figures of a branch that is down.
@@ -72,15 +73,29 @@ func (f *Fleet) Members() *Members {
 	return f.members
 }
 
-func senderOf(serial string) proof.Sender {
+// senderOf takes a theftTag.
+func senderOf(serial string, tag proof.Sender) proof.Sender {
 	sum := sha256.Sum256([]byte(serial))
-	return proof.Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
+	sender := proof.Sender(binary.LittleEndian.Uint64(sum[:]) | 1)
+	if tag == 0 {
+		return sender
+	}
+	return sender&^proof.TagBits | tag
+}
+
+// theftTag stands for the last authority that was stolen, or is 0. Its thief could forge any serial number, so all earlier reports are void.
+func (f *Fleet) theftTag() proof.Sender {
+	stolen := f.config.Identity.StolenAuthorities()
+	if len(stolen) == 0 {
+		return 0
+	}
+	return senderOf(stolen[0], 0)&proof.TagBits | 1<<63
 }
 
 // revokedSenders has those whose reports are void. Under a name that has joined, that is every identity
 // but the one on record and any that have been admitted beside it. The caller holds mu.
 func (f *Fleet) revokedSenders() proof.Senders {
-	revoked := proof.Senders{Listed: map[proof.Sender]bool{}, AllOthersOf: map[string]bool{}}
+	revoked := proof.Senders{Listed: map[proof.Sender]bool{}, AllOthersOf: map[string]bool{}, Tag: f.theftTag()}
 	for name, in := range f.ledger.Invitations() {
 		if !in.HasJoin() {
 			continue
@@ -88,12 +103,12 @@ func (f *Fleet) revokedSenders() proof.Senders {
 		revoked.AllOthersOf[name] = true
 		_, beside := f.branchLocked(name).sortOffRecord(in)
 		for _, serial := range slices.Concat(in.Beside, beside, []string{in.Serial}) {
-			revoked.Listed[senderOf(serial)] = false
+			revoked.Listed[senderOf(serial, revoked.Tag)] = false
 		}
 	}
 	for _, r := range f.ledger.Revocations() {
 		// A report that was saved without its sender has 0, and may be from any of them.
-		revoked.Listed[senderOf(r.Serial)], revoked.Listed[0] = true, true
+		revoked.Listed[senderOf(r.Serial, revoked.Tag)], revoked.Listed[0] = true, true
 	}
 	return revoked
 }
@@ -134,15 +149,15 @@ func (m *Member) Status() Status {
 	b.mu.Lock()
 	v := b.judge()
 	b.changed.Store(false)
-	absence, setbacks, gap := b.absence, b.setbacks, b.newestGap
+	absence, setbacks, gaps, lastGap := b.absence, b.setbacks, b.gaps, b.lastGap
 	b.mu.Unlock()
 	mark := b.account.Mark()
 	if v.usable {
-		return Status{Generation: mark.Since, Setbacks: setbacks, NewestGap: gap, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Generation: mark.Since, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
-		Absence: absence, Generation: mark.Since, Setbacks: setbacks, NewestGap: gap, LastContact: v.lastContact(mark),
+		Absence: absence, Generation: mark.Since, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }
@@ -309,7 +324,8 @@ func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 		s.branch.mu.Lock()
 		absence := s.observe(reply, c.before)
 		if c.next.Coverage != nil {
-			c.next.Coverage.NotFed = s.notFed()
+			told := reply.Standing.Coverage
+			c.next.Coverage.NotFed, c.next.Coverage.LastFlaw = s.notFed(), max(told.LastGap, told.LastMisplaced)
 		}
 		s.branch.mu.Unlock()
 		if absence != nil {

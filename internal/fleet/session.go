@@ -119,7 +119,7 @@ func newSession(b *branch, conn *link.Conn) *session {
 	serial := pki.Serial(conn.Certificate())
 	entry, _ := b.fleet.ledger.Roster().Find(b.name)
 	return &session{
-		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), serial: serial, sender: senderOf(serial), wake: make(chan struct{}, 1),
+		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), serial: serial, sender: senderOf(serial, b.fleet.theftTag()), wake: make(chan struct{}, 1),
 		prefetchConn: conn.Prefetcher(), facts: facts{certificate: conn.Certificate(), tip: tip},
 	}
 }
@@ -386,11 +386,10 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	if newest {
 		s.answered, s.troubles = before.at, standing.GetTroubles()
 		s.gaps.hear(standing)
-		if s.gaps.count > b.gaps {
-			b.newestGap = before.at
+		if last := standing.GetCoverage().GetLastGap(); last != b.lastGap || s.gaps.count != b.gaps {
+			b.gaps, b.lastGap = s.gaps.count, last
 			b.change(b.absence, b.epoch)
 		}
-		b.gaps = s.gaps.count
 		if behind && !s.behind {
 			signal(s.wake)
 		}
