@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // None of the askers has been seen before, so the budget learns which of them reads only by giving each its turn.
@@ -63,6 +65,15 @@ func TestNoAnswerWaitsForRoomBeyondAMinuteAfterItsRequest(t *testing.T) {
 func TestNewAskersAreAnsweredAmongAHundredWhoDoNotRead(t *testing.T) {
 	t.Parallel()
 	if failed := askAmongStrangers(t, 125, t.TempDir()); failed > 0 {
+		t.Errorf("%d readers got no answer", failed)
+	}
+}
+
+func TestNewAskersAreAnsweredAmongAHundredWithNoDisk(t *testing.T) {
+	if knownbug.Open(t, 1812, "readers got no answer") {
+		return
+	}
+	if failed := askAmongStrangers(t, 125, ""); failed > 0 {
 		t.Errorf("%d readers got no answer", failed)
 	}
 }

@@ -72,3 +72,4 @@
 | [1805](1805-an-old-report-hid-a-known-gap.md) | An old report hid a known gap |
 | [1810](1810-a-slow-disk-cut-a-parked-reply.md) | A slow disk cut off a parked reply |
 | [1811](1811-reports-were-not-dated-against-flaws.md) | Reports were not dated against the flaws in a log |
+| [1812](1812-a-crowd-and-no-disk-to-park-on-open.md) | With no disk to park on, a crowd costs a reader its answer (open) |
