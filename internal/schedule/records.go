@@ -92,8 +92,8 @@ func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err err
 	b.record, err = earlier.Hear(reply, ask.Recap, s.hour())
 	flawed := b.record.LastFlaw() != earlier.LastFlaw()
 	withdrawn := reply.Recap != nil && b.record.Withdraws(earlier, s.hour())
-	if withdrawn && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
-		// No new batch is named as the cause, so all earlier reports now serve only as pieces.
+	if withdrawn && b.record.Voids == earlier.Voids && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
+		// No new batch is the cause, nor a loss, which leaves earlier reports true. So they now serve only as pieces.
 		head := b.record.Head.Snapshot
 		for kind := range b.had {
 			b.had[kind] = outline.Point{Epoch: head.Epoch, Seq: head.Seq}
