@@ -151,11 +151,11 @@ func (g *group) retire(horizon uint64) {
 type keptScale struct{ step, left int64 }
 
 // keptScales says which baselines are kept. The one that starts the present hour or day is not one of the 48, or the 35.
-// Nor is that of the present step one of the 24, and one more step and hour serve a question that was under way as they turned.
+// Nor is that of the present step one of the 24, and one more step, hour and day serve a question that was under way as they turned.
 func keptScales(hour, days int64) []keptScale {
 	step := window.Step(hour)
 	return []keptScale{
-		{step, window.StepHours*hour/step + 2}, {hour, hourlyBaselines + 2}, {hoursPerDay * hour, days + 1}, {monthDays * hoursPerDay * hour, monthlyBaselines},
+		{step, window.StepHours*hour/step + 2}, {hour, hourlyBaselines + 2}, {hoursPerDay * hour, days + 2}, {monthDays * hoursPerDay * hour, monthlyBaselines},
 	}
 }
 

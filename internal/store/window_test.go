@@ -35,7 +35,7 @@ func TestBaselinesKept(t *testing.T) {
 	settle(s)
 	s = reopen(t, s)
 	for h := int64(0); h <= now; h++ {
-		hourly, daily := h >= now-hourlyBaselines-1, h%24 == 0 && h >= now-dailyBaselines*24
+		hourly, daily := h >= now-hourlyBaselines-1, h%24 == 0 && h/24 >= now/24-dailyBaselines-1
 		got, err := valueOf(s, "/a", at(h), 0)
 		if err == nil && got != uint64(now-h+1) || err != nil && (hourly || daily) {
 			t.Errorf("since hour %d: %d, %v", h, got, err)
@@ -55,7 +55,7 @@ func TestBaselinesKept(t *testing.T) {
 			baselines++
 		}
 	}
-	if baselines > hourlyBaselines+2+dailyBaselines {
+	if baselines > hourlyBaselines+2+dailyBaselines+1 {
 		t.Errorf("%d files of baselines", baselines)
 	}
 }
@@ -451,6 +451,25 @@ func TestARetentionKeepsTheLastBaselineOfEachDay(t *testing.T) {
 		g.retire(0)
 		if kept := g.manifest.Baselines; len(kept) != want || want > 0 && kept[0].Seq != 5 {
 			t.Errorf("a retention of %v keeps %+v", retention, kept)
+		}
+	}
+}
+
+// A question for the last 35 days may be under way at midnight.
+func TestASpareMidnightIsKept(t *testing.T) {
+	t.Parallel()
+	c := newClock()
+	s := mustOpen(t, testOptions(newDisk(nil), c))
+	for day := range int64(dailyBaselines + 10) {
+		for h := int64(0); h < 24; h += 6 {
+			c.Store(at(24*day+h) + 10)
+			mustSend(t, s, "", 0, one("/a", 1))
+		}
+		settle(s)
+		if spare := day - dailyBaselines - 1; spare >= 0 {
+			if got, err := valueOf(s, "/a", at(24*spare), 0); err != nil || got != 4*(dailyBaselines+2) {
+				t.Errorf("since day %d: %d, %v", spare, got, err)
+			}
 		}
 	}
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A branch kept a spare step for such a question, but no spare hour.
 
-**Fix.** It keeps one. There is no spare day: whether the oldest midnight can go likewise was not tried.
+**Fix.** It keeps one. A model testing that found the same in `last=35d` at midnight, so it keeps a spare day too.
 
-**Test.** `store.TestBaselinesKept`, which now demands that hour and allows its file.
+**Test.** `store.TestBaselinesKept`, which now demands that hour and day and allows their files, and `TestASpareMidnightIsKept`. The day was not tried again on real processes.
 
-**Cost.** One more baseline on the disk.
+**Cost.** Two more baselines on the disk.
