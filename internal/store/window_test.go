@@ -23,6 +23,21 @@ func wantRefusal(t *testing.T, s *Store, since, until int64, want error) {
 	wantError(t, err, want)
 }
 
+func TestTheOldestMidnightServesAQuestionFromJustBeforeTheNext(t *testing.T) {
+	t.Parallel()
+	c := newClock()
+	s := mustOpen(t, testOptions(newDisk(nil), c))
+	const now = 40 * 24
+	for h := range int64(now + 1) {
+		c.Store(at(h) + 1)
+		mustSend(t, s, "", 0, one("/a", 1))
+	}
+	settle(s)
+	if _, err := valueOf(reopen(t, s), "/a", at(now-(dailyBaselines+1)*24), 0); err != nil {
+		t.Errorf("the oldest midnight has gone: %v", err)
+	}
+}
+
 func TestBaselinesKept(t *testing.T) {
 	t.Parallel()
 	c, d := newClock(), newDisk(nil)
