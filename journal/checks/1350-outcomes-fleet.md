@@ -27,10 +27,10 @@
 | A `coordinator.pem` from before a rotation by `bae4d86b` cannot open later stamps. | Fixed: bug 1366. |
 | A coordinator's disk takes no write while etcd is lost, and voided views return. | Impossible: `TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer`. A record at the branches was not tried. |
 | No rotation changes the fleet's hash secret. | Open: bug 1365. A test shows it, and no fix was tried. |
-| After `rotate --stolen`, a thief's stamp can stop the answers once. | Impossible: bug 576, `roster.TestAThiefsStampLooksLikeThatOfALostChange`. |
+| After `rotate --stolen`, a thief's stamp can stop the answers once. | Open: bug 576. Its entry argues that no fix is possible, but no twin shows that yet. |
 | A coordinator whose whole machine is restored trusts a stolen authority, and a thief can make a branch refuse windows. | The first is fixed: bug 1364. The second is open: bug 1370. |
 | Answers are `unverified` while each call to etcd takes most of a second. | Fixed: bug 1369. They still can be beyond 1.4 s a call. |
-| A trial coordinator's stamp makes the real ones outdated. | Impossible: bug 576, `roster.TestAStrayCoordinatorsStampLooksLikeALostStores`. |
+| A trial coordinator's stamp makes the real ones outdated. | Open: bug 576. Its entry argues that no fix is possible, but no twin shows that yet. |
 | A lone coordinator's restored backup revives a settled loss. | Ruled out: `TestALoneCoordinatorsBackupRevivesNoAcceptedLoss` passes. |
 | `accept-roster` may write off more than its preview listed. | Fixed for the time that a person takes to answer: bug 1373. |
 | The one UDP writer waits behind next hops that do not answer ARP. | Fixed: bug 1362. |

@@ -8,7 +8,7 @@ A model that wrote none of the waivers read them against the promises.
 | --- | --- |
 | In the spool's fault test, a loss and a double within one key cancel. | Fixed: bug 1500. On Varnish the test had also excused every request under faults. |
 | It waits for Varnish's logger before a power cut, and has only ext4. | The wait stays: such a cut takes lines that no spool has had, and P65 makes that a gap. Other file systems: not tried. |
-| The lab's `window-bounded` excuses late requests and a coordinator's wrong clock. | P30 does not allow it. Open: bug 1502. The waivers stay until it is fixed. That for late requests excused nothing in eight new records. |
+| The lab's `window-bounded` excuses late requests and a coordinator's wrong clock. | P30 does not allow it. Fixed: bug 1502, and both waivers are gone. But a run then failed by open bug 1806, for which the judge gained the waiver `placed`. A second reader found that wider than the bug. |
 | It excuses a branch that ever had a fault of its disk or clock. | Narrowed: bug 1501. To excuse only faults since the window's start broke 92 of 455 demands. A replay or a doubt outlasts its fault, and none broke where the branch had been counted between the fault and the window (329 demands). That rule was not kept, since a loss may be noticed later still. The 92 were not read one by one. |
 | Bounds on groups are demanded only by `requests`. `compare` has no planted lie, and no limit on the earlier window's end. | Fixed: bug 1501. |
 | A batch from the time of a written-off loss may be gone or move. | Stays. It applies only where the answer itself names the loss, and is incomplete. |
@@ -42,7 +42,7 @@ A model that wrote none of the waivers read them against the promises.
 | A refusal; the cache's own log; a full disk; tokens on loopback; `unwitnessed`; deadlines; what a coordinator must keep; the container; lower bounds | The documents agreed already. For a refusal and a full disk, that is by the weaker words: a refused skip can show a loss, and the reserve is finite. |
 | SIGHUP; a coordinator's target; hashed labels; the length of a `wait` | Slips, corrected. |
 | The share of a link | It is a promise in every document now. Open: bug 1408. |
-| Upper bounds | Open: bugs 224 and 1502. Otherwise a bound is null where nothing is known. |
+| Upper bounds | Open: bugs 224 and 1806. Otherwise a bound is null where nothing is known. |
 | Widening | Open: bug 1503. |
 | A `wait` that is enough | Open: bug 1504. |
 | Twins | Ruled out by `TestTwinsAtDifferentCoordinatorsAreNotBothCounted`, for twins whose batches differ. |

@@ -279,3 +279,25 @@ func TestANoteFollowsAFolderThatWasCopiedElsewhere(t *testing.T) {
 		t.Error("the answer is exact without b2")
 	}
 }
+
+func TestANoteOfAFirstRosterOutlivesTheWrongFolder(t *testing.T) {
+	if knownbug.Open(t, 1952, "exact without b2") {
+		return
+	}
+	r := newRig(t, 1, "b1", "b2")
+	r.note = r.path("note")
+	r.writeRoster("b1")
+	r.startAndStopCoordinator()
+	r.check(errors.Join(os.Rename(r.path("coordinator0"), r.path("trial")), os.RemoveAll(r.note)))
+	r.writeRoster("b1", "b2")
+	c := r.coordinator(0)
+	r.eventually(func() error { _, err := os.Stat(r.note); return err })
+	c.stop()
+	r.check(errors.Join(os.RemoveAll(r.path("coordinator0")), os.Rename(r.path("trial"), r.path("coordinator0"))))
+	r.writeRoster("b1")
+	c = r.coordinator(0)
+	r.branch("b1")
+	if c.firstVerdict("b1") == "exact" {
+		t.Error("the answer is exact without b2")
+	}
+}

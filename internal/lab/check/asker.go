@@ -82,7 +82,6 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 		}
 		x.Question = client.Question{By: q.By, K: q.K, Prefix: prefix, Where: q.Where, Wait: q.Wait}
 	}
-	// A full branch is listed if it lacks names in either window, which the judge tells only of one.
 	if x.Key == "" && !x.Sums && q.Plan != "tput" && (q.Last != 0 || !q.Since.IsZero()) && rng.IntN(3) == 0 {
 		q.Compare, q.Widen = oneOf(rng, r.calendar.step(), r.calendar.Hour, 3*r.calendar.Hour, 24*r.calendar.Hour), true
 		if rng.IntN(2) == 0 {

@@ -18,7 +18,7 @@ Answers were then exact without a branch, for good, where they had been 503.
 
 A thief of `coordinator.pem` can do the same once after `rotate --stolen`, since [a true stamp can have the same bytes](326-stamps-after-a-theft.md).
 
-**No fix is possible.** A trial and a lost first store take the same steps, and differ only in what their operator meant. So they leave the same records, whichever we keep. A thief has the key, and can seal any record that the fleet could have made and lost.
+**No fix seems possible.** A trial and a lost first store take the same steps, and differ only in what their operator meant. So they leave the same records, whichever we keep. A thief has the key, and can seal any record that the fleet could have made and lost.
 A record of the store's last stamp would not help, since it can go back with the store. What is left is the refusal that we have, and one command ends it. A trial that shares the fleet's [note](1363-no-stamp-beside-the-identity.md) is itself outdated, and leaves no stamp.
 
-**Test.** `roster.TestAStrayCoordinatorsStampLooksLikeALostStores` and `TestAThiefsStampLooksLikeThatOfALostChange`. They replace two marked tests that demanded answers.
+**Test.** `roster.TestAStrayCoordinatorsStampLooksLikeALostStores` and `TestAThiefsStampLooksLikeThatOfALostChange`. A second reader found that each plays only one history, so they are no twins yet. The bug stays open, and `TestAStrayCoordinatorsStampStopsNoAnswers` and `TestAThiefsStampStopsNoAnswers` are expected to fail.

@@ -88,7 +88,7 @@
 | [568](568-a-thief-raised-a-mark-before-any-witness.md) | A revoked machine raises its branch's mark before any witness has come |
 | [574](574-a-reload-undid-an-edit-that-changed-nothing.md) | A waiting reload undoes an edit that changed nothing |
 | [575](575-an-edit-fails-a-crowd.md) | While etcd is slow, an edit fails the questions of a crowd |
-| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers |
+| [576](576-a-stray-coordinators-stamp.md) | A stray coordinator's stamp stops all answers (open) |
 | [577](577-a-late-refusal-after-accept-roster.md) | A refusal came late as `accept-roster` ended a wait |
 | [585](585-a-pause-used-up-the-wait.md) | A pause used up the wait for witnesses |
 | [586](586-an-older-stamp-ended-the-wait.md) | An older stamp ended the wait for witnesses for good |
@@ -134,3 +134,4 @@
 | [1756](1756-a-rollback-forgot-the-coordinators.md) | A rollback forgot the coordinators' addresses |
 | [1757](1757-a-thiefs-report-outlived-the-rotation.md) | A thief's report outlived the rotation |
 | [1950](1950-a-copied-folder-freezes-the-note-open.md) | A copied folder freezes the note (open) |
+| [1952](1952-the-note-of-a-first-roster-is-dropped-open.md) | The note of a first roster is dropped (open) |
