@@ -91,9 +91,10 @@ func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err err
 	earlier := b.record
 	b.record, err = earlier.Hear(reply, ask.Recap, s.hour())
 	flawed := b.record.LastFlaw() != earlier.LastFlaw()
-	withdrawn := reply.Recap != nil && b.record.Withdraws(earlier, s.hour())
-	if withdrawn && b.record.Voids == earlier.Voids && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
-		// No new batch is the cause, nor a loss, which leaves earlier reports true. So they now serve only as pieces.
+	// A loss leaves earlier reports and answers true.
+	withdrawn := reply.Recap != nil && b.record.Withdraws(earlier, s.hour()) && b.record.Voids == earlier.Voids
+	if withdrawn && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
+		// No new batch is the cause, so earlier reports now serve only as pieces.
 		head := b.record.Head.Snapshot
 		for kind := range b.had {
 			b.had[kind] = outline.Point{Epoch: head.Epoch, Seq: head.Seq}

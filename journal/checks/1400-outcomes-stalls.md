@@ -27,7 +27,7 @@
 | A starved coordinator misses its deadline (bug 222). | Open. Refusing by the pace of the last wording helped only after a first answer. Its test needs 160 s of one core for the wording, and ends after 160.7, so no order helps. Only dropping finished answers would. |
 | A missing branch has no bounds in its newest windows, after late requests or a wrong clock. | Fixed: bug 1502. |
 | Joins and renewals are not paid from the share. | Fixed: bug 1802. |
-| `--plan tput` is not paid from the share. | Fixed: bug 1804. |
+| `--plan tput` is not paid from the share. | Open: bug 1804. Its fix left healthy branches out, and was undone. |
 | A familiar question on a sliding window, and one by rise, were `over_budget` within a second though all branches answered. | Not reproduced. Through the planner we asked 560 random fleets five or six times each, with counts that grew, fell or were replaced, and 500 more eight times by rise. None gave up early where a first-time question was exact. One by rise gave up on a link of 8 Kb/s, with its budget spent. The cause is unknown. |
 | As a branch on 32 Kb/s came back from a kill, questions waited 28 s for short replies. | Not reproduced. In 40 simulated restarts of a link that had used up its share, a short reply took at most 1.3 s. In a simulated fleet of six such links, questions around a kill took up to 13 s, and 11 without it. |
 | A question of a client that fails over had no answer after 120 s. | No hang was found. In three lab runs with about 1,150 faults, no question with `alpha=0.95` took over 27 s, and none at all over 43. [Check 710](710-the-fifteenth-check.md) got the same from repeated failures at headquarters, with no single attempt over 64 s. |

@@ -95,3 +95,4 @@
 | [1558](1558-testing-the-second-mends.md) | Seven models found 62 bugs, of which mends had caused 24. | |
 | [1851](1851-outcomes-outputs.md) | What became of each lead on outputs and clients. | |
 | [1905](1905-the-old-cases.md) | The old tests of the bugs that were closed by name found five faults. | |
+| [1953](1953-testing-the-third-mends.md) | Nine models found 80 bugs, of which mends had caused 38. | |

@@ -287,6 +287,7 @@ func TestJudge(t *testing.T) {
 			since(s.Exchanges[1], at(8))
 			unboundedSince(s, 10)
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(9), Ended: at(9.9)})
+			s.Exchanges = s.Exchanges[1:] // that process was not counted before
 		}},
 		{"a branch is unbounded in the misses of groups", WindowBounded, func(s story) {
 			unboundedSince(s, 10)

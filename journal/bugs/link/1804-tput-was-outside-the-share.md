@@ -1,4 +1,4 @@
-# Bug 1804: `--plan tput` was outside the share
+# Bug 1804: `--plan tput` was outside the share (open)
 
 **How it showed.** In the simulation, one such question took 94% of a link for two minutes. P62 has no exception for it.
 
@@ -6,8 +6,7 @@
 
 **Cause.** We had given it the whole link, so that comparisons could not favour our own plan. But an operator can choose it too.
 
-**Fix.** Its calls are ordinary ones. Branches still serve the exempt calls of older coordinators.
+**Tried, and undone.** We made its calls ordinary ones, and that question took 280 s for 140. The lab's check then broke `healthy` (seed 98791046): from the start of a question with k = 10,000, a branch was late for others for 7 s.
+We infer that they waited behind its calls. It needs a class that is paid from the share and yields to questions.
 
-**Test.** `sim.TestTPUTKeepsToTheShare`.
-
-**Cost.** That question takes 280 s, where it took 140. Earlier figures for TPUT were measured with the whole link, and cannot be compared with new ones.
+**Test.** `sim.TestTPUTKeepsToTheShare`, which is expected to fail.
