@@ -358,7 +358,7 @@ func (n *Node) load(ctx context.Context) error {
 		n.fleet.DropFalseStart()
 	}
 	// The file may begin a lost folder before the note's veto, so that branches are admitted and show their receipts.
-	if n.shared != nil && n.fleet.OwnsNote() || n.ledger.Roster().Version > 0 {
+	if n.shared != nil || n.ledger.Roster().Version > 0 {
 		n.fleet.HearNote()
 	}
 	defer n.fleet.HearNote()

@@ -32,12 +32,6 @@ func (f *Fleet) readNote() (_ shownStamp, ours bool, _ error) {
 	return f.unseal(sealed), f.config.Note != "" && (string(writer) == f.config.Store || gone != nil || os.SameFile(theirs, own)), nil
 }
 
-// OwnsNote reports whether the note is this coordinator's, and not that of another on the same machine.
-func (f *Fleet) OwnsNote() bool {
-	_, ours, _ := f.readNote() // KeepNote reports a failure
-	return ours
-}
-
 // DropFalseStart deletes a note that has only a first roster. Call it if the store was not empty at the start:
 // that roster is then the store's own, or a roster file's in a folder that has been given up.
 func (f *Fleet) DropFalseStart() {

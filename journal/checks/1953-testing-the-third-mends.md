@@ -16,7 +16,7 @@ Nine models that had written none of the code tried to break it, on real process
 | All 80 | 8 | 37 | 35 | 38 |
 
 Check 1558 had 62, from seven models. None was a wrong sum of the batches that an answer named. [The old cases](1905-the-old-cases.md) showed five more.
-Bugs 1611, 1858 and 1950 to 1952 are still open, with a form of 1701. No tester has tried 1610, 1810, 1811, 1859, the last mends of 1710 and 1903, or a note that is heard late (1363). 1408 and 1801 to 1803 were only read.
+Bugs 1611, 1858 and 1950 to 1952 are still open, with a form of 1701. No tester has tried 1610, 1810, 1811, 1859, or the last mends of 1710 and 1903. 1408 and 1801 to 1803 were only read.
 
 ## Second readings
 
@@ -30,11 +30,12 @@ The other changed tests that were read are as strict as before.
 | `TestALateRequestTakesNoConfirmedEdgeAway` | It demands bounds where it forbade them, by bug 1502. |
 | The test of dead neighbours | Its live peer speaks first, as a branch does. |
 | The twins of bug 576 | They are no twins, so the bug is open again. |
-| The last changes to the tests of bugs 1363, 1371, 1502, 1806, 1810 and 1859 | Not read. |
+| The last changes to the tests of bugs 1371, 1502, 1806, 1810 and 1859 | Not read. |
 
 ## The outside cases and checker
 
-At `4c88ead9` the checker broke no promise with one coordinator or with three: 479 faults and 8,603 answers. Its scenario of a move in the wrong order stopped there, and passes since the last change to 1363.
+At `4c88ead9` the checker broke no promise with one coordinator or with three: 479 faults and 8,603 answers. Its scenario of a move in the wrong order fails. It demands that the former coordinator refuse to start, but its coordinators share a note, which keeps the new ones from beginning etcd. With a `--note` for each it passes with all its demands.
+We tried hearing another's note only after that. The scenario passed, but a lost etcd then had a roster to write off, so it was undone.
 The storm's alarms on P36 and P284 were its harness's, and those on P30 were bug 1502.
 Every folder of cases was run, each at some commit between `1fec2a96` and `70a410da`. Two cases fail, as in check 1558. One more failed its own set-up once in five runs.
 

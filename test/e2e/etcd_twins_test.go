@@ -81,12 +81,10 @@ func (r *rig) moveInTheWrongOrder(reason string) {
 	b.stop()
 	r.wipe("b1")
 	r.useEtcd()
-	r.check(os.Rename(r.path("coordinator1"), r.path("another machine")))
 	c := r.coordinator(0)
 	r.branch("b1")
 	c.awaitReply("/readyz", reason)
 	c.wantReply("GET", "/v1/top", "", 503, reason)
-	r.check(os.Rename(r.path("another machine"), r.path("coordinator1")))
 	r.coordinator(1)
 	c.await("b1", client.StateBehind, "behind")
 }

@@ -16,8 +16,6 @@ A note that was heard before the roster file left a lost folder with no roster, 
 **What it broke.** A model testing this fix stopped a healthy fleet twice: with the note of a false start whose folder was then given up, and with `accept-roster` at a rehearsal that shared the note.
 So a note with only a first roster now gives way to a store that was not empty, and a note names the store whose coordinator may write it (`TestTheNoteOfAFalseStartStopsNobody` and `TestARehearsalThatAcceptsAnOldBackupLeavesTheNoteAlone`).
 
-Another coordinator's note on the same machine is heard only once the roster file has begun etcd. So a move in the wrong order ends as it does on two machines: the former coordinator refuses to start, with advice.
-
 **Test.** `TestALostChangeIsNoticedIfTheIdentitysDiskSurvives`, `TestARehearsedRestoreLeavesTheNoteAlone`, and those that call `ageFleet`.
 
 **Cost.** One more small synced file for each change, written while the branches save theirs. Questions and batches pay nothing. A second fleet on new folders with the same identity needs the note deleted.
