@@ -48,7 +48,7 @@ func (p *Parser) findHost(c *combinedLine) {
 	}
 	sure = sure && (at > c.clock || !c.fields[at].quoted)
 	p.noteHeaders(c)
-	usual := c.request + int(p.trait(hostPlace))
+	usual := c.pastLists(c.request + int(p.trait(hostPlace)))
 	hasUsual := usual >= first && usual < len(c.fields) && c.isExtra(usual) && c.fields[usual].label == ""
 	if hasUsual && !sure && isDomain(hostIn(c.fields[usual])) {
 		at, several = usual, false
@@ -65,7 +65,7 @@ func (p *Parser) findHost(c *combinedLine) {
 			p.voteForHost(c.place(at), trusted)
 		}
 		p.unsure = p.unsure || !sure && p.trait(hostVotes) < 2
-		if sure || (p.rules.Host == "" || !several && p.isPushedOn(c, usual, at)) && (trusted || c.place(at) == p.trait(hostPlace)) {
+		if sure || (p.rules.Host == "" || !several && p.isPushedOn(c, usual, at)) && (trusted || at == usual) {
 			e.host = hostIn(c.fields[at])
 			if several {
 				e.badKey = errWhichHost
@@ -94,8 +94,43 @@ func (p *Parser) findHost(c *combinedLine) {
 	}
 }
 
-// isPushedOn reports whether a list, as of two upstreams, may have moved the host from its usual field to a later one.
+// pastLists returns the field to which nginx's lists, with a value for each upstream, have pushed the
+// host from its usual one. A format may have commas between numbers too, so those alone move no likely host.
+func (c *combinedLine) pastLists(usual int) int {
+	at, ofAddresses := usual, false
+	for i := c.status + 2; i < at && i+1 < len(c.fields); i++ {
+		value, listed := strings.CutSuffix(c.fields[i].text, ",")
+		next := i + 1
+		if c.fields[next].text == ":" && next+1 < len(c.fields) {
+			next, listed = next+1, true
+		}
+		if !listed || c.fields[i].quoted || !c.fields[next].bare() {
+			continue
+		}
+		following := strings.TrimSuffix(c.fields[next].text, ",")
+		if isUpstream(value) && isUpstream(following) {
+			at, ofAddresses = at+next-i, true
+		} else if isNumber := orEmpty(isDecimal); isNumber(value) && isNumber(following) {
+			at += next - i
+		}
+	}
+	mayBeHost := func(i int) bool { return i < len(c.fields) && (isEmpty(c.fields[i].text) || isOtherHost(c.fields[i])) }
+	if at != usual && mayBeHost(at) && (ofAddresses || !mayBeHost(usual) && !isDomain(hostIn(c.fields[usual]))) {
+		return at
+	}
+	return usual
+}
+
+func isUpstream(text string) bool {
+	_, err := netip.ParseAddrPort(text)
+	return err == nil || strings.HasPrefix(text, "unix:")
+}
+
+// isPushedOn reports whether a list that pastLists does not know may have moved the host from its usual field to a later one.
 func (p *Parser) isPushedOn(c *combinedLine, usual, at int) bool {
+	if c.place(usual) != p.trait(hostPlace) {
+		return false
+	}
 	return c.status < usual && usual < at && p.trait(hostCameLate) == 0 && slices.ContainsFunc(c.fields[c.status:at], func(f field) bool {
 		return !f.quoted && (f.text == ":" || strings.HasSuffix(f.text, ","))
 	})

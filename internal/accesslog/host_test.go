@@ -79,3 +79,29 @@ func TestAGivenHostOnlyFillsInAMissingOne(t *testing.T) {
 		t.Errorf("a log with no host gives %v", got)
 	}
 }
+
+func TestASecondUpstreamChangesNoHost(t *testing.T) {
+	one := strings.NewReplacer("ADDR", "10.0.0.8:80", "STATUS", "200", "TIME", "0.004")
+	several := []*strings.Replacer{
+		one,
+		strings.NewReplacer("ADDR", "10.0.0.8:80, 10.0.0.9:80", "STATUS", "502, 200", "TIME", "-, 0.004"),
+		strings.NewReplacer("ADDR", "[::1]:80, unix:/run/a : 10.0.0.9:80", "STATUS", "502, 404 : 200", "TIME", "0.001, - : 0.004"),
+	}
+	for _, format := range []string{
+		"ADDR HOST MISS", `ADDR "HOST" MISS`, "ADDR MISS HOST", "ADDR STATUS TIME HOST MISS", "ADDR https HOST MISS", "STATUS HOST MISS",
+		"ua=ADDR us=STATUS HOST MISS", "HOST ADDR https MISS", "0.005, 0.004, HOST https MISS", "10.0.0.8:80, HOST https MISS",
+	} {
+		line := func(r *strings.Replacer, host string) string {
+			return plainRequest + " " + strings.Replace(r.Replace(format), "HOST", host, 1) + "\n"
+		}
+		log := strings.Repeat(line(one, "blog.example"), 25)
+		for _, r := range several {
+			log += line(r, "intranet") + line(r, "blog.example")
+		}
+		for _, given := range []string{"", "shop.example"} {
+			if got := countAll(t, Rules{Host: given}, log).requests(); !maps.Equal(got, map[string]uint64{"blog.example/a": 28, "intranet/a": 3}) {
+				t.Errorf("%s with --host %q gives %v", format, given, got)
+			}
+		}
+	}
+}

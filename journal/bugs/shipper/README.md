@@ -194,3 +194,4 @@
 | [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
 | [1902](1902-overlapping-files-at-a-first-run-open.md) | Overlapping files at a first run (open) |
 | [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
+| [2100](2100-a-second-upstream-hid-a-host-with-no-dot.md) | A second upstream hid a host with no dot |
