@@ -48,6 +48,8 @@ type entry struct {
 
 	// badKey, whyNoSize and whyNoOutcome are the causes for which those fields cannot be trusted.
 	badKey, whyNoSize, whyNoOutcome error
+	// whyOtherKey is the cause for which a line that counts may belong to another key.
+	whyOtherKey error
 
 	// measured means that the line says what was fetched and saved.
 	measured       bool
@@ -167,7 +169,7 @@ func (p *Parser) count(r *Record) error {
 		p.values[i] *= e.times
 		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
 		if !onlyError || p.values[i] > 0 {
-			doubt = cmp.Or(doubt, e.badKey)
+			doubt = cmp.Or(doubt, e.badKey, e.whyOtherKey)
 			if e.hasOddTime && e.ended.IsZero() {
 				doubt = cmp.Or(doubt, errBadTime)
 			}

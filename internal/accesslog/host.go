@@ -165,7 +165,7 @@ func (p *Parser) hostBesideServer(c *combinedLine, server string) string {
 	if rest := c.fields[c.agent:]; c.agent != 0 && len(rest) > 5 && rest[3].label == "sn" && rest[4].label == "rt" && rest[5].label == "ua" && p.trait(serverPlace) == 0 {
 		p.setTrait(serverPlace, c.place(c.agent+2))
 	}
-	unclear := false
+	unclear, passedOver := false, false
 	for i := c.agent + 1; c.agent != 0 && i < len(c.fields); i++ {
 		switch f := c.fields[i]; {
 		case !f.quoted || f.label != "":
@@ -178,11 +178,16 @@ func (p *Parser) hostBesideServer(c *combinedLine, server string) string {
 			return f.text
 		case !p.mayBeHeader(c, i):
 			unclear = true
+		default: // a host's place looks like a header's after one request with no Host
+			passedOver = passedOver || !strings.EqualFold(strings.Split(f.text, ":")[0], server)
 		}
 	}
-	if unclear && !p.shows(serverPlace) && p.rules.Host == "" {
+	if !unclear && !passedOver || p.shows(serverPlace) || p.rules.Host != "" {
+		return ""
+	} else if unclear {
 		p.entry.badKey = errWhichHost
 	}
+	p.entry.whyOtherKey = errWhichHost
 	return ""
 }
 

@@ -105,3 +105,32 @@ func TestASecondUpstreamChangesNoHost(t *testing.T) {
 		}
 	}
 }
+
+func TestANameThatIsPassedOverForTheServersIsDoubted(t *testing.T) {
+	for _, c := range []struct {
+		names, given, format string
+		doubted              bool
+	}{
+		{names: "- www.example blog.example", doubted: true},
+		{names: "- blog.example", doubted: true},
+		{names: "10.0.0.5 blog.example", doubted: true},
+		{names: "- 10.0.0.5 www.example:8080"},
+		{names: "www.example - blog.example"},
+		{names: "- blog.example", given: "www.example"},
+		{names: "- blog.example", format: `"$http_x_forwarded_host" sn="$server_name"`},
+	} {
+		p, cause := newParser(t, Rules{Host: c.given, Counters: []string{"requests"}}), error(nil)
+		p.NginxFormats = func() []string { return []string{plainRequest + " " + c.format} }
+		for name := range strings.FieldsSeq(c.names) {
+			for r := range p.Records([]byte(plainRequest + ` "` + name + `" sn="www.example"`)) {
+				cause = r.Cause
+				if r.Kind != Traffic {
+					t.Errorf("%+v: %s does not count", c, name)
+				}
+			}
+		}
+		if (cause == errWhichHost) != c.doubted {
+			t.Errorf("%+v: the last line's cause is %v", c, cause)
+		}
+	}
+}

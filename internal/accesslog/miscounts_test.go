@@ -258,9 +258,7 @@ func TestAFirstLineWithNoHostMergesNoSites(t *testing.T) {
 	})
 	t.Run("first", func(t *testing.T) {
 		t.Parallel()
-		if !knownbug.Open(t, 1313, "blog.example is not a host of its own") {
-			hostsAtNginx(t, false, fields, "", "www.example", "blog.example")
-		}
+		hostsAtNginx(t, false, fields, "", "www.example", "blog.example")
 	})
 }
 

@@ -205,6 +205,7 @@ func (p *Parser) correctHost(c *combinedLine, names lineNames) {
 	if e.badKey == errWhichHost {
 		e.badKey = nil
 	}
+	e.whyOtherKey = nil
 }
 
 // askNginxFormats takes the present formats, since a reload may have changed them.

@@ -170,7 +170,7 @@
 | [1310](1310-a-refused-range-fetches-unseen.md) | A refused range fetches unseen |
 | [1311](1311-a-request-of-many-steps-saves-nothing.md) | A request of many steps saves nothing |
 | [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
-| [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
+| [1313](1313-a-first-line-with-no-host-merges-sites.md) | A first line with no host merges sites |
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) | nginx's status in lower case passes for Varnish's |
 | [1320](1320-a-fetch-that-waits-is-miscounted.md) | A fetch that waits is miscounted |
 | [1700](1700-a-retried-fetch-saved-nothing.md) | A retried fetch saved nothing |
