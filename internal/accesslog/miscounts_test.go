@@ -47,29 +47,12 @@ func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 	}{"cold": {false, 310_000}, "after a fetched slice": {true, 610_000}, "after cached slices alone": {true, 310_000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "after cached slices alone" && knownbug.Open(t, 1701, "with no mark") {
-				return
-			}
 			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
 				limit_rate_after $http_x_read; limit_rate 1k;`)
 			if c.cached {
 				get("/kept/a", 1, "Range: bytes=0-0", "X-Read: 9999")(visit{cache, t})
 			}
-			conn, err := net.Dial("tcp", cache.Address)
-			if err != nil {
-				t.Fatal(err)
-			}
-			_, _ = io.WriteString(conn, cache.Request(http.MethodGet, cachetest.Host, "/kept/a?left", fmt.Sprint("X-Read: ", c.read))+"\r\n\r\n")
-			_, _ = io.CopyN(io.Discard, conn, c.read)
-			conn.Close()
-			var got tally
-			cachetest.Eventually(t, func() error {
-				got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
-				if got.requests()[cachetest.Host+"/kept/a?left"] == 0 {
-					return fmt.Errorf("counted only %+v", got)
-				}
-				return nil
-			})
+			got := leaveAfter(t, cache, c.read)
 			if sent := cache.Origin.Sent()["/kept/a"]; got.total()[bytesMissed] != sent && !slices.Contains(got.causes, errLastSlice) {
 				t.Errorf("%d of %d bytes are missed, with no mark", got.total()[bytesMissed], sent)
 			}
@@ -77,11 +60,58 @@ func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 	}
 }
 
+// leaveAfter reads some bytes of a reply and hangs up. It returns what the spool then counts.
+func leaveAfter(t *testing.T, cache *cachetest.Cache, read int64) tally {
+	t.Helper()
+	conn, err := net.Dial("tcp", cache.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.WriteString(conn, cache.Request(http.MethodGet, cachetest.Host, "/kept/a?left", fmt.Sprint("X-Read: ", read))+"\r\n\r\n")
+	_, _ = io.CopyN(io.Discard, conn, read)
+	conn.Close()
+	var got tally
+	cachetest.Eventually(t, func() error {
+		got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+		if got.requests()[cachetest.Host+"/kept/a?left"] == 0 {
+			return fmt.Errorf("counted only %+v", got)
+		}
+		return nil
+	})
+	return got
+}
+
+// The client leaves during the second slice, and the first is cached.
+func TestALeftSliceIsDoubtedOnlyIfItWasFetched(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		cached, block string
+		fetched       bool
+	}{
+		"cached":                    {"0-", "", false},
+		"fetched":                   {"0-0", "", true},
+		"a block with both":         {"0-0", "proxy_no_cache $arg_a; proxy_no_cache $treetop_note_fetch;", true},
+		"a block with only its own": {"0-0", "proxy_no_cache $arg_a;", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == "a block with only its own" && knownbug.Open(t, 1701, `with the causes \[\]`) {
+				return
+			}
+			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
+				proxy_no_cache $arg_b; limit_rate_after $http_x_read; limit_rate 1k;
+				server { listen ADDRESS; server_name ` + cachetest.Host + `; location / { proxy_cache all; proxy_pass http://ORIGIN; ` + c.block + ` } }`)
+			get("/kept/a", 1, "Range: bytes="+c.cached, "X-Read: 9999999")(visit{cache, t})
+			got := leaveAfter(t, cache, 310_000)
+			if slices.Contains(got.causes, errLastSlice) != c.fetched || got.total()[bytesSaved] < 300_000 != c.fetched {
+				t.Errorf("saved %d bytes, with the causes %v", got.total()[bytesSaved], got.causes)
+			}
+		})
+	}
+}
+
 func TestTheLastSliceOfAWholeRangeIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 1701, "with no mark") {
-		return
-	}
 	cache := cachetest.New(t, "nginx").Start(`slice 500000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range; proxy_limit_rate 100k;`)
 	conn, err := net.Dial("tcp", cache.Address)
 	if err != nil {

@@ -81,10 +81,11 @@ func (p *Parser) readNginxSpool(line string) error {
 	unlisted, known := p.unlistedFetches()
 	promised, _ := number(p.fields[len(p.fields)-3].label) // only a request that fetched slices has one
 	lacksSlice := sent < promised || promised > 0 && e.outcome == miss && isEmpty(partHit) && sent > fetched+fetchedByParts+unlisted
+	unlogged := rangeBytes(p.fields[len(p.fields)-4].label)
 	// nginx hangs up on a reply that fails the client's range or condition, and logs none of its body.
 	if (status == "416" || status == "412") && e.outcome == miss && !isEmpty(cache) && fetched == 0 {
 		e.whyMoreFetched = errRefusedRange
-	} else if lacksSlice && !isEmpty(cache) && e.method != "HEAD" {
+	} else if unlogged > 0 || lacksSlice && !isEmpty(cache) && e.method != "HEAD" {
 		e.whyMoreFetched = errLastSlice
 	}
 	if !e.part && (e.outcome == hit || !isEmpty(partHit)) {
@@ -92,8 +93,22 @@ func (p *Parser) readNginxSpool(line string) error {
 	}
 	if e.saved > 0 && len(parts) >= nginxPartsBytes && !known {
 		e.saved, e.whyMoreSaved = 0, errManySteps
+	} else if e.saved > 0 && unlogged > 0 {
+		e.saved, e.whyMoreSaved = less(e.saved, unlogged), errLastSlice
 	}
 	return nil
+}
+
+// rangeBytes returns the length of a range such as 300-599/1000, or 0 if text is none.
+func rangeBytes(text string) uint64 {
+	from, rest, isRange := strings.Cut(text, "-")
+	if !isRange {
+		return 0
+	}
+	to, _, _ := strings.Cut(rest, "/")
+	first, _ := number(from)
+	last, _ := number(to)
+	return less(last, first) + 1
 }
 
 // unlistedFetches returns what a request's earlier lines fetched once its list was full. Its id labels

@@ -27,7 +27,7 @@ var (
 	logFormat     = regexp.MustCompile(`(?ms)^(log_format \S+) .*?;$`)
 	// blocksHangUp matches the status of a process whose mask of signals has its lowest bit set.
 	blocksHangUp = regexp.MustCompile(`(?m)^SigBlk:\s*[0-9a-f]*[13579bdf]$`)
-	loggingLine  = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest ).*\n`)
+	loggingLine  = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest |proxy_no_cache ).*\n`)
 )
 
 type nginx struct{ Machine }

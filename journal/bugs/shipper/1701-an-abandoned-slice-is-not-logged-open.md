@@ -6,8 +6,17 @@
 
 **Cause.** nginx ends that slice's subrequest without logging it.
 
-**Fix.** In part. If a request has fetched a slice and sends less than its `Content-Length`, `bytes_missed` is partly counted. `$request_completion` alone was tried first, and marked clients that had read everything. If all earlier slices were hits, nothing shows whether the last one was. A mark there would follow every seek in a cached video, so up to one slice is still missing, and what was sent of it counts as saved. A client that reads all of a range can leave before its last slice is fetched, too. That is marked only if no slice was a hit, and more was sent than fetched (`TestSlicesThatSendMoreThanTheyFetchedAreDoubted`).
+**Fix.** In part. nginx reads `proxy_no_cache` at each fetch, and adds ours to any other in the `http` block. Ours is always empty, and notes a subrequest's range. That subrequest's line clears the note, so one that reaches the request's line is an unlogged fetch. It is taken from the saving, and both counters are partly counted, since nginx hangs up on a slice that it may not cache. With 360 clients that left at random, the origin sent 173.1 MB: 137.7 were logged, and 78 notes had just the other 35.4.
 
-**Test.** `accesslog.TestTheSliceThatAClientLeavesIsCountedOrDoubted`, whose case "after cached slices alone" is expected to fail, as is `TestTheLastSliceOfAWholeRangeIsCountedOrDoubted`.
+A server or location with its own `proxy_no_cache` does not inherit ours. In `treetop/spool.conf` ours would hide an inherited one, and so cache private replies. Such a block has only these rules:
 
-**Cost.** A site with slices will often have that mark. With 1310 and 1311, a line of nginx's spool takes 1.13 µs, from 1.01 (`BenchmarkRecords`). The three further maps in nginx were not timed.
+| Rule | Result |
+| --- | --- |
+| A request fetched a slice, and sent less than its `Content-Length`. | It is marked. |
+| No slice was a hit, and more was sent than fetched. | It is marked. |
+| `$request_completion` is empty. | Undone: it marked clients that had read everything. |
+| Any sliced reply ends early. | Not built: it would mark every seek in a cached video. |
+
+**Test.** `accesslog.TestTheSliceThatAClientLeavesIsCountedOrDoubted`, `TestTheLastSliceOfAWholeRangeIsCountedOrDoubted`, `TestSlicesThatSendMoreThanTheyFetchedAreDoubted` and `TestALeftSliceIsDoubtedOnlyIfItWasFetched`, whose case "a block with only its own" is expected to fail.
+
+**Cost.** A site with slices will often have those marks. With 1310 and 1311, a line of nginx's spool takes 1.13 µs, from 1.01 (`BenchmarkRecords`). With the note, a trivial request takes nginx 5.05 to 5.7 µs, from 5.3 to 5.4, in three runs each on a busy machine.
