@@ -190,3 +190,12 @@ func (f *file) text(offset, size int64) ([]byte, error) {
 
 // isBehind reports whether an encoded file has changed since its text was found to end.
 func (f *file) isBehind() bool { return f.encoded && f.ended != nil && f.openedSize != f.now.Size }
+
+// decodable is like text, but takes a file to end where it cannot be decoded. Its own reading reports that.
+func (f *file) decodable(offset, size int64) ([]byte, error) {
+	text, err := f.text(offset, size)
+	if errors.As(err, new(undecodable)) {
+		err = nil
+	}
+	return text, err
+}

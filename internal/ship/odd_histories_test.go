@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // shift moves the numbered files up, as logrotate does first.
@@ -349,9 +347,6 @@ func TestAnOddHistoryCountsNothingTwiceAndHidesNoLoss(t *testing.T) {
 }
 
 func TestOverlappingFilesCountOnceAtAFirstRun(t *testing.T) {
-	if knownbug.Open(t, 1902, "/b has counted 55, of 50") {
-		return
-	}
 	w := newWorld(t)
 	w.serve("/a", 20)
 	shared := w.lines("/b", 5)

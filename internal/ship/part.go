@@ -62,6 +62,8 @@ type part struct {
 	drained version
 	// cutShort means that it is compressed and ends early, and is given time to grow before that is a gap.
 	cutShort bool
+	// begins is the Unix time of its first request, if that was needed before the file was placed.
+	begins int64
 }
 
 // fits reports whether a file has the bytes that the mark ends with.
@@ -70,10 +72,7 @@ func (m mark) fits(f *file) (bool, error) {
 		opening, err := readUpTo(f.disk, 0, m.TailBytes)
 		return m.ends(opening), err
 	}
-	tail, err := f.text(m.Offset-m.TailBytes, m.TailBytes)
-	if errors.As(err, new(undecodable)) {
-		err = nil
-	}
+	tail, err := f.decodable(m.Offset-m.TailBytes, m.TailBytes)
 	return m.ends(tail), err
 }
 

@@ -142,6 +142,12 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 		p.SkipTo, repeated = f.parts[i].Offset, nil
 	} else if len(repeated) == 0 && p.Origin == afterGap {
 		p.SkipTo = f.endOfOverlap(p, lines)
+	} else if len(repeated) == 0 && p.Origin == atFirstRun {
+		end, err := f.endOfCopy(p, lines)
+		if err != nil {
+			return false, err
+		}
+		p.SkipTo = end
 	}
 	for _, q := range repeated {
 		p.Skip = max(p.Skip, cmp.Or(q.Last, skipAll))
@@ -163,15 +169,20 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 // that one's last line, or 0. By their times alone, the lines before might be slow requests.
 func (f *follower) endOfOverlap(p *part, lines []byte) (end int64) {
 	for _, earlier := range f.parts {
-		if p.First < earlier.First || p.First >= earlier.Last {
-			continue
+		if earlier.First <= p.First && p.First < earlier.Last {
+			end = max(end, p.endOfLine(lines, earlier.Foot))
 		}
-		at := p.Offset
-		for line := range bytes.Lines(lines) {
-			at += int64(len(line))
-			if xxh3.Hash(line) == earlier.Foot {
-				end = max(end, at)
-			}
+	}
+	return end
+}
+
+// endOfLine returns the offset after the last of a file's next lines that has some XXH3, or 0.
+func (p *part) endOfLine(lines []byte, sum uint64) (end int64) {
+	at := p.Offset
+	for line := range bytes.Lines(lines) {
+		at += int64(len(line))
+		if xxh3.Hash(line) == sum {
+			end = at
 		}
 	}
 	return end

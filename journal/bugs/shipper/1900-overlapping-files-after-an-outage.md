@@ -10,4 +10,4 @@
 
 **Test.** The case 1900 of `ship.TestAnOddHistoryCountsNothingTwiceAndHidesNoLoss`.
 
-**Cost.** One hash of a line for each reading, which was not timed, and one optional field in the outbox. If an unseen rotation is followed by a slow request and then by the very line that ended the last file, the lines up to that are left to the gap. A first run is [bug 1902](1902-overlapping-files-at-a-first-run-open.md).
+**Cost.** One hash of a line for each reading, which was not timed, and one optional field in the outbox. If an unseen rotation is followed by a slow request and then by the very line that ended the last file, the lines up to that are left to the gap. A first run is [bug 1902](1902-overlapping-files-at-a-first-run.md).

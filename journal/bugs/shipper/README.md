@@ -192,6 +192,6 @@
 | [1611](1611-a-blind-shipper-keeps-left-settings-open.md) | A packaged shipper keeps settings that nginx has left (open) |
 | [1900](1900-overlapping-files-after-an-outage.md) | Overlapping files counted twice after an outage |
 | [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
-| [1902](1902-overlapping-files-at-a-first-run-open.md) | Overlapping files at a first run (open) |
+| [1902](1902-overlapping-files-at-a-first-run.md) | Overlapping files at a first run |
 | [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
 | [2100](2100-a-second-upstream-hid-a-host-with-no-dot.md) | A second upstream hid a host with no dot |

@@ -1,0 +1,109 @@
+package ship
+
+import (
+	"bytes"
+	"errors"
+)
+
+// A person who cuts and joins logs can leave a file that starts with lines from inside another. At a
+// first run no gap excuses a guess, so the follower compares the bytes. They prove a copy only if honest
+// traffic cannot repeat them, as a load test does within a second. So they must span more than two
+// seconds, or else be several lines, start with one that is unique, and last until a file ends.
+
+// leastCopiedLines is more than a client's retry repeats.
+const leastCopiedLines = 3
+
+// endOfCopy returns how much of a new file, which starts with some lines, is a copy of part of another.
+func (f *follower) endOfCopy(p *part, lines []byte) (end int64, _ error) {
+	for _, q := range f.mayContain(p, lines) {
+		n, err := f.copiedBytes(p, q, lines)
+		q.stream, q.ahead = nil, nil // each takes megabytes
+		if err != nil {
+			return 0, err
+		}
+		end = max(end, n)
+	}
+	return end, nil
+}
+
+// mayContain returns the files within whose times a new one starts. Of those that have yet to be read,
+// whose ends are unknown, that is the last to begin before it.
+func (f *follower) mayContain(p *part, lines []byte) (found []*part) {
+	var unread *part
+	for _, q := range f.parts {
+		switch {
+		case q == p || q.file == nil || p.First == 0 || p.Offset != 0:
+		case q.Origin != "":
+			if begins := f.beginning(q); 0 < begins && begins < p.First && (unread == nil || begins > unread.begins) {
+				unread = q
+			}
+		// A busy log's files meet within a second at each rotation, which is not worth reading one again.
+		case q.First <= p.First && p.First < q.Last, p.First == q.Last && p.endOfLine(lines, q.Foot) > 0:
+			found = append(found, q)
+		}
+	}
+	if unread != nil {
+		found = append(found, unread)
+	}
+	return found
+}
+
+// beginning returns the Unix time of an unread file's first request, or 0.
+func (f *follower) beginning(q *part) int64 {
+	if q.begins == 0 {
+		opening, _ := q.text(0, tailBytes) // a file that cannot be read fails at its own turn
+		_, q.begins = firstRequest(f.scout, opening[:bytes.LastIndexByte(opening, '\n')+1])
+		q.stream, q.ahead = nil, nil
+	}
+	return q.begins
+}
+
+// copiedBytes returns how much of p is proved to be a copy of part of q.
+func (f *follower) copiedBytes(p, q *part, lines []byte) (int64, error) {
+	var spanning []byte
+	if rest := linesAfter(f.scout, lines, p.First+1); rest != nil {
+		spanning = lines[:len(lines)-len(rest)+bytes.IndexByte(rest, '\n')+1]
+	}
+	at, times, err := q.search(lines[:bytes.IndexByte(lines, '\n')+1])
+	if times > 1 && err == nil {
+		at, times, err = q.search(spanning)
+	}
+	if times == 0 || err != nil {
+		return 0, err
+	}
+	var shared int64
+	for sharedLines := 0; ; {
+		ours, err1 := p.decodable(shared, chunkBytes)
+		theirs, err2 := q.decodable(at+shared, chunkBytes)
+		if err := errors.Join(err1, err2); err != nil {
+			return 0, err
+		}
+		n, shorter := 0, min(len(ours), len(theirs))
+		for n < shorter && ours[n] == theirs[n] {
+			n++
+		}
+		whole := bytes.LastIndexByte(ours[:n], '\n') + 1
+		shared, sharedLines = shared+int64(whole), sharedLines+bytes.Count(ours[:whole], []byte{'\n'})
+		if n == chunkBytes && whole > 0 {
+			continue
+		} else if spanning != nil && shared >= int64(len(spanning)) || n == shorter && sharedLines >= leastCopiedLines {
+			return shared, nil
+		}
+		return 0, nil
+	}
+}
+
+// search returns where a file first has some text, and how many times it has. It finds no empty text.
+func (f *file) search(wanted []byte) (first int64, times int, _ error) {
+	for from := int64(0); len(wanted) > 0; from += chunkBytes {
+		text, err := f.decodable(from, chunkBytes+int64(len(wanted))-1)
+		if err != nil || len(text) == 0 {
+			return first, times, err
+		}
+		if times == 0 {
+			first = from + int64(bytes.Index(text, wanted))
+		}
+		times += bytes.Count(text, wanted)
+	}
+	return 0, 0, nil
+}
