@@ -23,6 +23,8 @@ const (
 	unloggedNote note = "user.treetop.unlogged"
 	// clearedNote has the version of each file of settings at the keeper's last look that found no bypass.
 	clearedNote note = "user.treetop.cleared"
+	// leftNote has the time of the keeper's last look that found some settings left behind.
+	leftNote note = "user.treetop.left"
 )
 
 // of returns a spool's note, or "" if it has none that can be read.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // standIn starts a process with a program's name and command, which waits for input until the test ends.
@@ -209,9 +208,6 @@ func TestAWorkerDoesNotPassForAnNginxWithDebiansSettings(t *testing.T) {
 
 // The keeper has noted that nginx runs from other settings. The shipper sees no process.
 func TestAShipperThatSeesNoProcessDropsSettingsThatWereLeft(t *testing.T) {
-	if knownbug.Open(t, 1611, "it still finds") {
-		return
-	}
 	m := Machine{Root: t.TempDir()}
 	w, next := watchOf(m), m.Root+"/next.conf"
 	w.StandIn = true
@@ -224,5 +220,26 @@ func TestAShipperThatSeesNoProcessDropsSettingsThatWereLeft(t *testing.T) {
 		t.Fatal(err)
 	} else if len(found) > 0 {
 		t.Errorf("it still finds %v", found)
+	}
+}
+
+func TestAShipperJudgesLeftSettingsOnceItsKeeperIsSilent(t *testing.T) {
+	m := Machine{Root: t.TempDir()}
+	keeper, next := watchOf(m), m.Root+"/next.conf"
+	writeServer(t, m, "")
+	_, err := spool.Keep(keeper.Spool, 1<<20)
+	err = errors.Join(err, os.Rename(m.Root+NginxSettings, next), write(keeper.Spool+acceptedSuffix, ""), settingsNote.save(keeper.Spool, "nginx "+next+"\n"))
+	writeServer(t, m, "access_log /own.log;")
+	if found, looked := keeper.Look(); len(found) > 0 || errors.Join(err, looked) != nil {
+		t.Fatalf("while nginx is down, the keeper finds %v (%v)", found, errors.Join(err, looked))
+	}
+	ago := time.Now().Add(-time.Minute)
+	for _, silent := range []bool{false, true} {
+		shipper := watchOf(m)
+		shipper.StandIn, shipper.began = true, ago
+		found, err := shipper.Look()
+		if err := errors.Join(err, leftNote.save(keeper.Spool, ago.Format(time.RFC3339))); err != nil || len(found) > 0 != silent {
+			t.Errorf("the keeper is silent: %t. The shipper finds %v (%v)", silent, found, err)
+		}
 	}
 }

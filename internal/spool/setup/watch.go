@@ -133,13 +133,15 @@ func (w *Watch) Glance() error {
 func (w *Watch) findSettings(path string) error {
 	noted, all := settingsNote.of(path), map[string][]string{}
 	var text string
+	var failure error
 	for _, c := range watchedCaches {
-		known := w.settings[c.name]
+		var inNote []string
 		for line := range strings.SplitSeq(noted, "\n") {
 			if settings, ok := strings.CutPrefix(line, c.name+" "); ok {
-				known = append(known, settings)
+				inNote = append(inNote, settings)
 			}
 		}
+		known := slices.Concat(w.settings[c.name], inNote)
 		for _, settings := range c.candidates(known) {
 			isSetUp := settings == c.settings && path == (Machine{}).spool(c.name) && (exists(path+acceptedSuffix) || exists(c.conf))
 			if isSetUp || slices.Contains(known, settings) || c.names(settings, path) {
@@ -150,10 +152,11 @@ func (w *Watch) findSettings(path string) error {
 		for _, settings := range slices.Clone(all[c.name]) {
 			others := slices.DeleteFunc(slices.Clone(all[c.name]), func(s string) bool { return s == settings })
 			succeeds := func(s string) bool {
-				return c.names(s, path) && (!c.names(settings, path) || slices.Contains(c.running(), s))
+				wasLeft := slices.Contains(inNote, s) && !slices.Contains(inNote, settings) && w.keeperIsAwake(path)
+				return c.names(s, path) && (wasLeft || !c.names(settings, path) || slices.Contains(c.running(), s))
 			}
 			if slices.ContainsFunc(others, succeeds) && !slices.Contains(c.running(), settings) {
-				all[c.name] = others
+				all[c.name], failure = others, errors.Join(failure, w.noteAwake(path))
 			} else {
 				text += c.name + " " + settings + "\n"
 			}
@@ -164,9 +167,23 @@ func (w *Watch) findSettings(path string) error {
 	}
 	w.settings = all
 	if text == noted {
+		return failure
+	}
+	return errors.Join(failure, settingsNote.save(path, text))
+}
+
+// keeperIsAwake reports whether the keeper would notice the cache's return to settings that it has left.
+// A packaged shipper sees no processes, so without the keeper it must judge those settings again.
+func (w *Watch) keeperIsAwake(path string) bool {
+	at, _ := time.Parse(time.RFC3339, leftNote.of(path)) // no note is one of long ago
+	return !w.StandIn || min(time.Since(at).Abs(), time.Since(w.began)) < 2*keepersTurn
+}
+
+func (w *Watch) noteAwake(path string) error {
+	if w.StandIn {
 		return nil
 	}
-	return settingsNote.save(path, text)
+	return leftNote.save(path, time.Now().UTC().Format(time.RFC3339))
 }
 
 func (c watchedCache) names(settings, log string) bool {

@@ -189,7 +189,7 @@
 | [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
 | [1602](1602-an-empty-folder-stopped-a-replay.md) | A start on an empty folder stopped a shipper's replay |
 | [1610](1610-four-holes-in-the-mends-of-moves.md) | Four holes in the mends of moves and bypasses |
-| [1611](1611-a-blind-shipper-keeps-left-settings-open.md) | A packaged shipper keeps settings that nginx has left (open) |
+| [1611](1611-a-blind-shipper-keeps-left-settings.md) | A packaged shipper keeps settings that nginx has left |
 | [1900](1900-overlapping-files-after-an-outage.md) | Overlapping files counted twice after an outage |
 | [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
 | [1902](1902-overlapping-files-at-a-first-run.md) | Overlapping files at a first run |
