@@ -61,6 +61,8 @@ type Config struct {
 	LastDrop func(log string) time.Time
 	// NginxFormats, if not nil, returns the function of that name for the parser of a followed log.
 	NginxFormats func(log string) func() []string
+	// TwinLogs, if not nil, returns the other logs that are known to have just the same requests as one.
+	TwinLogs func(log string) []string
 	// OddHosts is for the parser of a followed log. It may be nil.
 	OddHosts func() []byte
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.

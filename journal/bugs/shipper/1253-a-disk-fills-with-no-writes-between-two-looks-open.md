@@ -16,6 +16,15 @@
 
 [1250](1250-a-disk-filled-and-emptied-between-two-looks.md) found the mark useless, perhaps because it takes only on an empty file. A refusal of such file systems would tell, and was built and undone there.
 
+We then looked for a witness on a real btrfs, in the spool's times and in every file of `/sys/fs/btrfs`, around 2,000 refused appends. None was adopted.
+
+| Witness | Result |
+| --- | --- |
+| The spool's time of change | A refused append moves it, but so does the next line. |
+| The room allotted to data | It rose from 126 to 949 MB, and was back at 126 MB within 41 s. |
+| The count of commits | It rose by about one for each refused append. It also rose by 199 for 200 calls of `sync`, so ordinary work would be a gap. |
+| The bytes discarded | They rose by 823 MB within 41 s, but not in the first second, and they need a disk that discards. |
+
 **Test.** `deploy.TestANewSpoolOnBtrfsTakesLinesWhileNobodySeesItsDiskFull`. For the rest, `spool.TestADiskThatFillsWithNoWritesBetweenTwoLooksIsABreak` is expected to fail.
 
 **Cost, and what is left.** btrfs keeps no checksums of a marked file, and does not compress it. A disk that may have been full is still a gap. The bug stays for a spool of an earlier release or in a snapshot. Its disk must fill and empty within a second beside a shipper, or ten beside only a keeper.

@@ -6,13 +6,15 @@
 
 **Cause.** The branch takes two followed logs for two caches.
 
-**Fix.** None. One was built and undone: two followed logs were rivals unless one named the other in `--apart-from`, as a spool and a followed log are.
+**Fix.** In part. If nginx's settings send just the same requests to two logs, a shipper of one does not start while another adds the other to the same counters. That misses a copy, a log with only some of the requests, and shippers that take turns.
+
+A whole fix was built and undone: two followed logs were rivals unless one named the other in `--apart-from`, as a spool and a followed log are.
 The test passed. But of two honest logs with other requests, the second's shipper stopped, and the answer had 9 requests of 18. Each such shop would meet that at its upgrade.
 
 A second try refused only a shipper's first lines, so that no upgrade would meet it. The test passed, but `neighbour-log-counted-twice` failed: an honest second log, set up as the released manual says, was left out of an exact answer. It was undone too.
 
 To refuse only equal lines was not built. It misses two formats of one cache's log, and two caches in a row can leave the same lines.
 
-**Test.** `e2e.TestTwoFollowedLogsWithTheSameRequestsCountThemOnce`, which is expected to fail.
+**Test.** `setup.TestOnlyLogsWithJustTheSameRequestsAreTwins` and `ship.TestALogIsRefusedWhileItsTwinIsCounted`. What is left has `e2e.TestTwoFollowedLogsWithTheSameRequestsCountThemOnce`, which is expected to fail.
 
 **Cost, and what is left.** It takes a person who gives the second shipper a name of its own.

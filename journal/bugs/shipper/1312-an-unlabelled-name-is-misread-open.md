@@ -8,4 +8,11 @@
 
 **Fix.** In part. Where nginx's settings are in sight, its `log_format` says which field is `$host`, and that `$hostname` or `$proxy_host` is none. Elsewhere a log of one site has the same lines as one with the machine's name, so a refusal would stop common logs that count rightly. A name that the format spells out may be either too.
 
+Two marks were built and undone. Each passed its case of the test.
+
+| Tried | Result |
+| --- | --- |
+| A line is partly counted until its place has had two names. | It marked seven honest layouts of `TestLayoutsThatAreRead`, and would mark a shop of one site for good. |
+| A line with no host and an unlabelled `localhost` is partly counted. | It knows one word, which is also a common `$proxy_host`. Nothing tells `intranet` from an upstream's name or a machine's. |
+
 **Test.** `accesslog.TestNginxsSettingsShowTheHost` and `TestNginxsFormatSaysWhichNameIsTheHost`. What is left has `TestAnUnlabelledNameIsReadRightlyOrDoubted`, which is expected to fail.
