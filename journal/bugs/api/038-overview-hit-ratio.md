@@ -8,6 +8,6 @@
 
 **Fix.** It takes only branches at which both answers name the same epoch and the same batches. These must have most of the traffic, going by both answers. If they are not all branches, the ratio has ≈ and says how many they are.
 
-**Test.** `TestTheOverviewShowsNoHitRatioThatWasNeverTrue` and `TestTheOverviewsHitRatioNeedsTheSameBatchesInBothAnswers`, in `internal/console`. The second had allowed a ratio of snapshots that were one batch apart.
+**Test.** `TestTheOverviewShowsNoHitRatioThatWasNeverTrue` and `TestOverviewHitRatioClaimsNoMoreThanItsAnswerKnows`, in `internal/console`. The second had allowed a ratio of snapshots that were one batch apart.
 
 **Cost.** The ratio may cover fewer branches, or be unknown. With six branches that each took about ten batches a second, six loads of the page all had a ratio: three over all branches, and the others over five, five and four.

@@ -8,6 +8,6 @@
 
 **Fix.** `since` and `until` are left out of the check at the start. They are checked at each asking, where they fail only that question.
 
-**Test.** `coordinator/standing_window_aged_test.go`, `standing_question_ages_test.go`.
+**Test.** `test/e2e/standing_restart_test.go`, `test/e2e/standing_ageing_test.go`.
 
 **Cost.** A mistake in such a time shows in `treetop standing` and the log, and not at the start.

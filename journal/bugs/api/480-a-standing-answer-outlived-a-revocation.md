@@ -12,6 +12,6 @@ After a mere change of the roster the old answer stays until the new one has com
 The next answer lists a revoked branch as missing, and still bounds it by its last reports, as any answer does until the branch is removed.
 An answer that is kept from before `accept-loss` stays until the next turn, and we leave it so: it is true of the snapshots that it names, and shows its age.
 
-**Tests.** `coordinator.TestAStandingAnswerEndsWithARevocation` and `TestAStandingQuestionIsAskedAgainAfterARosterChange`.
+**Tests.** `e2e.TestAStandingAnswerEndsWithARevocation` and `TestAStandingQuestionIsAskedAgainAfterARosterChange`.
 
 **Cost.** After a revocation or a rotation, `up` is 0 until the next answer. While the rules keep changing, each standing question is asked up to once a second. The fix caused [bug 506](506-asked-too-soon-after-a-rotation.md).

@@ -8,6 +8,6 @@
 
 **Fix.** After a change of the rules, an asking that fails or misses more branches than before is repeated after 2, 4, 8 s and so on, up to the length of a turn. Answers were exact again 3 to 7 s after a rotation.
 
-**Test.** `coordinator.TestAStandingQuestionThatWasAskedTooSoonAfterAChangeIsAskedAgain`.
+**Test.** `e2e.TestAStandingQuestionThatWasAskedTooSoonAfterAChangeIsAskedAgain`.
 
 **Cost.** With a turn of a minute, up to five more askings of each standing question after a change.

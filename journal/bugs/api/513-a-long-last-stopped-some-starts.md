@@ -8,6 +8,6 @@
 
 **Fix.** The start checks only the form of `last`. A window that the fleet does not keep fails when it is asked.
 
-**Test.** `coordinator.TestAStandingWindowLongerThanTheRetentionDoesNotStopTheStart`.
+**Test.** `e2e.TestAStandingWindowLongerThanTheRetentionDoesNotStopTheStart`.
 
 **Cost.** A `last` that is far too long no longer stops the start. The question shows the error, and its `up` is 0.

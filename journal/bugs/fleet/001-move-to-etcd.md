@@ -10,6 +10,8 @@
 
 Three holes were closed later. That two rosters had been changed apart was known only in memory, so a restart forgot the one that gave way: it is now stored as a rival. An edit in a new coordinator's first moments made such a pair: it now waits for the branches. And the roster that an earlier build had left in `fleet.db` could replace etcd's newer one at the upgrade, if its version was higher: that start now fails, and says how to choose.
 
-**Test.** `coordinator/move_to_etcd_test.go`, `rival_rosters_test.go`, `revocation_lasts_test.go`.
+**Test.** `test/e2e/etcd_migration_test.go`, `test/e2e/roster_witness_wait_test.go`, `revocation_lasts_test.go`.
 
 **Cost.** Each coordinator with etcd also writes to its own disk. Two rosters that were both edited before the move cannot be merged: the higher version stands, and questions are refused until `treetop accept-roster`.
+
+**Tests that are gone.** Commit `02d567ec` took out `revocation_lasts_test.go`.

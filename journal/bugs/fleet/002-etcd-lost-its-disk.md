@@ -8,6 +8,6 @@
 
 **Fix.** The copy of [bug 1](001-move-to-etcd.md). A change is in it before it is confirmed, and another coordinator's as soon as that is heard of. Every change starts from the stored record merged with memory. A new invitation's version is at least the time, so it replaces one that the store has lost.
 
-**Test.** `coordinator/etcd_lost_its_disk_test.go`, `roster/invitation_after_lost_store_test.go`.
+**Test.** `test/e2e/etcd_loss_test.go`, `roster/recovery_test.go`.
 
 **Cost.** One more sync for each change. If two invitations were made without knowing of each other, the coordinators' clocks decide.

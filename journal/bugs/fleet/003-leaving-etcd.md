@@ -11,3 +11,5 @@
 **Test.** `coordinator/leaving_etcd_test.go`.
 
 **Cost.** None beyond that of bug 1.
+
+**Tests that are gone.** Commit `c11d8666` took out `coordinator/leaving_etcd_test.go`.

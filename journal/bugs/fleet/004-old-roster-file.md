@@ -8,6 +8,6 @@
 
 **Fix.** The shared roster record remembers at which version each file was applied, and the digests of earlier rosters. `Ledger.ApplyFile` skips a file that the fleet has had since this coordinator's last one, and a file whose version line is out of date. Both are decided in the same atomic step as the write.
 
-**Test.** `coordinator/old_roster_file_test.go`, `roster.TestWhenARosterFileIsApplied`.
+**Test.** `test/e2e/roster_file_restart_test.go`, `roster.TestWhenARosterFileIsApplied`.
 
 **Cost.** SIGHUP refuses a file with an old version line; delete the line to apply it.

@@ -12,6 +12,8 @@ At first only questions waited for the branches to dial again. For those seconds
 
 There is no evidence if no branch that was shown the change still has it and is in reach.
 
-**Test.** `coordinator/coordinator_old_disk_test.go`, `witness_test.go`, `not_ready_test.go`, `enrol/lone_coordinator_forgets_test.go`, `roster.TestWhichStampsALedgerCovers`.
+**Test.** `test/e2e/roster_rollback_test.go`, `witness_test.go`, `test/e2e/roster_readiness_test.go`, `enrol/revocation_rollback_test.go`, `roster.TestWhichStampsALedgerCovers`.
 
 **Cost.** A single coordinator that loses changes with its disk needs a person. Each request has 5 more bytes, and each hello a stamp. A branch syncs one small file for each change. After a start, the roster can be read or edited only once the coordinator is ready, which takes 4 s with no branches. `/readyz` can be 200 while questions get 503: see [bug 104](../scheduling/104-ready-but-outdated.md).
+
+**Tests that are gone.** Commit `88096316` took out `TestWhichStampsALedgerCovers`.

@@ -8,6 +8,6 @@
 
 **Fix.** `fleet.db` is now one plain file with one checksum, replaced whole by renaming (`roster/file.go`). It is created in the same way, so an empty file is damage too. Its folder is synced after each write, and that folder's parents when it is made. bbolt only reads the files of earlier builds, in which a flipped bit still cannot be noticed.
 
-**Test.** `coordinator/damaged_fleet_db_test.go`; `roster.TestAnyDamageToTheFileIsRefused` tries every bit and every length. `TestFleetDBAndItsNewFoldersSurviveAPowerCut` checks the syncs under `strace`.
+**Test.** `test/e2e/roster_damage_test.go`; `roster.TestAnyDamageToTheFileIsRefused` tries every bit and every length. `TestFleetDBAndItsNewFoldersSurviveAPowerCut` checks the syncs under `strace`.
 
 **Cost.** A new format, which earlier builds refuse. Each save writes the whole file. A damaged file stops the start until a person replaces or removes it.

@@ -30,7 +30,7 @@ A branch that is seen to have lost its disk during the cut has no vote, since it
 **What cannot be had.** A dead coordinator looks like one that is cut off with most of the branches. So while one is dead and most branches are away, a change is not confirmed.
 That is [bug 199](199-a-dead-coordinators-seat.md), and the price in answers is [198](198-no-answer-without-a-majority.md). [196](196-witnesses-that-deny.md) and [197](197-an-unknown-seat.md) are where the quorums fail.
 
-**Test.** `coordinator/cut_off_from_etcd_test.go`, `late_news_test.go`, `seats_test.go` and `doubtful_witness_test.go`. `roster/seat_test.go` tries every split of some small fleets.
+**Test.** `test/e2e/etcd_partition_test.go`, `test/e2e/etcd_freshness_test.go`, `test/e2e/roster_witness_test.go` and `test/e2e/roster_witness_wait_test.go`. `roster/seat_test.go` tries every split of some small fleets.
 
 **Cost.**
 
@@ -38,3 +38,5 @@ That is [bug 199](199-a-dead-coordinators-seat.md), and the price in answers is 
 - Without etcd, a question with `where` or `max_age` has every branch polled, each at most four times a second.
 - A change takes a round trip to the branches, and one more write to etcd by each coordinator. One that cannot be confirmed takes up to 8 s to say so.
 - Each coordinator rewrites a record once a minute, which has 11 bytes for each branch.
+
+**Tests that are gone.** Commit `88096316` took out `roster/seat_test.go`.

@@ -8,6 +8,6 @@
 
 **Fix.** An acceptance names the epochs that it forgives, and any other mark still binds. [Journal 205](../../decisions/fleet/205-what-an-acceptance-forgives.md) has the design. A mark's tips ([bug 19](../store/019-lost-numbers-used-again.md)) are forgiven by the same rule.
 
-**Test.** `coordinator.TestAnOldDisksAcceptedLossDoesNotExcuseANewerOne`, `roster.TestNoHistoryHidesALossAndOneAcceptanceEndsAny`.
+**Test.** `e2e.TestAnOldDisksAcceptedLossDoesNotExcuseANewerOne`, `roster.TestNoHistoryHidesALossAndOneAcceptanceEndsAny`.
 
 **Cost.** Marks name their epochs, and journal 205 measured that. Where two histories cannot be ordered, the loss must be accepted again.

@@ -8,6 +8,8 @@
 
 **Fix.** Once they might take 1 MiB, revocations are spread over 64 records by their serial numbers. Until then they stay in the one record, so that coordinators of earlier builds see them during an upgrade.
 
-**Test.** `roster/many_revocations_test.go`, `roster.TestRevocationsThatOutgrowOneRecordAreAllInTheCopy`.
+**Test.** `roster/size_test.go`, `roster.TestRevocationsThatOutgrowOneRecordAreAllInTheCopy`.
 
 **Cost.** The limit is 64 times as high. Earlier builds do not read the new records.
+
+**Tests that are gone.** Commit `88096316` took out `TestRevocationsThatOutgrowOneRecordAreAllInTheCopy`.

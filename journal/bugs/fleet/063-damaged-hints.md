@@ -8,6 +8,6 @@
 
 **Fix.** Such a record counts as empty, and the next write replaces it.
 
-**Test.** `coordinator/damaged_hints_test.go`.
+**Test.** `test/e2e/views_hints_test.go`.
 
 **Cost.** None.

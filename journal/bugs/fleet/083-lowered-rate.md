@@ -8,6 +8,6 @@
 
 **Fix.** `Fleet.Enforce` gives each connection the roster's rate after every change, and the branch obeys it.
 
-**Test.** `coordinator/roster_rate_test.go`.
+**Test.** `test/e2e/roster_rate_test.go`.
 
 **Cost.** None.

@@ -35,8 +35,10 @@ or it is empty, the certificate is new, and the branches that have come have no 
 A second reader tried the wait after every restart. It passes the marked case of bug 546, but not that of a new certificate on an empty disk. Every plain restart then has no answers for 25 s,
 and all eight cases of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld` run out of time before their fault. It was not kept.
 
-**Test.** `coordinator/no_witness_test.go`, where the open case is marked, as are two cases of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`, `coordinator.TestARefusedBranchShowsThatTheRosterIsOld` and `enrol.TestACertificateShowsThatItsJoinWasLost`.
+**Test.** `test/e2e/roster_witness_rotation_test.go`, where the open case is marked, as are two cases of `TestAWitnessThatHasYetToDialShowsThatTheRosterIsOld`, `e2e.TestARefusedBranchShowsThatTheRosterIsOld` and `enrol.TestACertificateShowsThatItsJoinWasLost`.
 
 **Cost.** A refused branch makes one more handshake a minute with each coordinator. A coordinator without etcd takes 25 s to be ready after a restore, a move to another disk, a lost disk, or the upgrade to this build. So it does after it was down for over 3 minutes, and at its first start if its certificate is over an hour old. Questions wait for that ([bug 320](../scheduling/320-a-question-gave-up-too-soon.md)).
 
 **Meanwhile.** Use etcd, or back up `fleet.db` after each change.
+
+**Tests that are gone.** `TestAnIdentityShowsThatItsJoinWasLost` has replaced `TestACertificateShowsThatItsJoinWasLost`.

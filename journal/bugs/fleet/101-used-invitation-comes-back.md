@@ -13,3 +13,5 @@ As in [bug 100](100-a-change-without-a-witness.md), it takes a witness: a branch
 **Test.** `enrol/join_witnessed_test.go`, `roster.TestOnlyALostJoinEndsOpenInvitations`.
 
 **Cost.** Each join waits up to 3 s, and sends every connected branch a new stamp. After such a restore, branches with open invitations must be invited again. A stamp has 8 more bytes, and an invitation the field `closed`.
+
+**Tests that are gone.** Commit `88096316` took out `TestOnlyALostJoinEndsOpenInvitations`.

@@ -19,11 +19,11 @@ Three holes in that were mended afterwards:
 
 - A tip names only a few earlier runs, so the gaps of several producers between two polls made the disk look like another. Answers that were kept for `max_age` then outlived the finding of the loss.
   Only a disk that does not hold the counted snapshot now passes for another. Test: `fleet.TestALossThatManyGapsShowAtOnceIsASetback`.
-  That at first dropped the kept answers needlessly if a new disk had its replay before it dialled, which failed a test now and then. The connection now remembers that it is of another disk (`coordinator.TestALossAtANewDiskLeavesTheOldDisksAnswerKept`).
+  That at first dropped the kept answers needlessly if a new disk had its replay before it dialled, which failed a test now and then. The connection now remembers that it is of another disk (`e2e.TestALossAtANewDiskLeavesTheOldDisksAnswerKept`).
 - A branch that was stopped just after a gap did not wait to show its debt. Test: `branch.TestABranchShowsItsDebtsBeforeItStops`.
 - A debt for which a mark had no room was confirmed and dropped. The mark now has `~untraced` in its place, which only `accept-loss` ends. Test: `fleet.TestADebtThatAMarkHasNoRoomForStillBinds`.
 
-**Test.** `coordinator/debt_lost_with_its_disk_test.go`, `branch/news_test.go`, `fleet/debts_test.go`. `fleet.TestStories` now holds every disk to each gap that a coordinator was shown.
+**Test.** `test/e2e/disks_debts_test.go`, `branch/news_test.go`, `fleet/debts_test.go`. `fleet.TestStories` now holds every disk to each gap that a coordinator was shown.
 
 **Cost.** If an old disk shows a gap and the right disk is then put back, that cannot be told from a replay into a copy. It loses its windows since the two parted, and waits for its producers.
 A mistaken gap can no longer be undone by putting back a copy: send those batches, or accept the loss.

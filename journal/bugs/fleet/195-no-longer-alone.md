@@ -12,3 +12,5 @@ The first went on giving incomplete answers, on its old roster and with the revo
 **Test.** `coordinator.TestACoordinatorThatIsNoLongerAloneCountsNoRevokedBranch` and `TestACoordinatorThatMayNoLongerBeAloneCallsNothingExact`.
 
 **Cost.** The only coordinator, if it uses etcd, gives 503 while etcd and half of the branches are down ([bug 198](198-no-answer-without-a-majority.md)).
+
+**Tests that are gone.** Commit `02d567ec` took out all that this entry names.

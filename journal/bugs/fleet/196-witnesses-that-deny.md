@@ -33,3 +33,5 @@ To refuse in both is to need more branches than all but the witnesses and the li
 A branch that cannot save a stamp is offered it in each request, and a change waits 3 s for it. A hello has up to 8 bytes more.
 
 **Meanwhile.** Stop a coordinator that is cut off, or ask one whose `treetop_ledger_up` is 1.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestABranchThatHasHadATwinMakesNoMajorityUntilEtcdIsRead`, `TestAWitnessAmongThreeThatDeniesAChangeMakesNoMajority`, `TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted`, `TestTwoCoordinatorsAnswerWithoutEtcdWhileMostBranchesAreUp`, `TestTwoWitnessesThatDenyAChangeMakeNoMajority` and `TestTwoWitnessesThatSeemNotToHaveRestartedMakeNoMajority`. Commit `88096316` took out `TestAFolderThatLacksAChangeStillHoldsItUp` and `TestWitnessesThatConfirmMeetEveryMajority`.

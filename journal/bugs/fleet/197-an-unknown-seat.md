@@ -34,3 +34,5 @@ And a move to etcd that starts the new coordinator first would then need `accept
 **Test.** `roster.TestACoordinatorWhoseSeatIsUnknownHoldsUpAChange`, marked as expected to fail, has the first two cases. `TestAChangeByAnEarlierBuild` and `TestAnEarlierBuildThatIsCutOffHoldsUpAChange`, also marked, have the third in both directions. In them a ledger that takes and calls no seat stands for the earlier build.
 
 **Meanwhile.** Give each coordinator its own folder, and finish an upgrade before you change the roster.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

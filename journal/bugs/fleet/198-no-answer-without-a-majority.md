@@ -21,3 +21,5 @@ The price is one more way into [bug 196](196-witnesses-that-deny.md): if every b
 **Test.** `coordinator.TestTheOnlyCoordinatorAnswersWithoutEtcdAndWithoutItsBranches`, marked as expected to fail.
 
 **Meanwhile.** Mend etcd. The only coordinator needs none, and can be restarted without `--etcd`.
+
+**Tests that are gone.** Commit `02d567ec` took out all that this entry names.

@@ -13,6 +13,8 @@ That is so at night in a chain of shops, in a fleet that has no branch yet, and 
 
 **Why the rest stays.** A dead coordinator looks like one that is cut off with most of the branches, and is answering. To confirm the change would bring back [bug 17](017-cut-off-from-etcd.md). Only a person can tell.
 
-**Test.** `coordinator.TestAChangeIsConfirmedBesideADeadCoordinatorWhileTheBranchesAreOff`, marked as expected to fail, and `TestAPersonCanWriteOffACoordinatorThatIsGoneForGood`.
+**Test.** `e2e.TestAChangeIsConfirmedBesideADeadCoordinatorWhileTheBranchesAreOff`, marked as expected to fail, and `TestAPersonCanWriteOffACoordinatorThatIsGoneForGood`.
 
 **Meanwhile.** Keep coordinators' folders across restarts, or run that command.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestAPersonCanWriteOffACoordinatorThatIsGoneForGood`.

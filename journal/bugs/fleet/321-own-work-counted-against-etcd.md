@@ -12,3 +12,5 @@ That is most of the test's 2 s of a core under the race detector, so a share of 
 **Test.** `roster.TestOnlyTheStoresTimeCountsAgainstIt`, on a virtual clock. It also checks that the store gets no more than its 5 s.
 
 **Cost.** None. A store that is down is given up as soon as before.
+
+**Tests that are gone.** Commit `88096316` took out `TestOnlyTheStoresTimeCountsAgainstIt`.

@@ -11,6 +11,6 @@ Then over 256 edits followed, or another coordinator's file went back and on aga
 An old disk has an old note, which fails that test. A running coordinator renews its note when a new version has the text of its file, so coordinators with the same file may restart in any order, and a roster that was only renumbered is no obstacle.
 A folder of an earlier build has no note. For its first start, see [bug 328](328-an-upgrade-without-history.md).
 
-**Tests.** `roster.TestAStartAppliesOnlyAnEditOfTheVersionInForce` and `coordinator.TestARestartDoesNotApplyAnEditedFileOverAnotherChange`. `coordinator.TestEitherCoordinatorAppliesAnEditOfTheirRosterFile` guards what worked before.
+**Tests.** `roster.TestAStartAppliesOnlyAnEditOfTheVersionInForce` and `e2e.TestARestartDoesNotApplyAnEditedFileOverAnotherChange`. `e2e.TestEitherCoordinatorAppliesAnEditOfTheirRosterFile` guards what worked before.
 
 **Cost.** After a change over HTTP or by a different file, an edit without a current version line needs SIGHUP: a restart only warns. The record `roster-file` has 8 more bytes. The file is read once for each new version.

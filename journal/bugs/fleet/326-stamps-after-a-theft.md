@@ -11,7 +11,7 @@ An `accept-roster` [that writes one off](365-an-unrelated-write-off.md) stores t
 
 Heeding those stamps only on a disk that looks old was considered. But neither a recent snapshot nor an old etcd looks old.
 
-**Tests.** `coordinator.TestAnEmptyDiskIsNoticedAfterATheft` and `roster.TestOneWriteOffEndsAllThatAThiefsStampsCanDo`.
+**Tests.** `e2e.TestAnEmptyDiskIsNoticedAfterATheft` and `roster.TestOneRecoveryEndsAllThatAThiefsStampsCanDo`.
 
 **Cost.** A thief who can reach the branches' port can stop the answers once for each theft, at any time after the rotation, until an administrator runs `accept-roster`.
 An empty disk with a true roster file can need that command too after a theft. The record `roster` gains `void`, and each saved doubt names its authority.

@@ -14,3 +14,5 @@ Otherwise the start warns, and SIGHUP applies the file.
 One case of `roster.TestAStartAppliesOnlyAnEditOfTheVersionInForce` was reversed: a file that is put back to an earlier text at the upgrade is not proved new either.
 
 **Cost.** An edit of the file that is made together with the upgrade waits for SIGHUP, unless there is such proof. With [bug 340](../store/340-a-backup-and-a-stale-file.md), only the version line is proof in a folder of `368bc46` or `789d2df`. Later edits are not affected.
+
+**Tests that are gone.** Commit `88096316` took out `TestAnUpgradeDoesNotApplyAnEditThatWasTakenBack`. Commit `02d567ec` took out `TestAnUpgradeWithoutHistoryLeavesAnEditedFileToSIGHUP`.

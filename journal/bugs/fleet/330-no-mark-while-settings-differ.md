@@ -17,3 +17,5 @@ A second reader found the old test wrong and the new ones stricter. They caught 
 **Cost.** A branch that took batches under mistyped settings, and is then emptied, is behind until they are replayed or the loss is accepted.
 If its `--counters` were in the wrong order, a replay is not enough: it shows `~reused` until `treetop accept-loss`. A digest goes by each counter's position, so the faithful replay looks like other batches.
 To leave the digests of such a branch out of the mark would compare its batches by number alone, and other batches could then pass for them in an exact answer.
+
+**Tests that are gone.** `TestABranchWithAnotherSecretDoesNotRaiseTheMark` has replaced `TestABranchThatMayNotCountDoesNotRaiseTheMark`. `TestABranchWithAnotherSecretDoesNotRaiseTheMark` has replaced `TestABranchWithAnotherSecretOrProtocolDoesNotRaiseTheMark`.

@@ -17,3 +17,5 @@ Being apart is saved, since the seats lapse after 14 days. `treetop accept-roste
 Bugs [395](395-a-seat-that-no-longer-bound.md), [396](396-an-apart-coordinator-stored-changes.md) and [397](397-the-only-coordinator-was-apart.md) were holes in this fix.
 
 **What remains** is a folder that knows of no other coordinator: [bug 334](334-left-etcd-before-another-came.md).
+
+**Tests that are gone.** Commit `02d567ec` took out `TestACoordinatorThatIsStartedWithoutEtcdStillNeedsMostBranches`. Commit `88096316` took out `roster/apart_test.go`.

@@ -12,7 +12,7 @@ Deleting the copy was not chosen: etcd changes one record at a time, and another
 Copies that earlier builds left are dropped from `fleet.db` at the start if the other record was written in a later second. That file has one writer, which had merged them, so nothing binding is lost.
 In etcd such a copy may be all that is left of what another coordinator saw, so it is merged, and follows the mark from then on.
 
-**Tests.** `roster/moved_test.go`.
+**Tests.** `roster/marks_test.go`.
 
 **Cost.** A mark that has moved is written to two records. An old copy in etcd, or one that an earlier build has already merged into the live record, cannot be told from a twin's mark. It may call for one more `accept-loss`, which then lasts.
 An earlier build merged it in whenever the mark moved back, as it often does at an acceptance. The copy's batches are then mixed with those that bind, so none can safely be dropped.

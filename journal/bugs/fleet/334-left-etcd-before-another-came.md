@@ -17,3 +17,5 @@ Two that are stopped together do not both come to this. etcd orders their last w
 **Test.** `roster.TestACoordinatorThatHasLeftEtcdBeforeAnotherCame` and, for the full disk, `TestACoordinatorThatCouldNotSaveAnothersSeatLeavesEtcd`. Both are marked as expected to fail.
 
 **Meanwhile.** Take `--etcd` away only from the fleet's only coordinator, and give it back before you start another.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

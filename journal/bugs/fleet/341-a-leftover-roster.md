@@ -17,3 +17,5 @@ Then etcd's roster stays, the log says so, and the other is kept in `fleet.db` a
 Edits in a leftover roster are not brought back, as they were not under `368bc46`.
 
 [Bug 390](390-a-roster-gave-way-unseen.md) closed four holes in this fix.
+
+**Tests that are gone.** Commit `88096316` took out `TestWhichRosterAnUpgradeKeeps`.

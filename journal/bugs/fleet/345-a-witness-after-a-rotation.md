@@ -8,7 +8,7 @@
 
 **Fix.** A dial also counts as refused if the coordinator has a newer authority, or rejects the certificate (`isRefusal` in `link/dial.go`).
 
-**Test.** `coordinator.TestABranchWhoseCertificateNoLongerServesShowsThatTheRosterIsOld`.
+**Test.** `e2e.TestABranchWhoseCertificateNoLongerServesShowsThatTheRosterIsOld`.
 
 **Cost.** A branch that is not renewed makes one more handshake a minute with each coordinator. Those count against the limits on strangers.
 The fix caused bugs [405](../security/405-two-handshakes-at-a-rotation.md) and [406](../security/406-a-stamp-that-could-not-be-opened.md). A branch of an earlier build still does not show it.

@@ -11,3 +11,5 @@
 **Test.** `fleet.TestABranchOfAnEarlierBuildIsSteadyOnlyIfItWasConnectedAtTheLastRead`.
 
 **Cost.** Until the branches are upgraded, a coordinator without etcd gives 503 if most of them have connected since it last read etcd, even without a restart.
+
+**Tests that are gone.** Commit `7f38d822` took out `TestABranchOfAnEarlierBuildIsSteadyOnlyIfItWasConnectedAtTheLastRead`.

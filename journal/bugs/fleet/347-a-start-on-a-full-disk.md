@@ -9,6 +9,6 @@
 **Fix.** The start no longer writes its doubt first ([bug 348](348-a-kill-before-the-first-doubt.md)), reads the last seat without an update, and goes on if the roster file cannot be noted.
 That is sound: the marks go to etcd, as they did before the restart, and an old note is what a kill just before the write would leave.
 
-**Test.** `coordinator.TestACoordinatorWithEtcdStartsAndAnswersOnADiskThatTakesNoWrite`.
+**Test.** `e2e.TestACoordinatorWithEtcdStartsAndAnswersOnADiskThatTakesNoWrite`.
 
 **Cost.** The next edit of a roster file that could not be noted may need SIGHUP. If such a process is killed, the next cannot end its seat, as after a lost disk. A new folder still needs room.

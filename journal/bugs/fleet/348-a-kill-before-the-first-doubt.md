@@ -8,6 +8,6 @@
 
 **Fix.** The store adds the doubt in memory as it opens a file that is new, converted, a copy or stale. Every write then has it.
 
-**Test.** `coordinator.TestAKillJustAfterTheStoreIsMadeDoesNotEndTheWaitForWitnesses`.
+**Test.** `e2e.TestAKillJustAfterTheStoreIsMadeDoesNotEndTheWaitForWitnesses`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** They are recalled before. The start then only warns, unless the file is the very roster that is lacking.
 
-**Test.** `coordinator.TestAnOutdatedCoordinatorDoesNotApplyItsRosterFileAtAStart`.
+**Test.** `e2e.TestAnOutdatedCoordinatorDoesNotApplyItsRosterFileAtAStart`.
 
 **Cost.** Such an edit needs SIGHUP once the coordinator is current.

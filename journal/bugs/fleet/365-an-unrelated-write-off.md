@@ -11,6 +11,6 @@
 **What is meant to stay.** That write-off also covers true stamps under those authorities that arrive later, whatever their version. The thief has the key, so a true stamp and a forged one can be the same bytes,
 and a true witness may be a refused branch, which proves nothing of itself. To heed them is to let the thief stop the answers for ever. So that command is the administrator's word on all changes from before the theft, and the guide says so.
 
-**Test.** `roster.TestAWriteOffThatNoStolenStampCalledForVoidsNone`.
+**Test.** `roster.TestARecoveryThatNoStolenStampCalledForVoidsNone`.
 
 **Cost.** A thief's one chance to stop the answers outlasts an unrelated write-off.

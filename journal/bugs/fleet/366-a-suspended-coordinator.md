@@ -11,3 +11,5 @@
 **Test.** `roster.TestTheLastReadAgesWhileTheMonotonicClockStandsStill`.
 
 **Cost.** If the wall clock jumps ahead while etcd is down, branches that started within that jump before the last read count as restarted.
+
+**Tests that are gone.** Commit `88096316` took out `TestTheLastReadAgesWhileTheMonotonicClockStandsStill`.

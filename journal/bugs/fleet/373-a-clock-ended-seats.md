@@ -11,3 +11,5 @@
 **Tests.** `roster.TestAClockThatIsAheadEndsNoSeat` and `TestADeadCoordinatorsSeatEndsOnceTheOthersHaveRunForItsLife`. `TestASeatIsGivenUpBeforeItStopsBinding` now ages its seat by both measures.
 
 **Cost.** A seat has the new field `ran`. Days on which no coordinator reaches etcd may not count towards the end of a dead one's seat. An earlier build goes by the date alone, and its seats are judged so too.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

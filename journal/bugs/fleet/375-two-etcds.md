@@ -19,3 +19,5 @@ etcd's cluster ID would spare an etcd that is rebuilt at its old addresses, but 
 **Test.** `roster.TestACoordinatorThatHasMovedToAnotherEtcdMissesNoChange`, marked as expected to fail.
 
 **Meanwhile.** Stop the old cluster before the first coordinator moves, or change nothing until the last has.
+
+**Tests that are gone.** Commit `88096316` took out `TestACoordinatorThatHasMovedToAnotherEtcdMissesNoChange`.

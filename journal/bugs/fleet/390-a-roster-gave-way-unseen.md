@@ -27,3 +27,5 @@ After the loss of etcd above, questions get 503 until the right roster is stored
 A lone folder of `368bc46` whose last change was `accept-roster`, and which has applied no file since its upgrade, looks like a leftover: after a move to an empty etcd, a stamp that it had written off stops the answers again.
 
 **Limit.** [Bug 392](392-a-pilot-or-a-move.md). This fix caused bugs [420](420-a-refuted-file-was-promoted.md) and [422](422-a-stale-file-stops-a-move.md), and missed [421](421-two-first-rosters-raced.md).
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

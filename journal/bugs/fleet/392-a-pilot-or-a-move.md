@@ -18,3 +18,5 @@ A second try refused the start whenever one roster was a version 1, their names 
 But ordinary moves then needed a person again, in `TestWhichRosterAnUpgradeKeeps` and `TestAMoveToAnEditedRosterThatHasHeardANewBranchNeedsNoPerson`.
 
 **Test.** `roster.TestAPilotsRosterDoesNotReplaceAFirstRosterThatIsRight`, `TestAStaleFileThatRanWithoutEtcdDoesNotReplaceAFirstRosterThatIsRight` and `TestAStaleFileWithARemovedBranchDoesNotReplaceTheFoldersRoster`, all marked as expected to fail.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

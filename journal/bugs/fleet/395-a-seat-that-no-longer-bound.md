@@ -17,3 +17,5 @@ A coordinator whose folder lacks its own change counts itself among those that n
 If one of several is stopped meanwhile, its seat stays until it is started with room on that very folder, or is written off. A copy of the folder does not end it ([bug 417](417-a-full-disk-keeps-a-seat.md)).
 Each renewal waits for what the folder has yet to be given. With syncs of 1 s at the other coordinator and two of five branches down, edits took 4.1 s and 3 of 10 got 503. Before, they took 0.1 s and none of 5 did.
 The fix also caused bugs [415](415-a-clean-stop-left-a-seat.md), [416](416-a-full-disk-passed-for-death.md) and [418](418-a-hung-disk-passes-for-death.md).
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

@@ -12,3 +12,5 @@ Both gave only 503, and `treetop accept-roster` kept the wrong roster. Such a co
 **Tests.** `roster.TestALedgerThatIsApartStoresNoChange`, and `coordinator.TestACoordinatorThatIsStartedWithoutEtcdStillNeedsMostBranches` for the file at a start.
 
 **Cost.** A revocation at such a coordinator is no longer in force there, and no branch can join at it. The same holds for one that is cut off from etcd. `treetop accept-roster --dead-coordinators` ends that.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestACoordinatorThatIsStartedWithoutEtcdStillNeedsMostBranches`. Commit `88096316` took out `TestALedgerThatIsApartStoresNoChange`.

@@ -11,3 +11,5 @@
 **Test.** `roster.TestNoKillMakesTheOnlyCoordinatorApart`, which looks at the folder after every write of a start and a stop.
 
 **Cost.** One of several coordinators that is killed during its start, and then started without `--etcd`, may have no seat to resume. It gives 503, as after a clean stop.
+
+**Tests that are gone.** Commit `88096316` took out `TestNoKillMakesTheOnlyCoordinatorApart`.

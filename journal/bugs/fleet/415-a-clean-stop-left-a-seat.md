@@ -12,3 +12,5 @@ The seat also stayed when a coordinator whose syncs took 1.3 s was stopped.
 **Tests.** `roster.TestASeatThatNoFolderHasEndsWithItsProcess` and `TestAStopOnASlowDiskEndsTheSeat`.
 
 **Cost.** A stop on a slow disk also waits for etcd's write. A seat can still stay in the ways of [bug 417](417-a-full-disk-keeps-a-seat.md).
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

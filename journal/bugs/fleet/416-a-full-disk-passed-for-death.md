@@ -12,3 +12,5 @@ The second was then given room and started without `--etcd`. It answered exact w
 **Test.** `roster.TestACoordinatorWithAFullDiskIsWrittenOffOnlyWhenSilent`.
 
 **Cost.** A seat has a new field, which earlier builds ignore. A coordinator with a full disk holds up changes until it has room, or is stopped and written off. It reads etcd each second meanwhile.
+
+**Tests that are gone.** Commit `88096316` took out `TestACoordinatorWithAFullDiskIsWrittenOffOnlyWhenSilent`.

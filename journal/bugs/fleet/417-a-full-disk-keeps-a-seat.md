@@ -21,3 +21,5 @@ Room that is set aside for the stop's write was not built. Whatever filled the d
 Make room before the stop, or run `treetop accept-roster --dead-coordinators`.
 
 **Tests.** `roster.TestAStopOnAFullDiskAndAMoveLeaveNoSeat` and `TestAStopOnAFullDiskKeepsASeatThatTheFolderMayResume` pass. `TestAStopOnAFullDiskBesideAnotherCoordinatorAndAMoveLeaveNoSeat` is expected to fail.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

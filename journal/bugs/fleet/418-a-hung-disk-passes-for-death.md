@@ -36,3 +36,5 @@ It would not help a coordinator that runs on while it is cut off, either. The co
 **Tests.** In `roster`, `TestACoordinatorWhoseDiskHangsIsNotWrittenOff`, `TestACallThatComesDuringAHungWriteIsAnswered`, `TestAHealthyDiskAnswersACallWithOneWrite`, `TestALogThatHangsDoesNotHoldTheLedgersLock`,
 `TestACoordinatorWhoseStopHangsIsNotWrittenOff`, `TestACoordinatorThatComesBackWithAFullDiskHoldsUpAChange` and `TestASeatThatIsTakenBackWithoutTheDiskOnlyBindsTheOthers` pass.
 `TestAFolderThatNeverHeardOfItsWriteOffMissesNoChange` is expected to fail.
+
+**Tests that are gone.** Commit `88096316` took out `TestACallThatComesDuringAHungWriteIsAnswered`, `TestACoordinatorThatComesBackWithAFullDiskHoldsUpAChange`, `TestACoordinatorWhoseDiskHangsIsNotWrittenOff`, `TestACoordinatorWhoseStopHangsIsNotWrittenOff`, `TestAFolderThatNeverHeardOfItsWriteOffMissesNoChange`, `TestAHealthyDiskAnswersACallWithOneWrite`, `TestALedgerThatIsApartReliesOnItsSeatOnlyWhileThatBinds`, `TestALogThatHangsDoesNotHoldTheLedgersLock` and `TestASeatThatIsTakenBackWithoutTheDiskOnlyBindsTheOthers`. Commit `02d567ec` took out `TestACoordinatorThatIsStartedWithoutEtcdStillNeedsMostBranches`.

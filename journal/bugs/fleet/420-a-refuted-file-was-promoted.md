@@ -16,3 +16,5 @@ It was then started with `--etcd`, and its file replaced the fleet's version 1. 
 **Limit.** A folder that has heard branches and saved no such doubt is still promoted: [bug 392](392-a-pilot-or-a-move.md).
 
 A tester then found that the error's advice could not be followed, since such a coordinator refuses `treetop roster`. It now names the `--roster` file for that case (`coordinator.TestTheAdviceForRostersThatWereChangedApartCanBeFollowed`).
+
+**Tests that are gone.** Commit `88096316` took out `TestAFileThatTheStampsRefutedIsNotPromoted`. Commit `02d567ec` took out `TestTheAdviceForRostersThatWereChangedApartCanBeFollowed`.

@@ -11,3 +11,5 @@
 **Test.** `roster.TestAFileThatReachesAnEmptyEtcdJustBeforeAFolderGivesWay`.
 
 **Cost.** One more write at a move to an empty etcd. The coordinator that loses the race starts a second later.
+
+**Tests that are gone.** Commit `88096316` took out `TestAFileThatReachesAnEmptyEtcdJustBeforeAFolderGivesWay`.

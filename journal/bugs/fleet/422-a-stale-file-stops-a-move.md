@@ -16,3 +16,5 @@ The pilot's folder then replaced the fleet's roster, and covered its stamps, so 
 To tell the two apart, every coordinator would have to write to etcd before its first answer. Earlier builds do not, and one that loses etcd just after its start could not answer.
 
 **Test.** `roster.TestAStaleFileThatNeverAnsweredDoesNotStopAMove` is expected to fail. `TestAPilotsStampDoesNotLetItsFolderReplaceTheFleetsRoster` passes, and failed with that attempt.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

@@ -11,3 +11,5 @@
 **Test.** `roster.TestASignOfLifeCostsAStopNoWrite`.
 
 **Cost.** None.
+
+**Tests that are gone.** Commit `88096316` took out `TestASignOfLifeCostsAStopNoWrite`.

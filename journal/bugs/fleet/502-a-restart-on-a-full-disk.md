@@ -16,3 +16,5 @@ The same tester saw that the watch on etcd could wait for a log that hangs, and 
 **Tests.** In `roster`, `TestACoordinatorThatWasRestartedOnAFullDiskIsNotWrittenOff`, `TestARestartOnAFullDiskTakesTheFoldersSeatBack`, `TestARestartOnAFullDiskTakesBackNoSeatThatWasLeft` and `TestALogThatHangsDoesNotStopTheWatch`.
 
 **Cost.** A restart and a write-off no longer get round a full disk. It holds up changes that too few branches witness until it has room, or until its coordinator is stopped and written off. No format changes.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

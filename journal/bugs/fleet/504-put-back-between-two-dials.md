@@ -40,3 +40,5 @@ To await witnesses for 85 s would cover it, but would more than treble the outag
 
 **Cost.** The reply gains the field `outdated`, and a handshake about 40 bytes. Earlier builds pass over both. While a lone coordinator is outdated or runs an earlier build, each branch that it refuses makes up to twice as many handshakes, and the added ones are outside the share. Several coordinators of an earlier build add up to 14 points to [bug 508](../link/508-showings-are-outside-the-share.md).
 Nobody vouches for the time of a start, so a stranger who answers a branch's dials can have it try one showing after each, in envelopes. Anyone who dials a coordinator can learn when it started.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestABranchOfAnEarlierBuildTellsOneProcessFromTheNext`, `TestACoordinatorThatIsPutBackBetweenTwoRefusalsIsShownTheStampInTime`, `TestACoordinatorThatLacksNothingIsShownTheStampOnceAMinute`, `TestAFailedHandshakeTellsOneProcessFromTheNext`, `TestAProcessThatRefusesWithoutWordsIsShownTheStampAtOnce`, `TestAnOutdatedCoordinatorIsShownTheStampAfterEveryDial`, `TestAnotherProcessIsShownTheStampAtOnce`, `TestOneOfSeveralCoordinatorsOfAnEarlierBuildIsShownTheStampAfterEverySecondDial` and `TestOneOfSeveralCoordinatorsOfAnEarlierBuildIsShownTheStampInTime`. Commit `7fd57282` took out `TestARefusalTellsOneProcessFromTheNext`.

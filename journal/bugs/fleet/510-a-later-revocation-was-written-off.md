@@ -12,3 +12,5 @@ When `b` returned with the stamp of the revocation, nothing stopped, and an exac
 **Test.** `roster.TestAWriteOffDoesNotCoverALaterRevocation`.
 
 **Cost.** The roster's record has the new field `unforgiven`. An earlier build passes over it, and its write-offs go by the version alone. Such a stamp now stops the answers until the certificate is revoked again, or `accept-roster` is run again.
+
+**Tests that are gone.** Commit `88096316` took out `TestAWriteOffDoesNotCoverALaterRevocation`.

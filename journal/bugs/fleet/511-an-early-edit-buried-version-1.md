@@ -14,8 +14,10 @@ The bug stayed if a branch without a stamp was heard before the edit, or if an e
 A folder's version 1 that gives way in a move to etcd is put into the history, as in [bug 517](517-a-move-to-a-blind-roster.md).
 
 **Tests.** `roster.TestAnEditBeforeAnyBranchIsHeardDoesNotCoverAnotherFirstRoster`, `TestAnEditAfterOnlyANewBranchWasHeardDoesNotCoverAnotherFirstRoster`, `TestANewFleetThatIsEditedEarlyNeedsNoPerson`,
-`TestAMoveToAnEditedRosterThatHasHeardANewBranchNeedsNoPerson` and `coordinator.TestAnEditOnAnEmptyDiskDoesNotBuryTheFleetsFirstRoster`. With real processes the answer was exact without the branch before the fix, and is 503 now.
+`TestAMoveToAnEditedRosterThatHasHeardANewBranchNeedsNoPerson` and `e2e.TestAnEditOnAnEmptyDiskDoesNotBuryTheFleetsFirstRoster`. With real processes the answer was exact without the branch before the fix, and is 503 now.
 `TestWhichStampsALedgerCovers` held the old rule, that the stamp of another version 1 is covered. It now holds that it is not.
 
 **Cost.** The ledger of this bug has the same bytes as that of a sound fleet whose branch has met a stray coordinator, so that now stops the answers until `accept-roster`.
 It takes a coordinator on an empty disk, a file that was never the fleet's roster, and a branch without a stamp that reaches it before any branch with one. A fleet whose roster was never edited already stopped so.
+
+**Tests that are gone.** Commit `88096316` took out `TestAMoveToAnEditedRosterThatHasHeardANewBranchNeedsNoPerson`, `TestANewFleetThatIsEditedEarlyNeedsNoPerson`, `TestAnEditAfterOnlyANewBranchWasHeardDoesNotCoverAnotherFirstRoster`, `TestAnEditBeforeAnyBranchIsHeardDoesNotCoverAnotherFirstRoster` and `TestWhichStampsALedgerCovers`.

@@ -24,3 +24,5 @@ Its seats look just like those of a folder that was down for over 14 days. To gi
 **Tests.** `roster.TestAClockThatIsAheadEndsNoSeatOfAWipedEtcd` and `TestADeadSeatOfAWipedEtcdStillEndsInTime`, and for the other direction `TestAClockThatIsAheadEndsNoSeatThatASnapshotOfTheRightDateLacks` and `TestAFolderThatWasDownForLongBringsNoDeadSeatBack`. `TestAClockThatIsAheadEndsNoSeatThatARestoredEtcdLacks` is marked as open.
 
 **Cost.** A snapshot of etcd that is over 14 days old brings back the seats of its time. They count as [dead coordinators](199-a-dead-coordinators-seat.md) for up to 14 days.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

@@ -12,3 +12,5 @@ And after a write-off at an earlier build, a new coordinator went on giving 503 
 **Test.** `roster.TestAnEarlierWriteOffDoesNotCoverALaterRevocation`.
 
 **Cost.** A branch that was away through two losses may need another `accept-roster`, as [one run of the check](../../checks/261-the-tenth-check.md#on-the-fixes-that-followed) did. An edit at an earlier build drops the field, so until the next write-off that goes by the version alone.
+
+**Tests that are gone.** Commit `88096316` took out `TestAnEarlierWriteOffDoesNotCoverALaterRevocation`.

@@ -11,3 +11,5 @@
 **Test.** `roster.TestAMoveToABlindRosterThatHasAllTheBranchesNeedsNoPerson`.
 
 **Cost.** That move raises the roster's version by one. The fix caused [bug 519](519-a-move-covered-an-unheard-branch.md).
+
+**Tests that are gone.** Commit `88096316` took out `TestAMoveToABlindRosterThatHasAllTheBranchesNeedsNoPerson`.

@@ -14,3 +14,5 @@ With a blind roster that listed a, b and c, the same move needed no person, and 
 **Test.** `roster.TestAMoveToABlindRosterThatLacksAnUnheardBranchCoversNoStamp`.
 
 **Cost.** Such a move needs a person to choose the roster.
+
+**Tests that are gone.** Commit `88096316` took out `TestAMoveToABlindRosterThatLacksAnUnheardBranchCoversNoStamp`.

@@ -17,8 +17,10 @@ While it stands, every such coordinator waits for witnesses. One that has had br
 The record also names the branches that came without a stamp. What such a branch shows to another coordinator is no sign of an earlier fleet, so a new fleet is still ready at once.
 A note that is lost in a kill costs a wait, and no answer. `began_etcd` in `fleet.db` is gone.
 
-**Tests.** `coordinator.TestACoordinatorThatBeginsAnEmptyEtcdWaitsForWitnesses`, `TestACoordinatorWaitsForWitnessesAfterAnotherHasBegunEtcdFromABackup` and `TestANewFleetOfTwoCoordinatorsAwaitsNoWitness`,
+**Tests.** `e2e.TestACoordinatorThatBeginsAnEmptyEtcdWaitsForWitnesses`, `TestACoordinatorWaitsForWitnessesAfterAnotherHasBegunEtcdFromABackup` and `TestANewFleetOfTwoCoordinatorsAwaitsNoWitness`,
 and `roster.TestEveryLedgerKnowsThatEtcdWasJustBegunUntilOneHasHeardTheWitnesses`. With real processes, two coordinators that started together both gave an exact answer without b before the fix, and both give 503 now.
 
 **Cost.** Those starts take 25 s. Earlier builds ignore the record, and do not write it. The limits of bug 100 hold here too.
 Bugs [545](545-a-recent-folder-on-an-empty-etcd.md) and [546](546-an-old-etcd-was-believed.md) were found beside this one.
+
+**Tests that are gone.** Commit `88096316` took out `TestEveryLedgerKnowsThatEtcdWasJustBegunUntilOneHasHeardTheWitnesses`.

@@ -12,3 +12,5 @@ Two fixes failed first. To let the higher value stand gave wrong answers after a
 **Tests.** `roster.TestARosterThatIsRenumberedForgivesNoMore`, `TestARosterThatIsRenumberedWithoutItsWriteOffForgivesNoRevocation` and `TestOfTwoRostersOfOneVersionTheOneThatForgivesLessStands`.
 
 **Cost.** A renumbered roster needs one more `accept-roster` if its write-off is gone or was made by an earlier build, and a branch still has a stamp with a revocation that was written off. A third tester saw both with real processes.
+
+**Tests that are gone.** Commit `88096316` took out all that this entry names.

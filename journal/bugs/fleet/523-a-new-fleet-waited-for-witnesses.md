@@ -8,6 +8,6 @@
 
 **Fix.** Only the first thing that a branch tells the process about its stamp counts as that sign. Each stamp is still held against the ledger.
 
-**Test.** `coordinator.TestOneBranchCannotStopItsNeighboursMarks`, which is unchanged, and failed 8 times of 8 without the fix.
+**Test.** `e2e.TestOneBranchCannotStopItsNeighboursMarks`, which is unchanged, and failed 8 times of 8 without the fix.
 
 **Cost.** A branch that first comes with an empty disk, and then with its old one during the same start, no longer begins the wait. That needs a certificate under an hour old, as in bug 100.

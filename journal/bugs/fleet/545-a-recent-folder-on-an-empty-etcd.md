@@ -11,3 +11,5 @@
 **Test.** `coordinator.TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnEmptyEtcd`.
 
 **Cost.** A coordinator that starts after etcd has lost its data takes 25 s to be ready, unless a running one has written the roster back by then.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnEmptyEtcd`.

@@ -23,3 +23,5 @@ With real processes the first case gave 11 wrong answers before the fix and none
 So does one whose last renewal etcd lacks, as after a restore or a move of etcd. In a new fleet it holds for a coordinator that is not ready within 25 s of the first branch.
 
 **Meanwhile.** After etcd is restored, start the coordinator with the newest folder first, and the others when it is ready.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestACoordinatorThatMissedAChangeWaitsForWitnessesOnAnOldEtcd`. Commit `88096316` took out `TestAnEtcdThatLacksARenewalOfACopiedFolderIsJustBegun` and `TestAnEtcdThatLacksTheFoldersLastRenewalIsJustBegun`.

@@ -8,8 +8,10 @@
 
 **Fix.** While etcd has just been begun, it is asked for all of the first 25 s. A branch that shows a past then makes the coordinator wait for the rest of them.
 
-**Test.** `coordinator.TestACoordinatorThatHasBegunEtcdWaitsForWitnessesIfTheFirstBranchIsLate`.
+**Test.** `e2e.TestACoordinatorThatHasBegunEtcdWaitsForWitnessesIfTheFirstBranchIsLate`.
 
 **Cost.** `/readyz` can go back to 503 in those 25 s. In a new fleet it does only until the other coordinator's note has come through etcd.
 What is answered before any branch with a stamp has come is still [bug 100](100-a-change-without-a-witness.md), as is this start without etcd.
 `TestACoordinatorThatHasBegunEtcdWaitsForWitnessesThoughNoBranchHasAStamp` is marked for that.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestACoordinatorThatHasBegunEtcdWaitsForWitnessesThoughNoBranchHasAStamp`.

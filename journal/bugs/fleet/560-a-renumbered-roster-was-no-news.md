@@ -10,6 +10,8 @@ etcd then had nothing new to tell, which seemed to prove that the question had b
 
 **Fix.** Taking a later number from a stamp is news.
 
-**Test.** `roster.TestALaterVersionOfTheSameRosterIsNews` always fails without it. `coordinator.TestAQuestionNamesNoOldVersionOfARosterThatWasChangedBack` gave the old version in one run of three.
+**Test.** `roster.TestALaterVersionOfTheSameRosterIsNews` always fails without it. `e2e.TestAQuestionNamesNoOldVersionOfARosterThatWasChangedBack` gave the old version in one run of three.
 
 **Cost.** Such a question gets 503, as it does after any other change that it has missed. One for which etcd was read is answered as before.
+
+**Tests that are gone.** Commit `88096316` took out `TestALaterVersionOfTheSameRosterIsNews`.

@@ -12,7 +12,7 @@ A revocation is urgent, so it is still stored and in force at once. Without etcd
 With etcd it gets 200, since etcd keeps it whatever `fleet.db` is put back.
 A coordinator that waits for witnesses may yet prove to be outdated. So joins and invitations then wait too, and so does the reply to a revocation that no branch has witnessed.
 
-**Tests.** `coordinator.TestAnOutdatedCoordinatorConfirmsNothingThatItsNewestFleetDBWouldUndo`, `TestAnOutdatedCoordinatorDoesNotConfirmItsOldRoster` and `TestARevocationOnAnOldDiskIsNotConfirmedBeforeTheWitnessesHaveCome`.
+**Tests.** `e2e.TestAnOutdatedCoordinatorConfirmsNothingThatItsNewestFleetDBWouldUndo`, `TestAnOutdatedCoordinatorDoesNotConfirmItsOldRoster` and `TestARevocationOnAnOldDiskIsNotConfirmedBeforeTheWitnessesHaveCome`.
 A second tester found that invitations did not wait, which `TestAnInvitationOnAnOldDiskIsNotMadeBeforeTheWitnessesHaveCome` shows.
 With real processes the edit is now refused, over HTTP and by SIGHUP.
 

@@ -22,7 +22,7 @@ Taking nothing from any branch while outdated would be simpler. But a disk that 
 **What its tester found.** At first a ledger that lacked more than eight revocations took nothing from anybody. A branch that lost its disk meanwhile was then counted as empty in an exact answer, and a burst of revocations had healthy branches listed as unreachable.
 And any revocation that came after the machine was last heard voided its reports, which left a busy branch without bounds after 13 ordinary revocations of 16. Both are undone. `TestACoordinatorThatLacksManyRevocationsStillRaisesMarks` shows the first.
 
-**Tests.** `coordinator.TestWhatWasReadFromAMachineAfterItsRevocationIsNeverServed`, `TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked` and
+**Tests.** `e2e.TestWhatWasReadFromAMachineAfterItsRevocationIsNeverServed`, `TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked` and
 `TestWhatWasReadFromARevokedMachineBeforeAnyWitnessDoesNotOutlastTheRecovery`, and `roster.TestARevocationVoidsReportsOnlyIfItsMachineWasHeardAfterIt`. With real processes, neither the cut nor the lost disk shows the key any more.
 
 **Cost.** A branch whose reports are dropped is unbounded at every coordinator until its next machine answers. That can follow an ordinary revocation, if etcd takes over 2 s to tell of it, or the clocks differ by as much.
@@ -39,7 +39,7 @@ Only a read of the store starts that, so a burst of revocations does not. Droppi
 
 With real processes, a script then made the revocations again within 0.1 s of the witness, before the ledger had looked. `Revoke` and `WriteOff` now look first.
 
-**Tests.** `coordinator.TestWhatAnOldDiskReadFromARevokedMachineIsDropped` and `TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked`, and `roster.TestOnlyLostRevocationsThatNoStampNamesVoidEveryReport`,
+**Tests.** `e2e.TestWhatAnOldDiskReadFromARevokedMachineIsDropped` and `TestTheNewestFleetDBDropsWhatWasReadFromAMachineThatItHasRevoked`, and `roster.TestOnlyLostRevocationsThatNoStampNamesVoidEveryReport`,
 `TestARevocationThatNamesNoBranchVoidsWhatTheLastProcessRead` and `TestAQuickRecoveryKeepsNoReportOfARevokedMachine`. With real processes all three cases served the thief's key before the fix, and none does now.
 
 **Cost.** After a store has lost eight or more revocations, every branch can be unbounded until it next answers. A revoked branch can be so after any lost revocation, though its machine never came back.
@@ -51,11 +51,11 @@ That can also follow a kill within a second of a revocation, if the next start t
 - The thief claimed a high generation, which the file that was put back did not know. Such a start now drops all saved views, and not just that branch's reports. Any branch that is away is then unbounded.
 - etcd had the revocation, and `fleet.db` was deleted or from a backup. Such a folder now holds `heard.json` against etcd's revocations too.
 
-The tests are `coordinator.TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMeanwhile`, `TestAThiefCannotKeepItsReportsByClaimingAHighGeneration` and `roster.TestAFolderWithoutItsLedgerVoidsWhatEtcdHasRevoked`.
+The tests are `e2e.TestAFleetDBThatWasMovedAwayAndBackDropsWhatWasReadMeanwhile`, `TestAThiefCannotKeepItsReportsByClaimingAHighGeneration` and `roster.TestAFolderWithoutItsLedgerVoidsWhatEtcdHasRevoked`.
 
 The next tester found that a plain kill within a second of a revocation, and a start over 3 minutes later, then dropped all views too. Now only a `fleet.db` that is new, a copy or older than `heard.json` does
 (`coordinator.TestAKillJustAfterARevocationLeavesOtherBranchesBounded`). That tester also added `fleet.TestNoReplyCountsWhileTheLedgerMayLackARevocationThatNoStampNames`.
-A third found that a start which never reached etcd made a new `fleet.db` pass for the original. One that has never been merged with etcd now counts as put in (`coordinator.TestAThiefsReportsGoWithALostFleetDBThoughTheFirstStartMissedEtcd`).
+A third found that a start which never reached etcd made a new `fleet.db` pass for the original. One that has never been merged with etcd now counts as put in (`e2e.TestAThiefsReportsGoWithALostFleetDBThoughTheFirstStartMissedEtcd`).
 By reading, a kill between the first write of such a file and the drop may still keep the reports of a thief that claimed a high generation.
 
 ## What is open
@@ -64,7 +64,9 @@ A coordinator keeps what it read if it is cut off from etcd for under 2 s. Two c
 To void at every revocation would end both, but that is what left busy branches without bounds. `roster.TestAShortCutOrASlowClockKeepsNoReportOfARevokedMachine` is marked.
 
 An old disk keeps it if a person makes the revocation again before any witness has come. That looks like an ordinary revocation, and a stamp has no time to show otherwise. To give it one was not tried.
-`coordinator.TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead` is marked.
+`e2e.TestARevocationThatIsMadeAgainBeforeAnyWitnessDropsWhatWasRead` is marked.
 
 `heard.json` is written within a second of hearing a certificate for the first time, so a kill in that second can leave it out. An earlier build does not write it.
 [Bug 568](568-a-thief-raised-a-mark-before-any-witness.md) is what stays of the marks.
+
+**Tests that are gone.** `TestARevocationTakesTheBoundsOfItsOwnBranchOnly` has replaced `TestAKillJustAfterARevocationLeavesOtherBranchesBounded`. `TestAnOutdatedCoordinatorKeepsNothingOfAMachineThatIsRevokedAgainBeforeTheRecovery` has replaced `TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked`. Commit `88096316` took out `TestAFolderWithoutItsLedgerVoidsWhatEtcdHasRevoked`, `TestAQuickRecoveryKeepsNoReportOfARevokedMachine`, `TestARevocationThatNamesNoBranchVoidsWhatTheLastProcessRead`, `TestARevocationVoidsReportsOnlyIfItsMachineWasHeardAfterIt`, `TestAShortCutOrASlowClockKeepsNoReportOfARevokedMachine` and `TestOnlyLostRevocationsThatNoStampNamesVoidEveryReport`. Commit `7f38d822` took out `TestNoReplyCountsWhileTheLedgerMayLackARevocationThatNoStampNames`.

@@ -11,3 +11,5 @@
 **Test.** `coordinator.TestACoordinatorWaitsForWitnessesOnASnapshotOfANewFleetsEtcd`. The tester's run now gives 503 from the first answer.
 
 **Cost.** In a fleet's first 25 s, a coordinator with a new folder waits for witnesses if another has been stopped, killed or restarted before it started.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestACoordinatorWaitsForWitnessesOnASnapshotOfANewFleetsEtcd`.

@@ -44,3 +44,5 @@ The two differ only in whether the batches came before the revocation, and no co
 The machine is out of contact from before its revocation until it dials. So its batches change no byte elsewhere, and the revocation none on it, and both orders leave the same bytes: `TestAThiefsBatchesLookLikeThoseFromBeforeALostRevocation`.
 Any record of a batch's time would be the thief's to write. The mark as of the revocation lacks the batches in both orders. What is left is the refusal that we have, and `accept-loss` ends it.
 A coordinator whose [note](1363-no-stamp-beside-the-identity.md) survives has its witness before any machine dials.
+
+**Tests that are gone.** `TestARevokedMachineThatDialsBeforeAnyWitnessLeavesADebtThatAcceptLossEnds` has replaced `TestARevokedMachineThatDialsBeforeAnyWitnessLeavesNoDebt`. `TestAnOutdatedCoordinatorKeepsNothingOfAMachineThatIsRevokedAgainBeforeTheRecovery` has replaced `TestAnOutdatedCoordinatorTakesNothingFromAMachineThatAStampShowsToBeRevoked`. Commit `88096316` took out `TestARevokedMachineThatDialsBeforeAnyWitnessUndoesNoAcceptance`, `TestAVoidedMarkDoesNotStandForTheTipsOfAnAcceptance`, `TestNoHistoryWithVoidedReportsHidesALoss` and `TestVoidedReportsUndoNoAcceptance`.

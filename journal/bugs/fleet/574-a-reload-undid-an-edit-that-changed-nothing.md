@@ -13,7 +13,7 @@ It notes the file as read, so neither the next start nor a second signal that wa
 That left two cases. Such an edit left nothing in etcd, so a reload at another coordinator could not see it. Now it takes a number in the roster's record (`roster/resent.go`), which the reload checks in the same atomic step as its write.
 And a reload counted from its own beginning, a quarter of a second after the signal. Now the coordinator is told of the signal as it comes.
 
-**Tests.** `coordinator.TestAWaitingReloadGivesWayToAnEditThatChangedNothing`, `TestAWaitingReloadGivesWayToSuchAnEditAtAnotherCoordinator` and `TestAReloadGivesWayToARosterThatWasSentJustAfterItsSignal`,
+**Tests.** `e2e.TestAWaitingReloadGivesWayToAnEditThatChangedNothing`, `TestAWaitingReloadGivesWayToSuchAnEditAtAnotherCoordinator` and `TestAReloadGivesWayToARosterThatWasSentJustAfterItsSignal`,
 `roster.TestAReloadGivesWayOnlyToALaterRosterAtAnotherCoordinator`, and `TestASignalIsNotedBeforeItsReloadBegins` in `cmd/treetop`. With real processes, both cases lost the branch before the fix, and keep it now.
 
 **Its tester** found that an unchanged roster which arrived before the signal cancelled the reload too, if it was stored after it. Rosters are now numbered as they arrive. `TestAnEarlierEditThatChangedNothingCancelsNoReload` shows that.

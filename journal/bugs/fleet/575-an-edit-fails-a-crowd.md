@@ -18,3 +18,5 @@ A question would have to wait between its admission and its first round, and be 
 **Tests.** `coordinator.TestAQuestionThatAnEditOvertakesIsNotToldOfALoss`. `TestAnEditFailsNoQuestionOfACrowdWhileEtcdIsSlow` is marked as open.
 
 **Cost.** If etcd has really lost a change, the questions that are under way when that shows get no advice. The next ones do.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestAQuestionThatAnEditOvertakesIsNotToldOfALoss`.

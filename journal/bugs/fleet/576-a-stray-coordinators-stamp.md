@@ -22,3 +22,5 @@ A thief of `coordinator.pem` can do the same once after `rotate --stolen`, since
 A record of the store's last stamp would not help, since it can go back with the store. What is left is the refusal that we have, and one command ends it. A trial that shares the fleet's [note](1363-no-stamp-beside-the-identity.md) is itself outdated, and leaves no stamp.
 
 **Test.** `roster.TestAStrayCoordinatorsStampLooksLikeALostStores` and `TestAThiefsStampLooksLikeThatOfALostChange`. A second reader found that each plays only one history, so they are no twins yet. The bug stays open, and `TestAStrayCoordinatorsStampStopsNoAnswers` and `TestAThiefsStampStopsNoAnswers` are expected to fail.
+
+**Tests that are gone.** Commit `88096316` took out `TestAStampThatMayBeAStrayCoordinatorsIsCalledSo`.

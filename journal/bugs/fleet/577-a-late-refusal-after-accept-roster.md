@@ -8,6 +8,6 @@
 
 **Fix.** Without etcd there is nothing to catch up with, so an outdated coordinator gives its 503 at once. With etcd a question that has waited already got no 429.
 
-**Test.** `coordinator.TestAQuestionThatHasWaitedForAcceptRosterIsNotRefused`. With real processes, 223 of 400 questions got a late 429 before the fix. Now all get 503 within a second.
+**Test.** `e2e.TestAQuestionThatHasWaitedForAcceptRosterIsNotRefused`. With real processes, 223 of 400 questions got a late 429 before the fix. Now all get 503 within a second.
 
 **Cost.** A question that comes in the 2 s before `accept-roster` must be asked again.

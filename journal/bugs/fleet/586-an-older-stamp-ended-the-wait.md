@@ -13,3 +13,5 @@ A question, invitation or edit that was waiting for the cure waits for the witne
 **Tests.** `coordinator.TestAnOlderStampDoesNotEndTheWaitForALaterWitness`, `TestAQuestionThatWaitsForACureWaitsForALaterWitnessToo` and `TestACoordinatorThatWasCuredInItsWaitBecomesReadyByItself`. The tester's three cases now give no answer on an old roster.
 
 **Cost.** After a cure in the first 25 s, even by `accept-roster`, the coordinator is not ready for the rest of them.
+
+**Tests that are gone.** Commit `02d567ec` took out all that this entry names.

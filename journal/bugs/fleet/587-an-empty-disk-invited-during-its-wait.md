@@ -8,7 +8,7 @@
 
 **Fix.** They wait whenever witnesses are awaited, as the reply to an unwitnessed revocation does.
 
-**Test.** `coordinator.TestAnInvitationOnAnEmptyDiskIsNotMadeBeforeTheWitnessesHaveCome`. With real processes both invitations now wait, and get 503.
+**Test.** `e2e.TestAnInvitationOnAnEmptyDiskIsNotMadeBeforeTheWitnessesHaveCome`. With real processes both invitations now wait, and get 503.
 
 **Cost.** A new fleet's first invitation waits until the coordinator is ready. That is about 4 s after its start, or 25 s if its certificate is over an hour old.
 

@@ -11,3 +11,5 @@
 **Test.** `roster.TestAFolderWithACopyThatStoodStillStartsOnAFullDisk`.
 
 **Cost.** None.
+
+**Tests that are gone.** Commit `88096316` took out `TestAFolderWithACopyThatStoodStillStartsOnAFullDisk`.

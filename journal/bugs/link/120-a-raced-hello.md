@@ -19,7 +19,7 @@ It could also answer a hello itself, or carry it to another of the fleet's coord
 - A branch that hears its coordinator directly ignores all other addresses for 6 s, so a stranger's way goes unanswered and the connection moves back.
 - A stranger who forges the coordinator's address looks direct. So while two addresses send the branch's packets and have answered a challenge, both get everything.
 
-**Test.** `TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut`, `TestAStrangerWhoRacesAHelloCannotWithholdCalls`, those of `meddler_test.go` and `carried_dial_test.go`, `raced_application_test.go`, and `enrol/envelopes_test.go`.
+**Test.** `TestAStrangerWhoRacesEveryHelloCannotKeepABranchOut`, `TestAStrangerWhoRacesAHelloCannotWithholdCalls`, those of `meddler_test.go` and `link/dial_relay_test.go`, `link/security_renewal_test.go`, and `enrol/envelopes_test.go`.
 
 **What a stranger can still do.** It can always spoil two dials in three, break a connection for a few seconds now and then while another coordinator is down, and fill a slow link with rubbish, as anyone can who reaches it. It can keep a branch out in these ways:
 

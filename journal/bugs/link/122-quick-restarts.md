@@ -30,7 +30,7 @@ That left five coordinators, and a way down that requests fill, which took up to
 With requests that fill the way down, two to five coordinators and a restart every 0.6 to 22 s, the most in 2,400 runs was 48.6%. We did not measure more than five coordinators.
 Two more cases were found later: [a restart together with the coordinator](306-a-restart-with-the-coordinator.md), and [a roster that says too much](307-a-crash-loop-under-a-wrong-roster.md).
 
-**Test.** `TestRestartsEverySecondKeepToTheShare`, `TestACrashLoopKeepsToTheShare`, and those of `crash_loop_test.go`.
+**Test.** `TestRestartsEverySecondKeepToTheShare`, `TestACrashLoopKeepsToTheShare`, and those of `link/share_restarts_test.go`.
 
 **Cost.** A branch that restarts on a full link, or after several other starts, waits up to 20 s before it dials. While its link is busy it rewrites 264 bytes twice a second, without a sync.
 At 128 Kb/s with a full way down, a restarted branch has reached two coordinators after up to 16 s, where it took up to 9 s before the way down was counted in full. With five it takes up to 23 s, even under a light load.

@@ -12,3 +12,5 @@ If it was upgraded again within 20 s of a note, the new build read the old figur
 **Test.** `TestWhatAnEarlierBuildLeftOverIsNotRead`.
 
 **Cost.** Eight bytes in the file.
+
+**Tests that are gone.** Commit `2ee45b37` took out `TestWhatAnEarlierBuildLeftOverIsNotRead`.

@@ -44,3 +44,5 @@ A branch of an earlier build that names its authority could no longer connect af
 **Cost.** A hello has 53 more bytes, which fit in its padding. Whoever sees it can tell which authority the branch has. The pin is no secret: a coordinator shows that certificate to anyone who applies.
 A branch that has missed over 30 rotations makes one more short handshake, at most every 10 s, until it is renewed. Such a branch can be led to show its stamp to whoever has the fleet's hash secret, even if it has met no rotation.
 That handshake takes about 8 points of a link of 128 Kb/s for each address, so the share is passed sooner: 56 to 60% in place of 48% after 50 rotations, with two.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestAHandshakeFitsASlowLinksQueueAfterManyRotations` and `enrol/long_chain_test.go`. Commit `7fd57282` took out `TestAWitnessThatHasMissedManyRotationsIsHeardInTime`.

@@ -38,3 +38,5 @@ Each coordinator needs a dial and a showing within the same 25 s, so any cheaper
 They measure a link, and replace `enrol.TestShowingsToSeveralCoordinatorsWaitForRoom`, which demanded that showings wait.
 
 **Cost.** A branch with several coordinators may connect up to 8 s after the cause of a refusal has gone, also early in an outage. In that first half minute, a coordinator that restarts is shown the stamp about 2 s later on average.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestABranchThatIsRefusedOverALongLinkKeepsToTheShare`, `TestANewCertificateEndsThePauseAfterARefusal` and `TestDialsThatGiveWayStillBringTheStampInTime`. Commit `cc9905e7` took out `TestShowingsToSeveralCoordinatorsWaitForRoom`.

@@ -32,7 +32,7 @@ So the limit is now that of [bug 407](407-rotations-outgrow-a-slow-link.md), whi
 **Tried first.** To drop the replies that the branch has had, and so keep room for the grant, moved the number from 6 to 16. Longer envelopes, which draw three replies each, moved it to 40, but nearly doubled the bytes.
 
 **Test.** In `link`: `TestAStrangerCannotSpoilEveryRenewalAfterMissedRotations`, `TestAStrangerCannotSpoilEveryRenewalAfterManyRotations`, `TestABranchLearnsOfManyRotationsPastAStranger` and `TestAStrangerWhoCopiesOnlyTheHelloCannotSpoilARenewal`.
-The tester added `TestAStrangerWhoRepeatsOneEnvelopeCannotSpoilARenewal` and those of `raced_ports_test.go`.
+The tester added `TestAStrangerWhoRepeatsOneEnvelopeCannotSpoilARenewal` and those of `link/security_ports_test.go`.
 The first of those hung in one run of a few. The tests' fake clock began in 2000, so QUIC's times were negative, and the zero time of a probe's record lay in the future. A real clock cannot do that. The tests of `link` now begin at the next midnight.
 
 **Cost.** The 64 handshakes whose replies are kept may take about 8 MB in all, in place of 1.3 MB. No format changes.

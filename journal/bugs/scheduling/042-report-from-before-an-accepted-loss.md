@@ -11,6 +11,6 @@
 At first only the coordinator that ran the command wrote that file. Another, with its `fleet.db` and etcd both put back, counted the dead disk again.
 Now each one writes it within a second of hearing of an acceptance, and as it stops. One that never heard, and finds no trace in etcd, at another coordinator or at the branch, is in the same state as if there had been none.
 
-**Test.** `coordinator/accepted_loss_after_restart_test.go`.
+**Test.** `test/e2e/views_accepted_loss_test.go`.
 
 **Cost.** After such a restore, missing branches are unbounded until they have answered again. A coordinator looks through its marks once a second.

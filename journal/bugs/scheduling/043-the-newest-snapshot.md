@@ -9,7 +9,7 @@
 **Fix.** The newest report that covers the question wins, as the interface says (`Report.Supersedes`). The keys decide only between reports on the same batches. Every view is searched, also one whose window has since slid on.
 A coordinator that stops saves all views that have changed, and those reports of a view that was asked for once which the standing view does not supersede. This replaces the choice of entry 175.
 
-**Tests.** `coordinator/newest_snapshot_test.go`, `coordinator/newest_report_after_restart_test.go`, `schedule/newest_bound_test.go`.
+**Tests.** `test/e2e/bounds_newest_snapshot_test.go`, `test/e2e/bounds_restart_test.go`, `schedule/saved_reports_test.go`.
 
 **Cost.** Fewer rows are certain, and a stop has more to write. With 1% of the branches failing, one run of each build gave:
 

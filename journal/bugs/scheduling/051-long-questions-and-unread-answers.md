@@ -34,7 +34,7 @@ Quick readers queue ahead of new askers, and those ahead of slow readers. A full
 An asker that keeps the room busy counts as slow meanwhile (`TestAQuickReaderDoesNotKeepOthersFromTheRoom`). While several quick readers keep the outbox full, a slow one gets 503.
 
 A new asker that reads cannot be told from new ones that do not until each has been tried. So a crowd's first turn cost a new asker a 503, and so did a crowd that read quickly and then stopped.
-The answer of an asker that has not been slow now joins the queue anew every 5 s, until a minute after its request came (`engine/first_turn_test.go`). The cost is that such an asker may wait that long for its 503.
+The answer of an asker that has not been slow now joins the queue anew every 5 s, until a minute after its request came (`engine/replybudget/turn_test.go`). The cost is that such an asker may wait that long for its 503.
 Simply keeping its place was tried first, and had a known quick reader wait 57 s behind the crowd (`TestAQuickReaderPassesACrowdThatWaitsForItsFirstTurn`).
 
 ## More new askers than a minute has turns

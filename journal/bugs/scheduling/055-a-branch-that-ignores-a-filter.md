@@ -9,6 +9,6 @@ A key in a reply was held against the prefix but not the filter. And a branch th
 
 **Fix.** `Request.Read` holds every key against the filter too. A query treats a key that its selection rules out as unknown, and so asks a branch that claims the item. That branch is refused whether it sends the key or withholds it.
 
-**Test.** `coordinator/branch_ignores_filter_test.go`.
+**Test.** `test/e2e/answers_ignored_filter_test.go`.
 
 **Cost.** The coordinator runs the filter over each key that it receives. With a `depth` it cannot, since a group's text need not pass the filter. A branch that lies there is believed, like any that lies about its own counts.

@@ -21,9 +21,9 @@ so it could stay with a coordinator that reached under half of the fleet.
 
 The five reasons are fixed, so the branch is `over_budget` with `"full": true`, and no wait is suggested. `unreachable` would make clients try another coordinator, and `behind` would send people to accept a loss.
 
-**Tests.** `TestAURLThatIsNewToAFullBranchIsNotMissingFromAnExactAnswer`, `coordinator/full_branch_test.go` for each kind of question, and `TestNoUnnamedTrafficMakesAVerdictWrong` for the proof.
+**Tests.** `TestAURLThatIsNewToAFullBranchIsNotMissingFromAnExactAnswer`, `test/e2e/full_branch_test.go` for each kind of question, and `TestNoUnnamedTrafficMakesAVerdictWrong` for the proof.
 `TestOneVisitorCannotMakeABranchThatHasRoomPassForFull` and `TestAFullBranchDoesNotHideThatMostAreUnreachable` show the two holes.
-The store's simulated lives check the amount in the windows that they read. `treetop lab check --full` now recounts by the real keys. `coordinator/flood_of_urls_test.go` fills a branch to the real limit.
+The store's simulated lives check the amount in the windows that they read. `treetop lab check --full` now recounts by the real keys. `test/e2e/full_branch_counting_test.go` fills a branch to the real limit.
 
 **The cost.** One web client can make a branch's answers incomplete for as long as the branch is full, and those without a window until a retention has passed. Even a key that the branch has always had gets the wider bound.
 A full branch sends one byte for each counter, and two more, on each page. A branch of `789d2df` does not send the amount. While it is nearly full, any counter that it has left out has no upper bound. [Bug 374](../store/374-an-old-branchs-overflow.md) covers one that has since been given room.

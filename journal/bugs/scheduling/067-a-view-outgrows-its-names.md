@@ -8,6 +8,6 @@
 
 **Fix.** The old names stay only as far as a guess has room, the largest first. A saved guess with too many names is dropped when it is read, and its reports are kept.
 
-**Tests.** `coordinator/view_outgrows_names_test.go`, `plan.TestASavedGuessWithMoreNamesThanABranchAcceptsIsDropped`.
+**Tests.** `test/e2e/views_growth_test.go`, `plan.TestASavedGuessWithMoreNamesThanABranchAcceptsIsDropped`.
 
 **Cost.** An item whose name was dropped may have to be opened, which takes a second round.

@@ -8,7 +8,7 @@
 
 **Fix.** Commit `9ae524a` removed that special case, so such a branch sends as many leaders as for a first-time question. Nothing more was needed.
 
-**Tests.** `coordinator/forgotten_base_test.go`, `plan.TestAWindowThatMovesAfterItsBaseWasForgottenIsNoWorseThanANewOne`.
+**Tests.** `test/e2e/views_bases_test.go`, `plan.TestAWindowThatMovesAfterItsBaseWasForgottenIsNoWorseThanANewOne`.
 
 **Cost.** Only a branch that has forgotten its base, or whose total has doubled, sends those leaders.
 

@@ -9,7 +9,7 @@
 **Fix.** The note is forgotten once everyone has answered a round from which nothing was left out. Nobody is blamed if the branches that answered have said all that the proof needs.
 The round for one branch's survivors is now tried. If it does make others late, the answer does without that round's lists, counts those branches by their reports on the same snapshots, and lists only the one. The scheduler does not hold that lateness against them.
 
-**Tests.** `coordinator/answered_but_over_budget_test.go`, `plan/honest_outlier_test.go`, `plan/limits_test.go`. `TestOneBranchCannotPutTheOthersOverBudget` passes unchanged.
+**Tests.** `test/e2e/answers_budget_test.go`, `plan/honest_outlier_test.go`, `plan/limits_test.go`. `TestOneBranchCannotPutTheOthersOverBudget` passes unchanged.
 
 **Cost.** A branch that lies about thousands of survivors can keep the others' links busy until a question's deadline of 30 s. Before, it could for the budget of 20 s.
 A round that looks over ten times too long is still not tried.

@@ -9,7 +9,7 @@
 **Fix.** Every counter is surveyed. One that nobody ranks by gets nothing else: no watches, no full outlines and no standing view, whose proof could be dear on counts as flat as misses often are.
 A branch's listing by such a counter is renewed after its listing by the first.
 
-**Tests.** `coordinator/bounded_by_misses_test.go`, `schedule.TestEveryCounterBoundsAMissingBranchAndKeepsUpWithItsCounts`.
+**Tests.** `test/e2e/bounds_counters_test.go`, `schedule.TestEveryCounterBoundsAMissingBranchAndKeepsUpWithItsCounts`.
 
 **Cost.** In the simulation of [bug 43](043-the-newest-snapshot.md), with four counters, the 128 Kb/s links were 5.1% full on the way up in the first two minutes, against 4.1%, and 7.6% against 6.9% under load.
 The scheduler held at most 131 MB, against 102. Each branch also scans its keys by each counter for its surveys.

@@ -10,6 +10,8 @@
 
 That 503 is the one of bug 17. The rounds that were spent were on the wrong branches, so an answer would be either wrong or late, and over three round trips.
 
-**Test.** In `coordinator/not_ready_test.go`: `TestAnEditElsewhereDoesNotStartAQuestionAgain` and `TestAQuestionThatACutHasLeftOnAnOldRosterIsRefusedRatherThanStartedAgain`.
+**Test.** In `test/e2e/roster_readiness_test.go`: `TestAnEditElsewhereDoesNotStartAQuestionAgain` and `TestAQuestionThatACutHasLeftOnAnOldRosterIsRefusedRatherThanStartedAgain`.
 
 **Cost.** With etcd, two small reads before each question, and 64 more in a fleet with thousands of revocations. When etcd stops answering, the questions of the first 2 s wait for up to that long. Later ones do not wait.
+
+**Tests that are gone.** Commit `02d567ec` took out `TestAQuestionThatACutHasLeftOnAnOldRosterIsRefusedRatherThanStartedAgain`.

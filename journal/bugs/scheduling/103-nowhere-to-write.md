@@ -15,6 +15,8 @@ Leaving the mark with other branches would not help a fleet of one, or one whose
 **When etcd took the writes, and loses them.** The coordinator writes them again, unless it is killed first. The next one then trusts views that [were declared void](220-a-disk-that-takes-no-change.md), and can bound a missing branch at an older snapshot than an answer had.
 Both disks then have the bytes that they would have if the last answers had never been given. To drop the views in both runs would leave missing branches unbounded after every loss of etcd's disk with a restart, and would still miss an etcd that is rolled back.
 
-**Test.** `coordinator.TestALoneCoordinatorThatCannotWriteFailsNoQuestion` and `engine.TestAVoidDeedOutlivesEtcdsDiskAndItsProcess`, marked as expected to fail.
+**Test.** `e2e.TestALoneCoordinatorThatCannotWriteFailsNoQuestion` and `engine.TestAVoidDeedOutlivesEtcdsDiskAndItsProcess`, marked as expected to fail.
 
 **Meanwhile.** Mend the disk: answers resume by themselves. With etcd, either store is enough.
+
+**Tests that are gone.** Commit `f67edf4c` took out `TestAVoidDeedOutlivesEtcdsDiskAndItsProcess`.

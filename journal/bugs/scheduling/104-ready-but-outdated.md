@@ -13,6 +13,6 @@ Then 503 was tried only for a coordinator without etcd, which no rolling restart
 
 **Why both cannot be kept.** The new coordinator is promised to be ready within 30 s, and to say so only if it can take questions. It cannot take them: a stamp proves that the roster has changed, but not how, so it can neither list the missing branches nor leave out the revoked ones. That would need every shop to hold the whole roster and all revocations. One of the two promises must give way. Little is lost with this one: a coordinator that has the state writes it back within a minute, and if none has, there is no better one to go to.
 
-**Test.** `coordinator.TestACoordinatorThatRefusesQuestionsIsNotReady`, marked as expected to fail.
+**Test.** `e2e.TestACoordinatorThatRefusesQuestionsIsNotReady`, marked as expected to fail.
 
 **Meanwhile.** Have a load balancer look for `"ready"` in the body, and alert on `treetop_ledger_up`.

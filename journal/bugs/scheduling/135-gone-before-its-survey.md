@@ -8,7 +8,7 @@
 
 **Fix.** A question asks each branch that lacks a listing for its *roofs*: the level of its largest key in each counter. They come in the reply that counts the branch, and are saved before the answer leaves.
 
-**Tests.** `schedule.TestABranchThatGoesBeforeItsFirstSurveyIsBoundedByEveryCounter`, `coordinator/roofs_test.go`.
+**Tests.** `schedule.TestABranchThatGoesBeforeItsFirstSurveyIsBoundedByEveryCounter`, `test/e2e/bounds_roofs_test.go`.
 The transcript `schedule/testdata/stragglers` had three answers that were unbounded for this reason.
 
 **Cost.** Two fields on the wire. For its first question a branch scans its keys by every counter. A roof is loose: it adds the branch's largest value to every upper bound. The lookup of one key fetches none.

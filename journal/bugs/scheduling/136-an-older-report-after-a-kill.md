@@ -23,7 +23,7 @@ And a floor from a false seq of 2^60 lasted for good, since marks hold no seq an
 Roofs that the branch sent with such a seq are dropped likewise.
 A report on a window with an end passed its floor if its time was later, which a clock that was set back could bring about. That now holds only if the window had ended when it was read.
 
-**Tests.** `coordinator/roofs_test.go`, `engine/roofs_test.go`, `schedule/newest_bound_test.go`, `schedule/floors_test.go` and `schedule/remnants_test.go`. The last mixes questions, evictions, sliding windows and kills at random; `-forgetful-lives` sets how many.
+**Tests.** `test/e2e/bounds_roofs_test.go`, `engine/heads_test.go`, `schedule/saved_reports_test.go`, `schedule/records_forgetting_test.go` and `schedule/records_test.go`. The last mixes questions, evictions, sliding windows and kills at random; `-forgetful-lives` sets how many.
 No test cuts real power.
 
 **Cost.** Each ranking waits for a file and its folder to be synced. With 2,400 branches and k = 100 the file had 117 KB. A branch that is known only by its roof adds nothing to the lower bounds,

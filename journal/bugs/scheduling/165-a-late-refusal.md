@@ -27,3 +27,5 @@ So a coordinator that is starved refuses late, as it does everything else ([bug 
 **Test.** `coordinator.TestAQuestionThatHasWaitedForEtcdIsNotRefused`, `schedule.TestAQuestionThatHasWaitedForEtcdEndsNoLater` and `roster.TestOnlyAnotherCoordinatorsChangeIsNews`.
 
 **Cost.** While a read of etcd takes longer than that, a question in a crowd gets 503 if another coordinator's change arrives before both that read and the replies of most branches.
+
+**Tests that are gone.** Commit `fe8ee133` took out `TestAQuestionThatHasWaitedForEtcdIsNotRefused`. Commit `88096316` took out `TestOnlyAnotherCoordinatorsChangeIsNews`.

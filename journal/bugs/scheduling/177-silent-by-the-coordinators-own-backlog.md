@@ -10,6 +10,6 @@
 
 The simulation had a fault too. A packet that waited for one coordinator's core already held its place on the line, and so held up the other coordinator's.
 
-**Tests.** `sim.TestACoordinatorsOwnBacklogMakesNoBranchSilent`, `link.TestAPortSaysHowLongItsPacketsWait`. The bug has not been seen in a real coordinator.
+**Tests.** `sim.TestACoordinatorsOwnBacklogMakesNoBranchSilent`, `udp.TestAPortSaysHowLongItsPacketsWait`. The bug has not been seen in a real coordinator.
 
 **Cost.** While the port is behind, as under a flood, a branch that has really gone is noticed later: at worst when its connection ends, after 20 s. A backlog of that length is [bug 222](222-a-starved-coordinator.md).

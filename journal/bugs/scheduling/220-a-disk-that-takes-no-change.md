@@ -16,7 +16,7 @@ So does the coordinator each second, since etcd may lose its disk after the last
 A note on the disk alone cannot do this. Written at the start, it would be there after every kill, and written later, it needs the disk.
 So with no etcd, or none that answers, rankings still get 503. That is [bug 103](103-nowhere-to-write.md).
 
-**Tests.** `engine/deed_test.go`, and `coordinator/void_views_test.go` with a real etcd.
+**Tests.** `engine/deed_test.go`, and `test/e2e/views_deeds_test.go` with a real etcd.
 
 `TestACoordinatorWhoseDiskHangsStillRanks` had no etcd while it was marked, and has one now. A second reader found that right. The bug was a 503 "even with etcd", and without one the test contradicted
 `TestNoAnswerLeavesThatCanBeNeitherSavedNorDisowned`, which has the same steps and protects the answer. The new test hangs the disk in the same way, and also checks what a kill would leave.

@@ -17,7 +17,7 @@ If not, each branch sends its own roofs, on all keys, with its report. Forgettin
 - One report could stand in for any number of views, and each left a copy of it. So a flood *during* an outage did the same harm, after a single question. A remnant now takes no roof that another has ([bug 370](370-a-stand-in-in-the-wrong-remnant.md) mends which one keeps it).
 - The branches' roofs are saved before the floors, and loaded first. A late reply does not replace newer ones.
 
-**Tests.** `schedule.TestAFloodOfEvictionsLeavesAMissingBranchBounded`, `TestAFloodDuringAnOutageLeavesAMissingBranchBounded` and `TestABranchsOwnRoofsAreALastResort`.
+**Tests.** `schedule.TestAFloodOfEvictionsLeavesAMissingBranchBounded`, `TestAFloodDuringAnOutageLeavesAMissingBranchBounded` and `TestRoofsAreALastResort`.
 
 **Cost.** With 2,400 branches and the default memory, roofs are asked for once there are about 150 views without a window or a depth, by our estimate of their size. With the least memory they always are.
 Each such question then takes a byte for each counter from each branch, has the branch bring its tallies of all keys up to date, and waits for one more file to be synced. A branch whose reports are forgotten is bounded loosely.
@@ -36,7 +36,7 @@ A branch that has a listing sends no roofs of its own, and the next survey kept 
 That is narrowed: a survey now also keeps those of the branches that left in the last 65 minutes, as views keep their reports (`TestAMissingBranchStaysBoundedAfterASpellOffTheRoster`).
 They may take a 32nd of the memory (`TestFormerBranchesListingsKeepToTheirPartOfTheMemory`), and the file's format is the same. A branch that is put back later, or for which there was no room, is still like a new one. Without those limits, former branches could fill the memory.
 
-`coordinator.TestAMissingBranchStaysBoundedAfterItsSavedRoofsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.
+`e2e.TestAMissingBranchStaysBoundedAfterItsSavedHeadsAreDamaged`, `schedule.TestAMissingBranchStaysBoundedAfterAStartWithMuchLessMemory` and `TestAMissingBranchStaysBoundedAfterALongSpellOffTheRoster` are marked as expected to fail. Ask another coordinator. The bounds return with the branch.
 
 **A slow disk will do too.** A lab run broke `stays-bounded` on a busy machine, and a second tester reproduced it with syncs of 0.4 s, 60 new questions at once, and a kill.
 Each view's file was synced in turn, and an answer waited only 20 s for all of them. The views were then voided as if the disk hung.
@@ -48,7 +48,7 @@ That is narrowed in three ways.
 - An answer leaves once any turn that began after it has ended. So it waits for two at most.
 - The 20 s start again whenever some files have been saved. That longer wait ends 10 s before the question is due, which leaves time to tell etcd.
 
-With real processes and the same syncs, the 60 answers took 20 s before, and after the kill all 60 were unbounded. Now they take 2 s, and none is. The tests are in `engine/slow_disk_test.go`.
+With real processes and the same syncs, the 60 answers took 20 s before, and after the kill all 60 were unbounded. Now they take 2 s, and none is. The tests are in `engine/files_slow_disk_test.go`.
 `TestASlowDiskLeavesTheViewsThatItHasSaved` used to hang the disk altogether, and so contradicted `TestACoordinatorWhoseDiskHangsStillRanks`. Its disk is now slow.
 
 The cost is that an answer can wait up to a minute for a disk that crawls, where it left after 20 s or got 503. An answer that is ready with under 20 s of its time left still waits 20 s for a disk that hangs, as before.

@@ -9,7 +9,7 @@
 **Fix.** A question now waits 1 s longer than the longest wait for branches, which is 30 s. One constant gives both.
 The time for which it was held comes off its rounds, as its wait for etcd does, so it still ends within 70 s. Before, it could take 85 s.
 
-**Tests.** `coordinator.TestAQuestionOutlastsTheWaitForWitnesses` and `schedule.TestAQuestionThatHasWaitedForReadinessEndsNoLater`.
+**Tests.** `e2e.TestAQuestionOutlastsTheWaitForWitnesses` and `schedule.TestAQuestionThatHasWaitedForReadinessEndsNoLater`.
 
 **Cost.** A question that was held for 25 s has 44 s for its rounds. One whose `wait` is under 20 s has less taken off, or its rounds would have no time.
 An edit of the roster waits as long at the coordinator, but the Go client gives each attempt at an edit only its `Patience`, which is 15 s unless set. Such an edit is safe to send again.

@@ -44,7 +44,7 @@ Listing a job's branches as `over_budget` once its plan overflows the memory was
 the coordinator took 420 MB and not 505, and none of the answers was exact where 4 had been. That is one run each, on a very busy machine. So most of the excess is not charged at all, and the change was not kept.
 The subtotals that tie with the k-th, for one, are not charged before their list has ended.
 
-**Test.** `proof.TestAFilterCostsAVerdictNoMemoryForEachRow`, `coordinator.TestTheCollectorsLimitLeavesRoomForTheProgram`, `coordinator.TestASmallMemoryAllowsFewerHandshakes`,
+**Test.** `proof.TestAFilterCostsAVerdictNoMemoryForEachRow`, `e2e.TestTheCollectorsLimitLeavesRoomForTheProgram`, `e2e.TestASmallMemoryAllowsFewerHandshakes`,
 `link.TestHandshakesKeepToTheirPartOfASmallMemory` and `schedule.TestManyCoresPlanFewJobsAtOnceInASmallMemory`. Those of the state are in `schedule/memory_plans_test.go`.
 
 **Cost.** Views and jobs have 20 MiB less: 76 instead of 96 at the least `--memory`, where a large question is therefore sooner `over_budget`. There, at most four ordinary plans run at once.

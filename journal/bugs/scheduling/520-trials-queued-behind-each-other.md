@@ -21,3 +21,5 @@ The check's clock cannot tell that from the queue, so the check stays as it was.
 But its second reader planted a round that a cold question takes only beside a different one. On real processes the old check found that in 2 runs of 2, and the new one in none of 4.
 
 **Fixed** by giving the trials a new coordinator: see [313](../../decisions/lab/313-the-check-under-one-authority.md).
+
+**Tests that are gone.** `TestTrialsCountEveryWaitAsRounds` has replaced `TestTrialsTellQueueingFromRounds`.

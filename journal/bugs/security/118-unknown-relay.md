@@ -28,3 +28,5 @@ The user, the process, its sockets and the request are the same in both. To refu
 Other users need `sudo` or a token for a backup. Reaching a node by `ssh -L`, or calling it with `socat`, needs tokens. So does a program that hides its sockets, if it runs as the node's user while that user is logged in by SSH.
 
 The twelfth check saw the other side of this: a node without tokens that is out of files cannot look its caller up, and gives 503. That fails closed, and has no marked test.
+
+**Tests that are gone.** `TestAdminIsNotGivenThroughARelay` has replaced `TestAStrangerGetsNoRightThroughAnUnknownRelay`. Commit `658e9bfe` took out `TestAKnownTunnelGetsNoRight` and `TestAnotherUserHasEveryRightButAdmin`.

@@ -11,3 +11,5 @@
 **Test.** `TestACallerThatCannotBeCheckedIsToldToTryAgain` and `TestAHiddenTunnelDoesNotShutOutItsUsersOtherPrograms`.
 
 **Cost.** A second search, when the first has found no holder and there is such a proxy.
+
+**Tests that are gone.** Commit `658e9bfe` took out `TestAHiddenTunnelDoesNotShutOutItsUsersOtherPrograms`.

@@ -11,7 +11,7 @@ Only the limit on open files bounded that, at a branch as at a coordinator.
 At first such a connection was also charged 24 bytes for each byte of its body. So once a crowd had spent a caller's part, a batch of 4 MB from that caller closed its own connection, and older ones first.
 A body that follows a valid token is now free in both accounts, since its handler bounds it.
 
-**Test.** `httpapi/callers_test.go`.
+**Test.** `httpapi/conns_callers_test.go`.
 
 **Cost.** A caller with over about 5,000 connections loses some.
 

@@ -44,7 +44,7 @@ That build shows one list to every coordinator, so no bundle serves both the fir
 - The backup is from before 17 or more rotations. The old coordinator trusts only its own authority, and each key signs only the next, so a proof has one signature for every rotation. Any larger limit would only move the number.
 - Either end runs an earlier build. A bundle that such a build wrote or granted may have four earlier authorities or none, until the branch has renewed with both ends upgraded. With none it serves for one rotation.
 
-**Test.** `coordinator.TestAWitnessFromAfterARotationShowsThatTheRosterIsOld`, `pki.TestASealOpensAtACoordinatorThatHasMissedRotations`, `pki.TestOnlyAnAuthoritysKeyCanLeadToALaterSeal` and `enrol.TestACoordinatorThatIsNotTrustedReplacesNoStamp`.
+**Test.** `e2e.TestAWitnessFromAfterARotationShowsThatTheRosterIsOld`, `pki.TestASealOpensAtACoordinatorThatHasMissedRotations`, `pki.TestOnlyAnAuthoritysKeyCanLeadToALaterSeal` and `enrol.TestACoordinatorThatIsNotTrustedReplacesNoStamp`.
 `pki.TestATestimonyIsLongOnlyForACoordinatorThatNeedsIt`, and those of `link/testimony_test.go`.
 `pki.TestASealOpensAtACoordinatorThatHasMissedSixRotations`, `link.TestAStrangerCannotSpoilEveryJoinOfAnOldFleet`, and those of `enrol/earlier_test.go`.
 `pki.TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations` and `TestASealOpensWithTheBundleOfAnEarlierBuild` are marked as open.
@@ -56,3 +56,5 @@ The longest testimony takes 9 KB. A branch of an earlier build that is given a b
 Behind such a relay each testimony comes 5 s late, after a handshake that fails, and one to a coordinator that has just gone takes 10 s to fail in place of 5.
 Anyone who has the fleet's hash secret, such as a revoked branch or the thief of any old `.pem`, and can lead a branch that has met a rotation to dial them, now learns its name and its stamp: the roster's version, the number of revocations, some digests and a time.
 A branch whose bundle lacks authorities, and whose identity cannot be written, logs an error after each start. It goes on serving.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestACoordinatorThatIsNotTrustedReplacesNoStamp`, `TestASealOpensAtACoordinatorThatHasMissedRotations`, `TestASealOpensAtACoordinatorThatHasMissedSeventeenRotations`, `TestASealOpensAtACoordinatorThatHasMissedSixRotations`, `TestASealOpensWithTheBundleOfAnEarlierBuild`, `TestATestimonyIsLongOnlyForACoordinatorThatNeedsIt`, `enrol/earlier_test.go` and `link/testimony_test.go`.

@@ -12,3 +12,5 @@
 
 **Cost.** A witness that is off an old roster is heard one handshake later, or up to 10 s later if its renewal is busy with a dead address. A coordinator waits 25 s for it.
 A renewal that takes over 10 s still gets the second handshake beside it. The renewal itself is outside the share, as it always was.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out all that this entry names.

@@ -13,3 +13,5 @@ Only coordinators under the old authority admit such a branch, and to them that 
 **Test.** `enrol.TestABranchFromBeforeARotationIsHeardAndKeepsItsStamp`.
 
 **Cost.** Such a branch witnesses no change that it had not heard of before the rotation, as before the fix of bug 345. No confirmation counts on it, since it has no connection.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestABranchFromBeforeARotationIsHeardAndKeepsItsStamp`.

@@ -11,3 +11,5 @@
 **Test.** `enrol.TestABranchThatHasWaitedToDialDoesNotWaitToShowItsStampToo`.
 
 **Cost.** A branch that meets a rotation just then makes both handshakes at once, which a slow link may have no room for.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestABranchThatHasWaitedToDialDoesNotWaitToShowItsStampToo`.

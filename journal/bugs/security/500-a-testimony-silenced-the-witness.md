@@ -13,3 +13,5 @@ Before, such a dial had ended the pause.
 **Test.** `enrol.TestACoordinatorThatIsTrustedAgainIsShownTheStampAtOnce`.
 
 **Cost.** One more handshake at each such change. A name that leads to coordinators of both kinds in turn, and is refused by both, gets one after each dial.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestACoordinatorThatIsTrustedAgainIsShownTheStampAtOnce`.

@@ -11,3 +11,5 @@
 **Test.** `enrol.TestOneOfSeveralOutdatedCoordinatorsIsShownTheStampOnceAMinute`.
 
 **Cost.** A case of bug 504 is open again for a branch that dials several addresses. Since the second fix of that bug, it needs an earlier build.
+
+**Tests that are gone.** Commit `0e3f6ea8` took out `TestOneOfSeveralOutdatedCoordinatorsIsShownTheStampOnceAMinute`.

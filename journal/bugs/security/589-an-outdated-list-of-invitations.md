@@ -8,6 +8,6 @@
 
 **Fix.** It now has them: it waits until the coordinator is ready, and gets 503 if that is outdated or cannot tell.
 
-**Test.** `coordinator.TestAnOutdatedCoordinatorListsNoInvitations`. With real processes `treetop invite` now fails, and says why.
+**Test.** `e2e.TestAnOutdatedCoordinatorListsNoInvitations`. With real processes `treetop invite` now fails, and says why.
 
 **Cost.** The list waits after a start. While it is refused, a serial number must come from `GET /v1/branches` or the audit log.

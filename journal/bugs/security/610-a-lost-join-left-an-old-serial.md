@@ -13,3 +13,5 @@ After a theft the guide's steps revoke that one, and the stolen machine, which h
 Or `revoke` could warn if the branch has been heard with another certificate. The guide now says to revoke the one in `GET /v1/branches` too, which is advice and no fix.
 
 **Test.** `coordinator.TestALostJoinThatWasWrittenOffLeavesNoOldSerialNumberInTheList`, which is expected to fail.
+
+**Tests that are gone.** `TestAMachineWhoseJoinWasWrittenOffIsRefused` has replaced `TestALostJoinThatWasWrittenOffLeavesNoOldSerialNumberInTheList`.

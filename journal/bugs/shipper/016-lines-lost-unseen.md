@@ -10,7 +10,7 @@ This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/
 
 **The fix.** The outbox notes that lines may be missing, in the same write as whatever showed it. The shipper then sends an empty batch that marks every counter as partial, so answers say `partly_counted`. It does so for a file that vanished and was not open to its end, for a skip after a lost outbox, for a doubt whose file went unsettled, for a hundred lines in a row in another format, and when the live file was empty and no file of the last look is left. A full counter already marked its batch.
 
-**Tests.** `coordinator/lines_lost_unseen_test.go`, `ship/outrun_in_silence_test.go` and `ship/whereabouts_test.go`.
+**Tests.** `test/e2e/shipper_gaps_test.go`, `ship/outrun_in_silence_test.go` and `ship/whereabouts_test.go`.
 
 **The cost.** The mark stays, so questions without a window give no hit ratio afterwards. It can be a false alarm, when rotation took just the files that had been read.
 
@@ -46,3 +46,5 @@ That is a false alarm if the shop only opened, but each rotation of such a log r
 `TestALossInAnEmptyLogCanLeaveNoTrace` shows that this leaves the same file with the same bytes as a log that was only written, and the last write sets its times in both. The shipper may not write to the log, so it can leave no mark there.
 To admit the first would mark every start after a quiet night.
 The same holds for a live file that rotation made while the shipper was stopped. A shipper that only waits for its branch sees the lines at its next try ([bug 582](582-a-log-emptied-while-the-shipper-waits.md)), and until then knows as little.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAFileThatTheShipperNeverSawIsAdmitted`, `TestALogThatIsAlwaysEmptiedWithNoCopyIsNotTrustedAfterAStop`, `TestALossInAnEmptyLogCanLeaveNoTrace`, `TestAShortSpellInAnotherFormatIsAdmitted`, `TestASpellOfJSONWithOtherFieldsIsAdmitted`, `TestAStrayFileBehindEmptyOnesDoesNotHideALoss`, `TestLossesThatLookLikeAnOrdinaryDayAreAdmitted`, `TestOneLineThatMayBeARequestIsAdmitted`, `ship/between_looks_test.go`, `ship/ordinary_life_test.go`, `ship/outrun_in_silence_test.go`, `ship/unseen_test.go` and `ship/whereabouts_test.go`.

@@ -10,8 +10,10 @@
 
 A batch that is sent again is also the same as before. The outbox records the keys that a branch has refused, the batches of an earlier build are parsed as that build did, and the empty batch under the bare name is always the same. The exceptions are a counter that the branch no longer has, and the empty stand-in for a batch whose logs are gone.
 
-**Tests.** `ship/new_ledger_then_restore_test.go` and `ship/other_outbox_test.go`.
+**Tests.** `ship/restore_test.go` and `ship/other_outbox_test.go`.
 
 **The cost.** It takes a person, who chooses between the backup and the new count: nothing says where in the logs the backup ends. One more request to the branch every five seconds, and version 4 of the outbox.
 
 **A hole found later.** Two live shippers of one log, with different folders and a left-over `--from-end`, both counted its lines until the next check, up to five seconds later. A shipper now holds a shared lock on one byte of the log's folder, and none takes up a log while another holds that. `TestASecondShipperOfOneLogCountsNothingTwice` shows it. Nor does a shipper come back beside one that has taken up the log, of which the branch may not know yet (`TestAShipperThatReturnsBesideANewOneCountsNothingTwice`). A log that is shipped to two branches needs two names. That the restore takes a person is [bug 111](111-restore-under-a-new-outbox.md).
+
+**Tests that are gone.** Commit `540b1430` took out `TestASecondShipperOfOneLogCountsNothingTwice`, `TestAShipperThatReturnsBesideANewOneCountsNothingTwice` and `ship/other_outbox_test.go`.

@@ -11,3 +11,5 @@
 **Tests.** `ship/power_cut_unsynced_log_test.go`.
 
 **The cost.** Two syncs for each rotation.
+
+**Tests that are gone.** Commit `540b1430` took out `ship/power_cut_unsynced_log_test.go`.

@@ -10,7 +10,7 @@ This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/
 
 **The fix.** All three are now doubts, which wait for a person. A new file is doubted if its first lines have the times of a known file's first lines, or if it starts with lines, from more than one moment, that are in the file that was live before it. A short file passes for a copy only if the shipper saw rotation at work, or the whole is still there.
 
-**Tests.** `ship/masked_addresses_test.go`, `coordinator/edited_logs_test.go` and `TestEditsThatMakeCountedLinesLookNew`.
+**Tests.** `ship/masked_addresses_test.go`, `test/e2e/shipper_log_edits_test.go` and `TestEditsThatMakeCountedLinesLookNew`.
 
 **The cost.** After each rotation the shipper reads the last 64 MB of the old file again, or all of it if it is already compressed.
 
@@ -37,3 +37,5 @@ We first kept a sum for every line of every batch. That passed the same test and
 - Two parts of `TestEditsOfTimesAndAddressesAreNoticedAfterARestart`. The times move so far that the file no longer covers its old hours, with two hours to spare, and the shipper was stopped or the log was rotated meanwhile. A monitor can write that file during an outage. These were doubted for a while, which was bug 380. Such a file also passes if other known files begin with the same requests.
 - `TestALogThatIsMovedByADayAndMaskedIsNoticed`. Other fields are rewritten, and the times move by whole days, or not all alike. The file is then byte for byte what new visitors or a monitor could have written after a rotation. To doubt it would stop a shipper whose nights begin with health checks.
 - `TestAFileThatIsCutAndGainsLinesWhileItIsRotatedIsNoticed`. The file is cut and gains lines before the shipper has seen its rotation end, the shipper is restarted in between, and the file ends within the batch in which it was cut. A copy that was made early can end there too. Only the sums that we took out tell the two apart.
+
+**Tests that are gone.** Commit `540b1430` took out `TestADayThatWasMissedIsNotAnOldDayWithOtherTimes`, `TestAFileThatIsCutAndGainsLinesWhileItIsRotatedIsNoticed`, `TestALogInAnotherZoneIsNoNewTraffic`, `TestALogThatIsMovedByADayAndMaskedIsNoticed`, `TestALogWhoseTimesAndAddressesAreRewrittenIsNoticed`, `TestAMaskedLogIsNoticedWhereverItsTimeIs`, `TestARotatedFileThatIsCutEarlyAndGainsLinesIsDoubted`, `TestAShortFileIsACopyOnlyIfItEndsWithCountedLines`, `TestATimeAmongNestedHeadersIsNotTheServers`, `TestATimeInAHeaderIsNotTheServers`, `TestEditsOfTimesAndAddressesAreNoticedAfterARestart`, `TestEditsThatMakeCountedLinesLookNew`, `TestNarrowerEditsAreNoticed`, `ship/masked_addresses_test.go`, `ship/ordinary_life_test.go` and `ship/varnish_slow_requests_test.go`.

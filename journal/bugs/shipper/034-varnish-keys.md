@@ -21,3 +21,5 @@ This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/
 **Still open** for the stock format, in `TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat` and `TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat`. A forged request's line is the same as an honest one, so a shipper must count both or neither. To leave both out would give up nearly every line of such a log, and to wait for a person would stop running shippers at an upgrade.
 
 `TestVarnishsOwnFormatHasOneLineForAForgedRequestAndAnHonestOne` sends both requests through a real Varnish, and shows that the lines differ in nothing but their times. So no reader of that format can mend this. Only the format in `deploy/caches` does.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAHostHeaderAddsNothingToAnotherObjectInVarnishsOwnFormat`, `TestAHostHeaderChoosesNoKeyInVarnishsOwnFormat`, `TestAHostHeaderChoosesNoKeyThroughNginx`, `TestVarnishsOwnFormatHasOneLineForAForgedRequestAndAnHonestOne`, `TestVarnishsOwnFormatIsWarnedOfAndKeepsItsHitRatio`, `ship/varnish_host_header_test.go` and `ship/varnish_long_url_test.go`.

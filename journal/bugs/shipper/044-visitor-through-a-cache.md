@@ -16,7 +16,7 @@ Only `--tokens` can shut that out: [Security](../../../docs/security.md#proxies-
 **What the first fix broke.** It read the name of every process for each new connection: 60 ms of processor time beside 3,000 idle processes, where a batch had taken 1 ms. A fleet on one machine paid that at every node.
 Remembering which processes are proxies would be unsafe, since a script can become one and keep its id. So the node now looks for the socket's holder, first among its last callers and the newest processes, and stops when it has it (`httpapi/programs.go`).
 That also lets in an honest program of a user who has a hidden proxy. The first fix also took a process that it could not read, for want of files, to have ended, and dropped without a word the batch of a sender that had hung up.
-Such a sender cannot be told from a tunnel whose visitor has hung up, so it is still refused, but with a warning. The tests are in `httpapi/programs_linux_test.go`.
+Such a sender cannot be told from a tunnel whose visitor has hung up, so it is still refused, but with a warning. The tests are in `httpapi/proxy_linux_test.go`.
 
 **Cost.** Beside 3,000 processes, a batch on a new connection takes 1 ms from a program that has called before, and 3 ms from a new `curl`. An old program's first call can take 90 to 280 ms.
 If the node and its caller are two different users, neither of them root, each new connection still costs a look at every process that the node can see: 20 ms with 3,000 of its own user's. A producer must wait for the reply.

@@ -11,3 +11,5 @@
 **Tests.** `ship/half_made_ledger_test.go` and `TestAnOutboxWithoutItsFirstPagesIsMadeAgain`.
 
 **The cost.** Nothing.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

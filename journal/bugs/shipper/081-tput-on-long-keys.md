@@ -11,6 +11,6 @@ The last round names a key of over 256 bytes by its id, in the new field `values
 
 Under the race detector the test then ran out of its minute on a busy machine, as did the older one on long keys. The store took a new buffer of 128 KiB for each key that it read, and now reuses a few.
 
-**Tests.** `coordinator/tput_long_keys_test.go`, and the two tests of TPUT in `plan/limits_test.go`.
+**Tests.** `test/e2e/answers_tput_test.go`, and the two tests of TPUT in `plan/limits_test.go`.
 
 **Cost.** A field on the wire. Above that k, TPUT moves an id and a value more for each leader. It may keep up to 64 MiB of the longest keys, where it kept 8.

@@ -30,3 +30,5 @@ The time of access does not help, though `touch` sets it and a truncation does n
 The alarms that the model forbade have led to bugs [360](360-noise-as-a-witness.md), [400](400-an-empty-copy-was-no-copy.md) and [401](401-a-live-file-was-being-shredded.md).
 
 **A rare case** with `nocreate`, `compress` and `shred` had another cause, and is mended as [bug 611](611-a-file-wiped-during-a-look.md).
+
+**Tests that are gone.** Commit `540b1430` took out `TestACopyOfOnlyTheHeaderIsNoWitnessForALateLine`, `TestAFileOnItsWayOutRaisesNoAlarm`, `TestAFileThatIsStillBeingCompressedRaisesNoAlarm`, `TestAFirstLineThatIsBeingWrittenIsNoTruncation`, `TestALinkThatIsMadeAgainIsNoLostFile`, `TestALossCanLookLikeOneRotation`, `TestALossInAnEmptyLogCanLeaveNoTrace`, `TestARunningShipperCountsTheRotationsBetweenItsLooks`, `TestOneRotationOfAnUnseenFileRaisesNoAlarm`, `TestTheAlarmComesExactlyWhenItIsDue` and `alarm_model_test.go`.

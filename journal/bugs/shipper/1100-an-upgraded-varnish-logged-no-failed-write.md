@@ -11,3 +11,5 @@
 **Test.** `deploy.TestAnUpgradeHasVarnishLogFailedWrites`.
 
 **Cost, and what is left.** Each start of Varnish runs `varnishadm`. Until the set-up puts the parameter in the command, a download that is abandoned in the moment before that still counts whole. Nothing notices if the parameter is missing, as it is without the package until the new settings are taken.
+
+**Tests that are gone.** Commit `d9bf941b` took out `TestAnUpgradeHasVarnishLogFailedWrites`.

@@ -31,3 +31,5 @@ It is open too for a backup that was taken while the shipper read [a backlog](55
 Only the newest batch has a bookmark. The outbox does not keep what the cursors were at earlier ones, and a bookmark that was too far on would skip lines.
 
 [Bug 381](381-after-a-bookmark.md) has three holes in the fix.
+
+**Tests that are gone.** Commit `540b1430` took out `TestABackupFromWithinABacklogOrAReplayNeedsNoPerson`, `TestABackupThatIsRestoredUnderANewOutboxNeedsNoPerson`, `TestABackupWithNoBookmarkDoesNotSayWhereItEnds`, `TestANewOutboxThatStartsAfterTheRestoreNeedsNoPerson`, `TestAnOutboxThatWasOutOfReachGoesOnByItself` and `ship/bookmark_test.go`.

@@ -33,3 +33,5 @@ An outbox of `fb008bc` does not know what its branch was, so it reports them too
 **Still open**, in `TestAHugeBatchThatAnEarlierBuildLeftOutIsAdmittedWithoutItsLog`. Every counter is under half full, one batch of an earlier build added over 2^49 to one key and was refused, and that batch's log or outbox is gone.
 That takes over 512 lines of a terabyte each within one megabyte of log. The branch kept nothing of a refused batch, and the outbox has only the size and the sum of its bytes. Both are then as if those lines had been errors, which count nothing.
 To doubt that would leave no branch exact that has deleted a log since before its upgrade.
+
+**Tests that are gone.** Commit `540b1430` took out `TestABranchIsToldOfKeysThatWereLeftOutBeforeItsUpgrade`, `TestAHugeBatchThatAnEarlierBuildLeftOutIsAdmittedWithoutItsLog`, `TestAnOutboxThatReplacesAnotherSaysIfACounterIsNearlyFull` and `TestAnUpgradedShipperSaysIfAnEarlierBuildLeftKeysOut`. Commit `283ef633` took out `TestKeysThatEarlierBatchesLackedAreMissingFromNoExactWindow`. Commit `c572a8b7` took out `TestLinesThatAnOlderShipperLeftOutAreNotMissingFromAnExactAnswer`.

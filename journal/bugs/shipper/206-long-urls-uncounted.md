@@ -8,6 +8,6 @@
 
 **The fix.** The line counts under the start of its key, followed by `…` and a sum of the whole. The start keeps it with its host and folders, and the sum apart from other objects. To mark the counters as partial would have let any visitor withhold the hit ratio.
 
-**Tests.** `ship/long_key_test.go`.
+**Tests.** `accesslog/key_test.go`.
 
 **The cost.** Such a row is not a URL that can be fetched. The outbox has one more optional rule, so that earlier batches are made again as they were. Lines that were skipped before stay uncounted.

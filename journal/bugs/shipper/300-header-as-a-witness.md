@@ -12,3 +12,5 @@ The file then no longer held the stretch. Such a file is known by its time, whic
 **Test.** `TestACopyOfOnlyTheHeaderStaysAWitnessWhenItsStretchGrows`.
 
 **The cost.** None is known.
+
+**Tests that are gone.** Commit `540b1430` took out `TestACopyOfOnlyTheHeaderStaysAWitnessWhenItsStretchGrows`.

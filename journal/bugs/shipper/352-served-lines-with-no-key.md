@@ -12,3 +12,5 @@ Errors, `OPTIONS *` and other schemes are still ignored, since any client can se
 **Test.** `TestAServedLineThatGivesNoKeyIsAdmitted`.
 
 **The cost.** If Varnish serves a target such as `a/b`, and has the earlier format, the counters are partly counted. See [bug 410](410-one-odd-request.md).
+
+**Tests that are gone.** Commit `540b1430` took out `TestAServedLineThatGivesNoKeyIsAdmitted`.

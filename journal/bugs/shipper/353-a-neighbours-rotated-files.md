@@ -11,3 +11,5 @@
 **Tests.** `TestANeighboursRotatedFilesAreNotRead`, `TestABatchOfANeighboursFileCanStillBeReplayed`.
 
 **The cost.** A date such as `access-0106-12.log` now needs `--rotated`. So, as before, does a log whose neighbour has just the name that rotation would give, such as `access.log.8080`. Lines that have counted twice stay so.
+
+**Tests that are gone.** Commit `540b1430` took out `TestABatchOfANeighboursFileCanStillBeReplayed`.

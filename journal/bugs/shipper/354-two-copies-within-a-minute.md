@@ -12,3 +12,5 @@ Judging them so at every look would raise an alarm at each rotation of an empty 
 **Test.** `TestARunningShipperCountsTheCopiesBetweenItsLooks`.
 
 **The cost.** One inotify watch for each such folder. A folder whose name has a wildcard is not watched.
+
+**Tests that are gone.** Commit `540b1430` took out `TestARunningShipperCountsTheCopiesBetweenItsLooks`.

@@ -26,3 +26,5 @@ If the shipper is paused in the instant for which it has the lease, a program th
 
 **A fault of the test.** `TestRealLogrotate` met this alarm in about one of 10,000 combinations (`-seed 796070427772`, combination 1676). A child that another test is starting shares the writer's file, so the close comes late, and the alarm is then right.
 Closing under `syscall.ForkLock` was not enough, since that is released before the child's `exec` has closed its files: 9 of 20,000 such closes were late. The tests now wait for the file's `flock`, which the kernel drops after it has told inotify. None of 20,000 was late.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAFileThatIsCompressedAtOnceIsNotHeld`, `TestLateLinesAreAdmittedByAShipperThatMayTakeNoLease`, `TestLateLinesAreAdmittedByAShipperThatStartedAfterTheRotation`, `TestLateLinesInARotatedFileThatIsDeletedAreAdmitted`, `TestLateLinesInAnEmptyRotatedFileRaiseNoAlarm`, `TestRotatingAnEmptyLogRaisesNoAlarm` and `TestTheAlarmComesExactlyWhenItIsDue`.

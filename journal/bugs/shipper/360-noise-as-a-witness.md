@@ -13,3 +13,5 @@ The same runs showed a second cause. The newest stretch was only a header, and t
 **Tests.** `TestASmallFileThatIsBeingShreddedIsNoStretch`, `TestAStretchThatOutgrowsItsCopyIsAdmittedOnce`.
 
 **The cost.** The bad lines of such a file are not reported.
+
+**Tests that are gone.** Commit `540b1430` took out `TestASmallFileThatIsBeingShreddedIsNoStretch` and `TestAStretchThatOutgrowsItsCopyIsAdmittedOnce`.

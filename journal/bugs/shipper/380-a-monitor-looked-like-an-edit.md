@@ -12,3 +12,5 @@ Paths and pauses count for nothing in the last two cases if another known file b
 **Tests.** `ship.TestAnOutageRaisesNoDoubtOfAMonitoredLog`, `TestAMonitoredFileThatComesWithoutARotationIsNoEdit`, and for what is still noticed `TestAMaskedLogThatOverlapsItsOldTimesIsNoticedAfterARestart`.
 
 **Cost.** A part of bug 33 is open again: a file whose times are moved beyond its old hours while the shipper is stopped counts twice. Only a file's first and last lines are kept, and a monitor can repeat both.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

@@ -9,3 +9,5 @@
 **Tests.** `ship.TestAFileThatWasOutOfSightAtTheBookmarkDoesNotCountAgain`, `TestAnOutboxOfAnEarlierBuildGoesOnFromEachBackup`, `TestAnOlderBackupIsGoneOnFromToo` and `TestAnOlderBackupWhoseFileIsGoneStopsNoShipper`.
 
 **Cost.** Each such file needs `--skip-file` or `--count-file`, since only a person knows whether the old shipper read it. The outbox's header gains `OthersUntil`.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

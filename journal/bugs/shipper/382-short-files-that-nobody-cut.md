@@ -10,3 +10,5 @@ And a short copy that an earlier build had finished as `.gz` was doubted once it
 **Tests.** `ship.TestAFileThatIsBeingCopiedBackRaisesNoDoubt` and `TestAShortCopyThatAnEarlierBuildFinishedMayBeMoved`.
 
 **Cost.** A plain file that is cut is doubted a minute later. Files that were compressed before the upgrade are checked only as the earlier build checked them.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

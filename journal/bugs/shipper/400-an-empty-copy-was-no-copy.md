@@ -12,3 +12,5 @@ No file held that stretch, so the shipper took the log for one that is emptied w
 **Test.** `TestATruncationAfterAnEmptyCopyIsAdmittedOnce`.
 
 **The cost.** If someone truncates a log by hand within a minute of such a file, and again while the shipper is stopped, only the first is admitted. The second is then a case of [bug 16](016-lines-lost-unseen.md), as after any `copytruncate`.
+
+**Tests that are gone.** Commit `540b1430` took out `TestATruncationAfterAnEmptyCopyIsAdmittedOnce`.

@@ -12,3 +12,5 @@ Noise before known lines was a doubt. Only noise was a new stretch, which then v
 **Test.** `TestALiveFileThatIsShreddedAsItIsOpenedIsNoStretch` holds up the shipper with a lease.
 
 **The cost.** One more `stat` at each look at such a log.
+
+**Tests that are gone.** Commit `540b1430` took out `TestALiveFileThatIsShreddedAsItIsOpenedIsNoStretch`.

@@ -13,3 +13,5 @@ In the earlier format another scheme is ignored too. `?x` counts as `/?x`.
 **Tests.** `TestAServedLineThatGivesNoKeyIsAdmitted`, `TestKeysOfOddLines`.
 
 **The cost.** Until `varnishncsa.conf` is installed again, a served `a/b` still makes the counters partly counted: that line is also what a shortened host gives.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAServedLineThatGivesNoKeyIsAdmitted`.

@@ -12,3 +12,5 @@
 
 **The cost.** The outbox's header gains `OthersAhead`. If the marked stretch itself starts or ends ahead, the doubts last as before.
 An outage across that latest time can still need a person, once. The fix opened [bug 414](414-a-file-back-on-its-wrong-date.md).
+
+**Tests that are gone.** Commit `540b1430` took out `TestAClockThatWasAheadPutsOnlyItsOwnFilesInDoubt`.

@@ -11,3 +11,5 @@
 **Test.** `TestABackupThatLacksAWholeOutboxIsGoneOnFrom`.
 
 **The cost.** None.
+
+**Tests that are gone.** Commit `540b1430` took out `TestABackupThatLacksAWholeOutboxIsGoneOnFrom`.

@@ -11,3 +11,5 @@
 **Test.** `TestACutRecordThatEndsARotatedFileIsAdmittedOnce`.
 
 **The cost.** Such a record is not counted even if its key is whole. If Squid then adds to the rotated file, it does count, and the alarm was false. The outbox's header gains `CutEnds`.
+
+**Tests that are gone.** Commit `540b1430` took out `TestACutRecordThatEndsARotatedFileIsAdmittedOnce`.

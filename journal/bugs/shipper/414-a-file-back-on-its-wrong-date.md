@@ -16,3 +16,5 @@ An outbox that has gone on from such a bookmark passes the filter on in its own,
 **The cost.** Such a bookmark is 63 bytes longer, and the outbox's header gains `OthersStrayed`. Earlier builds ignore both.
 A file that was rotated while the shipper was away can be doubted wrongly, until those dates have passed: about one in 300 if ten files were dated ahead, and one in 20 if thirty were.
 After a bookmark of an earlier build with such dates, every such file is, as in bug 411. Each needs `--count-file`.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

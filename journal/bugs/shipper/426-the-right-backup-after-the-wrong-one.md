@@ -11,3 +11,5 @@
 **Test.** `ship.TestTheRightBackupCanFollowOneThatWasTooOld`.
 
 **Cost.** One more field in the outbox's header.
+
+**Tests that are gone.** Commit `540b1430` took out `TestTheRightBackupCanFollowOneThatWasTooOld`.

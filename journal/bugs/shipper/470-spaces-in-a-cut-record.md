@@ -8,6 +8,6 @@
 
 **Fix.** The parser knows those headers by the bracket after the peer and the type, which a user's name cannot have. It also parts a line whose headers are cut with no newline. Any line that may still hide a record is admitted, as in [bug 471](471-a-torn-squid-record.md). `Rules.Wary` keeps earlier batches as they were.
 
-**Test.** `ship.TestSpacesInACutRecordDoNotHideTheNext`. Only the test has written such headers: Squid 5.7 kept the newline of those that it cut ([bug 485](485-a-record-forged-in-cut-headers.md)).
+**Test.** `accesslog.TestSpacesInACutRecordDoNotHideTheNext`. Only the test has written such headers: Squid 5.7 kept the newline of those that it cut ([bug 485](485-a-record-forged-in-cut-headers.md)).
 
 **Cost.** The outbox's rules have a new field. An earlier build ignores it, and would replay a batch with such a line in another form.

@@ -11,3 +11,5 @@
 **Test.** `ship.TestARecordThatIsTornAnywhereIsAdmitted` tears a record at each byte.
 
 **Cost.** Where Squid asks for passwords, a visitor who gives such a name makes the counters partly counted. One who is served a URL of 8 KB already could.
+
+**Tests that are gone.** Commit `540b1430` took out `TestARecordThatIsTornAnywhereIsAdmitted`.

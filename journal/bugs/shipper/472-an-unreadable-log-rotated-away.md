@@ -11,3 +11,5 @@
 **Test.** `ship.TestAnUnreadableLogThatIsRotatedAwayIsAdmitted`.
 
 **Cost.** The false alarm of [bug 110](110-false-alarm-of-missed-lines.md) can also come after files were unreadable for over a minute.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAnUnreadableLogThatIsRotatedAwayIsAdmitted`.

@@ -8,6 +8,6 @@
 
 **Fix.** A line that lacks the field, or the pattern's group, says nothing of that counter, as with `bytes`. `Rules.Wary` keeps earlier batches as they were.
 
-**Test.** `ship.TestALineWithoutACountersFieldSaysNothingOfIt`.
+**Test.** `accesslog.TestALineWithoutACountersFieldSaysNothingOfIt`.
 
 **Cost.** A log that leaves a field out to mean 0 now has that counter partly counted. It must write 0, a dash or an empty text, and a pattern's group must match the empty text. Lines that were sent before the upgrade stay unmarked.

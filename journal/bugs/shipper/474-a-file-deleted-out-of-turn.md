@@ -50,3 +50,5 @@ The folder's own time shows that something was deleted, but not what, and the ne
 So it is if the shipper comes back during a `prerotate` script that runs for over a minute, of a log that was empty and has since gained lines (`TestAStartDuringALongPrerotateScriptRaisesNoAlarm`, marked as bug 486). It is false once if logrotate's `start` is over 1, and the shipper was away for a renaming before it had noted any numbers.
 
 A tester of bug 611 also saw a rotated file go unseen that was emptied in place before the shipper had ever looked at it. It then looks like one of a quiet day. That case has no test of its own.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

@@ -40,3 +40,5 @@ The other way round, a rotated file that is copied back to the live name counts 
 
 **Cost.** The shipper searches the live file once for each rotated file that is new to it, as at its first start or after an outage, and twice if there was no rotation. After a rotation it searches the file that was live too.
 The outbox has new fields, `LiveAlone` and `Picked`, which earlier builds ignore. An old file that a person puts back is doubted if its lines have no times and are all in the live file.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAFewLinesOfTheLiveFileUnderARotatedNameAreDoubted`, `TestAHeaderThatComesIntoSightIsNoPartOfTheLiveFile`, `TestALargerPartThatComesWithARotationIsDoubted`, `TestALittleOfARotatedLogThatIsPutBackIsDoubted`, `TestALogThatIsTrimmedInMidLineBesideItsCopyIsDoubted`, `TestAPartOfTheLiveFileCanLookLikeNewLines`, `TestAPartOfTheLiveFileThatBeginsInMidLineIsDoubted`, `TestARotationByReloadIsNotDoubted`, `TestAnEditOfTheLiveFileThroughARotatedNameIsDoubted`, `TestOneSecondOfTheLiveFileUnderARotatedNameIsDoubted`, `TestTheDoubtOfALargerPartOutlastsTheNextRotation` and `TestTheSameLinesInTwoFilesOfOneServerAreCounted`.

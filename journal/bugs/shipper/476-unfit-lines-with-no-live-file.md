@@ -11,3 +11,5 @@
 **Test.** `ship.TestLinesThatDoNotFitAreAdmittedWhereThereIsNoLiveFile`.
 
 **Cost.** None.
+
+**Tests that are gone.** Commit `540b1430` took out `TestLinesThatDoNotFitAreAdmittedWhereThereIsNoLiveFile`.

@@ -11,3 +11,5 @@
 **Test.** `ship.TestDatedFilesThatOutrunAShipperAreAdmitted`.
 
 **Cost.** The false alarm of [bug 110](110-false-alarm-of-missed-lines.md) now comes with such files too, if every one that the shipper knew is gone.
+
+**Tests that are gone.** Commit `540b1430` took out `TestDatedFilesThatOutrunAShipperAreAdmitted`.

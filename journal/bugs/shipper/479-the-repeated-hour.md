@@ -11,3 +11,5 @@
 **Test.** `ship.TestTheHourThatEndsSummerTimeIsNoEdit`.
 
 **Cost.** A copy of so short a file counts again, if a person changes only its zone and leaves it beside the original. It is byte for byte what a monitor writes. A log with no zones has the same bytes in both hours, and a file is known by those, so this fix does nothing for it.
+
+**Tests that are gone.** Commit `540b1430` took out `TestTheHourThatEndsSummerTimeIsNoEdit`.

@@ -22,3 +22,5 @@ A shipper or a branch of an earlier build lacks these fixes, and an outbox that 
 
 **Cost.** One more request to the branch before each repeated attempt, and every 5 s while the shipper reads a backlog. Each of a shipper's batches has one more header, and the committer goes through the producers' names for it.
 If a shipper skips to the end on one backup and a newer one is then restored, it goes on from the bookmark and admits a gap, where it used to replay. It stops if there is no bookmark, or if it still has `--from-end`. Its next start with that flag skips again, and admits the lines as missed. A tester confirmed both stops, and the three fixes, with real processes.
+
+**Tests that are gone.** Commit `540b1430` took out `TestABatchIsStillNewAfterItWasOvertaken`, `TestABatchOutlastsACutThoughItsLogIsGone`, `TestABatchThatIsOvertakenByANewOutboxIsNotApplied`, `TestANewerBackupIsRestoredAfterASkipToTheEnd`, `TestAReplayThatIsOvertakenByANewOutboxIsNotApplied`, `TestAShipperThatWasCutOffChecksThatItIsAloneBeforeItTriesAgain` and `TestAShipperThatWasReplacedFromTheEndAddsNoLinesTwice`.

@@ -11,3 +11,5 @@
 **Test.** `ship.TestARingOfFilesThatOutrunsAShipperIsAdmitted`.
 
 **Cost.** A false alarm of earlier builds is back, for an empty file that gained lines while the one before it was deleted. That case of `TestDatedFilesThatOutrunAShipperAreAdmitted` is marked as [bug 110](110-false-alarm-of-missed-lines.md).
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

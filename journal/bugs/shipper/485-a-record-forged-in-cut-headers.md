@@ -8,6 +8,6 @@
 
 **Fix.** The search also leaves out headers of just that length.
 
-**Test.** `ship.TestARecordForgedInCutHeadersRaisesNoAlarm`.
+**Test.** `accesslog.TestARecordForgedInCutHeadersRaisesNoAlarm`.
 
 **Cost.** A record that a full disk tears within its headers is not admitted, if the next brings them to just that length.

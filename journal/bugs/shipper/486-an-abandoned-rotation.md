@@ -18,3 +18,5 @@ The times in the lines could stand in for a time of birth, but only to a second,
 **Tests.** `ship.TestAnAbandonedRotationRaisesNoAlarmIfNoFileFitsTheGap`. `TestAnAbandonedRotationRaisesNoAlarm` is marked as open.
 
 **Cost.** Until a retention passes, a hit ratio needs a window that starts after the alarm.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

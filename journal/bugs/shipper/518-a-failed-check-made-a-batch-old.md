@@ -14,3 +14,5 @@ The batch came with the header in 3 of 3 tries, and in none with the fix undone.
 **Test.** `ship.TestABatchIsStillNewAfterACheckThatFailed`.
 
 **Cost.** None.
+
+**Tests that are gone.** Commit `540b1430` took out `TestABatchIsStillNewAfterACheckThatFailed`.

@@ -41,3 +41,5 @@ For an unreadable one, `TestWritesToAMovedLogThatTheShipperMayNotReadAreAdmitted
 The alarm is false if somebody empties a deleted file through `/proc`, or adds to the renamed one by hand. For an unreadable file, half a line raises it too. So does another unreadable file with its name and inode, if there are no times of birth. The outbox has a new field, `Moved`, which earlier builds ignore. While the last live file is nowhere to be found and no other has lines, each look costs an `lstat` or two for each file in the folder.
 
 A tester also met the alarm for a log that was renamed to an unknown name, was written, and later got a known one. Its lines then count, but the mark stays. It was true when it was made, and the shipper cannot know that the file will come back.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

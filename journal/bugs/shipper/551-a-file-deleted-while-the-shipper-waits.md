@@ -38,3 +38,5 @@ With a build that reads no times of birth, we ran 648 combinations of `TestRealL
 
 **Cost.** The alarm is false if the deleted file was empty, or if the live file is both rotated and replaced by an edit between two looks. So it is if the next file is compressed within the same tick of the clock as the wiping.
 It is false too if a new file begins with all the first lines of any known stretch, which needs a log without times. The 16 newest rotated files that have no requests stay open, until a minute after they are deleted ([bug 607](607-every-empty-file-was-kept-open.md)).
+
+**Tests that are gone.** Commit `540b1430` took out `TestACompressedCopyThatHasJustBeenBegunIsNotKeptOpen`, `TestAFileThatIsDeletedAfterAShreddedOneIsAdmitted`, `TestAFileThatIsDeletedAfterOneWithNoRequestsIsAdmitted`, `TestAFileThatIsDeletedDuringTheFirstBatchOfTheOneBeforeIsAdmitted`, `TestAFileThatWasRotatedJustBeforeAWaitHidesNoDeletedOne`, `TestAWholeFileThatIsDeletedWhileTheShipperWaitsIsAdmitted`, `TestAWipedFileWhoseCopyHasAgedOutRaisesNoAlarm`, `TestAWipedFileWithLinesFromAfterItsRotationHidesNoDeletedOne`, `TestAnEmptyLogWithTheTimeOfAShreddedOneRaisesNoAlarm`, `TestLateLinesInAnOlderFileHideNoDeletedOne`, `TestShreddingWhileTheShipperWaitsRaisesNoAlarm` and `TestTwoWipedFilesWithNoTimesOfBirthHideNoDeletedOne`.

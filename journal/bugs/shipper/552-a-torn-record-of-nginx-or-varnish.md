@@ -10,7 +10,7 @@
 
 A record that is torn before its request hides nothing: the second counts. That is not admitted, since a visitor can give a user's name that looks the same.
 
-**Tests.** `ship.TestATornRecordOfNginxOrVarnishHidesNoOther` tears a record at each byte. `TestAVisitorCannotMakeARecordLookTorn`.
+**Tests.** `accesslog.TestATornRecordOfNginxOrVarnishHidesNoOther` tears a record at each byte. `TestAVisitorCannotMakeARecordLookTorn`.
 
 **Cost.** The first record of such a line is no longer counted. A format of your own that has a visitor's text without quotes, then another in quotes and two numbers, lets a visitor make the counters partly counted.
 An earlier build ignores `Rules.Careful`. If its shipper is put back on a newer outbox and replays a batch with a line that the builds read differently, the batch is not the one that was lost, so the branch stays behind (`~reused`) until `treetop accept-loss`. A tester showed this with [an odd protocol](573-odd-protocols-and-dashes.md).

@@ -22,3 +22,5 @@ A tester found one more false alarm, which this fix brought. A script copies a l
 The tester tried going by the copy's time of birth, but a copy that was compressed later then hid a loss again.
 Two more ways were tried: to wait until the copy's time of change is 2 s old, and to excuse a truncation within 2 s of that time. Each ended the alarm, and each failed `TestLinesBetweenACopyThatKeepsTheLogsTimeAndATruncationAreAdmitted`.
 That test is the twin: lines come between the copy and the truncation. It leaves the same files, and inotify merges the writes with the truncation. So the alarm stays, since a silent loss is worse.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

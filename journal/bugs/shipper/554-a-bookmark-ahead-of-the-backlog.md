@@ -14,3 +14,5 @@ That stop is a case of [bug 111](111-restore-under-a-new-outbox.md). A bookmark 
 **Tests.** `ship.TestABackupFromWithinABacklogSkipsNoFile` and `TestABatchThatIsSentAgainWithinABacklogNamesNoPlace`.
 
 **Cost.** Such a backup needs a person if the outbox is lost too. So does one that is taken while a rotated file is in doubt, or in the moment between the two files of a rotation.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

@@ -14,3 +14,5 @@ It was tried to take null for a missing field. Any visitor who got a redirect co
 **Test.** `ship.TestOddProtocolsAndADashForAStatus`.
 
 **Cost.** An earlier build ignores `Rules.Careful`. If its shipper is put back on a newer outbox and replays a batch with an odd protocol, the batch is not the one that was lost, so the branch stays behind (`~reused`) until `treetop accept-loss`.
+
+**Tests that are gone.** Commit `540b1430` took out `TestOddProtocolsAndADashForAStatus`.

@@ -36,3 +36,5 @@ The fix caused [bug 606](606-a-copied-folder-with-twins.md). [Bug 608](608-a-boo
 
 **Cost.** Lines of one second count twice if a person renames the unread live file that has only those, and copies it back. While the live file has a twin, each look compares the two.
 Each look compares the first lines of the rotated files with each other, and reads those of a compressed one whose time fits. A cursor has a new field, `Twin`, which earlier builds ignore.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

@@ -11,3 +11,5 @@
 **Test.** `ship.TestARotatedLogThatIsPutBackIsDoubted`.
 
 **Cost.** The live file is not read until a person decides, or the next rotation comes. The doubt is false if both files begin with the same requests of one second, and the server's workers still write the same line to both in the next.
+
+**Tests that are gone.** Commit `540b1430` took out `TestARotatedLogThatIsPutBackIsDoubted`.

@@ -13,3 +13,5 @@ A stopped shipper cannot do that. Nor can one see lines that come and go between
 **Test.** `ship.TestALogThatIsEmptiedWhileTheShipperWaitsIsAdmitted`.
 
 **Cost.** One small read for each failure, and one write of the outbox for each new live file. The alarm is false if somebody edits the first lines of the unread log during the wait.
+
+**Tests that are gone.** Commit `540b1430` took out `TestALogThatIsEmptiedWhileTheShipperWaitsIsAdmitted`.

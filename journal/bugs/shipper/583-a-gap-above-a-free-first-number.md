@@ -11,3 +11,5 @@
 **Test.** `ship.TestAGapIsAdmittedWhateverTheFirstNumber`.
 
 **Cost.** The false alarm is back: the files have days for names, the shipper is away over the end of a month, and the last file that it read is compressed or changed later. `TestDaysThatWrapRoundAndChangeLaterRaiseNoAlarm` is marked as open, under bug 474.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

@@ -10,3 +10,5 @@
 An outbox that has never reached its branch notes nothing, since the path may yet be corrected.
 
 **Test.** `ship.TestADatedFileThatIsDeletedDuringAnyWaitIsAdmitted`.
+
+**Tests that are gone.** Commit `540b1430` took out `TestADatedFileThatIsDeletedDuringAnyWaitIsAdmitted`.

@@ -17,3 +17,5 @@ A field of its own for the host would do the same, but needs a new rule in the o
 **Tests.** `ship.TestNginxPartsAQueryWithNoPathFromAForgedHost` sends both through a real nginx. `TestAQueryWithNoPathHasOneKeyAtNginx` has the earlier format, and is marked as open.
 
 **Cost.** Operators must copy the file again. nginx refuses a `map_hash_bucket_size` or `map_hash_max_size` that comes after any `map`, so a site that sets it later must move that line up. `nginx -t` shows it.
+
+**Tests that are gone.** Commit `540b1430` took out `TestNginxPartsAQueryWithNoPathFromAForgedHost`.

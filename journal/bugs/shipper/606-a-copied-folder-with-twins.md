@@ -14,3 +14,5 @@
 
 **What the next tester found.** If the log was also rotated before the shipper came back, the comparison of two rotated twins did the same, with 77 of 65. It now has the same rule (`TestACopiedFolderWithTwinsThatIsRotatedDoesNotCountTwice`).
 That comparison also unpacked the start of every newer archive at each look, if one old file was not compressed: up to 83% of a core with bzip2. It now reads only those whose stretch fits. That has no test.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

@@ -11,3 +11,5 @@
 **Test.** `ship.TestOnlyTheNewestEmptyFilesAreKeptOpen`.
 
 **Cost.** A file that the server still writes to after 16 newer empty ones can hide a deleted one, as before that fix.
+
+**Tests that are gone.** Commit `540b1430` took out `TestOnlyTheNewestEmptyFilesAreKeptOpen`.

@@ -16,3 +16,5 @@
 The shipper then stops too, also in one case that it had got right.
 That also stopped it at an ordinary log with a plain copy beside it, as a further tester found. Now the two files must part after that moment (`TestABookmarkInTheFirstMomentOfACopiedLogIsUsed`).
 A copy that has only the log's first second still passes for a twin, and stops the shipper where it used to go on. That case has no test of its own.
+
+**Tests that are gone.** Commit `540b1430` took out all that this entry names.

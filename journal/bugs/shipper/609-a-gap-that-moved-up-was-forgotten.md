@@ -11,3 +11,5 @@
 **Test.** `ship.TestAGapThatIsRotatedInItsFirstMinuteIsAdmitted`.
 
 **Cost.** The sign comes a minute after the last such rotation. The gap is still forgotten if a look falls just while the older files are moved, or two rotations come between two looks. The older files have then changed, as in bug 474.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAGapThatIsRotatedInItsFirstMinuteIsAdmitted`.

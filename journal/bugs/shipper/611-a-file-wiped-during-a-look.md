@@ -20,3 +20,5 @@ With random pauses in logrotate and the shipper, the first two days of that comb
 **Cost.** One more small read of each plain file at each look.
 
 **What is left.** The second cause. And with no times of birth, a new live file can get the inode of an empty one that was compressed while the shipper was down. That still raises the alarm, and belongs to bug 110.
+
+**Tests that are gone.** Commit `540b1430` took out `TestAFileThatIsWipedDuringALookHasNotBeenRead` and `TestAnOldFileThatIsBeingShreddedRaisesNoAlarm`.

@@ -12,6 +12,6 @@ A failed read of the old file's log at first made it seem to end there, so an em
 
 Folders from before format 5 have no names for their histories, so two such backups are compared by their batch numbers alone.
 
-**Test.** `backup_keeps_the_good_one_test.go` in `cmd/treetop`, and `backup_of_a_failing_disk_test.go` and `unreadable_backup_test.go` in `store`.
+**Test.** `cmd/treetop/backup_replacement_test.go` in `cmd/treetop`, and `store/backup_disk_errors_test.go` and `store/backup_read_errors_test.go` in `store`.
 
 **Cost.** The old and the new file are each read once more. After a lost disk that was not restored from this file, backups fail until a person moves it aside. That holds after a full replay too, since only the old file knows in which windows those batches were.

@@ -12,6 +12,6 @@ At first only a batch made the branch log how long it had been up. So a full or 
 
 A wrong time can still make a key go early, but only if it outlasts its own error and a day, and so by less than it has lasted.
 
-**Test.** `boot_under_a_bad_time_server_test.go` in `coordinator`, and `time_server_steps_twice_test.go` and `idle_nights_test.go` in `store`.
+**Test.** `test/e2e/clock_time_server_test.go` in `coordinator`, and `store/clock_time_server_test.go` and `store/retention_idle_test.go` in `store`.
 
 **Cost.** New fields and an event in format 5. Keys are forgotten later at a machine that is often off, so it holds more of them. `TestWholeLives` allows for that, and `TestAMachineThatIsOffEveryNightStillForgets` bounds it. An idle branch with a retention writes one small event every five minutes.

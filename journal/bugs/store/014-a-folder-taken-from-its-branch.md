@@ -12,6 +12,6 @@ If an older release has left its `lock` file, the store locks that too. Only tes
 
 The check and the step are two system calls, so a folder that is swapped just between them is still touched once.
 
-**Test.** `store/folder_taken_from_its_branch_test.go` and `store/older_lock_linux_test.go`.
+**Test.** `store/lock_removal_test.go` and `store/lock_releases_linux_test.go`.
 
 **Cost.** Two `stat` calls for each group of batches. On a network file system a directory's lock may hold only within one machine.

@@ -16,7 +16,7 @@ A branch that cannot say so is told a digest of each producer's batches, and onl
 | Runs alone | No replay could ever pay a debt. |
 | An id for each folder | A copy of the folder has the same one. |
 
-**Test.** `coordinator/reused_batch_numbers_test.go`, `ship/machine_rolled_back_test.go`, `store.TestOnlyTheSameBatchesPayForLostOnes`, `lineage/tips_test.go`.
+**Test.** `test/e2e/disks_batch_numbers_test.go`, `ship/restore_test.go`, `store.TestOnlyTheSameBatchesPayForLostOnes`, `lineage/tips_test.go`.
 
 **Cost.** Format 5: up to 20 bytes more for each batch in the log, and in `state` up to 175 KB for the history and as much for each busy producer. A poll and its reply, with one busy producer, take 67 bytes where they took 32.
 Each mark has a tip. With 16,384 busy branches, one of two coordinators wrote 43 MB to etcd in a minute (`-run LargestFleetsMarks -soak 62s`), where journal 205 had 19 MB. The figures for an hour in the docs are scaled from that.

@@ -15,7 +15,7 @@ When a disk that has been counted is found behind, no earlier answer is served a
 **A copy in the folder's place** now shows, though its bytes are the same. Each start writes a file, `birthmark`, that holds its own time of birth and the folder's path, and no copy of it has that time.
 A branch that finds a copy at that path is behind until each producer that it knows has called. It takes that for no known loss, so a later gap or mark doubts all that it did before.
 **Found by** the marked test, which copies a folder. The rig now leaves the birthmark out of its copies, so that its tests still stand for a snapshot of a whole disk.
-Tests: `coordinator.TestAFolderThatWasReplacedByACopyWaitsForItsProducers`, `branch.TestOnlyACopyInTheFoldersPlaceIsDoubted` and `store/copied_test.go`.
+Tests: `e2e.TestAFolderThatWasReplacedByACopyWaitsForItsProducers`, `branch.TestOnlyACopyInTheFoldersPlaceIsDoubted` and `store/evidence_test.go`.
 The cost falls on a whole copy that is put at the same path, as on a new disk: it loses the windows from its last batch until all have called, and needs `accept-loss` if it has anonymous batches or a producer that has finished. Deleting its `birthmark` first avoids that.
 
 A copy of a running branch that was written over the folder, by `rsync` or `cp`, passed: it had the same birthmark, and the file kept its time of birth. **Found by** rolling back real nodes in both ways.
@@ -32,7 +32,7 @@ each such move lost windows, and needed `accept-loss` if the branch had anonymou
 **A folder that goes back alone** now shows in all four cases, and so does one that is emptied. **Found by** a second reader: the argument below needs every byte to be the same, and that held only because a branch wrote nothing outside its folder.
 It now notes each producer's last batch in `FILE.progress`, beside its identity, after the log's sync and before the receipt. A start owes what the folder lacks of those. A moved folder lacks nothing, and so is not doubted.
 The note can only be too old, so it needs no sync, and no failure of it stops anything. It has the generation, so that a stale one cannot undo an accepted loss, except in [bug 612](612-a-stale-note-on-a-former-machine.md).
-Tests: `branch/progress_test.go`, and `launch.TestABranchThatIsKilledAndEmptiedIsBehindWithoutAMark` with real processes.
+Tests: `branch/note_test.go`, and `launch.TestABranchThatIsKilledAndEmptiedIsBehindWithoutAMark` with real processes.
 It costs one write to the page cache for each group of batches: on a busy machine 12 µs with two producers, and 1 ms with 500. After 60 kills under eight producers a real branch was never behind.
 A fleet whose folders are all deleted, and which starts again with the same identities at the same paths, now needs `accept-loss`, unless the notes are deleted too.
 So does the README's example if only `data` is deleted, which cannot be told from a lost disk. The README now says to delete `pki` too.
@@ -43,14 +43,14 @@ The lab's `Wipe` and `RestoreData` stand for a whole disk, so they remove the no
 **The note first caused two bugs.** **Found by** the tester of that fix, with real processes.
 
 - Its debts came with no tip, so a loss was dated from the producer's last batch on the old disk, or from the beginning if that did not know the producer. A restore then lost windows from long before the backup, for good.
-  The note now has the `history`, and the event that owes has `owe_after`, the seq at which the two parted. An earlier build ignores that, and loses more windows. Test: `coordinator.TestTheNoteSpoilsNoWindowFromBeforeTheLoss`.
+  The note now has the `history`, and the event that owes has `owe_after`, the seq at which the two parted. An earlier build ignores that, and loses more windows. Test: `e2e.TestTheNoteSpoilsNoWindowFromBeforeTheLoss`.
 - A gap logged no run if the note had made its debt already. If the whole machine then went back and took the replay, no tip told it of the loss, and the batch's first window was exact and empty.
-  A gap in a debt that has no claim now logs a run, once in a process. Test: `coordinator.TestAGapInADebtOfTheNoteSpoilsTheWindowsOfAnotherDisk`.
+  A gap in a debt that has no claim now logs a run, once in a process. Test: `e2e.TestAGapInADebtOfTheNoteSpoilsTheWindowsOfAnotherDisk`.
 
 **A later tester found two more,** with real processes. Neither gave a wrong answer.
 
 - A start on an empty or older folder, as comes before a restore, replaced the note's history, so the restore lost old windows. Such a start now leaves the note until it takes a batch. If it does take one, those windows are still lost.
-  Test: `coordinator.TestStartsOnWorseFoldersBeforeARestoreSpoilNoWindow`.
+  Test: `e2e.TestStartsOnWorseFoldersBeforeARestoreSpoilNoWindow`.
 - A backup has no generation, which is [bug 612](612-a-stale-note-on-a-former-machine.md).
 
 The note shows nothing if it goes back with the folder, cannot be written, or lacks the batches: those of an earlier build, or the last 30 s or so before a power cut.
@@ -101,9 +101,9 @@ The second coordinator, etcd and all branches have the same bytes as in a run in
 - A coordinator gave no answer unless it reached etcd, as it would have to if its marks were stored there first. `TestWhileEtcdIsDown` and five more tests of answers without etcd failed. The batches were still lost unnoticed, as unseen ones.
 
 Leaving the marks with most branches before an answer was not tried. It would take a fourth round trip, and a fleet of one has no other branch.
-`coordinator.TestABranchIsNotCountedWithoutBatchesThatAnotherCoordinatorHasCounted` shows the cut, the outage, and the time after it.
+`e2e.TestABranchIsNotCountedWithoutBatchesThatAnotherCoordinatorHasCounted` shows the cut, the outage, and the time after it.
 
-**Test.** `coordinator/rollback_above_the_mark_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` and `TestADiskThatIsKnownToBeOldIsNotCountedWithoutAnUnknownProducer` are the open parts; `coordinator.TestQuestionsWaitForTheShippersAfterAStart`.
+**Test.** `test/e2e/disks_rollback_producers_test.go`, in which `TestADiskThatLostOnlyUnseenBatchesIsNotCounted` and `TestADiskThatIsKnownToBeOldIsNotCountedWithoutAnUnknownProducer` are the open parts; `e2e.TestQuestionsWaitForTheShippersAfterAStart`.
 
 **Cost.** After a loss, a branch with a producer that has finished for good needs `accept-loss`. A producer that opens with a wrong number has that effect too.
 After a start a branch is late for questions until its shipper calls, which it does every 5 s, or for 15 s if the shipper has stopped.
@@ -116,8 +116,10 @@ That left the copy whose only evidence was of a producer that it was still waiti
 A restart with no new evidence doubts nobody. Test: `store.TestACopyThatWasMadeWhileBehindMayBeOlderStill`.
 
 Such a copy still doubted nobody if it already owed all that the mark had. Nor did it doubt an anonymous sender, or a producer that had asked for its number, whose batch came while it was behind.
-It now does, so a restart in mid-replay that is followed by new evidence needs `accept-loss` if there were such batches. Tests: `store/adoptions_test.go`.
+It now does, so a restart in mid-replay that is followed by new evidence needs `accept-loss` if there were such batches. Tests: `store/adoption_test.go`.
 
 **Two producers were spared the wait.** One whose last batch came after the point where the histories seem to part was taken to have called, though that batch may be the old disk's own. Now only a call since the start counts, unless the disk already has all that the mark has.
 And nobody waited for anonymous senders, who cannot call. An old disk that has anonymous batches now needs `accept-loss`, however long ago they came.
 Tests: `store.TestABatchFromBeforeTheStartIsNoCall`, `store.TestAnOldDiskWithAnonymousBatchesWaitsForAPerson`.
+
+**Tests that are gone.** Commit `d4c93f35` took out `TestACopyOfARunningBranchShowsIfItIsWrittenOverTheFolder` and `TestAnOldFolderThatTheNoteDoesNotShowIsDoubted`. Commit `02d567ec` took out `TestANewCoordinatorThatBeginsEtcdDoesNotCountAnEmptiedBranch` and `TestAnswersGoOnWithoutEtcdWhileHalfOfTheBranchesHaveNotRestarted`.

@@ -9,6 +9,6 @@
 
 **Fix.** Serials are gone. All anonymous batches count under the one name `~`, and the mark's tip ([bug 19](019-lost-numbers-used-again.md)) tells one disk's from another's. Their digests include the epoch, so no other batch can pass for one.
 
-**Test.** `coordinator.TestAnOldDiskDoesNotHideAnonymousBatches`, `store.TestNoAnonymousBatchPaysForALostOne`.
+**Test.** `e2e.TestAnOldDiskDoesNotHideAnonymousBatches`, `store.TestNoAnonymousBatchPaysForALostOne`.
 
 **Cost.** None beyond that of bug 19. Names with serials stay in older folders and marks.

@@ -9,6 +9,6 @@
 **Fix.** No disk can know of that producer, so the branch waits for a person. After `treetop restore` it is behind until `treetop accept-loss`.
 `--no-new-producers` gives that word beforehand, and the branch then needs only the replay and a mark.
 
-**Test.** `coordinator.TestARestoredBranchIsNotCountedWithoutAProducerThatNoDiskKnows`, `coordinator.TestARestoreWaitsForAPersonUnlessTheyHaveRuledOutNewProducers`.
+**Test.** `e2e.TestARestoredBranchIsNotCountedWithoutAProducerThatNoDiskKnows`, `e2e.TestARestoreWaitsForAPersonUnlessTheyHaveRuledOutNewProducers`.
 
 **Cost.** A restore takes one more command, or a flag.

@@ -9,7 +9,7 @@
 **Fix.** The first batch under a number from the branch has the header `Treetop-Numbering: asked`. If the branch is waiting for that producer, or finds in the same epoch that its disk is old, it stays behind until the loss is accepted.
 It also logs the `seq` at which a producer last asked. So after a restart the same holds if the loss may have begun before that.
 
-**Test.** `coordinator.TestAProducerThatHasForgottenItsNumberDoesNotVouchForARestoredBranch`, `store.TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot`,
+**Test.** `e2e.TestAProducerThatHasForgottenItsNumberDoesNotVouchForARestoredBranch`, `store.TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot`,
 `store.TestAProducerThatAskedAnOldDiskNeverVouchesForIt`, `store.TestOnlyAProducerThatMayHaveAskedTheOldDiskNeedsAPerson`.
 
 **Cost.** Such a branch needs `accept-loss` even if the producer had lost nothing. A program avoids that by saving what `Flush` returns. Other producers that ask for their number must send the header themselves.

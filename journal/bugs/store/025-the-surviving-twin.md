@@ -9,7 +9,7 @@
 **Fix.** Both twins raise the mark, which keeps a tip for each ([bug 19](019-lost-numbers-used-again.md)). A second process is not counted until the first has closed or fallen silent.
 It need not wait if its hello names the same folder and the same boot, since it could not hold the folder's lock otherwise. So a plain restart is as quick as before.
 
-**Test.** `coordinator/surviving_twin_test.go`, `coordinator.TestTwoProcessesWithOneIdentityAreNotCounted`.
+**Test.** `test/e2e/disks_twins_test.go`, `e2e.TestTwoProcessesWithOneIdentityAreNotCounted`.
 
 **Cost.** If a stray twin acknowledges batches, the real branch is behind until they are replayed or their loss is accepted.
 A branch that comes back on another folder, or after a very quick reboot, is missing until its old connection is silent. That takes up to 20 s if the link was very slow or not yet tested.

@@ -10,7 +10,7 @@ A producer's gap was taken for its mistake, so its replay counted in the wrong h
 **Fix.** No batch pays for an anonymous one. A tip has a digest of the whole history, which the branch checks at each hello. The Go client and the shipper send `Treetop-Numbering: remembered`, which makes any gap a loss.
 A process that finds that it has lost its own batches starts a new epoch and a new run, and connects again.
 
-**Test.** `coordinator/reverted_with_memory_test.go`, `store.TestAProcessThatHasLostItsOwnBatchesStartsAnotherEpoch`.
+**Test.** `test/e2e/disks_revert_test.go`, `store.TestAProcessThatHasLostItsOwnBatchesStartsAnotherEpoch`.
 
 **Cost.** One more header. Until the branch finds out, its receipts still repeat an `(epoch, seq)`: nothing in the machine shows that it was reverted.
 
@@ -21,6 +21,6 @@ If the disk has more batches that the other history lacks than came after the po
 Keeping every tip until the branch confirms it would make a mark grow with each poll. But a revert ends the machine's connections, so it can only come before a hello.
 Each hello now starts a *stretch* with a new id, which all of the branch's connections report. Tips of one stretch merge by `seq`, so coordinators that stay connected still keep one tip between them.
 A tip of another stretch stays until the branch has said that it holds it. A coordinator that is cut off may gather such tips. If it has more than eight it merges the oldest by `seq`, as before, so a cut never ends in `accept-loss`.
-Tests: `coordinator.TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory`, `fleet.TestASecondCoordinatorKeepsTheEvidenceOfARevertWithMemory`, `lineage/tips_test.go`.
+Tests: `e2e.TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory`, `fleet.TestASecondCoordinatorKeepsTheEvidenceOfARevertWithMemory`, `lineage/tips_test.go`.
 
 That adds an id and about three earlier ones to each stored mark, and 6 bytes to a hello. A mark is written once more after each new connection. An ordinary poll is no longer than it was.

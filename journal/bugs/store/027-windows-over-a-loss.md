@@ -10,7 +10,7 @@ And a replay that went on after `accept-loss` counted as new traffic.
 **Fix.** An acceptance starts a new run, so any other disk fails to hold the mark's tip, and loses its windows from where the two [histories](../../../docs/disks.md#lineages) parted. That point also replaces the guess of a day.
 The branch remembers which numbers were written off, and a batch under one of them makes the loss last until it arrived.
 
-**Test.** `coordinator/window_over_a_loss_test.go`, `coordinator.TestARestoreHidesNoLossThatWasAboveTheMark`, `store.TestOnlyAReplaySpoilsWindowsAfterAnAcceptedLoss`.
+**Test.** `test/e2e/disks_loss_in_window_test.go`, `e2e.TestARestoreHidesNoLossThatWasAboveTheMark`, `store.TestOnlyAReplaySpoilsWindowsAfterAnAcceptedLoss`.
 
 **Cost.** More windows list the branch as missing. A gap from a producer that the disk does not know spoils all earlier windows, also after a restore. So does a history that shares no run with the disk, as when an empty folder took batches in its place.
 A producer that uses written-off numbers for new batches must send `Treetop-New-Batch`, or its windows are lost until it is past them.

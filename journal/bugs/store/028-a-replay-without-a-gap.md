@@ -8,6 +8,6 @@
 
 **Fix.** The replay is in another run than the batches that the coordinator saw ([bug 19](019-lost-numbers-used-again.md)). The branch is told of the mark's tip, finds that the digests agree, and gives up its windows from where the histories parted until then.
 
-**Test.** `coordinator.TestAReplayThatShowsNoGapMovesNoBatchToAnotherWindow`.
+**Test.** `e2e.TestAReplayThatShowsNoGapMovesNoBatchToAnotherWindow`.
 
 **Cost.** Such a branch is behind for one round trip, and loses its windows up to the time that it connects.

@@ -21,7 +21,7 @@ A wall clock that had gained a few seconds on the timeline, too few to be logged
 
 **Still open.** A hypervisor that hides from its guest, in the processor's flags and the firmware's names, leaves only the wall clock's sign. Its guest's disk then has the bytes of hardware that was off for longer,
 so the only cure is to doubt all hardware too, and then every shop that is switched off while cut off, or boots without a clock battery, loses windows.
-It has a marked test in `held_up_request_test.go`.
+It has a marked test in `store/clock_pause_request_test.go`.
 
 That cure was tried, by taking every machine for a virtual one. The marked test passed. But `TestAPowerCutCostsHardwareNoEdge`, `TestWholeLives` and six tests of boots and wrong clocks failed,
 among them `TestABootWithAWrongClockIsDatedAfterwards`. Every shop without a clock battery would lose edges for good at ordinary boots, and no person or replay could bring them back. It was not kept.
@@ -29,7 +29,7 @@ among them `TestABootWithAWrongClockIsDatedAfterwards`. Every shop without a clo
 **Limits.** If a whole fleet is an hour fast, and is put right while a machine is paused for three, that machine sees a step of one hour and then one of two.
 It would see the same after two pauses, where the edges between must be served. That stays under the assumption that two clocks do not agree on a wrong time.
 
-**Test.** `held_up_request_test.go`, `unnoticed_pause_test.go` and `uncorrected_pause_test.go` in `store`, and the lives called `pauses` in `TestWholeLives`; `dating_test.go` in `branch`; `pause_then_reboot_test.go` and `paused_machine_test.go` in `coordinator`.
+**Test.** `store/clock_pause_request_test.go`, `store/clock_pause_reboot_test.go` and `store/clock_pause_retention_test.go` in `store`, and the lives called `pauses` in `TestWholeLives`; `dating_test.go` in `branch`; `test/e2e/clock_pause_reboot_test.go` and `test/e2e/clock_pause_test.go` in `coordinator`.
 
 **Cost.** Only for a machine that may be virtual. A power cut just after a batch, or a shutdown while cut off, costs the edges up to the next boot. So do batches after a boot with a wrong clock, up to its correction.
 A batch is dated by the second request after it, so on an idle fleet "just after" is up to two polls, or 10 s, and a hello dates none.

@@ -8,6 +8,6 @@
 
 **Fix.** Replay works out where each entry must end. One that ends elsewhere is bad, so it ends the log, or is damage if it was acknowledged.
 
-**Test.** `store/torn_at_block_end_test.go`.
+**Test.** `store/log_torn_write_test.go`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 The thief can still make the branch refuse windows over the time of the theft.
 
-**Test.** `coordinator/stolen_coordinator_test.go`, and `store.TestNoWrongTimeAgesKeys`.
+**Test.** `test/e2e/security_coordinator_identity_test.go`, and `store.TestNoWrongTimeAgesKeys`.
 
 **Cost.** If a branch's first agreement was on a time in the future, its wall clock must be put right before it follows a correction back.

@@ -10,6 +10,6 @@
 
 That checkpoint can fail after renaming its state file. At first the start then swept away the files that it named, and the folder was damaged. Now nothing is swept until it has succeeded.
 
-**Test.** `start_on_full_disk_test.go`, `upgrade_on_full_disk_test.go` and `counter_added_on_full_disk_test.go` in `store`.
+**Test.** `store/recover_full_disk_test.go`, `store/counters_filling_disk_test.go` and `store/counters_full_disk_test.go` in `store`.
 
 **Cost.** None. A new folder still needs room.

@@ -11,3 +11,5 @@
 **Tests.** `ship/room_while_waiting_linux_test.go`.
 
 **The cost.** A log that is deleted during a stalled replay is no longer replayed from. That loss is reported.
+
+**Tests that are gone.** Commit `540b1430` took out `ship/room_while_waiting_linux_test.go`.

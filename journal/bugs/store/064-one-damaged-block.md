@@ -10,6 +10,6 @@
 
 A damaged key still stops backups (bug 159), since its text is nowhere else and a restore takes no damaged file. So does damage to the horizon's baseline, until the horizon moves.
 
-**Test.** `damaged_key_stops_updates_test.go` and `damaged_baseline_test.go` in `store`.
+**Test.** `store/keys_damage_test.go` and `store/baseline_damage_test.go` in `store`.
 
 **Cost.** Windows that start or end at a dropped baseline are refused.

@@ -9,6 +9,6 @@ A branch that was at the limit also refused the name under which a known produce
 
 **Fix.** The committer checks the limit, and counts the names that are owed. A gap from a name that has no room still gets 409, and is recorded under one name for all. Anonymous batches have a single name ([bug 22](022-anonymous-batches-hidden.md)).
 
-**Test.** `coordinator/too_many_owed_producers_test.go`, `new_producers_at_once_test.go` and `producer_limits_test.go`.
+**Test.** `test/e2e/producers_debts_test.go`, `test/e2e/producers_new_test.go` and `test/e2e/producers_limit_test.go`.
 
 **Cost.** A new producer is refused only after its body has been read. A gap that had no room needs `accept-loss`.

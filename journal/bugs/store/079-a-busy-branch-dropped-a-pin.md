@@ -10,6 +10,6 @@
 
 So a store of more keys than that can still lose a pin (bug 161). Holding every row twice would double its memory, and spilling the log to disk was not tried.
 
-**Test.** `coordinator.TestALongQuestionKeepsItsSnapshotAtABusyBranch`, and `store.TestALongPinOutlivesManyShortOnes`.
+**Test.** `e2e.TestALongQuestionKeepsItsSnapshotAtABusyBranch`, and `store.TestALongPinOutlivesManyShortOnes`.
 
 **Cost.** While such a pin is held, the undo log may have 2.5 million entries where it had 0.4 million. That is 120 MB with four counters, besides its index. Readers and updates wait while it is compacted.

@@ -37,3 +37,5 @@ Only the producer knows which run it is in, and the header is how it says so.
 **Test.** `store.TestAPlainProducersReplayAfterARevertCountsInNoWrongWindow` and `TestAPauseMakesNoLossOfOtherMistakes`. `coordinator.TestAfterARevertWithMemoryAPlainProducersGapShowsALoss` and `store.TestAPlainProducersGapShowsARevertWithoutAStep` are the open parts.
 
 **Cost.** A pause of a virtual machine looks the same. If a producer's first request after one skips a number by mistake, the branch is behind, as it would be after a restart.
+
+**Tests that are gone.** `TestAPlainGapAfterAnUnseenRevertIsTheTwinOfAMistake` has replaced `TestAPlainProducersGapShowsARevertWithoutAStep`. `TestAfterARevertWithMemoryAGapShowsALoss` has replaced `TestAfterARevertWithMemoryAPlainProducersGapShowsALoss`.

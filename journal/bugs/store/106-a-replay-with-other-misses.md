@@ -33,3 +33,5 @@ The case of `1111 1111` replayed as `11 1111` used to demand that the debt is pa
 **Cost.** A poll that reports a batch with four counters takes 79 bytes, and took 67. Each such counter adds up to 87 KB to `state` for a busy producer, and up to 10 bytes to a batch in the log, under a new kind of entry.
 A replay that leaves out a counter which the lost batches had, and the disk has, needs `accept-loss`.
 So does one in the middle of which the new disk gains a counter that the lost batches had. So does one that, before it meets a coordinator, gets over 16,384 batches past the point at which the lost disk gained a counter.
+
+**Tests that are gone.** Commit `d4c93f35` took out `TestALaterCounterIsComparedThoughTheClaimHasNoDigestOfIt`.

@@ -9,7 +9,7 @@
 **Fix.** Beyond that bound its oldest pages go to nameless files, which are mapped, so the system can take them out of memory. Each entry there has a checksum, and a bad one stops the process instead of spoiling an answer.
 A small store does the same when many open pins have each saved its rows. The pin is dropped only if the write fails, or would leave the disk too little room for updates.
 
-**Test.** `store.TestAPinOutlivesAChangeToEveryRowOfALargeStore`, `TestOverlappingPinsCostASmallStoreNoSnapshot`, and the others in `long_pin_test.go`.
+**Test.** `store.TestAPinOutlivesAChangeToEveryRowOfALargeStore`, `TestOverlappingPinsCostASmallStoreNoSnapshot`, and the others in `store/snapshot_lifetime_test.go`.
 
 **Cost.** Only under such a pin: 48 bytes of disk for each further row with four counters, and four bytes of memory for each slot. Updates wait while 19 MB are written and synced, and while a reader waits for a page to come back.
 With 8 million keys, two pins and 16 million saved rows, on a busy machine, the slowest batch of 20,000 took 2.0 s (1.1 s with no long pin), and closing the older pin held the store for 0.4 s.

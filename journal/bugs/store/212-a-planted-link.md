@@ -9,6 +9,6 @@
 **Fix.** It follows a link only if that is the caller's own or root's, or if the file goes into a folder of the link's owner.
 At first that held only for the last part of the path, so a link in place of a folder did the same harm. Now every part is checked. The folder is then opened once, and held against the checked path where `/proc` allows, so a swap meanwhile does not help.
 
-**Test.** `cmd/treetop/planted_link_test.go`, which can plant another user's link only as root.
+**Test.** `cmd/treetop/backup_symlinks_test.go`, which can plant another user's link only as root.
 
 **Cost.** With another user's link, name the file itself.

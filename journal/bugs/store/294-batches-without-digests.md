@@ -15,8 +15,10 @@ A claim also passed if the sum at which it began had left the trail in a long re
 **Still open.** Lost batches that have no digest themselves are compared by number. Nothing that is left says what they held, so a faithful replay and another look the same.
 To fail both would make every replay to an upgraded branch need a person.
 
-**Test.** `store/undigested_test.go`, in which `TestOtherBatchesDoNotPayForThoseFromBeforeAnUpgrade` is the open case.
+**Test.** `store/lineage_upgrade_test.go`, in which `TestOtherBatchesDoNotPayForThoseFromBeforeAnUpgrade` is the open case.
 
 **Cost.** An upgraded disk or its backup needs `accept-loss` if it is put back after its old batches were replayed to another disk.
 So does a replay that gets over 16,384 batches past the lost disk's upgrade before it meets a coordinator, or fewer with over three producers. `state` gains an optional field.
 So does a branch that takes batches after its upgrade, goes back to `368bc46` from an earlier backup, gets their replay there, and is upgraded again. The replayed batches have no digest to compare.
+
+**Tests that are gone.** Commit `d4c93f35` took out `TestOtherBatchesDoNotPayForThoseFromBeforeAnUpgrade`.

@@ -18,7 +18,7 @@ This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/
 Take two runs from that snapshot. In one the branch is only restarted. In the other it takes a batch 2, which no coordinator sees, and goes back. The producer then sends the same batch 3 in both, and every node has the same bytes.
 To count the branch is wrong in the second run. To doubt it undoes `accept-loss` in the first, at each plain restart, until the producer has moved on.
 
-**Test.** `store/same_gap_test.go`, in which `TestAnAcceptedLossExcusesNoGapAtASnapshotOfTheDisk` is the open case.
+**Test.** `store/evidence_test.go`, in which `TestAnAcceptedLossExcusesNoGapAtASnapshotOfTheDisk` is the open case.
 
 **Cost.** A producer that is still stuck on an accepted loss needs a second `accept-loss` if its branch is restored, or its folder is replaced by a copy. So does one that changes its refused batch across a restart of the branch.
 A gap's batch takes one sync when it is first seen. The log and `state` gain optional fields, which earlier builds ignore.

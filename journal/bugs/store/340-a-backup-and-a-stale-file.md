@@ -9,7 +9,7 @@
 **Fix.** A `fleet.db` that is not known to be the original loses the note's version when it is opened, before its first write. The start then only warns of a file that differs, unless its version line names the version in force.
 The files of `368bc46` and `789d2df` do not name themselves, so they count as copies.
 
-**Test.** `coordinator.TestABackupOfFleetDBDoesNotMakeAStaleRosterFilePassForAnEdit`.
+**Test.** `e2e.TestABackupOfFleetDBDoesNotMakeAStaleRosterFilePassForAnEdit`.
 
 **Cost.** An edit that is made together with a restore, a move of the folder to another disk, or an upgrade from those builds waits for SIGHUP.
 

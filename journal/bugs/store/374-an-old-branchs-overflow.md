@@ -19,3 +19,5 @@ Its tester found that the views which an earlier coordinator had saved still vou
 That includes one whose shipper has missed lines, whose log has no cache status, or which gained a counter. Such answers were only partly counted anyway, and those about its other counters stay exact.
 The answer advises to upgrade it.
 After a coordinator's upgrade or rollback, any branch's saved report gives no upper bound for a counter with a gap in the window, until that branch answers again.
+
+**Tests that are gone.** Commit `2ee45b37` took out all that this entry names.

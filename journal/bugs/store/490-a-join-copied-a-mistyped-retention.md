@@ -38,3 +38,5 @@ One test used to demand that a moved folder forgets after the 7 days, with the v
 **Cost.** A backup or a copy that has another retention or hour than the fleet frees no key for 7 days, nor does a backup from a build that recorded none. If that branch is full, raise its limit. `state` gains `policy_restored`.
 A folder that comes to a newly joined machine across a deliberate shortening, or from a build that recorded no policy, frees no key until a person deletes the note. It is counted meanwhile, but may fill up.
 So may a new folder that takes batches before it meets a coordinator, if the machine's clock was over a day ahead at the join.
+
+**Tests that are gone.** `TestAFolderThatHasMetNoCoordinatorForgetsNothingByAShorterRetention` has replaced `TestAMovedFolderForgetsNothingByAMistypedRetention`. `TestAFolderThatHasMetNoCoordinatorForgetsNothingByAShorterRetention` has replaced `TestAMovedFolderThatHasNoPolicyForgetsNothingByACopiedRetention`. `TestAFolderForgetsNothingByAMistypedRetention` has replaced `TestARestoredFolderForgetsNothingByAMistypedRetention`. Commit `d4c93f35` took out `TestABackupFromBeforeAChangeOfRetentionNeedsNoPerson`, `TestAFolderThatIsKnownForACopyForgetsNothingForAWeek`, `TestAFolderThatIsMovedAfterAJoinWithNoNoteForgetsNothing`, `TestAFolderThatIsMovedDuringAChangeOfRetentionForgetsOnceAPersonAgrees`, `TestAFolderThatIsRestoredAfterAJoinWithNoNoteForgetsNothing` and `TestAMistypedRetentionThatStandsForOverAWeekForgetsNothing`.

@@ -9,6 +9,6 @@
 **Fix.** A start may give another name to any counter but the first, if no batch has named it and all its values are 0. The counter then counts as added: one checkpoint saves the name, no batch is taken before that, and all earlier batches have left it out.
 A counter that a producer has used under the wrong name has real counts under that name, and keeps it.
 
-**Test.** `store/mistyped_counter_test.go`.
+**Test.** `store/counters_rename_test.go`.
 
 **Cost.** A start that mistypes the name of an unused counter is no longer refused. The coordinator reports it, and the next start can undo it. The fix caused [bug 496](496-a-counter-out-of-place.md).

@@ -44,7 +44,7 @@ Neither is compared unless the branch is told of a history that is not its own, 
   Such a retry is just what a replay to an old disk looks like. To give it the origin of the run before failed `TestNewBatchesThatWereReplayedFaithfullyAreNotDoubted`.
   A longer list would cost bytes in every reply, and would not help if all the lost numbers came so.
 
-**Test.** `store/new_batches_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` and `TestNewBatchesWithNoOtherOriginDoNotPassForAReplay` are the open part. `store/tags_test.go`, `wire/origin_test.go` and `lineage.TestTagsAndEarlierOriginsAreDroppedBeforeOrigins`.
+**Test.** `store/evidence_test.go`, in which `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay` and `TestNewBatchesWithNoOtherOriginDoNotPassForAReplay` are the open part. `store/tags_test.go`, `wire/origin_test.go` and `lineage.TestTagsAndEarlierOriginsAreDroppedBeforeOrigins`.
 
 **Cost.** A producer that goes back with the disk, and makes the very same batch again from its source, now needs `accept-loss`. It did already if the link was up first.
 So does a process that keeps running while its batches are replayed to an older copy of its folder.
@@ -56,3 +56,5 @@ The log gains an event for a producer's first new batch in each run, and one if 
 A process that is reverted with its memory needs `accept-loss` also if the last lost batch was on its way at the snapshot, and so is taken as new twice.
 A tag takes 5 more bytes in a reply and 17 in a mark, and 4 bytes of memory for each batch that has a digest. Earlier origins take up to 34 in a reply and 56 in a mark.
 Both count towards the mark's limit, and are dropped before any origin is. An earlier build ignores both.
+
+**Tests that are gone.** Commit `d4c93f35` took out `TestNewBatchesWithNoOtherOriginDoNotPassForAReplay`, `TestNewBatchesWithoutTheHeaderDoNotPassForAReplay`, `TestTagsAndEarlierOriginsAreDroppedBeforeOrigins` and `store/tags_test.go`. Commit `9abf8dc8` took out `wire/origin_test.go`.

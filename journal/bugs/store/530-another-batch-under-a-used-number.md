@@ -23,7 +23,7 @@ The Go client and the shipper are exempt: they state their numbering, read the r
 No branch can tell the two apart. Take a disk whose last batch is 5. In one run the branch is restarted, and a producer that lost the reply makes batch 5 again with later counts.
 In the other the disk is a snapshot, and another disk has acknowledged that second batch 5. The branch has the same bytes and gets the same request in both.
 
-**Test.** `store/other_batch_test.go`, in which `TestAnotherBatchUnderANumberOfASnapshotIsALoss` is the open part.
+**Test.** `store/evidence_test.go`, in which `TestAnotherBatchUnderANumberOfASnapshotIsALoss` is the open part.
 `TestAnOldDiskWaitsForEveryProducerThatCanSayHowFarItHadGot` had counted a disk after such a batch. Its other batch now states its numbering, and is still no call.
 
 **Cost.** A plain producer that opens with a changed batch after a restore or a copy now needs `accept-loss`. The digests of the counters after the second are not compared, since a replay may have more or fewer.

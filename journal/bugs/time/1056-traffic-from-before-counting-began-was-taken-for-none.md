@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator refuses an exact ranking by rise if nothing was counted in the earlier window. Otherwise `client.Answer.Comparable` decides, for the table, CSV, Prometheus and the console: unless both windows were counted alike, the earlier count has no upper bound, changes and rises are unknown, and no row is certain.
 
-**Test.** `console.TestOnlyLikeWindowsGiveARiseOrAChange`, `TestTheExportBoundsNoRiseFromALateStart` and `e2e.TestComparingWithYesterday`. `console.TestTheConsoleSaysWhatTheCommandLineSays` holds the table and CSV to the console.
+**Test.** `console.TestOnlyLikeWindowsGiveARiseOrAChange`, `TestTheExportBoundsNoEarlierCountAfterALateStart` and `e2e.TestComparingWithYesterday`. `console.TestTheConsoleSaysWhatTheCommandLineSays` holds the table and CSV to the console.
 
 **Cost, and what is left.** One new shop makes the fleet's changes unknown until it has counted through the earlier window, unless `where` leaves it out. The JSON of a partly counted comparison stays exact on what was counted, with `before.late_start` beside it.

@@ -2,7 +2,7 @@
 
 `lab check --rogue --seed 1622` got a wrong exact answer ([162](../../checks/162-breaking-the-last-changes.md)). A loss was accepted, which made generation 1. The branch was restored
 and the coordinator wiped, so both went on in generation 0. An old disk with generation 1 then came back, outranked the new mark, and was counted without batches that had been acknowledged.
-`coordinator.TestAnAcceptedLossForgivesNoLaterOne` does the same in two seconds, with a branch that is wiped, restored or rolled back. All three failed.
+`e2e.TestAnAcceptedLossForgivesNoLaterOne` does the same in two seconds, with a branch that is wiped, restored or rolled back. All three failed.
 
 A generation was taken as proof that an acceptance came after a mark. A counter proves that only while somebody remembers it.
 

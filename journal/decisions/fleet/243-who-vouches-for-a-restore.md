@@ -1,7 +1,7 @@
 # Who vouches for a restore
 
 `lab check --seed 2351` broke `behind` once (journal 235). The coordinator was wiped, and a branch was restored from a backup that was older than one producer's first batch.
-No disk knew that producer, so the branch was counted without its 1,797 batches until it called again. `coordinator.TestARestoreThatMeetsNoMarkWaitsForAnAdministrator` does the same in a second, and failed.
+No disk knew that producer, so the branch was counted without its 1,797 batches until it called again. `e2e.TestARestoreThatMeetsNoMarkWaitsForAnAdministrator` does the same in a second, and failed.
 
 A restore knows that it is one, so it can fail safe: it stays behind until a mark from before the restore has told it what it lacks. The hard part is to tell such a mark from one that the restored branch has just raised.
 

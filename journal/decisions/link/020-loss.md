@@ -81,3 +81,5 @@ the binomial sum, for a typical first-time question at 0.1%:
   asked for, for an hour. Now they slow down with the link, and transfers always keep 40% of their budget.
 - A stalled coordinator takes every call for lost. One run on a busy machine sent 18,235 requests again, at a loss that explains almost none.
   Its asking is now limited to 400 calls a second, and waits longer for a peer that has been slow.
+
+**Tests that are gone.** Commit `e74b2c63` took out `BenchmarkWave`.

@@ -52,3 +52,5 @@ The link layer got faster between these runs too, and the machine was busy, so n
 
 `buried` and `disjoint` by requests take three rounds and 3.3 to 3.9 s, against a goal of 2.5 s. Their winners are small beside a branch's head, so the proof needs
 tens of millions of ceilings. Cheaper ceilings are the next thing to try.
+
+**Tests that are gone.** Commit `db8b6a29` took out `BenchmarkModel`.

@@ -78,3 +78,5 @@ The speed mattered less than the picture: the first seven regions were the ones 
 
 We left the rest. At 10,000 branches `/v1/branches` takes 0.1 s and 2.8 MB, and `/metrics` 55 ms and 20 KB. At 16,384 `treetop branches` takes 0.1 s to read the list and 0.1 to 0.4 s to print it.
 `treetop top` prints a table in under 1 ms, and JSON in 0.1 s. A short cut for ASCII in the escaping gained nothing there.
+
+**Tests that are gone.** Commit `ea4b2c00` took out `TestALargeFleet`.

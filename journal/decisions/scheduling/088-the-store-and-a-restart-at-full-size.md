@@ -54,3 +54,5 @@ Retry packets fell from 60,000 to under 100. But refusals rose from 2,000 to 30,
 round trip had been spreading them out. That is how we found the second fault. Branches at many addresses might gain from tokens; we could not test that.
 
 We left the back-off alone. A shorter one would gain at most 8 s after a long outage, and would cost every slow link more for as long as the outage lasts.
+
+**Tests that are gone.** Commit `ea4b2c00` took out `TestALargeFleet`.

@@ -92,3 +92,5 @@ First-time questions pay for it. At 2,400 branches with 400 operators and an ove
 - With two copies each way, one round in 30 needs a repair at that size, and about half of those end after 1.2 s. A third copy would take half as much of the port again.
 - A call that waits for its turn at the port is visited once more for each packet, which is up to 7% of the processor's time at 16,000.
 - A survey's catalogue still takes 2 to 5 s of a core.
+
+**Tests that are gone.** Commit `ea4b2c00` took out `TestALargeFleet`.

@@ -53,3 +53,5 @@ Now a collection comes at half of the live heap again, but only once fifty times
 - **Huge pages for the heap** (`addb2e6c`). We expected a quarter. Four alternate runs gave −4, 14, 1 and 5%, and whole runs showed nothing. It also needed one huge object at the start, which the runtime might clear.
 - **Reading a difference in time proportional to its length.** We reckon that a quarter to two thirds of a report's blocks change between questions, so it was not built.
 - We guessed at goroutines, timers and channels for each call. There were none.
+
+**Tests that are gone.** Commit `ea4b2c00` took out `TestTheCostOfALargeFleet`.

@@ -45,3 +45,5 @@ A line takes 4.4 µs (nginx), 2.3 µs (Squid) or 4.9 µs (JSON), against 2.6, 1.
 
 A batch number must always mean the same increments, so batches from an old ledger are replayed under the old rules. A fleet that upgrades has both forms
 of a Varnish or Squid key until retention drops the old one.
+
+**Tests that are gone.** Commit `540b1430` took out `TestThreeCachesGiveOneKey`.

@@ -69,3 +69,5 @@ fetched twice, and none with `proxy_cache_lock on`. The test's nginx now has tha
 - It can ask for 20 million different URLs, which fills the branch. The shipper then waits, and loses nothing while the logs remain. [170](../store/170-a-full-branch.md) mends that.
 
 Each is reported, and none is silent.
+
+**Tests that are gone.** Commit `540b1430` took out `TestThreeCachesGiveOneKey`.

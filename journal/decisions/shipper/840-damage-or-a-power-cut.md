@@ -31,3 +31,5 @@ A look at ten seconds of lines (4 MB) takes 10 to 13 ms, with its syncs (`Benchm
 | To lines that the keeper has not seen: 10 s of them, or all since it stopped | a power cut |
 | Between two power cuts' remains, if the first's were not freed before the second | a third |
 | Changed bytes, other than zeros, inside a line or from inside one to inside another | another request, or a line that the parser drops as torn |
+
+**Tests that are gone.** Commit `cd33233a` took out `TestKeepCannotTellSomeDamageFromItsTwin`.

@@ -66,3 +66,5 @@ then a short run of cells.
 
 The rows are outside Go's heap because the collector lets garbage grow as large as what is live: 200 MB of rows would be a
 400 MB process.
+
+**Tests that are gone.** Commit `47babd44` took out `internal/store/pebble_test.go`.

@@ -23,3 +23,5 @@ Its records by id must also repeat the key, to tell whether they have a prefix. 
 Columns could be put into Pebble as large values, but they would then be these runs, with a second log, manifest and recovery beside ours. Our block files already have seals, fillers, backups and `verify`.
 
 The filter's row has since changed: it searches 64 keys at a time, and 75% of what is left is zstd. Compression is kept, since the keys' random part alone would take 6.4 GB without it.
+
+**Tests that are gone.** Commit `1e89b996` took out `BenchmarkRivals`.
