@@ -39,4 +39,6 @@ Each area has an index. Its last column marks an entry whose design or figures a
 
 Each entry says how a bug showed, who found it, what caused it, how it was fixed and which test shows it. [The known issues](../docs/known-issues.md) are those that are still open, in whole or in part.
 
+If a test that an entry names has since been taken out or replaced, the entry's last line says so. Entries in `checks` keep the names of their day.
+
 Source comments cite decisions by number, and `knownbug.Open` cites bugs. Find decision 21 with `ls journal/decisions/*/021-* journal/checks/021-*`, and bug 21 with `ls journal/bugs/*/021-*`.
