@@ -11,7 +11,6 @@ package cores
 import (
 	"context"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -61,50 +60,15 @@ func Yielding(nice int, f func()) time.Duration {
 			took <- Yielding(nice, f)
 			return
 		}
-		yielded.add(t)
+		before := t.cpuTime()
 		lowered := make(chan bool)
 		timer := time.AfterFunc(grace, func() { lowered <- count.Load() > 0 && t.lower(nice) })
 		f()
-		took <- yielded.remove(t)
+		took <- t.cpuTime() - before
 		// Only root may take a priority back. So a thread that was lowered stays locked, and ends with the goroutine.
 		if timer.Stop() || !<-lowered {
 			runtime.UnlockOSThread()
 		}
 	}()
 	return <-took
-}
-
-// Yielded returns the processor time of all calls of Yielding so far, with those that are under way.
-func Yielded() time.Duration {
-	yielded.mu.Lock()
-	defer yielded.mu.Unlock()
-	all := yielded.ended
-	for t, before := range yielded.running {
-		all += t.cpuTime() - before
-	}
-	return all
-}
-
-var yielded = account{running: map[thread]time.Duration{}}
-
-type account struct {
-	mu sync.Mutex
-	// running has what each thread had used before it began to yield.
-	running map[thread]time.Duration
-	ended   time.Duration
-}
-
-func (a *account) add(t thread) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.running[t] = t.cpuTime()
-}
-
-func (a *account) remove(t thread) time.Duration {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	took := t.cpuTime() - a.running[t]
-	delete(a.running, t)
-	a.ended += took
-	return took
 }

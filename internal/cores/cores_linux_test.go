@@ -45,16 +45,17 @@ func TestOnlyTheWorkThatYieldsHasALowerPriority(t *testing.T) {
 	})
 }
 
-func TestTimeCountsAsYieldedWhileItIsSpent(t *testing.T) {
+func TestYieldingReturnsItsProcessorTime(t *testing.T) {
 	const work = 5 * time.Millisecond
-	before, began := Yielded(), time.Now()
+	began := time.Now()
 	took := Yielding(1, func() {
-		for Yielded()-before < work && time.Since(began) < time.Minute {
+		own := thisThread()
+		for before := own.cpuTime(); own.cpuTime()-before < work && time.Since(began) < time.Minute; {
 			runtime.Gosched()
 		}
 	})
-	if took < work || took > time.Since(began) || took > time.Second || Yielded()-before != took {
-		t.Errorf("%v of work took %v, and added %v", work, took, Yielded()-before)
+	if took < work || took > time.Since(began) || took > time.Second {
+		t.Errorf("%v of work took %v", work, took)
 	}
 }
 

@@ -2,7 +2,6 @@ package spool
 
 import (
 	"bytes"
-	"encoding/json"
 	"hash/crc32"
 	"time"
 )
@@ -45,15 +44,6 @@ type Position struct {
 
 // Lost returns a Position in a spool that was deleted unread, and whose lines came after a time.
 func Lost(since time.Time) Position { return Position{ID: "lost", CaughtUp: max(since.Unix(), 0)} }
-
-// MarshalBinary implements encoding.BinaryMarshaler.
-func (p Position) MarshalBinary() ([]byte, error) { return json.Marshal(p) }
-
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (p *Position) UnmarshalBinary(b []byte) error {
-	*p = Position{}
-	return json.Unmarshal(b, p)
-}
 
 // A Break says that lines may be missing which would have reached the spool between two times.
 // A zero Since is unknown. A Logger can lag, so their requests may be as old as the last line read.
@@ -126,18 +116,6 @@ type Chunk struct {
 	// Copied is the time up to which a Logger has put all requests in the spool. It is zero if no
 	// running Logger has shown one.
 	Copied time.Time
-
-	start Position // before Lines
-	text  []byte   // tailSize bytes, and then Lines
-}
-
-// After returns the Position after the first n bytes of Lines, which must be whole lines.
-// Whoever commits it must commit Breaks too.
-func (c Chunk) After(n int) Position {
-	if n == len(c.Lines) {
-		return c.Next
-	}
-	return c.start.over(c.text[:tailSize+n])
 }
 
 // over moves p over whole lines. They follow p's own tail in text.

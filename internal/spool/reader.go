@@ -131,6 +131,9 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 type reading struct {
 	*file
 	Chunk
+	start Position // before Lines
+	text  []byte   // tailSize bytes, and then Lines
+
 	audit *audit
 	now   time.Time // not after the spool was measured
 }

@@ -4,6 +4,7 @@ package spool
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -158,16 +159,18 @@ func TestReadWaitsForALineToEnd(t *testing.T) {
 	s.expect(s.write(lines("next", 1)), "over 1 MiB")
 }
 
-func TestReadResumesInsideAChunk(t *testing.T) {
+func TestReadResumesFromAStoredPosition(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, t.TempDir())
 	s.write("\x00\x00")
-	first, second := s.write(lines("first", 9)), s.write(lines("second", 9))
+	s.write(lines("first", 9))
 	c, err := s.spool.Read(s.at, 1<<20)
 	s.check(err)
-	stored, err := c.After(len(first)).MarshalBinary()
+	second := s.write(lines("second", 9))
+	stored, err := json.Marshal(c.Next)
 	s.check(err)
-	s.check(s.at.UnmarshalBinary(stored))
+	s.at = Position{}
+	s.check(json.Unmarshal(stored, &s.at))
 	s.start()
 	s.expect(second)
 }

@@ -59,12 +59,6 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// QuickFleet has links that are short and wide, so that many questions fit
-// between two faults, and enough branches for totals to pass 2^53.
-func QuickFleet(seed uint64) launch.Spec {
-	return launch.Spec{Branches: 12, Seed: seed, Links: "20000kbps/40ms", Loss: 0.005, Jitter: 5 * time.Millisecond}
-}
-
 // Validate says what is wrong with the configuration, if anything.
 func (c Config) Validate() error {
 	if c.Fleet.Branches < 4 || len(c.Fleet.Run) > 0 || len(c.Fleet.CoordinatorsAt) > 0 {

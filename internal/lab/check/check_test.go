@@ -10,11 +10,18 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 var seed = flag.Uint64("seed", rand.Uint64N(1e9), "the seed of the traffic and the faults")
+
+// QuickFleet has links that are short and wide, so that many questions fit
+// between two faults, and enough branches for totals to pass 2^53.
+func QuickFleet(seed uint64) launch.Spec {
+	return launch.Spec{Branches: 12, Seed: seed, Links: "20000kbps/40ms", Loss: 0.005, Jitter: 5 * time.Millisecond}
+}
 
 // TestFleetKeepsItsPromises is the short run.
 func TestFleetKeepsItsPromises(t *testing.T) {
