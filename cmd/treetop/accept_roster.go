@@ -54,9 +54,9 @@ It is also the last step in leaving etcd, or in moving to another etcd.`,
 	cmd.Flags().StringVar(&reason, "reason", "", "`TEXT` for the log: why the newer state cannot be put back")
 	// This shows what would be lost, so that a person can look for a newer copy first. It is off because a terminal is asked anyway. Give it in a script (journal 301).
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say what would be kept and written off")
-	// This lets an upgrade end without a coordinator of the last release that was killed. It is off because one that is only cut off
+	// This lets an upgrade end without a coordinator from before 0.1.0 that was killed. It is off because one that is only cut off
 	// looks the same, and would go on answering without later changes. Give it when you know that it is gone for good (journal 303).
-	cmd.Flags().BoolVar(&dead, "dead-coordinators", false, "in an upgrade, write off the coordinators of the last release that do not reach etcd")
+	cmd.Flags().BoolVar(&dead, "dead-coordinators", false, "in an upgrade, write off the coordinators from before 0.1.0 that do not reach etcd")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "dead-coordinators")
 	server.register(cmd, defaultCoordinator)
 	return cmd
