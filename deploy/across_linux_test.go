@@ -51,8 +51,7 @@ func TestAMissUnderWayAtAMoveFromAnEmptyLogCountsItsBytes(t *testing.T) {
 	s.awaitFetchOfFilm()
 	eventually(t, func() error { return s.shell("test -e " + log) })
 	s.must(s.machine().Setup(t.Context(), "varnish"))
-	_, err = io.Copy(io.Discard, download.Body)
-	s.must(errors.Join(err, download.Body.Close()))
+	s.readToEnd(download)
 	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
 }
 
@@ -112,15 +111,27 @@ func (s *shop) awaitFetchOfFilm() {
 	})
 }
 
-func TestAFetchCountsThoughItsDownloadNeverEnds(t *testing.T) {
-	t.Parallel()
+// varnishInMidDownload returns a shop that has fetched the film for a client, who has not read it yet.
+func varnishInMidDownload(t *testing.T) (*shop, *http.Response) {
 	s := newShop(t, "varnish")
 	s.open()
 	download, err := http.Get("http://" + s.address() + "/film")
 	s.must(err)
-	defer download.Body.Close()
 	s.awaitFetchOfFilm()
 	s.expectCounted(s.serve("before", 10))
+	return s, download
+}
+
+func (s *shop) readToEnd(download *http.Response) {
+	s.Helper()
+	_, err := io.Copy(io.Discard, download.Body)
+	s.must(errors.Join(err, download.Body.Close()))
+}
+
+func TestAFetchCountsThoughItsDownloadNeverEnds(t *testing.T) {
+	t.Parallel()
+	s, download := varnishInMidDownload(t)
+	defer download.Body.Close()
 	s.kill(logger)
 	s.start(logger)
 	s.expectCounted(s.serve("between", 10))
@@ -131,12 +142,7 @@ func TestAFetchCountsThoughItsDownloadNeverEnds(t *testing.T) {
 
 func TestAFetchThatAnEarlierLoggerWroteIsNotWrittenAgain(t *testing.T) {
 	t.Parallel()
-	s := newShop(t, "varnish")
-	s.open()
-	download, err := http.Get("http://" + s.address() + "/film")
-	s.must(err)
-	s.awaitFetchOfFilm()
-	s.expectCounted(s.serve("before", 10))
+	s, download := varnishInMidDownload(t)
 	s.stop(logger)
 	header, err := spool.OpenLogger(s.spool)
 	s.must(err)
@@ -145,39 +151,27 @@ func TestAFetchThatAnEarlierLoggerWroteIsNotWrittenAgain(t *testing.T) {
 	note.Holds = 0
 	s.must(errors.Join(header.Save(*note), header.Close(), os.Remove(s.spool+".open")))
 	s.start(logger)
-	_, err = io.Copy(io.Discard, download.Body)
-	s.must(errors.Join(err, download.Body.Close()))
+	s.readToEnd(download)
 	s.expectBytes("requests", "/film", map[string]uint64{"/film": 1})
 	s.expectBytes("bytes_missed", "/film", nil)
 }
 
 func TestALoggerThatIsToldToFlushLeavesNoFetchToItsSuccessor(t *testing.T) {
 	t.Parallel()
-	s := newShop(t, "varnish")
-	s.open()
-	download, err := http.Get("http://" + s.address() + "/film")
-	s.must(err)
-	s.awaitFetchOfFilm()
-	s.expectCounted(s.serve("before", 10))
+	s, download := varnishInMidDownload(t)
 	s.signal(logger, syscall.SIGUSR1)
 	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
 	s.stop(logger)
 	s.start(logger)
-	_, err = io.Copy(io.Discard, download.Body)
-	s.must(errors.Join(err, download.Body.Close()))
+	s.readToEnd(download)
 	s.expectBytes("requests", "/film", map[string]uint64{"/film": 1})
 	s.expectBytes("bytes_missed", "/film", map[string]uint64{"/film": filmBytes})
 }
 
 func TestAFlushThatArrivesJustAfterTheStopIsObeyed(t *testing.T) {
 	t.Parallel()
-	s := newShop(t, "varnish")
-	s.open()
-	download, err := http.Get("http://" + s.address() + "/film")
-	s.must(err)
+	s, download := varnishInMidDownload(t)
 	defer download.Body.Close()
-	s.awaitFetchOfFilm()
-	s.expectCounted(s.serve("before", 10))
 	s.signal(logger, syscall.SIGTERM)
 	time.Sleep(20 * time.Millisecond) // or the kernel would give the lower signal first
 	s.signal(logger, syscall.SIGUSR1)

@@ -9,10 +9,16 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-func newMovedWorld(t *testing.T) *world {
+// newFollowedWorld has shipped a few lines of a followed log.
+func newFollowedWorld(t *testing.T) *world {
 	w := newWorld(t)
 	w.serve("/a", 3)
 	w.expectExact()
+	return w
+}
+
+func newMovedWorld(t *testing.T) *world {
+	w := newFollowedWorld(t)
 	w.moveToSpool()
 	s, err := statPath(w.config.Log)
 	w.must(err)
@@ -55,9 +61,7 @@ func TestTheFileOfAnEarlierMoveDoesNotCountAgain(t *testing.T) {
 }
 
 func TestAFollowerThatStartsInsideAMoveKeepsOffTheNewLog(t *testing.T) {
-	w := newWorld(t)
-	w.serve("/a", 3)
-	w.expectExact()
+	w := newFollowedWorld(t)
 	w.kill()
 	w.rotate(".1")
 	w.serve("/b", 3)
@@ -69,9 +73,7 @@ func TestAFollowerThatStartsInsideAMoveKeepsOffTheNewLog(t *testing.T) {
 }
 
 func TestAMoveWithNoLastFileReadsNoRotatedOneAgain(t *testing.T) {
-	w := newWorld(t)
-	w.serve("/a", 3)
-	w.expectExact()
+	w := newFollowedWorld(t)
 	w.rotate(".1")
 	w.serve("/b", 3)
 	w.expectExact()
@@ -82,9 +84,7 @@ func TestAMoveWithNoLastFileReadsNoRotatedOneAgain(t *testing.T) {
 
 // Workers flush their buffers in any order.
 func TestAnOverlapCountsOnceThoughTheOldLogsLastLineIsNotItsLatest(t *testing.T) {
-	w := newWorld(t)
-	w.serve("/a", 3)
-	w.expectExact()
+	w := newFollowedWorld(t)
 	early, late := w.lines("/early", 3), w.lines("/late", 3)
 	w.write(late + early)
 	w.must(os.Chtimes(w.config.Log, time.Time{}, w.clock))

@@ -31,6 +31,17 @@ func (w *world) quieten() {
 	w.clock, w.tick = w.clock.Add(time.Minute), 0
 }
 
+// writeToCompressedLog loses lines to a file that was compressed before the cache had reopened its log.
+func (w *world) writeToCompressedLog() {
+	w.rename("", ".1")
+	w.put("", "")
+	w.compress(".1")
+	w.expectExact()
+	w.kill()
+	w.serve("/lost", 20)
+	w.reopen()
+}
+
 // searchAndPoll is a poll at which the rotated names are due to be checked.
 func (w *world) searchAndPoll() error {
 	if w.ship != nil && w.ship.reader.follower != nil {
@@ -117,22 +128,10 @@ var oddHistories = map[string]func(w *world){
 		w.put(".1", part+w.lines("/b", 45))
 	},
 	"550 writes to a compressed log": func(w *world) {
-		w.rename("", ".1")
-		w.put("", "")
-		w.compress(".1")
-		w.expectExact()
-		w.kill()
-		w.serve("/lost", 20)
-		w.reopen()
+		w.writeToCompressedLog()
 	},
 	"550 writes to a compressed log, and to the next": func(w *world) {
-		w.rename("", ".1")
-		w.put("", "")
-		w.compress(".1")
-		w.expectExact()
-		w.kill()
-		w.serve("/lost", 20)
-		w.reopen()
+		w.writeToCompressedLog()
 		w.serve("/b", 20)
 	},
 	"550 writes to an empty log that has left the folder": func(w *world) {

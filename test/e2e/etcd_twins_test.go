@@ -49,14 +49,19 @@ func TestTwinsAtDifferentCoordinatorsAreNotBothCounted(t *testing.T) {
 	})
 }
 
-func TestALoneCoordinatorAndItsCloneAreNotBothInForce(t *testing.T) {
-	r := newRig(t, 2, "b1")
+// loneCoordinatorWithClone returns coordinator 0, and leaves coordinator 1 a copy of its folder.
+func (r *rig) loneCoordinatorWithClone() node {
 	c := r.coordinator(0)
 	r.branch("b1")
 	c.awaitTop("", "exact")
 	c.stop()
 	r.copyDir("coordinator1", "coordinator0")
-	c = r.coordinator(0)
+	return r.coordinator(0)
+}
+
+func TestALoneCoordinatorAndItsCloneAreNotBothInForce(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	c := r.loneCoordinatorWithClone()
 	r.coordinator(1)
 	c.awaitReply("/readyz", "outdated")
 }
@@ -108,12 +113,7 @@ func TestAPersonBeginsAnEmptyEtcdWithIdentitiesThatHaveServed(t *testing.T) {
 
 func TestALoneCoordinatorAndItsCloneOnEtcdAreNotBothInForce(t *testing.T) {
 	r := newRig(t, 2, "b1")
-	c := r.coordinator(0)
-	r.branch("b1")
-	c.awaitTop("", "exact")
-	c.stop()
-	r.copyDir("coordinator1", "coordinator0")
-	c = r.coordinator(0)
+	c := r.loneCoordinatorWithClone()
 	r.useEtcd()
 	clone := r.coordinator(1)
 	c.awaitReply("/readyz", "outdated")

@@ -11,14 +11,7 @@ import (
 
 func TestMaxAgeDoesNotBringBackAnAcceptedLoss(t *testing.T) {
 	r := newRig(t, 1, "a", "b")
-	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
-	a.send("p", 1, "/v/kept", 10)
-	b.send("p", 1, "/v/lost", 1_000_000)
-	c.await("a", client.StateUp)
-	c.await("b", client.StateUp)
-	c.want(plainTop, "exact /v/lost=1000000")
-	b.stop()
-	c.await("b", client.StateDown)
+	c := r.stopBranchWithWinner()
 	must(c.api.Top(t.Context(), client.Question{K: 1, Prefix: "/v/"}))(t)
 
 	r.wipe("b")
