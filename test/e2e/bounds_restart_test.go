@@ -13,12 +13,7 @@ import (
 // "A missing branch is bounded by its own report, and by none older than the one that the same question last used."
 // An upgrade restarts each coordinator, and does so cleanly.
 func TestAMissingBranchDoesNotGoBackToAnOlderReportAtACleanRestart(t *testing.T) {
-	// The longer the roster, the longer a view goes unsaved: 40 s here, and 8 minutes with 2,400 branches.
-	names := []string{"xa", "xb"}
-	for i := range 200 {
-		names = append(names, fmt.Sprint("f", i))
-	}
-	r := newRig(t, 1, names...)
+	r := newRigWithLongRoster(t)
 	c, a, b := r.coordinator(0), r.branch("xa"), r.branch("xb")
 	a.send("p", 1, "/v/old", 10)
 	b.send("p", 1, "/v/old", 10)
@@ -42,4 +37,14 @@ func TestAMissingBranchDoesNotGoBackToAnOlderReportAtACleanRestart(t *testing.T)
 		t.Errorf("xb is counted at seq %d, although this question last had it at seq %d, with /v/new at 1000000: %s is certain=%v, and no other key is said to have more than %d",
 			got.Seq, used.Seq, top.Key, top.Certain, *answer.UnlistedUpper)
 	}
+}
+
+// newRigWithLongRoster has xa, xb and 200 more.
+// The longer the roster, the longer a view goes unsaved: 40 s here, and 8 minutes with 2,400 branches.
+func newRigWithLongRoster(t *testing.T) *rig {
+	names := []string{"xa", "xb"}
+	for i := range 200 {
+		names = append(names, fmt.Sprint("f", i))
+	}
+	return newRig(t, 1, names...)
 }

@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -46,12 +45,7 @@ func wantBounded(t *testing.T, query string, answer *client.Answer, name string,
 }
 
 func TestAKilledCoordinatorCallsNoOvertakenLeaderCertain(t *testing.T) {
-	// The longer the roster, the longer a view goes unsaved.
-	names := []string{"xa", "xb"}
-	for i := range 200 {
-		names = append(names, fmt.Sprint("f", i))
-	}
-	r := newRig(t, 1, names...)
+	r := newRigWithLongRoster(t)
 	c, a, b := r.coordinator(0), r.branch("xa"), r.branch("xb")
 	a.send("p", 1, "/v/old", 10)
 	b.send("p", 1, "/v/old", 10)

@@ -95,18 +95,9 @@ func TestABranchCannotStopAnswersWithAStampOfItsOwn(t *testing.T) {
 // The only witness has shown its stamp, and is then switched off.
 func TestARestartDoesNotMakeACoordinatorForgetThatItIsOutdated(t *testing.T) {
 	r := newRig(t, 1, "b1")
-	c, b1 := r.coordinator(0), r.branch("b1")
-	c.await("b1", client.StateUp)
-	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-	c.want("", "incomplete b2:unreachable")
-	c.stop()
-	r.wipe("coordinator0")
-	c = r.coordinator(0)
-	c.awaitReply("/readyz", "outdated")
-	b1.stop()
-	c.stop()
+	r.outdateAndStop()
 
-	c = r.coordinator(0)
+	c := r.coordinator(0)
 	c.awaitLoaded()
 	c.wantReply("GET", "/v1/roster", "", 503, "out of date")
 	must(c.api.AcceptRoster(t.Context(), "a test"))(t)
@@ -200,10 +191,7 @@ func TestABranchWhoseCertificateNoLongerServesShowsThatTheRosterIsOld(t *testing
 			r.writeRoster("b1")
 			c := r.coordinator(0)
 			c.awaitLoaded()
-			must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-			b2 := r.branch("b2")
-			r.awaitStamp("b2")
-			b2.stop()
+			r.addWitnessThatLeaves(c)
 			c.stop()
 			r.wipe("coordinator0")
 			spoil(r)
@@ -217,19 +205,10 @@ func TestABranchWhoseCertificateNoLongerServesShowsThatTheRosterIsOld(t *testing
 // The edit would make a second version 2, and the lost one could then not simply be stored again.
 func TestAnOutdatedCoordinatorDoesNotApplyItsRosterFileAtAStart(t *testing.T) {
 	r := newRig(t, 1, "b1").withoutNotes()
-	c, b1 := r.coordinator(0), r.branch("b1")
-	c.await("b1", client.StateUp)
-	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-	c.want("", "incomplete b2:unreachable")
-	c.stop()
-	r.wipe("coordinator0")
-	c = r.coordinator(0)
-	c.awaitReply("/readyz", "outdated")
-	b1.stop()
-	c.stop()
+	r.outdateAndStop()
 
 	r.writeRoster("b1", "b3")
-	c = r.coordinator(0)
+	c := r.coordinator(0)
 	c.awaitLoaded()
 	c.wantReply("GET", "/v1/roster", "", 503, "out of date")
 	c.wantReply("GET", "/metrics", "", 200, "treetop_roster_version 1\n")
@@ -343,4 +322,18 @@ func TestABackupOfALoneCoordinatorGoesOnWithNobodysHelp(t *testing.T) {
 	r.branch("b1")
 	c.want("", "incomplete b1:behind")
 	c.wantReply("GET", "/v1/revocations", "", 200, `"abc"`)
+}
+
+// outdateAndStop has b1 show a wiped coordinator that it lacks a change, and then stops both.
+func (r *rig) outdateAndStop() {
+	c, b1 := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	must(c.api.SetRoster(r.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(r)
+	c.want("", "incomplete b2:unreachable")
+	c.stop()
+	r.wipe("coordinator0")
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	b1.stop()
+	c.stop()
 }

@@ -118,10 +118,7 @@ func wantASlowWitnessHeard(r *rig, keep func(*rig) (lose func()), late time.Dura
 	lose := keep(r)
 	c = r.coordinator(0)
 	c.awaitLoaded()
-	must(c.api.SetRoster(r.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(r)
-	b2 := r.branch("b2")
-	r.awaitStamp("b2")
-	b2.stop()
+	r.addWitnessThatLeaves(c)
 	c.stop()
 	lose()
 
@@ -234,10 +231,7 @@ func TestACoordinatorThatHasBegunEtcdWaitsForWitnessesIfTheFirstBranchIsLate(t *
 	c, b1 := r.coordinator(0), r.branch("b1")
 	r.awaitStamp("b1")
 	b1.stop()
-	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
-	b2 := r.branch("b2")
-	r.awaitStamp("b2")
-	b2.stop()
+	r.addWitnessThatLeaves(c)
 	c.stop()
 	r.wipe("coordinator0")
 	r.useEtcd()
@@ -264,10 +258,7 @@ func loseTwoChanges(r *rig) (backup []byte) {
 	backup = must(os.ReadFile(r.path("coordinator0/fleet.db")))(r)
 	c = r.coordinator(0)
 	c.awaitReady()
-	must(c.api.SetRoster(r.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(r)
-	b2 := r.branch("b2")
-	r.awaitStamp("b2")
-	b2.stop()
+	r.addWitnessThatLeaves(c)
 	c.stop()
 	r.wipe("coordinator0")
 	r.ageFleet(2 * time.Hour)
@@ -405,4 +396,12 @@ func TestAnEditAtANewCoordinatorWaitsForWhatTheBranchesKnow(t *testing.T) {
 		return opened.Run(ctx)
 	})
 	newcomer.wantReply("PUT", "/v1/roster", string(rosterOf("b1", "b3")), 503, "out of date")
+}
+
+// addWitnessThatLeaves puts b2 on the roster, and stops it once it has the stamp of that change.
+func (r *rig) addWitnessThatLeaves(c node) {
+	must(c.api.SetRoster(r.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(r)
+	b2 := r.branch("b2")
+	r.awaitStamp("b2")
+	b2.stop()
 }
