@@ -50,6 +50,15 @@ By the method of [1071](1071-what-the-mends-cost.md). Each run answered all 907 
 | The coordinator's MB | 398, 584, 545 | 925, 458, 570 |
 | Loading the branches, s | 157, 273, 216 | 151, 227, 209 |
 
+A later set answered all 907 rightly too. Its p99 is about 6% above the release's in each pair, and we have not traced that.
+
+| | `4b159d91` | `83c45834` |
+| --- | --- | --- |
+| Median, s | 0.698, 0.711, 0.701 | 0.695, 0.702, 0.701 |
+| p99, s | 2.46, 2.34, 2.39 | 2.59, 2.47, 2.52 |
+| The coordinator's MB | 438, 496, 443 | 395, 494, 458 |
+| Loading the branches, s | 136, 134, 157 | 150, 153, 158 |
+
 ## Tests that failed
 
 At a load of about 200 on 32 cores, two runs of the lab broke `healthy` (seeds 958135087 and 341299479). Most of their branches were late at the same times. A third broke it with little other load, during a question by TPUT, so the fix of bug 1804 was undone. That may have caused the first two as well.
