@@ -124,7 +124,7 @@ func (c *Client) offer(ctx context.Context, method, path string, header http.Hea
 func (c *Client) offerWithin(ctx context.Context, patience time.Duration, method, path string, header http.Header, body []byte) ([]byte, http.Header, error) {
 	var failures []error
 	var live time.Time
-	for _, server := range c.servers {
+	for _, server := range c.hungLast(ctx) {
 		select {
 		case <-time.After(time.Until(live)):
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -93,6 +94,28 @@ func TestAChangeIsOfferedElsewhereOnlyOnceItsFirstCopyHasExpired(t *testing.T) {
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAnAdministratorsCallPassesOverAServerThatHangs(t *testing.T) {
+	hung := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead {
+			t.Errorf("it was sent %s %s", r.Method, r.URL)
+			return
+		}
+		<-r.Context().Done()
+	}))
+	defer hung.Close()
+	well := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }))
+	defer well.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	c, err := client.New(client.Config{Servers: []string{hung.URL, well.URL}, Patience: 10 * time.Minute})
+	if err == nil {
+		_, err = c.AcceptLoss(ctx, "york", "")
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }
 

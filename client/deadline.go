@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -33,6 +34,20 @@ func (c *Client) openOnce(ctx context.Context, method, server, path string, head
 		live = time.Time{}
 	}
 	return reply, live, err
+}
+
+// hungLast returns the servers in order, but begins at the first that answers a probe. A change that
+// has been sent must be waited for, so this is the only time at which a server that hangs can be passed over.
+func (c *Client) hungLast(ctx context.Context) []string {
+	for i := 0; i < len(c.servers) && len(c.servers) > 1; i++ {
+		probe, cancel := context.WithTimeout(ctx, probeEvery+probeTimeout)
+		_, err := c.timeAt(probe, c.servers[i])
+		cancel()
+		if err == nil {
+			return slices.Concat(c.servers[i:], c.servers[:i])
+		}
+	}
+	return c.servers
 }
 
 // timeAt returns a server's time, rounded up to a second, or zero if a proxy hides it.

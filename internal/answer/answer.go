@@ -287,6 +287,8 @@ type Lookup struct {
 	Named Snapshots
 	// Entries has the branches that the question covers.
 	Entries []Entry
+	// Parts has the source of each branch's figures.
+	Parts []proof.Part
 }
 
 // Item is Look for a caller that needs only what the asker gets.
@@ -347,7 +349,7 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return Lookup{a, named, entries}, nil
+	return Lookup{a, named, entries, parts}, nil
 }
 
 // uncounted guesses what share of all traffic the missing branches have had

@@ -104,6 +104,8 @@ type Node struct {
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
+	// acceptances counts the calls of administrators to accept a loss.
+	acceptances atomic.Uint64
 	// retaining guards retentionFile.
 	retaining sync.Mutex
 	// enforcing guards enforced, which has the rules as of the last enforce.
@@ -315,6 +317,8 @@ func (n *Node) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
+var errOtherFirstRoster = errors.New("this coordinator's note is of a store that began with another roster than etcd has")
+
 // catchUp loads the ledger and applies the roster file, waiting for etcd if need be.
 // No branch is greeted before that, since its reply could not be held against its mark.
 func (n *Node) catchUp(ctx context.Context) error {
@@ -330,8 +334,10 @@ func (n *Node) catchUp(ctx context.Context) error {
 			n.caughtUp.Store(true)
 			return nil
 		case errors.Is(err, roster.ErrOtherEra):
-			return fmt.Errorf("%w. To keep etcd's, move %s and the note %s away. To keep the folder's, stop the other coordinators, empty their folders, delete their notes, "+
+			return fmt.Errorf("%w. To keep etcd's, move %s and the note %s* away. To keep the folder's, stop the other coordinators, empty their folders, delete their notes, "+
 				"run 'etcdctl del --prefix treetop/%s/', and start this one first", err, filepath.Join(n.config.Dir, roster.FileName), n.config.Note, n.fleetID())
+		case errors.Is(err, errOtherFirstRoster):
+			return fmt.Errorf("%w. If this etcd is the fleet's, and 'treetop roster' lacks no branch, delete %s*", err, n.config.Note)
 		case n.shared == nil:
 			return err
 		}
@@ -354,8 +360,9 @@ func (n *Node) load(ctx context.Context) error {
 		return err
 	}
 	_ = n.ledger.PartFromOriginal(ctx) // a disk that takes no write must not stop the start
-	if n.ledger.Roster().Version > 0 {
-		n.fleet.DropFalseStart()
+	// A veto in etcd would stop every coordinator for what may be this one's false start.
+	if n.ledger.Roster().Version > 0 && n.fleet.DropFalseStart() && n.shared != nil && n.ledger.Outdated() == nil {
+		return errOtherFirstRoster
 	}
 	// The file may begin a lost folder before the note's veto, so that branches are admitted and show their receipts.
 	if n.shared != nil || n.ledger.Roster().Version > 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/schedule"
 )
@@ -65,22 +66,38 @@ func (n *Node) enforce() {
 	}
 }
 
-// verified returns what ask answers, and why that must leave as unverified, or nil.
-func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (A, *client.Unverified, error) {
-	began, voidings := time.Now(), n.ledger.Voidings()
-	got, doubt, err := verifiedOnce(ctx, n, q, ask)
-	if err != nil || n.ledger.Voidings() == voidings {
-		return got, doubt, err
+// verified returns what ask answers, and why that must leave as unverified, or nil. No part of it has become void meanwhile.
+//
+// A question that a revocation overtakes is refused. But a branch can claim accepted losses at will, and must not stop all answers.
+// So the question is then asked again: once for each branch, and anew after each acceptance that an administrator calls for here.
+func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error),
+	parts func(A) []proof.Part) (none A, _ *client.Unverified, _ error) {
+	var askedFor []string
+	for acceptances := n.acceptances.Load(); ; {
+		began, rules, voidings := time.Now(), n.rules(), n.ledger.Voidings()
+		got, doubt, err := verifiedOnce(ctx, n, q, ask)
+		if askedFor != nil && errors.Is(err, schedule.ErrBusy) {
+			err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
+		}
+		if err != nil || n.rules().TrustAlike(rules) && n.ledger.Voidings() == voidings {
+			return got, doubt, err
+		}
+		n.enforce()
+		barred, forgiven := n.fleet.Void(parts(got))
+		if barred {
+			return none, nil, outdated(roster.ErrRevokedMeanwhile)
+		}
+		if now := n.acceptances.Load(); now != acceptances {
+			acceptances, askedFor = now, nil
+		}
+		if !slices.ContainsFunc(forgiven, func(name string) bool { return !slices.Contains(askedFor, name) }) {
+			return got, doubt, nil
+		}
+		askedFor = append(askedFor, forgiven...)
+		spent := time.Since(began)
+		ofWait := min(spent, max(q.Wait-time.Millisecond, 0)) // a wait of 0 would be the default
+		q.Wait, q.Waited = q.Wait-ofWait, q.Waited+spent-ofWait
 	}
-	// The answer may rest on reports from before an accepted loss. A branch can claim those at will, so a refusal would let it stop all answers.
-	spent := time.Since(began)
-	ofWait := min(spent, max(q.Wait-time.Millisecond, 0)) // a wait of 0 would be the default
-	q.Wait, q.Waited = q.Wait-ofWait, q.Waited+spent-ofWait
-	got, doubt, err = verifiedOnce(ctx, n, q, ask)
-	if errors.Is(err, schedule.ErrBusy) {
-		err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
-	}
-	return got, doubt, err
 }
 
 func verifiedOnce[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ *client.Unverified, _ error) {

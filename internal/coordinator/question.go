@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/plan"
+	"github.com/fernway/treetop/internal/proof"
 	"github.com/fernway/treetop/internal/schedule"
 )
 
@@ -138,7 +139,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	}
 	answer, doubt, err := verified(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
-	})
+	}, func(a *engine.Answer) []proof.Part { return a.Parts })
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -213,7 +214,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return none, err
 	}
-	found, doubt, err := verified(ctx, n, q.Question, n.engine.Item)
+	found, doubt, err := verified(ctx, n, q.Question, n.engine.Item, func(l answer.Lookup) []proof.Part { return l.Parts })
 	if err != nil {
 		return none, err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/proof"
 )
 
 // An Answer is a client.Answer whose snapshots are never put in a map. They are nearly all of a
@@ -21,6 +22,8 @@ type Answer struct {
 	Seconds float64
 	// Roster is the one that chose its branches.
 	Roster *answer.Roster
+	// Parts has the source of each branch's figures.
+	Parts []proof.Part
 	// Unsaved is ErrDisk if nothing durable shows what the answer has counted, and otherwise nil.
 	// Such an answer must leave as unverified: after a kill, the next may name older snapshots.
 	Unsaved   error

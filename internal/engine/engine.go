@@ -359,7 +359,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}
 	e.metrics.answered(q.Class(outcome), a.Answer, wait)
-	return &Answer{Answer: a.Answer, Roster: outcome.Roster, Unsaved: unsaved, snapshots: a.Snapshots}, nil
+	return &Answer{Answer: a.Answer, Roster: outcome.Roster, Parts: outcome.Verdict.Parts(), Unsaved: unsaved, snapshots: a.Snapshots}, nil
 }
 
 // Item returns every counter of the question's Key, in one round.

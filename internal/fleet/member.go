@@ -113,6 +113,21 @@ func (f *Fleet) revokedSenders() proof.Senders {
 	return revoked
 }
 
+// Void reports whether the sender of any of an answer's parts is now barred, and names the branches whose parts are from before an accepted loss.
+func (f *Fleet) Void(parts []proof.Part) (barred bool, forgiven []string) {
+	revoked := f.Members().Revoked
+	for _, p := range parts {
+		if p.Source == nil {
+			continue
+		}
+		barred = barred || revoked.Has(p.Source)
+		if p.Source.Generation < f.ledger.Mark(p.Source.Branch).Since {
+			forgiven = append(forgiven, p.Source.Branch)
+		}
+	}
+	return barred, forgiven
+}
+
 // Changes counts the changes to the roster, to the Absence, Epoch or Setbacks of any member, and the accepted losses that the ledger knows of. The
 // members concerned are Changed by the time that the count rises. Silence and its end are counted within sweepEvery.
 func (f *Fleet) Changes() uint64 {

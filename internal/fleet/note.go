@@ -5,49 +5,87 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
+	"strings"
 
 	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/fleetstate"
 )
 
+// A note is one such file. It has the digest of the roster in hexadecimal, the path of its writer's store, a zero byte and the seal.
+type note struct {
+	shownStamp
+	path, roster string
+	// ours is false while its writer's store exists and is another than this coordinator's.
+	ours bool
+}
+
 // HearNote holds the note's stamp against the ledger. Call it once that is loaded, and before any answer.
 func (f *Fleet) HearNote() {
-	_, _ = f.dueNote() // KeepNote reports a failure
+	_, _, _ = f.dueNote() // KeepNote reports a failure
 }
 
-// readNote returns the note's stamp. The file has the path of its writer's store, a zero byte and the seal.
-// Any coordinator heeds it, but it is not this one's to change while that other store exists.
-func (f *Fleet) readNote() (_ shownStamp, ours bool, _ error) {
-	data, err := os.ReadFile(f.config.Note)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return shownStamp{}, false, err
+// readNotes returns the note that all heed who are given its path, and the one that this store keeps while that is another's.
+// So a copy of a folder has a witness if it is a move, and stops nobody if it is a rehearsal.
+func (f *Fleet) readNotes() (notes []note, failed error) {
+	if f.config.Note == "" {
+		return nil, nil
 	}
-	writer, sealed, _ := bytes.Cut(data, []byte{0})
-	theirs, gone := os.Stat(string(writer))
-	own, _ := os.Stat(f.config.Store) // one that is missing is the same as none
-	return f.unseal(sealed), f.config.Note != "" && (string(writer) == f.config.Store || gone != nil || os.SameFile(theirs, own)), nil
+	for _, path := range []string{f.config.Note, fmt.Sprintf("%s.%08x", f.config.Note, crc32.ChecksumIEEE([]byte(f.config.Store)))} {
+		data, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failed = err
+			continue
+		}
+		head, sealed, _ := bytes.Cut(data, []byte{0})
+		writer := strings.TrimLeft(string(head), "0123456789abcdef")
+		theirs, gone := os.Stat(writer)
+		own, _ := os.Stat(f.config.Store) // one that is missing is the same as none
+		ours := writer == f.config.Store || gone != nil || os.SameFile(theirs, own)
+		notes = append(notes, note{f.unseal(sealed), path, strings.TrimSuffix(string(head), writer), ours})
+	}
+	return notes, failed
 }
 
-// DropFalseStart deletes a note that has only a first roster. Call it if the store was not empty at the start:
-// that roster is then the store's own, or a roster file's in a folder that has been given up.
-func (f *Fleet) DropFalseStart() {
-	noted, ours, _ := f.readNote()
-	if e, _ := fleetstate.ParseEvidence([]byte(noted.stamp), "", false); ours && e.Number == 1 {
-		_ = os.Remove(f.config.Note) // if it stays, it can only veto
+func (f *Fleet) rosterDigest() string { return fmt.Sprintf("%x", f.ledger.Roster().Digest()) }
+
+// DropFalseStart deletes a note that has only a first roster, if that is the roster in force. Whichever store it was of, that had
+// nothing more. Any other first roster that the ledger does not know may be lost, or a false start's: unlike reports that there is one.
+func (f *Fleet) DropFalseStart() (unlike bool) {
+	notes, _ := f.readNotes() // KeepNote reports a failure
+	for _, n := range notes {
+		switch e, _ := fleetstate.ParseEvidence([]byte(n.stamp), n.by.Authority, n.by.Stolen); {
+		case !n.ours || e.Number != 1 || f.ledger.Knows(e):
+		case n.roster == f.rosterDigest():
+			_ = os.Remove(n.path) // if it stays, it can only veto
+		default:
+			unlike = true
+		}
 	}
+	return unlike
 }
 
-// dueNote returns the ledger's stamp if the note should get it.
-func (f *Fleet) dueNote() ([]byte, error) {
-	noted, ours, err := f.readNote()
-	if due := f.replacement(noted, "the note "+f.config.Note); ours {
-		return due, nil
+// dueNote returns the ledger's stamp and the note that should get it, if it may replace the stamp of each.
+func (f *Fleet) dueNote() (stamp []byte, path string, err error) {
+	notes, err := f.readNotes()
+	replaces := err == nil
+	for _, n := range notes {
+		stamp = f.replacement(n.shownStamp, "the note "+n.path)
+		replaces = replaces && stamp != nil
+		if n.ours {
+			path = cmp.Or(path, n.path)
+		}
 	}
-	return nil, err
+	if !replaces {
+		return nil, "", err
+	}
+	return stamp, path, nil
 }
 
 // KeepNote brings the note up to date, and waits for that until ctx ends. A failure stops nothing: it only leaves one witness fewer.
@@ -61,9 +99,9 @@ func (f *Fleet) KeepNote(ctx context.Context) {
 	go func() {
 		defer done()
 		defer func() { <-f.noting }()
-		due, err := f.dueNote()
-		if due != nil {
-			err = durable.Replace(f.config.Note, append([]byte(f.config.Store+"\x00"), f.seal(due)...))
+		due, path, err := f.dueNote()
+		if path != "" {
+			err = durable.Replace(path, append([]byte(f.rosterDigest()+f.config.Store+"\x00"), f.seal(due)...))
 		}
 		if err != nil && !f.noteFailed {
 			f.log.Warn("cannot keep the coordinator's note, so only branches can show that its store has gone back: give --note a file that it may write, outside --data", "error", err)

@@ -405,6 +405,8 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	// Enforce may have yet to end the connection.
 	if b.fleet.ledger.Revoked(s.serial) {
 		return unreachable(detailRevoked)
+	} else if b.fleet.config.Identity.PredatesMissedRotation(s.conn.Certificate()) {
+		return unreachable(roster.ErrMissedRotation.Error()) // it may be a thief, whose batches would stay in the mark
 	}
 	// What a branch with other settings has acknowledged must not be missed either, nor what a twin has, whichever of the two is stopped.
 	mark := before.mark.Observe(s.epoch, got)

@@ -220,7 +220,7 @@ func (a *Authority) Issue(name string, lifetime time.Duration) (string, error) {
 	}
 	template := branchTemplate(name, lifetime)
 	setIssuedAt(template, time.Now())
-	return a.unlessRotated(func() (string, error) { return a.issue(template, bundle{}) })
+	return a.unlessRotated(func() (string, error) { return a.issue(template, bundle{afterThefts: a.successorsOfStolen()}) })
 }
 
 // Sync makes the named nodes' bundles, and the record of them, survive a power cut.

@@ -36,6 +36,8 @@ type bundle struct {
 	endorsement [ed25519.SignatureSize]byte
 	// vouched holds the fingerprints of the branches' bundles that had been issued by hand when a key was last declared stolen.
 	vouched []byte
+	// afterThefts, in a branch's bundle that was issued by hand, has the successor of each stolen authority.
+	afterThefts []*x509.Certificate
 	// invitation names the one that a branch joined with. It is no secret.
 	invitation string
 	// stamp is the sealed stamp of that join. The first renewal drops it.
@@ -58,6 +60,7 @@ const (
 	issuerKeyBlock   = "TREETOP ISSUER KEY"
 	formerBlock      = "TREETOP FORMER AUTHORITY"
 	stolenBlock      = "TREETOP STOLEN AUTHORITY"
+	afterTheftBlock  = "TREETOP AUTHORITY AFTER A THEFT"
 	formerKeyBlock   = "TREETOP FORMER KEY"
 	shortcutBlock    = "TREETOP SHORTCUT"
 	endorsementBlock = "TREETOP ENDORSEMENT"
@@ -126,6 +129,10 @@ func (b *bundle) addOptional(block *pem.Block) (err error) {
 		former := formerAuthority{stolen: block.Type == stolenBlock}
 		former.Certificate, err = x509.ParseCertificate(block.Bytes)
 		b.former = append(b.former, former)
+	case afterTheftBlock:
+		var successor *x509.Certificate
+		successor, err = x509.ParseCertificate(block.Bytes)
+		b.afterThefts = append(b.afterThefts, successor)
 	case formerKeyBlock:
 		var key ed25519.PrivateKey
 		key, err = parseKey(block.Bytes)
@@ -214,6 +221,9 @@ func (b bundle) encode() (text []byte) {
 		} else {
 			add(formerBlock, former.Raw)
 		}
+	}
+	for _, successor := range b.afterThefts {
+		add(afterTheftBlock, successor.Raw)
 	}
 	for _, key := range b.formerKeys {
 		add(formerKeyBlock, marshalKey(key))

@@ -8,10 +8,11 @@ import (
 	"crypto/x509"
 	"os"
 	"slices"
+	"strings"
 )
 
 // Successors returns the certificate of each authority in the bundle that has replaced another, by the name of that other.
-// A branch's bundle that was issued by hand gives none, since no coordinator may have its authority yet.
+// A branch's bundle that was issued by hand gives only those of stolen ones, since a routine rotation may have reached no coordinator yet.
 func (id *Identity) Successors() map[string][]byte {
 	b, all := id.latest(), map[string][]byte{}
 	for _, a := range b.authorities() {
@@ -19,7 +20,20 @@ func (id *Identity) Successors() map[string][]byte {
 			all[a.Issuer.CommonName] = a.Raw
 		}
 	}
+	for _, a := range b.afterThefts {
+		all[a.Issuer.CommonName] = a.Raw
+	}
 	return all
+}
+
+func (b bundle) successorsOfStolen() (successors []*x509.Certificate) {
+	newer := b.authorities()
+	for i, former := range b.former {
+		if former.stolen {
+			successors = append(successors, newer[i].Certificate)
+		}
+	}
+	return successors
 }
 
 // KeepSuccessorIn has a coordinator remember in a file what it is shown. Call it before any dial can come.
@@ -44,4 +58,10 @@ func (id *Identity) ShowSuccessor(der []byte) {
 func (id *Identity) MissedRotation() bool {
 	replaced := id.replaced.Load()
 	return replaced != nil && replaced.Equal(id.latest().authority)
+}
+
+// PredatesMissedRotation reports whether a verified certificate is from such an authority, also once the bundle has been replaced.
+func (id *Identity) PredatesMissedRotation(cert *x509.Certificate) bool {
+	replaced := id.replaced.Load()
+	return replaced != nil && strings.HasPrefix(cert.Issuer.CommonName, replaced.Subject.CommonName)
 }

@@ -5,8 +5,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // It cannot open a later stamp until it has the newest identity, and so must not answer until then.
@@ -45,14 +43,28 @@ func TestNothingThatANodeHoldsPassesForASuccessor(t *testing.T) {
 }
 
 func TestAnIdentityIssuedAfterATheftShowsTheRotation(t *testing.T) {
-	if knownbug.Open(t, 1951, "notices nothing") {
-		return
-	}
 	dir := t.TempDir()
 	restored := copyOf(t, must(Init(dir)).Path(Coordinator))
 	issued := branch(must(Rotate(dir, true)), "shop", time.Hour)
 	restored.ShowSuccessor(issued.Successors()[restored.Authority()])
 	if !restored.MissedRotation() {
 		t.Error("the restored coordinator notices nothing")
+	}
+}
+
+func TestAnIssuedIdentityStopsOnlyTheCoordinatorsThatTrustAStolenAuthority(t *testing.T) {
+	dir := t.TempDir()
+	a := must(Init(dir))
+	var restored []*Identity
+	for _, stolen := range []bool{false, true, true, false, false} {
+		restored = append(restored, copyOf(t, a.Path(Coordinator)))
+		a = must(Rotate(dir, stolen))
+	}
+	issued := branch(a, "shop", time.Hour)
+	for i, hq := range restored {
+		hq.ShowSuccessor(issued.Successors()[hq.Authority()])
+		if hq.MissedRotation() != (i < 3) {
+			t.Errorf("after %d rotations, a coordinator is stopped: %v", i, hq.MissedRotation())
+		}
 	}
 }

@@ -30,10 +30,10 @@ const failingPatience = 200 * time.Millisecond
 // ErrOvertaken means that something happened during a question which voids its rounds. A new question is not affected.
 var ErrOvertaken = errors.New("ask again")
 
-var (
-	errRecovered = fmt.Errorf("%w for this question, since the fleet's store was recovered while it was under way: %w", ErrOutdated, ErrOvertaken)
-	errRetracted = fmt.Errorf("a certificate was revoked while its branch was being read: %w", ErrOvertaken)
-)
+// ErrRevokedMeanwhile is ErrOvertaken for a question that has read a machine which is now barred.
+var ErrRevokedMeanwhile = fmt.Errorf("a certificate was revoked while its branch was being read: %w", ErrOvertaken)
+
+var errRecovered = fmt.Errorf("%w for this question, since the fleet's store was recovered while it was under way: %w", ErrOutdated, ErrOvertaken)
 
 var errStoreSilent = errors.New("the store has not replied in time")
 
@@ -167,22 +167,10 @@ func (f *Footing) Verify(ctx context.Context) (*client.Unverified, error) {
 		doubt = l.writes.await(ctx, l.Save)
 	}
 	doubt, err = f.conclude(doubt)
-	if doubt == nil && err == nil && (l.retractions.Load() != f.retractions || l.view.Load().barsMoreThan(f.began)) {
-		return nil, errRetracted
+	if doubt == nil && err == nil && l.retractions.Load() != f.retractions {
+		return nil, ErrRevokedMeanwhile
 	}
 	return doubt, err
-}
-
-// barsMoreThan reports whether a machine of some branch has been revoked or replaced since an earlier view.
-func (v *view) barsMoreThan(earlier *view) bool {
-	if len(v.state.Revocations) != len(earlier.state.Revocations) {
-		for serial, r := range v.state.Revocations {
-			if r.Branch != "" && !earlier.state.Revoked(serial) {
-				return true
-			}
-		}
-	}
-	return v.supplanted > earlier.supplanted
 }
 
 // Unverified says why an answer that was given now would be unverified, or is nil.

@@ -21,8 +21,11 @@ func (l *Ledger) Witness(message []byte, authority string, stolen bool, by strin
 	return ok && l.witness(e, by)
 }
 
+// Knows is Witness with no veto.
+func (l *Ledger) Knows(e fleetstate.Evidence) bool { return l.state().Knows(e) }
+
 func (l *Ledger) witness(e fleetstate.Evidence, by string) (known bool) {
-	if l.state().Knows(e) {
+	if l.Knows(e) {
 		return true
 	}
 	l.mu.Lock()

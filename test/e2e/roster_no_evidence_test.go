@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"os"
 	"regexp"
@@ -139,6 +140,28 @@ func TestTheNoteOfAFalseStartStopsNobody(t *testing.T) {
 	c.want("", "exact")
 }
 
+func TestTheNoteOfAFalseStartWithAnotherRosterStopsOnlyItsCoordinator(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.useEtcd()
+	c := r.coordinator(0)
+	r.branch("b1", r.dialling(0))
+	c.awaitTop("", "exact")
+	r.note = r.path("note")
+	r.writeRoster("b1", "b2")
+	stray := r.coordinator(1, func(c *coordinator.Config) { c.Etcd = nil })
+	r.awaitInFile("note", "coordinator", true)
+	stray.stop()
+	r.wipe("coordinator1")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := r.openCoordinator(r.coordinatorConfig(1)).Run(ctx); err == nil || !strings.Contains(err.Error(), "delete "+r.note) {
+		t.Errorf("its start gave %v", err)
+	}
+	c.want("", "exact")
+	r.check(os.Remove(r.note))
+	r.coordinator(1).awaitReady()
+}
+
 func TestAnEditAtAStartThatAwaitsWitnessesReachesTheNote(t *testing.T) {
 	r := newRig(t, 1, "b1", "b2")
 	r.note = r.path("note")
@@ -231,6 +254,28 @@ func restoreAcrossThefts(t *testing.T, before, after int) {
 	}
 }
 
+// The true branch has an identity from after the theft, and has met no coordinator.
+func TestACoordinatorThatKnowsItMissedARotationTakesNoThiefsMarks(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.copyDir("loot", "pki")
+	must(must(pki.Rotate(r.path("pki"), true))(t).Issue("b1", pki.DefaultLifetime))(t)
+	c := r.coordinator(0, func(c *coordinator.Config) { c.Identity = must(pki.Load(r.path("loot/coordinator.pem")))(t) })
+	c.awaitLoaded()
+	r.branch("b1").send("p", 1, "/real", 1)
+	c.awaitReply("/readyz", "outdated")
+	forged := must(must(pki.Open(r.path("loot")))(t).Issue("b1", pki.DefaultLifetime))(t)
+	asThief := func(c *branch.Config) { c.Dir, c.Identity = r.path("thief"), must(pki.Load(forged))(t) }
+	thief := r.branch("b1", asThief)
+	thief.send("thief", 1, "/forged", 1000)
+	thief.stop()
+	c.await("b1", client.StateDown)
+	thief = r.branch("b1", asThief) // its hello now has the batch
+	c.await("b1", client.StateUp)
+	thief.stop()
+	r.check(os.Rename(r.authority.Path(pki.Coordinator), r.path("loot/coordinator.pem")))
+	c.awaitTop("", "exact /real=1")
+}
+
 func TestVerifyFindsDamageToWhatABranchKeepsForTheFleet(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	c, b := r.coordinator(0), r.branch("b1")
@@ -253,9 +298,13 @@ func TestVerifyFindsDamageToWhatABranchKeepsForTheFleet(t *testing.T) {
 }
 
 func TestANoteFollowsAFolderThatWasCopiedElsewhere(t *testing.T) {
-	if knownbug.Open(t, 1950, "exact without b2") {
-		return
+	t.Parallel()
+	for name, tidied := range map[string]bool{"the original stays": false, "it is deleted later": true} {
+		t.Run(name, func(t *testing.T) { loseAChangeInACopiedFolder(t, tidied) })
 	}
+}
+
+func loseAChangeInACopiedFolder(t *testing.T, tidied bool) {
 	r := newRig(t, 1, "b1", "b2")
 	r.note = r.path("note")
 	r.writeRoster("b1")
@@ -273,6 +322,9 @@ func TestANoteFollowsAFolderThatWasCopiedElsewhere(t *testing.T) {
 	must(c.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 	c.stop()
 	r.check(os.Rename(r.path("snapshot"), r.path("moved/fleet.db")))
+	if tidied {
+		r.wipe("coordinator0")
+	}
 	c = r.coordinator(0, moved)
 	r.branch("b1")
 	if c.firstVerdict("b1") == "exact" {
@@ -281,9 +333,6 @@ func TestANoteFollowsAFolderThatWasCopiedElsewhere(t *testing.T) {
 }
 
 func TestANoteOfAFirstRosterOutlivesTheWrongFolder(t *testing.T) {
-	if knownbug.Open(t, 1952, "exact without b2") {
-		return
-	}
 	r := newRig(t, 1, "b1", "b2")
 	r.note = r.path("note")
 	r.writeRoster("b1")

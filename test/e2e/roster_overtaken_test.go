@@ -12,6 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 // The questions wait for b2 while etcd is lost and accepted. Their rounds were spent under a roster that may have been wrong.
@@ -87,4 +88,93 @@ func TestAQuestionThatARevocationOvertakesHasNoneOfThatMachinesCounts(t *testing
 	})
 	c.awaitReply("/v1/questions", `"seconds"`)
 	c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("b1")), 200, "")
+}
+
+// cuttableBranch starts a branch, and returns what cuts its link.
+func (r *rig) cuttableBranch(name string) *atomic.Bool {
+	cut := new(atomic.Bool)
+	r.branch(name, func(c *branch.Config) { c.Coordinators = []string{r.cuttableLink(0, cut)} })
+	return cut
+}
+
+// overtake makes a change while a question waits for a link that is cut. Its answer must not have /void.
+func (n node) overtake(cut *atomic.Bool, change func()) {
+	cut.Store(true)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cut.Store(false)
+	asking.Go(func() {
+		if status, text := n.do("GET", "/v1/top?wait=1m", ""); strings.Contains(text, "/void") {
+			n.Errorf("got %d %s", status, text)
+		}
+	})
+	n.awaitReply("/v1/questions", `"round":1`)
+	change()
+}
+
+// The coordinator has restarted, so it has the machine's report and not its serial number.
+func TestAQuestionDoesNotOutliveTheReportOfAnAbsentMachine(t *testing.T) {
+	t.Parallel()
+	for name, bar := range map[string]func(*rig, node){
+		"a forced revocation": func(r *rig, c node) { c.wantReply("POST", "/v1/revocations", revoking(r.serialOf("b1")), 200, "") },
+		"a theft":             func(r *rig, _ node) { must(pki.Rotate(r.path("pki"), true))(r) },
+		"a join":              func(r *rig, c node) { c.joinAs("b1", r.path("joined.pem")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "b1", "far")
+			c, b1, cut := r.coordinator(0), r.branch("b1"), r.cuttableBranch("far")
+			b1.send("p", 1, "/void", 1)
+			c.awaitTop("", "exact /void=1")
+			b1.stop()
+			c.stop()
+			c = r.coordinator(0)
+			c.await("far", client.StateUp)
+			c.awaitReply("/v1/top", "/void")
+			c.overtake(cut, func() { bar(r, c) })
+		})
+	}
+}
+
+// The first asking waits for far. The second waits for late, which has come meanwhile.
+func TestAQuestionDoesNotOutliveASecondAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	for _, second := range []string{"b1", "b2"} {
+		t.Run(second, func(t *testing.T) {
+			r := newRig(t, 1, "b1", "b2", "far", "late")
+			c, far := r.coordinator(0), r.cuttableBranch("far")
+			lose := func(name string, b node) {
+				b.stop()
+				r.wipe(name)
+			}
+			accept := func(name string) node {
+				b := r.branch(name)
+				c.await(name, client.StateBehind, "behind")
+				must(c.api.AcceptLoss(t.Context(), name, "test"))(t)
+				return b
+			}
+			b := r.branch("b1")
+			b.send("p", 1, "/void", 1)
+			c.await("far", client.StateUp)
+			c.awaitReply("/v1/top", "/void")
+			lose("b1", b)
+			c.await("b1", client.StateDown)
+			c.overtake(far, func() {
+				b = accept("b1")
+				if second != "b1" {
+					b.stop()
+					b = r.branch(second)
+				}
+				b.send("q", 1, "/void", 1)
+				late := r.cuttableBranch("late")
+				c.await("late", client.StateUp)
+				c.await(second, client.StateUp)
+				late.Store(true)
+				defer late.Store(false)
+				far.Store(false)
+				c.awaitReply("/v1/questions", `"asked":3,"answered":2`)
+				lose(second, b)
+				accept(second)
+			})
+		})
+	}
 }

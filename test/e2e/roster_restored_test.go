@@ -12,11 +12,22 @@ import (
 	"github.com/fernway/treetop/internal/enrol"
 )
 
+func (n node) joinAs(name, identity string) {
+	invitation := must(enrol.ParseInvitation(must(n.api.Invite(n.Context(), name, time.Hour))(n).Text))(n)
+	must(enrol.Join(n.Context(), invitation, n.addrs, identity))(n)
+}
+
 // lowerAfterALostJoin has a join replace a machine that counted 1,000, and the store lose that join. Another branch has counted 1.
 // If the coordinator restarts first, it no longer knows the serial number of the machine's identity, which was issued by hand.
-func lowerAfterALostJoin(t *testing.T, restart bool) uint64 {
+// If that machine had joined too, the lost join leaves no receipt but that of its revocation.
+func lowerAfterALostJoin(t *testing.T, restart, joined bool) uint64 {
 	r := newRig(t, 1, "a1", "b1")
-	c, a1 := r.coordinator(0), r.branch("a1")
+	c := r.coordinator(0)
+	if joined {
+		c.awaitLoaded()
+		c.joinAs("a1", r.authority.Path("a1"))
+	}
+	a1 := r.branch("a1")
 	r.branch("b1").send("p", 1, "/a", 1)
 	a1.send("p", 1, "/a", 1000)
 	c.awaitTop("", "exact /a=1001")
@@ -27,11 +38,10 @@ func lowerAfterALostJoin(t *testing.T, restart bool) uint64 {
 		c.awaitReady()
 	}
 	backup := must(c.api.BackupFleet(t.Context()))(t)
-	invitation := must(enrol.ParseInvitation(must(c.api.Invite(t.Context(), "a1", time.Hour))(t).Text))(t)
-	must(enrol.Join(t.Context(), invitation, r.addrs, r.path("joined.pem")))(t)
+	c.joinAs("a1", r.path("joined.pem"))
 	must(c.api.Revoke(t.Context(), client.RevocationRequest{Serial: "c0ffee", Force: true}))(t)
 	r.awaitInFile("b1/receipts", "c0ffee", true)
-	r.awaitInFile("b1/receipts", "supplanted", true)
+	r.awaitInFile("b1/receipts", "supplanted", !joined)
 	c.stop()
 	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
 	c = r.coordinator(0)
@@ -44,13 +54,19 @@ func lowerAfterALostJoin(t *testing.T, restart bool) uint64 {
 }
 
 func TestReceiptsVoidTheReportsOfAMachineThatALostJoinReplaced(t *testing.T) {
-	if got := lowerAfterALostJoin(t, false); got != 1 {
+	if got := lowerAfterALostJoin(t, false, false); got != 1 {
+		t.Errorf("the lower bound is %d", got)
+	}
+}
+
+func TestARevocationsReceiptAloneVoidsTheReportsOfAReplacedMachine(t *testing.T) {
+	if got := lowerAfterALostJoin(t, false, true); got != 1 {
 		t.Errorf("the lower bound is %d", got)
 	}
 }
 
 func TestALostJoinThatRevokedNothingStillVoidsReports(t *testing.T) {
-	if got := lowerAfterALostJoin(t, true); got != 1 {
+	if got := lowerAfterALostJoin(t, true, false); got != 1 {
 		t.Errorf("the lower bound is %d", got)
 	}
 }

@@ -11,4 +11,4 @@ At first every such question was asked again in full. A model testing that showe
 
 **Test.** `TestAQuestionThatARevocationOvertakesHasNoneOfThatMachinesCounts` and `roster.TestAJoinThatRevokesNothingEndsTheTrustInAnEarlierMachine`.
 
-**Cost, and what is left.** A question pays three atomic loads. Two changes still count as made after the answer: a loss that is accepted during the second asking, and a revocation with `--force` of a serial number that the coordinator cannot tie to a branch.
+**Cost, and what is left.** A question pays three atomic loads. Two changes still count as made after the answer: a loss that is accepted during the second asking, and a revocation with `--force` of a serial number that the coordinator cannot tie to a branch. [Bug 2001](2001-an-answer-outlived-its-sources.md) mended those.

@@ -31,3 +31,8 @@ We tried a file that `pki init` writes, that no copy has, and that the first sta
 | A new fleet starts on etcd with a copy, as the package does. | Refused, which it is not today. |
 
 It was not kept: to copy an identity uses nothing up. Only a person's word for every empty etcd would close this, and no program that begins a fleet on etcd gives that today.
+
+## What the note cannot do
+
+The note closes this wherever the new coordinator can read it. In what is left, the note, the mark and every stamp are on a stopped machine or on a lost disk.
+All that runs has the bytes of a new fleet's first start, so no rule about notes tells the two apart.

@@ -133,5 +133,8 @@
 | [1755](1755-twins-at-three-coordinators.md) | A twin that reached two coordinators was counted |
 | [1756](1756-a-rollback-forgot-the-coordinators.md) | A rollback forgot the coordinators' addresses |
 | [1757](1757-a-thiefs-report-outlived-the-rotation.md) | A thief's report outlived the rotation |
-| [1950](1950-a-copied-folder-freezes-the-note-open.md) | A copied folder freezes the note (open) |
-| [1952](1952-the-note-of-a-first-roster-is-dropped-open.md) | The note of a first roster is dropped (open) |
+| [1950](1950-a-copied-folder-freezes-the-note.md) | A copied folder freezes the note |
+| [1952](1952-the-note-of-a-first-roster-is-dropped.md) | The note of a first roster is dropped |
+| [2000](2000-a-thiefs-marks-after-a-missed-rotation.md) | A coordinator that had missed a rotation took a thief's marks |
+| [2001](2001-an-answer-outlived-its-sources.md) | An answer still outlived its sources |
+| [2002](2002-a-command-waited-for-a-hung-coordinator.md) | A command waited for a hung coordinator |

@@ -41,4 +41,4 @@
 | [1366](1366-a-rotation-that-kept-no-key.md) | An identity from before an old rotation opens no later stamp |
 | [1370](1370-a-thiefs-time-spoils-windows-open.md) | A thief's time spoils a branch's windows (open) |
 | [1857](1857-the-rest-of-a-token-reached-a-label.md) | The rest of a token reached a label |
-| [1951](1951-an-issued-identity-hides-a-theft-open.md) | An issued identity hides a theft (open) |
+| [1951](1951-an-issued-identity-hides-a-theft.md) | An issued identity hides a theft |
