@@ -85,6 +85,8 @@ func runImport(cmd *cobra.Command, config oldlogs.Config) error {
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %s, from %s to %s.\n", verb, counted(done.Lines, "line", "lines"), stamp(done.First), stamp(done.Last))
 	if done.Unreadable > 0 {
 		err = errors.Join(err, fmt.Errorf("%d more could not be read, so the branch has gaps: see 'treetop accept-loss'. The first was in %w", done.Unreadable, done.Cause))
+	} else if done.Cause != nil {
+		err = errors.Join(err, fmt.Errorf("the branch has a gap for the time of %w", done.Cause))
 	}
 	return err
 }

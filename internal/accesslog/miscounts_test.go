@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -334,5 +335,54 @@ func TestAnOddHostCountsForNoOtherObjectWithoutVarnishsRing(t *testing.T) {
 		if r.Key == "shop.example/img/b.bin" && r.Cause == nil {
 			t.Errorf("%s counted for another object", r.Line)
 		}
+	}
+}
+
+func TestOnlyAURLThatVarnishHasCutIsDoubted(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []int{255, 1024, 8192} {
+		cache := cachetest.New(t, "varnish")
+		cache.VarnishArgs = []string{"-p", fmt.Sprint("vsl_reclen=", limit)}
+		cache.Start("")
+		want := map[string]bool{}
+		for _, length := range []int{253, 254, 255, 600, 1023, 1024, 3000} {
+			for i, header := range []string{"X-A: b", "X-Forwarded-For: 192.0.2.1", "x-forwarded-for: 192.0.2.1"} {
+				path := fmt.Sprintf("/a?%d-%d-", length, i)
+				want[cachetest.Host+path] = length >= limit
+				if _, _, err := cache.Send(cache.Request(http.MethodHead, cachetest.Host, path+strings.Repeat("s", length-len(path)), header, "X-B: c")); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		got := map[string]bool{}
+		for r := range newParser(t, Rules{Counters: []string{"requests"}}).Records(cache.Log(cache.Spool)) {
+			if key := r.Key[:strings.LastIndex(r.Key[:min(len(r.Key), 50)], "-")+1]; strings.Contains(key, "/a?") {
+				got[key] = got[key] || r.Cause == errCutURL
+			}
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("at %d these are doubted: %v", limit, got)
+		}
+	}
+}
+
+func TestAURLThatVarnishHasCutIsDoubtedOverHTTP2(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2102, `the causes are \[\]`) {
+		return
+	}
+	cache := cachetest.New(t, "varnish")
+	cache.VarnishArgs = []string{"-p", "vsl_reclen=255"}
+	cache.Start("")
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	reply, err := (&http.Client{Transport: transport}).Head("http://" + cache.Address + "/a?" + strings.Repeat("s", 260))
+	if err != nil {
+		t.Fatal(err)
+	}
+	reply.Body.Close()
+	if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errCutURL) {
+		t.Errorf("the causes are %v", got.causes)
 	}
 }

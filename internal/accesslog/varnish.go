@@ -104,6 +104,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 		return errBadNumber
 	}
 	begin, e.queued = strings.CutSuffix(begin, " queued") // Treetop's logger adds that
+	begin, isCut := strings.CutSuffix(begin, " cut")
 	sent = e.surelySent(sent)
 	begin, earlier, joined := strings.Cut(begin, " after") // and the fetches before a restart
 	parent, child := parseRelation(begin), parseRelation(link)
@@ -117,7 +118,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 	if isEmpty(e.host) {
 		e.host = "localhost" // as in varnishncsa's own format
 	}
-	if len(e.url) >= varnishURLBytes {
+	if isCut || len(e.url) >= varnishURLBytes {
 		p.noteCutURL()
 	}
 	code, _ := statusCode(status)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/spool/setup"
@@ -38,10 +39,14 @@ type file struct {
 	size int64
 	// formats are those in which an nginx on this machine writes its log.
 	formats []string
+	// hasSubrequests says that it writes those there too.
+	hasSubrequests bool
 	// first is the time of its first line that has one, and head a digest of its first chunk that is not all zeros.
 	first   int64
 	head    [sha256.Size]byte
 	opening opening
+	// name is what the branch knows it by. It is a digest of its text up to the first line with a time, so a live file keeps it.
+	name [sha256.Size]byte
 	// firstSum is the XXH3 of its first request, by which a shipper knows it.
 	firstSum uint64
 	// Its lines are from after the start of the file before, which is 0 if there is none, and from before it was last written.
@@ -50,7 +55,7 @@ type file struct {
 	newest int64
 }
 
-func (f *file) id() uint64 { return binary.BigEndian.Uint64(f.head[:]) }
+func (f *file) id() uint64 { return binary.BigEndian.Uint64(f.name[:]) }
 
 func (f *file) is(imported window.ImportedFile) bool { return imported.ID == f.id() }
 
@@ -112,6 +117,7 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
 		}
 		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
+		f.hasSubrequests = setup.Machine{}.LogsSubrequests(path)
 		if err := f.findStart(ctx, rules); err != nil {
 			return nil, err
 		} else if f.first == 0 {
@@ -125,18 +131,35 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 	if len(files) == 0 {
 		return nil, errors.New("the logs have no requests")
 	}
-	slices.SortFunc(files, func(a, b *file) int {
-		return cmp.Or(cmp.Compare(a.first, b.first), bytes.Compare(a.head[:], b.head[:]))
-	})
-	for i, f := range files[1:] {
-		f.after = files[i].first
+	named := map[[sha256.Size]byte]int{}
+	for _, f := range files {
+		named[f.name]++
 	}
+	for _, f := range files {
+		if named[f.name] > 1 { // two sites' logs may start with the same health check
+			f.name = f.head
+		}
+	}
+	arrange(files)
 	for _, f := range files {
 		if err := f.checkApart(ctx, files); err != nil {
 			return nil, err
 		}
 	}
 	return files, nil
+}
+
+// arrange puts files in the order in which they start, and returns the name of their import.
+func arrange(files []*file) string {
+	slices.SortFunc(files, func(a, b *file) int {
+		return cmp.Or(cmp.Compare(a.first, b.first), bytes.Compare(a.name[:], b.name[:]))
+	})
+	names, after := sha256.New(), int64(0)
+	for _, f := range files {
+		names.Write(f.name[:])
+		f.after, after = after, f.first
+	}
+	return fmt.Sprintf("%s%x", client.ImportPrefix, names.Sum(nil)[:6])
 }
 
 func (f *file) newParser(rules accesslog.Rules) (*accesslog.Parser, error) {
@@ -166,6 +189,9 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 		}
 		for r := range parser.Records(text) {
 			hasText, hasStatus = true, hasStatus || r.Status != 0
+			if f.name == [sha256.Size]byte{} && !r.Ended.IsZero() {
+				f.name = sha256.Sum256(text[:r.End])
+			}
 			if f.firstSum == 0 && r.Kind == accesslog.Traffic {
 				f.firstSum = xxh3.Hash(r.Line)
 			}
@@ -265,7 +291,11 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		send(parsed{lines: lines, read: read})
 		return nil
 	})
-	send(parsed{lines: endGap(nil, f.written), err: err})
+	last := endGap(nil, f.written)
+	if f.hasSubrequests && err == nil {
+		last = append(last, line{at: newest, cause: accesslog.ErrSubrequests, since: f.first, until: newest})
+	}
+	send(parsed{lines: last, err: err})
 }
 
 // A cursor is a file that is being merged. Another goroutine parses ahead of it.

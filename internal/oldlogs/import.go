@@ -72,9 +72,11 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, err
 	}
 	im := &importer{Config: config, rulesUnknown: branch.SettingsUnheard && !config.Rules.SettlesQueries()}
-	name, remembered := sha256.New(), len(branch.Imported)
+	if err := im.chooseNames(ctx, files, branch.Imported); err != nil {
+		return Progress{}, err
+	}
+	remembered := len(branch.Imported)
 	for _, f := range files {
-		name.Write(f.head[:])
 		im.progress.Bytes += f.size
 		if !slices.ContainsFunc(branch.Imported, f.is) {
 			remembered++
@@ -86,11 +88,11 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	im.others = window.ImportedSpan(slices.DeleteFunc(branch.Imported, func(imported client.ImportedFile) bool {
 		return slices.ContainsFunc(files, func(f *file) bool { return f.is(imported) })
 	}))
-	im.name = fmt.Sprintf("%s%x", client.ImportPrefix, name.Sum(nil)[:6])
 	if err := im.begin(ctx, files); err != nil {
 		return im.progress, err
 	}
-	if err := im.run(ctx, files); errors.Is(err, ErrNotNew) && im.progress.Sent == 0 {
+	wasFinished := !branch.Importing && len(branch.Producers) == 0
+	if err := im.run(ctx, files); (errors.Is(err, ErrNotNew) || wasFinished && errors.Is(err, errChanged)) && im.progress.Sent == 0 {
 		return im.progress, errors.Join(fmt.Errorf("nothing more was imported: %w", err), im.Client.RetireFeed(ctx, im.name))
 	} else if err != nil {
 		return im.progress, fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
@@ -124,6 +126,22 @@ type importer struct {
 	reached []client.ImportedFile
 
 	reported, told time.Time
+}
+
+// chooseNames names the import. Earlier builds named a file by its head, so that stays its name if the branch knows it.
+func (im *importer) chooseNames(ctx context.Context, files []*file, imported []client.ImportedFile) error {
+	names := map[*file][sha256.Size]byte{}
+	for _, f := range files {
+		names[f], f.name = f.name, f.head
+	}
+	expected, err := im.Client.ExpectedBatch(ctx, arrange(files))
+	for _, f := range files {
+		if expected == 1 && !slices.ContainsFunc(imported, f.is) {
+			f.name = names[f]
+		}
+	}
+	im.name = arrange(files)
+	return err
 }
 
 // begin makes the import a feed, so that no window passes for whole before it has ended.

@@ -72,6 +72,9 @@ type reader struct {
 	daemonsIdle time.Time
 	// newest and latest are carried from one cutter to the next.
 	newest, latest int64
+	// hasSubrequests is what LogsSubrequests said at subrequestsRead.
+	hasSubrequests  bool
+	subrequestsRead time.Time
 }
 
 // After mostBadInARow bad lines with none counted between, the shipper no longer reports that it has caught up.
@@ -277,7 +280,9 @@ func (r *reader) noteFollowed() {
 func (r *reader) follow() (chunk, error) {
 	f := r.follower
 	r.checkWorkers()
+	since := timeOf(f.CaughtUp)
 	c, err := f.readChecked(r.daemonFinder())
+	r.doubtSubrequests(&c, since)
 	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
 	r.cut(c)

@@ -91,6 +91,28 @@ func TestAnImportPutsEachLineInItsOwnWindowOnce(t *testing.T) {
 	c.want("last=5m", "exact /live=20")
 }
 
+func TestAnImportGoesOnThoughItsLiveFilesHaveGrown(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	whole := gzipped(oldLog("/a", daysAgo(14), daysAgo(0)))
+	files := func(old []byte, minutes int) map[string][]byte {
+		since, until := pastNoon(-60), pastNoon(-60).Add(time.Duration(minutes)*time.Minute)
+		return map[string][]byte{"a.log.1.gz": old, "a.log": oldLog("/a", since, until), "b.log": oldLog("/b", since, until)}
+	}
+	if done, err := b.importLogs(files(whole[:len(whole)/2], 10)); err == nil || done.Sent == 0 {
+		t.Fatalf("with a file cut short: %+v, %v", done, err)
+	}
+	must(b.importLogs(files(whole, 20)))(t)
+	grown := files(whole, 20)
+	grown["a.log"] = append(grown["a.log"], oldLog("/late", pastNoon(-41), pastNoon(-40))...)
+	if _, err := b.importLogs(grown); err == nil {
+		t.Error("a finished import changed its last batch")
+	}
+	c.want(between(daysAgo(14), pastNoon(0)), "exact /a=20180 /b=20")
+}
+
 func TestAnImportLosesNoLineInSilence(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.setMinute(1)

@@ -32,11 +32,13 @@ const Host = "shop.example"
 
 // A Cache is a running cache. It lasts as long as the test.
 type Cache struct {
-	Name    string // nginx, varnish or squid
-	Address string
-	Dir     string // its own folder, for which settings may say DIR
-	Spool   string
-	Origin  *Origin
+	// VarnishArgs come last in the command of varnishd.
+	VarnishArgs []string
+	Name        string // nginx, varnish or squid
+	Address     string
+	Dir         string // its own folder, for which settings may say DIR
+	Spool       string
+	Origin      *Origin
 
 	t      testing.TB
 	probes int
@@ -88,7 +90,7 @@ func (c *Cache) RunVarnish(vcl string) {
 	for _, m := range regexp.MustCompile(`-p (\S+)`).FindAllStringSubmatch(c.Deployed("varnish.conf"), -1) {
 		args = append(args, "-p", m[1])
 	}
-	c.Run("varnishd", args...)
+	c.Run("varnishd", append(args, c.VarnishArgs...)...)
 }
 
 func (c *Cache) startVarnish(site string) {

@@ -195,3 +195,6 @@
 | [1902](1902-overlapping-files-at-a-first-run.md) | Overlapping files at a first run |
 | [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
 | [2100](2100-a-second-upstream-hid-a-host-with-no-dot.md) | A second upstream hid a host with no dot |
+| [2101](2101-subrequests-counted-as-requests.md) | Subrequests counted as requests |
+| [2102](2102-a-low-vsl-reclen-merges-urls-open.md) | A low `vsl_reclen` merges URLs (open) |
+| [2103](2103-an-import-could-not-go-on-after-its-live-file-grew.md) | An import could not go on after its live file grew |
