@@ -4,6 +4,7 @@ package accesslog
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -14,7 +15,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -384,5 +387,65 @@ func TestAURLThatVarnishHasCutIsDoubtedOverHTTP2(t *testing.T) {
 	reply.Body.Close()
 	if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errCutURL) {
 		t.Errorf("the causes are %v", got.causes)
+	}
+}
+
+// updating returns an nginx that is slowly updating /stale/a, and the reply of the client that caused that.
+func updating(t *testing.T, site string) (*cachetest.Cache, *http.Response) {
+	t.Helper()
+	cache := cachetest.New(t, "nginx").Start(`proxy_cache_use_stale updating; proxy_cache_background_update on; proxy_cache_key $uri;
+		server { listen ADDRESS; server_name slow; proxy_cache all; proxy_limit_rate 20k; ` + site + ` location / { proxy_pass http://ORIGIN; } }`)
+	get("/stale/a", 1)(visit{cache, t})
+	time.Sleep(2100 * time.Millisecond) // its life ends within two of nginx's whole seconds
+	request, _ := http.NewRequest(http.MethodGet, "http://"+cache.Address+"/stale/a", nil)
+	request.Host, request.Close = "slow", true
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { reply.Body.Close() })
+	cachetest.Eventually(t, func() error {
+		if begun, _ := filepath.Glob(cache.Dir + "/t/0*"); len(begun) == 0 {
+			return errors.New("the update has no file")
+		}
+		return nil
+	})
+	return cache, reply
+}
+
+func TestAnUpdateThatItsClientLeavesIsDoubted(t *testing.T) {
+	t.Parallel()
+	cache, reply := updating(t, "limit_rate 100k;")
+	reply.Body.Close()
+	cachetest.Eventually(t, func() error {
+		if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errLeftUpdate) || got.total()[bytesSaved] > 0 {
+			return fmt.Errorf("counted %+v", got)
+		}
+		return nil
+	})
+}
+
+func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2105, "with no mark") {
+		return
+	}
+	cache, reply := updating(t, "")
+	_, err := io.CopyN(io.Discard, reply.Body, reply.ContentLength)
+	text, unread := os.ReadFile(cache.Dir + "/pid")
+	master, unparsed := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err := errors.Join(err, unread, unparsed); err != nil {
+		t.Fatal(err)
+	}
+	_ = syscall.Kill(master, syscall.SIGTERM) // as systemd does after 5 s
+	cachetest.Eventually(t, func() error {
+		if _, err := os.Stat(cache.Dir + "/pid"); err == nil {
+			return errors.New("nginx still runs")
+		}
+		return nil
+	})
+	log, _ := os.ReadFile(cache.Spool)
+	if got := countAll(t, Rules{}, string(log)); got.requests()["slow/stale/a"] != 1 && got.causes == nil {
+		t.Errorf("counted %v, with no mark", got.requests())
 	}
 }

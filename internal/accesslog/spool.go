@@ -81,7 +81,8 @@ func (p *Parser) readNginxSpool(line string) error {
 	unlisted, known := p.unlistedFetches()
 	promised, _ := number(p.fields[len(p.fields)-3].label) // only a request that fetched slices has one
 	lacksSlice := sent < promised || promised > 0 && e.outcome == miss && isEmpty(partHit) && sent > fetched+fetchedByParts+unlisted
-	unlogged := rangeBytes(p.fields[len(p.fields)-4].label)
+	note := p.fields[len(p.fields)-4].label
+	unlogged := rangeBytes(note)
 	// nginx hangs up on a reply that fails the client's range or condition, and logs none of its body.
 	if (status == "416" || status == "412") && e.outcome == miss && !isEmpty(cache) && fetched == 0 {
 		e.whyMoreFetched = errRefusedRange
@@ -95,6 +96,8 @@ func (p *Parser) readNginxSpool(line string) error {
 		e.saved, e.whyMoreSaved = 0, errManySteps
 	} else if e.saved > 0 && unlogged > 0 {
 		e.saved, e.whyMoreSaved = less(e.saved, unlogged), errLastSlice
+	} else if note == "EXPIRED" && cache == "STALE" {
+		e.saved, e.whyMoreSaved, e.whyMoreFetched = 0, errLeftUpdate, errLeftUpdate
 	}
 	return nil
 }

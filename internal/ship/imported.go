@@ -106,14 +106,15 @@ func (s *sender) bridgeImport() error {
 	st := s.outbox.current()
 	at, end := st.Position, window.ImportedSpan(s.branch.Imported)[1]
 	hasRead := at.Followed != nil || at.Spool.CaughtUp != 0 || at.LastLine != 0
-	if st.Bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began < end {
+	bridged := st.Bridged && (st.BridgedTo == 0 || at.Began <= st.BridgedTo)
+	if bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began < end {
 		return nil
 	}
-	gap := s.gapBatch(end, at.Began, "no log was read from the end of the import to the shipper's start")
+	gap := s.gapBatch(max(end, st.BridgedTo), at.Began, "no log was read from the end of the import to the shipper's start")
 	if err := s.outbox.commit(nil, storedBatch{gap, label{Earliest: noLines}}); err != nil {
 		return err
 	}
-	return s.outbox.update(func(next *sending) { next.Bridged = true })
+	return s.outbox.update(func(next *sending) { next.Bridged, next.BridgedTo = true, at.Began })
 }
 
 // gapBatch warns of a gap between two Unix times, and returns a batch that has only that.

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -55,5 +56,27 @@ func TestTheLastSecondOfAnImportIsAGapIfALogIsSkippedInIt(t *testing.T) {
 		w.clock, w.tick = time.Now(), 0
 		w.serve("/skipped", 1)
 		w.expectGap("end of the import")
+	})(t)
+}
+
+func TestAnImportsGapLastsUntilVarnishsLoggerFirstStarts(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		w, start := newWorld(t), time.Now().Unix()
+		w.fleet.Imported = []client.ImportedFile{{Ended: window.Period{start - 100, start - 50}}}
+		w.useSpool()
+		w.expectGap("end of the import")
+		time.Sleep(25 * time.Second)
+		logger, err := spool.OpenLogger(w.config.Log)
+		w.must(err)
+		defer logger.Close()
+		w.must(logger.Save(spool.Note{Source: "ring"}))
+		for range 2 {
+			w.must(w.poll())
+			w.kill()
+			time.Sleep(time.Second)
+		}
+		if gaps := w.gaps(); len(gaps) != 2 || gaps[1].Since != start || gaps[1].Until != start+25 {
+			t.Errorf("the gaps are %v, want a second of 25 s from %d", gaps, start)
+		}
 	})(t)
 }

@@ -338,7 +338,8 @@ func (r *reader) readSpool() (chunk, error) {
 			r.at.Skip = 0
 		}
 	}
-	if r.at == (position{}) {
+	// A new logger passes over what Varnish has served so far.
+	if r.at == (position{}) || r.at.LastLine == 0 && read.Next.Logged && !r.at.Spool.Logged {
 		r.at.Began = time.Now().Unix()
 	}
 	r.at.Spool = read.Next

@@ -64,6 +64,8 @@ type sending struct {
 	Counters []countersFrom `json:"counters,omitzero"`
 	// Bridged means that the time between an import and Position.Began has been reported (imported.go).
 	Bridged bool `json:"bridged,omitzero"`
+	// BridgedTo is the Unix time at which that gap ends, or 0 if an earlier build reported it.
+	BridgedTo int64 `json:"bridged_to,omitzero"`
 	// Shunned are default counters that the shipper leaves to another producer. NewDefaults are those that an
 	// outbox has gained by its conversion, until the branch has said whether it had them from elsewhere.
 	Shunned     []string `json:"shunned,omitzero"`

@@ -198,3 +198,6 @@
 | [2101](2101-subrequests-counted-as-requests.md) | Subrequests counted as requests |
 | [2102](2102-a-low-vsl-reclen-merges-urls-open.md) | A low `vsl_reclen` merges URLs (open) |
 | [2103](2103-an-import-could-not-go-on-after-its-live-file-grew.md) | An import could not go on after its live file grew |
+| [2104](2104-an-abandoned-update-was-not-logged.md) | An abandoned update was not logged |
+| [2105](2105-a-stop-drops-what-is-under-way-open.md) | A cache's stop drops what is under way (open) |
+| [2106](2106-an-imports-gap-ended-before-the-logger-began.md) | An import's gap ended before the logger began |

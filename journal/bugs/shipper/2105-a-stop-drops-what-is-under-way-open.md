@@ -1,0 +1,11 @@
+# Bug 2105: a cache's stop drops what is under way (open)
+
+**How it showed.** `systemctl restart` cut a download after 20 MB, at nginx and at Varnish, and it counted nothing (`restart-drops-downloads`). Ten clients of nginx had whole stale replies whose updates still ran, and the answer was an exact 10 for 20 requests (`restart-drops-served-requests`).
+
+**Found by** a model testing the clients and connectors.
+
+**Cause.** Both caches log a request at its end, and nginx only after its update's. A worker that is told to exit logs none of them.
+
+**Fix.** None. For nginx none was tried: a longer time to stop would hold up the cache, and still cut a longer download.
+
+**Test.** `accesslog.TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted`, which is expected to fail.
