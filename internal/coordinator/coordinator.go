@@ -317,7 +317,7 @@ func (n *Node) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-var errOtherFirstRoster = errors.New("this coordinator's note is of a store that began with another roster than etcd has")
+var errOtherFirstRoster = errors.New("this coordinator's note is of another store, whose roster had a branch or a label that etcd lacks")
 
 // catchUp loads the ledger and applies the roster file, waiting for etcd if need be.
 // No branch is greeted before that, since its reply could not be held against its mark.
@@ -337,7 +337,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 			return fmt.Errorf("%w. To keep etcd's, move %s and the note %s* away. To keep the folder's, stop the other coordinators, empty their folders, delete their notes, "+
 				"run 'etcdctl del --prefix treetop/%s/', and start this one first", err, filepath.Join(n.config.Dir, roster.FileName), n.config.Note, n.fleetID())
 		case errors.Is(err, errOtherFirstRoster):
-			return fmt.Errorf("%w. If this etcd is the fleet's, and 'treetop roster' lacks no branch, delete %s*", err, n.config.Note)
+			return fmt.Errorf("%w. If this etcd is the fleet's, and its roster is right, delete %s*", err, n.config.Note)
 		case n.shared == nil:
 			return err
 		}

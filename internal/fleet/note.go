@@ -12,16 +12,19 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/fernway/treetop/internal/durable"
 	"github.com/fernway/treetop/internal/fleetstate"
 )
 
-// A note is one such file. It has the digest of the roster in hexadecimal, the path of its writer's store, a zero byte and the seal.
+// A note is one such file. It has the path of its writer's store, a zero byte and the seal.
+// If the stamp is a first roster's, the digests of that roster's branches come first.
 type note struct {
 	shownStamp
-	path, roster string
+	path     string
+	branches []string
 	// ours is false while its writer's store exists and is another than this coordinator's.
 	ours bool
 }
@@ -44,31 +47,51 @@ func (f *Fleet) readNotes() (notes []note, failed error) {
 			continue
 		}
 		head, sealed, _ := bytes.Cut(data, []byte{0})
-		writer := strings.TrimLeft(string(head), "0123456789abcdef")
+		writer := strings.TrimLeft(string(head), "0123456789abcdef ")
 		theirs, gone := os.Stat(writer)
 		own, _ := os.Stat(f.config.Store) // one that is missing is the same as none
 		ours := writer == f.config.Store || gone != nil || os.SameFile(theirs, own)
-		notes = append(notes, note{f.unseal(sealed), path, strings.TrimSuffix(string(head), writer), ours})
+		notes = append(notes, note{f.unseal(sealed), path, strings.Fields(strings.TrimSuffix(string(head), writer)), ours})
 	}
 	return notes, failed
 }
 
-func (f *Fleet) rosterDigest() string { return fmt.Sprintf("%x", f.ledger.Roster().Digest()) }
+// branchDigests returns a digest of each branch's name and labels.
+func (f *Fleet) branchDigests() (digests []string) {
+	for _, e := range f.ledger.Roster().Entries {
+		digests = append(digests, fmt.Sprintf("%x", fleetstate.Digest(fmt.Appendf(nil, "%q %q", e.Name, e.Labels))))
+	}
+	return digests
+}
 
-// DropFalseStart deletes a note that has only a first roster, if that is the roster in force. Whichever store it was of, that had
-// nothing more. Any other first roster that the ledger does not know may be lost, or a false start's: unlike reports that there is one.
+func firstRoster(stamp []byte, authority string) (_ fleetstate.Evidence, is bool) {
+	e, _ := fleetstate.ParseEvidence(stamp, authority, false)
+	return e, e.Number == 1
+}
+
+// DropFalseStart deletes a note that has only a first roster, if the ledger has each of its branches, so that no answer can lack one.
+// Any other first roster that the ledger does not know may be lost, or a false start's: unlike reports that there is one.
 func (f *Fleet) DropFalseStart() (unlike bool) {
 	notes, _ := f.readNotes() // KeepNote reports a failure
+	listed := f.branchDigests()
 	for _, n := range notes {
-		switch e, _ := fleetstate.ParseEvidence([]byte(n.stamp), n.by.Authority, n.by.Stolen); {
-		case !n.ours || e.Number != 1 || f.ledger.Knows(e):
-		case n.roster == f.rosterDigest():
-			_ = os.Remove(n.path) // if it stays, it can only veto
-		default:
+		switch e, first := firstRoster([]byte(n.stamp), n.by.Authority); {
+		case !n.ours || !first || f.ledger.Knows(e):
+		case slices.ContainsFunc(n.branches, func(b string) bool { return !slices.Contains(listed, b) }):
 			unlike = true
+		default:
+			_ = os.Remove(n.path) // if it stays, it can only veto
 		}
 	}
 	return unlike
+}
+
+func (f *Fleet) writeNote(path string, stamp []byte) error {
+	head := f.config.Store + "\x00"
+	if _, first := firstRoster(stamp, ""); first {
+		head = strings.Join(f.branchDigests(), " ") + head
+	}
+	return durable.Replace(path, append([]byte(head), f.seal(stamp)...))
 }
 
 // dueNote returns the ledger's stamp and the note that should get it, if it may replace the stamp of each.
@@ -101,7 +124,7 @@ func (f *Fleet) KeepNote(ctx context.Context) {
 		defer func() { <-f.noting }()
 		due, path, err := f.dueNote()
 		if path != "" {
-			err = durable.Replace(path, append([]byte(f.rosterDigest()+f.config.Store+"\x00"), f.seal(due)...))
+			err = f.writeNote(path, due)
 		}
 		if err != nil && !f.noteFailed {
 			f.log.Warn("cannot keep the coordinator's note, so only branches can show that its store has gone back: give --note a file that it may write, outside --data", "error", err)

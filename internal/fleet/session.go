@@ -62,14 +62,15 @@ type facts struct {
 	clock    clockSample
 }
 
-// A session is one connection of one process. Its branch's mu guards all but branch, conn, caller, serial, sender and wake.
+// A session is one connection of one process. Its branch's mu guards all but branch, conn, caller, cert, serial, sender and wake.
 type session struct {
 	branch *branch
 	conn   *link.Conn
 	caller *wire.Caller
 	// prefetchConn never changes.
 	prefetchConn func()
-	// serial is that of its certificate.
+	// cert is its certificate, which has that serial.
+	cert   *x509.Certificate
 	serial string
 	sender proof.Sender
 	twin   farTwin
@@ -119,7 +120,8 @@ func newSession(b *branch, conn *link.Conn) *session {
 	serial := pki.Serial(conn.Certificate())
 	entry, _ := b.fleet.ledger.Roster().Find(b.name)
 	return &session{
-		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), serial: serial, sender: senderOf(serial, b.fleet.theftTag()), wake: make(chan struct{}, 1),
+		branch: b, conn: conn, caller: wire.NewCaller(wire.SlotsFor(entry.Kbps)), cert: conn.Certificate(),
+		serial: serial, sender: senderOf(serial, b.fleet.theftTag()), wake: make(chan struct{}, 1),
 		prefetchConn: conn.Prefetcher(), facts: facts{certificate: conn.Certificate(), tip: tip},
 	}
 }
@@ -405,7 +407,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	// Enforce may have yet to end the connection.
 	if b.fleet.ledger.Revoked(s.serial) {
 		return unreachable(detailRevoked)
-	} else if b.fleet.config.Identity.PredatesMissedRotation(s.conn.Certificate()) {
+	} else if b.fleet.config.Identity.PredatesMissedRotation(s.cert) {
 		return unreachable(roster.ErrMissedRotation.Error()) // it may be a thief, whose batches would stay in the mark
 	}
 	// What a branch with other settings has acknowledged must not be missed either, nor what a twin has, whichever of the two is stopped.
