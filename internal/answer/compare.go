@@ -72,6 +72,9 @@ func Unlike(s *proof.Source) *report.Absence {
 		why = "batches of the earlier window were lost and written off"
 	case s.Before.SinceSeq == 0:
 		why = "it began to count after the earlier window's start"
+	case s.Selection.Outlasts(s.Before.Window, s.Snapshot.TakenAtMillis/1000):
+		a.Detail = "its rises are unknown, since by its clock a step ended before the question reached it: ask again"
+		return a
 	}
 	a.Detail = "its rises are unknown, since " + why + ": compare other windows, or sort by total"
 	return a

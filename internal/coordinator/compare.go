@@ -16,6 +16,8 @@ const (
 	mostRises = 1000
 	// The rises are chosen among candidatesEach times as many items, and at least leastCandidates, which is still a small question.
 	candidatesEach, leastCandidates = 3, 150
+	// A question may take one part in lastPartOfStep of a step to reach the branches, which is 1.5 s of five minutes.
+	lastPartOfStep = 200
 )
 
 // readComparison reads compare and sort, once the question has its window.
@@ -81,9 +83,15 @@ func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, now time.Ti
 }
 
 // keepPace moves the end of a rise's earlier window on by the steps that have begun since the question was read.
-// An open window runs to its snapshots, so it has grown meanwhile.
+// An open window runs to its snapshots, so it has grown meanwhile. If it is about to outlast the earlier one,
+// the question first waits for that step to end, since a branch that it reached later would be left out.
 func (n *Node) keepPace(q *question) {
-	step := window.Step(n.hourSeconds())
+	step, now := window.Step(n.hourSeconds()), n.config.Now()
+	next := time.Unix((now.Unix()/step+1)*step, 0)
+	if left := next.Sub(now); left < time.Duration(step)*time.Second/lastPartOfStep && q.Selection.Outlasts(q.Before, next.Unix()) {
+		time.Sleep(left)
+		q.Waited += left
+	}
 	end := (n.config.Now().Unix()/step + 1) * step
 	q.Before.Until = max(q.Before.Until, q.Before.Since+min(end, cmp.Or(q.Selection.Until, end))-q.Selection.Since)
 }

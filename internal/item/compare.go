@@ -35,6 +35,12 @@ func (s Selection) In(w Window) Selection {
 	return s.Counts()
 }
 
+// Outlasts reports whether the selection's window has become longer than an earlier one, by a time in Unix seconds.
+func (s Selection) Outlasts(earlier Window, now int64) bool {
+	end := s.Since + earlier.Until - earlier.Since
+	return now >= end && (s.Until == 0 || s.Until > end)
+}
+
 // Or returns what bounds the unnamed traffic of either of two windows. Of two reasons, LinesMisplaced
 // is kept, since it alone can make a window have too much.
 func (u Unnamed) Or(other Unnamed) (either Unnamed) {

@@ -50,7 +50,8 @@ func (s *Source) in(q *Question) Source {
 }
 
 // Unlike reports whether the source is of a selection by rise, and the branch did not count the two windows alike. It did not if the
-// earlier one has a loss or a gap, if it had no batch before that, or if batches of either left the counter out.
+// earlier one has a loss or a gap, if it had no batch before that, if batches of either left the counter out,
+// or if the open one was the longer by the time of the snapshot.
 // What it lacks could undo a rise at any other branch. So it counts as missing, and the others' rises keep their meaning.
 func (s *Source) Unlike() bool {
 	e, counter := s.Before, s.Selection.Counter
@@ -63,6 +64,7 @@ func (s *Source) Unlike() bool {
 	}
 	_, bounded := e.Unnamed.Most(counter)
 	return !bounded || e.Lost.Any() || e.SinceSeq == 0 && s.Snapshot.Seq > 0 ||
+		s.Selection.Outlasts(e.Window, s.Snapshot.TakenAtMillis/1000) ||
 		leftOut.Overlaps(e.SinceSeq, e.Seq) || leftOut.Overlaps(s.Snapshot.SinceSeq, s.Snapshot.Seq)
 }
 

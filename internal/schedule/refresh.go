@@ -74,8 +74,8 @@ func (s *Scheduler) refreshViews(now time.Time) {
 		if busy[v] || s.awaitsCensus(now, v) || now.Before(v.notBefore) || v.slides && v.selection != v.key.at(now) {
 			continue
 		}
-		// So is a view by rise that has been loaded, since its file does not have the earlier window.
-		if v.selection.Rises() && v.before == (item.Window{}) {
+		// So is a view by rise whose earlier window is too short by now, or is unknown because the view's file does not have it.
+		if v.selection.Rises() && (v.before == item.Window{} || v.selection.Outlasts(v.before, now.Unix())) {
 			continue
 		}
 		next, sliding := s.isAboutToSlide(now, v)

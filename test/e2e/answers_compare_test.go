@@ -13,7 +13,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -219,9 +218,6 @@ func (r *rig) steadySteps(b node, steps int) {
 }
 
 func TestAStepThatEndsWhileAQuestionIsOnItsWayMakesNoRise(t *testing.T) {
-	if knownbug.Open(t, 1858, "got exact /steady") {
-		return
-	}
 	r := newRig(t, 1, "a", "near")
 	r.setHour(-3)
 	var cut atomic.Bool
@@ -245,4 +241,5 @@ func TestAStepThatEndsWhileAQuestionIsOnItsWayMakesNoRise(t *testing.T) {
 	if got := summary(c.top("last=5m&compare=1h&sort=rise")); strings.HasPrefix(got, "exact") && got != "exact /new=7" {
 		t.Errorf("got %s", got)
 	}
+	c.awaitTop("last=5m&compare=1h&sort=rise&where=name%3Da", "exact /new=7")
 }

@@ -16,5 +16,5 @@
 | [1608](1608-a-fast-fleet-is-mended-while-off-open.md) | A wrong step forward outlasts its end (open) |
 | [1852](1852-a-held-question-invented-a-rise.md) | A held question invented a rise |
 | [1806](1806-an-edge-that-no-clock-placed-open.md) | An edge that no clock has placed leaves a branch unbounded (open) |
-| [1858](1858-a-step-ends-on-the-way-open.md) | A step ends on the way (open) |
+| [1858](1858-a-step-ends-on-the-way.md) | A step ends on the way |
 | [1859](1859-the-oldest-midnight-goes-during-a-question.md) | The oldest midnight goes during a question |
