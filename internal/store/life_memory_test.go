@@ -30,7 +30,8 @@ func (l *life) weighTrails(m *manifest) {
 			check(len(later.Sums), cap(later.Sums), p.Batch)
 		}
 		check(len(p.Origins), cap(p.Origins), p.Batch)
-		p.Sums, p.Later, p.Origins = nil, nil, nil
+		check(len(p.Arrivals), cap(p.Arrivals), p.Batch)
+		p.Sums, p.Later, p.Origins, p.Arrivals = nil, nil, nil, nil
 		m.Producers[name] = p
 	}
 }

@@ -45,6 +45,13 @@ func (t series[T]) back(n uint64) (_ T, kept bool) {
 	return t[uint64(len(t))-1-n], true
 }
 
+// with returns a copy that has a value at n before the last, and zeros for any that it lacked since.
+func (t series[T]) with(n uint64, value T) series[T] {
+	t = slices.Concat(make(series[T], max(int(n)+1-len(t), 0)), t)
+	t[len(t)-1-int(n)] = value
+	return t
+}
+
 // last returns the last value, or 0.
 func (t series[T]) last() T {
 	value, _ := t.back(0)
@@ -228,7 +235,7 @@ func (l *manifest) addDigest(h batchHeader) progress {
 		next.Later = last.nextLater(h, l.Naming.Named, most)
 	}
 	if h.origin != 0 || len(last.Origins) > 0 {
-		next.Origins = last.Origins.add(h.origin, most)
+		next.Origins, next.Arrivals = last.Origins.add(h.origin, most), last.Arrivals.add(uint32(h.at), most)
 	}
 	if len(l.Digests) == longestTrail {
 		l.dropDigest(h.seq-longestTrail, l.Digests[0])

@@ -80,6 +80,8 @@ type progress struct {
 	Hindsight hindsight `json:"hindsight,omitzero"`
 	// Origins has that of each of the newest batches, from the first that had one (origins.go).
 	Origins series[uint32] `json:"origins,omitempty"`
+	// Arrivals has the Unix times of the newest of those batches.
+	Arrivals series[uint32] `json:"arrivals,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }

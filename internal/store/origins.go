@@ -3,12 +3,12 @@ package store
 // Origins. A producer that goes back with the disk can make new batches that equal the lost ones,
 // and digests cannot tell those from a replay. But a batch is new only once. So the store gives each
 // new batch a number that no other arrival would get, its origin, and a claim has the last few.
-// If one number has two origins there are two batches, and one of them is lost.
+// If one number has two origins there are two batches, and one of them is lost. So there are if
+// it came in a retry before it came as new, which the times of those arrivals show.
 
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"slices"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
@@ -24,7 +24,30 @@ const (
 	claimedOrigins = 4
 	// laterCounters is how many counters come before the extras in a claim's Later.
 	laterCounters = item.MaxCounters - leadingCounters
+	// timeFollows is added to a count of batches in the extras, if a time comes after it in place of an origin.
+	// No trail is so long, so a store that knows nothing of times ignores it.
+	timeFollows = longestTrail
 )
+
+// An arrival is a batch's origin, and the Unix time at which it got that, or 0 if that is not known.
+type arrival struct{ origin, at uint32 }
+
+// arrival returns that of the batch which so many have followed.
+func (p progress) arrival(back uint64) (a arrival) {
+	a.origin, _ = p.Origins.back(back)
+	if a.origin != 0 {
+		a.at, _ = p.Arrivals.back(back)
+	}
+	return a
+}
+
+// excludes reports whether two arrivals under one number cannot be of the same batch.
+func (a arrival) excludes(b arrival) bool {
+	if a.origin > b.origin {
+		a, b = b, a
+	}
+	return a.origin != b.origin && (a.origin > retried || a.origin == retried && 0 < a.at && a.at < b.at)
+}
 
 // originOf returns the origin of a batch that is being planned. A machine that is reverted
 // with its memory repeats its epoch and its random numbers, but not the nanosecond of an arrival.
@@ -39,7 +62,8 @@ func (g *group) originOf(o repair.Offer) uint32 {
 	return 0
 }
 
-// withExtras adds the producer's hindsight and newest origins to a claim's Later, which has each counter of p.Later.
+// withExtras adds the producer's hindsight, its newest origins and the time of the last
+// one to a claim's Later, which has each counter of p.Later.
 func (p progress) withExtras(later []byte) []byte {
 	later = append(later, make([]byte, laterCounters-len(p.Later)+1)...)
 	later = binary.AppendUvarint(later, p.Hindsight.Batch)
@@ -51,11 +75,20 @@ func (p progress) withExtras(later []byte) []byte {
 			later, n = binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, uint64(back)), origin), n+1
 		}
 	}
+	for back := range uint64(len(p.Origins)) {
+		if last := p.arrival(back); last.origin != 0 {
+			timed := binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, timeFollows+back), last.at)
+			if len(timed) <= lineage.MaxLaterBytes {
+				return timed
+			}
+			break
+		}
+	}
 	return later
 }
 
-// extrasOf returns the origins in a claim by the numbers of their batches, and its hindsight, if it has extras.
-func extrasOf(c lineage.Claim) (origins map[uint64]uint32, r hindsight, found bool) {
+// extrasOf returns the arrivals in a claim by the numbers of their batches, and its hindsight, if it has extras.
+func extrasOf(c lineage.Claim) (arrivals map[uint64]arrival, r hindsight, found bool) {
 	raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
 	d := coding.Decoder{Rest: raw}
 	for range laterCounters {
@@ -70,13 +103,20 @@ func extrasOf(c lineage.Claim) (origins map[uint64]uint32, r hindsight, found bo
 	if r.Batch > 0 {
 		r.Back = int64(d.Uvarint())
 	}
-	origins = map[uint64]uint32{}
-	for len(d.Rest) > 0 && !d.Bad {
-		if back, origin := d.Uvarint(), d.Take(4); !d.Bad {
-			origins[c.Batch-back] = binary.LittleEndian.Uint32(origin)
+	arrivals = map[uint64]arrival{}
+	for len(d.Rest) > 0 {
+		back, raw := d.Uvarint(), d.Take(4)
+		if d.Bad {
+			break
+		}
+		number, value := c.Batch-back%timeFollows, binary.LittleEndian.Uint32(raw)
+		if back < timeFollows {
+			arrivals[number] = arrival{origin: value}
+		} else {
+			arrivals[number] = arrival{max(arrivals[number].origin, retried), value}
 		}
 	}
-	return origins, r, true
+	return arrivals, r, true
 }
 
 // retakes reports whether the producer has used the number of one of a claim's new batches for another.
@@ -87,10 +127,10 @@ func (p progress) retakes(c lineage.Claim) bool {
 	claimed, _, _ := extrasOf(c)
 	retries := 0
 	for number, theirs := range claimed {
-		if ours, _ := p.Origins.back(p.Batch - number); ours == retried {
-			retries++
-		} else if ours != 0 && ours != theirs {
+		if ours := p.arrival(p.Batch - number); ours.excludes(theirs) {
 			return true
+		} else if ours.origin == retried && theirs.origin > retried {
+			retries++
 		}
 	}
 	return retries == claimedOrigins // none could be compared, and a replay has only one newest batch
@@ -104,10 +144,9 @@ func (l *manifest) inheritOrigins(producer string) {
 			continue
 		}
 		claimed, _, _ := extrasOf(c)
-		for number, origin := range claimed {
-			if back := p.Batch - number; back < uint64(len(p.Sums)) {
-				p.Origins = slices.Concat(make([]uint32, max(int(back)+1-len(p.Origins), 0)), p.Origins)
-				p.Origins[len(p.Origins)-1-int(back)] = origin
+		for number, theirs := range claimed {
+			if back := p.Batch - number; back < uint64(len(p.Sums)) && theirs.origin >= p.arrival(back).origin {
+				p.Origins, p.Arrivals = p.Origins.with(back, theirs.origin), p.Arrivals.with(back, theirs.at)
 			}
 		}
 		l.Producers[producer] = p

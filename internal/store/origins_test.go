@@ -49,6 +49,29 @@ func TestAReplayPassesOnWhichBatchesWereNew(t *testing.T) {
 	}
 }
 
+// Two copies of a disk take an equal batch 6, one as new and one in a retry. Only a retry that comes later can be of the same batch.
+func TestANewBatchDoesNotPayForALostOneThatCameInARetry(t *testing.T) {
+	for _, retriedFirst := range []bool{true, false} {
+		clock := newClock()
+		first := mustOpen(t, testOptions(vfs.NewMem(), clock))
+		runJob(t, first, true, 1, 5)
+		first = reopen(t, first)
+		second, replayed := copyOf(t, first), copyOf(t, first)
+		runJob(t, first, !retriedFirst, 6, 6)
+		clock.Add(1)
+		runJob(t, second, retriedFirst, 6, 6)
+		clock.Add(1)
+		wantError(t, replayed.Owe(nil, tipOf(first)), nil)
+		runJob(t, replayed, false, 6, 6)
+		for _, c := range []struct{ kept, lost *Store }{{second, first}, {first, second}, {second, replayed}} {
+			s := copyOf(t, c.kept)
+			wantError(t, s.Owe(nil, tipOf(c.lost)), nil)
+			runJob(t, s, true, 7, 7)
+			wantBehind(t, s, retriedFirst)
+		}
+	}
+}
+
 func BenchmarkNewBatches(b *testing.B) {
 	s := must(Open(testOptions(vfs.NewMem(), newClock())))
 	defer s.Close()

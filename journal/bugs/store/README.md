@@ -132,5 +132,5 @@
 | [1605](1605-an-empty-folders-feeds-replaced-a-backups.md) | An empty folder's feeds replaced a backup's |
 | [1606](1606-an-empty-start-spoiled-every-window.md) | One start on an empty disk spoiled every window |
 | [1607](1607-an-old-digest-is-not-kept-open.md) | A mark from over 16,384 batches ago is not compared (open) |
-| [1904](1904-a-new-batch-pays-for-a-retried-one-open.md) | A new batch pays for a lost one that came in a retry (open) |
+| [1904](1904-a-new-batch-pays-for-a-retried-one.md) | A new batch pays for a lost one that came in a retry |
 | [1609](1609-holes-in-the-mends-of-restores.md) | Holes in the mends of restores |
