@@ -86,20 +86,53 @@ func (f *Fleet) correct(sample clockSample, ahead time.Duration) *wire.Clocks {
 	return &wire.Clocks{UptimeMillis: clocks.UptimeMillis, TimeMillis: min(max(believed, earliest), latest)}
 }
 
+// skew returns how far a connected branch's wall clock is ahead of the coordinator's.
+func (b *branch) skew(now instant) (_ time.Duration, known bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.sessions) == 0 {
+		return 0, false
+	}
+	// If our wall clock has been moved since the sample, its skew has changed by as much.
+	c := b.sessions[len(b.sessions)-1].clock
+	return c.skew - c.at.jumpTo(now), c.at != instant{}
+}
+
+// slowBy returns by how much a snapshot is dated before it was asked for, as it is after a virtual machine's pause.
+// That is 0 within the tolerance, and if the other branches' clocks show that the coordinator's is fast.
+func (s *session) slowBy(snapshot *wire.Snapshot, asked time.Time) time.Duration {
+	f, slow := s.branch.fleet, asked.Sub(time.UnixMilli(snapshot.TakenAtMillis))
+	if slow <= f.clockTolerance() {
+		return 0
+	}
+	const decisive = 8 // a lead that spares every reply a walk through a large roster
+	now, lead := f.now(), 0
+	for _, m := range f.Members().All {
+		switch skew, known := m.branch.skew(now); {
+		case !known || m.branch == s.branch:
+		case skew < -f.clockTolerance():
+			lead--
+		default:
+			lead++
+		}
+		if max(lead, -lead) == decisive {
+			break
+		}
+	}
+	if lead < 0 || asked.After(now.wall) {
+		return 0
+	}
+	return slow
+}
+
 // countClocks sets majorityTime, by whether most of the fleet's clocks agree with the coordinator's.
 func (f *Fleet) countClocks() {
 	now, members := f.now(), f.Members().All
 	votes := make([]time.Duration, 1, 1+len(members)) // the first is our own
 	for _, m := range members {
-		b := m.branch
-		b.mu.Lock()
-		if n := len(b.sessions); n > 0 {
-			// If our wall clock has been moved since the sample, its skew has changed by as much.
-			if c := b.sessions[n-1].clock; c.at != (instant{}) && (c.skew-c.at.jumpTo(now)).Abs() <= f.clockTolerance() {
-				votes = append(votes, c.skew-c.at.jumpTo(now))
-			}
+		if skew, known := m.branch.skew(now); known && skew.Abs() <= f.clockTolerance() {
+			votes = append(votes, skew)
 		}
-		b.mu.Unlock()
 	}
 	slices.Sort(votes)
 	if 2*len(votes) > len(members)+1 {

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,6 +42,15 @@ func (g *logGaps) hear(standing *wire.Standing) {
 	for _, gap := range told[:min(len(told), client.MaxGapsListed)] {
 		g.newest = append(g.newest, client.Gap{Since: at(gap.Since), Until: at(gap.Until), Reason: printable(gap.Reason)})
 	}
+}
+
+// dateGaps returns the last of a snapshot's batches that may have told of a gap. The caller holds b.mu. A branch
+// of 4b159d91 does not say, so any batch may have, unless its gaps are known to be the same as at its last reply.
+func (b *branch) dateGaps(told *wire.Coverage, seq uint64, same bool) uint64 {
+	if same || told.GetLogGaps() == 0 {
+		seq = min(seq, b.lastGap)
+	}
+	return cmp.Or(told.GetLastGap(), seq)
 }
 
 // advice is that of the warning gap.

@@ -39,3 +39,24 @@ func TestAQuestionThatOvertakesAnAcceptanceDoesNotHideIt(t *testing.T) {
 		t.Errorf("after the acceptance the branch is %s, with %d gaps", b.State, b.Gaps)
 	}
 }
+
+// A branch of 4b159d91 only counts its gaps.
+func TestAnUndatedGapIsDatedByTheReplyThatFirstCountsIt(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.connect(first, 1, r.config.Hello)
+	for _, c := range []struct{ seq, gaps, want uint64 }{{2, 0, 0}, {3, 1, 3}, {4, 1, 3}, {5, 2, 5}, {6, 0, 5}} {
+		tell := func(_ *wire.Request, reply *wire.Reply) {
+			reply.Standing.Coverage = &wire.Coverage{LogGaps: uint32(c.gaps)}
+		}
+		p.mu.Lock()
+		p.seq, p.edit = c.seq, tell
+		p.mu.Unlock()
+		_, answer := p.read(t, r.member())
+		reply := at(c.seq)
+		tell(nil, reply)
+		must(answer(reply))
+		if got := r.member().Status().LastGap; got != c.want {
+			t.Errorf("%+v: the last gap is dated %d", c, got)
+		}
+	}
+}

@@ -312,6 +312,7 @@ func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 		if c.reads.Take {
 			c.next.Asked, c.next.Generation = c.before.at, max(c.before.mark.Generation, reply.Standing.GetGeneration())
 			c.next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)
+			c.next.SlowMillis = s.slowBy(reply.Snapshot, c.before.wall).Milliseconds()
 		}
 	}
 	if c.snapshot != nil && reply.Refusal == nil {
@@ -325,7 +326,7 @@ func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 		absence := s.observe(reply, c.before)
 		if c.next.Coverage != nil {
 			told := reply.Standing.Coverage
-			c.next.Coverage.NotFed, c.next.Coverage.LastFlaw = s.notFed(), max(told.LastGap, told.LastMisplaced)
+			c.next.Coverage.NotFed, c.next.Coverage.LastFlaw = s.notFed(), max(s.branch.dateGaps(told, reply.Snapshot.Seq, false), told.LastMisplaced)
 		}
 		s.branch.mu.Unlock()
 		if absence != nil {

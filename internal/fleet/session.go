@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -385,8 +386,10 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	}
 	if newest {
 		s.answered, s.troubles = before.at, standing.GetTroubles()
+		had := s.gaps
 		s.gaps.hear(standing)
-		if last := standing.GetCoverage().GetLastGap(); last != b.lastGap || s.gaps.count != b.gaps {
+		same := had.count == s.gaps.count && slices.Equal(had.newest, s.gaps.newest)
+		if last := b.dateGaps(standing.GetCoverage(), seq, same); last != b.lastGap || s.gaps.count != b.gaps {
 			b.gaps, b.lastGap = s.gaps.count, last
 			b.change(b.absence, b.epoch)
 		}

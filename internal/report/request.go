@@ -138,6 +138,8 @@ type Page struct {
 	Generation uint64
 	// Coverage came with the snapshot. It too is set only by the read that pins.
 	Coverage *item.Coverage
+	// SlowMillis is by how much the snapshot's time is too early, if the branch's clock is known to be slow.
+	SlowMillis int64
 	// Number counts the reply's pages from 0.
 	Number int
 	// Ahead is how many batches the branch had beyond the Snapshot, if that is a window's.
@@ -168,9 +170,10 @@ type Reply struct {
 	Outline *proof.Outline
 	// Declaration is nil unless the ask is part of a census.
 	Declaration *Declaration
-	// Recap is nil unless the branch has sent one, which package outline checks. Ahead is the page's.
-	Recap *wire.Recap
-	Ahead uint64
+	// Recap is nil unless the branch has sent one, which package outline checks. Ahead and SlowMillis are the page's.
+	Recap      *wire.Recap
+	SlowMillis int64
+	Ahead      uint64
 	// Listed has the entries of a list, with any keys that came beside them.
 	Listed []proof.Entry
 	// ListedAlso has their other counters.
@@ -294,6 +297,7 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 		}
 	}
 	reply := &Reply{Source: source, Total: float64(tell.Total), Sampled: tell.Sampled && (source.Selection.Filter != item.Filter{} || source.Selection.Paths()), More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
+	reply.SlowMillis = page.SlowMillis
 	reply.Listable = item.Level(tell.Before.GetItems())
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetPrefixBits() > 0 && tell.Report == nil {

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 func TestABranchIsBoundedInAWindowInWhichItWasHeard(t *testing.T) { boundsOutlastABranch(t, 0) }
@@ -53,5 +55,35 @@ func TestABranchThatBootedWithAWrongClockIsBoundedInAWindow(t *testing.T) {
 	c.awaitTop("", "exact /a=3")
 	if c.want(window(1, 100), "incomplete b:behind").UnlistedUpper == nil {
 		t.Error("b has no bounds")
+	}
+}
+
+// Both of the branch's clocks stand still for an hour. Nobody can correct the only branch, so it is lost with the wrong time.
+func TestAPausedMachineIsNotNamedByItsSlowClock(t *testing.T) {
+	r := newRig(t, 1, "b")
+	r.setHour(0)
+	wall := r.wallClock(0)
+	c, b := r.coordinator(0), r.branch("b", func(c *branch.Config) {
+		c.Now = wall.now
+		c.Uptime = func() uptime.Reading { return uptime.Reading{Boot: "only", Elapsed: wall.now().Sub(noon)} }
+	})
+	b.send("p", 1, "/a", 1)
+	c.awaitTop(window(0, 100), "exact /a=1")
+	wall.off.Store(-3600)
+	for hour := 1; hour <= 2; hour++ {
+		r.setHour(hour)
+		b.send("p", hour+1, "/a", 1)
+	}
+	c.awaitTop("", "exact /a=3")
+	b.stop()
+	c.awaitTop("", "incomplete b:unreachable")
+	// Hour n has the batch n+1.
+	for _, hours := range [][2]int{{1, 3}, {0, 1}, {-1, 2}, {0, 3}} {
+		got, named := c.top(window(hours[0], hours[1]) + "&by=requests").Snapshots["b"]
+		if named && (int(*got.SinceSeq) != max(hours[0], 0) || int(got.Seq) > hours[1]) {
+			t.Errorf("the hours %v have the batches after %d, to %d", hours, *got.SinceSeq, got.Seq)
+		} else if !named && hours == [2]int{0, 3} {
+			t.Error("an open window that began before the pause has no bounds")
+		}
 	}
 }

@@ -4,7 +4,10 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"testing"
+
+	"github.com/fernway/treetop/internal/wire"
 )
 
 func TestNoEarlierReportHidesAGap(t *testing.T) {
@@ -92,5 +95,50 @@ func TestAnOldGapTakesNoBoundsAtARestart(t *testing.T) {
 	b.stop()
 	if c.top(window(1, 100)).UnlistedUpper == nil {
 		t.Error("the window after the gap has no upper bounds")
+	}
+}
+
+// A branch of 4b159d91 counts its gaps, but does not say which batch told of the last.
+func TestNoEarlierReportHidesAnUndatedGap(t *testing.T) {
+	for _, form := range []string{"none", "second", "accepted"} {
+		t.Run(form, func(t *testing.T) {
+			r := newRig(t, 1, "a", "b")
+			r.setHour(0)
+			r.branch("a")
+			b, relay := r.rogue("b", func(_ *wire.Request, reply *wire.Reply) {
+				if told := reply.GetStanding().GetCoverage(); told != nil {
+					told.LastGap, told.LastMisplaced = 0, 0
+				}
+			})
+			tell := func(producer string, since int64) {
+				gap := fmt.Sprintf(`{"gaps":[{"since":%d,"until":%d,"reason":"truncated"}]}`, noon.Unix()+since, noon.Unix()+since+60)
+				b.wantReply("POST", "/v1/updates?batch=1&producer="+producer, "key\trequests\n", 200, "", "Treetop-Lines", gap)
+			}
+			c, query := r.coordinator(0), window(0, 1)
+			c.awaitTop("by=requests", "exact /rogue=1")
+			c.stop()
+			r.setHour(1)
+			b.send("p", 2, "/x", 1)
+			tell("first", 4500)
+			// The coordinator has never had the edges that the first gap took, so the second withdraws none.
+			r.check(os.RemoveAll(r.path("coordinator0/views")))
+			c = r.coordinator(0)
+			c.awaitTop(query, "exact /rogue=1000")
+			if form != "none" {
+				tell("second", 60)
+			}
+			c.want("by=requests", "incomplete b:behind")
+			if form == "accepted" {
+				must(c.api.AcceptLoss(t.Context(), "b", "the log was cut"))(t)
+				c.stop()
+				c = r.coordinator(0)
+				c.awaitTop("by=requests", "exact /rogue=1 /x=1")
+			}
+			relay.Close()
+			c.awaitTop(query, "incomplete b:unreachable")
+			if bounded := c.top(query).UnlistedUpper != nil; bounded != (form == "none") {
+				t.Errorf("the window has upper bounds: %t", bounded)
+			}
+		})
 	}
 }

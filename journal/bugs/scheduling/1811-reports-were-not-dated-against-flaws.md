@@ -12,7 +12,7 @@
 
 **Fix.** Each reply names the last batch that told of a gap, and the last with misplaced lines. The later is saved with the head. A report that was read before it serves only in a window whose edges the record has. A poll takes the bounds away only if its gap is after the head. A loss no longer counts as a flaw, which had broken `e2e.TestAReplayDoesNotMakeAnEarlierSnapshotWhole`.
 
-**What is left.** A branch of an earlier release names neither. It has only the rule of the lost edge, with the first two faults, until it is upgraded. Polls act only on gaps, and empty the cache of answers only if their count rises. We did not empty it at every flaw, since one shipper's backlog would then turn it off for the fleet.
+**What is left.** A branch of an earlier release names neither: see [bug 2050](2050-an-older-branchs-gap-had-no-date.md). Polls act only on gaps, and empty the cache of answers only if their count rises. We did not empty it at every flaw, since one shipper's backlog would then turn it off for the fleet.
 
 **Tests.** `e2e.TestAReportServesUntilTheNextFlaw` and `TestAnOldGapTakesNoBoundsAtARestart`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The record keeps doubted edges. Bounds for such a window cover every batch from the last confirmed edge before it, or else from the first, to the snapshot, and add nothing to `lower`. So they hold wherever the edge really was. The answer names the batches by the branch's own clock, on which two clocks have agreed earlier in that boot. Both waivers are gone.
 
-**What is left.** If a virtual machine was paused, and is lost again before its time is corrected, `since_seq` can be too high. The bounds still hold, for those batches and for the true window, unless the pause has also misdated a gap or a loss. A branch that has met no right clock since its boot tells no edges, which is [bug 1806](1806-an-edge-that-no-clock-placed-open.md).
+**What is left.** A paused virtual machine was named wrongly, until [bug 2051](2051-a-paused-machine-was-named-by-its-slow-clock.md). A branch that has met no right clock since its boot tells no edges, which is [bug 1806](1806-an-edge-that-no-clock-placed-open.md).
 
 So is an edge between a boot with a wrong clock and the first contact. An earlier edge would bound it, but there no clock can name a `since_seq`, and a false one is a wrong answer. The judge demanded bounds there if the branch had served a wider window, and so failed one of six new runs, as it did before this fix. It now does so only once that process has been counted before the edge. The six records make 881 demands, where they made 913.
 

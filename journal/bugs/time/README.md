@@ -18,3 +18,4 @@
 | [1806](1806-an-edge-that-no-clock-placed-open.md) | An edge that no clock has placed leaves a branch unbounded (open) |
 | [1858](1858-a-step-ends-on-the-way.md) | A step ends on the way |
 | [1859](1859-the-oldest-midnight-goes-during-a-question.md) | The oldest midnight goes during a question |
+| [2051](2051-a-paused-machine-was-named-by-its-slow-clock.md) | A paused machine was named by its slow clock |
