@@ -242,11 +242,13 @@ func (l *manifest) began() int64 {
 	return first.through().unix
 }
 
-// precedes returns how many of the store's batches came before all that it lacks of a lineage, if that is a note's own.
+// precedes returns how many of the store's batches came before all that it lacks of a lineage, if a note has its tip.
 func (g *group) precedes(t lineage.Tip, shared uint64) (seq uint64) {
 	l := g.manifest
 	for _, n := range g.committer.found {
-		if len(n.Tips) == 0 || n.Tips[0].Point != t.Point {
+		// The first tip is of the note's own folder. That passes on the others until its repair is over.
+		place := slices.IndexFunc(n.Tips, func(noted lineage.Tip) bool { return noted.Point == t.Point })
+		if place < 0 {
 			continue
 		}
 		// The note was beside this folder first. So each lost batch came after its producer's last one here, even if it was a replay there.
@@ -261,7 +263,7 @@ func (g *group) precedes(t lineage.Tip, shared uint64) (seq uint64) {
 				}
 			}
 		}
-		if n.Began > 0 {
+		if place == 0 && n.Began > 0 {
 			seq = max(seq, l.lastBefore(n.Began, l.Timeline.Known))
 		}
 	}

@@ -134,3 +134,4 @@
 | [1607](1607-an-old-digest-is-not-kept-open.md) | A mark from over 16,384 batches ago is not compared (open) |
 | [1904](1904-a-new-batch-pays-for-a-retried-one.md) | A new batch pays for a lost one that came in a retry |
 | [1609](1609-holes-in-the-mends-of-restores.md) | Holes in the mends of restores |
+| [2052](2052-a-second-start-in-a-repair-spoiled-old-windows.md) | A second start in a repair spoiled old windows |

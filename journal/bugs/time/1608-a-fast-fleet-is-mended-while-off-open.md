@@ -4,6 +4,11 @@
 
 **Found by** the model that fixed [bug 1603](1603-a-boot-made-wrong-times-final.md), as its limit.
 
-**Why it is open.** The branch reads the same clocks after a pause of two hours and a shorter night. To doubt it would cost every paused machine its day at each boot. That was not tried.
+**Why it is open.** The branch reads the same clocks after a pause of two hours and a shorter night.
+
+**What was tried.** At a boot within a day of a step forward, we moved each earliest time since that step back by the step. The marked test then passed. But 11 of the 28 lives of `TestWholeLives` refused windows that they owe, since a plain pause and a boot now cost all the edges between them.
+We then did so only on a machine that is taken for hardware. Such lives still failed, since a hypervisor can hide. Both were undone.
+
+**Left to try.** A coordinator that stays up sees its own wall clock go back against its uptime. It could save that, and tell each branch that returns. That needs a new record and a new message, and does not help if it was off too.
 
 **Test.** `store.TestAStepForwardThatIsUndoneWhileOffShiftsNoWindow`, marked as expected to fail.
