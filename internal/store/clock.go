@@ -172,10 +172,16 @@ func (s *Store) HearRequest(sent time.Time, seen uint64, c *Correction) Heard {
 	if h.newest.boot != "" {
 		offset, agreed = h.newest.offsetMicros, true
 	}
+	// Two clocks that agree with the fleet's can be twice the tolerance apart. So the wall clock may not
+	// replace an offset that bears out the timeline by one that contradicts it, which would pass for a pause or a revert.
+	wallFits := func(offset int64) bool {
+		contradicts := func(offset int64) bool { return known && !s.agree(offset, l.Timeline.OffsetMicros) }
+		return s.agree(r.wallOffset(), offset) && (contradicts(offset) || !contradicts(r.wallOffset()))
+	}
 	if c != nil && c.Uptime <= r.Uptime.Elapsed && c.Uptime.Microseconds() >= h.measuredAt && s.isPossible(c, r) {
 		offset, agreed, h.measuredAt = c.Time.UnixMicro()-c.Uptime.Microseconds(), true, c.Uptime.Microseconds()
 		// A correction can be off by a round trip, so a wall clock that it bears out is preferred.
-		if s.agree(r.wallOffset(), offset) {
+		if wallFits(offset) {
 			offset = r.wallOffset()
 		}
 		h.newest = agreement{boot, max(h.measuredAt, h.newest.uptimeMicros), offset}
@@ -183,7 +189,7 @@ func (s *Store) HearRequest(sent time.Time, seen uint64, c *Correction) Heard {
 	// The wall clock is the more precise, since a request takes time to arrive.
 	wallAgrees := s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
 	if agreed {
-		wallAgrees = wallAgrees && s.agree(r.wallOffset(), offset)
+		wallAgrees = wallAgrees && wallFits(offset)
 	} else {
 		wallAgrees = wallAgrees && r.Wall.Unix() >= l.Timeline.Agreed-s.tolerance()
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 )
 
@@ -102,6 +103,33 @@ func TestARestartRevivesNoMistake(t *testing.T) {
 			m.pause(hour)
 			m.meet(0)
 			wantBehind(t, m.s, false)
+		})
+	}
+}
+
+// Both errors are within the tolerance, and the step from one to the other is not.
+func TestAWallClockThatStepsAcrossTheTrueTimeContradictsNothing(t *testing.T) {
+	for _, wrong := range []int64{-20, 20} {
+		t.Run(fmt.Sprint(wrong), func(t *testing.T) {
+			m := startMachine(t, wrong)
+			m.Store(at(1) - 60)
+			m.meet(0)
+			m.Store(at(1) - wrong/2)
+			first := mustSend(t, m.s, "p", 1, one("/a", 1))
+			m.wantGap(3)
+			m.Add(60)
+			m.wallError.Store(-wrong)
+			for range 3 {
+				m.meet(0)
+				wantBehind(t, m.s, false)
+				m.Add(40)
+			}
+			if next := mustSend(t, m.s, "p", 2); next.Epoch != first.Epoch || !m.heard.WallAgrees {
+				t.Errorf("epoch %d is now %d, and the wall clock agrees: %t", first.Epoch, next.Epoch, m.heard.WallAgrees)
+			}
+			if _, err := m.value(at(1), 0); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }

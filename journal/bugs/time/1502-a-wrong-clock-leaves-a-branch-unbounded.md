@@ -10,7 +10,7 @@
 
 **What is left.** If a virtual machine was paused, and is lost again before its time is corrected, `since_seq` can be too high. The bounds still hold, for those batches and for the true window, unless the pause has also misdated a gap or a loss. A branch that has met no right clock since its boot tells no edges, which is [bug 1806](1806-an-edge-that-no-clock-placed-open.md).
 
-So is an edge between a boot with a wrong clock and the first contact. An earlier edge would bound it, but there no clock can name a `since_seq`, and a false one is a wrong answer. The judge demanded bounds there if the branch had served a wider window, and so failed one of six new runs, as it did before this fix. It now does so only once that process has been counted before the edge. The six records make 881 demands, where they made 913.
+So is an edge between a boot with a wrong clock and the first contact. An earlier edge would bound it, but there no clock can name a `since_seq`, and a false one is a wrong answer. The judge demanded bounds there if the branch had served a wider window, and so failed one of six new runs, as it did before this fix. An exception for that hid [bug 2150](2150-a-step-across-the-true-time.md), and is gone.
 
 At first we demanded a confirmed edge before the doubted one. One of three mixed runs then broke `window-bounded` (seed 1873), after a loss and a coordinator's restart with a wrong clock. We infer that it had none, but could not replay that.
 

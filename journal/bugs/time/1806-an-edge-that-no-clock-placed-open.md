@@ -2,10 +2,10 @@
 
 **How it showed.** A branch boots with a wrong clock, and counts before it learns the time. A window that starts or ends in that spell has no upper bounds, though the branch has been counted since.
 
-**Found by** the lab's check, in one of six runs.
+**Found by** a model that sought why the lab's check had broken `window-bounded`. But the lab restarts only the program, which keeps its timeline, and boots no machine. [Bug 2150](2150-a-step-across-the-true-time.md) breaks that rule in the same way, so the judge has no exception for this one.
 
 **Cause.** The branch cannot say which batches came before the edge, and a snapshot must name a `since_seq`.
 
-**Fix.** None, and no code was tried. The way of [bug 1502](1502-a-wrong-clock-leaves-a-branch-unbounded.md) would give true bounds, but only a wrong clock could name the batches. A fix needs a snapshot that gives a range for its start, which changes the answer's format. The judge's exception `placed` goes with it.
+**Fix.** None, and no code was tried. The way of [bug 1502](1502-a-wrong-clock-leaves-a-branch-unbounded.md) would give true bounds, but only a wrong clock could name the batches. A fix needs a snapshot that gives a range for its start, which changes the answer's format.
 
 **Test.** `e2e.TestABranchThatBootedWithAWrongClockIsBoundedInAWindow`, which is marked.

@@ -18,3 +18,4 @@
 | [1806](1806-an-edge-that-no-clock-placed-open.md) | An edge that no clock has placed leaves a branch unbounded (open) |
 | [1858](1858-a-step-ends-on-the-way-open.md) | A step ends on the way (open) |
 | [1859](1859-the-oldest-midnight-goes-during-a-question.md) | The oldest midnight goes during a question |
+| [2150](2150-a-step-across-the-true-time.md) | A step of the wall clock across the true time passed for a revert |
