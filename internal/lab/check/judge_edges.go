@@ -57,6 +57,50 @@ func (j *judge) keepsSince(r *reading, keptSince time.Time) {
 	}
 }
 
+// latestStart returns the last hour at which a snapshot may start. That is r.since, unless the retention decides and the branch
+// is missing. An earlier snapshot may then be cut where the retention started when the branch was last heard.
+func (j *judge) latestStart(r *reading) time.Time {
+	if !r.retained || !r.missing {
+		return r.since
+	}
+	heard := r.Received
+	for _, f := range j.faults[node{branchPart, r.life.Branch}] {
+		// A branch that hears nothing can still answer an earlier request.
+		if f.Kind.silences() && f.Kind != cutDown && f.Struck.Before(heard) && f.Lifted.After(heard) {
+			heard = f.Struck
+		}
+	}
+	var ahead time.Duration
+	for _, h := range j.lives[r.life.Branch] {
+		if h.Started.Before(heard) && !h.Started.Before(r.life.Started) {
+			ahead = max(ahead, h.fastest)
+		}
+	}
+	return j.floor(heard.Add(ahead-j.retention()), j.Hour)
+}
+
+// startsAtAnHour checks that some hour from r.since to its latestStart can begin where a snapshot does. shown returns any other reading with an edge at an hour.
+func (j *judge) startsAtAnHour(r *reading, shown func(hour time.Time) *reading) {
+	fits, latest := false, j.latestStart(r)
+	for hour := r.since; !hour.After(latest); hour = hour.Add(j.Hour) {
+		other := shown(hour)
+		if other != nil && other.seqAt(hour) >= *r.SinceSeq {
+			fits = fits || other.seqAt(hour) == *r.SinceSeq
+			break
+		}
+		fits = other == nil
+	}
+	j.ofReading(r, Windows, fits, "it starts after seq %d, and no hour from %d to %d does", *r.SinceSeq, r.since.Unix(), latest.Unix())
+}
+
+// seqAt returns the seq at one of the edges of a reading's window.
+func (r *reading) seqAt(edge time.Time) uint64 {
+	if r.since.Equal(edge) {
+		return *r.SinceSeq
+	}
+	return r.Seq
+}
+
 // clockIsRight reports whether a question's coordinator knew the time. It does unless it is under a fault.
 func (j *judge) clockIsRight(x *Exchange) bool {
 	for c := range j.Coordinators {

@@ -133,6 +133,16 @@ func TestJudge(t *testing.T) {
 		unboundedSince(s, 10)
 		until(s.Exchanges[len(s.Exchanges)-1], at(end))
 	}
+	// lateLoss wipes b1 and the coordinator. b1 is counted in the window since 32 at 33, and is unbounded in it at 36. A producer gets a 409 at some time.
+	lateLoss := func(s story, t float64, skips bool) {
+		x, later := answered(33, "c", Progress{3, 2}, Progress{3, 2}, "d", none, none), answered(36, "c", Progress{3, 2}, Progress{3, 2}, "d", none, none)
+		since(x, at(32))
+		since(without("b1", client.Behind, later), at(32))
+		delete(later.Answer.Snapshots, "b1")
+		x.Answer.LateStart, later.Answer.UnlistedUpper = &client.LateStart{Branches: 1, Never: 1}, nil
+		s.Exchanges, s.Trials = []*Exchange{x, later}, nil
+		s.Lives[3].Posts = []Post{{Number: 2, Skips: skips, Status: http.StatusConflict, Expected: 1, Sent: at(t), Received: at(t + 0.1)}}
+	}
 	cutUntil := func(s story, end float64) {
 		s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: cutBoth, Began: at(16), Struck: at(16), Lifted: at(end), Ended: at(end)})
 	}
@@ -145,6 +155,22 @@ func TestJudge(t *testing.T) {
 		}
 		s.Exchanges = []*Exchange{answered(100, "c", Progress{3, 2}, Progress{3, 2}, "d", start, Progress{2, 1})}
 		s.Exchanges[0].Answer.KeptSince = new(at(40))
+	}
+	// recut has b1 counted at 91, when the retention starts before its replay. It is cut off at some time, and at 100 that snapshot bounds it from start.
+	recut := func(s story, cutAt float64, start Progress) {
+		retained(s, start)
+		dated(without("b1", client.Unreachable, s.Exchanges[0]), "b1", at(91))
+		s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: cutBoth, Began: at(cutAt), Struck: at(cutAt), Lifted: at(110), Ended: at(110)})
+		for _, x := range []*Exchange{
+			answered(91, "c", Progress{3, 2}, Progress{3, 2}, "d", none, Progress{2, 1}),
+			answered(92.1, "c", Progress{3, 2}, Progress{3, 2}, "d", none, Progress{2, 1}),
+			answered(94.1, "c", Progress{3, 2}, Progress{3, 2}, "d", first, Progress{2, 1}),
+		} {
+			x.Answer.KeptSince = new(s.floor(x.Sent.Add(-s.retention()), s.Hour))
+			if x.Received.Before(at(cutAt)) {
+				s.Exchanges = append(s.Exchanges, x)
+			}
+		}
 	}
 	// withMisses asks for the misses too, which no batch has named, and owns to that.
 	withMisses := func(s story) *client.Answer {
@@ -283,12 +309,15 @@ func TestJudge(t *testing.T) {
 			unboundedSince(s, 10)
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(4), Ended: at(5)})
 		}},
-		{"a branch is unbounded from an edge at which it booted with a wrong clock", "", func(s story) {
+		{"a branch is unbounded from an edge just after its restart with a wrong clock", WindowBounded, func(s story) {
 			since(s.Exchanges[1], at(8))
 			unboundedSince(s, 10)
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(9), Ended: at(9.9)})
-			s.Exchanges = s.Exchanges[1:] // that process was not counted before
 		}},
+		{"a branch is unbounded once a producer has shown it a loss", "", func(s story) { lateLoss(s, 35, false) }},
+		{"it is unbounded before that", WindowBounded, func(s story) { lateLoss(s, 37, false) }},
+		{"it is unbounded though it was counted after that", WindowBounded, func(s story) { lateLoss(s, 31.5, false) }},
+		{"it is unbounded after a producer's mistake", WindowBounded, func(s story) { lateLoss(s, 35, true) }},
 		{"a branch is unbounded in the misses of groups", WindowBounded, func(s story) {
 			unboundedSince(s, 10)
 			q := &s.Exchanges[len(s.Exchanges)-1].Question
@@ -350,6 +379,10 @@ func TestJudge(t *testing.T) {
 		}},
 		{"a replay has left the retention", "", func(s story) { retained(s, first) }},
 		{"a replay never leaves the retention", Windows, func(s story) { retained(s, none) }},
+		{"a missing branch starts where the retention did at its snapshot", "", func(s story) { recut(s, 95, none) }},
+		{"it starts where the retention did when it was last heard", "", func(s story) { recut(s, 95, first) }},
+		{"it starts where the retention did only after it had left", Windows, func(s story) { recut(s, 93, first) }},
+		{"it starts where the retention never did", Windows, func(s story) { recut(s, 95, Progress{1, 0}) }},
 		{"kept_since is later than the retention", Windows, func(s story) {
 			retained(s, first)
 			s.Exchanges[0].Answer.KeptSince = new(at(42))

@@ -208,22 +208,14 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 		// A loss or a doubted clock takes the bounds away, and may be noticed long after its fault.
 		// So a branch that has had either is held only to the parts of a window for which it has answered since.
 		upset := func(from time.Time) bool {
-			return j.troubled(node{branchPart, branch}, from, x.Received, wipe, rollBack, restore, twin, wrongClock, acceptLoss)
+			return j.troubled(node{branchPart, branch}, from, x.Received, wipe, rollBack, restore, twin, wrongClock, acceptLoss) || j.shownALoss(branch, from, x.Received)
 		}
-		blameless := !upset(time.Time{}) && !j.hadAnotherDisk(name, x.Received)
+		blameless := !j.hadAnotherDisk(name, x.Received) && !upset(time.Time{})
 		for _, w := range slices.Backward(witnesses) {
 			if w.Coordinator != x.Coordinator || !w.Received.Before(x.oldest()) || !w.oldest().After(since) {
 				continue
 			}
 			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
-			// A branch that boots with a wrong clock cannot place the edges from then until it meets a coordinator, though it serves windows around them.
-			// That is excused only because bug 1806 is open.
-			placed := func(edge time.Time) bool {
-				return !j.troubled(node{branchPart, branch}, w.since, w.Received, wrongClock) || slices.ContainsFunc(readings, func(r *reading) bool {
-					return r.life == w.life && !r.missing && r.Received.Before(edge)
-				})
-			}
-			whole = whole && (w.since.Equal(since) || placed(since)) && (until.IsZero() || placed(until))
 			if (blameless || whole) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
@@ -231,6 +223,15 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 			}
 		}
 	}
+}
+
+// shownALoss reports whether, at some time from from to to, a producer found that a branch lacked batches that it had acknowledged.
+func (j *judge) shownALoss(branch int, from, to time.Time) bool {
+	return slices.ContainsFunc(j.lives[branch], func(h *history) bool {
+		return slices.ContainsFunc(h.Posts, func(p Post) bool {
+			return p.Status == http.StatusConflict && !p.Skips && p.Expected < p.Number && p.Sent.Before(to) && p.Received.After(from)
+		})
+	})
 }
 
 // settleTime is how long after an answer its coordinator may take to file the reports.
@@ -309,6 +310,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 	}
 	edges := map[edge]*reading{}
 	times := &j.times[branch]
+	var unsure []*reading // of the hour at which they start
 	for _, r := range readings {
 		since, until := r.since, r.until
 		if since.IsZero() && until.IsZero() {
@@ -325,7 +327,7 @@ func (j *judge) windows(branch int, readings []*reading) {
 			mustTo = least(r.ends)
 		}
 		if !since.IsZero() {
-			mayFrom, mustFrom = times.ackedBefore(early(since)), times.sentBefore(late(since))
+			mayFrom, mustFrom = times.ackedBefore(early(since)), times.sentBefore(late(j.latestStart(r)))
 			if r.mayStartEarly {
 				mayFrom = Progress{}
 			} else if r.retained {
@@ -369,19 +371,22 @@ func (j *judge) windows(branch int, readings []*reading) {
 			if edges[e] == nil {
 				edges[e] = r
 			}
-			first := edges[e]
-			was := first.Seq
-			if first.since.Equal(hour) {
-				was = *first.SinceSeq
-			}
+			first, was := edges[e], edges[e].seqAt(hour)
 			j.ofReading(r, Windows, seq == was, "hour %d begins after seq %d, and in exchange %d after seq %d", e.unix, seq, first.exchange, was)
 		}
 		if !since.IsZero() && *r.SinceSeq < r.Seq && !r.mayStartEarly {
-			agree(since, *r.SinceSeq)
+			if j.latestStart(r).Equal(since) {
+				agree(since, *r.SinceSeq)
+			} else {
+				unsure = append(unsure, r)
+			}
 		}
 		if !until.IsZero() && !r.missing && r.Seq < r.life.ackedBefore(r.oldest()).seq() {
 			agree(until, r.Seq)
 		}
+	}
+	for _, r := range unsure {
+		j.startsAtAnHour(r, func(hour time.Time) *reading { return edges[edge{r.life.era(hour, j.leap()), hour.Unix()}] })
 	}
 }
 

@@ -16,3 +16,5 @@
 | [1409](1409-no-reordering-and-no-rule-for-healthy-branches.md) | The lab could not show that a healthy branch was left out |
 | [1500](1500-the-spools-fault-test-excused-varnish.md) | The spool's fault test excused all of Varnish's requests |
 | [1501](1501-the-judges-demanded-too-little.md) | The judges demanded less than is promised |
+| [2151](2151-the-judge-inferred-a-false-edge.md) | The judge inferred a false start for a missing branch's snapshot |
+| [2153](2153-the-judge-missed-a-loss-that-was-learned-late.md) | The judge missed a loss that was learned late |
