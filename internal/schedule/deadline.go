@@ -267,6 +267,8 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		absence := tooLate
 		if c != nil && !c.paused && s.isSilent(now, c) {
 			absence = fellSilent
+		} else if _, long := s.isLong(c); long && r.namesWaits() {
+			absence = overBudget
 		}
 		// One that is silent, or whose link has slowed, would be late in any round.
 		if trial && absence != fellSilent && (c == nil || c.paused || !c.branch.Slowed) {
@@ -274,7 +276,7 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		}
 		s.settle(now, r, member, absence)
 		if c != nil {
-			s.noteUnfinished(now, r.job, c)
+			s.noteUnfinished(now, r.job, c, absence)
 			c.branch.overdue = c.branch.overdue || !r.job.isUpkeep() && !trial && now.Sub(c.sent) >= defaultBudget && !c.branch.replied.After(c.sent)
 			s.abandon(c)
 		}

@@ -19,7 +19,7 @@ const (
 // dropHopeless ends the calls whose replies are too long for a question that has no wait, and notes the wait that would do.
 func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 	j := r.job
-	if j.isUpkeep() || j.priority > Ordinary || !j.waitUntil.IsZero() || r.trial != nil {
+	if !r.namesWaits() || !j.waitUntil.IsZero() {
 		return
 	}
 	// To look at every call of a large fleet is dear, and a light job is seldom long.
@@ -28,19 +28,30 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 	}
 	last := j.lastMoment()
 	for member, c := range r.calls {
-		if c == nil || len(c.parts) > 1 || c.branch.Slowed {
-			continue
-		}
-		needs := s.needs(c)
-		// A short reply that is late was held up by others, and a wait is no cure for that.
+		needs, long := s.isLong(c)
 		// Once the question must be asked again, no long reply is worth its link.
-		if needs < defaultBudget || j.needed == 0 && c.sent.Add(seconds(wireFactor*needs.Seconds())).Before(last) {
+		if !long || j.needed == 0 && c.sent.Add(seconds(wireFactor*needs.Seconds())).Before(last) {
 			continue
 		}
 		j.needed = max(j.needed, waitFor((c.sent.Sub(j.start) + needs).Seconds()))
 		s.settle(now, r, member, overBudget)
 		s.cancel(c)
 	}
+}
+
+// namesWaits reports whether a reply that is too long for the round makes its branch over budget. In a trial the plan decides that.
+func (r *round) namesWaits() bool {
+	return !r.job.isUpkeep() && r.job.priority != Exempt && r.trial == nil
+}
+
+// isLong reports whether the reply to a call, which may be nil, takes a whole budget of a sound link, and how long it takes.
+// A short reply that is late was held up by others, and a wait is no cure for that.
+func (s *Scheduler) isLong(c *Call) (needs time.Duration, _ bool) {
+	if c == nil || len(c.parts) > 1 || c.branch.Slowed {
+		return 0, false
+	}
+	needs = s.needs(c)
+	return needs, needs >= defaultBudget
 }
 
 // waitFor returns the wait to name for replies that take so many seconds of their links' share.
@@ -61,9 +72,9 @@ func (s *Scheduler) needs(c *Call) time.Duration {
 	return s.config.Progress(c).Needs
 }
 
-// noteUnfinished notes the wait that would do for a call that is given up while its pages are still coming.
-func (s *Scheduler) noteUnfinished(now time.Time, j *job, c *Call) {
-	if c.paged > 0 && (c.paused || !s.isSilent(now, c)) {
+// noteUnfinished notes the wait that would do for a call that is given up as over budget, or while its pages are still coming.
+func (s *Scheduler) noteUnfinished(now time.Time, j *job, c *Call, absence *Absence) {
+	if absence == overBudget || c.paged > 0 && (c.paused || !s.isSilent(now, c)) {
 		takes := max(now.Sub(j.start), c.sent.Sub(j.start)+s.needs(c))
 		j.needed = max(j.needed, waitFor(takes.Seconds()))
 	}

@@ -66,6 +66,30 @@ func TestANamedWaitIsEnoughForLongRandomKeys(t *testing.T) {
 	}
 }
 
+// The winners' keys come in one reply, and not in pages. Its first piece tells its size.
+func TestAWaitThatIsTooShortForALongReplyNamesALongerOne(t *testing.T) {
+	t.Parallel()
+	const keys, keyBytes = 3000, 400
+	for _, slowed := range []bool{false, true} {
+		w := tiedWorld(64, keys, keyBytes)
+		w.sites[0].Slowed = slowed
+		w.observe()
+		w.config.Progress = func(c *Call) Progress {
+			if w.flowing[c] && w.now.Sub(c.sent) > 10*time.Second {
+				return Progress{Needs: seconds(keys * keyBytes / w.sites[c.Place].Link.Up)}
+			}
+			return w.progress(c)
+		}
+		g := w.answerTo(Question{K: 10_000, Wait: time.Minute})
+		if len(g.Missing) != 2 || (g.Missing[0].Reason == client.Late) != slowed || g.Missing[1].Reason != client.OverBudget || g.wait < time.Minute {
+			t.Fatalf("after %v it lacks %+v", g.wait, g.Missing)
+		}
+		if !w.answerTo(Question{K: 10_000, Wait: seconds(g.WaitNeededSeconds)}).exact() {
+			t.Errorf("%v s were not enough", g.WaitNeededSeconds)
+		}
+	}
+}
+
 func TestListsOfTiesTakeTurnsInTheMemory(t *testing.T) {
 	t.Parallel()
 	w, most := tiedWorld(32, 70_000, 0), 0

@@ -73,3 +73,4 @@
 | [1810](1810-a-slow-disk-cut-a-parked-reply.md) | A slow disk cut off a parked reply |
 | [1811](1811-reports-were-not-dated-against-flaws.md) | Reports were not dated against the flaws in a log |
 | [1812](1812-a-crowd-and-no-disk-to-park-on-open.md) | With no disk to park on, a crowd costs a reader its answer (open) |
+| [2152](2152-a-long-reply-was-late-despite-a-wait.md) | A reply that was too long for a `wait` was called late |
