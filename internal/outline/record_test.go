@@ -383,6 +383,8 @@ func TestALateRequestTakesNoConfirmedEdgeAway(t *testing.T) {
 				_, _, confirmed := l.record.Window(s)
 				if bounded := l.bound(s, Point{}) != nil; confirmed != (time <= last) || !bounded {
 					t.Errorf("after %s and %s, step %d is confirmed: %t, and bounded: %t", name, when, time-firstSecond, confirmed, bounded)
+				} else if !confirmed {
+					l.wantBoundedFrom(last, s)
 				}
 			}
 		}
@@ -420,15 +422,21 @@ func TestADoubtedEdgeIsBoundedWhereverItReallyIs(t *testing.T) {
 			l.kill(saved)
 		}
 		for _, s := range []item.Selection{{Since: confirmed + 6}, {Since: confirmed + 3, Depth: 1}, {Since: confirmed, Until: confirmed + 1}} {
-			b := l.bound(s, Point{})
-			if b == nil {
-				t.Fatalf("%+v is unbounded", s)
-			}
-			for key, value := range itemsOf(s, l.batches[1][seqAt(l.batches[1], confirmed):]) {
-				if least, most := b.Of(reporttest.Secret.ID([]byte(key))); least > 0 || value > most {
-					t.Fatalf("in %+v, %s may be 0 to %d, and is bounded by %d and %d", s, key, value, least, most)
-				}
-			}
+			l.wantBoundedFrom(confirmed, s)
+		}
+	}
+}
+
+// wantBoundedFrom demands bounds that hold whichever of the batches since some time are in the window.
+func (l *life) wantBoundedFrom(time int64, s item.Selection) {
+	l.Helper()
+	b, batches := l.bound(s, Point{}), l.batches[l.epoch]
+	if b == nil {
+		l.Fatalf("%+v is unbounded", s)
+	}
+	for key, value := range itemsOf(s, batches[seqAt(batches, time):]) {
+		if least, most := b.Of(reporttest.Secret.ID([]byte(key))); least > 0 || value > most {
+			l.Fatalf("in %+v, %s may be 0 to %d, and is bounded by %d and %d", s, key, value, least, most)
 		}
 	}
 }
@@ -437,8 +445,8 @@ func TestADoubtedEdgeNeedsNoConfirmedOneBeforeIt(t *testing.T) {
 	l := newLife(t, 1)
 	l.doubtsFrom = item.NoStart
 	l.fetchAll(4)
-	if l.bound(item.Selection{Since: firstSecond + 2}, Point{}) == nil {
-		t.Error("it is unbounded")
+	for time := int64(firstSecond + 1); time <= l.millis/1000; time++ {
+		l.wantBoundedFrom(firstSecond, item.Selection{Since: time})
 	}
 }
 

@@ -230,7 +230,7 @@ func TestANewMachineReplaysThoughTheBackupHasALineFromTheFuture(t *testing.T) {
 		w.restore(backup)
 		w.expectGap("outbox was lost")
 		for _, b := range owed {
-			if b.lines != "" && !slices.ContainsFunc(w.applied, func(a applied) bool { return a.producer == b.producer && a.body == b.body }) {
+			if !slices.ContainsFunc(w.applied, func(a applied) bool { return a.body == b.body && (a.producer == b.producer || b.lines == "") }) {
 				w.t.Errorf("%+v was not replayed", b)
 			}
 		}
