@@ -19,3 +19,4 @@
 | [1858](1858-a-step-ends-on-the-way.md) | A step ends on the way |
 | [1859](1859-the-oldest-midnight-goes-during-a-question.md) | The oldest midnight goes during a question |
 | [2051](2051-a-paused-machine-was-named-by-its-slow-clock.md) | A paused machine was named by its slow clock |
+| [2150](2150-a-step-across-the-true-time.md) | A step of the wall clock across the true time passed for a revert |
