@@ -5,6 +5,7 @@ package e2e
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
