@@ -432,12 +432,10 @@ func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
 	}
 	cache, reply := updating(t, "")
 	_, err := io.CopyN(io.Discard, reply.Body, reply.ContentLength)
-	text, unread := os.ReadFile(cache.Dir + "/pid")
-	master, unparsed := strconv.Atoi(strings.TrimSpace(string(text)))
-	if err := errors.Join(err, unread, unparsed); err != nil {
+	if err != nil {
 		t.Fatal(err)
 	}
-	_ = syscall.Kill(master, syscall.SIGTERM) // as systemd does after 5 s
+	terminate(t, cache)
 	cachetest.Eventually(t, func() error {
 		if _, err := os.Stat(cache.Dir + "/pid"); err == nil {
 			return errors.New("nginx still runs")
@@ -448,4 +446,46 @@ func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
 	if got := countAll(t, Rules{}, string(log)); got.requests()["slow/stale/a"] != 1 && got.causes == nil {
 		t.Errorf("counted %v, with no mark", got.requests())
 	}
+}
+
+func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
+	t.Parallel()
+	// Varnish has not logged the last request of an idle connection of HTTP/2.
+	for name, want := range map[string][]error{"/download": {errCutOff}, "/idle": nil, "/idle-http2": {errCutOff}} {
+		t.Run(name[1:], func(t *testing.T) {
+			t.Parallel()
+			cache := cachetest.New(t, "varnish")
+			cache.VarnishArgs = []string{"-p", "ping_interval=1", "-P", cache.Dir + "/pid"}
+			cache.Start(`import vtc; sub vcl_deliver { if (req.url == "/download") { vtc.sleep(1m); } }`)
+			transport := &http.Transport{Protocols: new(http.Protocols)}
+			transport.Protocols.SetHTTP1(name != "/idle-http2")
+			transport.Protocols.SetUnencryptedHTTP2(true)
+			defer transport.CloseIdleConnections()
+			go func() { _, _ = (&http.Client{Transport: transport}).Head("http://" + cache.Address + name) }()
+			time.Sleep(3 * time.Second)
+			cache.Log(cache.Spool)
+			terminate(t, cache)
+			cachetest.Eventually(t, func() error {
+				if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), `"ended":true`) {
+					return errors.New("the logger has not reached the run's end")
+				}
+				return nil
+			})
+			log, _ := os.ReadFile(cache.Spool)
+			_, lines, _ := strings.Cut(string(log), "\n")
+			if got := countAll(t, Rules{}, lines); !slices.Equal(got.causes, want) || got.unreadable > 0 {
+				t.Errorf("counted %+v", got)
+			}
+		})
+	}
+}
+
+func terminate(t *testing.T, cache *cachetest.Cache) {
+	t.Helper()
+	text, unread := os.ReadFile(cache.Dir + "/pid")
+	master, unparsed := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err := errors.Join(unread, unparsed); err != nil {
+		t.Fatal(err)
+	}
+	_ = syscall.Kill(master, syscall.SIGTERM) // as systemd does in the end
 }

@@ -121,6 +121,10 @@ func (p *Parser) readVarnishSpool(line string) error {
 	if isCut || len(e.url) >= varnishURLBytes {
 		p.noteCutURL()
 	}
+	if parent.reason == "cut_off" { // Treetop's logger makes up this line
+		e.part, e.whyMoreFetched, e.whyMoreSaved = true, errCutOff, errCutOff
+		return nil
+	}
 	code, _ := statusCode(status)
 	if handling == "synth" && child.side == "" {
 		e.outcome = local

@@ -32,6 +32,8 @@ type cursor struct {
 type memory struct {
 	// Open has the records so far of the transactions that have begun and not ended.
 	Open map[uint64][]byte
+	// Begun has the requests that a session has started and that have not ended, each with the last ping before it.
+	Begun map[uint64]int64
 	// Attempts has what was handed on to those that have not ended.
 	Attempts map[uint64]attempt
 	// Counted has the fetches around a cut whose bytes have been counted.
@@ -64,7 +66,7 @@ type savedMemory struct {
 // newCursor starts at the oldest place, since a transaction may have begun long before from.
 func newCursor(r *ring, from int64) *cursor {
 	c := &cursor{ring: r, from: from, memory: memory{
-		Open: map[uint64][]byte{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{},
+		Open: map[uint64][]byte{}, Begun: map[uint64]int64{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{},
 		Fetched: map[uint64][][]byte{}, Askers: map[uint64]asker{}, Waiting: map[uint64][][]byte{}, Parts: map[uint64]parts{},
 	}}
 	c.restart()
@@ -93,6 +95,7 @@ func (c *cursor) recall(path string) {
 		maps.Copy(c.Fetched, saved.Memory.Fetched)
 		maps.Copy(c.Askers, saved.Memory.Askers)
 		maps.Copy(c.Open, saved.Memory.Open)
+		maps.Copy(c.Begun, saved.Memory.Begun)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
 	}
 }
@@ -105,6 +108,7 @@ func (c *cursor) restart() {
 		c.Since = 1 // the ring has the whole run
 	}
 	clear(c.Open)
+	clear(c.Begun)
 	clear(c.Attempts)
 	clear(c.Waiting)
 	clear(c.Parts)
@@ -127,6 +131,7 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 		} else if !isBatch {
 			c.notePing(batch[c.ring.headSize:])
 			c.noteSession(batch)
+			c.noteRequest(batch)
 			continue
 		}
 		id, begins, ends, err := c.ring.describe(batch)
@@ -142,6 +147,7 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			continue
 		}
 		delete(c.Open, id)
+		delete(c.Begun, id)
 		if records == nil {
 			c.lost = c.lost || after > c.from
 			continue

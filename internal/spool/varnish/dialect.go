@@ -107,3 +107,11 @@ func (d dialect) record(other []byte, tag uint32, text string) []byte {
 	binary.NativeEndian.PutUint32(record, tag<<24|d.version|uint32(length))
 	return record
 }
+
+// requestHead returns the head of a record of the request with the id 1.
+func (d dialect) requestHead() []byte {
+	if d.headSize == 8 {
+		return binary.NativeEndian.AppendUint32(make([]byte, 4), 1<<30|1)
+	}
+	return binary.NativeEndian.AppendUint64(make([]byte, 4), 1<<62|1)
+}

@@ -331,6 +331,9 @@ func (c *copier) copy(runEnded bool) error {
 		if flushes {
 			chunk = append(chunk, c.cursor.releaseParts()...)
 		}
+		if runEnded && !more {
+			chunk = append(chunk, c.cursor.unfinished()...)
+		}
 		if c.cursor.lost {
 			if err := c.lose(spool.LoggerOverrun); err != nil {
 				return err

@@ -6,6 +6,10 @@
 
 **Cause.** Both caches log a request at its end, and nginx only after its update's. A worker that is told to exit logs none of them.
 
-**Fix.** None. For nginx none was tried: a longer time to stop would hold up the cache, and still cut a longer download.
+**Fix.** For Varnish only. A session's own record shows each request's start. If a run ends with one from before its last ping, which comes every 3 s, the logger adds a line that leaves the bytes partly counted. That also marks the last request of an idle connection of HTTP/2, which Varnish had not logged 3 s later. A younger download is still missed, and `requests` gets no mark.
 
-**Test.** `accesslog.TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted`, which is expected to fail.
+For nginx none was tried: a longer time to stop would hold up the cache, and still cut a longer download.
+
+**Test.** `accesslog.TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted`. What is left has `accesslog.TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted`, which is expected to fail.
+
+**Cost.** The logger keeps an entry for each open request and session, which was not timed.
