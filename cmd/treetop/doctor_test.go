@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -127,4 +128,45 @@ printf 'MainPID=0\nId=treetop-coordinator.service\nActiveState=inactive\nUnitFil
 	write("journalctl", "#!/bin/sh\nprintf 'Started.\\ntreetop: the outbox is lost\\nFailed.\\n'")
 	t.Setenv("PATH", here)
 	expectDoctor(t, "", exitFailure, "^treetop-branch.service\n", "ok connected", "spool@nginx.service\n ok running", `squid.service\n.* last said: the outbox is lost\n.*\ntreetop: the doctor`)
+}
+
+func TestTheDoctorChecksWhatARunningNodeUses(t *testing.T) {
+	if tier.Alone(t) {
+		return
+	}
+	binary := launchtest.Binary(t)
+	t.Chdir(t.TempDir())
+	for _, fleet := range []string{"pki", "other"} {
+		runAsking(t.Context(), "pki", "init", "--dir", fleet)
+		runAsking(t.Context(), "pki", "issue", "--dir", fleet, "b1")
+	}
+	if err := os.WriteFile("roster.csv", []byte("name,kbps\nb1,100000\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	hq, shop, added := unusedAddress(t), unusedAddress(t), unusedAddress(t)
+	nodes := map[string]string{
+		"coordinator.pem": "coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen " + hq + " --listen-branches " + hq,
+		"b1.pem":          "branch --data b1 --identity pki/b1.pem --listen " + shop + " --coordinator " + hq,
+	}
+	for _, line := range nodes {
+		spawn(t, binary, line)
+	}
+	// Another fleet's file looks sound to the doctor, as one that only root may read does.
+	for file, line := range nodes {
+		swap := func() {
+			if err := errors.Join(os.Rename("pki/"+file, file), os.Rename("other/"+file, "pki/"+file), os.Rename(file, "other/"+file)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		expectDoctor(t, line, 0, "ok running")
+		swap()
+		expectDoctor(t, line, exitFailure, "PROBLEM identity the running node is not using what is in pki/"+file)
+		swap()
+		expectDoctor(t, line, 0, "ok running")
+	}
+
+	if code, _, stderr := runAsking(t.Context(), "settings", "--server", "http://"+hq, "coordinators="+hq+","+added); code != 0 {
+		t.Fatal(stderr)
+	}
+	expectDoctor(t, nodes["b1.pem"], exitFailure, "PROBLEM udp "+added+" refuses UDP", "connected to 1 of 2")
 }

@@ -33,15 +33,17 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	ready := struct {
 		Status             string            `json:"status"`
 		Behind             bool              `json:"behind"`
+		IdentityTrouble    bool              `json:"identity_trouble,omitempty"`
 		Owed               map[string]uint64 `json:"owed,omitempty"`
 		Unheard            []string          `json:"unheard,omitempty"`
 		Feeds              []client.Feed     `json:"feeds,omitempty"`
 		Coordinators       *int64            `json:"coordinators,omitempty"`
+		Dialled            []string          `json:"dialled,omitempty"`
 		Disagreement       string            `json:"disagreement,omitempty"`
 		ClockOffsetSeconds *float64          `json:"clock_offset_seconds,omitempty"`
-	}{Status: "ready", Behind: health.Behind}
+	}{Status: "ready", Behind: health.Behind, IdentityTrouble: n.config.Identity.InTrouble()}
 	if n.http.Authorize(r, httpapi.Ingest) == nil || n.http.Authorize(r, httpapi.Admin) == nil {
-		ready.Owed, ready.Unheard = health.Owed, health.Unheard
+		ready.Owed, ready.Unheard, ready.Dialled = health.Owed, health.Unheard, n.settings.coordinators()
 		ready.Feeds, ready.Coordinators = n.feeds.list(), new(n.sessions.Load())
 		for _, why := range n.disagreements.Range {
 			ready.Disagreement = why.(string)

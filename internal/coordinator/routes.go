@@ -139,11 +139,15 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err := n.ledger.Outdated(); err != nil {
 		return outdated(err)
 	}
+	ready := map[string]any{"status": "ready"}
 	// It still takes questions. If etcd is down for all coordinators, a failing probe would hide every one of them.
 	if doubt := n.ledger.Unverified(); doubt != nil {
-		return httpapi.WriteJSON(w, map[string]any{"status": "unverified", "unverified": doubt})
+		ready["status"], ready["unverified"] = "unverified", doubt
 	}
-	return httpapi.WriteJSON(w, map[string]string{"status": "ready"})
+	if n.config.Identity.InTrouble() {
+		ready["identity_trouble"] = true
+	}
+	return httpapi.WriteJSON(w, ready)
 }
 
 func (n *Node) serveFleet(w http.ResponseWriter, _ *http.Request) error {

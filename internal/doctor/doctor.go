@@ -6,6 +6,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -54,10 +55,13 @@ type Node struct {
 // Branch checks a branch.
 func Branch(ctx context.Context, n Node) []Finding {
 	findings := []Finding{checkIdentity(n.Identity, false), checkDisk(n.Dir), checkClockIsSet(), checkTokens(n.Tokens)}
+	state, running := checkRunning(ctx, n)
+	if state != nil { // the fleet's settings can add coordinators
+		n.UDP = slices.Concat(n.UDP, slices.DeleteFunc(state.Dialled, func(addr string) bool { return slices.Contains(n.UDP, addr) }))
+	}
 	for _, addr := range n.UDP {
 		findings = append(findings, checkUDP(ctx, addr))
 	}
-	state, running := checkRunning(ctx, n)
 	findings = append(findings, running...)
 	if state != nil {
 		findings = append(findings, state.findings(len(n.UDP))...)

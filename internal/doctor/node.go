@@ -65,8 +65,11 @@ type state struct {
 	Status any    `json:"status"`
 	Detail string `json:"detail"`
 	Behind bool   `json:"behind"`
+	// IdentityTrouble is the node's own word, since the doctor may be able to read a file that the node cannot.
+	IdentityTrouble bool `json:"identity_trouble"`
 	// A branch gives these only on loopback, or for a token.
 	Coordinators       *int          `json:"coordinators"`
+	Dialled            []string      `json:"dialled"`
 	ClockOffsetSeconds *float64      `json:"clock_offset_seconds"`
 	Disagreement       string        `json:"disagreement"`
 	Feeds              []client.Feed `json:"feeds"`
@@ -100,6 +103,9 @@ func checkRunning(ctx context.Context, n Node) (_ *state, findings []Finding) {
 	err = json.NewDecoder(reply.Body).Decode(&s)
 	if err != nil || reply.StatusCode != http.StatusOK {
 		return nil, append(findings, c.fail("it is not ready: "+cmp.Or(s.Detail, reply.Status), "See its log. A coordinator takes up to 30 s after a start."))
+	}
+	if s.IdentityTrouble {
+		findings = append(findings, check("identity").fail("the running node is not using what is in "+n.Identity, "Its log says why. The file must belong to the node's user."))
 	}
 	if s.Status == "outdated" {
 		return nil, append(findings, c.fail("its roster or revocations are out of date, so it answers no question", "See its log, and 'treetop accept-roster --help'."))

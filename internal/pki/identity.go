@@ -30,6 +30,7 @@ type Identity struct {
 	replaced atomic.Pointer[x509.Certificate]
 	// successorPath is set by KeepSuccessorIn.
 	successorPath string
+	inTrouble     atomic.Bool
 
 	mu      sync.Mutex
 	file    os.FileInfo // of the file as it was last read, if that is still in place
@@ -108,6 +109,9 @@ func (id *Identity) RenewalError() error {
 	return cmp.Or(id.trouble, id.retired.save())
 }
 
+// InTrouble reports whether LogChanges found a RenewalError at its last look. It never waits for the disk.
+func (id *Identity) InTrouble() bool { return id.inTrouble.Load() }
+
 // LogChanges logs, until ctx ends, each new certificate that the identity takes up and each new RenewalError.
 // A node that cannot use a new file goes on with the old, which after a theft must not pass unnoticed.
 func (id *Identity) LogChanges(ctx context.Context, log *slog.Logger) {
@@ -119,6 +123,7 @@ func (id *Identity) LogChanges(ctx context.Context, log *slog.Logger) {
 		case <-time.After(time.Second):
 		}
 		b, err := id.latest(), id.RenewalError()
+		id.inTrouble.Store(err != nil)
 		if err == nil && id.MissedRotation() {
 			err = fmt.Errorf("a branch has shown that %s is from before a rotation, so no question is answered: put the newest in its place", id.path)
 		}

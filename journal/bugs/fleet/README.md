@@ -138,3 +138,4 @@
 | [2000](2000-a-thiefs-marks-after-a-missed-rotation.md) | A coordinator that had missed a rotation took a thief's marks |
 | [2001](2001-an-answer-outlived-its-sources.md) | An answer still outlived its sources |
 | [2002](2002-a-command-waited-for-a-hung-coordinator.md) | A command waited for a hung coordinator |
+| [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
