@@ -51,6 +51,9 @@ func Nginx(settings, log string) (findings []Finding) {
 		}
 		findings = append(findings, report(b.Harm(), advice))
 	}
+	if err := setup.KeptFromSubrequests(settings); err != nil && spool.Is(log) {
+		findings = append(findings, c.fail(err.Error(), "Do so and reload nginx, since that value can change what it caches and serves."))
+	}
 	if len(findings) == 0 {
 		findings = append(findings, c.ok("every server block of %s writes to it", settings))
 	}

@@ -76,7 +76,7 @@ func (b Bypass) Advice() string {
 	case b.Block == "":
 		return "Put that condition and your own log after the spool's line, as in conf.d/zz-local.conf, and reload Squid."
 	case b.Subrequests:
-		return "Take out 'log_subrequest off', end your own access_log line with if=$treetop_is_request, and reload nginx."
+		return "Take out any 'log_subrequest off', end your own access_log line with if=$treetop_is_request, and run 'treetop spool setup nginx'."
 	}
 	return fmt.Sprintf("Add %q to that block, take out any 'access_log off', and reload nginx.", NginxInclude)
 }

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	crossplane "github.com/nginxinc/nginx-go-crossplane"
 
 	"github.com/fernway/treetop/internal/spool"
 )
@@ -28,6 +31,9 @@ var (
 	// blocksHangUp matches the status of a process whose mask of signals has its lowest bit set.
 	blocksHangUp = regexp.MustCompile(`(?m)^SigBlk:\s*[0-9a-f]*[13579bdf]$`)
 	loggingLine  = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest ).*\n`)
+	// subrequestLines matches that directive with its comment.
+	subrequestLines = regexp.MustCompile(`(?m)(^#.*\n)*^log_subrequest .*\n`)
+	builtInLog      = regexp.MustCompile(`--http-log-path=('[^']*'|\S+)`)
 )
 
 type nginx struct{ Machine }
@@ -45,7 +51,11 @@ func (n nginx) install(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return try(map[string]string{n.conf(): text, n.snippet(): accessLogLine.FindString(text)}, func() error {
+	fitted, err := n.fit(ctx, text)
+	if err != nil {
+		return err
+	}
+	return try(map[string]string{n.conf(): fitted, n.snippet(): accessLogLine.FindString(text)}, func() error {
 		if err := n.check(ctx); err != nil {
 			return err
 		}
@@ -61,6 +71,33 @@ func (n nginx) install(ctx context.Context) error {
 		}
 		return accept(n.spool("nginx"), bypasses)
 	})
+}
+
+// fit adapts the package's settings to the site's, so that they change nothing but the spool.
+func (n nginx) fit(ctx context.Context, text string) (string, error) {
+	top, _ := parseNginx(n.Root + NginxSettings) // install reports a failure
+	at := slices.IndexFunc(top, func(d *crossplane.Directive) bool { return d.Directive == "http" })
+	if at < 0 {
+		return text, nil
+	}
+	has := func(block *crossplane.Directive, name string) bool {
+		return slices.ContainsFunc(block.Block, func(d *crossplane.Directive) bool { return d.Directive == name && d.File != n.conf() })
+	}
+	http := top[at]
+	if has(http, "log_subrequest") || !fetchesInParts(http, switches{"log_subrequest": true}) {
+		text = subrequestLines.ReplaceAllString(text, "")
+	} else if err := keptFromSubrequests(top); err != nil {
+		return "", fmt.Errorf("nginx must log subrequests to count what they fetch, and that could change what it serves. "+
+			"Mend this, and run this again before you reload:\n%w", err)
+	}
+	// nginx writes its built-in log only for a server that inherits no other.
+	inherits := func(d *crossplane.Directive) bool { return d.Directive == "server" && !has(d, "access_log") }
+	if has(http, "access_log") || !slices.ContainsFunc(http.Block, inherits) {
+		return text, nil
+	}
+	built, err := n.run(ctx, "nginx", "-V")
+	return text + "\n# nginx's built-in log, which the line above would end. Take this out if you give the http block a log.\n" +
+		"access_log " + cmp.Or(words(builtInLog, built), "logs/access.log") + " combined if=$treetop_is_request;\n", err
 }
 
 func (n nginx) uninstall(ctx context.Context) error {
