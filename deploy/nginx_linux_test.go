@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fernway/treetop/internal/spool/setup"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
@@ -111,4 +112,32 @@ func TestNginxKeepsItsBuiltInLog(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAMendedBypassThatReturnsIsAGap(t *testing.T) {
+	t.Parallel()
+	const site = "server { listen HOST:7173; access_log /var/log/nginx/video.log; "
+	for cache, c := range map[string]struct{ bypass, mended string }{
+		"nginx": {site + "}", site + "include treetop/*.conf; }"},
+		"squid": {"acl video urlpath_regex ^/video\naccess_log none video\n", ""},
+	} {
+		t.Run(cache, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, cache)
+			deploy := func(text string) {
+				s.write("/etc/"+cache+"/conf.d/local.conf", strings.ReplaceAll(text, "HOST", s.host))
+			}
+			deploy(c.bypass)
+			s.open()
+			s.stop("treetop-spool@" + cache)
+			deploy(c.mended)
+			_, err := (&setup.Watch{Spool: s.spool}).Look()
+			s.must(err)
+			s.start("treetop-spool@" + cache)
+			s.expectCounted(s.serve("before", 10))
+			deploy(c.bypass)
+			s.start(cache)
+			s.expectGap()
+		})
+	}
 }

@@ -43,10 +43,12 @@ func (b Bypass) takeFrom(list *string) bool {
 		if !strings.Contains("\n"+*list, "\n"+entry) {
 			entry = portInEntry.ReplaceAllString(entry, "") // an earlier list has none
 		}
-		*list = strings.Replace("\n"+*list, "\n"+entry, "\n", 1)[1:]
+		*list = without(*list, entry)
 	}
 	return *list != before
 }
+
+func without(list, entry string) string { return strings.Replace("\n"+list, "\n"+entry, "\n", 1)[1:] }
 
 func listOf(bypasses []Bypass) string {
 	var entries []string
@@ -99,19 +101,33 @@ func (w *Watch) noteUnlogged(path string, bypasses []Bypass) error {
 	return unloggedNote.save(path, w.unlogged)
 }
 
-// acceptedFor returns the test of whether a bypass of a spool is accepted. A spool that was made by
-// hand or by an earlier release has no list. That excuses the blocks which at the first look fetched
-// nothing or had no log, and those whose file has not changed since a set-up reported them and wrote conf.
-func (w *Watch) acceptedFor(path, conf string) func(Bypass) bool {
-	saved, err := os.ReadFile(path + acceptedSuffix)
-	list := string(saved)
-	if err == nil {
-		return func(b Bypass) bool { return !b.Twice && b.takeFrom(&list) }
+// mendedIn returns the note of that name for the present list of accepted bypasses.
+func (w *Watch) mendedIn(path string) string {
+	version := fmt.Sprintln(acceptedAt(path).UnixNano())
+	for _, noted := range []string{w.mended, mendedNote.of(path)} {
+		if strings.HasPrefix(noted, version) {
+			return noted
+		}
 	}
-	list = w.unlogged
+	return version
+}
+
+// unaccepted returns those bypasses of a spool that are not accepted, and the entries of its list that
+// none needs. An entry lapses once its bypass has been mended. A spool that was made by hand or by an
+// earlier release has no list. That excuses the blocks which at the first look fetched nothing or had
+// no log, and those whose file has not changed since a set-up reported them and wrote conf.
+func (w *Watch) unaccepted(path, conf string, bypasses []Bypass) (found []Bypass, unused string) {
+	saved, noList := os.ReadFile(path + acceptedSuffix)
+	if unused = string(saved); noList != nil {
+		unused = w.unlogged
+	}
+	for entry := range strings.Lines(w.mendedIn(path)) {
+		unused = without(unused, entry)
+	}
 	ours, absent := os.Stat(conf)
-	return func(b Bypass) bool {
+	found = slices.DeleteFunc(bypasses, func(b Bypass) bool {
 		theirs, err := os.Stat(b.File)
-		return !b.Twice && (b.takeFrom(&list) || absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
-	}
+		return !b.Twice && (b.takeFrom(&unused) || noList != nil && absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
+	})
+	return found, unused
 }

@@ -28,7 +28,7 @@ type Bypass struct {
 	Subrequests bool
 	// Twice says that requests reach the log more than once. Nobody can accept that.
 	Twice bool
-	// Unread says only that File has changed, and may not be read.
+	// Unread says only that File has changed or is hidden, and may not be read.
 	Unread bool
 
 	// places name it and the blocks around it, once for each name of its server. Unlike Line, they outlast other changes.
@@ -40,6 +40,8 @@ type Bypass struct {
 func (b Bypass) String() string {
 	if b.File == "" {
 		return "the cache still runs with settings that had a bypass, or could not be parsed: reload it"
+	} else if b.Unread && isHidden(b.File) {
+		return "the keeper cannot see a change to " + b.File + ": let the group " + keepersGroup + " read its folders"
 	} else if b.Unread {
 		return b.File + " has changed, and the keeper may not read it"
 	} else if b.Twice {
@@ -86,10 +88,14 @@ func (b Bypass) Advice() string {
 // Beside an error, it returns those of the files that it could read.
 func Bypasses(settings, log string) ([]Bypass, error) {
 	top, err := parseNginx(settings)
-	return bypassesIn(top, log), err
+	found, _ := sortBlocks(top, log)
+	return found, err
 }
 
-func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
+// sortBlocks returns the bypasses of a log, and the places of the blocks that write to it.
+// A place is true if its block names the log itself.
+func sortBlocks(top crossplane.Directives, log string) (found []Bypass, counted map[string]bool) {
+	counted = map[string]bool{}
 	var walk func(block *crossplane.Directive, logs []string, on switches, places []string)
 	walk = func(block *crossplane.Directive, logs []string, on switches, places []string) {
 		logs, on = logsOf(block, logs), on.in(block)
@@ -108,6 +114,9 @@ func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
 			})
 			return
 		}
+		for _, place := range slices.Concat(places, atPorts(block, places)) { // an earlier list has no ports
+			counted[place] = counted[place] || slices.Contains(logsOf(block, nil), filepath.Clean(log))
+		}
 		for _, d := range block.Block {
 			if slices.Contains([]string{"server", "location", "if", "limit_except"}, d.Directive) {
 				walk(d, logs, on, placesOf(d, places))
@@ -120,7 +129,7 @@ func bypassesIn(top crossplane.Directives, log string) (found []Bypass) {
 			found = append(found, doublesIn(d, log)...)
 		}
 	}
-	return found
+	return found, counted
 }
 
 // doublesIn returns the blocks that write each request to a spool, and some or all again.

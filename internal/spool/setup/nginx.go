@@ -56,7 +56,7 @@ func (n nginx) install(ctx context.Context) error {
 		return err
 	}
 	return try(map[string]string{n.conf(): fitted, n.snippet(): accessLogLine.FindString(text)}, func() error {
-		if err := n.check(ctx); err != nil {
+		if err := errors.Join(n.check(ctx), n.checkKeepersSight("nginx")); err != nil {
 			return err
 		}
 		bypasses, err := Bypasses(n.Root+NginxSettings, n.spool("nginx"))

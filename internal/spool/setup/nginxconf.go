@@ -19,7 +19,13 @@ import (
 func parseNginx(settings string) (crossplane.Directives, error) {
 	var failures []error
 	parsed, err := crossplane.Parse(settings, &crossplane.ParseOptions{
-		CombineConfigs: true, SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true, Glob: glob,
+		CombineConfigs: true, SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
+		Glob: func(pattern string) ([]string, error) {
+			if err := unlisted(pattern); err != nil {
+				failures = append(failures, err)
+			}
+			return glob(pattern)
+		},
 		Open: func(path string) (io.ReadCloser, error) {
 			text, err := os.ReadFile(path)
 			if err != nil && !slices.ContainsFunc(failures, func(known error) bool { return known.Error() == err.Error() }) {

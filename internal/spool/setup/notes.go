@@ -23,6 +23,8 @@ const (
 	unloggedNote note = "user.treetop.unlogged"
 	// clearedNote has the version of each file of settings at the keeper's last look that found no bypass.
 	clearedNote note = "user.treetop.cleared"
+	// mendedNote has the time of a list of accepted bypasses, and then its entries that have been mended since.
+	mendedNote note = "user.treetop.mended"
 )
 
 // of returns a spool's note, or "" if it has none that can be read.

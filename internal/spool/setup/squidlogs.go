@@ -100,7 +100,9 @@ func parseSquid(settings string, depth int) (lines []squidLine, _ error) {
 			lines = append(lines, squidLine{settings, number, words})
 		case depth < deepest:
 			for _, pattern := range words[1:] {
-				paths, _ := glob(strings.Trim(pattern, `"`)) // Squid would refuse a bad one
+				pattern = strings.Trim(pattern, `"`)
+				err = errors.Join(err, unlisted(pattern))
+				paths, _ := glob(pattern) // Squid would refuse a bad one
 				for _, path := range paths {
 					included, failure := parseSquid(path, depth+1)
 					lines, err = append(lines, included...), errors.Join(err, failure)

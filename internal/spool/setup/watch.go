@@ -36,18 +36,25 @@ type reading struct {
 	// named says that they name the log at all.
 	named bool
 	files []string
+	// counts reports whether the log gets the requests of an entry of a list, if no bypass has it.
+	counts func(entry string) bool
 }
 
 var watchedCaches = []watchedCache{
 	{"nginx", NginxSettings, nginx{}.conf(), nginxCommand, nginxWorkers,
 		func(settings, log string) (reading, error) {
 			top, err := parseNginx(settings)
-			return reading{bypassesIn(top, log), namesLog(top, log), filesOf(top)}, err
+			bypasses, counted := sortBlocks(top, log)
+			counts := func(entry string) bool {
+				itself, writes := counted[entry[:strings.LastIndexByte(entry, ' ')+1]]
+				return itself || writes && err == nil // an unread file may give the block another log
+			}
+			return reading{bypasses, namesLog(top, log), filesOf(top), counts}, err
 		}},
 	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidListeners,
 		func(settings, log string) (reading, error) {
 			lines, err := parseSquid(settings, 0)
-			r := reading{bypasses: squidsBypasses(lines, log)}
+			r := reading{bypasses: squidsBypasses(lines, log), counts: func(string) bool { return err == nil }}
 			for _, l := range lines {
 				r.named, r.files = r.named || l.logsTo(log), append(r.files, l.file)
 			}
@@ -73,10 +80,10 @@ type Watch struct {
 	settings map[string][]string
 	// unlogged is the list of that name, or "" until it has been read or made. Its first line is when it was made.
 	unlogged string
-	// cleared is the note of that name.
-	cleared string
-	loads   loads
-	began   time.Time
+	// cleared and mended are the notes of those names.
+	cleared, mended string
+	loads           loads
+	began           time.Time
 }
 
 // HasSettings reports whether a look has found settings that name the spool.
@@ -91,7 +98,12 @@ func (w *Watch) Look() ([]Bypass, error) {
 	w.began = cmp.Or(w.began, time.Now())
 	err = w.findSettings(path)
 	present := w.loaded()
+	mended := w.mendedIn(path)
 	v := w.judge(path)
+	if !w.StandIn && v.mended != "" {
+		w.mended = mended + v.mended
+		err = errors.Join(err, mendedNote.save(path, w.mended))
+	}
 	if !w.StandIn && w.loads.stillBypass(path, present, len(v.found) > 0 || v.unparsed) && len(v.found) == 0 {
 		v.found = []Bypass{{}}
 	}
@@ -190,6 +202,8 @@ type verdict struct {
 	unparsed bool
 	files    []string
 	failures error
+	// mended has the entries of accepted bypasses whose requests now reach the spool.
+	mended string
 }
 
 // keepersTurn is how long a shipper leaves a changed file that it may not read to the keeper, which may.
@@ -211,6 +225,10 @@ func (w *Watch) judge(path string) (v verdict) {
 			for _, unread := range unreadIn(err) {
 				v.files = append(v.files, unread.Path)
 				switch changed := changedAt(unread.Path); {
+				case errors.Is(unread, os.ErrPermission) && isHidden(unread.Path):
+					if !w.StandIn { // a packaged shipper sees no home folder
+						v.found = append(v.found, Bypass{File: unread.Path, Unread: true})
+					}
 				case !changed.After(cmp.Or(acceptedAt(path), w.began)):
 				case strings.Contains(cmp.Or(w.cleared, clearedNote.of(path)), versionsOf(unread.Path)):
 				case !errors.Is(unread, os.ErrPermission):
@@ -219,7 +237,13 @@ func (w *Watch) judge(path string) (v verdict) {
 					v.found = append(v.found, Bypass{File: unread.Path, Unread: true})
 				}
 			}
-			v.found = append(v.found, slices.DeleteFunc(r.bypasses, w.acceptedFor(path, c.conf))...)
+			found, unused := w.unaccepted(path, c.conf, r.bypasses)
+			v.found = append(v.found, found...)
+			for entry := range strings.Lines(unused) {
+				if r.named && !v.unparsed && len(w.settings[c.name]) == 1 && r.counts(entry) {
+					v.mended += entry
+				}
+			}
 		}
 	}
 	return v

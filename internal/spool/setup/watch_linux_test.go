@@ -209,3 +209,31 @@ func TestSquidKeepsItsImplicitLogAtEveryStepOfASetUp(t *testing.T) {
 		t.Fatal(err, failure)
 	}
 }
+
+func TestOnlyAMendEndsAnAcceptance(t *testing.T) {
+	t.Parallel()
+	const bypass, mended, setUp = "location /a { access_log off; }", "location /a { }", "a set-up"
+	m := Machine{Root: t.TempDir()}
+	path := m.spool("nginx")
+	writeServer(t, m, bypass)
+	known, err := Bypasses(m.Root+NginxSettings, path)
+	_, unmade := spool.Keep(path, 1<<20)
+	for i, step := range []struct {
+		server string
+		want   int
+	}{
+		{setUp, 0}, {"", 0}, {bypass, 0}, {bypass + "} server {" + mended, 0}, {bypass, 0},
+		{"location /a { include unread; }", 0}, {bypass, 0},
+		{mended, 0}, {bypass, 1}, {bypass, 1}, {setUp, 0}, {mended, 0}, {bypass, 1},
+	} {
+		if step.server == setUp {
+			time.Sleep(20 * time.Millisecond) // a file's times are coarse
+			err = errors.Join(err, accept(path, known))
+		} else {
+			writeServer(t, m, step.server)
+		}
+		if found, failure := watchOf(m).Look(); errors.Join(err, unmade) != nil || len(found) != step.want {
+			t.Fatalf("step %d found %v (%v)", i, found, errors.Join(err, unmade, failure))
+		}
+	}
+}

@@ -13,4 +13,4 @@
 
 **Test.** `setup.TestBypasses`, `TestWhatWasAlwaysLeftOutIsNoGap`, `TestAFileThatCannotBeReadHidesNoBypass` and `TestASetUpRefusesToWriteEachLineTwice`.
 
-**Cost, and what is left.** After a change to a secret include, somebody must run the set-up again, or let the group `treetop-spool` read it. Nothing shows a change inside a folder that the keeper may not enter.
+**Cost, and what is left.** After a change to a secret include, somebody must run the set-up again, or let the group `treetop-spool` read it. A folder that the keeper may not enter is [2224](2224-settings-in-a-hidden-folder-changed-unseen.md).

@@ -197,3 +197,5 @@
 | [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
 | [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
 | [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |
+| [2223](2223-a-mended-bypass-stayed-accepted.md) | A mended bypass stayed accepted |
+| [2224](2224-settings-in-a-hidden-folder-changed-unseen.md) | Settings in a hidden folder changed unseen |

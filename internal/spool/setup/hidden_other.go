@@ -1,0 +1,5 @@
+//go:build !linux
+
+package setup
+
+func asKeeper(func()) error { return nil }
