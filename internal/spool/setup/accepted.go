@@ -118,7 +118,8 @@ func (w *Watch) mendedIn(path string) string {
 // no log, and those whose file has not changed since a set-up reported them and wrote conf.
 func (w *Watch) unaccepted(path, conf string, bypasses []Bypass) (found []Bypass, unused string) {
 	saved, noList := os.ReadFile(path + acceptedSuffix)
-	if unused = string(saved); noList != nil {
+	unused = string(saved)
+	if noList != nil {
 		unused = w.unlogged
 	}
 	for entry := range strings.Lines(w.mendedIn(path)) {

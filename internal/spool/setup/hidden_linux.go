@@ -32,7 +32,8 @@ func asGroup(id int, look func()) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(unix.Setgroups(nil), unix.Setfsgid(id), unix.Setfsuid(nobody)); err == nil {
+	err = errors.Join(unix.Setgroups(nil), unix.Setfsgid(id), unix.Setfsuid(nobody))
+	if err == nil {
 		look()
 	}
 	return errors.Join(err, unix.Setfsuid(os.Geteuid()), unix.Setfsgid(os.Getegid()), unix.Setgroups(groups))
