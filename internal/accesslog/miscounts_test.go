@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -47,29 +48,12 @@ func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 	}{"cold": {false, 310_000}, "after a fetched slice": {true, 610_000}, "after cached slices alone": {true, 310_000}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if name == "after cached slices alone" && knownbug.Open(t, 1701, "with no mark") {
-				return
-			}
 			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
 				limit_rate_after $http_x_read; limit_rate 1k;`)
 			if c.cached {
 				get("/kept/a", 1, "Range: bytes=0-0", "X-Read: 9999")(visit{cache, t})
 			}
-			conn, err := net.Dial("tcp", cache.Address)
-			if err != nil {
-				t.Fatal(err)
-			}
-			_, _ = io.WriteString(conn, cache.Request(http.MethodGet, cachetest.Host, "/kept/a?left", fmt.Sprint("X-Read: ", c.read))+"\r\n\r\n")
-			_, _ = io.CopyN(io.Discard, conn, c.read)
-			conn.Close()
-			var got tally
-			cachetest.Eventually(t, func() error {
-				got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
-				if got.requests()[cachetest.Host+"/kept/a?left"] == 0 {
-					return fmt.Errorf("counted only %+v", got)
-				}
-				return nil
-			})
+			got := leaveAfter(t, cache, c.read)
 			if sent := cache.Origin.Sent()["/kept/a"]; got.total()[bytesMissed] != sent && !slices.Contains(got.causes, errLastSlice) {
 				t.Errorf("%d of %d bytes are missed, with no mark", got.total()[bytesMissed], sent)
 			}
@@ -77,11 +61,58 @@ func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 	}
 }
 
+// leaveAfter reads some bytes of a reply and hangs up. It returns what the spool then counts.
+func leaveAfter(t *testing.T, cache *cachetest.Cache, read int64) tally {
+	t.Helper()
+	conn, err := net.Dial("tcp", cache.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.WriteString(conn, cache.Request(http.MethodGet, cachetest.Host, "/kept/a?left", fmt.Sprint("X-Read: ", read))+"\r\n\r\n")
+	_, _ = io.CopyN(io.Discard, conn, read)
+	conn.Close()
+	var got tally
+	cachetest.Eventually(t, func() error {
+		got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
+		if got.requests()[cachetest.Host+"/kept/a?left"] == 0 {
+			return fmt.Errorf("counted only %+v", got)
+		}
+		return nil
+	})
+	return got
+}
+
+// The client leaves during the second slice, and the first is cached.
+func TestALeftSliceIsDoubtedOnlyIfItWasFetched(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		cached, block string
+		fetched       bool
+	}{
+		"cached":                    {"0-", "", false},
+		"fetched":                   {"0-0", "", true},
+		"a block with both":         {"0-0", "proxy_no_cache $arg_a; proxy_no_cache $treetop_note_fetch;", true},
+		"a block with only its own": {"0-0", "proxy_no_cache $arg_a;", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == "a block with only its own" && knownbug.Open(t, 1701, `with the causes \[\]`) {
+				return
+			}
+			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
+				proxy_no_cache $arg_b; limit_rate_after $http_x_read; limit_rate 1k;
+				server { listen ADDRESS; server_name ` + cachetest.Host + `; location / { proxy_cache all; proxy_pass http://ORIGIN; ` + c.block + ` } }`)
+			get("/kept/a", 1, "Range: bytes="+c.cached, "X-Read: 9999999")(visit{cache, t})
+			got := leaveAfter(t, cache, 310_000)
+			if slices.Contains(got.causes, errLastSlice) != c.fetched || got.total()[bytesSaved] < 300_000 != c.fetched {
+				t.Errorf("saved %d bytes, with the causes %v", got.total()[bytesSaved], got.causes)
+			}
+		})
+	}
+}
+
 func TestTheLastSliceOfAWholeRangeIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 1701, "with no mark") {
-		return
-	}
 	cache := cachetest.New(t, "nginx").Start(`slice 500000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range; proxy_limit_rate 100k;`)
 	conn, err := net.Dial("tcp", cache.Address)
 	if err != nil {
@@ -258,9 +289,7 @@ func TestAFirstLineWithNoHostMergesNoSites(t *testing.T) {
 	})
 	t.Run("first", func(t *testing.T) {
 		t.Parallel()
-		if !knownbug.Open(t, 1313, "blog.example is not a host of its own") {
-			hostsAtNginx(t, false, fields, "", "www.example", "blog.example")
-		}
+		hostsAtNginx(t, false, fields, "", "www.example", "blog.example")
 	})
 }
 
@@ -306,5 +335,54 @@ func TestAnOddHostCountsForNoOtherObjectWithoutVarnishsRing(t *testing.T) {
 		if r.Key == "shop.example/img/b.bin" && r.Cause == nil {
 			t.Errorf("%s counted for another object", r.Line)
 		}
+	}
+}
+
+func TestOnlyAURLThatVarnishHasCutIsDoubted(t *testing.T) {
+	t.Parallel()
+	for _, limit := range []int{255, 1024, 8192} {
+		cache := cachetest.New(t, "varnish")
+		cache.VarnishArgs = []string{"-p", fmt.Sprint("vsl_reclen=", limit)}
+		cache.Start("")
+		want := map[string]bool{}
+		for _, length := range []int{253, 254, 255, 600, 1023, 1024, 3000} {
+			for i, header := range []string{"X-A: b", "X-Forwarded-For: 192.0.2.1", "x-forwarded-for: 192.0.2.1"} {
+				path := fmt.Sprintf("/a?%d-%d-", length, i)
+				want[cachetest.Host+path] = length >= limit
+				if _, _, err := cache.Send(cache.Request(http.MethodHead, cachetest.Host, path+strings.Repeat("s", length-len(path)), header, "X-B: c")); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		got := map[string]bool{}
+		for r := range newParser(t, Rules{Counters: []string{"requests"}}).Records(cache.Log(cache.Spool)) {
+			if key := r.Key[:strings.LastIndex(r.Key[:min(len(r.Key), 50)], "-")+1]; strings.Contains(key, "/a?") {
+				got[key] = got[key] || r.Cause == errCutURL
+			}
+		}
+		if !maps.Equal(got, want) {
+			t.Errorf("at %d these are doubted: %v", limit, got)
+		}
+	}
+}
+
+func TestAURLThatVarnishHasCutIsDoubtedOverHTTP2(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2102, `the causes are \[\]`) {
+		return
+	}
+	cache := cachetest.New(t, "varnish")
+	cache.VarnishArgs = []string{"-p", "vsl_reclen=255"}
+	cache.Start("")
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	defer transport.CloseIdleConnections()
+	reply, err := (&http.Client{Transport: transport}).Head("http://" + cache.Address + "/a?" + strings.Repeat("s", 260))
+	if err != nil {
+		t.Fatal(err)
+	}
+	reply.Body.Close()
+	if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errCutURL) {
+		t.Errorf("the causes are %v", got.causes)
 	}
 }

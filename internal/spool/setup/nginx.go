@@ -30,10 +30,8 @@ var (
 	logFormat     = regexp.MustCompile(`(?ms)^(log_format \S+) .*?;$`)
 	// blocksHangUp matches the status of a process whose mask of signals has its lowest bit set.
 	blocksHangUp = regexp.MustCompile(`(?m)^SigBlk:\s*[0-9a-f]*[13579bdf]$`)
-	loggingLine  = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest ).*\n`)
-	// subrequestLines matches that directive with its comment.
-	subrequestLines = regexp.MustCompile(`(?m)(^#.*\n)*^log_subrequest .*\n`)
-	builtInLog      = regexp.MustCompile(`--http-log-path=('[^']*'|\S+)`)
+	loggingLine  = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest |proxy_no_cache ).*\n`)
+	builtInLog   = regexp.MustCompile(`--http-log-path=('[^']*'|\S+)`)
 )
 
 type nginx struct{ Machine }
@@ -84,8 +82,13 @@ func (n nginx) fit(ctx context.Context, text string) (string, error) {
 		return slices.ContainsFunc(block.Block, func(d *crossplane.Directive) bool { return d.Directive == name && d.File != n.conf() })
 	}
 	http := top[at]
-	if has(http, "log_subrequest") || !fetchesInParts(http, switches{"log_subrequest": true}) {
-		text = subrequestLines.ReplaceAllString(text, "")
+	leaveOut := func(directives string) { // with their comments
+		text = regexp.MustCompile(`(?m)(^#.*\n)*^(`+directives+`) .*\n`).ReplaceAllString(text, "")
+	}
+	if !fetchesInParts(http, switches{"log_subrequest": true}) {
+		leaveOut("log_subrequest|proxy_no_cache") // only a subrequest's line clears the note of its fetch
+	} else if has(http, "log_subrequest") {
+		leaveOut("log_subrequest")
 	} else if err := keptFromSubrequests(top); err != nil {
 		return "", fmt.Errorf("nginx must log subrequests to count what they fetch, and that could change what it serves. "+
 			"Mend this, and run this again before you reload:\n%w", err)

@@ -25,6 +25,8 @@ const (
 	clearedNote note = "user.treetop.cleared"
 	// mendedNote has the time of a list of accepted bypasses, and then its entries that have been mended since.
 	mendedNote note = "user.treetop.mended"
+	// leftNote has the time of the keeper's last look that found some settings left behind.
+	leftNote note = "user.treetop.left"
 )
 
 // of returns a spool's note, or "" if it has none that can be read.

@@ -170,7 +170,7 @@
 | [1310](1310-a-refused-range-fetches-unseen.md) | A refused range fetches unseen |
 | [1311](1311-a-request-of-many-steps-saves-nothing.md) | A request of many steps saves nothing |
 | [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
-| [1313](1313-a-first-line-with-no-host-merges-sites-open.md) | A first line with no host merges sites (open) |
+| [1313](1313-a-first-line-with-no-host-merges-sites.md) | A first line with no host merges sites |
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) | nginx's status in lower case passes for Varnish's |
 | [1320](1320-a-fetch-that-waits-is-miscounted.md) | A fetch that waits is miscounted |
 | [1700](1700-a-retried-fetch-saved-nothing.md) | A retried fetch saved nothing |
@@ -189,11 +189,15 @@
 | [1371](1371-a-late-restore-drops-new-batches.md) | A late restore dropped a new machine's batches |
 | [1602](1602-an-empty-folder-stopped-a-replay.md) | A start on an empty folder stopped a shipper's replay |
 | [1610](1610-four-holes-in-the-mends-of-moves.md) | Four holes in the mends of moves and bypasses |
-| [1611](1611-a-blind-shipper-keeps-left-settings-open.md) | A packaged shipper keeps settings that nginx has left (open) |
+| [1611](1611-a-blind-shipper-keeps-left-settings.md) | A packaged shipper keeps settings that nginx has left |
 | [1900](1900-overlapping-files-after-an-outage.md) | Overlapping files counted twice after an outage |
 | [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
-| [1902](1902-overlapping-files-at-a-first-run-open.md) | Overlapping files at a first run (open) |
+| [1902](1902-overlapping-files-at-a-first-run.md) | Overlapping files at a first run |
 | [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
+| [2100](2100-a-second-upstream-hid-a-host-with-no-dot.md) | A second upstream hid a host with no dot |
+| [2101](2101-subrequests-counted-as-requests.md) | Subrequests counted as requests |
+| [2102](2102-a-low-vsl-reclen-merges-urls-open.md) | A low `vsl_reclen` merges URLs (open) |
+| [2103](2103-an-import-could-not-go-on-after-its-live-file-grew.md) | An import could not go on after its live file grew |
 | [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
 | [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
 | [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |
