@@ -175,3 +175,48 @@ func TestOnlyGoingBackFlushesVarnishsLogger(t *testing.T) {
 		}
 	}
 }
+
+// runRooted runs one of the package's scripts on the machine in a folder, which has no systemd and no spool.
+func runRooted(t *testing.T, root, name string, args ...string) {
+	script := regexp.MustCompile(`([ =])/(etc|run|usr|lib)/`).ReplaceAllString(read(t, "package/"+name), "${1}"+root+"/$2/")
+	if out, err := exec.Command("sh", append([]string{"-c", "treetop() { :; }\n" + script, name}, args...)...).CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v: %s", name, err, out)
+	}
+}
+
+func TestARemovalLeavesTheVCLThatVarnishIncludes(t *testing.T) {
+	const ours = "usr/share/treetop/spool/treetop.vcl"
+	for site, want := range map[string]int{`include "/` + ours + `";`: 1, `# include "/` + ours + `";`: 0, `include "treetop.vcl";`: 0} {
+		root := t.TempDir()
+		if err := os.CopyFS(root, fstest.MapFS{ours: {Data: []byte("ours")}, "etc/varnish/default.vcl": {Data: []byte(site)}}); err != nil {
+			t.Fatal(err)
+		}
+		runRooted(t, root, "prerm", "remove")
+		err := os.Remove(root + "/" + ours)
+		runRooted(t, root, "postrm", "remove")
+		runRooted(t, root, "postrm", "purge")
+		if left, _ := filepath.Glob(root + "/" + ours + "*"); err != nil || len(left) != want || want == 1 && read(t, root+"/"+ours) != "ours" {
+			t.Errorf("%s leaves %v (%v)", site, left, err)
+		}
+	}
+}
+
+func TestASitesWholeUnitOverrulesOurCommandForVarnish(t *testing.T) {
+	const stock = "[Service]\nLimitNOFILE=1\nExecStart=/usr/sbin/varnishd \\\n  -F \\\n  -a :6081\n"
+	const dropIn, tuning = "varnish.service.d/00-treetop.conf", "ExecStartPost=-treetop spool tune-varnish\n"
+	for unit, want := range map[string]string{
+		strings.Replace(stock, ":6081", ":80", 1): "[Service]\n" + tuning,
+		strings.Replace(stock, "=1", "=2", 1):     "",
+	} {
+		root := t.TempDir()
+		err := os.CopyFS(root, fstest.MapFS{
+			"lib/systemd/system/varnish.service": {Data: []byte(stock)},
+			"etc/systemd/system/varnish.service": {Data: []byte(unit)},
+			"etc/systemd/system/" + dropIn:       {Data: []byte(read(t, "caches/varnish.conf") + tuning)},
+		})
+		runRooted(t, root, "generator", root+"/normal", root+"/early", root+"/late")
+		if got, _ := os.ReadFile(root + "/early/" + dropIn); err != nil || string(got) != want {
+			t.Errorf("%q gives %q (%v)", unit, got, err)
+		}
+	}
+}

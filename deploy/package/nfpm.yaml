@@ -17,6 +17,7 @@ umask: 0o022
 contents:
   - {src: "dist/treetop-linux-${ARCH}", dst: /usr/bin/treetop, expand: true}
   - {src: deploy/systemd, dst: /usr/lib/systemd/system, type: tree}
+  - {src: deploy/package/generator, dst: /usr/lib/systemd/system-generators/treetop}
   - {src: deploy/package/sysusers.conf, dst: /usr/lib/sysusers.d/treetop.conf}
   - {src: deploy/package/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/treetop.conf}
   - {src: deploy/package/sysctl.conf, dst: /usr/lib/sysctl.d/30-treetop.conf}

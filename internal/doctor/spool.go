@@ -67,5 +67,8 @@ func Squid(settings, log string) (findings []Finding) {
 	for _, b := range bypasses {
 		findings = append(findings, c.warn(b.Harm(), b.Advice()))
 	}
+	if own := setup.SquidsDoubledLog(settings); own != "" {
+		findings = append(findings, c.warn(own+" gets each request twice", "Run 'treetop spool setup squid', which takes out Treetop's line for it."))
+	}
 	return findings
 }

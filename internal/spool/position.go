@@ -67,6 +67,7 @@ const (
 	MoveOverlapped  Cause = "overlap"
 	Shortened       Cause = "short"
 	Bypassed        Cause = "bypass"
+	CutOff          Cause = "cutoff"
 	OldWorkers      Cause = "workers"
 	DiskFilled      Cause = "filled"
 )
@@ -95,6 +96,8 @@ func (c Cause) String() string {
 		return "the spool has lost its end, with lines that had been synced"
 	case Bypassed:
 		return "the cache's settings let requests bypass the spool: see 'treetop doctor'"
+	case CutOff:
+		return "the cache runs, and its requests cannot reach the spool: see the log of treetop-spool@CACHE"
 	case Removed:
 		return "the spool was taken out of the cache's settings"
 	}

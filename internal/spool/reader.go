@@ -308,7 +308,7 @@ const unfed = "the cache may have gone on writing to an earlier spool, until it 
 func (r *reading) checkWriter() (err error) {
 	if r.Next.Losses != r.header.Losses {
 		r.report(r.header.Cause.String())
-		if b := &r.Breaks[len(r.Breaks)-1]; r.header.Cause == Bypassed && !b.Since.IsZero() {
+		if b := &r.Breaks[len(r.Breaks)-1]; (r.header.Cause == Bypassed || r.header.Cause == CutOff) && !b.Since.IsZero() {
 			b.Since = b.Since.Add(-bypassUnseen)
 		}
 		r.Next.Losses = r.header.Losses

@@ -82,17 +82,10 @@ var (
 
 // nginxWorkers identifies the workers of the nginx that starts from some settings.
 func nginxWorkers(settings string) []string {
-	read := func(path string) string {
-		text, _ := os.ReadFile(path) // the process may have ended
-		return string(text)
-	}
-	depth := func(status string) int { return strings.Count(words(nestedIDs, status), " ") }
 	var pids []int
-	for _, process := range processesOf("nginx") {
-		status := read(process + "/status")
-		master := read("/proc/" + words(parentID, status) + "/cmdline")
-		if strings.HasPrefix(read(process+"/cmdline"), "nginx: worker") && depth(status) == depth(read("/proc/self/status")) &&
-			cmp.Or(words(nginxCommand, master), NginxSettings) == settings {
+	for _, process := range localProcessesOf("nginx") {
+		master := factOf("/proc/"+words(parentID, factOf(process, "status")), "cmdline")
+		if strings.HasPrefix(factOf(process, "cmdline"), "nginx: worker") && cmp.Or(words(nginxCommand, master), NginxSettings) == settings {
 			pid, _ := strconv.Atoi(filepath.Base(process))
 			pids = append(pids, pid)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -153,15 +154,22 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	if err := errors.Join(s.checkCut(ctx, moved), s.reload(ctx)); err != nil {
 		return err
 	}
-	// A cache that is stopped opens the spool as it starts.
+	// A cache that is stopped opens the spool as it starts. One that systemd did not start has had no reload.
 	writesMoved, _ := spool.HasWriter(moved)
-	if writesMoved || s.systemctl(ctx, "is-active", s.name) == nil {
+	if writesMoved || s.systemctl(ctx, "is-active", s.name) == nil || s.runs() {
 		err = s.awaitOpened(ctx)
 	}
 	if err != nil || moved == "" {
 		return err
 	}
 	return s.reach(reloaded)
+}
+
+// runs reports whether a process of the cache has Debian's settings, whoever started it.
+func (s site) runs() bool {
+	return slices.ContainsFunc(watchedCaches, func(c watchedCache) bool {
+		return c.name == s.name && len(startedFrom(c.name, s.Root+c.settings)) > 0
+	})
 }
 
 func (s site) noteOldWorkers(context.Context) error {

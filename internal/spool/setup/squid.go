@@ -14,6 +14,7 @@ import (
 
 // squidsOwnLog is what Debian's Squid writes if its settings name no log at all.
 const squidsOwnLog = `# Squid writes its usual log only while no other is named, so this names it.
+# Take this line out if you name that log elsewhere.
 access_log daemon:/var/log/squid/access.log squid
 `
 

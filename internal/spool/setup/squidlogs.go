@@ -121,6 +121,19 @@ func SquidsBypasses(settings, log string) ([]Bypass, error) {
 	return squidsBypasses(lines, log), err
 }
 
+// SquidsDoubledLog returns a log that a set-up has kept for Squid, and that the site has since named too, or "".
+func SquidsDoubledLog(settings string) string {
+	lines, _ := parseSquid(settings, 0) // SquidsBypasses reports a failure
+	for _, ours := range lines {
+		log, isOwnLog := strings.CutPrefix(ours.words[1], "daemon:")
+		isAgain := func(l squidLine) bool { return l.file != ours.file && l.logsTo(log) }
+		if isOwnLog && strings.HasSuffix(ours.file, squid{}.conf()) && slices.ContainsFunc(lines, isAgain) {
+			return log
+		}
+	}
+	return ""
+}
+
 // squidsBypasses goes through the logs in order. Squid stops at the first "none" that a request matches.
 func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
 	for i, l := range lines {

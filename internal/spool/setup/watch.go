@@ -101,6 +101,9 @@ func (w *Watch) Look() ([]Bypass, error) {
 		w.cleared = versionsOf(v.files...)
 		err = errors.Join(err, clearedNote.save(path, w.cleared))
 	}
+	if why := w.cutOff(path); why != "" {
+		err = errors.Join(err, errors.New(why), spool.RecordLoss(path, spool.CutOff))
+	}
 	return v.found, errors.Join(err, v.failures)
 }
 

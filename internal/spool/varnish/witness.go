@@ -2,6 +2,8 @@ package varnish
 
 import (
 	"context"
+	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +17,26 @@ const workdirsNote = "user.treetop.workdirs"
 
 func (c Config) noteWorkdirs() {
 	_ = unix.Lsetxattr(c.Spool, workdirsNote, []byte(strings.Join(c.workdirs(), "\n")), 0) // without it, the keeper notices only a long absence
+}
+
+// notedWorkdirs returns those of a spool's logger, or nil.
+func notedWorkdirs(path string) []string {
+	note := make([]byte, 2*unix.PathMax)
+	n, err := unix.Lgetxattr(path, workdirsNote, note)
+	if err != nil {
+		return nil
+	}
+	return strings.Split(string(note[:n]), "\n")
+}
+
+// MayBeRead is false if the spool's logger is known to read another folder than that of this Name.
+func (c Config) MayBeRead() bool {
+	noted, own := notedWorkdirs(c.Spool), c.workdirs()
+	folder, _ := os.Stat(own[0]) // one that is hidden goes by its name
+	return noted == nil || slices.ContainsFunc(noted, func(dir string) bool {
+		read, _ := os.Stat(dir)
+		return slices.Contains(own, dir) || os.SameFile(read, folder)
+	})
 }
 
 // Witness is for a spool's keeper. Until ctx ends, it records a loss for each run of Varnish that
@@ -35,10 +57,9 @@ type witness struct {
 }
 
 func (w *witness) look() {
-	note := make([]byte, 2*unix.PathMax)
-	if n, err := unix.Lgetxattr(w.spool, workdirsNote, note); err == nil && string(note[:n]) != strings.Join(w.runs.workdirs, "\n") {
+	if noted := notedWorkdirs(w.spool); noted != nil && !slices.Equal(noted, w.runs.workdirs) {
 		w.runs.close()
-		w.runs, _ = countRuns(strings.Split(string(note[:n]), "\n")) // the next look tries again
+		w.runs, _ = countRuns(noted) // the next look tries again
 	}
 	w.runs.looked(false)
 	// A logger may have come and gone during a pause.

@@ -194,3 +194,8 @@
 | [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
 | [1902](1902-overlapping-files-at-a-first-run-open.md) | Overlapping files at a first run (open) |
 | [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
+| [2240](2240-a-set-up-missed-a-running-cache.md) | A set-up missed a cache that systemd had not started |
+| [2241](2241-a-cache-was-cut-off-from-its-spool.md) | A cache was cut off from its spool with no gap |
+| [2242](2242-varnish-needed-a-file-of-the-removed-package.md) | Varnish needed a file of the removed package |
+| [2243](2243-squids-own-log-is-written-twice-open.md) | Squid's own log is written twice (open) |
+| [2244](2244-our-drop-in-overruled-a-sites-whole-unit.md) | Our drop-in overruled a site's whole unit for Varnish |

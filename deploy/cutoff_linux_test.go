@@ -1,0 +1,117 @@
+//go:build e2e
+
+package deploy
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/doctor"
+	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+)
+
+func TestASetUpFailsBesideACacheThatSystemdDidNotStart(t *testing.T) {
+	t.Parallel()
+	for _, cache := range []string{"nginx", "squid"} {
+		t.Run(cache, func(t *testing.T) {
+			t.Parallel()
+			newShop(t, cache).start(cache) // an unrelated one
+			s := newShop(t, cache)
+			s.start(cache)
+			m := s.machine()
+			m.Run = func(ctx context.Context, command ...string) (string, error) {
+				switch strings.Join(command, " ") {
+				case "systemctl is-active " + cache:
+					return "", errors.New("inactive")
+				case "systemctl try-reload-or-restart " + cache:
+					return "", nil
+				}
+				return s.run(ctx, command...)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			if err := m.Setup(ctx, cache); err == nil || !strings.Contains(err.Error(), "has not opened the spool") {
+				t.Fatalf("the set-up ended with %v", err)
+			}
+			s.stop(cache)
+			s.open()
+			s.expectCounted(s.serve("after", 100))
+		})
+	}
+}
+
+func TestASquidThatCannotOpenItsSpoolIsAGap(t *testing.T) {
+	t.Parallel()
+	s, unrelated := newShop(t, "squid"), newShop(t, "squid")
+	if os.Getuid() != 0 {
+		t.Skip("only root gives Squid and the keeper two users")
+	}
+	s.open()
+	unrelated.start("squid")
+	before := s.serve("before", 100)
+	s.stop("squid")
+	s.must(os.Chmod(s.spool, 0o600))
+	_, err := (&setup.Watch{Spool: s.spool}).Look()
+	s.must(err)
+	s.expectCounted(before)
+	s.start("squid")
+	s.serve("lost", 100)
+	eventually(t, func() error {
+		if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"cutoff"`) {
+			return errors.New("the keeper has noted no loss")
+		}
+		return nil
+	})
+	s.must(os.Chmod(s.spool, 0o666))
+	s.start("squid")
+	s.expectGap()
+}
+
+// namingItsLogLater returns a shop whose Squid named no log at its set-up, and now names the usual one.
+func namingItsLogLater(t *testing.T) *shop {
+	s := newShop(t, "squid")
+	s.write("/etc/squid/conf.d/treetop.conf", "")
+	s.open()
+	s.write("/etc/squid/conf.d/z.conf", "access_log daemon:"+squidsLog+" combined\n")
+	s.start("squid")
+	return s
+}
+
+func (s *shop) expectEachLoggedOnce() {
+	prefix := strings.TrimPrefix(s.serve("once", 10).prefix, "shop.example")
+	logged := func() int { return strings.Count(read(s.T, s.root+squidsLog), prefix) }
+	eventually(s.T, func() error {
+		if logged() < 10 {
+			return errors.New("the log lacks requests")
+		}
+		return nil
+	})
+	time.Sleep(time.Second) // for a second daemon
+	if n := logged(); n != 10 {
+		s.Fatalf("requests are logged twice: 10 have %d lines", n)
+	}
+}
+
+func TestASecondSetUpMendsALogThatSquidWritesTwice(t *testing.T) {
+	t.Parallel()
+	s := namingItsLogLater(t)
+	before := doctor.Squid(s.root+setup.SquidSettings, s.spool)
+	s.must(s.machine().Setup(t.Context(), "squid"))
+	if after := doctor.Squid(s.root+setup.SquidSettings, s.spool); len(before) != 1 || len(after) != 0 {
+		t.Errorf("the doctor finds %v, and after the set-up %v", before, after)
+	}
+	s.start("squid")
+	s.expectEachLoggedOnce()
+}
+
+func TestALogThatSquidIsGivenLaterIsWrittenOnce(t *testing.T) {
+	if knownbug.Open(t, 2243, "requests are logged twice") {
+		return
+	}
+	namingItsLogLater(t).expectEachLoggedOnce()
+}
