@@ -94,9 +94,7 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 			return got, doubt, nil
 		}
 		askedFor = append(askedFor, forgiven...)
-		spent := time.Since(began)
-		ofWait := min(spent, max(q.Wait-time.Millisecond, 0)) // a wait of 0 would be the default
-		q.Wait, q.Waited = q.Wait-ofWait, q.Waited+spent-ofWait
+		q.Repeat(time.Since(began))
 	}
 }
 

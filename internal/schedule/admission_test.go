@@ -105,6 +105,25 @@ func TestAFirstBurstOnSlowProcessorsMakesNoBranchLate(t *testing.T) {
 	}
 }
 
+func TestARepeatedQuestionIsNotRefusedForTheWaitThatItHasSpent(t *testing.T) {
+	t.Parallel()
+	for _, repeated := range []bool{false, true} {
+		w, q := slowWorld(), Question{K: 100, Cold: true, Wait: 3 * time.Second}
+		for range 20 {
+			w.put(q)
+		}
+		w.run(0)
+		if repeated {
+			q.Repeat(3 * time.Second)
+		}
+		all, asked := w.record(), w.put(q)
+		w.run(time.Minute)
+		if g, ended := all[asked]; !ended || (g.err == nil) != repeated {
+			t.Errorf("repeated: %t, and it got %v", repeated, g)
+		}
+	}
+}
+
 // Small questions come faster than they can be served, and take each place in the queue as it frees.
 func TestALargeQuestionThatIsAskedAgainIsAdmittedInAFlood(t *testing.T) {
 	tier.Slow(t)
