@@ -214,7 +214,8 @@ func (s *site) strike(ctx context.Context, rng *rand.Rand, kind Kind) {
 	die := func() { s.kill(ctx) }
 	usual := s.Link.Shape()
 	suffer := func(recorded Kind, lasts time.Duration, state fault.State) {
-		s.inflict(ctx, node{branchPart, s.Index}, recorded, lasts, func() { s.must(s.SetState(state)) }, func() { s.must(s.SetState(fault.StateOf(usual))) })
+		f := &Fault{Part: branchPart, Index: s.Index, Kind: recorded, Kbps: state.Shape.Kbps}
+		s.inflictAs(ctx, f, lasts, func() { s.must(s.SetState(state)) }, func() { s.must(s.SetState(fault.StateOf(usual))) })
 	}
 	// A branch that has lost data may pass its old seq before any coordinator sees it.
 	comeBack := func(life Life) {

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -10,6 +11,16 @@ import (
 // A host that stalls can make any branch late, and the record does not show stalls. So a branch that was left alone may be
 // late in a few of the seconds in which it was asked, and in one in lateOneIn of them. The simulation allows none.
 const fewLate, lateOneIn = 3, 10
+
+// aftermath is for how long after a fault a branch may still be late. A link that had less than the slowest
+// that Treetop is made for has also overspent its share, and the test that restores its rate waits for that.
+func (f *Fault) aftermath() time.Duration {
+	const usual, shareWindow, slowestKbps = 10 * time.Second, 20 * time.Second, 128
+	if 0 < f.Kbps && f.Kbps < slowestKbps {
+		return usual + shareWindow
+	}
+	return usual
+}
 
 // healthy checks that a branch is seldom left out while nothing is done to it.
 func (j *judge) healthy(name string) {

@@ -22,3 +22,17 @@ func TestABranchThatIsOftenLateForNoReasonBreaksAPromise(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALinkThatWasBelowTheSlowestGetsLongerToRecover(t *testing.T) {
+	for _, c := range []struct{ kbps, lateFor, broken int }{{32, 25, 0}, {32, 40, 1}, {128, 9, 0}, {128, 25, 1}} {
+		s := newStory()
+		s.Exchanges, s.Trials = nil, nil
+		s.Faults = []*Fault{{Part: branchPart, Index: 1, Kind: slow, Kbps: c.kbps, Began: at(2), Ended: at(3)}}
+		for i := range c.lateFor {
+			s.Exchanges = append(s.Exchanges, without("b1", client.Late, answered(float64(3+i), "a", Progress{}, Progress{1, 1}, "b", Progress{}, Progress{1, 1})))
+		}
+		if got := Judge(s.Record).Broken()[Healthy]; got != c.broken {
+			t.Errorf("%+v has %d violations", c, got)
+		}
+	}
+}

@@ -217,6 +217,8 @@ type Fault struct {
 	Began, Struck, Lifted, Ended time.Time
 	// Skew is how far a coordinator's wrong clock was ahead.
 	Skew time.Duration `json:",omitempty"`
+	// Kbps is the rate that a fault left to a branch's link, or 0.
+	Kbps int `json:",omitempty"`
 	// AcceptedBy is the coordinator that has confirmed an accepted loss, if one has.
 	AcceptedBy *int `json:",omitempty"`
 	// Unvouched is when that coordinator was asked for its warnings, if they called for the acceptance after a restore.

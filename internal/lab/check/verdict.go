@@ -91,7 +91,7 @@ func newVerdict(record *Record) *Verdict {
 func (r *Record) leftAlone(branch string, x *Exchange) bool {
 	return x.Question.Wait == 0 && branch != r.Rogue && !slices.ContainsFunc(r.Faults, func(f *Fault) bool {
 		concerned := f.Part == coordinatorPart || f.Part == branchPart && r.Branches[f.Index] == branch
-		return concerned && f.overlaps(x.oldest().Add(-10*time.Second), x.Received)
+		return concerned && f.overlaps(x.oldest().Add(-f.aftermath()), x.Received)
 	})
 }
 

@@ -66,6 +66,31 @@ func TestAMendedLinkIsSoonBackHoweverLongItsFault(t *testing.T) {
 	}
 }
 
+// The lab's rule of healthy branches rests on these times.
+func TestALinkIsSoonBackAfterAShortFault(t *testing.T) {
+	t.Parallel()
+	for kbps, most := range map[int]int{32: 30, 128: 10, 2000: 10} {
+		for _, loss := range []float64{0, 0.05, 0.3} {
+			r := newRig(t, netmodel.Shape{Kbps: 20000, RTT: 100 * time.Millisecond}, 20000, 1)
+			r.connect()
+			r.run(30 * time.Second)
+			r.shape.Kbps, r.shape.Loss = kbps, loss
+			for range 4 {
+				r.fetch(Ordinary, 80, 100_000)
+			}
+			r.run(7 * time.Second)
+			r.shape.Kbps, r.shape.Loss = 20000, 0
+			for second := 1; second <= 40; second++ {
+				r.fetch(Urgent, 80, 1500)
+				r.run(time.Second)
+				if second >= most && r.callers[0].Stats(r.now).Slowed {
+					t.Fatalf("%d s after %d Kb/s and a loss of %g, it is still slowed", second, kbps, loss)
+				}
+			}
+		}
+	}
+}
+
 func TestAStaleRateDoesNotOutlastItsCoordinator(t *testing.T) {
 	r := newRig(t, netmodel.Shape{Kbps: 1000, RTT: 400 * time.Millisecond}, 200, 1)
 	r.run(time.Minute)

@@ -18,3 +18,4 @@
 | [1501](1501-the-judges-demanded-too-little.md) | The judges demanded less than is promised |
 | [2151](2151-the-judge-inferred-a-false-edge.md) | The judge inferred a false start for a missing branch's snapshot |
 | [2153](2153-the-judge-missed-a-loss-that-was-learned-late.md) | The judge missed a loss that was learned late |
+| [2155](2155-the-judge-hurried-a-starved-link.md) | The judge gave a starved link too little time to recover |
