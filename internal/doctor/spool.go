@@ -51,6 +51,9 @@ func Nginx(settings, log string) (findings []Finding) {
 		}
 		findings = append(findings, report(b.Harm(), advice))
 	}
+	if err := setup.KeptFromSubrequests(settings); err != nil && spool.Is(log) {
+		findings = append(findings, c.fail(err.Error(), "Do so and reload nginx, since that value can change what it caches and serves."))
+	}
 	if len(findings) == 0 {
 		findings = append(findings, c.ok("every server block of %s writes to it", settings))
 	}
@@ -66,6 +69,9 @@ func Squid(settings, log string) (findings []Finding) {
 	}
 	for _, b := range bypasses {
 		findings = append(findings, c.warn(b.Harm(), b.Advice()))
+	}
+	if own := setup.SquidsDoubledLog(settings); own != "" {
+		findings = append(findings, c.warn(own+" gets each request twice", "Run 'treetop spool setup squid', which takes out Treetop's line for it."))
 	}
 	return findings
 }

@@ -100,7 +100,9 @@ func parseSquid(settings string, depth int) (lines []squidLine, _ error) {
 			lines = append(lines, squidLine{settings, number, words})
 		case depth < deepest:
 			for _, pattern := range words[1:] {
-				paths, _ := glob(strings.Trim(pattern, `"`)) // Squid would refuse a bad one
+				pattern = strings.Trim(pattern, `"`)
+				err = errors.Join(err, unlisted(pattern))
+				paths, _ := glob(pattern) // Squid would refuse a bad one
 				for _, path := range paths {
 					included, failure := parseSquid(path, depth+1)
 					lines, err = append(lines, included...), errors.Join(err, failure)
@@ -119,6 +121,19 @@ func (l squidLine) logsTo(log string) bool {
 func SquidsBypasses(settings, log string) ([]Bypass, error) {
 	lines, err := parseSquid(settings, 0)
 	return squidsBypasses(lines, log), err
+}
+
+// SquidsDoubledLog returns a log that a set-up has kept for Squid, and that the site has since named too, or "".
+func SquidsDoubledLog(settings string) string {
+	lines, _ := parseSquid(settings, 0) // SquidsBypasses reports a failure
+	for _, ours := range lines {
+		log, isOwnLog := strings.CutPrefix(ours.words[1], "daemon:")
+		isAgain := func(l squidLine) bool { return l.file != ours.file && l.logsTo(log) }
+		if isOwnLog && strings.HasSuffix(ours.file, squid{}.conf()) && slices.ContainsFunc(lines, isAgain) {
+			return log
+		}
+	}
+	return ""
 }
 
 // squidsBypasses goes through the logs in order. Squid stops at the first "none" that a request matches.

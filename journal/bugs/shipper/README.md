@@ -201,3 +201,13 @@
 | [2104](2104-an-abandoned-update-was-not-logged.md) | An abandoned update was not logged |
 | [2105](2105-a-stop-drops-what-is-under-way-open.md) | A cache's stop drops what is under way (open) |
 | [2106](2106-an-imports-gap-ended-before-the-logger-began.md) | An import's gap ended before the logger began |
+| [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
+| [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
+| [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |
+| [2223](2223-a-mended-bypass-stayed-accepted.md) | A mended bypass stayed accepted |
+| [2224](2224-settings-in-a-hidden-folder-changed-unseen.md) | Settings in a hidden folder changed unseen |
+| [2240](2240-a-set-up-missed-a-running-cache.md) | A set-up missed a cache that systemd had not started |
+| [2241](2241-a-cache-was-cut-off-from-its-spool.md) | A cache was cut off from its spool with no gap |
+| [2242](2242-varnish-needed-a-file-of-the-removed-package.md) | Varnish needed a file of the removed package |
+| [2243](2243-squids-own-log-is-written-twice-open.md) | Squid's own log is written twice (open) |
+| [2244](2244-our-drop-in-overruled-a-sites-whole-unit.md) | Our drop-in overruled a site's whole unit for Varnish |
