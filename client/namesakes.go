@@ -42,6 +42,8 @@ type Namesakes struct {
 	// Imported has what imports have counted. Importing means that one is unfinished, and that the name has no Producers yet.
 	Imported  []ImportedFile `json:"imported,omitempty"`
 	Importing bool           `json:"importing,omitempty"`
+	// Shipping means that a shipper, of any name, is among the branch's feeds.
+	Shipping bool `json:"shipping,omitzero"`
 	// Params are the fleet's, as the branch has last heard them, from the Settings of SettingsVersion. That is 0 if it has heard none.
 	Params          Params `json:"params,omitzero"`
 	SettingsVersion int64  `json:"settings_version,omitzero"`

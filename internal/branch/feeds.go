@@ -210,6 +210,12 @@ func (f *feeds) logs() (names []string) {
 	return names
 }
 
+func (f *feeds) haveShipper() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.ids(), func(id feedID) bool { return shippersSender.MatchString(id.sender) })
+}
+
 // senders returns those that keep up under a name.
 func (f *feeds) senders(name string) (senders []string) {
 	f.mu.Lock()
@@ -334,7 +340,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found.Batches, found.Lost = namesakes(name, snap.PossibleShippers()), namesakes(name, maps.All(snap.LostBatches()))
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
 	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
-	found.CountedUntil = n.store.LastPlaced()
+	found.CountedUntil, found.Shipping = n.store.LastPlaced(), n.feeds.haveShipper()
 	var newest uint64
 	for _, producer := range found.Producers {
 		if text, seq := snap.Bookmark(producer); seq > newest {

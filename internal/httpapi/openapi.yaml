@@ -626,6 +626,7 @@ paths:
                   hour_seconds: {type: integer, description: "The length of the fleet's hour."}
                   imported: {type: array, items: {type: object}, description: "How far imports have counted each file."}
                   importing: {type: boolean, description: "An import is unfinished, and the name has no namesakes yet."}
+                  shipping: {type: boolean, description: "A shipper, of any name, is among the branch's feeds."}
                   params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
                   settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
                   counted: {type: array, items: {type: string}, description: The counters that some producer had named by the newest batch of these producers.}

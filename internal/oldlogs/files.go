@@ -53,6 +53,8 @@ type file struct {
 	after, written int64
 	// newest is the time of the newest of them that is in a batch.
 	newest int64
+	// counted is the offset up to which the branch had its text when this run began.
+	counted int64
 }
 
 func (f *file) id() uint64 { return binary.BigEndian.Uint64(f.name[:]) }

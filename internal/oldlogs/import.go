@@ -78,7 +78,9 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	remembered := len(branch.Imported)
 	for _, f := range files {
 		im.progress.Bytes += f.size
-		if !slices.ContainsFunc(branch.Imported, f.is) {
+		if i := slices.IndexFunc(branch.Imported, f.is); i >= 0 {
+			f.counted = branch.Imported[i].Offset
+		} else {
 			remembered++
 		}
 	}
@@ -92,6 +94,7 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 		return im.progress, err
 	}
 	wasFinished := !branch.Importing && len(branch.Producers) == 0
+	im.handedOver = wasFinished && branch.Shipping && im.countedUntil != 0 // that is 0 if the branch wants lost batches again
 	if err := im.run(ctx, files); (errors.Is(err, ErrNotNew) || wasFinished && errors.Is(err, errChanged)) && im.progress.Sent == 0 {
 		return im.progress, errors.Join(fmt.Errorf("nothing more was imported: %w", err), im.Client.RetireFeed(ctx, im.name))
 	} else if err != nil {
@@ -114,6 +117,8 @@ type importer struct {
 	had, made uint64
 	// countedUntil is the time of the branch's newest counts at the start.
 	countedUntil int64
+	// handedOver means that the import had ended and a shipper has begun, which will count the rest of the files.
+	handedOver bool
 	// others spans the lines that it has from other imports. A restored branch takes old lines, so only this keeps those apart.
 	others window.Period
 
@@ -219,6 +224,10 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
+	// A batch that will not be sent again must have only lines that the branch has counted.
+	if im.made+1 < im.had && l.end > f.counted {
+		return errChanged
+	}
 	// One file may end in the second in which the next starts.
 	if im.made >= im.had && im.others[0] <= l.at && l.at < im.others[1] {
 		return fmt.Errorf("another import has counted the time of %s; %w", f.path, ErrNotNew)
@@ -264,7 +273,7 @@ func (im *importer) send(ctx context.Context) error {
 		return nil
 	}
 	// A shipper that has run since the import was cut short may have counted the rest.
-	if im.made > im.had && im.countedUntil > max(im.progress.Last.Unix(), 0)+window.Grace && im.had > 0 {
+	if im.made > im.had && im.had > 0 && (im.handedOver || im.countedUntil > max(im.progress.Last.Unix(), 0)+window.Grace) {
 		return ErrNotNew
 	}
 	im.batch.MarkImported(im.reached...)

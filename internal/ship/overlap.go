@@ -3,12 +3,16 @@ package ship
 import (
 	"bytes"
 	"errors"
+	"time"
+
+	"github.com/fernway/treetop/internal/accesslog"
 )
 
 // A person who cuts and joins logs can leave a file that starts with lines from inside another. At a
 // first run no gap excuses a guess, so the follower compares the bytes. They prove a copy only if honest
 // traffic cannot repeat them, as a load test does within a second. So they must span more than two
-// seconds, or else be several lines, start with one that is unique, and last until a file ends.
+// seconds, or else be several lines with more than one time, start with one that is unique, and last
+// until a file ends.
 
 // leastCopiedLines is more than a client's retry repeats.
 const leastCopiedLines = 3
@@ -86,11 +90,26 @@ func (f *follower) copiedBytes(p, q *part, lines []byte) (int64, error) {
 		shared, sharedLines = shared+int64(whole), sharedLines+bytes.Count(ours[:whole], []byte{'\n'})
 		if n == chunkBytes && whole > 0 {
 			continue
-		} else if spanning != nil && shared >= int64(len(spanning)) || n == shorter && sharedLines >= leastCopiedLines {
+		}
+		endsFile := n == shorter && sharedLines >= leastCopiedLines && timesDiffer(f.scout, lines[:min(shared, int64(len(lines)))])
+		if endsFile || spanning != nil && shared >= int64(len(spanning)) {
 			return shared, nil
 		}
 		return 0, nil
 	}
+}
+
+// timesDiffer reports whether some lines have more than one time, as finely as they give it.
+func timesDiffer(p *accesslog.Parser, lines []byte) bool {
+	var first time.Time
+	for r := range p.Records(lines) {
+		if first.IsZero() {
+			first = r.Ended
+		} else if !r.Ended.IsZero() && !r.Ended.Equal(first) {
+			return true
+		}
+	}
+	return false
 }
 
 // search returns where a file first has some text, and how many times it has. It finds no empty text.

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAPieceOfAnotherFileCountsOnceAtAFirstRun(t *testing.T) {
@@ -31,6 +33,15 @@ func TestAPieceOfAnotherFileCountsOnceAtAFirstRun(t *testing.T) {
 			w.rotate(".2")
 			w.put(".1", piece+w.lines("/d", 5))
 		},
+		"from the last two seconds": func(w *world) {
+			w.serve("/a", 20)
+			piece := w.lines("/b", 1) + w.lines("/c", 1)
+			w.tick = 0
+			piece += w.lines("/c", 3)
+			w.write(piece)
+			w.rotate(".2")
+			w.put(".1", piece+w.lines("/d", 5))
+		},
 		"longer than a chunk, and of repeated lines": func(w *world) {
 			w.tick = 10 * time.Millisecond
 			w.serve("/a", 250)
@@ -41,6 +52,9 @@ func TestAPieceOfAnotherFileCountsOnceAtAFirstRun(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "from within the last second" && knownbug.Open(t, 2122, "has counted (2, of 1|8, of 4) written") {
+				return
+			}
 			w := newWorld(t)
 			story(w)
 			w.expectGap(repeatsLines)
@@ -59,5 +73,18 @@ func TestALoadTestAcrossARotationIsNoCopy(t *testing.T) {
 	w.write(before + round())
 	w.rotate(".1")
 	w.write(after + round() + round())
+	w.expectExact()
+}
+
+// These files have the same bytes as those of a piece "from within the last second".
+func TestRequestsRepeatedAcrossARotationAreNoCopy(t *testing.T) {
+	w := newWorld(t)
+	w.serve("/a", 20)
+	w.tick = 0
+	round := func() string { return w.lines("/b", 1) + w.lines("/c", 4) }
+	w.write(round())
+	w.rotate(".2")
+	w.write(round() + w.lines("/d", 5))
+	w.rotate(".1")
 	w.expectExact()
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/oldlogs"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // daysAgo is the midnight so many days before pastNoon.
@@ -111,6 +112,56 @@ func TestAnImportGoesOnThoughItsLiveFilesHaveGrown(t *testing.T) {
 		t.Error("a finished import changed its last batch")
 	}
 	c.want(between(daysAgo(14), pastNoon(0)), "exact /a=20180 /b=20")
+}
+
+// resumeWithLateLines cuts an import short, and runs it again once a file has gained lines from before the point that was reached.
+func resumeWithLateLines(t *testing.T) (c node, _ error) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	whole := gzipped(oldLog("/a", daysAgo(14), daysAgo(0)))
+	files := map[string][]byte{"a.log.1.gz": whole[:len(whole)*3/4], "b.log": oldLog("/b", daysAgo(13), daysAgo(13).Add(10*time.Minute))}
+	if done, err := b.importLogs(files); err == nil || done.Sent == 0 {
+		t.Fatalf("with a file cut short: %+v, %v", done, err)
+	}
+	_, err := b.importLogs(map[string][]byte{"a.log.1.gz": whole, "b.log": oldLog("/b", daysAgo(13), daysAgo(13).Add(20*time.Minute))})
+	return c, err
+}
+
+func TestAResumedImportSkipsNoLateLineInSilence(t *testing.T) {
+	if c, err := resumeWithLateLines(t); err != nil {
+		c.want(between(daysAgo(1), daysAgo(0)), "incomplete b1:behind")
+	} else {
+		c.want("", "exact /a=20160 /b=20")
+	}
+}
+
+func TestAResumedImportTakesLateLines(t *testing.T) {
+	if knownbug.Open(t, 2120, "with other contents") {
+		return
+	}
+	must(resumeWithLateLines(t))(t).want("", "exact /a=20160 /b=20")
+}
+
+func TestAFinishedImportLeavesNewLinesToTheShipper(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	text := oldLog("/a", daysAgo(3), daysAgo(2))
+	must(b.importLogs(map[string][]byte{"a.log": text}))(t)
+	text = append(text, oldLog("/a", daysAgo(2), daysAgo(1))...)
+	must(b.importLogs(map[string][]byte{"a.log": text}))(t) // there is no shipper yet
+	b.check(b.shipOnce(text))
+	must(b.api.ReportLogFeed(t.Context(), "nginx", "0123abcd", time.Now(), ""))(t) // as one that is stopped, and will return
+	text = append(text, oldLog("/b", daysAgo(1), daysAgo(0))...)
+	if _, err := b.importLogs(map[string][]byte{"a.log": text}); !errors.Is(err, oldlogs.ErrNotNew) {
+		t.Errorf("the import ended with %v", err)
+	}
+	b.check(b.api.RetireFeed(t.Context(), "nginx"))
+	b.check(b.shipOnce(text))
+	c.want("", "exact /a=2880 /b=1440")
 }
 
 func TestAnImportLosesNoLineInSilence(t *testing.T) {

@@ -1,7 +1,9 @@
 package setup
 
 import (
+	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,33 +23,103 @@ func (m Machine) LogsSubrequests(log string) bool {
 			return (n.names(d.Args[0], log) || n.names(d.Args[0], rotatedSuffix.ReplaceAllString(log, ""))) &&
 				!slices.ContainsFunc(d.Args, func(arg string) bool { return strings.HasPrefix(arg, "if=") && tellsRequests(top, arg) })
 		}
-		var walk func(block *crossplane.Directive, logs crossplane.Directives, on switches) bool
-		walk = func(block *crossplane.Directive, logs crossplane.Directives, on switches) bool {
-			on = on.in(block)
-			var own crossplane.Directives
-			for _, d := range block.Block {
-				switch {
-				case len(d.Args) == 0:
-				case d.Directive == "access_log":
-					own = append(own, d)
-					logs = own
-				case d.Directive != "auth_request" && d.Directive != "mirror":
-				case d.Args[0] == "off":
-					delete(on, d.Directive)
-				default:
-					on[d.Directive] = true
-				}
-			}
-			isExcused := func(d *crossplane.Directive) bool { return d.Args[0] == "off" || spool.Is(d.Args[0]) }
-			if block.Directive != "http" && on["log_subrequest"] && len(on) > 1 && slices.ContainsFunc(logs, getsSubrequests) && !slices.ContainsFunc(logs, isExcused) {
-				return true
-			}
-			return slices.ContainsFunc(block.Block, func(d *crossplane.Directive) bool {
-				return slices.Contains([]string{"http", "server", "location", "if", "limit_except"}, d.Directive) && walk(d, logs, on)
-			})
-		}
-		return walk(&crossplane.Directive{Block: top}, nil, switches{})
+		isExcused := func(d *crossplane.Directive) bool { return d.Args[0] == "off" || spool.Is(d.Args[0]) }
+		return slices.ContainsFunc(subrequestLogs(top), func(logs crossplane.Directives) bool {
+			return slices.ContainsFunc(logs, getsSubrequests) && !slices.ContainsFunc(logs, isExcused)
+		})
 	})
+}
+
+// subrequestLogs returns the access_log lines of each block that may log a subrequest. nginx goes by
+// the block that serves the subrequest, which need not be the one that makes it.
+func subrequestLogs(top crossplane.Directives) (found []crossplane.Directives) {
+	logs := map[*crossplane.Directive]crossplane.Directives{}
+	serves := map[*crossplane.Directive]bool{}
+	var walk func(block, server *crossplane.Directive, inherited map[string]crossplane.Directives, on switches)
+	walk = func(block, server *crossplane.Directive, inherited map[string]crossplane.Directives, on switches) {
+		own := map[string]crossplane.Directives{}
+		for _, d := range block.Block {
+			if len(d.Args) > 0 && (d.Directive == "access_log" || slices.Contains(namingTargets, d.Directive)) {
+				own[d.Directive] = append(own[d.Directive], d)
+			}
+		}
+		inForce := maps.Clone(inherited)
+		maps.Copy(inForce, own)
+		on = on.in(block)
+		if on["log_subrequest"] {
+			logs[block] = inForce["access_log"]
+		}
+		if block.Directive == "server" {
+			server = block
+		}
+		if server != nil {
+			for _, target := range targetsOf(block, server, inForce, on) {
+				serves[target] = true
+			}
+		}
+		for _, d := range block.Block {
+			if slices.Contains([]string{"http", "server", "location", "if", "limit_except"}, d.Directive) {
+				walk(d, server, inForce, on)
+			}
+		}
+	}
+	walk(&crossplane.Directive{Block: top}, nil, map[string]crossplane.Directives{}, switches{})
+	for block := range serves {
+		found = append(found, logs[block])
+	}
+	return found
+}
+
+// namingTargets are the directives whose argument is the URI of a subrequest.
+var namingTargets = []string{"auth_request", "mirror", "add_before_body", "add_after_body"}
+
+// targetsOf returns the blocks that may serve the subrequests which a block makes.
+func targetsOf(block, server *crossplane.Directive, inForce map[string]crossplane.Directives, on switches) (targets crossplane.Directives) {
+	if on["ssi"] {
+		return blocksIn(crossplane.Directives{server})
+	}
+	for name := range on {
+		if name != "log_subrequest" && !slices.Contains(namingTargets, name) {
+			targets = append(targets, block) // slices and background updates stay where they are made
+		}
+	}
+	for _, name := range namingTargets {
+		for _, d := range inForce[name] {
+			if uri, _, _ := strings.Cut(d.Args[0], "?"); uri != "off" && uri != "" {
+				targets = append(targets, mayServe(server, uri)...)
+			}
+		}
+	}
+	return targets
+}
+
+// mayServe returns the blocks of a server in which a request for a URI may end. In doubt, that is all of them.
+func mayServe(server *crossplane.Directive, uri string) crossplane.Directives {
+	chosen, longest := server, 0
+	var patterns crossplane.Directives
+	for _, d := range server.Block {
+		if d.Directive != "location" || strings.Contains(uri, "$") {
+			continue
+		}
+		if path := strings.TrimPrefix(strings.Join(d.Args, ""), "^~"); path == "="+uri {
+			chosen, patterns = d, nil
+			break
+		} else if strings.HasPrefix(path, "~") {
+			if matches, err := regexp.MatchString("(?i)"+strings.TrimLeft(path, "~*"), uri); matches || err != nil {
+				patterns = append(patterns, d)
+			}
+		} else if strings.HasPrefix(uri, path) && len(path) > longest {
+			chosen, longest = d, len(path)
+		}
+	}
+	blocks := blocksIn(append(patterns, chosen))
+	redirects := func(d *crossplane.Directive) bool {
+		return slices.Contains([]string{"rewrite", "try_files", "error_page"}, d.Directive) && !slices.Contains(d.Args, "break")
+	}
+	if slices.ContainsFunc(blocks, func(block *crossplane.Directive) bool { return slices.ContainsFunc(block.Block, redirects) }) {
+		return blocksIn(crossplane.Directives{server})
+	}
+	return blocks
 }
 
 // tellsRequests reports whether a condition reads a variable that tells a request from a subrequest, or a map of one.

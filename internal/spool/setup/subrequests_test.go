@@ -16,6 +16,16 @@ func TestWhichLogsGetSubrequests(t *testing.T) {
 		"ON LOG; access_log /logs/nginx.spool; server { slice 1m; }":                           false,
 		"ON server { LOG x if=$treetop_is_request; slice 1m; }":                                false,
 		"ON map $status $ok { default $treetop_is_request; } server { LOG x if=$ok; ssi on; }": false,
+
+		"ON server { LOG; auth_request /a; location = /a { access_log off; } location ~ a { } }":    false,
+		"ON server { LOG; mirror /a/b?c; location /a { log_subrequest off; } location / { } }":      false,
+		"ON server { LOG; add_after_body /a; location /a { access_log off; } location ~ php$ { } }": false,
+		"ON auth_request /a; server { LOG; auth_request off; }":                                     false,
+		"ON server { LOG; auth_request /a; location /a { access_log off; } location ~ a$ { } }":     true,
+		"ON server { LOG; mirror /b; mirror /a; location /a { access_log off; } }":                  true,
+		"ON server { LOG; auth_request /a; location /a { access_log off; rewrite ^ /b last; } }":    true,
+		"ON server { LOG; location = /a { } location / { auth_request /a; log_subrequest off; } }":  true,
+		"ON server { location /a { LOG; } location / { ssi on; } }":                                 true,
 	} {
 		m := Machine{Root: t.TempDir()}
 		text := strings.NewReplacer("ON", "log_subrequest on;", "LOG", "access_log /logs/a.log").Replace(http)

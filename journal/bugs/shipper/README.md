@@ -201,6 +201,10 @@
 | [2104](2104-an-abandoned-update-was-not-logged.md) | An abandoned update was not logged |
 | [2105](2105-a-stop-drops-what-is-under-way-open.md) | A cache's stop drops what is under way (open) |
 | [2106](2106-an-imports-gap-ended-before-the-logger-began.md) | An import's gap ended before the logger began |
+| [2120](2120-a-resumed-import-and-late-lines-open.md) | A resumed import cannot take late lines (open) |
+| [2121](2121-a-finished-import-overtook-its-shipper.md) | A finished import overtook its shipper |
+| [2122](2122-a-copy-within-one-second-open.md) | A copy within one second passes for traffic (open) |
+| [2123](2123-subrequests-were-judged-in-the-wrong-block.md) | Subrequests were judged in the wrong block |
 | [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
 | [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
 | [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |
