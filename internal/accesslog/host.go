@@ -61,11 +61,12 @@ func (p *Parser) findHost(c *combinedLine) {
 		// The host has moved if its place holds something else, as when nginx lists two upstreams.
 		moved := usual != c.request && at > c.status && !(hasUsual && (isEmpty(c.fields[usual].text) || isOtherHost(c.fields[usual])))
 		trusted := sure || moved || at == rival || !p.mayBeHeader(c, at)
+		pushedOn := !several && p.isPushedOn(c, usual, at) // before the vote can change the usual place
 		if !several {
-			p.voteForHost(c.place(at), trusted)
+			p.voteForHost(c.plainPlace(at), trusted)
 		}
 		p.unsure = p.unsure || !sure && p.trait(hostVotes) < 2
-		if sure || (p.rules.Host == "" || !several && p.isPushedOn(c, usual, at)) && (trusted || at == usual) {
+		if sure || (p.rules.Host == "" || pushedOn) && (trusted || at == usual || c.plainPlace(at) == p.trait(hostPlace)) {
 			e.host = hostIn(c.fields[at])
 			if several {
 				e.badKey = errWhichHost
@@ -97,8 +98,36 @@ func (p *Parser) findHost(c *combinedLine) {
 // pastLists returns the field to which nginx's lists, with a value for each upstream, have pushed the
 // host from its usual one. A format may have commas between numbers too, so those alone move no likely host.
 func (c *combinedLine) pastLists(usual int) int {
-	at, ofAddresses := usual, false
-	for i := c.status + 2; i < at && i+1 < len(c.fields); i++ {
+	if usual <= c.status || usual >= len(c.fields) || isDomain(hostIn(c.fields[usual])) {
+		return usual
+	}
+	at := usual
+	added, ofAddresses := c.addedByLists(at)
+	for at < usual+added {
+		at = usual + added
+		added, ofAddresses = c.addedByLists(at)
+	}
+	mayBeHost := func(i int) bool { return i < len(c.fields) && (isEmpty(c.fields[i].text) || isOtherHost(c.fields[i])) }
+	endsList := isEmpty(c.fields[usual].text) && endsInSeparator(c.fields[usual-1]) // as in "0.004, -"
+	if at != usual && mayBeHost(at) && (ofAddresses || endsList || !mayBeHost(usual)) {
+		return at
+	}
+	return usual
+}
+
+// plainPlace returns the place that a field would have in a line with one upstream. If the field
+// itself follows a list's separator, that is the format's own, and the others may be too.
+func (c *combinedLine) plainPlace(i int) int8 {
+	added, _ := c.addedByLists(i)
+	if added > 0 && endsInSeparator(c.fields[i-1]) {
+		added = 0
+	}
+	return c.place(i - added)
+}
+
+// addedByLists counts the fields that lists add after those before end, and says if one lists addresses.
+func (c *combinedLine) addedByLists(end int) (added int, ofAddresses bool) {
+	for i := c.status + 2; i < end && i+1 < len(c.fields); i++ {
 		value, listed := strings.CutSuffix(c.fields[i].text, ",")
 		next := i + 1
 		if c.fields[next].text == ":" && next+1 < len(c.fields) {
@@ -109,16 +138,16 @@ func (c *combinedLine) pastLists(usual int) int {
 		}
 		following := strings.TrimSuffix(c.fields[next].text, ",")
 		if isUpstream(value) && isUpstream(following) {
-			at, ofAddresses = at+next-i, true
+			added, ofAddresses = added+next-i, true
 		} else if isNumber := orEmpty(isDecimal); isNumber(value) && isNumber(following) {
-			at += next - i
+			added += next - i
 		}
 	}
-	mayBeHost := func(i int) bool { return i < len(c.fields) && (isEmpty(c.fields[i].text) || isOtherHost(c.fields[i])) }
-	if at != usual && mayBeHost(at) && (ofAddresses || !mayBeHost(usual) && !isDomain(hostIn(c.fields[usual]))) {
-		return at
-	}
-	return usual
+	return added, ofAddresses
+}
+
+func endsInSeparator(f field) bool {
+	return !f.quoted && (f.text == ":" || strings.HasSuffix(f.text, ","))
 }
 
 func isUpstream(text string) bool {
@@ -131,9 +160,7 @@ func (p *Parser) isPushedOn(c *combinedLine, usual, at int) bool {
 	if c.place(usual) != p.trait(hostPlace) {
 		return false
 	}
-	return c.status < usual && usual < at && p.trait(hostCameLate) == 0 && slices.ContainsFunc(c.fields[c.status:at], func(f field) bool {
-		return !f.quoted && (f.text == ":" || strings.HasSuffix(f.text, ","))
-	})
+	return c.status < usual && usual < at && p.trait(hostCameLate) == 0 && slices.ContainsFunc(c.fields[c.status:at], endsInSeparator)
 }
 
 // rivalOf returns a later field that is the host in spite of the usual one, or 0. The usual place may be
@@ -192,7 +219,13 @@ func (p *Parser) hostBesideServer(c *combinedLine, server string) string {
 }
 
 func (p *Parser) noteHeader(c *combinedLine, i int) {
-	p.setTrait(headerPlaces, p.trait(headerPlaces)|1<<(c.place(i)%8))
+	p.setTrait(headerPlaces, p.trait(headerPlaces)|c.headerBit(i))
+}
+
+// headerBit returns a field's bit in headerPlaces. All the values of a list have one place.
+func (c *combinedLine) headerBit(i int) int8 {
+	added, _ := c.addedByLists(i)
+	return 1 << (c.place(i-added) % 8)
 }
 
 // noteHeaders notes the places that hold a dash, as for a header that was not sent, or the
@@ -208,7 +241,7 @@ func (p *Parser) noteHeaders(c *combinedLine) {
 
 // mayBeHeader reports whether a client may have chosen a field by something other than its Host.
 func (p *Parser) mayBeHeader(c *combinedLine, i int) bool {
-	return i < max(c.status, c.agent) || p.trait(headerPlaces)&(1<<(c.place(i)%8)) != 0
+	return i < max(c.status, c.agent) || p.trait(headerPlaces)&c.headerBit(i) != 0
 }
 
 // isOtherHost reports whether a field can be a host that is no domain name.

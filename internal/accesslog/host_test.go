@@ -5,6 +5,8 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // A run is some lines with the same text in the fields that vary, and the key that each must have.
@@ -103,6 +105,32 @@ func TestASecondUpstreamChangesNoHost(t *testing.T) {
 				t.Errorf("%s with --host %q gives %v", format, given, got)
 			}
 		}
+	}
+}
+
+func TestALogThatStartsWithRetriesKeepsItsHosts(t *testing.T) {
+	plain := strings.NewReplacer("ADDR", "10.0.0.8:80", "STATUS", "200", "TIME", "0.004")
+	retried := strings.NewReplacer("ADDR", "10.0.0.8:80, 10.0.0.9:80", "STATUS", "502, 200", "TIME", "0.004, -")
+	for _, format := range []string{`ADDR HOST "-"`, "ADDR HOST http", "ADDR STATUS HOST", "STATUS HOST http", "TIME HOST"} {
+		lines := func(r *strings.Replacer, host string) string {
+			return strings.Repeat(plainRequest+" "+strings.Replace(r.Replace(format), "HOST", host, 1)+"\n", 50)
+		}
+		log := lines(retried, "blog.example") + lines(plain, "blog.example") + lines(retried, "intranet") + lines(plain, "intranet")
+		for _, given := range []string{"", "shop.example"} {
+			if got := countAll(t, Rules{Host: given}, log).requests(); !maps.Equal(got, map[string]uint64{"blog.example/a": 100, "intranet/a": 100}) {
+				t.Errorf("%s with --host %q gives %v", format, given, got)
+			}
+		}
+	}
+}
+
+func TestRetriesMoveNoHostInAFormatWithCommas(t *testing.T) {
+	if knownbug.Open(t, 2132, `shop.example/a:50`) {
+		return
+	}
+	log := strings.Repeat(plainRequest+" 502, 200, blog.example\n", 50) + strings.Repeat(plainRequest+" 200, blog.example\n", 50)
+	if got := countAll(t, Rules{Host: "shop.example"}, log).requests(); got["blog.example/a"] != 100 {
+		t.Error(got)
 	}
 }
 

@@ -369,6 +369,22 @@ func TestOnlyAURLThatVarnishHasCutIsDoubted(t *testing.T) {
 	}
 }
 
+func TestNoHeaderPutsAURLInDoubtWithOurSettings(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "varnish")
+	cache.Start("")
+	for _, length := range []int{254, 255, 499, 1023, 1500} {
+		request := cache.Request(http.MethodHead, cachetest.Host, "/a?"+strings.Repeat("s", length-len("/a?")),
+			"x-forwarded-for: 192.0.2.1", "X-Forwarded-For: 192.0.2.2", "X-A: b"+strings.Repeat(" ", 100))
+		if _, _, err := cache.Send(request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); slices.Contains(got.causes, errCutURL) || len(got.requests()) == 0 {
+		t.Errorf("the causes are %v, with %d keys", got.causes, len(got.requests()))
+	}
+}
+
 func TestAURLThatVarnishHasCutIsDoubtedOverHTTP2(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, 2102, `the causes are \[\]`) {

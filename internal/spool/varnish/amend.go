@@ -11,7 +11,7 @@ import (
 
 // varnishncsa makes a line from one transaction's records, which do not always tell the truth about
 // it. This file amends them first, with what the rest of the ring shows. It uses nothing but the
-// ring, since a logger that was cut short must make the same lines again.
+// ring and its run's parameters, since a logger that was cut short must make the same lines again.
 
 const (
 	// failedWrite starts the Debug record of a write to a client that has hung up or timed out.
@@ -61,7 +61,7 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		case d.tagBegin:
 			begin = text
 			added := earlier.Fetches
-			if bytes.HasSuffix(text, []byte(" rxreq")) && d.hasCutURL(whole) {
+			if bytes.HasSuffix(text, []byte(" rxreq")) && d.hasCutURL(whole) && !c.ring.params.logWholeURLs() {
 				added += cutURL
 			}
 			if !c.Debugs && d.countsQueued && bytes.HasPrefix(text, []byte("req ")) {

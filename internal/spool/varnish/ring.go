@@ -42,6 +42,7 @@ type ring struct {
 	path, name  string
 	memory      []byte
 	segmentSize int64
+	params      params
 }
 
 // openRing returns the ring in a working folder, or nil if there is none yet.
@@ -87,10 +88,11 @@ func mapRing(path, name string) (*ring, error) {
 	if err := r.learnTags(); err != nil {
 		return nil, errors.Join(err, r.close())
 	}
+	r.params = mapParams(r.workdir())
 	return r, nil
 }
 
-func (r *ring) close() error { return syscall.Munmap(r.memory) }
+func (r *ring) close() error { return errors.Join(syscall.Munmap(r.memory), r.params.close()) }
 
 func (r *ring) size() int64 { return segments * r.segmentSize }
 

@@ -201,6 +201,9 @@
 | [2104](2104-an-abandoned-update-was-not-logged.md) | An abandoned update was not logged |
 | [2105](2105-a-stop-drops-what-is-under-way-open.md) | A cache's stop drops what is under way (open) |
 | [2106](2106-an-imports-gap-ended-before-the-logger-began.md) | An import's gap ended before the logger began |
+| [2130](2130-retries-at-a-logs-start-moved-the-host.md) | Retries at a log's start moved the host |
+| [2131](2131-a-whole-url-was-doubted.md) | A whole URL was doubted |
+| [2132](2132-retries-move-the-host-in-a-format-with-commas-open.md) | Retries move the host in a format with commas (open) |
 | [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
 | [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
 | [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |

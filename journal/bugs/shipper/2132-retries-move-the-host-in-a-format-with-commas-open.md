@@ -1,0 +1,11 @@
+# Bug 2132: retries move the host in a format with commas (open)
+
+**How it showed.** A format ends `$upstream_status, $host`, and the log starts with 50 retried requests. The next 50 count under `--host`, with no mark. This was shown on the parser alone.
+
+**Found by** a model fuzzing the fix of [2130](2130-retries-at-a-logs-start-moved-the-host.md).
+
+**Cause.** A line does not show which separators are the format's and which a list's.
+
+**Tried.** Leaving the lists out of the place works only where the format parts its fields with spaces. Elsewhere the vote is for the pushed place, as in earlier releases. Of that fix's 186 worse lines, 136 have such formats. The other 50 were not traced; a run with only domain names as hosts has none.
+
+**Test.** `accesslog.TestRetriesMoveNoHostInAFormatWithCommas`, which is expected to fail.
