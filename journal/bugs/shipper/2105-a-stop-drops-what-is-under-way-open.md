@@ -8,7 +8,14 @@
 
 **Fix.** For Varnish only. A session's own record shows each request's start. If a run ends with one from before its last ping, which comes every 3 s, the logger adds a line that leaves the bytes partly counted. That also marks the last request of an idle connection of HTTP/2, which Varnish had not logged 3 s later. A younger download is still missed, and `requests` gets no mark.
 
-For nginx none was tried: a longer time to stop would hold up the cache, and still cut a longer download.
+Two ways were tried on a real nginx with a slow download, and neither was adopted.
+
+| Tried | Result |
+| --- | --- |
+| `worker_shutdown_timeout 2s` | The download was logged with its bytes. But a reload then cut it off too, which changes what the site serves. |
+| The error log as a witness | After `SIGQUIT` and then `SIGTERM`, as systemd sends them, it had `open socket #6 left in connection`. After `SIGTERM` alone it had nothing. |
+
+A keeper that reads that alert and marks the counters was not built, and is the fix left to try. It would need the right to read the error log.
 
 **Test.** `accesslog.TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted`. What is left has `accesslog.TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted`, which is expected to fail.
 
