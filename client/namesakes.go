@@ -22,6 +22,9 @@ func ShipperOf(producer string) (name string, ok bool) {
 
 // Namesakes says who has used a shipper's name at a branch.
 type Namesakes struct {
+	// Branch is the branch's name, and Fleet tells its fleet from any other. An earlier release gives neither.
+	Branch string `json:"branch,omitempty"`
+	Fleet  string `json:"fleet,omitempty"`
 	// Producers are those called NAME.RANDOM of which the branch has more than a first batch.
 	Producers []string `json:"namesakes,omitempty"`
 	// Batches has the number of the last batch of each, and Bookmark is that of the newest of those batches, if it had one.

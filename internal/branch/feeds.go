@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/store"
 	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/window"
@@ -324,6 +325,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, HourSeconds: int64(n.config.Hour / time.Second)}
+	found.Branch, found.Fleet = n.config.Identity.Name(), pki.FleetDigest(n.config.Identity.Secret())
 	found.SettingsUnheard = n.settings.unheard() // first, so that the settings are no older
 	settings := n.settings.current()
 	found.Params, found.SettingsVersion = settings.Params, settings.Version

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/pki"
 )
 
 func TestOnlyAShippersBatchEndsTheWaitForIt(t *testing.T) {
@@ -49,4 +50,16 @@ func TestAProducerWithANameLikeAShippersIsNoNamesake(t *testing.T) {
 		Seen: func() string { return found.Seen("") }, Retrying: func(err error) { t.Fatal(err) },
 	})
 	check(t, err)
+}
+
+func TestABranchTellsAShipperItsNameAndFleet(t *testing.T) {
+	b := newMachine(t).send()
+	c, err := client.New(client.Config{Servers: []string{b.URL()}})
+	check(t, err)
+	defer c.Close()
+	found, err := c.Namesakes(t.Context(), "nginx")
+	check(t, err)
+	if id := b.config.Identity; found.Branch != id.Name() || found.Fleet != pki.FleetDigest(id.Secret()) {
+		t.Errorf("it is %q, of the fleet %q", found.Branch, found.Fleet)
+	}
 }

@@ -617,6 +617,8 @@ paths:
               schema:
                 type: object
                 properties:
+                  branch: {type: string, description: "The branch's name."}
+                  fleet: {type: string, description: "A digest that tells its fleet from any other. No rotation changes it."}
                   namesakes: {type: array, items: {type: string}, description: "The producers called NAME.RANDOM, as a shipper's are, that have sent more than a first batch."}
                   batches: {type: object, additionalProperties: {type: integer}, description: "The number of the last batch of each of those."}
                   bookmark: {type: string, description: "The Treetop-Bookmark of the newest of those batches."}

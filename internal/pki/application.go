@@ -79,7 +79,8 @@ func (j Joining) Application() (*Application, error) {
 	switch {
 	case unreadable != nil:
 	case old.cert.Subject.CommonName != j.Name:
-		return nil, fmt.Errorf("%s is the identity of %q, and this invitation is for %s. If the machine is really to change its name, first move that file and its data folder away",
+		return nil, fmt.Errorf("%s is the identity of %q, and this invitation is for %s. If the machine is really to change its name, "+
+			"first move away that file, its data folder, and each shipper's outbox with its spool or logs",
 			j.Path, old.cert.Subject.CommonName, j.Name)
 	case old.invitation == j.Invitation:
 		return newIdentity(j.Path, old).Renewal(), nil

@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -19,8 +20,13 @@ type replay struct {
 	again, missing   int
 }
 
-func (r *replay) earlier(number uint64) (*client.Batch, error) {
+func (r *replay) earlier(ctx context.Context, number uint64) (*client.Batch, error) {
 	if r.last == 0 {
+		// Another branch may have taken the address since the last check. Only a refusal ends the
+		// replay: behind a limit on the rate, this call could fail every time.
+		if _, err := r.ask(ctx); isFinal(err) {
+			return nil, err
+		}
 		r.Logger.Warn("the branch lacks earlier batches; sending them again", "from", number, "to", r.state.Offered-r.state.Base-1)
 	}
 	b, err := r.batch(r.state, number)

@@ -17,6 +17,8 @@ var errRulesUnknown = errors.New("lines with a query wait in the log until the b
 
 // fleetRules is what the branch has said of how the fleet counts.
 type fleetRules struct {
+	// Fleet is that whose rules these are. It is empty if an earlier release heard or gave them.
+	Fleet string `json:"fleet,omitzero"`
 	// HourSeconds is the fleet's hour, as last heard.
 	HourSeconds int64 `json:"hour_seconds,omitzero"`
 	// Params are the fleet's too, from the highest SettingsVersion heard: a branch on a new or old disk may not have that yet.
@@ -28,6 +30,10 @@ type fleetRules struct {
 
 // after returns the rules once a branch has replied.
 func (r fleetRules) after(branch client.Namesakes) fleetRules {
+	// Versions compare only within a fleet. Rules that may be this fleet's serve until the branch knows better.
+	if branch.Fleet != "" && branch.Fleet != r.Fleet && (r.Fleet != "" || !branch.SettingsUnheard) {
+		r = fleetRules{Fleet: branch.Fleet}
+	}
 	r.Unheard = branch.SettingsUnheard && !r.areKnown()
 	r.HourSeconds = branch.HourSeconds
 	if branch.SettingsVersion > r.SettingsVersion {

@@ -3,6 +3,8 @@ package ship
 import (
 	"strings"
 	"testing"
+
+	"github.com/fernway/treetop/client"
 )
 
 func TestNoKeyKeepsAParameterThatTheFleetDrops(t *testing.T) {
@@ -78,4 +80,42 @@ func TestFromEndKeepsItsStartWhileLinesWaitForTheRules(t *testing.T) {
 	w.fleet.SettingsUnheard, w.fleet.SettingsVersion = false, 1
 	_ = w.poll() // it hears the settings after it has read
 	w.expectExact()
+}
+
+func TestRulesLastAsLongAsTheirFleet(t *testing.T) {
+	said := func(fleet string, version int64, drop ...string) client.Namesakes {
+		return client.Namesakes{Fleet: fleet, SettingsVersion: version, Params: client.Params{DropParams: drop}}
+	}
+	unheard := client.Namesakes{Fleet: "real", SettingsUnheard: true}
+	for name, c := range map[string]struct {
+		first, then client.Namesakes
+		key         string // or "", if the lines must wait
+	}{
+		"another fleet has earlier settings":  {said("trial", 9, "v"), said("real", 1, "token"), "/b?v=1"},
+		"another fleet has none":              {said("trial", 9, "v"), said("real", 0), "/b?v=1&token=x"},
+		"another fleet has not been heard":    {said("trial", 9, "v"), unheard, ""},
+		"an earlier release kept the trial's": {said("", 9, "v"), said("real", 1, "token"), "/b?v=1"},
+		"the branch is on an old disk":        {said("real", 9, "token"), said("real", 1, "v"), "/b?v=1"},
+		"the branch is on a new disk":         {said("real", 9, "token"), unheard, "/b?v=1"},
+		"it is upgraded on a new disk":        {said("", 9, "token"), unheard, "/b?v=1"},
+		"it is rolled back, with an old disk": {said("real", 9, "token"), said("", 1, "v"), "/b?v=1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.fleet = c.first
+			w.serve("/a", 5)
+			w.expectExact()
+			w.kill()
+			w.fleet = c.then
+			w.restore(nil)
+			w.expectExact()
+			w.serve("/b?v=1&token=x", 3)
+			if c.key == "" {
+				w.expectError(w.poll(), "wait in the log")
+				return
+			}
+			w.want = map[string]uint64{"/a": 5, c.key: 3}
+			w.expectExact()
+		})
+	}
 }

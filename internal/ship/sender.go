@@ -135,6 +135,9 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	if err != nil {
 		return branch, err
 	}
+	if err := s.keepToBranch(branch.Branch); err != nil {
+		return branch, err
+	}
 	if unknown := lacking(branch.Counters, s.Rules.Counters); len(unknown) == len(s.Rules.Counters) || len(unknown) > 0 && !s.Optional {
 		return branch, refusal{fmt.Errorf("the branch has no counter %q: give --counters from among %s", unknown[0], strings.Join(branch.Counters, ", "))}
 	}
@@ -193,8 +196,9 @@ func (s *sender) deliver(ctx context.Context, isNew bool) error {
 	r := replay{sender: s, state: st, newest: newest}
 	receipt, err := s.Client.Deliver(attempt, client.Delivery{
 		Producer: st.Producer, Number: number, Batch: newest.Batch, New: isNew, Final: !isNew,
-		Bookmark: r.bookmark(number), Earlier: r.earlier, EarlierBookmark: r.bookmark, Refused: r.leaveOut, Source: r.source,
-		Seen: func() string { return s.branch.Seen(st.Producer) },
+		Bookmark: r.bookmark(number), EarlierBookmark: r.bookmark, Refused: r.leaveOut, Source: r.source,
+		Earlier: func(number uint64) (*client.Batch, error) { return r.earlier(attempt, number) },
+		Seen:    func() string { return s.branch.Seen(st.Producer) },
 		Retrying: func(err error) {
 			if p, ok := errors.AsType[*client.Problem](err); !ok || p.Status != http.StatusTooManyRequests {
 				giveUp(err)

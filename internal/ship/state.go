@@ -45,6 +45,8 @@ type state struct {
 
 // sending is the sender's part of the state.
 type sending struct {
+	// Branch names the branch whose requests the batches hold. It is empty until a branch has given its name.
+	Branch   string `json:"branch,omitzero"`
 	Producer string `json:"producer"`
 	Base     uint64 `json:"base"`
 	// Offered is the newest batch that may have been sent. All before it have been acknowledged.

@@ -131,6 +131,23 @@ func (s *sender) check(ctx context.Context) error {
 	return nil
 }
 
+// keepToBranch has the outbox remember the first branch that it meets, and refuses one of another name.
+// That would pass for a lost disk, and be sent the first one's counts. Nor can the outbox go on from
+// what it has sent, since nothing says which of the two served the lines after that.
+// The same name in another fleet is the same shop, and is sent everything.
+func (s *sender) keepToBranch(name string) error {
+	switch st := s.outbox.current(); {
+	case name == "" || name == st.Branch:
+		return nil
+	case st.Branch == "" || st.isBlank():
+		return s.outbox.update(func(next *sending) { next.Branch = name })
+	default:
+		return refusal{fmt.Errorf("the outbox in %s has the requests of the branch %q, and this branch is %q: check --server. "+
+			"If the machine has changed its name, move that folder away, and also %s and its rotated files, and have the cache open a new log",
+			s.Dir, st.Branch, name, s.Log)}
+	}
+}
+
 func othersThan(producer string, branch client.Namesakes) map[string]uint64 {
 	others := map[string]uint64{}
 	maps.Copy(others, branch.Batches)
@@ -210,7 +227,7 @@ func (s *sender) takeOver(ctx context.Context) error {
 			return
 		}
 		*next = sending{
-			Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules, Shunned: next.Shunned,
+			Branch: next.Branch, Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules, Shunned: next.Shunned,
 			Others: others, OthersLatest: theirs.latest, OthersSkipped: theirs.skipped, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
 		}
 	})

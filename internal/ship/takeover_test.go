@@ -336,3 +336,43 @@ func TestAStartOnAnEmptyFolderStopsNoReplay(t *testing.T) {
 		}
 	}})
 }
+
+func TestAnOutboxKeepsItsCountsForItsOwnBranch(t *testing.T) {
+	for name, meet := range map[string]func(w *world) error{
+		"at a start":         func(w *world) error { return w.once() },
+		"at a check":         func(w *world) error { return w.poll() },
+		"between two checks": func(w *world) error { w.must(w.read()); return w.ship.sender.flush(w.t.Context()) },
+	} {
+		t.Run(name, inBubble(func(t *testing.T) {
+			w := newWorld(t)
+			for _, w.fleet.Branch = range []string{"", "leeds", ""} { // an upgrade and a rollback, each on a new disk
+				w.restore(nil)
+				w.serve("/sent", 5)
+				w.expectExact()
+			}
+			w.serve("/unsent", 3)
+			w.fleet.Branch = "york"
+			w.restore(nil)
+			w.expectError(meet(w), `of the branch "leeds", and this branch is "york"`)
+			if got := w.counted(); len(got) > 0 {
+				t.Fatalf("york has counted %v", got)
+			}
+			w.kill()
+			w.fleet.Branch = "leeds"
+			w.restore(nil)
+			w.expectExact()
+		}))
+	}
+}
+
+func TestAnOutboxRemembersItsBranchThroughATakeover(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.serve("/a", 5)
+	w.expectExact()
+	w.loseOutbox()
+	w.expectGap("outbox was lost")
+	w.fleet.Branch = "york"
+	w.restore(nil)
+	w.expectError(w.once(), `of the branch "leeds"`)
+}

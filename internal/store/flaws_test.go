@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/window"
 )
 
@@ -317,5 +318,24 @@ func TestAnOldNoteDoesNotPassForOneWithNoFlaws(t *testing.T) {
 			n.start(reopen(t, n.s))
 			n.wantExact(at(1), at(2), form != "old")
 		})
+	}
+}
+
+func TestAnAcceptedGapStaysAcceptedAfterARestore(t *testing.T) {
+	if knownbug.Open(t, 2262, "the accepted gap is back") {
+		return
+	}
+	n := newNotedStore(t)
+	n.clock.Store(at(1) + 60)
+	shipAs(t, n.s, "p", 1, endedAt(at(1)+60), one("/a", 1))
+	restore, gap := n.backUp(), gapFrom(at(1)+20, at(1)+30)
+	shipAs(t, n.s, "p", 2, gap)
+	wantError(t, n.s.AcceptGaps(), nil)
+	restore()
+	shipAs(t, n.s, "p", 2, gap)
+	p := n.s.Pin()
+	defer p.Close()
+	if gaps := p.Gaps(); len(gaps) > 0 {
+		t.Errorf("the accepted gap is back: %v", gaps)
 	}
 }

@@ -194,3 +194,5 @@
 | [1901](1901-a-copy-of-lines-that-were-never-read.md) | A copy of lines that were never read was ignored |
 | [1902](1902-overlapping-files-at-a-first-run-open.md) | Overlapping files at a first run (open) |
 | [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
+| [2260](2260-a-renamed-machine-replayed-another-shop.md) | A renamed machine replayed another shop's counts |
+| [2261](2261-a-trials-rules-outlived-its-fleet.md) | A trial's rules outlived its fleet |

@@ -134,3 +134,4 @@
 | [1607](1607-an-old-digest-is-not-kept-open.md) | A mark from over 16,384 batches ago is not compared (open) |
 | [1904](1904-a-new-batch-pays-for-a-retried-one-open.md) | A new batch pays for a lost one that came in a retry (open) |
 | [1609](1609-holes-in-the-mends-of-restores.md) | Holes in the mends of restores |
+| [2262](2262-a-restore-brings-back-an-accepted-gap-open.md) | A restore brings back an accepted gap (open) |
