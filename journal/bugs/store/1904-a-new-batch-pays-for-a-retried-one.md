@@ -10,4 +10,5 @@
 
 **Test.** `store.TestANewBatchDoesNotPayForALostOneThatCameInARetry`. It had both arrivals at one instant, where they have no order. They are now a second apart, in both orders.
 
-**Cost.** A claim with origins has 7 more bytes, so a mark has room for those of about an eighth fewer producers. Each kept origin takes 4 more bytes. The order rests on the branch's clock. One that went back with the disk, and has met no coordinator, can still hide the loss. One that is slow on a replacement can make a true retry need `accept-loss`.
+**Cost.** A claim with origins has 7 more bytes, so a mark has room for those of about an eighth fewer producers. Each kept origin takes 4 more bytes. `BenchmarkNewBatches` took 39, 42 and 42 µs before, and 43, 42 and 44 after, in turns on a busy machine.
+The order rests on the branch's clock. One that went back with the disk, and has met no coordinator, can still hide the loss. One that is slow on a replacement can make a true retry need `accept-loss`.
