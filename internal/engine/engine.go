@@ -165,6 +165,7 @@ func (e *Engine) Run(ctx context.Context) {
 			e.saveFiles(false)
 			_ = e.awaitDisk(ctx) // it has logged any failure
 		})
+		e.observeChanges() // a poll may just have told of a gap
 		e.saveFiles(true)
 		// The turn is kept, since nothing may be written once Run has returned.
 		e.heads.turn <- struct{}{}

@@ -53,6 +53,17 @@ func (r *Record) LastFlaw() uint64 {
 	return r.Head.Coverage.LastFlaw
 }
 
+// WithGap returns the record as it is to be saved, given the last batch that told of a gap. If that is after the head, it becomes the LastFlaw.
+func (r *Record) WithGap(seq uint64) *Record {
+	if r == nil || r.Head.Coverage == nil || seq <= r.Head.Snapshot.Seq {
+		return r
+	}
+	next := *r
+	next.Head.Coverage = new(*r.Head.Coverage)
+	next.Head.Coverage.LastFlaw = seq
+	return &next
+}
+
 // Vouches reports whether the branch knew of nothing amiss at the head, from the start of a selection's window on.
 func (r *Record) Vouches(s item.Selection) bool {
 	if r == nil {
@@ -62,13 +73,13 @@ func (r *Record) Vouches(s item.Selection) bool {
 	return known
 }
 
-// Outdates reports whether a report was read before the branch found a flaw in its logs that may be in its window.
+// Outdates reports whether a report was read before the branch found a flaw in its logs that may be in either of its windows.
 func (r *Record) Outdates(s *proof.Source) bool {
 	read := s.Snapshot.Seq
 	if s.Coverage != nil {
 		read = s.Coverage.Seq // the snapshot of a closed window stops at its end
 	}
-	return read < r.LastFlaw() && !r.Vouches(s.Selection)
+	return read < r.LastFlaw() && (!r.Vouches(s.Selection) || s.Before != nil && !r.Vouches(s.Selection.In(s.Before.Window)))
 }
 
 // Known is what a query has of a branch, beside its record. Any part may be nil.

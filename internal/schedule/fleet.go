@@ -162,6 +162,7 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	if seen.Generation != b.Generation || seen.Setbacks != b.Setbacks || seen.Gaps > b.Gaps {
 		s.era++
 	}
+	s.headsDue = s.headsDue || seen.LastGap != b.LastGap
 	b.Branch = *seen
 	b.place = place
 	b.left = time.Time{}

@@ -115,7 +115,7 @@ func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err err
 
 // remembered returns the branch's record, and what is forgotten of some kind. Nothing bounds a branch that has told of a gap since it was last read.
 func (b *branch) remembered(kind int) (*outline.Record, outline.Point) {
-	if b.record != nil && b.record.Head.Snapshot.Seq < b.LastGap {
+	if b.record != nil && b.record.Head.Snapshot.Seq < max(b.LastGap, b.record.LastFlaw()) {
 		return nil, outline.Point{Seq: math.MaxUint64}
 	}
 	return b.record, b.forgotten[kind]
@@ -221,7 +221,7 @@ var errHeads = errors.New("its parts do not fit together")
 func (s *Scheduler) allRecords() []*outline.Record {
 	all := make([]*outline.Record, len(s.branches))
 	for number, b := range s.branches {
-		all[number] = b.record
+		all[number] = b.record.WithGap(b.LastGap)
 	}
 	return all
 }

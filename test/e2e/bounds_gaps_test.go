@@ -5,13 +5,14 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/fernway/treetop/internal/wire"
 )
 
 func TestNoEarlierReportHidesAGap(t *testing.T) {
-	for _, form := range []string{"read", "polled", "restarted", "cached"} {
+	for _, form := range []string{"read", "polled", "restarted", "polled and restarted", "cached"} {
 		t.Run(form, func(t *testing.T) {
 			r := newRig(t, 1, "a", "b")
 			r.setHour(0)
@@ -20,7 +21,7 @@ func TestNoEarlierReportHidesAGap(t *testing.T) {
 			c.awaitTop(window(0, 100), "exact /b=3")
 			gap := fmt.Sprintf(`{"gaps":[{"since":%d,"until":%d,"reason":"truncated"}]}`, noon.Unix()+60, noon.Unix()+120)
 			b.wantReply("POST", "/v1/updates?producer=log&batch=1", "key\trequests\n", 200, "", "Treetop-Lines", gap)
-			if form == "polled" {
+			if strings.HasPrefix(form, "polled") {
 				c.await("b", "behind", "gap")
 			} else {
 				c.awaitTop("by=requests", "incomplete b:behind")
@@ -30,7 +31,7 @@ func TestNoEarlierReportHidesAGap(t *testing.T) {
 				return
 			}
 			b.stop()
-			if form == "restarted" {
+			if strings.HasSuffix(form, "restarted") {
 				c.stop()
 				c = r.coordinator(0)
 			}
@@ -140,5 +141,25 @@ func TestNoEarlierReportHidesAnUndatedGap(t *testing.T) {
 				t.Errorf("the window has upper bounds: %t", bounded)
 			}
 		})
+	}
+}
+
+func TestNoEarlierReportHidesAGapInTheWindowThatItComparesWith(t *testing.T) {
+	r := newRig(t, 1, "a", "b")
+	r.setHour(0)
+	c, _, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	b.send("p", 1, "/b", 3)
+	c.awaitTop("by=requests", "exact /b=1")
+	r.setHour(1)
+	b.send("p", 2, "/b", 5)
+	query := window(1, 2) + "&compare=1h"
+	c.awaitTop(query, "exact /b=5")
+	gap := fmt.Sprintf(`{"gaps":[{"since":%d,"until":%d,"reason":"truncated"}]}`, noon.Unix()+60, noon.Unix()+120)
+	b.wantReply("POST", "/v1/updates?producer=log&batch=1", "key\trequests\n", 200, "", "Treetop-Lines", gap)
+	c.awaitTop("by=requests", "incomplete b:behind")
+	b.stop()
+	c.awaitTop(query, "incomplete b:unreachable")
+	if got := c.top(query); got.Snapshots["b"].Before != nil || got.UnlistedUpper == nil {
+		t.Errorf("b is named at %+v, with the bound %v; want only its later window bounded", got.Snapshots["b"], got.UnlistedUpper)
 	}
 }

@@ -8,7 +8,7 @@
 
 **Fix.** When a recap withdraws an edge, all of the branch's earlier reports count as forgotten, also after a restart, and no earlier answer is served again. If only a poll has told of a gap, nothing bounds the branch until it has been read. [Bug 1811](1811-reports-were-not-dated-against-flaws.md) has since refined both rules.
 
-**What is left.** What a poll told is not saved, so a restart before the next read forgets it. Polls do not tell of late lines.
+**What is left.** What a poll told was not saved, until [bug 2053](2053-two-more-ways-to-forget-a-gap.md). Polls do not tell of late lines.
 
 **Test.** `e2e.TestNoEarlierReportHidesAGap`, in four forms.
 

@@ -75,3 +75,4 @@
 | [1812](1812-a-crowd-and-no-disk-to-park-on-open.md) | With no disk to park on, a crowd costs a reader its answer (open) |
 | [2050](2050-an-older-branchs-gap-had-no-date.md) | An older branch's gap had no date |
 | [2152](2152-a-long-reply-was-late-despite-a-wait.md) | A reply that was too long for a `wait` was called late |
+| [2053](2053-two-more-ways-to-forget-a-gap.md) | Two more ways to forget a gap |
