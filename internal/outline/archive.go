@@ -59,7 +59,7 @@ func (h Head) Restore(r *Record, hour int64) (*Record, error) {
 	if len(h.Base) > 0 {
 		next.Edges, next.Base, next.BaseStep = readEdges(timesOf(base.Step, hour), base.Edges, nil), h.Base, base.Step
 	}
-	if err := next.take(h.Source, m, false, hour); err != nil {
+	if err := next.take(h.Source, m, 0, hour); err != nil {
 		return nil, err
 	}
 	next.follow(m, nil)

@@ -99,7 +99,6 @@ func (r *Record) Ask(epoch uint64, confirm, check bool) *wire.RecapAsk {
 func (r *Record) Hear(reply *report.Reply, asked *wire.RecapAsk, hour int64) (*Record, error) {
 	head := proof.Source{Branch: reply.Branch, Snapshot: reply.Snapshot, Sender: reply.Sender, Asked: reply.Asked, Generation: reply.Generation, Coverage: reply.Coverage}
 	head.Snapshot.SinceSeq, head.Snapshot.Seq = 0, head.Snapshot.Seq+reply.Ahead
-	head.Snapshot.TakenAtMillis += reply.SlowMillis
 	// A branch of 4b159d91 no longer tells of a gap once that is accepted, but its windows still have it.
 	if c, flaw := head.Coverage, r.LastFlaw(); c != nil && c.LastFlaw == 0 && 0 < flaw && flaw <= c.Seq {
 		head.Coverage = new(*c)
@@ -112,13 +111,19 @@ func (r *Record) Hear(reply *report.Reply, asked *wire.RecapAsk, hour int64) (*R
 	}
 	next := new(*cmp.Or(r, &Record{}))
 	next.Serial++
-	if m == nil {
+	if m == nil && reply.SlowMillis > 0 { // the last recap still holds, but for its step
+		m = &wire.Recap{}
+		if proto.Unmarshal(r.Told, m) != nil || next.take(head, m, reply.SlowMillis, hour) != nil {
+			next.Head = head
+		}
+		return next, nil
+	} else if m == nil {
 		next.Head = head
 		return next, nil
 	}
 	// A background read is often overtaken. Its recap is then out of date, but what it says of the lineage is not.
 	if newer {
-		if err := next.take(head, m, reply.SlowMillis > 0, hour); err != nil {
+		if err := next.take(head, m, reply.SlowMillis, hour); err != nil {
 			return r, err
 		}
 	} else if m.End.GetSeq() > head.Snapshot.Seq {
@@ -140,8 +145,8 @@ func (r *Record) isBefore(head *proof.Source) bool {
 }
 
 // take moves a record that nobody else has seen to a new head, with its recap.
-// If the branch's clock is slow, the edges that rest on that clock alone are left out.
-func (r *Record) take(head proof.Source, m *wire.Recap, slow bool, hour int64) error {
+// If the branch's clock is slow, the head is put in its true step, and the edges that rest on that clock alone are left out.
+func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) error {
 	recap, whole, err := readRecap(m, head.Snapshot.Seq, r.Edges, hour)
 	if err != nil {
 		return err
@@ -154,9 +159,12 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slow bool, hour int64) e
 		m.Edges = tellEdges(times, append(recap.Edges, kept...))
 		recap.Edges = readEdges(times, m.Edges, nil)
 	}
-	if slow && len(recap.Doubted) > 0 {
+	if step := window.Step(hour); slowMillis > 0 {
 		m, whole = proto.CloneOf(m), false
-		m.Doubted, recap.Doubted = nil, nil
+		m.Step = (head.Snapshot.TakenAtMillis + slowMillis) / 1000 / step * step
+		times := timesOf(m.Step, hour)
+		m.Edges, m.Doubted = tellEdges(times, recap.Edges), nil
+		recap.Step, recap.Edges, recap.Doubted = m.Step, readEdges(times, m.Edges, nil), nil
 	}
 	r.Told, _ = proto.Marshal(m) // it has only numbers and bytes
 	if !followsFrom(r.Edges, m, recap.Edges, hour) {

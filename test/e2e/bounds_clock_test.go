@@ -82,6 +82,8 @@ func TestAPausedMachineIsNotNamedByItsSlowClock(t *testing.T) {
 		got, named := c.top(window(hours[0], hours[1]) + "&by=requests").Snapshots["b"]
 		if named && (int(*got.SinceSeq) != max(hours[0], 0) || int(got.Seq) > hours[1]) {
 			t.Errorf("the hours %v have the batches after %d, to %d", hours, *got.SinceSeq, got.Seq)
+		} else if named && got.TakenAt.After(wall.now()) {
+			t.Errorf("its snapshot is dated %v, which its clock never showed", got.TakenAt)
 		} else if !named && hours == [2]int{0, 3} {
 			t.Error("an open window that began before the pause has no bounds")
 		}

@@ -6,7 +6,8 @@
 
 **Cause.** Where the two clocks disagreed, the record believed the branch's: for its doubted edges, and for whether a window had ended.
 
-**Fix.** A snapshot that is dated over 30 s before it was asked for is slow, unless most of the other branches that are sampled are behind the coordinator too. The record then takes the time of asking, and no doubted edge.
+**Fix.** A snapshot that is dated over 30 s before it was asked for is slow, unless most of the other branches that are sampled are behind the coordinator too. The record then takes the step of asking, and no doubted edge.
+At first it also gave the snapshot the time of asking. A model testing this fix showed that a fast coordinator then postdated `taken_at`, so that is the branch's own again.
 The branch cannot decide this alone, since a fast coordinator looks the same to it.
 
 **Test.** `e2e.TestAPausedMachineIsNotNamedByItsSlowClock`.
