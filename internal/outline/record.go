@@ -161,7 +161,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 	}
 	if step := window.Step(hour); slowMillis > 0 {
 		m, whole = proto.CloneOf(m), false
-		m.Step = (head.Snapshot.TakenAtMillis + slowMillis) / 1000 / step * step
+		m.Step = max(head.Snapshot.TakenAtMillis+slowMillis, 0) / 1000 / step * step
 		times := timesOf(m.Step, hour)
 		m.Edges, m.Doubted = tellEdges(times, recap.Edges), nil
 		recap.Step, recap.Edges, recap.Doubted = m.Step, readEdges(times, m.Edges, nil), nil
