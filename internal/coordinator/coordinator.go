@@ -374,6 +374,9 @@ func (n *Node) load(ctx context.Context) error {
 
 func (n *Node) work(ctx context.Context) error {
 	n.log.Info("waiting for branches", "address", n.BranchAddr(), "branches", len(n.ledger.Roster().Entries), "version", n.config.Build)
+	if n.shared == nil && n.config.Note != "" {
+		defer n.fleet.WatchRehearsals()()
+	}
 	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -46,14 +47,36 @@ func (f *Fleet) readNotes() (notes []note, failed error) {
 			failed = err
 			continue
 		}
-		head, sealed, _ := bytes.Cut(data, []byte{0})
-		writer := strings.TrimLeft(string(head), "0123456789abcdef ")
+		branches, writer, sealed := splitNote(data)
 		theirs, gone := os.Stat(writer)
 		own, _ := os.Stat(f.config.Store) // one that is missing is the same as none
 		ours := writer == f.config.Store || gone != nil || os.SameFile(theirs, own)
-		notes = append(notes, note{f.unseal(sealed), path, strings.Fields(strings.TrimSuffix(string(head), writer)), ours})
+		notes = append(notes, note{f.unseal(sealed), path, branches, ours})
 	}
 	return notes, failed
+}
+
+func splitNote(data []byte) (branches []string, writer string, sealed []byte) {
+	head, sealed, _ := bytes.Cut(data, []byte{0})
+	writer = strings.TrimLeft(string(head), "0123456789abcdef ")
+	return strings.Fields(strings.TrimSuffix(string(head), writer)), writer, sealed
+}
+
+// WatchRehearsals returns what deletes the notes that have appeared since the call, and whose stores are gone again.
+// A copy that came and went while a lone coordinator ran was no move, and its note would stop a later move to its path.
+func (f *Fleet) WatchRehearsals() (drop func()) {
+	pattern := f.config.Note + "." + strings.Repeat("[0-9a-f]", 8)
+	before, _ := filepath.Glob(pattern) // a note that is missed stays, and can only veto
+	return func() {
+		now, _ := filepath.Glob(pattern)
+		for _, path := range now {
+			data, _ := os.ReadFile(path)
+			_, writer, _ := splitNote(data)
+			if _, err := os.Stat(writer); filepath.IsAbs(writer) && errors.Is(err, fs.ErrNotExist) && !slices.Contains(before, path) {
+				_ = os.Remove(path)
+			}
+		}
+	}
 }
 
 // branchDigests returns a digest of each branch's name and labels.
@@ -98,7 +121,11 @@ func (f *Fleet) writeNote(path string, stamp []byte) error {
 func (f *Fleet) dueNote() (stamp []byte, path string, err error) {
 	notes, err := f.readNotes()
 	replaces := err == nil
+	inForce, _ := f.ledger.Stamp()
 	for _, n := range notes {
+		if _, first := firstRoster(inForce, ""); first && n.ours && n.is(inForce) && len(n.branches) == 0 {
+			n.shownStamp = shownStamp{} // an earlier build wrote it with no digests, so it is due again
+		}
 		stamp = f.replacement(n.shownStamp, "the note "+n.path)
 		replaces = replaces && stamp != nil
 		if n.ours {

@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // The questions wait for b2 while etcd is lost and accepted. Their rounds were spent under a roster that may have been wrong.
@@ -135,46 +136,60 @@ func TestAQuestionDoesNotOutliveTheReportOfAnAbsentMachine(t *testing.T) {
 	}
 }
 
-// The first asking waits for far. The second waits for late, which has come meanwhile.
 func TestAQuestionDoesNotOutliveASecondAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	for _, second := range []string{"b1", "b2"} {
 		t.Run(second, func(t *testing.T) {
 			r := newRig(t, 1, "b1", "b2", "far", "late")
-			c, far := r.coordinator(0), r.cuttableBranch("far")
-			lose := func(name string, b node) {
-				b.stop()
-				r.wipe(name)
-			}
-			accept := func(name string) node {
-				b := r.branch(name)
-				c.await(name, client.StateBehind, "behind")
-				must(c.api.AcceptLoss(t.Context(), name, "test"))(t)
-				return b
-			}
-			b := r.branch("b1")
-			b.send("p", 1, "/void", 1)
-			c.await("far", client.StateUp)
-			c.awaitReply("/v1/top", "/void")
-			lose("b1", b)
-			c.await("b1", client.StateDown)
-			c.overtake(far, func() {
-				b = accept("b1")
-				if second != "b1" {
-					b.stop()
-					b = r.branch(second)
-				}
-				b.send("q", 1, "/void", 1)
-				late := r.cuttableBranch("late")
-				c.await("late", client.StateUp)
-				c.await(second, client.StateUp)
-				late.Store(true)
-				defer late.Store(false)
-				far.Store(false)
-				c.awaitReply("/v1/questions", `"asked":3,"answered":2`)
-				lose(second, b)
-				accept(second)
-			})
+			c := r.coordinator(0)
+			r.acceptTwoLossesInAQuestion(c, c, second)
 		})
 	}
+}
+
+func TestAQuestionDoesNotOutliveASecondLossAcceptedElsewhere(t *testing.T) {
+	if knownbug.Open(t, 2013, `"key":"/void"`) {
+		return
+	}
+	r := newRig(t, 2, "b1", "b2", "far", "late")
+	r.useEtcd()
+	r.acceptTwoLossesInAQuestion(r.coordinator(0), r.coordinator(1), "b1")
+}
+
+// The first asking waits for far. The second waits for late, which has come meanwhile.
+func (r *rig) acceptTwoLossesInAQuestion(c, secondAt node, second string) {
+	far := r.cuttableBranch("far")
+	lose := func(name string, b node) {
+		b.stop()
+		r.wipe(name)
+	}
+	accept := func(c node, name string) node {
+		b := r.branch(name)
+		c.await(name, client.StateBehind, "behind")
+		must(c.api.AcceptLoss(r.Context(), name, "test"))(r)
+		return b
+	}
+	b := r.branch("b1")
+	b.send("p", 1, "/void", 1)
+	c.await("far", client.StateUp)
+	c.awaitReply("/v1/top", "/void")
+	lose("b1", b)
+	c.await("b1", client.StateDown)
+	c.overtake(far, func() {
+		b = accept(c, "b1")
+		if second != "b1" {
+			b.stop()
+			b = r.branch(second)
+		}
+		b.send("q", 1, "/void", 1)
+		late := r.cuttableBranch("late")
+		c.await("late", client.StateUp)
+		c.await(second, client.StateUp)
+		late.Store(true)
+		defer late.Store(false)
+		far.Store(false)
+		c.awaitReply("/v1/questions", `"asked":3,"answered":2`)
+		lose(second, b)
+		accept(secondAt, second)
+	})
 }

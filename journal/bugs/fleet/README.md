@@ -138,4 +138,8 @@
 | [2000](2000-a-thiefs-marks-after-a-missed-rotation.md) | A coordinator that had missed a rotation took a thief's marks |
 | [2001](2001-an-answer-outlived-its-sources.md) | An answer still outlived its sources |
 | [2002](2002-a-command-waited-for-a-hung-coordinator.md) | A command waited for a hung coordinator |
+| [2010](2010-an-upgraded-note-had-no-digests.md) | An upgraded note had no digests |
+| [2011](2011-a-rehearsals-note-stops-the-move-open.md) | A rehearsal's note stops the move (open) |
+| [2012](2012-a-second-move-leaves-the-note-behind-open.md) | A second move leaves the note behind (open) |
+| [2013](2013-a-second-loss-accepted-elsewhere-open.md) | An answer outlives a second loss that was accepted elsewhere (open) |
 | [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
