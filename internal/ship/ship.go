@@ -175,6 +175,11 @@ func (s *shipper) greet(ctx context.Context) error {
 		s.report(brief)
 		_, err = s.sender.ask(brief)
 	}
+	// That branch would otherwise never learn that it has a shipper, and is not fed.
+	if r, ok := errors.AsType[refusal](err); ok && errors.Is(r.error, errOtherBranch) {
+		s.feed.hinder(err.Error())
+		s.report(ctx)
+	}
 	if isFinal(err) {
 		return err
 	}

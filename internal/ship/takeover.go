@@ -131,6 +131,8 @@ func (s *sender) check(ctx context.Context) error {
 	return nil
 }
 
+var errOtherBranch = errors.New("the outbox is another branch's")
+
 // keepToBranch has the outbox remember the first branch that it meets, and refuses one of another name.
 // That would pass for a lost disk, and be sent the first one's counts. Nor can the outbox go on from
 // what it has sent, since nothing says which of the two served the lines after that.
@@ -142,9 +144,9 @@ func (s *sender) keepToBranch(name string) error {
 	case st.Branch == "" || st.isBlank():
 		return s.outbox.update(func(next *sending) { next.Branch = name })
 	default:
-		return refusal{fmt.Errorf("the outbox in %s has the requests of the branch %q, and this branch is %q: check --server. "+
+		return refusal{fmt.Errorf("%w: %s has the requests of the branch %q, and this branch is %q: check --server. "+
 			"If the machine has changed its name, move that folder away, and also %s and its rotated files, and have the cache open a new log",
-			s.Dir, st.Branch, name, s.Log)}
+			errOtherBranch, s.Dir, st.Branch, name, s.Log)}
 	}
 }
 

@@ -3,6 +3,7 @@ package ship
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -374,5 +375,10 @@ func TestAnOutboxRemembersItsBranchThroughATakeover(t *testing.T) {
 	w.expectGap("outbox was lost")
 	w.fleet.Branch = "york"
 	w.restore(nil)
-	w.expectError(w.once(), `of the branch "leeds"`)
+	w.kill()
+	w.reports = nil
+	w.expectError(Run(t.Context(), w.config), `of the branch "leeds"`)
+	if len(w.reports) != 1 || !strings.Contains(w.reports[0].Encode(), "leeds") {
+		t.Errorf("york was told %v", w.reports)
+	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** The outbox did not know whose batches it held, so an empty branch of another name passed for a lost disk.
 
-**Fix.** A branch tells a shipper its name. The outbox keeps the first that it hears, and the shipper stops under any other, with advice. It asks at its start, at each check and before a replay. `join` now names the outbox and the logs too, since a new outbox would read those again.
+**Fix.** A branch tells a shipper its name. The outbox keeps the first that it hears, and the shipper stops under any other, with advice. It tells that branch why, so answers list it as `not_fed`. It asks at its start, at each check and before a replay. `join` now names the outbox and the logs too, since a new outbox would read those again.
 
 The same name in another fleet is the same shop, and still gets the whole replay, with the keys as they were made.
 
