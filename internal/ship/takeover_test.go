@@ -2,6 +2,7 @@ package ship
 
 import (
 	"fmt"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"slices"
 	"strings"
 	"testing"
@@ -381,4 +382,20 @@ func TestAnOutboxRemembersItsBranchThroughATakeover(t *testing.T) {
 	if len(w.reports) != 1 || !strings.Contains(w.reports[0].Encode(), "leeds") {
 		t.Errorf("york was told %v", w.reports)
 	}
+}
+
+func TestAnOutboxWithNoNameKeepsItsCountsFromAnotherBranch(t *testing.T) {
+	if knownbug.Open(t, 2263, "york has counted") {
+		return
+	}
+	inBubble(func(t *testing.T) {
+		w := newWorld(t)
+		w.serve("/a", 5)
+		w.expectExact()
+		w.fleet.Branch = "york"
+		w.restore(nil)
+		if err := w.once(); len(w.counted()) > 0 {
+			t.Errorf("york has counted %v: %v", w.counted(), err)
+		}
+	})(t)
 }

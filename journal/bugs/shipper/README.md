@@ -213,3 +213,4 @@
 | [2244](2244-our-drop-in-overruled-a-sites-whole-unit.md) | Our drop-in overruled a site's whole unit for Varnish |
 | [2260](2260-a-renamed-machine-replayed-another-shop.md) | A renamed machine replayed another shop's counts |
 | [2261](2261-a-trials-rules-outlived-its-fleet.md) | A trial's rules outlived its fleet |
+| [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |
