@@ -205,6 +205,9 @@
 | [2121](2121-a-finished-import-overtook-its-shipper.md) | A finished import overtook its shipper |
 | [2122](2122-a-copy-within-one-second-open.md) | A copy within one second passes for traffic (open) |
 | [2123](2123-subrequests-were-judged-in-the-wrong-block.md) | Subrequests were judged in the wrong block |
+| [2130](2130-retries-at-a-logs-start-moved-the-host.md) | Retries at a log's start moved the host |
+| [2131](2131-a-whole-url-was-doubted.md) | A whole URL was doubted |
+| [2132](2132-retries-move-the-host-in-a-format-with-commas-open.md) | Retries move the host in a format with commas (open) |
 | [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
 | [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
 | [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |
@@ -215,3 +218,6 @@
 | [2242](2242-varnish-needed-a-file-of-the-removed-package.md) | Varnish needed a file of the removed package |
 | [2243](2243-squids-own-log-is-written-twice-open.md) | Squid's own log is written twice (open) |
 | [2244](2244-our-drop-in-overruled-a-sites-whole-unit.md) | Our drop-in overruled a site's whole unit for Varnish |
+| [2260](2260-a-renamed-machine-replayed-another-shop.md) | A renamed machine replayed another shop's counts |
+| [2261](2261-a-trials-rules-outlived-its-fleet.md) | A trial's rules outlived its fleet |
+| [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |

@@ -135,3 +135,4 @@
 | [1904](1904-a-new-batch-pays-for-a-retried-one.md) | A new batch pays for a lost one that came in a retry |
 | [1609](1609-holes-in-the-mends-of-restores.md) | Holes in the mends of restores |
 | [2052](2052-a-second-start-in-a-repair-spoiled-old-windows.md) | A second start in a repair spoiled old windows |
+| [2262](2262-a-restore-brings-back-an-accepted-gap-open.md) | A restore brings back an accepted gap (open) |
