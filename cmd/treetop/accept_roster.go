@@ -71,7 +71,7 @@ func askInTerminal(cmd *cobra.Command) func() bool {
 	return func() bool {
 		var reply string
 		cmd.PrintErr("Write that off? [y/N] ")
-		_, _ = fmt.Fscanln(in, &reply)
+		_, _ = fmt.Fscanln(input(cmd), &reply)
 		return strings.HasPrefix(strings.ToLower(reply), "y")
 	}
 }

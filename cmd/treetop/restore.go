@@ -38,7 +38,7 @@ each producer has shown how far it had got, and it has met a coordinator that kn
 					restore = store.Restore
 				}
 				if args[0] == "-" {
-					return restore(foldersOwn{vfs.Default}, folder.dir, cmd.InOrStdin())
+					return restore(foldersOwn{vfs.Default}, folder.dir, input(cmd))
 				}
 				backup, err := os.Open(args[0])
 				if err != nil {

@@ -45,7 +45,7 @@ with. A new kbps is used within seconds.`,
 				}
 				return err
 			case args[0] == "-":
-				text, err = io.ReadAll(cmd.InOrStdin())
+				text, err = io.ReadAll(input(cmd))
 			default:
 				text, err = os.ReadFile(args[0])
 			}

@@ -95,7 +95,8 @@ func objectKey(target, host string) string {
 		}
 	}
 	host = host[strings.LastIndexByte(host, '@')+1:]
-	if colon := strings.LastIndexByte(host, ':'); colon > strings.LastIndexByte(host, ']') {
+	// Squid's spool has an IPv6 address's brackets escaped.
+	if colon := strings.LastIndexByte(host, ':'); colon > strings.LastIndexByte(host, ']') && !strings.HasSuffix(host, "%5D") {
 		host = host[:colon]
 	}
 	return respell(strings.ToLower(strings.TrimSuffix(host, ".")) + target)

@@ -13,6 +13,8 @@ func TestObjectKeys(t *testing.T) {
 		"http:///a":                            "default/a",
 		"HTTPS://jo:pw@Shop.Example.:8443/A?B": "shop.example/A?B",
 		"http://[::1]:80":                      "[::1]/",
+		"http://%5B2001:db8::1%5D/a":           "[2001:db8::1]/a",
+		"http://%5B::1%5D:8080/a":              "[::1]/a",
 		"http://[::1]?a=/":                     "[::1]/?a=/",
 		`http://h/\xC3\xa9%c3%A9é`:             "h/%C3%A9%C3%A9%C3%A9",
 		`http://h/\x22\"%22\\\x5C%5c`:          "h/%22%22%22%5C%5C%5C",

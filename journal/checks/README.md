@@ -98,3 +98,4 @@
 | [1953](1953-testing-the-third-mends.md) | Nine models found 80 bugs, of which mends had caused 38. | |
 | [2003](2003-a-move-that-needs-no-refusal.md) | The story `move-new-first` demands a refusal that is no longer needed. | |
 | [2156](2156-second-readings-and-failing-seeds.md) | Three of five changed tests were weaker. The lab's failing seeds showed two bugs of the system and three of the judge. | |
+| [2165](2165-six-leads.md) | Of six leads, five were bugs, and two of those are fixed. | |

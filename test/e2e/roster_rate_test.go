@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -58,19 +56,14 @@ func wantTheShareOf128Kbps(c, a node) {
 	for i := range 2000 {
 		fmt.Fprintf(&body, "/%d/%s\t%d\n", i, strings.Repeat(fmt.Sprintf("%04d", i), 250), 1+i)
 	}
-	received := func() float64 {
-		_, text := c.do("GET", "/metrics", "")
-		found := regexp.MustCompile(`treetop_link_wire_bytes_total\{direction="received"\} (\S+)`).FindStringSubmatch(text)
-		return must(strconv.ParseFloat(found[1], 64))(c)
-	}
-	before, start := received(), time.Now()
+	before, start := wireBytes(c, "received"), time.Now()
 	a.wantReply("POST", "/v1/updates", body.String(), 200, "")
 	ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second)
 	defer cancel()
 	if reply, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, "GET", c.url+"/v1/top?k=2000&wait=30m", nil))(c)); err == nil {
 		reply.Body.Close()
 	}
-	took, bytes := time.Since(start), received()-before
+	took, bytes := time.Since(start), wireBytes(c, "received")-before
 	if allowed := 160e3 * float64(1+took/(20*time.Second)); bytes > allowed {
 		c.Errorf("the branch sent %.0f KB in %v, where half of its link is %.0f KB", bytes/1e3, took.Round(time.Millisecond), allowed/1e3)
 	}

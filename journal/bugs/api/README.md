@@ -42,3 +42,5 @@
 | [1854](1854-a-list-of-branches-stayed-with-a-cut-off-coordinator.md) | A list of branches stayed with a cut off coordinator |
 | [1855](1855-a-region-opened-its-neighbours-too.md) | A region opened its neighbours too |
 | [1856](1856-csv-gave-0-for-a-counter-that-was-not-counted.md) | CSV gave 0 for a counter that was not counted |
+| [2162](2162-ctrl-c-did-not-end-a-wait-for-input.md) | Ctrl-C did not end a wait for input |
+| [2164](2164-a-client-does-not-wait-for-a-restart-open.md) | A client does not wait for a restart (open) |

@@ -42,3 +42,4 @@
 | [1362](1362-dead-neighbours-hold-up-the-writer.md) | Dead neighbours hold up the UDP writer |
 | [1802](1802-applications-were-outside-the-share.md) | Joins and renewals were outside the share |
 | [1804](1804-tput-was-outside-the-share.md) | `--plan tput` was outside the share (open) |
+| [2161](2161-an-idle-link-takes-twice-its-bytes-open.md) | An idle link takes twice its bytes (open) |

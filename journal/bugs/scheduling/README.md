@@ -77,3 +77,4 @@
 | [2152](2152-a-long-reply-was-late-despite-a-wait.md) | A reply that was too long for a `wait` was called late |
 | [2053](2053-two-more-ways-to-forget-a-gap.md) | Two more ways to forget a gap |
 | [2154](2154-a-second-asking-was-refused.md) | A second asking was refused for the wait that it had spent |
+| [2160](2160-a-slow-list-is-dropped-before-the-wait-ends-open.md) | A slow list is dropped before the wait ends (open) |

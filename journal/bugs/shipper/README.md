@@ -201,6 +201,7 @@
 | [2104](2104-an-abandoned-update-was-not-logged.md) | An abandoned update was not logged |
 | [2105](2105-a-stop-drops-what-is-under-way-open.md) | A cache's stop drops what is under way (open) |
 | [2106](2106-an-imports-gap-ended-before-the-logger-began.md) | An import's gap ended before the logger began |
+| [2163](2163-squids-ipv6-hosts-were-cut.md) | Squid's IPv6 hosts were cut |
 | [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
 | [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
 | [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |

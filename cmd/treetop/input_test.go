@@ -1,0 +1,31 @@
+package main
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAnInterruptEndsAWaitForInput(t *testing.T) {
+	for _, args := range [][]string{{"restore", "-", "--data", t.TempDir()}, {"roster", "-"}} {
+		ctx, interrupt := context.WithCancel(t.Context())
+		stdin, keyboard := io.Pipe()
+		go func() {
+			_, _ = keyboard.Write([]byte("n")) // returns once the command is reading
+			time.AfterFunc(50*time.Millisecond, interrupt)
+		}()
+		limit := time.AfterFunc(10*time.Second, func() { keyboard.CloseWithError(io.ErrNoProgress) })
+		var complaint strings.Builder
+		root := newRootCommand()
+		root.SetArgs(args)
+		root.SetIn(stdin)
+		root.SetErr(&complaint)
+		if code := execute(ctx, root); code != exitFailure || !strings.Contains(complaint.String(), "canceled") {
+			t.Errorf("%s ended with %d: %s", args[0], code, &complaint)
+		}
+		limit.Stop()
+		keyboard.Close()
+	}
+}
