@@ -91,6 +91,34 @@ func TestAMapThatComesAfterASetUpKeepsItsValue(t *testing.T) {
 
 func TestNginxKeepsItsBuiltInLog(t *testing.T) {
 	t.Parallel()
+	expectBuiltInLog(t, func(*shop, string) {})
+}
+
+func (s *shop) nameLog(log string) {
+	s.write("/etc/nginx/conf.d/z.conf", "access_log "+strings.TrimPrefix(log, s.root)+";")
+}
+
+func TestALogThatNginxIsGivenLaterIsWrittenOnce(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2229, "40 lines for 20 requests") {
+		return
+	}
+	expectBuiltInLog(t, (*shop).nameLog)
+}
+
+func TestASecondSetUpMendsALogThatNginxWritesTwice(t *testing.T) {
+	t.Parallel()
+	expectBuiltInLog(t, func(s *shop, log string) {
+		before := setup.NginxsDoubledLog(s.root + setup.NginxSettings)
+		s.nameLog(log)
+		if doubled := setup.NginxsDoubledLog(s.root + setup.NginxSettings); before != "" || doubled != log {
+			t.Errorf("the doctor would name %q, and then %q", before, doubled)
+		}
+		s.must(s.machine().Setup(t.Context(), "nginx"))
+	})
+}
+
+func expectBuiltInLog(t *testing.T, afterSetUp func(s *shop, log string)) {
 	s := newShop(t, "nginx")
 	s.start("hq", branch)
 	s.write("/etc/nginx/conf.d/treetop.conf", "")
@@ -103,6 +131,7 @@ func TestNginxKeepsItsBuiltInLog(t *testing.T) {
 		return said, err
 	}
 	s.must(errors.Join(m.Setup(t.Context(), "nginx"), m.Setup(t.Context(), "nginx")))
+	afterSetUp(s, log)
 	s.start("nginx")
 	s.expectCounted(s.serve("after", 20))
 	eventually(t, func() error {

@@ -28,7 +28,7 @@ A spool is never rotated, so no line can slip past the shipper, and the cache ne
 'treetop join --ship CACHE' sets one up. The cache goes on writing its own log too.`,
 		Example: "  sudo treetop spool setup nginx",
 	}
-	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
+	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand(), newSpoolListCommand())
 	return cmd
 }
 
@@ -194,5 +194,16 @@ func newSpoolTuneCommand() *cobra.Command {
 		Hidden:  true, // Varnish's unit runs it at each start
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return setup.Machine{}.TuneVarnish(cmd.Context()) },
+	}
+}
+
+func newSpoolListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "list-settings CACHE",
+		Short:   "List the files of a cache's settings for its spool's keeper",
+		Example: "  treetop spool list-settings nginx",
+		Hidden:  true, // the keeper's unit runs it as root at each start
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return setup.Machine{}.ListSettings(args[0]) },
 	}
 }

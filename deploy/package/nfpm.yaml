@@ -12,7 +12,7 @@ description: |-
   shipping the counts over the caches' slow links. This package has the branch,
   the coordinator, the log shipper and the command line.
 depends: [systemd, procps] # procps has the kill that reloads a coordinator
-recommends: [ca-certificates, logrotate]
+recommends: [acl, ca-certificates, logrotate]
 umask: 0o022
 contents:
   - {src: "dist/treetop-linux-${ARCH}", dst: /usr/bin/treetop, expand: true}

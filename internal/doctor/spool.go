@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/spool/setup"
@@ -52,8 +53,9 @@ func Nginx(settings, log string) (findings []Finding) {
 		findings = append(findings, report(b.Harm(), advice))
 	}
 	if err := setup.KeptFromSubrequests(settings); err != nil && spool.Is(log) {
-		findings = append(findings, c.fail(err.Error(), "Do so and reload nginx, since that value can change what it caches and serves."))
+		findings = append(findings, c.fail(err.Error(), "That can change what nginx caches and serves. Run 'treetop spool setup nginx' first. If this stays, do so and reload."))
 	}
+	findings = slices.Concat(findings, checkDoubled(c, setup.NginxsDoubledLog(settings)), checkSight(c, log))
 	if len(findings) == 0 {
 		findings = append(findings, c.ok("every server block of %s writes to it", settings))
 	}
@@ -70,8 +72,22 @@ func Squid(settings, log string) (findings []Finding) {
 	for _, b := range bypasses {
 		findings = append(findings, c.warn(b.Harm(), b.Advice()))
 	}
-	if own := setup.SquidsDoubledLog(settings); own != "" {
-		findings = append(findings, c.warn(own+" gets each request twice", "Run 'treetop spool setup squid', which takes out Treetop's line for it."))
+	return slices.Concat(findings, checkDoubled(c, setup.SquidsDoubledLog(settings)), checkSight(c, log))
+}
+
+func checkDoubled(cache check, own string) []Finding {
+	if own == "" {
+		return nil
 	}
-	return findings
+	return []Finding{cache.warn(own+" gets each request twice", "Run 'treetop spool setup "+string(cache)+"', which takes out Treetop's line for it.")}
+}
+
+// checkSight checks that the package's keeper sees the settings that the doctor reads as root.
+func checkSight(cache check, log string) []Finding {
+	if log != "/var/spool/treetop/"+string(cache)+spool.Suffix {
+		return nil
+	} else if err := (setup.Machine{}).CheckKeepersSight(string(cache)); err != nil {
+		return []Finding{cache.fail(err.Error(), "Do so, since settings that are hidden from the keeper can be a gap.")}
+	}
+	return nil
 }

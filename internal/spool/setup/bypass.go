@@ -43,7 +43,7 @@ func (b Bypass) String() string {
 	} else if b.Unread && isHidden(b.File) {
 		return "the keeper cannot see a change to " + b.File + ": let the group " + keepersGroup + " read its folders"
 	} else if b.Unread {
-		return b.File + " has changed, and the keeper may not read it"
+		return b.File + " has changed, and the keeper may not read it or what includes it"
 	} else if b.Twice {
 		return fmt.Sprintf("the spool is named more than once at %s:%d", b.File, b.Line)
 	} else if b.Line == 0 {
@@ -96,11 +96,11 @@ func Bypasses(settings, log string) ([]Bypass, error) {
 // A place is true if its block names the log itself.
 func sortBlocks(top crossplane.Directives, log string) (found []Bypass, counted map[string]bool) {
 	counted = map[string]bool{}
-	var walk func(block *crossplane.Directive, logs []string, on switches, places []string)
-	walk = func(block *crossplane.Directive, logs []string, on switches, places []string) {
+	var walk func(block *crossplane.Directive, logs []string, on switches, places []string, inBypass bool)
+	walk = func(block *crossplane.Directive, logs []string, on switches, places []string, inBypass bool) {
 		logs, on = logsOf(block, logs), on.in(block)
 		logged := slices.Contains(logs, filepath.Clean(log))
-		if block.Directive != "http" && (!logged && !leavesAllToLocations(block, log) || logged && spool.Is(log) && on.hideSubrequests()) {
+		if block.Directive != "http" && (!logged && !inBypass && !leavesAllToLocations(block, log) || logged && spool.Is(log) && on.hideSubrequests()) {
 			passes := fetchesUnlogged(block, logs, on, log)
 			instead := logsInstead(block, log)
 			if !logged {
@@ -112,24 +112,35 @@ func sortBlocks(top crossplane.Directives, log string) (found []Bypass, counted 
 				Block: block.Directive, Name: nameOf(block), File: block.File, Line: block.Line,
 				Logs: logs, Fetches: passes, Subrequests: logged, places: atPorts(block, places), instead: instead,
 			})
-			return
-		}
-		for _, place := range slices.Concat(places, atPorts(block, places)) { // an earlier list has no ports
-			counted[place] = counted[place] || slices.Contains(logsOf(block, nil), filepath.Clean(log))
+			if logged {
+				return
+			}
+			inBypass = true // a block within may write to the log, and hide subrequests
+		} else if (logged || !inBypass) && !isOutOfService(block) {
+			for _, place := range slices.Concat(places, atPorts(block, places)) { // an earlier list has no ports
+				counted[place] = counted[place] || slices.Contains(logsOf(block, nil), filepath.Clean(log))
+			}
 		}
 		for _, d := range block.Block {
 			if slices.Contains([]string{"server", "location", "if", "limit_except"}, d.Directive) {
-				walk(d, logs, on, placesOf(d, places))
+				walk(d, logs, on, placesOf(d, places), inBypass)
 			}
 		}
 	}
 	for _, d := range top {
 		if d.Directive == "http" {
-			walk(d, nil, switches{}, []string{""})
+			walk(d, nil, switches{}, []string{""}, false)
 			found = append(found, doublesIn(d, log)...)
 		}
 	}
 	return found, counted
+}
+
+// isOutOfService reports whether a block only answers 503. It stands in for another, and mends nothing.
+func isOutOfService(block *crossplane.Directive) bool {
+	return slices.ContainsFunc(block.Block, func(d *crossplane.Directive) bool {
+		return d.Directive == "return" && slices.Index(d.Args, "503") == 0 || d.Directive == "location" && nameOf(d) == "/" && isOutOfService(d)
+	})
 }
 
 // doublesIn returns the blocks that write each request to a spool, and some or all again.
@@ -192,7 +203,7 @@ func leavesAllToLocations(block *crossplane.Directive, log string) (leaves bool)
 // switches says which of the directives that make or log subrequests are in force.
 type switches map[string]bool
 
-var subrequestSwitch = regexp.MustCompile(`^(log_subrequest|slice|ssi|add_(before|after)_body|\w+_cache_background_update)$`)
+var subrequestSwitch = regexp.MustCompile(`^(log_subrequest|slice|ssi|mirror|add_(before|after)_body|\w+_cache_background_update)$`)
 
 func (on switches) in(block *crossplane.Directive) switches {
 	on = maps.Clone(on)

@@ -3,6 +3,7 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,28 +38,67 @@ func unlisted(pattern string) (err error) {
 	return errors.Join(err, unlisted(filepath.Dir(pattern)))
 }
 
-// checkKeepersSight fails if a file of a packaged cache's settings could change unseen by the keeper.
-func (m Machine) checkKeepersSight(name string) error {
+// filesSuffix, after a spool's path, names root's list of the files of its cache's settings.
+const filesSuffix = ".files"
+
+// ListSettings tells the keeper of a packaged cache which files to watch behind any that it may not read.
+func (m Machine) ListSettings(name string) error {
+	for _, c := range watchedCaches {
+		if c.name == name {
+			all, _ := c.read(m.Root+c.settings, m.spool(name)) // the keeper reports a failure
+			slices.Sort(all.files)
+			return write(m.spool(name)+filesSuffix, strings.Join(slices.Compact(all.files), "\n"))
+		}
+	}
+	return nil
+}
+
+// unreadBehind adds to the files that a reading failed on the listed ones that it did not reach.
+func unreadBehind(path string, r reading, err error) []*fs.PathError {
+	unread := unreadIn(err)
+	if !errors.Is(err, os.ErrPermission) {
+		return unread
+	}
+	listed, _ := os.ReadFile(path + filesSuffix) // a spool that was made by hand has none
+	for file := range strings.SplitSeq(string(listed), "\n") {
+		if file != "" && !slices.Contains(r.files, file) && !slices.ContainsFunc(unread, func(u *fs.PathError) bool { return u.Path == file }) {
+			unread = append(unread, &fs.PathError{Op: "open", Path: file, Err: os.ErrPermission})
+		}
+	}
+	return unread
+}
+
+// CheckKeepersSight fails if a file of a packaged cache's settings could change unseen by the keeper.
+func (m Machine) CheckKeepersSight(name string) error {
 	c := watchedCaches[slices.IndexFunc(watchedCaches, func(c watchedCache) bool { return c.name == name })]
 	return c.checkSight(m.Root+c.settings, m.spool(name), asKeeper)
 }
 
 func (c watchedCache) checkSight(settings, log string, as func(look func()) error) error {
 	all, _ := c.read(settings, log) // the set-up reports a failure
-	var hidden []string
+	var closed, secret []string
 	err := as(func() {
 		seen, err := c.read(settings, log)
 		for _, unread := range unreadIn(err) {
 			seen.files = append(seen.files, unread.Path)
-			if errors.Is(unread, os.ErrPermission) && isHidden(unread.Path) {
-				hidden = append(hidden, unread.Path)
+			if denied := errors.Is(unread, os.ErrPermission); denied && isHidden(unread.Path) {
+				closed = append(closed, unread.Path)
+			} else if denied {
+				secret = append(secret, unread.Path)
 			}
 		}
-		hidden = append(hidden, slices.DeleteFunc(all.files, func(file string) bool { return slices.Contains(seen.files, file) })...)
+		if !slices.ContainsFunc(all.files, func(file string) bool { return !slices.Contains(seen.files, file) }) {
+			secret = nil // they hide no other
+		}
 	})
-	if len(hidden) == 0 {
+	for _, file := range secret {
+		if text, err := os.ReadFile(file); err != nil || strings.Contains(string(text), "include") {
+			closed = append(closed, file)
+		}
+	}
+	if len(closed) == 0 {
 		return err
 	}
-	return fmt.Errorf("the keeper could not see a change to %s, so requests could go uncounted: let the group %s read its folders "+
-		"and the file that includes it, as with 'setfacl -m g:%[2]s:rX PATH', and run this again", resolved(hidden[0]), keepersGroup)
+	return fmt.Errorf("the keeper could not see a change in or behind %s, so requests could go uncounted: let the group %s read it "+
+		"and its folders, as with 'setfacl -m g:%[2]s:rX %[1]s' from the package acl, and run this again", resolved(closed[0]), keepersGroup)
 }

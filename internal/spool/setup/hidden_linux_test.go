@@ -4,9 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestSettingsInAHiddenFolderAreAGap(t *testing.T) {
@@ -38,8 +41,37 @@ func TestASetUpRefusesSettingsThatCouldChangeUnseen(t *testing.T) {
 			t.Fatal(err)
 		}
 		err = watchedCaches[0].checkSight(m.Root+NginxSettings, m.spool("nginx"), func(look func()) error { return asGroup(1, look) })
-		if (err != nil) != refused {
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), m.Root+closed) {
 			t.Errorf("with %s closed: %v", closed, err)
 		}
 	}
+}
+
+// bypassBehindASecret writes a bypass to a file that only a secret one includes.
+func bypassBehindASecret(t *testing.T, file string) {
+	dropRights(t)
+	m := Machine{Root: t.TempDir()}
+	w, later := watchOf(m), time.Now().Add(time.Minute)
+	writeServer(t, m, "include "+m.Root+"/secret;")
+	_, err := spool.Keep(w.Spool, 1<<20)
+	err = errors.Join(err, os.WriteFile(m.Root+"/secret", []byte("include "+m.Root+"/snippets/*;"), 0),
+		write(m.Root+"/snippets/old", "gzip on;"), accept(w.Spool, nil),
+		os.Chmod(m.Root+"/secret", 0o600), m.ListSettings("nginx"), os.Chmod(m.Root+"/secret", 0),
+		os.Chtimes(w.Spool+acceptedSuffix, later, later.Add(-time.Second)))
+	before, _ := w.Look() // it says what it cannot read
+	if err := errors.Join(err, write(m.Root+file, "access_log off;"), os.Chtimes(m.Root+file, later, later)); err != nil || len(before) > 0 {
+		t.Fatal(before, err)
+	}
+	if found, _ := w.Look(); len(found) == 0 {
+		t.Error("the keeper saw no change")
+	}
+}
+
+func TestAChangeBehindASecretFileIsAGap(t *testing.T) { bypassBehindASecret(t, "/snippets/old") }
+
+func TestANewFileBehindASecretOneIsAGap(t *testing.T) {
+	if knownbug.Open(t, 2227, "the keeper saw no change") {
+		return
+	}
+	bypassBehindASecret(t, "/snippets/new")
 }

@@ -54,7 +54,7 @@ func (n nginx) install(ctx context.Context) error {
 		return err
 	}
 	return try(map[string]string{n.conf(): fitted, n.snippet(): accessLogLine.FindString(text)}, func() error {
-		if err := errors.Join(n.check(ctx), n.checkKeepersSight("nginx")); err != nil {
+		if err := errors.Join(n.check(ctx), n.CheckKeepersSight("nginx"), n.ListSettings("nginx")); err != nil {
 			return err
 		}
 		bypasses, err := Bypasses(n.Root+NginxSettings, n.spool("nginx"))
@@ -101,6 +101,21 @@ func (n nginx) fit(ctx context.Context, text string) (string, error) {
 	built, err := n.run(ctx, "nginx", "-V")
 	return text + "\n# nginx's built-in log, which the line above would end. Take this out if you give the http block a log.\n" +
 		"access_log " + cmp.Or(words(builtInLog, built), "logs/access.log") + " combined if=$treetop_is_request;\n", err
+}
+
+// NginxsDoubledLog returns the built-in log if a set-up has named it and the http block now does too, or "".
+func NginxsDoubledLog(settings string) string {
+	top, _ := parseNginx(settings) // Bypasses reports a failure
+	for _, block := range top {
+		logs := slices.DeleteFunc(slices.Clone(block.Block), func(d *crossplane.Directive) bool { return d.Directive != "access_log" || len(d.Args) == 0 })
+		for _, ours := range logs {
+			isAgain := func(d *crossplane.Directive) bool { return d.File != ours.File && d.Args[0] == ours.Args[0] }
+			if strings.HasSuffix(ours.File, nginx{}.conf()) && !spool.Is(ours.Args[0]) && slices.ContainsFunc(logs, isAgain) {
+				return ours.Args[0]
+			}
+		}
+	}
+	return ""
 }
 
 func (n nginx) uninstall(ctx context.Context) error {

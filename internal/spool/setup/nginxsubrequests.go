@@ -10,7 +10,7 @@ import (
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
 )
 
-// The spool learns what slices, includes and background updates fetch only from "log_subrequest on".
+// The spool learns what slices, includes, mirrors and background updates fetch only from "log_subrequest on".
 // But nginx then also evaluates the site's own logs in every subrequest, even that of auth_request.
 // It keeps the first value of a map, and the request shares it. So a map of $uri that guards the
 // cache could get the subrequest's value. A set-up therefore turns that on only for settings that
@@ -18,7 +18,9 @@ import (
 
 var (
 	// scriptsFetch matches the directives of modules that may make a body from subrequests.
-	scriptsFetch  = regexp.MustCompile(`^(content_by_lua|js_content|echo_location|echo_subrequest|srcache_fetch)`)
+	scriptsFetch = regexp.MustCompile(`^(content_by_lua|js_content|echo_location|echo_subrequest|srcache_fetch)`)
+	// asksAside matches those that may make other subrequests.
+	asksAside     = regexp.MustCompile(`^(auth_request|js_|echo_|srcache_|\w+_by_lua)`)
 	nginxVariable = regexp.MustCompile(`\$\{?([a-z_]\w*)`)
 	// sameInSubrequest matches the built-in variables that come from the client or the machine.
 	sameInSubrequest = regexp.MustCompile(`^((http|cookie|remote|binary_remote|realip|proxy_protocol|server|ssl|geoip|time)_\w+|` +
@@ -32,11 +34,17 @@ func fetchesInParts(block *crossplane.Directive, on switches) bool {
 		slices.ContainsFunc(block.Block, func(d *crossplane.Directive) bool { return fetchesInParts(d, on) })
 }
 
+func mayAskAside(d *crossplane.Directive) bool {
+	return asksAside.MatchString(d.Directive) || slices.ContainsFunc(d.Block, mayAskAside)
+}
+
 // KeptFromSubrequests returns an error if nginx's settings log subrequests, and a log would then
 // give a request the value that a variable had in its subrequest.
 func KeptFromSubrequests(settings string) error {
 	top, _ := parseNginx(settings) // Bypasses reports a failure
 	if !slices.ContainsFunc(allNamed(top, "log_subrequest"), func(d *crossplane.Directive) bool { return d.Args[0] == "on" }) {
+		return nil
+	} else if all := (&crossplane.Directive{Block: top}); !fetchesInParts(all, switches{}) && !mayAskAside(all) {
 		return nil
 	}
 	return keptFromSubrequests(top)

@@ -13,6 +13,7 @@ func TestSubrequestsAreLoggedOnlyIfNeededAndHarmless(t *testing.T) {
 		"ssi on; map $status $a {} access_log /e.log combined if=$a;":          "refused",
 		"server { location / { slice 1m; } }":                                  "on",
 		"server { access_log /own.log; location / { slice 1m; } }":             "on",
+		"server { location / { mirror /next; } }":                              "on",
 		"server { location / { js_content a.b; } }":                            "on",
 		"server { log_subrequest off; slice 1m; }":                             "off",
 		"log_subrequest on; slice 1m;":                                         "off",
@@ -36,6 +37,17 @@ func TestSubrequestsAreLoggedOnlyIfNeededAndHarmless(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s: ours is %s, and should be %s", settings, got, want)
+		}
+	}
+}
+
+func TestOnlySettingsWithSubrequestsKeepTheirValues(t *testing.T) {
+	t.Parallel()
+	for server, want := range map[string]bool{"": false, "auth_request /a;": true, "slice 1m;": true, "access_by_lua_file a;": true} {
+		settings := t.TempDir() + "/nginx.conf"
+		err := write(settings, "http { log_subrequest on; log_format own $sent_http_etag; access_log /own.log own; server { "+server+" } }")
+		if kept := KeptFromSubrequests(settings); err != nil || (kept != nil) != want {
+			t.Errorf("%q: %v (%v)", server, kept, err)
 		}
 	}
 }

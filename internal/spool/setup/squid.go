@@ -58,7 +58,7 @@ func (s squid) install(ctx context.Context) error {
 			return err
 		}
 		parsed, err := s.run(ctx, "squid", "-k", "parse")
-		if err := errors.Join(err, s.checkKeepersSight("squid")); err != nil {
+		if err := errors.Join(err, s.CheckKeepersSight("squid"), s.ListSettings("squid")); err != nil {
 			return err
 		}
 		logs := squidLogs.FindAllString(parsed, -1)

@@ -242,7 +242,11 @@ func (w *Watch) judge(path string) (v verdict) {
 			} else if r.named && !exists(path+acceptedSuffix) {
 				v.failures = errors.Join(v.failures, w.noteUnlogged(path, r.bypasses))
 			}
-			for _, unread := range unreadIn(err) {
+			unseen := unreadIn(err)
+			if !w.StandIn { // the keeper may see more than a shipper
+				unseen = unreadBehind(path, r, err)
+			}
+			for _, unread := range unseen {
 				v.files = append(v.files, unread.Path)
 				switch changed := changedAt(unread.Path); {
 				case errors.Is(unread, os.ErrPermission) && isHidden(unread.Path):

@@ -76,6 +76,7 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 	const health = "location /health { access_log off; proxy_pass http://a; }"
 	const inner = "access_log /own.log; location / { SPOOL proxy_pass http://a; }"
 	const part = "access_log /own.log; location /a { SPOOL proxy_pass http://a; }"
+	const rest = " location / { proxy_pass http://a; }"
 	const own = "location /a { access_log /own.log; proxy_pass http://a; }"
 	for _, c := range []struct {
 		setUp         bool
@@ -91,6 +92,9 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 		{false, "", part, 1},
 		{false, part, part, 0},
 		{true, "", inner, 0},
+		{true, part + rest, part + rest, 0},
+		{true, part + rest, "slice 1m;" + part + rest, 1},
+		{true, "", "mirror /next;", 1},
 		{true, "", inner + " location /a { proxy_pass http://a; }", 1},
 		{true, "server_name a;" + health, "server_name b a c;" + health, 0},
 		{true, "server_name a;" + health, "server_name b;" + health, 1},
@@ -224,6 +228,7 @@ func TestOnlyAMendEndsAnAcceptance(t *testing.T) {
 	}{
 		{setUp, 0}, {"", 0}, {bypass, 0}, {bypass + "} server {" + mended, 0}, {bypass, 0},
 		{"location /a { include unread; }", 0}, {bypass, 0},
+		{"location /a { return 503; }", 0}, {bypass, 0},
 		{mended, 0}, {bypass, 1}, {bypass, 1}, {setUp, 0}, {mended, 0}, {bypass, 1},
 	} {
 		if step.server == setUp {

@@ -206,6 +206,13 @@
 | [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |
 | [2223](2223-a-mended-bypass-stayed-accepted.md) | A mended bypass stayed accepted |
 | [2224](2224-settings-in-a-hidden-folder-changed-unseen.md) | Settings in a hidden folder changed unseen |
+| [2225](2225-slices-within-a-bypass-passed-for-saved.md) | Slices within a bypass passed for saved |
+| [2226](2226-a-file-behind-a-secret-one-changed-unseen.md) | A file behind a secret one changed unseen |
+| [2227](2227-a-new-file-behind-a-secret-one-goes-unseen-open.md) | A new file behind a secret one goes unseen (open) |
+| [2228](2228-what-a-mirror-fetched-was-not-counted.md) | What a mirror fetched was not counted |
+| [2229](2229-nginxs-own-log-is-written-twice-open.md) | nginx's own log is written twice (open) |
+| [2230](2230-a-maintenance-page-ended-an-acceptance.md) | A maintenance page ended an acceptance |
+| [2231](2231-advice-on-nginxs-settings-misled.md) | Advice on nginx's settings misled |
 | [2240](2240-a-set-up-missed-a-running-cache.md) | A set-up missed a cache that systemd had not started |
 | [2241](2241-a-cache-was-cut-off-from-its-spool.md) | A cache was cut off from its spool with no gap |
 | [2242](2242-varnish-needed-a-file-of-the-removed-package.md) | Varnish needed a file of the removed package |
