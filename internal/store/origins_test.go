@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/repair"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/uptime"
 )
 
 // The job has gone back with the disk, and runs again. Either disk restarts after any of its batches.
@@ -70,6 +72,46 @@ func TestANewBatchDoesNotPayForALostOneThatCameInARetry(t *testing.T) {
 			wantBehind(t, s, retriedFirst)
 		}
 	}
+}
+
+// The lost disk took its retry just after a boot, before any coordinator had confirmed its time.
+func TestANewBatchDoesNotPayForARetryFromBeforeAnyContact(t *testing.T) {
+	clock := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), clock))
+	runJob(t, s, true, 1, 5)
+	old, opts := copyOf(t, s), s.opts
+	wantError(t, s.Close(), nil)
+	opts.Uptime = func() uptime.Reading { return uptime.Reading{Boot: "next", Elapsed: clock.uptime().Elapsed} }
+	lost := must(Open(opts))
+	defer lost.Close()
+	runJob(t, lost, false, 6, 6)
+	clock.Add(5)
+	runJob(t, old, true, 6, 6)
+	old = reopen(t, old)
+	wantError(t, old.Owe(nil, tipOf(lost)), nil)
+	runJob(t, old, true, 7, 7)
+	wantBehind(t, old, true)
+}
+
+// A job's only batch is lost with its disk. The replacement gets the retry 5 s later, before it meets a coordinator.
+func TestATrueRetryPaysForALostBatch(t *testing.T) {
+	replace := func(t *testing.T, slowSeconds int64) {
+		lost, clock := mustOpen(t, testOptions(vfs.NewMem(), newClock())), newClock()
+		runJob(t, lost, true, 1, 1)
+		clock.Add(5 - slowSeconds)
+		s := must(Open(testOptions(vfs.NewMem(), clock)))
+		defer s.Close()
+		runJob(t, s, false, 1, 1)
+		wantError(t, s.Owe(nil, tipOf(lost)), nil)
+		wantBehind(t, s, false)
+	}
+	t.Run("right", func(t *testing.T) { replace(t, 0) })
+	t.Run("slow", func(t *testing.T) {
+		if knownbug.Open(t, 2061, "behind is true, want false.*~reused") {
+			return
+		}
+		replace(t, 20)
+	})
 }
 
 func BenchmarkNewBatches(b *testing.B) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -242,4 +243,27 @@ func TestAStepThatEndsWhileAQuestionIsOnItsWayMakesNoRise(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 	c.awaitTop("last=5m&compare=1h&sort=rise&where=name%3Da", "exact /new=7")
+}
+
+// The question comes 3 s before a step ends. The branch's clock is 4 s fast, which is within the tolerance.
+func TestASlightlyFastBranchIsCountedInARise(t *testing.T) {
+	if knownbug.Open(t, 2062, "the rise is incomplete a:behind") {
+		return
+	}
+	r := newRig(t, 1, "a")
+	r.setHour(-3)
+	c, a := r.coordinator(0), r.branch("a", r.wallClock(4*time.Second).boot("only"))
+	c.awaitTop(window(-3, 100), "exact")
+	r.clock.Add(60)
+	r.steadySteps(a, 16)
+	a.post("key\tbytes_saved\n/new\t7\n")
+	const rise = "last=5m&compare=1h&sort=rise"
+	c.awaitTop(rise, "exact /new=7")
+	r.clock.Add(4*60 - 3)
+	c.top("") // the coordinator samples the clock again after that jump
+	// The rig's clock stands still, so this ends the step for a question that waits.
+	defer time.AfterFunc(2900*time.Millisecond, func() { r.clock.Add(3) }).Stop()
+	if got := summary(c.top(rise)); got != "exact /new=7" {
+		t.Errorf("the rise is %s", got)
+	}
 }

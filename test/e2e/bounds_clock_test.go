@@ -89,3 +89,33 @@ func TestAPausedMachineIsNotNamedByItsSlowClock(t *testing.T) {
 		}
 	}
 }
+
+// The branch is lost in hour 1, which the coordinator takes for hour 3.
+func TestTheOnlyBranchOfAFastCoordinatorIsBoundedInAClosedWindow(t *testing.T) {
+	lose := func(t *testing.T, fastSeconds int64) {
+		r := newRig(t, 1, "b")
+		r.setHour(0)
+		wall := r.wallClock(0)
+		c, b := r.coordinator(0, func(config *coordinator.Config) { config.Now = wall.now }), r.branch("b")
+		b.send("p", 1, "/a", 1)
+		c.awaitTop(window(0, 100), "exact /a=1")
+		wall.off.Store(fastSeconds)
+		r.setHour(1)
+		b.send("p", 2, "/a", 2)
+		c.awaitTop("", "exact /a=3")
+		b.stop()
+		c.awaitTop("", "incomplete b:unreachable")
+		wall.off.Store(0)
+		r.setHour(3)
+		if c.want(window(0, 2), "incomplete b:unreachable").UnlistedUpper == nil {
+			t.Error("b has no bounds")
+		}
+	}
+	t.Run("right", func(t *testing.T) { lose(t, 0) })
+	t.Run("fast", func(t *testing.T) {
+		if knownbug.Open(t, 2060, "b has no bounds") {
+			return
+		}
+		lose(t, 2*3600)
+	})
+}

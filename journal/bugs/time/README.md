@@ -20,3 +20,5 @@
 | [1859](1859-the-oldest-midnight-goes-during-a-question.md) | The oldest midnight goes during a question |
 | [2051](2051-a-paused-machine-was-named-by-its-slow-clock.md) | A paused machine was named by its slow clock |
 | [2150](2150-a-step-across-the-true-time.md) | A step of the wall clock across the true time passed for a revert |
+| [2060](2060-a-fast-coordinators-only-branch-open.md) | A fast coordinator's only branch loses its bounds (open) |
+| [2062](2062-a-fast-branch-drops-out-of-rises-open.md) | A slightly fast branch drops out of rises (open) |
