@@ -114,7 +114,11 @@ func (p *Parser) count(r *Record) error {
 
 	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched, errors5xx: 0}
 	doubts := [len(amounts)]error{bytesSaved: e.whyMoreSaved, bytesMissed: e.whyMoreFetched}
-	if failed {
+	if e.whyMoreFetched == errCutOff { // a whole request is missing, of any kind
+		for i := range doubts {
+			doubts[i] = errCutOff
+		}
+	} else if failed {
 		amounts[classOf(r.Status)] = 1
 	} else if !e.status.given && !e.part {
 		doubts[errors4xx], doubts[errors5xx] = errNoStatus, errNoStatus

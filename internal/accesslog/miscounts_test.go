@@ -492,16 +492,69 @@ func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
 			if got := countAll(t, Rules{}, lines); !slices.Equal(got.causes, want) || got.unreadable > 0 {
 				t.Errorf("counted %+v", got)
 			}
+			doubted := false
+			for r := range newParser(t, Rules{Counters: []string{"requests"}}).Records([]byte(lines)) {
+				doubted = doubted || r.Cause == errCutOff && len(r.Silent) == 0
+			}
+			if doubted != (want != nil) {
+				t.Errorf("requests is partly counted: %t", doubted)
+			}
 		})
 	}
 }
 
+func TestAnIncludeThatItsClientLeavesIsCountedOrDoubted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2300, "with no mark") {
+		return
+	}
+	cache := cachetest.New(t, "nginx").Start(`server { listen ADDRESS; server_name ` + cachetest.Host + `; proxy_cache all; ssi on;
+		location / { proxy_limit_rate 100k; proxy_pass http://ORIGIN; } location /kept/a { proxy_pass http://ORIGIN/ssi/kept/part; } }`)
+	got := leaveAfter(t, cache, cachetest.PageBytes+50_000)
+	if missed := got.total()[bytesMissed]; missed < cachetest.PageBytes+40_000 && got.causes == nil {
+		t.Errorf("only %d bytes are missed, with no mark", missed)
+	}
+}
+
+func TestAKilledVarnishsDownloadIsDoubtedBeforeItsNextStart(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2301, "the logger still holds back") {
+		return
+	}
+	cache := cachetest.New(t, "varnish")
+	cache.VarnishArgs = []string{"-p", "ping_interval=1", "-P", cache.Dir + "/pid"}
+	cache.Start(`import vtc; sub vcl_deliver { if (req.url == "/download") { vtc.sleep(1m); } }`)
+	go func() { _, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/download")) }()
+	time.Sleep(3 * time.Second)
+	master := masterOf(t, cache)
+	doomed := []int{master}
+	statuses, _ := filepath.Glob("/proc/[0-9]*/status")
+	for _, path := range statuses {
+		if status, _ := os.ReadFile(path); strings.Contains(string(status), fmt.Sprintf("\nPPid:\t%d\n", master)) {
+			worker, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+			doomed = append(doomed, worker)
+		}
+	}
+	for _, pid := range doomed {
+		_ = syscall.Kill(pid, syscall.SIGKILL)
+	}
+	time.Sleep(5 * time.Second)
+	if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), "cut_off") {
+		t.Error("the logger still holds back its line")
+	}
+}
+
 func terminate(t *testing.T, cache *cachetest.Cache) {
+	t.Helper()
+	_ = syscall.Kill(masterOf(t, cache), syscall.SIGTERM) // as systemd does in the end
+}
+
+func masterOf(t *testing.T, cache *cachetest.Cache) int {
 	t.Helper()
 	text, unread := os.ReadFile(cache.Dir + "/pid")
 	master, unparsed := strconv.Atoi(strings.TrimSpace(string(text)))
 	if err := errors.Join(unread, unparsed); err != nil {
 		t.Fatal(err)
 	}
-	_ = syscall.Kill(master, syscall.SIGTERM) // as systemd does in the end
+	return master
 }

@@ -399,3 +399,15 @@ func TestAnOutboxWithNoNameKeepsItsCountsFromAnotherBranch(t *testing.T) {
 		}
 	})(t)
 }
+
+func TestAnOutboxThatNeverHadALineServesAnyBranch(t *testing.T) {
+	if knownbug.Open(t, 2302, "has the requests of the branch") {
+		return
+	}
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.expectExact()
+	w.fleet.Branch = "york"
+	w.restore(nil)
+	w.must(w.once())
+}

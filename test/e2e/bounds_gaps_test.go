@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -161,5 +162,28 @@ func TestNoEarlierReportHidesAGapInTheWindowThatItComparesWith(t *testing.T) {
 	c.awaitTop(query, "incomplete b:unreachable")
 	if got := c.top(query); got.Snapshots["b"].Before != nil || got.UnlistedUpper == nil {
 		t.Errorf("b is named at %+v, with the bound %v; want only its later window bounded", got.Snapshots["b"], got.UnlistedUpper)
+	}
+}
+
+func TestAGapBetweenTwoComparedWindowsLeavesBothBounded(t *testing.T) {
+	if knownbug.Open(t, 2303, "b has no bounds in the earlier window") {
+		return
+	}
+	r := newRig(t, 1, "a", "b")
+	r.setHour(0)
+	c, _, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	b.send("p", 1, "/b", 3)
+	c.awaitTop("by=requests", "exact /b=1")
+	r.setHour(2)
+	b.send("p", 2, "/b", 5)
+	query := window(2, 3) + "&compare=2h"
+	c.awaitTop(query, "exact /b=5")
+	gap := fmt.Sprintf(`{"gaps":[{"since":%d,"until":%d,"reason":"truncated"}]}`, noon.Unix()+5400, noon.Unix()+5460)
+	b.wantReply("POST", "/v1/updates?producer=log&batch=1", "key\trequests\n", 200, "", "Treetop-Lines", gap)
+	c.awaitTop("by=requests", "incomplete b:behind")
+	b.stop()
+	c.awaitTop(query, "incomplete b:unreachable")
+	if c.top(query).Snapshots["b"].Before == nil {
+		t.Error("b has no bounds in the earlier window")
 	}
 }

@@ -9,7 +9,7 @@ import (
 // A Varnish that stops logs nothing of the downloads that it cuts off. But a session's lone Link record
 // shows each request's start, so the logger can tell that one never ended.
 
-// cutOff is the Begin record of a made-up transaction, whose line leaves the bytes partly counted.
+// cutOff is the Begin record of a made-up transaction, whose line leaves the built-in counters partly counted.
 const cutOff = "req 0 cut_off"
 
 // noteRequest notes the start of a request, if a lone record shows one.

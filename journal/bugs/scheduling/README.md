@@ -78,3 +78,4 @@
 | [2053](2053-two-more-ways-to-forget-a-gap.md) | Two more ways to forget a gap |
 | [2154](2154-a-second-asking-was-refused.md) | A second asking was refused for the wait that it had spent |
 | [2160](2160-a-slow-list-is-dropped-before-the-wait-ends-open.md) | A slow list is dropped before the wait ends (open) |
+| [2303](2303-a-gap-between-compared-windows-open.md) | A gap between compared windows takes bounds away (open) |

@@ -6,7 +6,7 @@
 
 **Cause.** Both caches log a request at its end, and nginx only after its update's. A worker that is told to exit logs none of them.
 
-**Fix.** For Varnish only. A session's own record shows each request's start. If a run ends with one from before its last ping, which comes every 3 s, the logger adds a line that leaves the bytes partly counted. That also marks the last request of an idle connection of HTTP/2, which Varnish had not logged 3 s later. A younger download is still missed, and `requests` gets no mark.
+**Fix.** For Varnish only. A session's own record shows each request's start. If a run ends with one from before its last ping, which comes every 3 s, the logger adds a line that leaves every built-in counter partly counted. That also marks the last request of an idle connection of HTTP/2, which Varnish had not logged 3 s later. A younger request is still missed. At first only the bytes were marked, and a model testing that fix got an exact 10 for 11 requests.
 
 Two ways were tried on a real nginx with a slow download, and neither was adopted.
 
@@ -19,4 +19,4 @@ A keeper that reads that alert and marks the counters was not built, and is the 
 
 **Test.** `accesslog.TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted`. What is left has `accesslog.TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted`, which is expected to fail.
 
-**Cost.** The logger keeps an entry for each open request and session, which was not timed.
+**Cost.** The logger keeps an entry for each open request and session, which was not timed. A restart of a busy Varnish will often mark `requests` too.
