@@ -74,6 +74,22 @@ func TestANewBatchDoesNotPayForALostOneThatCameInARetry(t *testing.T) {
 	}
 }
 
+// The job and the clock go back with the disk. The lost disk took its only lost batch in a retry.
+func TestANewBatchDoesNotPayForARetryOfTheSameSecond(t *testing.T) {
+	if knownbug.Open(t, 2063, "behind is false, want true") {
+		return
+	}
+	s, _ := forkedJob(t)
+	s = reopen(t, s)
+	old := copyOf(t, s)
+	runJob(t, s, false, 6, 6)
+	runJob(t, old, true, 6, 6)
+	old = reopen(t, old)
+	wantError(t, old.Owe(nil, tipOf(s)), nil)
+	runJob(t, old, true, 7, 7)
+	wantBehind(t, old, true)
+}
+
 // The lost disk took its retry just after a boot, before any coordinator had confirmed its time.
 func TestANewBatchDoesNotPayForARetryFromBeforeAnyContact(t *testing.T) {
 	clock := newClock()

@@ -15,7 +15,15 @@ Two ways were tried on a real nginx with a slow download, and neither was adopte
 | `worker_shutdown_timeout 2s` | The download was logged with its bytes. But a reload then cut it off too, which changes what the site serves. |
 | The error log as a witness | After `SIGQUIT` and then `SIGTERM`, as systemd sends them, it had `open socket #6 left in connection`. After `SIGTERM` alone it had nothing. |
 
-A keeper that reads that alert and marks the counters was not built, and is the fix left to try. It would need the right to read the error log.
+A third was [built whole](2105-a-gap-at-a-forced-stop.patch), and run on the package under systemd. A drop-in for nginx's unit records a gap if a worker outlasts the stop's 5 s.
+
+| What happened | Answer |
+| --- | --- |
+| Both cases, and a download that a reboot cuts | a gap |
+| Idle restarts, an idle keep-alive connection, or a download that ends within the stop or outlasts a reload | exact |
+| A restart with a connection that has sent nothing | a needless gap |
+
+Browsers open such connections in advance. So a busy shop's reboot could often leave the whole fleet's totals incomplete until somebody ran `accept-loss`, and a reboot must need nobody. We judged that worse than the bug, and left it out. The error log's alert names only an open socket too, so a keeper that reads it was not built.
 
 **Test.** `accesslog.TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted`. What is left has `accesslog.TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted`, which is expected to fail.
 

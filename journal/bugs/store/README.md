@@ -137,3 +137,4 @@
 | [2052](2052-a-second-start-in-a-repair-spoiled-old-windows.md) | A second start in a repair spoiled old windows |
 | [2262](2262-a-restore-brings-back-an-accepted-gap-open.md) | A restore brings back an accepted gap (open) |
 | [2061](2061-a-slow-clock-disowns-a-retry-open.md) | A slow clock makes a true retry pass for another batch (open) |
+| [2063](2063-two-arrivals-with-no-order-open.md) | A new batch still pays for a retried one, if the clock cannot order them (open) |
