@@ -99,3 +99,4 @@
 | [2003](2003-a-move-that-needs-no-refusal.md) | The story `move-new-first` demands a refusal that is no longer needed. | |
 | [2156](2156-second-readings-and-failing-seeds.md) | Three of five changed tests were weaker. The lab's failing seeds showed two bugs of the system and three of the judge. | |
 | [2165](2165-six-leads.md) | Of six leads, five were bugs, and two of those are fixed. | |
+| [2310](2310-testing-the-fourth-mends.md) | Seven models found 47 bugs, of which mends had caused 20. | |
