@@ -35,6 +35,16 @@ No tester has tried 2010, 2011, 2120 to 2123, 2130, 2131, 2154, 2162, 2163, 2225
 
 The parser's benchmarks ran in turns, three times each, at `ad8d2e65` and after the fix of 2130. The medians of `BenchmarkNginxFormat` rose by 10% for a known format and 6% for an unknown one. Those of `BenchmarkRecords` rose by at most 3%.
 
+The everyday benchmark ran in turns, with the command of [1953](1953-testing-the-third-mends.md) and seed 90107. All 907 answers of each run were right. The emulator lagged in the third pair.
+The 6% that 1953 saw on the p99 did not repeat.
+
+| | `4b159d91` | `29bac9d3` |
+| --- | --- | --- |
+| Median, s | 0.693, 0.698, 0.723 | 0.706, 0.709, 0.709 |
+| p99, s | 2.38, 2.52, 2.55 | 2.54, 2.42, 2.38 |
+| The coordinator's MB | 455, 518, 742 | 520, 585, 693 |
+| Its cores | 0.31, 0.32, 0.37 | 0.36, 0.31, 0.37 |
+
 ## Leads that nobody followed
 
 - The judge would pass an exact rise whose open window outlasted the earlier one, so only the tests of 1858 hold that.
