@@ -35,7 +35,7 @@ No tester has tried 2010, 2011, 2120 to 2123, 2130, 2131, 2154, 2162, 2163, 2225
 
 The parser's benchmarks ran in turns, three times each, at `ad8d2e65` and after the fix of 2130. The medians of `BenchmarkNginxFormat` rose by 10% for a known format and 6% for an unknown one. Those of `BenchmarkRecords` rose by at most 3%.
 
-The everyday benchmark ran in turns, with the command of [1953](1953-testing-the-third-mends.md) and seed 90107. All 907 answers of each run were right. The emulator lagged in the third pair.
+The everyday benchmark ran in turns, with the command of [1071](1071-what-the-mends-cost.md). All 907 answers of each run were right. The emulator lagged in the third pair.
 The 6% that 1953 saw on the p99 did not repeat.
 
 | | `4b159d91` | `29bac9d3` |
