@@ -13,6 +13,7 @@ import (
 // scheduler ends it if it really is too long. Only if the answer then turns out
 // inexact for that reason are branches listed as over budget: those that the stage
 // lost, or, if it was not tried in full, those whose part looked too long.
+// An estimate may also be too low, so a branch that has overrun a round is over budget however short that looked.
 
 const (
 	// doubt is the factor by which an estimate may be too high.
@@ -97,7 +98,7 @@ func (q *Query) spend(round *Round) {
 // The blame stays with a query's first shortfall, since any later one follows from that.
 func (q *Query) fallShort(c cost, then float64) {
 	most := q.slowest(c)
-	needed := min(max(NeededMargin*(q.spent+most+then), q.Budget)+5, math.MaxFloat32)
+	needed := q.budgetFor(q.spent + most + then)
 	if s := q.shortfall; s != nil {
 		if !s.cutDown {
 			s.needed = max(s.needed, needed)
@@ -110,6 +111,11 @@ func (q *Query) fallShort(c cost, then float64) {
 			q.shortfall.blamed = append(q.shortfall.blamed, b)
 		}
 	}
+}
+
+// budgetFor returns the budget to ask for, for a proof that is expected to take so many seconds.
+func (q *Query) budgetFor(seconds float64) float64 {
+	return min(max(NeededMargin*seconds, q.Budget)+5, math.MaxFloat32)
 }
 
 // blameOutlier puts all the blame on the present branch with the largest part, if that is outsized and takes
@@ -145,7 +151,21 @@ func (q *Query) ceilingsWithin(seconds float64, l Link, least float64) float64 {
 }
 
 // overBudget returns the Result's OverBudget and Needed, for a verdict that is not exact.
+// After an overrun the rounds' estimates are worth little, so it allows for a list of everything, up to doubt budgets long.
 func (q *Query) overBudget() (branches []int, needed float64) {
+	branches, needed = q.overBudgetByEstimate()
+	if len(branches) == 0 {
+		branches = q.overran
+	}
+	listing := q.listingCost(q.keySize() + report.KeyOverhead)
+	for _, b := range q.overran {
+		needed = max(needed, q.budgetFor(max(q.spent, q.Budget)+min(listing(q.members[b].Link, b), doubt*q.Budget)))
+	}
+	return branches, needed
+}
+
+// overBudgetByEstimate is overBudget for the stages that did not seem to fit.
+func (q *Query) overBudgetByEstimate() (branches []int, needed float64) {
 	if q.shortfall == nil && len(q.absent) > 0 {
 		return nil, 0
 	}

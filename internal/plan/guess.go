@@ -167,7 +167,10 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 			g.best[i].lent = true
 		}
 	}
-	seconds = q.retune(g)
+	// A branch that has overrun will be back with its threshold, so the others must not be given its part of τ.
+	if len(q.overran) == 0 {
+		seconds = q.retune(g)
+	}
 	idle := fractionOf(max(1, g.Tau-min(g.Tau, q.plannedThresholdSum(g))), idleFraction)
 	q.dropIdleNames(g, idle)
 	learned := q.openedWorthNaming(max(idle, fractionOf(g.Tau, 0.5)))

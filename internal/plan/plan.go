@@ -49,7 +49,7 @@ type Round struct {
 	Paged bool
 	// Trial means that one branch has made the round look too long for the others. To be late in it shows nothing about them.
 	Trial bool
-	// overran has the branches for which a Trial was too much.
+	// overran has the branches for which the round was too much.
 	overran []int
 	// Alpha is the sum of the thresholds as a fraction of τ, or 0.
 	Alpha float64

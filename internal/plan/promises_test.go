@@ -39,6 +39,28 @@ func TestTheWaitThatIsQuotedSuffices(t *testing.T) {
 	}
 }
 
+// In each of these a round is longer than it looks, or leaves the second try more to do.
+func TestAnOverrunThatNoEstimateForesawQuotesAWaitThatSuffices(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		seed                         uint64
+		keys, private, law, branches int
+		rate                         float64
+		catalogue                    bool
+	}{
+		"the first round uses up the time": {0x43, 1500, 0, 5, 3, 300, true},
+		"survivors lie below a threshold":  {2001318, 1500, 60, 0, 3, 300, true},
+		"all of a plateau survives":        {11738, 300, 60, 5, 3, 30, false},
+		"some are lost in the last round":  {1007836, 40, 700, 4, 12, 30, false},
+		"most are lost in the last round":  {1021886, 1500, 700, 4, 3, 30, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := &world{rand: rand.New(rand.NewPCG(c.seed, 1)), keys: c.keys, private: c.private, value: valueLaws[c.law]}
+			askTwice(t, w, c.branches, c.rate, 1, c.catalogue)
+		})
+	}
+}
+
 // askTwice asks without a wait and then, if need be, with the one that was quoted.
 func askTwice(t failer, w *world, branches int, rate float64, k int, catalogue bool) {
 	d := newDesk(w.sites(branches), Link{RTT: .5, Up: rate, Down: rate, Share: 1})

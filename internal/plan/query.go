@@ -79,6 +79,9 @@ type Query struct {
 	catalogued float64
 	// shortfall is set once a stage has looked too long for the budget.
 	shortfall *shortfall
+	// round is the one under way. overran has the branches for which an earlier one, other than a trial, was too much.
+	round   *Round
+	overran []int
 
 	assessment
 	list *proof.List
@@ -106,7 +109,11 @@ func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 
 // Next implements Job.
 func (q *Query) Next() *Round {
+	if q.round != nil && !q.round.Trial {
+		q.overran = append(q.overran, q.round.overran...)
+	}
 	round := q.begin(q.nextRound())
+	q.round = round
 	if round == nil {
 		q.conclude()
 		return nil

@@ -263,16 +263,18 @@ func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 		}
 	}
 	for _, member := range late {
-		c, trial := r.calls[member], r.trial != nil
+		c, trial := r.calls[member], r.trial
 		absence := tooLate
 		if c != nil && !c.paused && s.isSilent(now, c) {
 			absence = fellSilent
 		} else if _, long := s.isLong(c); long && r.namesWaits() {
 			absence = overBudget
+		} else if s.isCutOff(now, r, c) {
+			r.planned.Overran(member)
 		}
 		// One that is silent, or whose link has slowed, would be late in any round.
 		if trial && absence != fellSilent && (c == nil || c.paused || !c.branch.Slowed) {
-			r.trial.Overran(member)
+			r.planned.Overran(member)
 		}
 		s.settle(now, r, member, absence)
 		if c != nil {

@@ -41,7 +41,7 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 
 // namesWaits reports whether a reply that is too long for the round makes its branch over budget. In a trial the plan decides that.
 func (r *round) namesWaits() bool {
-	return !r.job.isUpkeep() && r.job.priority != Exempt && r.trial == nil
+	return !r.job.isUpkeep() && r.job.priority != Exempt && !r.trial
 }
 
 // isLong reports whether the reply to a call, which may be nil, takes a whole budget of a sound link, and how long it takes.
@@ -52,6 +52,12 @@ func (s *Scheduler) isLong(c *Call) (needs time.Duration, _ bool) {
 	}
 	needs = s.needs(c)
 	return needs, needs >= defaultBudget
+}
+
+// isCutOff reports whether a round has run out of time while the reply to a call, which may be nil, is coming at its link's pace.
+// A list in pages names its own wait, and a question in haste has asked for no more time.
+func (s *Scheduler) isCutOff(now time.Time, r *round, c *Call) bool {
+	return c != nil && c.paged == 0 && r.namesWaits() && r.job.haste() == 0 && !now.Before(r.deadline) && s.isOnSchedule(now, c)
 }
 
 // waitFor returns the wait to name for replies that take so many seconds of their links' share.

@@ -90,6 +90,33 @@ func TestAWaitThatIsTooShortForALongReplyNamesALongerOne(t *testing.T) {
 	}
 }
 
+// The plan expects short keys, and their reply is not long enough to be over budget by itself. But the first round has used up the time.
+func TestAReplyThatTheEndCutsOffNamesAWait(t *testing.T) {
+	t.Parallel()
+	const keys, keyBytes = 300, 400
+	w := tiedWorld(64, keys, keyBytes)
+	w.config.Progress = func(c *Call) Progress {
+		if w.flowing[c] && c.Reads.Reads[0].Ask.Keys != nil {
+			return Progress{Needs: seconds(keys * keyBytes / w.sites[c.Place].Link.Up)}
+		}
+		return w.progress(c)
+	}
+	ask := func(wait time.Duration) got {
+		for _, s := range w.sites {
+			s.queued, s.delay = true, 58*time.Second
+			w.after(time.Second, func() { s.delay = 0 })
+		}
+		return w.answerTo(Question{K: 10_000, Wait: wait})
+	}
+	g := ask(0)
+	if len(g.Missing) != 2 || g.Missing[0].Reason != client.OverBudget || g.Missing[1].Reason != client.OverBudget {
+		t.Fatalf("after %v it lacks %+v, and names %v s", g.wait, g.Missing, g.WaitNeededSeconds)
+	}
+	if !ask(seconds(g.WaitNeededSeconds)).exact() {
+		t.Errorf("%v s were not enough", g.WaitNeededSeconds)
+	}
+}
+
 func TestListsOfTiesTakeTurnsInTheMemory(t *testing.T) {
 	t.Parallel()
 	w, most := tiedWorld(32, 70_000, 0), 0

@@ -16,8 +16,9 @@ import (
 type round struct {
 	job   *job
 	paged bool
-	// trial is the plan's round, if that is a Trial.
-	trial *plan.Round
+	// planned is the plan's round, and trial says whether that is a Trial.
+	planned *plan.Round
+	trial   bool
 	// selection is the job's, as all the reads carry it.
 	selection *wire.Selection
 	// reads, awaited and calls are by member. A member is awaited until it has answered
@@ -100,9 +101,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
 		start: now, heard: now, merging: now,
 	}
-	if planned.Trial {
-		r.trial = planned
-	}
+	r.planned, r.trial = planned, planned.Trial
 	r.drains = j.priority == Ordinary && !j.isUpkeep() && !r.paged
 	j.planned, j.round = nil, r
 	r.deadline = j.roundDeadline(now)
@@ -247,7 +246,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	r.describe().Seconds = now.Sub(r.start).Seconds()
 	j.round = nil
 	// A call that lingers keeps the round alive.
-	r.reads, r.trial = nil, nil
+	r.reads, r.planned = nil, nil
 	r.unsent, r.holds = nil, nil
 	r.links = nil
 	s.spend(now, j, used)

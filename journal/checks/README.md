@@ -100,3 +100,4 @@
 | [2156](2156-second-readings-and-failing-seeds.md) | Three of five changed tests were weaker. The lab's failing seeds showed two bugs of the system and three of the judge. | |
 | [2165](2165-six-leads.md) | Of six leads, five were bugs, and two of those are fixed. | |
 | [2310](2310-testing-the-fourth-mends.md) | Seven models found 47 bugs, of which mends had caused 20. | |
+| [2401](2401-many-more-draws.md) | The tests that draw fresh randomness, with many more draws. One bug, in the planner. | |
