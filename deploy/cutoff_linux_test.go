@@ -23,6 +23,7 @@ func TestASetUpFailsBesideACacheThatSystemdDidNotStart(t *testing.T) {
 			newShop(t, cache).start(cache) // an unrelated one
 			s := newShop(t, cache)
 			s.start(cache)
+			s.serve("before", 1) // nginx listens before it takes the title by which it is found
 			m := s.machine()
 			m.Run = func(ctx context.Context, command ...string) (string, error) {
 				switch strings.Join(command, " ") {
@@ -91,7 +92,8 @@ func (s *shop) expectEachLoggedOnce() {
 		}
 		return nil
 	})
-	time.Sleep(time.Second) // for a second daemon
+	s.stop("squid")
+	s.awaitClosed(s.root + squidsLog) // by any second daemon too
 	if n := logged(); n != 10 {
 		s.Fatalf("requests are logged twice: 10 have %d lines", n)
 	}

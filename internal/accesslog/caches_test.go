@@ -23,6 +23,9 @@ import (
 
 const object, page = cachetest.ObjectBytes, cachetest.PageBytes
 
+// http2 is the preface of a client of HTTP/2, with its empty settings.
+const http2 = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
+
 // A visit is the traffic of one test at one cache.
 type visit struct {
 	*cachetest.Cache
@@ -227,7 +230,6 @@ func TestOddClientsLeaveReadableLines(t *testing.T) {
 			request := func(method, path string, headers ...string) string {
 				return cache.Request(method, cachetest.Host, path, headers...) + "\r\n\r\n"
 			}
-			const http2 = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 			const getRoot, cancel = "\x00\x00\x06\x01\x05\x00\x00\x00\x01\x82\x86\x84\x01\x01a", "\x00\x00\x04\x03\x00\x00\x00\x00\x01\x00\x00\x00\x08"
 			for _, text := range []string{
 				"", "GET /a\r\n", "GET /a HTTP/1.0\r\n\r\n", "GET /a HTT", "OPTIONS * HTTP/1.1\r\nHost: shop.example\r\n\r\n",

@@ -163,6 +163,14 @@ func TestNginxWithoutSlicesIsNotDoubted(t *testing.T) {
 			}
 			_, _ = io.WriteString(conn, cache.Request(c.method, cachetest.Host, "/stale/a?left", c.header, "Connection: close")+"\r\n\r\n")
 			_, _ = io.CopyN(io.Discard, conn, 150_000)
+			if c.site == stale {
+				cachetest.Eventually(t, func() error {
+					if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), `"EXPIRED"`) {
+						return errors.New("the update has not ended")
+					}
+					return nil
+				})
+			}
 			conn.Close()
 			var got tally
 			cachetest.Eventually(t, func() error {
@@ -189,8 +197,8 @@ func TestNginxsOwnLogKeepsItsRequestCompletion(t *testing.T) {
 	}
 }
 
+// It runs alone, since 500 fetches in a row would each wait for the process's other tests.
 func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
-	t.Parallel()
 	for name, c := range map[string]struct {
 		site, cached string
 		saved        uint64
@@ -199,7 +207,6 @@ func TestARequestOfManyStepsSavesWhatWasCached(t *testing.T) {
 		"nginx":   {"slice 2000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;", "0-99999", 100_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			cache := cachetest.New(t, name).Start(c.site)
 			get("/kept/a", 1, "Range: bytes="+c.cached)(visit{cache, t})
 			get("/kept/a", 1)(visit{cache, t})
@@ -410,6 +417,7 @@ func TestAURLThatVarnishHasCutIsDoubtedOverHTTP2(t *testing.T) {
 func updating(t *testing.T, site string) (*cachetest.Cache, *http.Response) {
 	t.Helper()
 	cache := cachetest.New(t, "nginx").Start(`proxy_cache_use_stale updating; proxy_cache_background_update on; proxy_cache_key $uri;
+		server { listen ADDRESS default_server; proxy_cache all; location / { proxy_pass http://ORIGIN; } }
 		server { listen ADDRESS; server_name slow; proxy_cache all; proxy_limit_rate 20k; ` + site + ` location / { proxy_pass http://ORIGIN; } }`)
 	get("/stale/a", 1)(visit{cache, t})
 	time.Sleep(2100 * time.Millisecond) // its life ends within two of nginx's whole seconds
@@ -431,7 +439,7 @@ func updating(t *testing.T, site string) (*cachetest.Cache, *http.Response) {
 
 func TestAnUpdateThatItsClientLeavesIsDoubted(t *testing.T) {
 	t.Parallel()
-	cache, reply := updating(t, "limit_rate 100k;")
+	cache, reply := updating(t, "limit_rate 10k;")
 	reply.Body.Close()
 	cachetest.Eventually(t, func() error {
 		if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errLeftUpdate) || got.total()[bytesSaved] > 0 {
@@ -464,22 +472,42 @@ func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
 	}
 }
 
+// varnishHolding returns a Varnish that was pinged after it got a request, whose connection stays open
+// and silent. It never sends /download. Over HTTP/2 it logs a request only at the client's next frame.
+func varnishHolding(t *testing.T, path string) *cachetest.Cache {
+	t.Helper()
+	cache := cachetest.New(t, "varnish")
+	cache.VarnishArgs = []string{"-p", "ping_interval=1", "-p", "timeout_idle=3600", "-P", cache.Dir + "/pid"}
+	cache.Start(`import vtc; sub vcl_deliver { if (req.url == "/download") { vtc.sleep(1h); } }`)
+	conn, err := net.Dial("tcp", cache.Address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	request := cache.Request(http.MethodHead, cachetest.Host, path) + "\r\n\r\n"
+	if path == "/idle-http2" {
+		request = http2 + "\x00\x00\x17\x01\x05\x00\x00\x00\x01" + "\x02\x04HEAD\x86\x04\x0b/idle-http2\x01\x01a"
+	}
+	_, _ = io.WriteString(conn, request)
+	cachetest.Eventually(t, func() error {
+		if cache.Origin.Fetches()[path] == 0 {
+			return errors.New("nothing was fetched")
+		}
+		return nil
+	})
+	cache.AwaitPing()
+	return cache
+}
+
 func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
 	t.Parallel()
-	// Varnish has not logged the last request of an idle connection of HTTP/2.
 	for name, want := range map[string][]error{"/download": {errCutOff}, "/idle": nil, "/idle-http2": {errCutOff}} {
 		t.Run(name[1:], func(t *testing.T) {
 			t.Parallel()
-			cache := cachetest.New(t, "varnish")
-			cache.VarnishArgs = []string{"-p", "ping_interval=1", "-P", cache.Dir + "/pid"}
-			cache.Start(`import vtc; sub vcl_deliver { if (req.url == "/download") { vtc.sleep(1m); } }`)
-			transport := &http.Transport{Protocols: new(http.Protocols)}
-			transport.Protocols.SetHTTP1(name != "/idle-http2")
-			transport.Protocols.SetUnencryptedHTTP2(true)
-			defer transport.CloseIdleConnections()
-			go func() { _, _ = (&http.Client{Transport: transport}).Head("http://" + cache.Address + name) }()
-			time.Sleep(3 * time.Second)
-			cache.Log(cache.Spool)
+			cache := varnishHolding(t, name)
+			if want == nil {
+				cache.AwaitEnds()
+			}
 			terminate(t, cache)
 			cachetest.Eventually(t, func() error {
 				if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), `"ended":true`) {
@@ -489,7 +517,7 @@ func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
 			})
 			log, _ := os.ReadFile(cache.Spool)
 			_, lines, _ := strings.Cut(string(log), "\n")
-			if got := countAll(t, Rules{}, lines); !slices.Equal(got.causes, want) || got.unreadable > 0 {
+			if got := countAll(t, Rules{}, lines); !slices.Equal(got.causes, want) || got.unreadable > 0 || got.total()[requests] != uint64(1-len(want)) {
 				t.Errorf("counted %+v", got)
 			}
 			doubted := false
@@ -509,6 +537,7 @@ func TestAnIncludeThatItsClientLeavesIsCountedOrDoubted(t *testing.T) {
 		return
 	}
 	cache := cachetest.New(t, "nginx").Start(`server { listen ADDRESS; server_name ` + cachetest.Host + `; proxy_cache all; ssi on;
+		limit_rate_after 200k; limit_rate 1k;
 		location / { proxy_limit_rate 100k; proxy_pass http://ORIGIN; } location /kept/a { proxy_pass http://ORIGIN/ssi/kept/part; } }`)
 	got := leaveAfter(t, cache, cachetest.PageBytes+50_000)
 	if missed := got.total()[bytesMissed]; missed < cachetest.PageBytes+40_000 && got.causes == nil {
@@ -521,11 +550,7 @@ func TestAKilledVarnishsDownloadIsDoubtedBeforeItsNextStart(t *testing.T) {
 	if knownbug.Open(t, 2301, "the logger still holds back") {
 		return
 	}
-	cache := cachetest.New(t, "varnish")
-	cache.VarnishArgs = []string{"-p", "ping_interval=1", "-P", cache.Dir + "/pid"}
-	cache.Start(`import vtc; sub vcl_deliver { if (req.url == "/download") { vtc.sleep(1m); } }`)
-	go func() { _, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/download")) }()
-	time.Sleep(3 * time.Second)
+	cache := varnishHolding(t, "/download")
 	master := masterOf(t, cache)
 	doomed := []int{master}
 	statuses, _ := filepath.Glob("/proc/[0-9]*/status")

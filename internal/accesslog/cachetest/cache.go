@@ -203,6 +203,9 @@ func (c *Cache) Request(method, host, path string, headers ...string) string {
 // counts for nothing. It is repeated, since varnishncsa logs only what comes after it has attached.
 func (c *Cache) Log(path string) (text []byte) {
 	c.t.Helper()
+	if c.Name == "varnish" && c.probes > 0 {
+		c.AwaitEnds()
+	}
 	c.probes++
 	probe := fmt.Sprintf("/absent/%d/", c.probes)
 	Eventually(c.t, func() error {

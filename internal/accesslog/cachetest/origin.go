@@ -82,9 +82,12 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = reply.Body.WriteTo(w)
 }
 
+// object is made once. Under the race detector, a copy for each slice of it would take 10 ms.
+var object = append([]byte("<p>"), bytes.Repeat([]byte("x"), ObjectBytes-len("<p>"))...)
+
 func serve(w http.ResponseWriter, r *http.Request, first bool) {
 	kind, rest, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	filler := func(n int) []byte { return append([]byte("<p>"), bytes.Repeat([]byte("x"), n-len("<p>"))...) }
+	filler := func(n int) []byte { return object[:n:n] }
 	keep, body := "max-age=600", filler(ObjectBytes)
 	switch kind {
 	case "private":
