@@ -34,6 +34,7 @@ const (
 //	esi/PATH, ssi/PATH  a page that may be cached, and that includes /PATH
 //
 // A path that ends in .gz is sent as gzip, and one that ends in .slow only after a second.
+// One that ends in .endless gets its headers and the start of its body, and then nothing.
 type Origin struct {
 	Address string
 
@@ -79,6 +80,10 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	o.mu.Unlock()
 	maps.Copy(w.Header(), reply.Header())
 	w.WriteHeader(reply.Code)
+	if strings.HasSuffix(r.URL.Path, ".endless") && reply.Code == http.StatusOK {
+		_, _ = w.Write(reply.Body.Next(PageBytes))
+		<-r.Context().Done()
+	}
 	_, _ = reply.Body.WriteTo(w)
 }
 

@@ -32,7 +32,7 @@ type cursor struct {
 type memory struct {
 	// Open has the records so far of the transactions that have begun and not ended.
 	Open map[uint64][]byte
-	// Begun has the requests that a session has started and that have not ended, each with the last ping before it.
+	// Begun has the transactions that are known to be under way, each with the last ping before its request.
 	Begun map[uint64]int64
 	// Attempts has what was handed on to those that have not ended.
 	Attempts map[uint64]attempt
@@ -147,8 +147,8 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			continue
 		}
 		delete(c.Open, id)
-		delete(c.Begun, id)
 		if records == nil {
+			delete(c.Begun, id)
 			c.lost = c.lost || after > c.from
 			continue
 		}
@@ -159,6 +159,7 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 				ended = append(ended, c.acrossCut(settled)...)
 			}
 		}
+		delete(c.Begun, id)
 		if after > c.from {
 			return id, ended, nil
 		}

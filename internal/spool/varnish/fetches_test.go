@@ -49,3 +49,17 @@ func TestAFetchWaitsOnlyForARequestThatIsKnownToBeUnderWay(t *testing.T) {
 		t.Error("a release does not end the wait, once")
 	}
 }
+
+func TestAFetchThatMayHaveEndedUnseenMarksNoStop(t *testing.T) {
+	for second, want := range map[int]bool{100: false, 101: true} {
+		c := wrappedCursor()
+		d, head := c.ring.dialect, make([]byte, c.ring.headSize)
+		c.notePing([]byte("Wr 200 19 PONG 100 1.0"))
+		c.amend(2, slices.Concat(d.record(head, d.tagBegin, "req 1 esi"),
+			d.record(head, d.tagTime, fmt.Sprintf("Start: %d.000000", second)), d.record(head, d.tagLink, "bereq 3 fetch")))
+		c.notePing([]byte("Wr 200 19 PONG 200 1.0"))
+		if got := c.unfinished() != nil; got != want {
+			t.Errorf("the fetch of a request from %d marks the stop: %t", second, got)
+		}
+	}
+}

@@ -7,23 +7,38 @@ import (
 )
 
 // A Varnish that stops logs nothing of the downloads that it cuts off. But a session's lone Link record
-// shows each request's start, so the logger can tell that one never ended.
+// shows each request's start, so the logger can tell that one never ended. A transaction's own Link
+// records show what goes on after its end: a restart, a retry, or a fetch.
 
 // cutOff is the Begin record of a made-up transaction, whose line leaves the built-in counters partly counted.
 const cutOff = "req 0 cut_off"
 
 // noteRequest notes the start of a request, if a lone record shows one.
 func (c *cursor) noteRequest(record []byte) {
-	if tag, _ := c.ring.firstRecord(record); tag != c.ring.tagLink {
-		return
-	}
-	text, _, _ := strings.Cut(strings.TrimPrefix(string(record[c.ring.headSize:]), "req "), " ")
-	if id, err := strconv.ParseUint(text, 10, 64); err == nil {
-		c.Begun[id] = c.Pinged
+	if tag, _ := c.ring.firstRecord(record); tag == c.ring.tagLink {
+		c.noteSuccessor(c.ring.idOf(record), record[c.ring.headSize:])
 	}
 }
 
-// unfinished returns the made-up transaction, if a run has ended with a request from before its last ping.
+// noteSuccessor takes the text of a Link record, to a transaction that is under way.
+func (c *cursor) noteSuccessor(id uint64, link []byte) {
+	pinged, known := c.Begun[id]
+	if !known {
+		pinged = c.Pinged
+	}
+	_, text, _ := strings.Cut(string(link), " ")
+	text, _, _ = strings.Cut(text, " ")
+	if next, err := strconv.ParseUint(text, 10, 64); err == nil {
+		c.Begun[next] = pinged
+	}
+}
+
+// fetchGoesOn reports whether a request that has just ended is known to have ended before its fetch.
+func (c *cursor) fetchGoesOn(id uint64, records []byte) bool {
+	return c.Fetched[id] == nil && c.Since != 0 && c.ring.micros(records, "Start") >= c.Since
+}
+
+// unfinished returns the made-up transaction, if a run has ended with one from before its last ping.
 func (c *cursor) unfinished() []byte {
 	d := &c.ring.dialect
 	for _, pinged := range c.Begun {
