@@ -52,13 +52,13 @@ func OpenLogger(path string) (*Logger, error) {
 	}
 	out, err := f.appender()
 	if err != nil {
-		return nil, errors.Join(err, f.fd.Close())
+		return nil, errors.Join(err, f.release())
 	}
 	return &Logger{file: f, out: out, id: f.header.ID}, nil
 }
 
 // Close tells the reader that the Logger is absent.
-func (l *Logger) Close() error { return errors.Join(l.out.Close(), l.file.fd.Close()) }
+func (l *Logger) Close() error { return errors.Join(l.out.Close(), l.file.release()) }
 
 // Note returns the last Note, moved past each Append that was completed. It is nil if there is none.
 func (l *Logger) Note() (note *Note, _ error) {

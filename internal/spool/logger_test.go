@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -72,6 +73,16 @@ func TestAnAbsentLoggerIsNoticed(t *testing.T) {
 		}
 		l.Close()
 	}
+}
+
+func TestAChildThatIsBeingStartedKeepsNoLoggersLock(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, t.TempDir())
+	l := s.startLogger(nil)
+	shared, err := syscall.Dup(int(l.file.fd.Fd())) // as a fork does
+	s.check(err)
+	defer syscall.Close(shared)
+	s.startLogger(l)
 }
 
 func TestTheLargestHeaderFitsASector(t *testing.T) {

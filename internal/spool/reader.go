@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"syscall"
 	"time"
 )
 
@@ -44,11 +43,9 @@ func Open(path string) (*Spool, error) {
 }
 
 // Close lets another reader open the spool.
-// It unlocks first, since a child process that is being started shares the file for a moment.
 func (s *Spool) Close() error {
 	s.earlier.close()
-	_, err := tryLock(s.file.fd, readerLock, syscall.F_UNLCK)
-	return errors.Join(err, s.file.fd.Close())
+	return s.file.release()
 }
 
 // Read returns the lines that follow a committed Position: at most limit bytes, or else one line.

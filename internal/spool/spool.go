@@ -124,10 +124,13 @@ func openAs(path string, lock int64, role string) (*file, error) {
 		err = f.locked(func() error { return nil })
 	}
 	if err != nil {
-		return nil, errors.Join(err, f.fd.Close())
+		return nil, errors.Join(err, f.release())
 	}
 	return f, nil
 }
+
+// release closes a file from openAs. Closing alone leaves its locks with any child that is being started.
+func (f *file) release() error { return errors.Join(unlockAll(f.fd), f.fd.Close()) }
 
 func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 

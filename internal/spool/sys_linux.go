@@ -79,6 +79,11 @@ func tryLock(f *os.File, lock int64, kind int16) (bool, error) {
 	return err == nil, os.NewSyscallError("fcntl", err)
 }
 
+// unlockAll clears every lock of an open file.
+func unlockAll(f *os.File) error {
+	return os.NewSyscallError("fcntl", unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
+}
+
 // HasWriter reports whether any process has a file open for writing. Only root, or the file's
 // owner, may ask.
 func HasWriter(path string) (bool, error) {

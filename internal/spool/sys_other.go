@@ -15,6 +15,7 @@ func collapse(*os.File, int64) error                { return errNotLinux }
 func collapses(*os.File) bool                       { return false }
 func diskRoom(*os.File) (free, size int64, _ error) { return 0, 0, errNotLinux }
 func firstData(*os.File) int64                      { return 0 }
+func unlockAll(*os.File) error                      { return errNotLinux }
 func tryLock(*os.File, int64, int16) (bool, error)  { return false, errNotLinux }
 func isLocked(*os.File, int64) bool                 { return false }
 
