@@ -112,7 +112,6 @@ func (n *Node) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	}
 	// A large debt takes minutes. All of it goes to the process that is connected now, so no later loss is accepted.
 	ctx := httpapi.UntilHangUp(r)
-	n.acceptances.Add(1)
 	lost, err := accept(ctx, name)
 	switch {
 	case errors.Is(err, fleet.ErrUnknownBranch):

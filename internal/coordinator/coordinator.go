@@ -104,8 +104,6 @@ type Node struct {
 	loaded chan struct{}
 	// held counts the questions that are waiting for the node to be ready.
 	held atomic.Int64
-	// acceptances counts the calls of administrators to accept a loss.
-	acceptances atomic.Uint64
 	// retaining guards retentionFile.
 	retaining sync.Mutex
 	// enforcing guards enforced, which has the rules as of the last enforce.

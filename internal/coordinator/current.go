@@ -69,15 +69,17 @@ func (n *Node) enforce() {
 // verified returns what ask answers, and why that must leave as unverified, or nil. No part of it has become void meanwhile.
 //
 // A question that a revocation overtakes is refused. But a branch can claim accepted losses at will, and must not stop all answers.
-// So the question is then asked again: once for each branch, and anew after each acceptance that an administrator calls for here.
+// So the question is then asked again: once with that branch, and if its part is void once more, without it.
 func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error),
 	parts func(A) []proof.Part) (none A, _ *client.Unverified, _ error) {
 	var askedFor []string
-	for acceptances := n.acceptances.Load(); ; {
+	for {
 		began, rules, voidings := time.Now(), n.rules(), n.ledger.Voidings()
 		got, doubt, err := verifiedOnce(ctx, n, q, ask)
 		if askedFor != nil && errors.Is(err, schedule.ErrBusy) {
 			err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
+		} else if askedFor != nil && err == nil && doubt == nil {
+			doubt, err = n.confirm(ctx) // the store may have a further acceptance, from another coordinator
 		}
 		if err != nil || n.rules().TrustAlike(rules) && n.ledger.Voidings() == voidings {
 			return got, doubt, err
@@ -87,11 +89,13 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 		if barred {
 			return none, nil, outdated(roster.ErrRevokedMeanwhile)
 		}
-		if now := n.acceptances.Load(); now != acceptances {
-			acceptances, askedFor = now, nil
-		}
-		if !slices.ContainsFunc(forgiven, func(name string) bool { return !slices.Contains(askedFor, name) }) {
+		if len(forgiven) == 0 {
 			return got, doubt, nil
+		}
+		for _, name := range forgiven {
+			if slices.Contains(askedFor, name) {
+				q.Without = append(slices.Clip(q.Without), name)
+			}
 		}
 		askedFor = append(askedFor, forgiven...)
 		q.Repeat(time.Since(began))

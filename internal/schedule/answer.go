@@ -49,7 +49,7 @@ func (q *Question) Class(o *answer.Outcome) string {
 
 // accepts reports whether an outcome from before the question arrived can serve it.
 func (q *Question) accepts(o *answer.Outcome) bool {
-	return q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge && o.Verdict.Question().Selection == q.Selection && o.Verdict.Question().Before == q.Before &&
+	return q.MaxAge > 0 && q.Without == nil && q.arrived.Sub(o.Start) <= q.MaxAge && o.Verdict.Question().Selection == q.Selection && o.Verdict.Question().Before == q.Before &&
 		o.Verdict.K() >= q.K && q.others()&^o.Verdict.Question().Also == 0 && (o.Verdict.Exact() || q.Wait == 0 && o.Needed == 0)
 }
 
@@ -57,6 +57,8 @@ func (q *Question) accepts(o *answer.Outcome) bool {
 var ErrWindow = errors.New("no branch that answers keeps that window: ask for a later one, or one between midnights UTC")
 
 var overBudget = &Absence{Reason: client.OverBudget, Detail: "the proof needs more of its link than the question may use"}
+
+var leftOut = &Absence{Reason: client.Restarted, Detail: "accepted losses made its reports void twice during the question"}
 
 var noPlan = &Absence{Reason: client.OverBudget, Detail: "too many keys survive for the tput plan, so no wait will help: ask with plan=adaptive"}
 
@@ -91,7 +93,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 	}
 	if v := j.view; v != nil && o.Verdict.Question() != nil { // a void verdict must serve no later question
 		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
-		if v.recent == nil || v.recent.Start.Before(o.Start) {
+		if j.questions[0].Without == nil && (v.recent == nil || v.recent.Start.Before(o.Start)) {
 			v.recent, v.recentEra, v.recentKeyBytes = o, j.era, 0
 			for _, row := range o.Verdict.Rows() {
 				v.recentKeyBytes += len(row.Key)

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -152,6 +153,9 @@ func (s *Scheduler) start(now time.Time, j *job) {
 	j.cost = j.reserved
 	for i, b := range j.members {
 		j.absences[i] = b.Absence
+		if !j.isUpkeep() && slices.Contains(j.questions[0].Without, b.Name) {
+			j.absences[i] = leftOut
+		}
 		if j.absences[i] != nil {
 			j.missing++
 		}
@@ -172,6 +176,9 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	branches := s.forPlan
 	for i, b := range j.members {
 		branches[i] = plan.Branch{Name: b.Name, Region: b.region, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
+		if j.absences[i] == leftOut {
+			branches[i].Generation = math.MaxUint64 // none of its reports holds
+		}
 	}
 	return branches
 }

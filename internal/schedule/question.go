@@ -49,6 +49,9 @@ func (j *job) canServe(other *job) bool {
 	if !first.learns() || !q.learns() || j.selection != other.selection || j.also != other.also || j.before != other.before || j.rises != other.rises || j.where != other.where || first.Wait != q.Wait {
 		return false
 	}
+	if !slices.Equal(first.Without, q.Without) {
+		return false
+	}
 	// A job waits as long as its last question asks. That must not put off the answer to its first.
 	if q.Wait > 0 && other.arrived.Sub(j.arrived) > answerTime/2 {
 		return false

@@ -69,6 +69,8 @@ type Question struct {
 	Also  item.CounterSet
 	Key   string
 	Where map[string][]string
+	// Without names branches that are neither asked nor bounded, and are listed as missing.
+	Without []string
 	// Before and Rises are as in an answer.Question.
 	Before item.Window
 	Rises  int

@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // The questions wait for b2 while etcd is lost and accepted. Their rounds were spent under a roster that may have been wrong.
@@ -148,9 +147,6 @@ func TestAQuestionDoesNotOutliveASecondAcceptedLoss(t *testing.T) {
 }
 
 func TestAQuestionDoesNotOutliveASecondLossAcceptedElsewhere(t *testing.T) {
-	if knownbug.Open(t, 2013, `"key":"/void"`) {
-		return
-	}
 	r := newRig(t, 2, "b1", "b2", "far", "late")
 	r.useEtcd()
 	r.acceptTwoLossesInAQuestion(r.coordinator(0), r.coordinator(1), "b1")

@@ -13,4 +13,4 @@ A change that touches no source no longer refuses or repeats anything.
 **Test.** `TestAQuestionDoesNotOutliveTheReportOfAnAbsentMachine` and `TestAQuestionDoesNotOutliveASecondAcceptedLoss`.
 
 **Cost, and what is left.** A question looks twice more at the identity's file, which took 4 to 6 µs in three runs on a busy machine.
-One branch may have two losses accepted during one question, the second at another coordinator. That one counts as made after the answer, since a lying branch could claim it without end. It is [bug 2013](2013-a-second-loss-accepted-elsewhere-open.md).
+One branch may have two losses accepted during one question, the second at another coordinator. That one counts as made after the answer, since a lying branch could claim it without end. It was mended as [bug 2013](2013-a-second-loss-accepted-elsewhere.md).

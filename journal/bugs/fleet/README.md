@@ -141,5 +141,5 @@
 | [2010](2010-an-upgraded-note-had-no-digests.md) | An upgraded note had no digests |
 | [2011](2011-a-rehearsals-note-stops-the-move-open.md) | A rehearsal's note stops the move (open) |
 | [2012](2012-a-second-move-leaves-the-note-behind-open.md) | A second move leaves the note behind (open) |
-| [2013](2013-a-second-loss-accepted-elsewhere-open.md) | An answer outlives a second loss that was accepted elsewhere (open) |
+| [2013](2013-a-second-loss-accepted-elsewhere.md) | An answer outlived a second loss that was accepted elsewhere |
 | [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
