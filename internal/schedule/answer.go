@@ -49,7 +49,7 @@ func (q *Question) Class(o *answer.Outcome) string {
 
 // accepts reports whether an outcome from before the question arrived can serve it.
 func (q *Question) accepts(o *answer.Outcome) bool {
-	return q.MaxAge > 0 && q.Without == nil && q.arrived.Sub(o.Start) <= q.MaxAge && o.Verdict.Question().Selection == q.Selection && o.Verdict.Question().Before == q.Before &&
+	return q.Without == nil && q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge && o.Verdict.Question().Selection == q.Selection && o.Verdict.Question().Before == q.Before &&
 		o.Verdict.K() >= q.K && q.others()&^o.Verdict.Question().Also == 0 && (o.Verdict.Exact() || q.Wait == 0 && o.Needed == 0)
 }
 
