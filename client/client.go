@@ -34,8 +34,9 @@ type Config struct {
 	// RootCAs vouch for the servers' certificates. Nil means the system's.
 	RootCAs *x509.CertPool
 	// Patience is how long a question bears with servers that are all busy, not
-	// ready or silent. It does not limit a server that is at work on the
-	// question: use the context for that. Zero means DefaultPatience.
+	// ready, silent or down, but for those that are down it is DefaultPatience at most.
+	// It does not limit a server that is at work on the question: use the context
+	// for that. Zero means DefaultPatience.
 	Patience time.Duration
 	// Transport replaces the usual one, and RootCAs with it.
 	Transport http.RoundTripper

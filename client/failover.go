@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
+	"syscall"
 	"time"
 )
 
@@ -85,6 +88,10 @@ func getFrom[T any](ctx context.Context, c *Client, path string, query url.Value
 		pause, hopeful := retryAfter(failures, backoff)
 		if !hopeful && len(failures) > 1 && time.Since(began) > probeEvery && !errors.Is(errors.Join(failures...), errSilent) {
 			// The servers failed at different times, as in a rolling restart, so the first may be back.
+			pause, hopeful = backoff, true
+		}
+		// A restart takes seconds. A longer patience is for servers that are there.
+		if !hopeful && slices.ContainsFunc(failures, isDown) && c.patience-time.Until(giveUp)+backoff <= DefaultPatience {
 			pause, hopeful = backoff, true
 		}
 		if !hopeful || pause > time.Until(giveUp) {
@@ -207,8 +214,15 @@ func getBest[T verdict](ctx context.Context, c *Client, path string, query url.V
 	return best, nil
 }
 
-// retryAfter says when the first server that was busy or not ready is worth
-// asking again. If there was none, waiting would only delay the bad news.
+// isDown reports whether a failure is one that a server's restart would cause.
+func isDown(err error) bool {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Status == http.StatusBadGateway
+	}
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+}
+
+// retryAfter says when the first server that was busy or not ready is worth asking again.
 func retryAfter(failures []error, backoff time.Duration) (pause time.Duration, hopeful bool) {
 	for _, err := range failures {
 		p, ok := errors.AsType[*Problem](err)

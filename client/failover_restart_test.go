@@ -6,31 +6,50 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-// downUntil is a server that refuses connections until some time.
-type downUntil time.Time
+// An outage is a server that fails until some time: first with one error, and then by refusing connections.
+type outage struct {
+	first error
+	until time.Time
+}
 
-func (d downUntil) RoundTrip(*http.Request) (*http.Response, error) {
-	if time.Now().Before(time.Time(d)) {
-		return nil, syscall.ECONNREFUSED
+func (o *outage) RoundTrip(*http.Request) (*http.Response, error) {
+	if err := o.first; time.Now().Before(o.until) {
+		o.first = syscall.ECONNREFUSED
+		return nil, err
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("{}"))}, nil
 }
 
-func TestAQuestionOutlastsARestartOfItsOnlyCoordinator(t *testing.T) {
-	if knownbug.Open(t, 2164, "connection refused") {
-		return
-	}
-	c, err := New(Config{Servers: []string{"http://hq"}, Transport: downUntil(time.Now().Add(5 * time.Second))})
+func askDuring(t *testing.T, first error, lasts, patience time.Duration) (took time.Duration, err error) {
+	began := time.Now()
+	c, err := New(Config{Servers: []string{"http://hq"}, Transport: &outage{first, began.Add(lasts)}, Patience: patience})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer c.Close()
-	if _, err := get[Answer](t.Context(), c, "/v1/top", nil); err != nil {
-		t.Error(err)
-	}
+	_, err = get[Answer](t.Context(), c, "/v1/top", nil)
+	return time.Since(began), err
+}
+
+func TestAQuestionOutlastsARestartOfItsOnlyCoordinator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, first := range []error{syscall.ECONNREFUSED, syscall.ECONNRESET, io.EOF} {
+			if _, err := askDuring(t, first, 12*time.Second, 0); err != nil {
+				t.Errorf("after %v: %v", first, err)
+			}
+		}
+	})
+}
+
+func TestALongPatienceIsNotSpentOnACoordinatorThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, patience := range []time.Duration{time.Second, 10 * time.Minute} {
+			if took, err := askDuring(t, io.EOF, time.Hour, patience); err == nil || took > min(patience, DefaultPatience)+longestPause/4 {
+				t.Errorf("with a patience of %v it got %v after %v", patience, err, took)
+			}
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,7 +55,9 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 		time.Sleep(5 * time.Second)
 		return nil, io.EOF
 	case host == "dead", host == "rebooting" && early:
-		return nil, errors.New("connection refused")
+		return nil, syscall.ECONNREFUSED
+	case host == "unknown":
+		return nil, errors.New("no such host")
 	case host == "hung":
 		return reply(24*time.Hour, 200, answer)
 	case host == "stalling":
@@ -140,7 +143,9 @@ func TestFailOver(t *testing.T) {
 		{"unverified missing2", "unverified", "unverified missing2", 0, 0},
 		{"missing3 unverified", "unverified", "missing3 unverified", 0, 0},
 		{"strict good", "error: no such counter (HTTP 400)", "strict", 0, 0},
-		{"dead proxy", "error: http://dead: connection refused\nhttp://proxy: Bad Gateway (HTTP 502)", "dead proxy", 0, 0},
+		{"dead proxy", "error: http://dead: connection refused\nhttp://proxy: Bad Gateway (HTTP 502)", "", DefaultPatience - longestPause, DefaultPatience + longestPause/4},
+		{"rebooting", "rebooting", "", 3 * time.Second, 6 * time.Second},
+		{"unknown", "error: http://unknown: no such host", "unknown", 0, 0},
 		{"swamped", "error: http://swamped: too many questions (HTTP 429)", "swamped swamped swamped swamped", 12 * time.Second, 15 * time.Second},
 		{"hung", "error: http://hung: no sign of life for 18s", "hung", DefaultPatience, 20 * time.Second},
 		{"stranger", `error: the reply is not from a Treetop coordinator: its status is ""`, "stranger", 0, 0},

@@ -69,6 +69,7 @@ func (f *askingFlags) fromFleet(choices func(*client.Fleet) []string) cobra.Comp
 		if readEnvironment(cmd.Flags()) != nil {
 			return nil, cobra.ShellCompDirectiveError
 		}
+		f.patience = 100 * time.Millisecond // nobody waits out a restart for a completion
 		c, err := f.serverFlags.connect()
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveError

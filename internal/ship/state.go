@@ -39,6 +39,8 @@ type state struct {
 	Latest int64 `json:"latest"`
 	// LastFollowed is the newest batch that may be of a followed log.
 	LastFollowed uint64 `json:"last_followed,omitzero"`
+	// Lineless means that no batch has ever had a line. It is unset if that is not known.
+	Lineless bool `json:"lineless,omitzero"`
 	// Position is where the lines of those batches end.
 	Position position `json:"position"`
 }

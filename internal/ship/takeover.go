@@ -141,7 +141,7 @@ func (s *sender) keepToBranch(name string) error {
 	switch st := s.outbox.current(); {
 	case name == "" || name == st.Branch:
 		return nil
-	case st.Branch == "" || st.isBlank():
+	case st.Branch == "" || st.isBlank() || s.reader.hasNoLines():
 		return s.outbox.update(func(next *sending) { next.Branch = name })
 	default:
 		return refusal{fmt.Errorf("%w: %s has the requests of the branch %q, and this branch is %q: check --server. "+

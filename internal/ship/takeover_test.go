@@ -401,13 +401,46 @@ func TestAnOutboxWithNoNameKeepsItsCountsFromAnotherBranch(t *testing.T) {
 }
 
 func TestAnOutboxThatNeverHadALineServesAnyBranch(t *testing.T) {
-	if knownbug.Open(t, 2302, "has the requests of the branch") {
-		return
+	for name, meet := range map[string]func(w *world) error{"at a start": (*world).once, "at a check": (*world).poll} {
+		t.Run(name, inBubble(func(t *testing.T) {
+			w := newWorld(t)
+			w.fleet.Branch = "leeds"
+			w.expectExact()
+			w.fleet.Branch = "york"
+			w.restore(nil)
+			w.must(meet(w))
+			w.serve("/a", 5)
+			w.must(w.poll())
+			w.expectCounted()
+			w.fleet.Branch = "leeds"
+			w.restore(nil)
+			w.expectError(meet(w), `of the branch "york"`)
+		}))
 	}
-	w := newWorld(t)
-	w.fleet.Branch = "leeds"
-	w.expectExact()
-	w.fleet.Branch = "york"
-	w.restore(nil)
-	w.must(w.once())
+}
+
+// Nothing says under which name the lines were served, so they wait in the log for a person's choice.
+func TestAnEmptyOutboxKeepsItsNameIfTheLogHasGainedLines(t *testing.T) {
+	for _, rotated := range []bool{false, true} {
+		t.Run(fmt.Sprint("rotated=", rotated), inBubble(func(t *testing.T) {
+			w := newWorld(t)
+			w.fleet.Branch = "leeds"
+			w.expectExact()
+			w.kill()
+			w.serve("/a", 5)
+			if rotated {
+				w.rename("", ".1")
+				w.reopen()
+			}
+			w.fleet.Branch = "york"
+			w.restore(nil)
+			w.expectError(Run(t.Context(), w.config), `of the branch "leeds"`)
+			if st, err := loadState(w.config.Dir); err != nil || !st.Lineless || len(w.counted()) > 0 {
+				t.Errorf("york has counted %v, and the outbox is %+v: %v", w.counted(), st, err)
+			}
+			w.fleet.Branch = "leeds"
+			w.must(w.poll())
+			w.expectCounted()
+		}))
+	}
 }

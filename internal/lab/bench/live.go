@@ -36,7 +36,7 @@ func newTransport(roots *x509.CertPool) noRetry {
 func (t noRetry) RoundTrip(request *http.Request) (*http.Response, error) {
 	reply, err := t.Transport.RoundTrip(request)
 	if err != nil || reply.StatusCode != http.StatusTooManyRequests {
-		return reply, err
+		return reply, launch.FinalFailure(request, err)
 	}
 	defer reply.Body.Close()
 	_, _ = io.Copy(io.Discard, reply.Body) // only so that the connection can be used again

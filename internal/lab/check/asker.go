@@ -218,7 +218,7 @@ func (u unforgiving) RoundTrip(request *http.Request) (*http.Response, error) {
 		problem, _ := io.ReadAll(response.Body) // whatever came of it is only quoted
 		return nil, fmt.Errorf("%s: %s", response.Status, problem)
 	}
-	return response, err
+	return response, launch.FinalFailure(request, err)
 }
 
 // region is a branch's region in one of the two rosters between which a run

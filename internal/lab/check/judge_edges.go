@@ -79,18 +79,53 @@ func (j *judge) latestStart(r *reading) time.Time {
 	return j.floor(heard.Add(ahead-j.retention()), j.Hour)
 }
 
-// startsAtAnHour checks that some hour from r.since to its latestStart can begin where a snapshot does. shown returns any other reading with an edge at an hour.
+// startsAtAnHour checks that a snapshot starts just where some hour does: r.since, or a later one at which the retention
+// started while the branch could be heard. shown returns any other reading with an edge at an hour.
 func (j *judge) startsAtAnHour(r *reading, shown func(hour time.Time) *reading) {
 	fits, latest := false, j.latestStart(r)
 	for hour := r.since; !hour.After(latest); hour = hour.Add(j.Hour) {
-		other := shown(hour)
-		if other != nil && other.seqAt(hour) >= *r.SinceSeq {
-			fits = fits || other.seqAt(hour) == *r.SinceSeq
+		heard, other := hour.Equal(r.since) || !j.wasUnheard(r.life.Branch, hour.Add(j.retention())), shown(hour)
+		if other == nil {
+			fits = fits || heard && j.receiptsAllow(r, hour)
+			continue
+		}
+		seq := other.seqAt(hour)
+		fits = fits && seq >= *r.SinceSeq || heard && seq == *r.SinceSeq
+		if fits || seq > *r.SinceSeq {
 			break
 		}
-		fits = other == nil
 	}
-	j.ofReading(r, Windows, fits, "it starts after seq %d, and no hour from %d to %d does", *r.SinceSeq, r.since.Unix(), latest.Unix())
+	j.ofReading(r, Windows, fits, "it starts after seq %d, and no hour from %d to %d does in which it could be heard", *r.SinceSeq, r.since.Unix(), latest.Unix())
+}
+
+// wasUnheard reports whether no request can have reached a branch during an hour, by any clock that it has had.
+func (j *judge) wasUnheard(branch int, hour time.Time) bool {
+	var fastest, slowest time.Duration
+	for _, h := range j.lives[branch] {
+		fastest, slowest = max(fastest, h.fastest), min(slowest, h.slowest)
+	}
+	from, to := hour.Add(-fastest), hour.Add(j.Hour-slowest)
+	return slices.ContainsFunc(j.faults[node{branchPart, branch}], func(f *Fault) bool {
+		// A request may be under way as the fault strikes. One that passes a cut of the replies alone may be answered after it.
+		return f.Kind.silences() && f.Kind != cutUp && f.Struck.Add(j.tolerance()).Before(from) && f.Lifted.After(to)
+	})
+}
+
+// receiptsAllow reports whether the batches before a reading's start can be just those that arrived before an hour.
+func (j *judge) receiptsAllow(r *reading, hour time.Time) bool {
+	if r.lost != nil {
+		return true // the batches of a loss that was written off may have come at any time
+	}
+	late := hour.Add(-r.life.slowest)
+	acked, sent := r.life.ackedBefore(hour.Add(-r.life.fastest)), j.times[r.life.Branch].sentBefore(late)
+	// A replay was first sent long before, so only its own receipt dates it.
+	cameLater := func(post Post) bool { return !post.Duplicate && post.Seq <= *r.SinceSeq && !post.Sent.Before(late) }
+	for p := range named {
+		if most(r.starts)[p] < min(acked[p], least(r.ends)[p]) || least(r.starts)[p] > sent[p] || slices.ContainsFunc(r.life.acks[p], cameLater) {
+			return false
+		}
+	}
+	return true
 }
 
 // seqAt returns the seq at one of the edges of a reading's window.

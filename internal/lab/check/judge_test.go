@@ -172,6 +172,15 @@ func TestJudge(t *testing.T) {
 			}
 		}
 	}
+	// between has b1 start between its two replayed batches, of which the second came at some time. No other answer shows an edge.
+	between := func(s story, second float64, faults ...Kind) {
+		recut(s, 99, Progress{1, 0})
+		s.Exchanges = s.Exchanges[:1]
+		s.Lives[3].Posts[1].Sent, s.Lives[3].Posts[1].Received = at(second), at(second+0.001)
+		for _, kind := range faults {
+			s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: kind, Began: at(92.5), Struck: at(92.5), Lifted: at(97), Ended: at(97)})
+		}
+	}
 	// withMisses asks for the misses too, which no batch has named, and owns to that.
 	withMisses := func(s story) *client.Answer {
 		x := s.Exchanges[0]
@@ -383,6 +392,10 @@ func TestJudge(t *testing.T) {
 		{"it starts where the retention did when it was last heard", "", func(s story) { recut(s, 95, first) }},
 		{"it starts where the retention did only after it had left", Windows, func(s story) { recut(s, 93, first) }},
 		{"it starts where the retention never did", Windows, func(s story) { recut(s, 95, Progress{1, 0}) }},
+		{"it starts at an hour that only the receipts show", "", func(s story) { between(s, 35) }},
+		{"it starts between two batches of one hour", Windows, func(s story) { between(s, 33) }},
+		{"it starts where the retention did while it was paused", Windows, func(s story) { between(s, 35, pause) }},
+		{"it starts where the retention did while its replies were held up", "", func(s story) { between(s, 35, cutUp) }},
 		{"kept_since is later than the retention", Windows, func(s story) {
 			retained(s, first)
 			s.Exchanges[0].Answer.KeptSince = new(at(42))

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fernway/treetop/internal/lab/launch"
 )
 
 // lostWaits travels in the context of a question. Its key is a nil *lostWaits.
@@ -62,6 +64,7 @@ func (r *run) killsAt(host string) int64 {
 func (f failingOver) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, sent, before := request.Context(), time.Now(), f.kills(request.URL.Host)
 	response, err := f.RoundTripper.RoundTrip(request)
+	err = launch.FinalFailure(request, err)
 	killed := err != nil && f.kills(request.URL.Host) > before
 	lost, ok := ctx.Value((*lostWaits)(nil)).(*lostWaits)
 	if !ok || request.URL.Path == "/readyz" {

@@ -19,3 +19,4 @@
 | [2151](2151-the-judge-inferred-a-false-edge.md) | The judge inferred a false start for a missing branch's snapshot |
 | [2153](2153-the-judge-missed-a-loss-that-was-learned-late.md) | The judge missed a loss that was learned late |
 | [2155](2155-the-judge-hurried-a-starved-link.md) | The judge gave a starved link too little time to recover |
+| [2460](2460-the-judge-allowed-hours-that-nobody-heard.md) | The judge allowed a start at hours in which nobody heard the branch |

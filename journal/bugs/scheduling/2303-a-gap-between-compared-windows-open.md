@@ -6,6 +6,8 @@
 
 **Cause.** Since [bug 2053](2053-two-more-ways-to-forget-a-gap.md), the record must vouch for both windows. It vouches only for all time from a window's start, and does not know where the gap lies.
 
-**Fix.** None was built. The record would have to keep the times of gaps.
+**Fix.** None. We looked for something in the record that places the gap. Two stores were given the same batches, with a gap that starts in the earlier window at one and between the windows at the other.
+Their recaps had the same edges, and their last flaws were the same. So any rule that bounds this case from the record brings back bug 2053. A standing has the times of only the newest gaps, and none of late lines.
+A fix needs a new field in the recap and in the saved heads: how far back the flaws since some batch reach.
 
 **Test.** `e2e.TestAGapBetweenTwoComparedWindowsLeavesBothBounded` is expected to fail.

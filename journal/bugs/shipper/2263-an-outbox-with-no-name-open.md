@@ -6,6 +6,8 @@
 
 **Cause.** No earlier release told a shipper its branch's name, so nothing in such an outbox tells another branch from a lost disk.
 
-**What was tried.** The fix of 2260 covers every outbox that has met its upgraded branch once. To refuse the rest would stop the replay after an upgrade that loses its disk, so that was not built.
+**What was tried.** The fix of 2260 covers every outbox that has met its upgraded branch once.
+Then a nameless outbox with acknowledged batches was made to wait until the branch has one of them, or knows that it has lost one. That was undone.
+An upgrade on a new disk then replays nothing if no note or mark remembers the producer, as in a new fleet, and no command could release the batches. `TestAnOutboxKeepsItsCountsForItsOwnBranch` failed on just that history, whose bytes differ from this bug's only in the name.
 
 **Test.** `ship.TestAnOutboxWithNoNameKeepsItsCountsFromAnotherBranch`, which is expected to fail.

@@ -231,4 +231,4 @@
 | [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |
 | [2300](2300-an-abandoned-include-is-not-logged-open.md) | An abandoned include is not logged (open) |
 | [2301](2301-a-killed-varnishs-last-lines-come-late-open.md) | A killed Varnish's last lines come late (open) |
-| [2302](2302-an-empty-outbox-refuses-a-new-name-open.md) | An empty outbox refuses a new name (open) |
+| [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
