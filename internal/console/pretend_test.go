@@ -267,6 +267,9 @@ func (p *pretend) item(r *http.Request) any {
 	if p.mood.Load() == "bounded" {
 		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "away", Reason: client.Behind}}
 	}
+	if p.mood.Load() == "gap" {
+		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "b0003", Reason: client.Behind, Gap: true}}
+	}
 	return a
 }
 

@@ -108,4 +108,6 @@ func TestEveryViewShowsUnverifiedAnswersAndGaps(t *testing.T) {
 		b.see("table.sources", "r00 ≥")
 	}
 	b.photograph("gap")
+	b.open(p.url + "?k=3&by=requests&key=/a")
+	b.see("#item-body", "≥ 22,500")
 }

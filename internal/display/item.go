@@ -33,18 +33,24 @@ func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
 type source struct {
 	name     string
 	branches int
-	values   map[string]client.Count
+	// missing means that one of them is listed as missing, though it has answered.
+	missing bool
+	values  map[string]client.Count
 }
 
 // sources adds up the holders that share a name, and sorts the sums by one counter.
-func sources(holders []client.Holder, by string, name func(client.Holder) string) []source {
+func sources(a *client.ItemAnswer, by string, name func(client.Holder) string) []source {
 	sums := map[string]source{}
-	for _, h := range holders {
+	missing := map[string]bool{}
+	for _, m := range a.Missing {
+		missing[m.Branch] = true
+	}
+	for _, h := range a.Holders {
 		sum, ok := sums[name(h)]
 		if !ok {
 			sum = source{name: name(h), values: map[string]client.Count{}}
 		}
-		sum.branches++
+		sum.branches, sum.missing = sum.branches+1, sum.missing || missing[h.Branch]
 		for counter, n := range h.Values {
 			sum.values[counter] += n
 		}
@@ -92,7 +98,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 			var row []string
 			for _, counter := range counters {
 				bounds := client.Bounds{Lower: src.values[counter]}
-				if whole {
+				if whole && !src.missing {
 					bounds = exactly(bounds.Lower)
 				}
 				row = append(row, figure(counter, bounds, a.Coverage))
@@ -107,7 +113,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		return s
 	}
 	if slices.ContainsFunc(a.Holders, func(h client.Holder) bool { return h.Labels[group] != "" }) {
-		groups := sources(a.Holders, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") })
+		groups := sources(a, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") })
 		// The answer does not have the labels of a missing branch, so it may belong to any group.
 		s += breakdown(group, groups, a.Status == client.Exact, func(g source) string {
 			return fmt.Sprintf("%s (%s)", g.name, counted(g.branches, "branch", "branches"))
@@ -116,7 +122,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 	if len(a.Holders) == 0 {
 		s += "\n" + p.paragraph(plain, noSuchKey)
 	} else {
-		branches := sources(a.Holders, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
+		branches := sources(a, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
 		s += breakdown("branch", branches, true, func(b source) string { return b.name })
 	}
 	s += "\n"

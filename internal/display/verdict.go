@@ -108,29 +108,35 @@ func absent(missing []client.Missing) []client.Missing {
 	return slices.DeleteFunc(slices.Clone(missing), client.Missing.Answered)
 }
 
-// lackNotes explains the missing branches that did answer: the first that is full, the first
+// lackNotes explains the missing branches that lack counts: the first that is full, the first
 // with each kind of gap, and the first few with a loss. It starts with a space, or is empty.
 func lackNotes(missing []client.Missing, now time.Time) (s string) {
 	if i := slices.IndexFunc(missing, func(m client.Missing) bool { return m.Full }); i >= 0 {
 		s = fmt.Sprintf(" Asking again will not help with a full branch (%s: %s).", missing[i].Branch, missing[i].Detail)
 	}
+	return s + flawNotes(missing, false, "with a gap counts with what it has", "with a loss counts with all that it still has", now) +
+		flawNotes(missing, true, "that is left out has a gap", "that is left out has a loss", now)
+}
+
+// flawNotes words the gaps and the losses of the branches that are silent, or of the others.
+func flawNotes(missing []client.Missing, silent bool, ofGap, ofLoss string, now time.Time) (s string) {
 	var kinds, examples []string
 	for _, m := range missing {
-		if m.Gap && len(kinds) < namedMissing && !slices.Contains(kinds, m.Detail) {
+		if m.Silent == silent && m.Gap && len(kinds) < namedMissing && !slices.Contains(kinds, m.Detail) {
 			kinds, examples = append(kinds, m.Detail), append(examples, m.Branch+": "+m.Detail)
 		}
 	}
 	if len(examples) > 0 {
-		s += fmt.Sprintf(" A branch with a gap counts with what it has (%s).", strings.Join(examples, "; "))
+		s += fmt.Sprintf(" A branch %s (%s).", ofGap, strings.Join(examples, "; "))
 	}
 	var losses []string
 	for _, m := range missing {
-		if m.Lost != nil && len(losses) < namedMissing {
+		if m.Silent == silent && m.Lost != nil && len(losses) < namedMissing {
 			losses = append(losses, m.Branch+": "+whatWasLost(m.Lost, now))
 		}
 	}
 	if len(losses) > 0 {
-		s += fmt.Sprintf(" A branch with a loss counts with all that it still has (%s).", strings.Join(losses, "; "))
+		s += fmt.Sprintf(" A branch %s (%s).", ofLoss, strings.Join(losses, "; "))
 	}
 	return s
 }

@@ -72,7 +72,8 @@ func (f *Fleet) WatchRehearsals() (drop func()) {
 		for _, path := range now {
 			data, _ := os.ReadFile(path)
 			_, writer, _ := splitNote(data)
-			if _, err := os.Stat(writer); filepath.IsAbs(writer) && errors.Is(err, fs.ErrNotExist) && !slices.Contains(before, path) {
+			// This store's own note may be as new, and is its only witness if its disk has just been lost.
+			if _, err := os.Stat(writer); writer != f.config.Store && filepath.IsAbs(writer) && errors.Is(err, fs.ErrNotExist) && !slices.Contains(before, path) {
 				_ = os.Remove(path)
 			}
 		}

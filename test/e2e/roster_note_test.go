@@ -81,6 +81,22 @@ func TestANoteFollowsAFolderThroughASecondMove(t *testing.T) {
 
 func TestARunOfTheFormerFolderKeepsTheNoteOfAMovedOne(t *testing.T) { restoreAMovedFolder(t, "second") }
 
+func TestACoordinatorThatStopsWithNoDiskKeepsItsOwnNote(t *testing.T) {
+	r, c := notedFleet(t)
+	c.stop()
+	c = r.moveCoordinator("second", "coordinator0")
+	c.awaitReady()
+	must(c.api.SetRoster(r.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(r)
+	r.check(os.Rename(r.path("second"), r.path("dead")))
+	c.stop()
+	r.wipe("second")
+	c = r.moveCoordinator("second", "coordinator0")
+	r.branch("b1", r.dialling(0))
+	if got := c.firstVerdict("b1"); got != "outdated" {
+		t.Errorf("without b2 the answer is %s", got)
+	}
+}
+
 // restoreAMovedFolder loses a moved folder with a change. The former one is run by mistake, and then copied to the given name.
 func restoreAMovedFolder(t *testing.T, to string) {
 	r, c := notedFleet(t)

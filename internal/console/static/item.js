@@ -71,15 +71,16 @@ function describe(answer, question, { counters }, signal) {
   ];
 }
 
-// breakdown ranks the sums of the holders that share a name. Unless they are whole, they are lower bounds.
+// breakdown ranks the sums of the holders that share a name. Unless they are whole, and of no missing branch, they are lower bounds.
 function breakdown(heading, answer, whole, by, nameOf, remark) {
   const { holders, lower } = answer;
   const sources = [...Map.groupBy(holders, nameOf)]
     .map(([name, members]) => ({ name, members, sum: members.reduce((sum, h) => sum + BigInt(h.values[by] ?? 0), 0n) }))
     .sort((a, b) => Number(b.sum - a.sum));
+  const missing = new Set(answer.missing.map((m) => m.branch));
   const row = ({ name, members, sum }) => el("tr",
     el("td", name), el("td.soft", remark(members)), el("td.plot", bar(sum, sum, sources[0].sum)),
-    el("td.number", figure(by, { lower: sum, upper: whole ? sum : null }, answer)), el("td.number", shareFigure(sum, lower[by], by, answer)));
+    el("td.number", figure(by, { lower: sum, upper: whole && !members.some((h) => missing.has(h.branch)) ? sum : null }, answer)), el("td.number", shareFigure(sum, lower[by], by, answer)));
   const more = el("footer", el("button.quiet"));
   return el("section", el("h3", `${sentence(words(by))} by ${heading}`), el("table", paged(el("tbody"), more, sources, row, 100, rowsPerPage)), more);
 }

@@ -44,16 +44,21 @@ export function outlook(answer) {
   return `${start}the ranking is proven; only traffic since then could change it.`;
 }
 
-// lackNotes explains the missing branches that did answer: the first that is full, the first
+// lackNotes explains the missing branches that lack counts: the first that is full, the first
 // with each kind of gap, and the first few with a loss. It starts with a space, or is empty.
 export function lackNotes(missing) {
   const full = missing.find((m) => m.full);
+  return (full ? ` Asking again will not help with a full branch (${full.branch}: ${full.detail}).` : "")
+    + flawNotes(missing.filter((m) => !m.silent), "with a gap counts with what it has", "with a loss counts with all that it still has")
+    + flawNotes(missing.filter((m) => m.silent), "that is left out has a gap", "that is left out has a loss");
+}
+
+function flawNotes(missing, ofGap, ofLoss) {
   const gaps = [...Map.groupBy(missing.filter((m) => m.gap), (m) => m.detail ?? "")].slice(0, namedMissing).map(([detail, [m]]) => `${m.branch}: ${detail}`);
   const losses = missing.filter((m) => m.lost).slice(0, namedMissing).map(({ branch, lost: { since, until } }) =>
     `${branch}: batches from ${since ? `between ${moment(since)} and` : "before"} ${moment(until)} were written off`);
-  return (full ? ` Asking again will not help with a full branch (${full.branch}: ${full.detail}).` : "")
-    + (gaps.length > 0 ? ` A branch with a gap counts with what it has (${gaps.join("; ")}).` : "")
-    + (losses.length > 0 ? ` A branch with a loss counts with all that it still has (${losses.join("; ")}).` : "");
+  return (gaps.length > 0 ? ` A branch ${ofGap} (${gaps.join("; ")}).` : "")
+    + (losses.length > 0 ? ` A branch ${ofLoss} (${losses.join("; ")}).` : "");
 }
 
 // doubts is all that must be said of an incomplete answer.

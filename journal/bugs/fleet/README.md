@@ -143,3 +143,4 @@
 | [2012](2012-a-second-move-leaves-the-note-behind-open.md) | A second move leaves the note behind (open) |
 | [2013](2013-a-second-loss-accepted-elsewhere.md) | An answer outlived a second loss that was accepted elsewhere |
 | [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
+| [2461](2461-a-coordinator-deleted-its-own-note.md) | A coordinator deleted its own note |
