@@ -11,6 +11,10 @@
 - Note the accepted times. A new gap can cover the same time, and a replayed gap may get a later end than it had.
 - Note each producer's last batch at an acceptance. A producer that has gone back gives other batches those numbers. Nor would it cover a gap that is in the backup, whose record names no producer.
 
+A third was built and undone. A batch's digest covers its gaps, so the note said whether all gaps were accepted, and the store accepted them again once a replay, with no other batch, had paid its debt.
+That mended the plain case. The gap still came back in four other forms: after a restart before the replay, beside another producer's new batch, with a newer gap that was not accepted, and if it was in the backup.
+That is too little for a rule that grants `exact` with nobody's word.
+
 A sound fix must know a gap by its batch's contents, though one record may join the gaps of thousands of batches.
 
 **Test.** `store.TestAnAcceptedGapStaysAcceptedAfterARestore`, which is expected to fail.
