@@ -78,7 +78,7 @@ func (n *Node) serveTop(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return httpapi.AppendJSON(w, answer.AppendJSON)
+	return httpapi.AppendJSON(w, answer.Encoder(r.Context()))
 }
 
 func (n *Node) readTop(query *httpapi.Query) (*question, error) {

@@ -231,5 +231,5 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	aged.Answer = new(*state.answer.Answer)
 	aged.AgeSeconds = n.ageSeconds(state)
 	markUnverified(aged.Answer, doubt)
-	return httpapi.AppendJSON(w, aged.AppendJSON)
+	return httpapi.AppendJSON(w, aged.Encoder(r.Context()))
 }

@@ -113,6 +113,8 @@ type visit struct {
 	keeps   int
 	// dropped means that there is no memory for it to wait.
 	dropped bool
+	// wording means that its reply is not ready yet, so its asker has nothing to read.
+	wording bool
 	// If its reply is parked, file has that, in onDisk bytes.
 	file   *os.File
 	onDisk int
@@ -241,6 +243,21 @@ func ReserveKeeping(ctx context.Context, bytes int, outcome *answer.Outcome, kee
 	return nil
 }
 
+// Wording says that the context's reply is being worded, until done is called. Its asker's time starts then.
+func Wording(ctx context.Context) (done func()) {
+	v, _ := ctx.Value(visitKey{}).(*visit)
+	if v == nil {
+		return func() {}
+	}
+	set := func(wording bool) {
+		v.budget.mu.Lock()
+		defer v.budget.mu.Unlock()
+		v.wording, v.since = wording, time.Now()
+	}
+	set(true)
+	return func() { set(false) }
+}
+
 // mayWaitOn reports whether a visit's asker has not been slower than a new one is taken to be.
 func (b *Budget) mayWaitOn(v *visit) bool {
 	for other := range b.large {
@@ -327,7 +344,7 @@ func (b *Budget) hangUpFor(waiting *visit) {
 	most := b.byAsker[waiting.asker]
 	for v := range b.large {
 		held := b.byAsker[v.asker]
-		if time.Since(v.since) > slowReader && (held > most || worst != nil && held == most && v.since.Before(worst.since)) {
+		if !v.wording && time.Since(v.since) > slowReader && (held > most || worst != nil && held == most && v.since.Before(worst.since)) {
 			worst, most = v, held
 		}
 	}

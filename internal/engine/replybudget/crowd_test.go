@@ -18,6 +18,8 @@ type crowd struct {
 	bytes, keeps int
 	// dir is where replies are parked. Without one, no file can be made.
 	dir string
+	// wording is how long a reply takes to word.
+	wording time.Duration
 }
 
 const crowdLimit = 10 << 20
@@ -25,7 +27,7 @@ const crowdLimit = 10 << 20
 func inCrowd(t *testing.T, bytes, keeps int, test func(*testing.T, crowd)) {
 	synctest.Test(t, func(t *testing.T) {
 		life, stop := context.WithCancel(t.Context())
-		c := crowd{New(), life, bytes, keeps, ""}
+		c := crowd{New(), life, bytes, keeps, "", 0}
 		c.SetLimit(crowdLimit)
 		test(t, c)
 		stop()
@@ -53,6 +55,9 @@ func (c crowd) ask(asker string, reading time.Duration) error {
 	if err := Persist(ctx, reserve); err != nil {
 		return err
 	}
+	worded := Wording(ctx)
+	time.Sleep(c.wording)
+	worded()
 	Park(ctx, c.dir, []byte(asker))
 	select {
 	case <-ctx.Done():

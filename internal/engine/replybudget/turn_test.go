@@ -147,3 +147,19 @@ func TestACrowdThatKeepsAskingGainsNothingFromTheDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestNobodyIsHungUpOnForTheTimeThatTheirReplyTookToWord(t *testing.T) {
+	t.Parallel()
+	inCrowd(t, crowdLimit*3/4, 0, func(t *testing.T, c crowd) {
+		c.wording = 2 * slowReader
+		var askers sync.WaitGroup
+		for i := range 5 {
+			askers.Go(func() {
+				if err := c.ask(fmt.Sprint(i), 500*time.Millisecond); err != nil {
+					t.Errorf("asker %d: %v", i, err)
+				}
+			})
+		}
+		askers.Wait()
+	})
+}

@@ -80,3 +80,4 @@
 | [2160](2160-a-slow-list-is-dropped-before-the-wait-ends-open.md) | A slow list is dropped before the wait ends (open) |
 | [2303](2303-a-gap-between-compared-windows-open.md) | A gap between compared windows takes bounds away (open) |
 | [2400](2400-an-overrun-named-no-wait.md) | A round that only turned out too long named no wait |
+| [2500](2500-wording-counted-as-slow-reading.md) | The time to word a reply counted as its asker's |
