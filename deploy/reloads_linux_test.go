@@ -212,6 +212,9 @@ func TestAMoveWaitsForAnOldWorker(t *testing.T) {
 			m := s.machine()
 			m.Notes = whenWaiting(func() { held <- finish() })
 			s.must(m.Setup(t.Context(), "nginx"))
+			if len(held) == 0 {
+				t.Fatal("the move did not wait")
+			}
 			s.expectCounted(<-held, s.serve("after", 100))
 		})
 	}

@@ -117,6 +117,7 @@ func (s *shop) writeDebiansSettings() {
 			client_body_temp_path /run/t; proxy_temp_path /run/t; fastcgi_temp_path /run/t;
 			uwsgi_temp_path /run/t; scgi_temp_path /run/t;
 			proxy_cache_path /run/cache keys_zone=all:8m;
+			client_header_timeout 1h; # only a test ends a request that it holds
 			include /etc/nginx/conf.d/*.conf;
 			server { listen `+s.address()+`; proxy_cache all; location / { proxy_pass http://`+s.origin+`; } }
 		}`)

@@ -178,7 +178,9 @@ func (r *ring) endFrom(place int64) int64 {
 	for buffer := []byte(nil); ; {
 		place = max(place, r.oldest())
 		entry, _, after, err := r.next(place, buffer[:0])
-		if err != nil || after == place {
+		if errors.Is(err, errOverrun) {
+			continue
+		} else if err != nil || after == place {
 			return place
 		}
 		place, buffer = after, entry

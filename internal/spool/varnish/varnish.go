@@ -174,16 +174,17 @@ func (c *copier) moveAfter(id uint64) error {
 	note, found, skips := spool.Note{Ended: true}, false, false
 	if c.ring != nil {
 		scan := newCursor(c.ring, 0)
-		for more := true; more && !found; {
+		if id == 0 {
+			scan.place = c.ring.endFrom(0) // a cursor on a starved core may never catch up with a busy Varnish
+		}
+		for more := id != 0; more && !found; {
 			got, records, err := scan.next()
 			if err != nil {
 				return err
 			}
 			more, found = records != nil, got == id
-			if id != 0 {
-				latest = max(latest, c.ring.micros(scan.last, "Resp"))
-				skips = skips || latest != 0 && scan.place <= c.note.Place
-			}
+			latest = max(latest, c.ring.micros(scan.last, "Resp"))
+			skips = skips || latest != 0 && scan.place <= c.note.Place
 		}
 		note, c.scanned = spool.Note{Source: c.ring.name, Place: scan.place}, time.Now()
 		_, note.Absent = c.ring.worker() // a boot may come before any logger reads on from here

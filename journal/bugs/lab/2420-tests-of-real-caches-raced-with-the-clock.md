@@ -15,6 +15,7 @@
 | `TestNginxWithoutSlicesIsNotDoubted`, and that of bug 2300 | An update had to end before its client left, and an include after. | The first waits for the update's line. In the second, nginx cannot finish sending. |
 | `deploy`'s tests of Squid's doubled log | A second daemon had 1 s to write. | They count after the log is closed. |
 | `deploy.TestASetUpFailsBesideACacheThatSystemdDidNotStart` | nginx listens before it takes its title. | It serves a request first. |
+| `deploy.TestAMoveWaitsForAnOldWorker` | nginx gave up on the held request after 60 s, and the test then hung. | Only the test ends that request, and it fails if the move did not wait. |
 
 We first suspected that our settings hang nginx. The failure's 78,000 bytes show that 39 slices came in the first minute, and the other 461 in at most 20 s. An origin that hangs there makes nginx log a timeout, and it had logged none. 106,000 slices with our settings had no pause of a second.
 On two cores with 20 busy loops, the old test had the same shape, though it passed: 2 slices a second beside the other tests, and 20 once they had ended. It took over 80 s there, 54 s with the cheaper origin, and under 5 s alone.

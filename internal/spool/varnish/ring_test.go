@@ -1,0 +1,30 @@
+package varnish
+
+import (
+	"encoding/binary"
+	"path/filepath"
+	"testing"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+func TestAStartAtTheRingsEndParsesNothingBeforeIt(t *testing.T) {
+	r := &ring{memory: make([]byte, wordsAt), segmentSize: 1 << 20, dialect: dialect{headSize: 8}}
+	for _, word := range []uint32{tagBatch << 24, 8, 0xffff, 0} { // a batch whose record overruns it
+		r.memory = binary.NativeEndian.AppendUint32(r.memory, word)
+	}
+	end := int64(len(r.memory)-wordsAt) / 4
+	r.memory = binary.NativeEndian.AppendUint32(r.memory, endWord)
+	binary.NativeEndian.PutUint32(r.memory[firstWordsAt+8:], 1<<31) // its second segment is unused
+	path := filepath.Join(t.TempDir(), "varnish.spool")
+	_, err := spool.Keep(path, 1<<20)
+	out, unopened := spool.OpenLogger(path)
+	if err != nil || unopened != nil {
+		t.Fatal(err, unopened)
+	}
+	defer out.Close()
+	c := copier{ring: r, out: out}
+	if err := c.moveAfter(0); err != nil || c.note.Place != end {
+		t.Errorf("it starts at %d of %d (%v)", c.note.Place, end, err)
+	}
+}
