@@ -89,6 +89,19 @@ func TestAMapThatComesAfterASetUpKeepsItsValue(t *testing.T) {
 	s.expectOwnPages()
 }
 
+func TestASiteThatLogsSubrequestsOnlyWhereItMakesThemKeepsALaterMap(t *testing.T) {
+	t.Parallel()
+	const updates = "proxy_cache_background_update on; log_subrequest on;"
+	s := newShop(t, "nginx")
+	s.write("/etc/nginx/conf.d/a.conf", "log_subrequest off;")
+	s.writeAccounts("volatile;", updates)
+	s.open()
+	s.writeAccounts("", updates)
+	s.start("nginx")
+	s.expectOwnPages()
+	s.expectCounted(s.serve("after", 10))
+}
+
 func TestNginxKeepsItsBuiltInLog(t *testing.T) {
 	t.Parallel()
 	expectBuiltInLog(t, func(*shop, string) {})

@@ -38,7 +38,7 @@ func unlisted(pattern string) (err error) {
 	return errors.Join(err, unlisted(filepath.Dir(pattern)))
 }
 
-// filesSuffix, after a spool's path, names root's list of the files of its cache's settings.
+// filesSuffix, after a spool's path, names root's list of the files and globs of its cache's settings.
 const filesSuffix = ".files"
 
 // ListSettings tells the keeper of a packaged cache which files to watch behind any that it may not read.
@@ -46,23 +46,35 @@ func (m Machine) ListSettings(name string) error {
 	for _, c := range watchedCaches {
 		if c.name == name {
 			all, _ := c.read(m.Root+c.settings, m.spool(name)) // the keeper reports a failure
-			slices.Sort(all.files)
-			return write(m.spool(name)+filesSuffix, strings.Join(slices.Compact(all.files), "\n"))
+			slices.Sort(all.sources)
+			return write(m.spool(name)+filesSuffix, strings.Join(slices.Compact(all.sources), "\n"))
 		}
 	}
 	return nil
 }
 
-// unreadBehind adds to the files that a reading failed on the listed ones that it did not reach.
+// unreadBehind adds to the files that a reading failed on those that it did not reach, and that
+// the list names or now matches.
 func unreadBehind(path string, r reading, err error) []*fs.PathError {
 	unread := unreadIn(err)
 	if !errors.Is(err, os.ErrPermission) {
 		return unread
 	}
 	listed, _ := os.ReadFile(path + filesSuffix) // a spool that was made by hand has none
-	for file := range strings.SplitSeq(string(listed), "\n") {
-		if file != "" && !slices.Contains(r.files, file) && !slices.ContainsFunc(unread, func(u *fs.PathError) bool { return u.Path == file }) {
-			unread = append(unread, &fs.PathError{Op: "open", Path: file, Err: os.ErrPermission})
+	for source := range strings.SplitSeq(string(listed), "\n") {
+		if source == "" || slices.Contains(r.sources, source) {
+			continue
+		}
+		behind := unreadIn(unlisted(source))
+		matches, _ := glob(source) // the cache would refuse a bad pattern
+		for _, file := range matches {
+			behind = append(behind, &fs.PathError{Op: "open", Path: file, Err: os.ErrPermission})
+		}
+		for _, file := range behind {
+			isKnown := slices.ContainsFunc(unread, func(u *fs.PathError) bool { return u.Path == file.Path })
+			if !isKnown && !slices.Contains(r.sources, file.Path) {
+				unread = append(unread, file)
+			}
 		}
 	}
 	return unread
@@ -80,14 +92,13 @@ func (c watchedCache) checkSight(settings, log string, as func(look func()) erro
 	err := as(func() {
 		seen, err := c.read(settings, log)
 		for _, unread := range unreadIn(err) {
-			seen.files = append(seen.files, unread.Path)
 			if denied := errors.Is(unread, os.ErrPermission); denied && isHidden(unread.Path) {
 				closed = append(closed, unread.Path)
 			} else if denied {
 				secret = append(secret, unread.Path)
 			}
 		}
-		if !slices.ContainsFunc(all.files, func(file string) bool { return !slices.Contains(seen.files, file) }) {
+		if !slices.ContainsFunc(all.sources, func(source string) bool { return !slices.Contains(seen.sources, source) }) {
 			secret = nil // they hide no other
 		}
 	})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestSettingsInAHiddenFolderAreAGap(t *testing.T) {
@@ -47,31 +46,62 @@ func TestASetUpRefusesSettingsThatCouldChangeUnseen(t *testing.T) {
 	}
 }
 
-// bypassBehindASecret writes a bypass to a file that only a secret one includes.
-func bypassBehindASecret(t *testing.T, file string) {
-	dropRights(t)
-	m := Machine{Root: t.TempDir()}
-	w, later := watchOf(m), time.Now().Add(time.Minute)
-	writeServer(t, m, "include "+m.Root+"/secret;")
-	_, err := spool.Keep(w.Spool, 1<<20)
-	err = errors.Join(err, os.WriteFile(m.Root+"/secret", []byte("include "+m.Root+"/snippets/*;"), 0),
-		write(m.Root+"/snippets/old", "gzip on;"), accept(w.Spool, nil),
-		os.Chmod(m.Root+"/secret", 0o600), m.ListSettings("nginx"), os.Chmod(m.Root+"/secret", 0),
-		os.Chtimes(w.Spool+acceptedSuffix, later, later.Add(-time.Second)))
-	before, _ := w.Look() // it says what it cannot read
-	if err := errors.Join(err, write(m.Root+file, "access_log off;"), os.Chtimes(m.Root+file, later, later)); err != nil || len(before) > 0 {
-		t.Fatal(before, err)
+func TestASetUpRefusesASecretFileWhoseGlobMatchesNothingYet(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can look with another's rights")
 	}
-	if found, _ := w.Look(); len(found) == 0 {
-		t.Error("the keeper saw no change")
+	m := Machine{Root: t.TempDir()}
+	writeServer(t, m, "include "+m.Root+"/secret;")
+	err := errors.Join(os.WriteFile(m.Root+"/secret", []byte("include "+m.Root+"/snippets/*;"), 0o600), os.Chmod(filepath.Dir(m.Root), 0o755))
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = watchedCaches[0].checkSight(m.Root+NginxSettings, m.spool("nginx"), func(look func()) error { return asGroup(1, look) })
+	if err == nil || !strings.Contains(err.Error(), m.Root+"/secret") {
+		t.Errorf("the check ended with %v", err)
 	}
 }
 
-func TestAChangeBehindASecretFileIsAGap(t *testing.T) { bypassBehindASecret(t, "/snippets/old") }
+// expectBehindASecret changes a file of each cache's settings, in which only a secret file includes the snippets.
+func expectBehindASecret(t *testing.T, file, text string, isGap bool) {
+	t.Helper()
+	dropRights(t)
+	for _, c := range watchedCaches {
+		m := Machine{Root: t.TempDir()}
+		w := &Watch{Spool: m.spool(c.name), settings: map[string][]string{c.name: {m.Root + c.settings}}}
+		include := func(path string) string {
+			return "include " + m.Root + path + map[string]string{"nginx": ";"}[c.name] + "\n"
+		}
+		open, later := include("/secret")+include("/open/*"), time.Now().Add(time.Hour)
+		writeServer(t, m, open)
+		_, err := spool.Keep(w.Spool, 1<<20)
+		err = errors.Join(err, write(m.Root+SquidSettings, "access_log stdio:"+w.Spool+" format\n"+open),
+			write(m.Root+"/secret", include("/snippets/*")+include("/sites/*/extra")),
+			write(m.Root+"/snippets/old", "gzip on;"), write(m.Root+"/snippets/empty", ""), write(m.Root+"/open/empty", ""),
+			accept(w.Spool, nil), m.ListSettings(c.name), os.Chmod(m.Root+"/secret", 0),
+			os.Chtimes(w.Spool+acceptedSuffix, later, later.Add(-time.Second)))
+		before, _ := w.Look() // it says what it cannot read
+		if err := errors.Join(err, write(m.Root+file, text), os.Chtimes(m.Root+file, later, later)); err != nil || len(before) > 0 {
+			t.Fatal(before, err)
+		}
+		if found, _ := w.Look(); (len(found) > 0) != isGap {
+			t.Errorf("after a change to %s, %s's keeper found %v", file, c.name, found)
+		}
+	}
+}
+
+func TestAChangeBehindASecretFileIsAGap(t *testing.T) {
+	expectBehindASecret(t, "/snippets/old", "access_log off;", true)
+}
 
 func TestANewFileBehindASecretOneIsAGap(t *testing.T) {
-	if knownbug.Open(t, 2227, "the keeper saw no change") {
-		return
+	for _, file := range []string{"/snippets/new", "/snippets/empty", "/sites/new/extra"} {
+		expectBehindASecret(t, file, "access_log off;", true)
 	}
-	bypassBehindASecret(t, "/snippets/new")
+}
+
+func TestAChangeBesideASecretFileIsNoGap(t *testing.T) {
+	for _, file := range []string{"/open/new", "/open/empty", "/snippets/.swap", "/sites/new/other"} {
+		expectBehindASecret(t, file, "# nothing", false)
+	}
 }

@@ -96,7 +96,7 @@ func nginxWorkers(settings string) []string {
 // squidListeners identifies the sockets at the ports in Squid's settings. A Squid of several processes
 // shares those through a reload, so its resolvers' sockets stand in.
 func squidListeners(settings string) (sockets []string) {
-	lines, _ := parseSquid(settings, 0) // the look at the settings reports a failure
+	lines, _ := parseSquid(settings) // the look at the settings reports a failure
 	var ports []string
 	for _, l := range lines {
 		switch name, first := l.words[0], l.words[1]; {

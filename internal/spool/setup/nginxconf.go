@@ -17,16 +17,24 @@ import (
 // parseNginx returns nginx's settings, with all that they include. A file that cannot be read or
 // parsed hides no other, and has an fs.PathError among the joined errors.
 func parseNginx(settings string) (crossplane.Directives, error) {
+	top, _, err := readNginx(settings)
+	return top, err
+}
+
+// readNginx is parseNginx, and also returns each file that it tried and each glob that it followed.
+func readNginx(settings string) (_ crossplane.Directives, sources []string, _ error) {
 	var failures []error
 	parsed, err := crossplane.Parse(settings, &crossplane.ParseOptions{
 		CombineConfigs: true, SkipDirectiveContextCheck: true, SkipDirectiveArgsCheck: true,
 		Glob: func(pattern string) ([]string, error) {
+			sources = append(sources, pattern)
 			if err := unlisted(pattern); err != nil {
 				failures = append(failures, err)
 			}
 			return glob(pattern)
 		},
 		Open: func(path string) (io.ReadCloser, error) {
+			sources = append(sources, path)
 			text, err := os.ReadFile(path)
 			if err != nil && !slices.ContainsFunc(failures, func(known error) bool { return known.Error() == err.Error() }) {
 				failures = append(failures, err)
@@ -35,12 +43,12 @@ func parseNginx(settings string) (crossplane.Directives, error) {
 		},
 	})
 	if err != nil {
-		return nil, &fs.PathError{Op: "parse", Path: settings, Err: err}
+		return nil, sources, &fs.PathError{Op: "parse", Path: settings, Err: err}
 	}
 	for _, failure := range parsed.Errors {
 		failures = append(failures, &fs.PathError{Op: "parse", Path: failure.File, Err: failure.Error})
 	}
-	return parsed.Config[0].Parsed, errors.Join(failures...)
+	return parsed.Config[0].Parsed, sources, errors.Join(failures...)
 }
 
 // glob is the C library's, which the caches use: no wildcard matches the dot that starts a name.

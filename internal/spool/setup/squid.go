@@ -47,10 +47,10 @@ func (s squid) install(ctx context.Context) error {
 	text = strings.TrimSuffix(text, ports)
 	// The first write must already keep that log, since this may be killed. Squid has the last word below.
 	withOwnLog := map[bool]string{false: text, true: text + strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1)}
-	before, _ := parseSquid(s.Root+SquidSettings, 0) // the next reading reports a failure
+	before, _ := parseSquid(s.Root + SquidSettings) // the next reading reports a failure
 	implicit := !slices.ContainsFunc(before, func(l squidLine) bool { return l.words[0] == "access_log" && l.file != s.conf() })
 	return try(map[string]string{s.conf(): withOwnLog[implicit], s.portsConf(): ports}, func() error {
-		lines, err := parseSquid(s.Root+SquidSettings, 0)
+		lines, err := parseSquid(s.Root + SquidSettings)
 		if err == nil {
 			err = s.closePorts(ports, lines)
 		}

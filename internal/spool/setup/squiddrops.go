@@ -32,7 +32,7 @@ func (d *SquidDrops) Last(log string) (last time.Time) {
 	}
 	packaged := d.Root + SquidSettings
 	d.settings = slices.DeleteFunc(d.squidsSettings(d.settings), func(settings string) bool {
-		lines, err := parseSquid(settings, 0) // without them, the default is the best guess
+		lines, err := parseSquid(settings) // without them, the default is the best guess
 		if settings != packaged && !d.givesDaemon(lines, err, log) {
 			return true
 		}

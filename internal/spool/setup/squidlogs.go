@@ -22,7 +22,7 @@ func (m Machine) LogDaemons(log string) (daemons string, expected bool) {
 		return loggers, false
 	}
 	return identify(logDaemons(log)), slices.ContainsFunc(m.squidsSettings(nil), func(settings string) bool {
-		lines, err := parseSquid(settings, 0)
+		lines, err := parseSquid(settings)
 		return m.givesDaemon(lines, err, log)
 	})
 }
@@ -74,8 +74,14 @@ type squidLine struct {
 var squidsAliases = map[string]string{"cache_access_log": "access_log", "http_access2": "adapted_http_access"}
 
 // parseSquid returns the directives that a file of settings has or includes, in Squid's order.
-func parseSquid(settings string, depth int) (lines []squidLine, _ error) {
+func parseSquid(settings string) ([]squidLine, error) {
+	return readSquid(settings, 0, new([]string))
+}
+
+// readSquid is parseSquid, and adds to sources each file that it tries and each glob that it follows.
+func readSquid(settings string, depth int, sources *[]string) (lines []squidLine, _ error) {
 	const deepest = 16 // as in Squid
+	*sources = append(*sources, settings)
 	if info, err := os.Stat(settings); err != nil || !info.Mode().IsRegular() {
 		return nil, err // to read a pipe would take its text from Squid
 	}
@@ -101,10 +107,11 @@ func parseSquid(settings string, depth int) (lines []squidLine, _ error) {
 		case depth < deepest:
 			for _, pattern := range words[1:] {
 				pattern = strings.Trim(pattern, `"`)
+				*sources = append(*sources, pattern)
 				err = errors.Join(err, unlisted(pattern))
 				paths, _ := glob(pattern) // Squid would refuse a bad one
 				for _, path := range paths {
-					included, failure := parseSquid(path, depth+1)
+					included, failure := readSquid(path, depth+1, sources)
 					lines, err = append(lines, included...), errors.Join(err, failure)
 				}
 			}
@@ -119,13 +126,13 @@ func (l squidLine) logsTo(log string) bool {
 
 // SquidsBypasses reads Squid's settings, and returns the lines that keep requests out of a log.
 func SquidsBypasses(settings, log string) ([]Bypass, error) {
-	lines, err := parseSquid(settings, 0)
+	lines, err := parseSquid(settings)
 	return squidsBypasses(lines, log), err
 }
 
 // SquidsDoubledLog returns a log that a set-up has kept for Squid, and that the site has since named too, or "".
 func SquidsDoubledLog(settings string) string {
-	lines, _ := parseSquid(settings, 0) // SquidsBypasses reports a failure
+	lines, _ := parseSquid(settings) // SquidsBypasses reports a failure
 	for _, ours := range lines {
 		log, isOwnLog := strings.CutPrefix(ours.words[1], "daemon:")
 		isAgain := func(l squidLine) bool { return l.file != ours.file && l.logsTo(log) }

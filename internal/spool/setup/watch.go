@@ -35,7 +35,8 @@ type reading struct {
 	bypasses []Bypass
 	// named says that they name the log at all.
 	named bool
-	files []string
+	// sources are the files that were tried, even if empty or unreadable, and the globs that were followed.
+	sources []string
 	// counts reports whether the log gets the requests of an entry of a list, if no bypass has it.
 	counts func(entry string) bool
 }
@@ -43,30 +44,21 @@ type reading struct {
 var watchedCaches = []watchedCache{
 	{"nginx", NginxSettings, nginx{}.conf(), nginxCommand, nginxWorkers,
 		func(settings, log string) (reading, error) {
-			top, err := parseNginx(settings)
+			top, sources, err := readNginx(settings)
 			bypasses, counted := sortBlocks(top, log)
 			counts := func(entry string) bool {
 				itself, writes := counted[entry[:strings.LastIndexByte(entry, ' ')+1]]
 				return itself || writes && err == nil // an unread file may give the block another log
 			}
-			return reading{bypasses, namesLog(top, log), filesOf(top), counts}, err
+			return reading{bypasses, namesLog(top, log), sources, counts}, err
 		}},
 	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidListeners,
 		func(settings, log string) (reading, error) {
-			lines, err := parseSquid(settings, 0)
-			r := reading{bypasses: squidsBypasses(lines, log), counts: func(string) bool { return err == nil }}
-			for _, l := range lines {
-				r.named, r.files = r.named || l.logsTo(log), append(r.files, l.file)
-			}
-			return r, err
+			var sources []string
+			lines, err := readSquid(settings, 0, &sources)
+			named := slices.ContainsFunc(lines, func(l squidLine) bool { return l.logsTo(log) })
+			return reading{squidsBypasses(lines, log), named, sources, func(string) bool { return err == nil }}, err
 		}},
-}
-
-func filesOf(block crossplane.Directives) (files []string) {
-	for _, d := range block {
-		files = append(append(files, d.File), filesOf(d.Block)...)
-	}
-	return slices.Compact(files)
 }
 
 // A Watch notices when a cache's settings come to let requests bypass a spool.
@@ -233,7 +225,7 @@ func (w *Watch) judge(path string) (v verdict) {
 	for _, c := range watchedCaches {
 		for _, settings := range w.settings[c.name] {
 			r, err := c.read(settings, path)
-			v.files, v.failures = append(v.files, r.files...), errors.Join(v.failures, err)
+			v.files, v.failures = append(v.files, r.sources...), errors.Join(v.failures, err)
 			if !r.named && err == nil {
 				v.found = append(v.found, Bypass{File: settings})
 			}

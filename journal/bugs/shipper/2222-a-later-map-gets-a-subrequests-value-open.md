@@ -6,6 +6,18 @@
 
 **Cause.** `log_subrequest` holds for all of a block's logs, and the site's reloads do not pass through Treetop.
 
-**What was tried.** The set-up's check sees only the settings of its day. The doctor now runs it too, and fails. nginx has no way to log subrequests to one log alone, and turning it on in only some locations would mean editing the site's files. Leaving it off would count fetched slices as saved.
+`4b159d91` has it too, and at every site, since it always writes that line.
 
-**Test.** `deploy.TestAMapThatComesAfterASetUpKeepsItsValue`, which is expected to fail.
+**What was tried.** The set-up's check sees only the settings of its day. The doctor runs it too, and fails. nginx has no way to log subrequests to one log alone.
+Three designs without our line were then run on nginx 1.22.1, with that map, and with a miss of 100 MB in 1,000 slices:
+
+| Design | Private page | Fetched bytes in the spool | Why not |
+| --- | --- | --- | --- |
+| Today's, and `4b159d91`'s | leaks | 100 MB (today's) | |
+| Log no subrequests. | safe | 0.1 MB | Bytes missed and saved would be wrong, or partly counted, at each site with slices or updates. |
+| Note each slice's range through `proxy_no_cache`. | not run; no log sees a subrequest | 100 MB, in a line of 34 kB; 0.1 MB in a block with its own `proxy_no_cache` | That is how a block guards private pages. A note also has what was promised, and not what came. |
+| The site turns the line on where it needs it. | safe with `auth_request`; leaks with includes | 100 MB | Includes need it in the blocks that serve them. Each set-up at a site with slices or updates would have to refuse until somebody edits its files. |
+
+The last is safe for slices and updates, so [the manual](../../../docs/spool.md#nginxs-subrequests) describes it. The doctor still names the map there. The keeper may not write settings, and a step in nginx's unit would miss `nginx -s reload`.
+
+**Test.** `deploy.TestAMapThatComesAfterASetUpKeepsItsValue`, which is expected to fail. `TestASiteThatLogsSubrequestsOnlyWhereItMakesThemKeepsALaterMap` shows the way out.

@@ -10,4 +10,4 @@
 
 **Test.** `setup.TestAChangeBehindASecretFileIsAGap`.
 
-**Cost.** A harmless change since the last set-up is a gap too, until the keeper may read the secret file. 2227 is left.
+**Cost.** A harmless change since the last set-up is a gap too, until the keeper may read the secret file. [2227](2227-a-new-file-behind-a-secret-one-went-unseen.md) extends this to new files.

@@ -216,7 +216,7 @@
 | [2224](2224-settings-in-a-hidden-folder-changed-unseen.md) | Settings in a hidden folder changed unseen |
 | [2225](2225-slices-within-a-bypass-passed-for-saved.md) | Slices within a bypass passed for saved |
 | [2226](2226-a-file-behind-a-secret-one-changed-unseen.md) | A file behind a secret one changed unseen |
-| [2227](2227-a-new-file-behind-a-secret-one-goes-unseen-open.md) | A new file behind a secret one goes unseen (open) |
+| [2227](2227-a-new-file-behind-a-secret-one-went-unseen.md) | A new file behind a secret one went unseen |
 | [2228](2228-what-a-mirror-fetched-was-not-counted.md) | What a mirror fetched was not counted |
 | [2229](2229-nginxs-own-log-is-written-twice-open.md) | nginx's own log is written twice (open) |
 | [2230](2230-a-maintenance-page-ended-an-acceptance.md) | A maintenance page ended an acceptance |
