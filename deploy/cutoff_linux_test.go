@@ -72,6 +72,47 @@ func TestASquidThatCannotOpenItsSpoolIsAGap(t *testing.T) {
 	s.expectGap()
 }
 
+func TestASquidThatWasCutOffIsAGapUntilItReloads(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "squid")
+	if os.Getuid() != 0 {
+		t.Skip("only root gives Squid and the keeper two users")
+	}
+	s.open()
+	s.stop("treetop-spool@squid")
+	s.stop("squid")
+	s.must(os.Chmod(s.spool, 0o600))
+	watch := setup.Watch{Spool: s.spool}
+	_, err := watch.Look()
+	s.must(err)
+	s.start("squid")
+	s.must(watch.Glance())
+	if _, err := watch.Look(); err == nil {
+		t.Fatal("the keeper finds Squid sound")
+	}
+	s.must(os.Chmod(s.spool, 0o666))
+	if found, err := watch.Look(); len(found) == 0 {
+		t.Errorf("the gap ends though Squid has not opened the spool (%v)", err)
+	}
+	s.start("squid")
+	if found, err := watch.Look(); len(found) > 0 || err != nil {
+		t.Errorf("after a restart the keeper finds %v (%v)", found, err)
+	}
+}
+
+func TestASecondSetUpFailsIfNginxRefusesItsReload(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	s.open()
+	before := s.serve("before", 10)
+	s.spoilReloads()
+	s.interruptSetup()
+	s.start("nginx")
+	after := s.serve("after", 10)
+	s.must(s.machine().Setup(t.Context(), "nginx"))
+	s.expectCounted(before, after)
+}
+
 // namingItsLogLater returns a shop whose Squid named no log at its set-up, and now names the usual one.
 func namingItsLogLater(t *testing.T) *shop {
 	s := newShop(t, "squid")

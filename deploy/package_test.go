@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -204,6 +205,22 @@ func TestARemovalLeavesTheVCLThatVarnishIncludes(t *testing.T) {
 		if left, _ := filepath.Glob(root + "/" + ours + "*"); err != nil || len(left) != want || want == 1 && read(t, root+"/"+ours) != "ours" {
 			t.Errorf("%s leaves %v (%v)", site, left, err)
 		}
+	}
+}
+
+func TestARemovalLeavesTheVCLThatVarnishLinksTo(t *testing.T) {
+	const ours = "usr/share/treetop/spool/treetop.vcl"
+	root := t.TempDir()
+	link := root + "/etc/varnish/treetop.vcl"
+	err := os.CopyFS(root, fstest.MapFS{ours: {Data: []byte("ours")}, "etc/varnish/default.vcl": {Data: []byte(`include "treetop.vcl";`)}})
+	if err := errors.Join(err, os.Symlink(root+"/"+ours, link)); err != nil {
+		t.Fatal(err)
+	}
+	runRooted(t, root, "prerm", "remove")
+	err = os.Remove(root + "/" + ours)
+	runRooted(t, root, "postrm", "remove")
+	if err != nil || read(t, link) != "ours" {
+		t.Errorf("the link leads to another text (%v)", err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -37,15 +38,19 @@ func (b Bypass) entries() (entries []string) {
 var portInEntry = regexp.MustCompile(`port "[^"]*" `)
 
 // takeFrom reports whether a list has the bypass. It takes that out, so that it excuses no namesake.
+// A whole server that fetches needs each of its names there, since a new one may be a counted site's.
 func (b Bypass) takeFrom(list *string) bool {
-	before := *list
+	before, isListed := *list, map[string]bool{}
 	for _, entry := range b.entries() {
+		name := portInEntry.ReplaceAllString(entry, "")
 		if !strings.Contains("\n"+*list, "\n"+entry) {
-			entry = portInEntry.ReplaceAllString(entry, "") // an earlier list has none
+			entry = name // an earlier list has no ports
 		}
-		*list = without(*list, entry)
+		rest := without(*list, entry)
+		*list, isListed[name] = rest, isListed[name] || rest != *list
 	}
-	return *list != before
+	hasNewName := slices.Contains(slices.Collect(maps.Values(isListed)), false)
+	return *list != before && !(hasNewName && b.Block == "server" && b.Fetches)
 }
 
 func without(list, entry string) string { return strings.Replace("\n"+list, "\n"+entry, "\n", 1)[1:] }
@@ -77,7 +82,8 @@ func acceptedAt(path string) time.Time {
 }
 
 // noteUnlogged reads or makes the list of what the site has always kept out of its logs, such as a health check.
-func (w *Watch) noteUnlogged(path string, bypasses []Bypass) error {
+// It also has each block whose file has not changed since an earlier release's set-up reported it and wrote conf.
+func (w *Watch) noteUnlogged(path, conf string, bypasses []Bypass) error {
 	saved, err := os.ReadFile(path + unloggedSuffix)
 	if !errors.Is(err, os.ErrNotExist) {
 		w.unlogged = cmp.Or(string(saved), "\n")
@@ -89,8 +95,11 @@ func (w *Watch) noteUnlogged(path string, bypasses []Bypass) error {
 	}
 	if w.unlogged == "" {
 		isOtherLog := func(log string) bool { return log != "off" && log != os.DevNull && log != resolved(path) }
+		ours, absent := os.Stat(conf)
 		w.unlogged = fmt.Sprintln(time.Now().UnixNano()) + listOf(slices.DeleteFunc(slices.Clone(bypasses), func(b Bypass) bool {
-			return b.Fetches && (b.Subrequests || slices.ContainsFunc(b.instead, isOtherLog))
+			theirs, err := os.Stat(b.File)
+			wasReported := absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime())
+			return !wasReported && b.Fetches && (b.Subrequests || slices.ContainsFunc(b.instead, isOtherLog))
 		}))
 		if write(path+unloggedSuffix, w.unlogged) == nil {
 			return nil
@@ -114,9 +123,8 @@ func (w *Watch) mendedIn(path string) string {
 
 // unaccepted returns those bypasses of a spool that are not accepted, and the entries of its list that
 // none needs. An entry lapses once its bypass has been mended. A spool that was made by hand or by an
-// earlier release has no list. That excuses the blocks which at the first look fetched nothing or had
-// no log, and those whose file has not changed since a set-up reported them and wrote conf.
-func (w *Watch) unaccepted(path, conf string, bypasses []Bypass) (found []Bypass, unused string) {
+// earlier release has no list but that of noteUnlogged.
+func (w *Watch) unaccepted(path string, bypasses []Bypass) (found []Bypass, unused string) {
 	saved, noList := os.ReadFile(path + acceptedSuffix)
 	unused = string(saved)
 	if noList != nil {
@@ -125,10 +133,6 @@ func (w *Watch) unaccepted(path, conf string, bypasses []Bypass) (found []Bypass
 	for entry := range strings.Lines(w.mendedIn(path)) {
 		unused = without(unused, entry)
 	}
-	ours, absent := os.Stat(conf)
-	found = slices.DeleteFunc(bypasses, func(b Bypass) bool {
-		theirs, err := os.Stat(b.File)
-		return !b.Twice && (b.takeFrom(&unused) || noList != nil && absent == nil && err == nil && theirs.ModTime().Before(ours.ModTime()))
-	})
+	found = slices.DeleteFunc(bypasses, func(b Bypass) bool { return !b.Twice && b.takeFrom(&unused) })
 	return found, unused
 }

@@ -39,7 +39,7 @@ type Bypass struct {
 
 func (b Bypass) String() string {
 	if b.File == "" {
-		return "the cache still runs with settings that had a bypass, or could not be parsed: reload it"
+		return "the cache still runs with settings that had a bypass or could not be parsed, or without its spool: reload it"
 	} else if b.Unread && isHidden(b.File) {
 		return "the keeper cannot see a change to " + b.File + ": let the group " + keepersGroup + " read its folders"
 	} else if b.Unread {
@@ -88,18 +88,50 @@ func (b Bypass) Advice() string {
 // Beside an error, it returns those of the files that it could read.
 func Bypasses(settings, log string) ([]Bypass, error) {
 	top, err := parseNginx(settings)
-	found, _ := sortBlocks(top, log)
+	found, _, _ := sortBlocks(top, log)
 	return found, err
 }
 
-// sortBlocks returns the bypasses of a log, and the places of the blocks that write to it.
-// A place is true if its block names the log itself.
-func sortBlocks(top crossplane.Directives, log string) (found []Bypass, counted map[string]bool) {
+// innerBlocks are those within a bypass. To accept that does not accept the loss of any that write to the log.
+type innerBlocks struct {
+	// counted has the places of those that do.
+	counted []string
+	others  []Bypass
+}
+
+// countedEntry ends a note's entry for such a place.
+const countedEntry = "counted\n"
+
+// since returns the blocks that a note has as counted and that no longer are, and the entries that it lacks.
+func (in innerBlocks) since(note string) (lost []Bypass, entries string) {
+	isNoted := func(place string) bool { return strings.Contains(note+entries, "\n"+place+countedEntry) }
+	for _, b := range in.others {
+		if slices.ContainsFunc(b.places, isNoted) {
+			lost = append(lost, b)
+		}
+	}
+	for _, place := range in.counted {
+		isNamesake := func(b Bypass) bool { return slices.Contains(b.places, place) }
+		if !isNoted(place) && !slices.ContainsFunc(in.others, isNamesake) {
+			entries += place + countedEntry
+		}
+	}
+	return lost, entries
+}
+
+// sortBlocks returns the bypasses of a log, the places of the blocks that write to it, and the blocks
+// within bypasses. A place is true if its block names the log itself.
+func sortBlocks(top crossplane.Directives, log string) (found []Bypass, counted map[string]bool, inner innerBlocks) {
 	counted = map[string]bool{}
 	var walk func(block *crossplane.Directive, logs []string, on switches, places []string, inBypass bool)
 	walk = func(block *crossplane.Directive, logs []string, on switches, places []string, inBypass bool) {
 		logs, on = logsOf(block, logs), on.in(block)
 		logged := slices.Contains(logs, filepath.Clean(log))
+		if inBypass && logged {
+			inner.counted, inBypass = append(inner.counted, places...), false
+		} else if inBypass {
+			inner.others = append(inner.others, Bypass{Block: block.Directive, Name: nameOf(block), File: block.File, Line: block.Line, Logs: logs, places: places})
+		}
 		if block.Directive != "http" && (!logged && !inBypass && !leavesAllToLocations(block, log) || logged && spool.Is(log) && on.hideSubrequests()) {
 			passes := fetchesUnlogged(block, logs, on, log)
 			instead := logsInstead(block, log)
@@ -133,7 +165,7 @@ func sortBlocks(top crossplane.Directives, log string) (found []Bypass, counted 
 			found = append(found, doublesIn(d, log)...)
 		}
 	}
-	return found, counted
+	return found, counted, inner
 }
 
 // isOutOfService reports whether a block only answers 503. It stands in for another, and mends nothing.

@@ -3,6 +3,7 @@ package setup
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -84,21 +85,27 @@ func whyUnwritable(process, path string) string {
 	}
 	status := factOf(process, "status")
 	user, groups := words(fileUser, status), strings.Fields(words(fileGroup, status)+" "+words(otherGroups, status))
-	var file unix.Stat_t
-	_, noACL := unix.Getxattr(path, "system.posix_acl_access", nil)
-	if user == "" || user == "0" || noACL == nil || unix.Stat(path, &file) != nil {
-		return ""
+	lacks := func(path string, right uint32) bool { // right is that of others
+		var file unix.Stat_t
+		_, noACL := unix.Getxattr(path, "system.posix_acl_access", nil)
+		if user == "" || user == "0" || noACL == nil || unix.Stat(path, &file) != nil {
+			return false
+		} else if user == strconv.Itoa(int(file.Uid)) {
+			right <<= 6
+		} else if slices.Contains(groups, strconv.Itoa(int(file.Gid))) {
+			right <<= 3
+		}
+		return uint32(file.Mode)&right == 0
 	}
-	mayWrite := file.Mode&unix.S_IWOTH != 0
-	if user == strconv.Itoa(int(file.Uid)) {
-		mayWrite = file.Mode&unix.S_IWUSR != 0
-	} else if slices.Contains(groups, strconv.Itoa(int(file.Gid))) {
-		mayWrite = file.Mode&unix.S_IWGRP != 0
+	if lacks(path, unix.S_IWOTH) {
+		return fmt.Sprintf("it runs as the user %s: add that to the spool's group", user)
 	}
-	if mayWrite {
-		return ""
+	for folder := filepath.Dir(resolved(path)); folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+		if lacks(folder, unix.S_IXOTH) {
+			return fmt.Sprintf("it runs as the user %s: let that enter %s", user, folder)
+		}
 	}
-	return fmt.Sprintf("it runs as the user %s: add that to the spool's group", user)
+	return ""
 }
 
 // isReadOnly finds a path's mount in a process's table of them.

@@ -41,13 +41,31 @@ func unlisted(pattern string) (err error) {
 // filesSuffix, after a spool's path, names root's list of the files and globs of its cache's settings.
 const filesSuffix = ".files"
 
+// leafMark starts a second line in that list for each file that includes no other.
+const leafMark = "leaf "
+
+func mayInclude(file string) bool {
+	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
+		return true
+	}
+	text, err := os.ReadFile(file)
+	return err != nil || strings.Contains(string(text), "include")
+}
+
 // ListSettings tells the keeper of a packaged cache which files to watch behind any that it may not read.
 func (m Machine) ListSettings(name string) error {
 	for _, c := range watchedCaches {
 		if c.name == name {
 			all, _ := c.read(m.Root+c.settings, m.spool(name)) // the keeper reports a failure
 			slices.Sort(all.sources)
-			return write(m.spool(name)+filesSuffix, strings.Join(slices.Compact(all.sources), "\n"))
+			var lines []string
+			for _, source := range slices.Compact(all.sources) {
+				lines = append(lines, source)
+				if !mayInclude(source) {
+					lines = append(lines, leafMark+source)
+				}
+			}
+			return write(m.spool(name)+filesSuffix, strings.Join(lines, "\n"))
 		}
 	}
 	return nil
@@ -61,8 +79,12 @@ func unreadBehind(path string, r reading, err error) []*fs.PathError {
 		return unread
 	}
 	listed, _ := os.ReadFile(path + filesSuffix) // a spool that was made by hand has none
-	for source := range strings.SplitSeq(string(listed), "\n") {
-		if source == "" || slices.Contains(r.sources, source) {
+	lines := strings.Split(string(listed), "\n")
+	if !slices.ContainsFunc(unread, func(u *fs.PathError) bool { return !slices.Contains(lines, leafMark+u.Path) }) {
+		return unread
+	}
+	for _, source := range lines {
+		if source == "" || strings.HasPrefix(source, leafMark) || slices.Contains(r.sources, source) {
 			continue
 		}
 		behind := unreadIn(unlisted(source))
@@ -103,7 +125,7 @@ func (c watchedCache) checkSight(settings, log string, as func(look func()) erro
 		}
 	})
 	for _, file := range secret {
-		if text, err := os.ReadFile(file); err != nil || strings.Contains(string(text), "include") {
+		if mayInclude(file) {
 			closed = append(closed, file)
 		}
 	}

@@ -105,3 +105,20 @@ func TestAChangeBesideASecretFileIsNoGap(t *testing.T) {
 		expectBehindASecret(t, file, "# nothing", false)
 	}
 }
+
+func TestASecretFileThatIncludesNothingHidesNoOther(t *testing.T) {
+	dropRights(t)
+	m := Machine{Root: t.TempDir()}
+	w, later := watchOf(m), time.Now().Add(time.Hour)
+	secret, snippet := m.Root+"/secret", m.Root+"/snippet"
+	writeServer(t, m, "include "+secret+"; include "+snippet+";")
+	_, err := spool.Keep(w.Spool, 1<<20)
+	err = errors.Join(err, write(secret, "gzip on;"), write(snippet, "deny all;"), accept(w.Spool, nil), m.ListSettings("nginx"),
+		os.Chmod(secret, 0), os.Chtimes(w.Spool+acceptedSuffix, later, later.Add(-time.Second)))
+	writeServer(t, m, "include "+secret+";")
+	if err := errors.Join(err, os.Chtimes(snippet, later, later)); err != nil {
+		t.Fatal(err)
+	} else if found, _ := w.Look(); len(found) > 0 {
+		t.Errorf("the keeper found %v", found)
+	}
+}

@@ -58,6 +58,13 @@ func (l *loads) stillBypass(path string, present []string, settingsBypass bool) 
 		l.accepted, l.suspects, l.sound = lines[0], strings.Fields(lines[1]), strings.Fields(lines[2])
 	}
 	before, accepted := *l, fmt.Sprint(acceptedAt(path).UnixMicro())
+	// A set-up accepts what the files say, and the cache has that only once its reload has worked.
+	isNew := func(thing string) bool {
+		return !slices.Contains(before.suspects, thing) && !slices.Contains(before.sound, thing)
+	}
+	if len(before.suspects) > 0 && exists(path+acceptedSuffix) && !slices.ContainsFunc(present, isNew) {
+		accepted = before.accepted
+	}
 	*l = loads{accepted: accepted, cleanAt: l.cleanAt, cleanSockets: l.cleanSockets}
 	for _, thing := range present {
 		if slices.Contains(before.suspects, thing) && accepted == before.accepted || settingsBypass && !before.isSound(thing) {

@@ -23,7 +23,8 @@ const (
 	unloggedNote note = "user.treetop.unlogged"
 	// clearedNote has the version of each file of settings at the keeper's last look that found no bypass.
 	clearedNote note = "user.treetop.cleared"
-	// mendedNote has the time of a list of accepted bypasses, and then its entries that have been mended since.
+	// mendedNote has the time of a list of accepted bypasses, and then its entries that have been mended since,
+	// and the blocks within them that have been counted.
 	mendedNote note = "user.treetop.mended"
 	// leftNote has the time of the keeper's last look that found some settings left behind.
 	leftNote note = "user.treetop.left"

@@ -151,13 +151,17 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	if open, _ := s.hasOpened(); open && moved != "" && s.stage() >= reloaded {
 		return nil
 	}
+	var old []string // workers that have the spool from an earlier set-up
+	if s.name == "nginx" && moved == "" && s.runs() && s.systemctl(ctx, "is-active", s.name) == nil {
+		old = nginxWorkers(s.Root + NginxSettings)
+	}
 	if err := errors.Join(s.checkCut(ctx, moved), s.reload(ctx)); err != nil {
 		return err
 	}
 	// A cache that is stopped opens the spool as it starts. One that systemd did not start has had no reload.
 	writesMoved, _ := spool.HasWriter(moved)
 	if writesMoved || s.systemctl(ctx, "is-active", s.name) == nil || s.runs() {
-		err = s.awaitOpened(ctx)
+		err = s.awaitOpened(ctx, old)
 	}
 	if err != nil || moved == "" {
 		return err
@@ -180,15 +184,19 @@ func (s site) noteOldWorkers(context.Context) error {
 	return err
 }
 
-func (s site) awaitOpened(ctx context.Context) error {
+// awaitOpened also waits for a new worker of nginx's, if there are old ones.
+func (s site) awaitOpened(ctx context.Context, old []string) error {
+	isNew := func(worker string) bool { return !slices.Contains(old, worker) }
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-		if open, err := s.hasOpened(); open || err != nil {
+		if len(old) > 0 && !slices.ContainsFunc(nginxWorkers(s.Root+NginxSettings), isNew) {
+			continue
+		} else if open, err := s.hasOpened(); open || err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("%s has not opened the spool, so its reload may have failed: see its error log, reload or restart it, and run this again", s.name)
+	return fmt.Errorf("%s has not opened the spool with its new settings, so its reload may have failed: see its error log, reload or restart it, and run this again", s.name)
 }
 
 // Ship starts a shipper. It sets up a spool for a packaged cache, unless its shipper has been given

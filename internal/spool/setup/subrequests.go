@@ -13,8 +13,8 @@ import (
 )
 
 // LogsSubrequests reports whether nginx writes subrequests to a log, or to the log of a rotated file. Their
-// lines look like their request's. It leaves out blocks that write to a spool too, since a move's
-// settings are in place before the old log ends.
+// lines look like their request's. It leaves out blocks that write to a spool too if the log is from before
+// that had lines, since the spool's settings are what turns those on.
 func (m Machine) LogsSubrequests(log string) bool {
 	log, _ = filepath.Abs(log) // whoever opens it reports such a failure
 	return slices.ContainsFunc(m.nginxes(), func(n nginxStart) bool {
@@ -23,7 +23,9 @@ func (m Machine) LogsSubrequests(log string) bool {
 			return (n.names(d.Args[0], log) || n.names(d.Args[0], rotatedSuffix.ReplaceAllString(log, ""))) &&
 				!slices.ContainsFunc(d.Args, func(arg string) bool { return strings.HasPrefix(arg, "if=") && tellsRequests(top, arg) })
 		}
-		isExcused := func(d *crossplane.Directive) bool { return d.Args[0] == "off" || spool.Is(d.Args[0]) }
+		isExcused := func(d *crossplane.Directive) bool {
+			return d.Args[0] == "off" || spool.Is(d.Args[0]) && !spool.MayOverlap(n.root+d.Args[0], log)
+		}
 		return slices.ContainsFunc(subrequestLogs(top), func(logs crossplane.Directives) bool {
 			return slices.ContainsFunc(logs, getsSubrequests) && !slices.ContainsFunc(logs, isExcused)
 		})
@@ -35,6 +37,7 @@ func (m Machine) LogsSubrequests(log string) bool {
 func subrequestLogs(top crossplane.Directives) (found []crossplane.Directives) {
 	logs := map[*crossplane.Directive]crossplane.Directives{}
 	serves := map[*crossplane.Directive]bool{}
+	http := new(crossplane.Directive)
 	var walk func(block, server *crossplane.Directive, inherited map[string]crossplane.Directives, on switches)
 	walk = func(block, server *crossplane.Directive, inherited map[string]crossplane.Directives, on switches) {
 		own := map[string]crossplane.Directives{}
@@ -51,9 +54,11 @@ func subrequestLogs(top crossplane.Directives) (found []crossplane.Directives) {
 		}
 		if block.Directive == "server" {
 			server = block
+		} else if block.Directive == "http" {
+			http = block
 		}
 		if server != nil {
-			for _, target := range targetsOf(block, server, inForce, on) {
+			for _, target := range targetsOf(block, server, http, inForce, on) {
 				serves[target] = true
 			}
 		}
@@ -74,7 +79,7 @@ func subrequestLogs(top crossplane.Directives) (found []crossplane.Directives) {
 var namingTargets = []string{"auth_request", "mirror", "add_before_body", "add_after_body"}
 
 // targetsOf returns the blocks that may serve the subrequests which a block makes.
-func targetsOf(block, server *crossplane.Directive, inForce map[string]crossplane.Directives, on switches) (targets crossplane.Directives) {
+func targetsOf(block, server, http *crossplane.Directive, inForce map[string]crossplane.Directives, on switches) (targets crossplane.Directives) {
 	if on["ssi"] {
 		return blocksIn(crossplane.Directives{server})
 	}
@@ -86,7 +91,7 @@ func targetsOf(block, server *crossplane.Directive, inForce map[string]crossplan
 	for _, name := range namingTargets {
 		for _, d := range inForce[name] {
 			if uri, _, _ := strings.Cut(d.Args[0], "?"); uri != "off" && uri != "" {
-				targets = append(targets, mayServe(server, uri)...)
+				targets = append(targets, mayServe(server, http, uri)...)
 			}
 		}
 	}
@@ -94,7 +99,7 @@ func targetsOf(block, server *crossplane.Directive, inForce map[string]crossplan
 }
 
 // mayServe returns the blocks of a server in which a request for a URI may end. In doubt, that is all of them.
-func mayServe(server *crossplane.Directive, uri string) crossplane.Directives {
+func mayServe(server, http *crossplane.Directive, uri string) crossplane.Directives {
 	chosen, longest := server, 0
 	var patterns crossplane.Directives
 	for _, d := range server.Block {
@@ -113,13 +118,27 @@ func mayServe(server *crossplane.Directive, uri string) crossplane.Directives {
 		}
 	}
 	blocks := blocksIn(append(patterns, chosen))
-	redirects := func(d *crossplane.Directive) bool {
-		return slices.Contains([]string{"rewrite", "try_files", "error_page"}, d.Directive) && !slices.Contains(d.Args, "break")
+	anywhere := blocksIn(crossplane.Directives{server})
+	if strings.HasSuffix(uri, "/") { // index redirects
+		return anywhere
 	}
-	if slices.ContainsFunc(blocks, func(block *crossplane.Directive) bool { return slices.ContainsFunc(block.Block, redirects) }) {
-		return blocksIn(crossplane.Directives{server})
+	for _, block := range slices.Concat(blocks, crossplane.Directives{server, http}) {
+		if slices.ContainsFunc(block.Block, func(d *crossplane.Directive) bool { return mayRedirect(d, block == server) }) {
+			return anywhere
+		}
 	}
 	return blocks
+}
+
+// mayRedirect reports whether a directive may hand a request to another location. An upstream can, by X-Accel-Redirect.
+func mayRedirect(d *crossplane.Directive, inServer bool) bool {
+	switch d.Directive {
+	case "rewrite":
+		return inServer || !slices.Contains(d.Args, "break")
+	case "if":
+		return slices.ContainsFunc(d.Block, func(inner *crossplane.Directive) bool { return mayRedirect(inner, inServer) })
+	}
+	return d.Directive == "try_files" || d.Directive == "error_page" || strings.HasSuffix(d.Directive, "_pass")
 }
 
 // tellsRequests reports whether a condition reads a variable that tells a request from a subrequest, or a map of one.

@@ -1,8 +1,11 @@
 package setup
 
 import (
+	"errors"
+	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestWhichLogsGetSubrequests(t *testing.T) {
@@ -25,6 +28,12 @@ func TestWhichLogsGetSubrequests(t *testing.T) {
 		"ON server { LOG; mirror /b; mirror /a; location /a { access_log off; } }":                  true,
 		"ON server { LOG; auth_request /a; location /a { access_log off; rewrite ^ /b last; } }":    true,
 		"ON server { LOG; location = /a { } location / { auth_request /a; log_subrequest off; } }":  true,
+		"ON server { LOG; mirror /a; location /a { access_log off; rewrite ^ /b break; } }":         false,
+		"ON server { LOG; mirror /a; location /a { access_log off; } rewrite ^ /b break; }":         true,
+		"ON server { LOG; mirror /a; location /a { access_log off; } if ($x) { rewrite ^ /b; } }":   true,
+		"ON error_page 502 /b; server { LOG; mirror /a; location /a { access_log off; } }":          true,
+		"ON server { LOG; mirror /a; location /a { access_log off; proxy_pass http://a; } }":        true,
+		"ON server { LOG; mirror /a/; location /a { access_log off; } }":                            true,
 		"ON server { location /a { LOG; } location / { ssi on; } }":                                 true,
 	} {
 		m := Machine{Root: t.TempDir()}
@@ -36,4 +45,22 @@ func TestWhichLogsGetSubrequests(t *testing.T) {
 			t.Errorf("%s: want %t", http, want)
 		}
 	}
+}
+
+func TestALogBesideASpoolHasSubrequestsOnceThatHasLines(t *testing.T) {
+	m := Machine{Root: t.TempDir()}
+	log, path, long := m.Root+"/a.log", m.spool("nginx"), time.Now().Add(-time.Hour)
+	writeServer(t, m, "log_subrequest on; slice 1m; SPOOL access_log "+log+";")
+	expect := func(log string, want bool, before ...error) {
+		t.Helper()
+		if err := errors.Join(before...); err != nil || m.LogsSubrequests(log) != want {
+			t.Errorf("%s: want %t (%v)", log, want, err)
+		}
+	}
+	header := strings.Repeat(" ", 4095) + "\n"
+	expect(log, false, write(path, header), write(log, "a line\n"))
+	expect(log, true, write(path, header+"a line\n"), write(log, "a line\n"))
+	expect(log+".before-spool", false, write(log+".before-spool", "a line\n"))
+	expect(log+".1", true, write(log+".1", "a line\n"))
+	expect(log+".1", false, os.Chtimes(log+".1", long, long))
 }

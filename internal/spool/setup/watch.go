@@ -39,25 +39,26 @@ type reading struct {
 	sources []string
 	// counts reports whether the log gets the requests of an entry of a list, if no bypass has it.
 	counts func(entry string) bool
+	inner  innerBlocks
 }
 
 var watchedCaches = []watchedCache{
 	{"nginx", NginxSettings, nginx{}.conf(), nginxCommand, nginxWorkers,
 		func(settings, log string) (reading, error) {
 			top, sources, err := readNginx(settings)
-			bypasses, counted := sortBlocks(top, log)
+			bypasses, counted, inner := sortBlocks(top, log)
 			counts := func(entry string) bool {
 				itself, writes := counted[entry[:strings.LastIndexByte(entry, ' ')+1]]
 				return itself || writes && err == nil // an unread file may give the block another log
 			}
-			return reading{bypasses, namesLog(top, log), sources, counts}, err
+			return reading{bypasses, namesLog(top, log), sources, counts, inner}, err
 		}},
 	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidListeners,
 		func(settings, log string) (reading, error) {
 			var sources []string
 			lines, err := readSquid(settings, 0, &sources)
 			named := slices.ContainsFunc(lines, func(l squidLine) bool { return l.logsTo(log) })
-			return reading{squidsBypasses(lines, log), named, sources, func(string) bool { return err == nil }}, err
+			return reading{squidsBypasses(lines, log), named, sources, func(string) bool { return err == nil }, innerBlocks{}}, err
 		}},
 }
 
@@ -96,7 +97,8 @@ func (w *Watch) Look() ([]Bypass, error) {
 		w.mended = mended + v.mended
 		err = errors.Join(err, mendedNote.save(path, w.mended))
 	}
-	if !w.StandIn && w.loads.stillBypass(path, present, len(v.found) > 0 || v.unparsed) && len(v.found) == 0 {
+	why := w.cutOff(path) // Squid does not try its spool again before its next load
+	if !w.StandIn && w.loads.stillBypass(path, present, len(v.found) > 0 || v.unparsed || why != "") && len(v.found) == 0 && why == "" {
 		v.found = []Bypass{{}}
 	}
 	if len(v.found) > 0 {
@@ -105,7 +107,7 @@ func (w *Watch) Look() ([]Bypass, error) {
 		w.cleared = versionsOf(v.files...)
 		err = errors.Join(err, clearedNote.save(path, w.cleared))
 	}
-	if why := w.cutOff(path); why != "" {
+	if why != "" {
 		err = errors.Join(err, errors.New(why), spool.RecordLoss(path, spool.CutOff))
 	}
 	return v.found, errors.Join(err, v.failures)
@@ -124,7 +126,7 @@ func (w *Watch) Glance() error {
 		sockets = append(sockets, squidListeners(settings)...)
 	}
 	if v := w.judge(path); len(v.found) == 0 {
-		if !v.unparsed {
+		if !v.unparsed && (slices.Equal(sockets, w.loads.cleanSockets) || w.cutOff(path) == "") {
 			w.loads.cleanAt, w.loads.cleanSockets = now, sockets
 		}
 		return nil
@@ -214,7 +216,7 @@ type verdict struct {
 	unparsed bool
 	files    []string
 	failures error
-	// mended has the entries of accepted bypasses whose requests now reach the spool.
+	// mended has the entries of accepted bypasses whose requests now reach the spool, and of counted inner blocks.
 	mended string
 }
 
@@ -232,7 +234,7 @@ func (w *Watch) judge(path string) (v verdict) {
 			if w.StandIn && acceptedAt(path).IsZero() {
 				continue
 			} else if r.named && !exists(path+acceptedSuffix) {
-				v.failures = errors.Join(v.failures, w.noteUnlogged(path, r.bypasses))
+				v.failures = errors.Join(v.failures, w.noteUnlogged(path, c.conf, r.bypasses))
 			}
 			unseen := unreadIn(err)
 			if !w.StandIn { // the keeper may see more than a shipper
@@ -253,10 +255,15 @@ func (w *Watch) judge(path string) (v verdict) {
 					v.found = append(v.found, Bypass{File: unread.Path, Unread: true})
 				}
 			}
-			found, unused := w.unaccepted(path, c.conf, r.bypasses)
+			found, unused := w.unaccepted(path, r.bypasses)
 			v.found = append(v.found, found...)
+			if !r.named || v.unparsed || len(w.settings[c.name]) > 1 {
+				continue
+			}
+			lost, counted := r.inner.since(w.mendedIn(path))
+			v.found, v.mended = append(v.found, lost...), v.mended+counted
 			for entry := range strings.Lines(unused) {
-				if r.named && !v.unparsed && len(w.settings[c.name]) == 1 && r.counts(entry) {
+				if r.counts(entry) {
 					v.mended += entry
 				}
 			}

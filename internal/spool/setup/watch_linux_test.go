@@ -78,6 +78,7 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 	const part = "access_log /own.log; location /a { SPOOL proxy_pass http://a; }"
 	const rest = " location / { proxy_pass http://a; }"
 	const own = "location /a { access_log /own.log; proxy_pass http://a; }"
+	const twins = "listen 80;" + part + "} server { listen 443; access_log /own.log;" + own
 	for _, c := range []struct {
 		setUp         bool
 		first, second string
@@ -94,10 +95,17 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 		{true, "", inner, 0},
 		{true, part + rest, part + rest, 0},
 		{true, part + rest, "slice 1m;" + part + rest, 1},
+		{true, part + rest, "access_log /own.log;" + own + rest, 1},
+		{true, part + rest, "access_log /own.log; location /a { proxy_pass http://a; }" + rest, 1},
+		{true, part + rest, "access_log /own.log; location /a { SPOOL location /a/b { access_log off; } }" + rest, 1},
+		{true, part + rest, part + rest + " location /b { proxy_pass http://a; }", 0},
+		{true, twins, twins, 0},
 		{true, "", "mirror /next;", 1},
 		{true, "", inner + " location /a { proxy_pass http://a; }", 1},
 		{true, "server_name a;" + health, "server_name b a c;" + health, 0},
 		{true, "server_name a;" + health, "server_name b;" + health, 1},
+		{true, "server_name a; access_log off;" + rest, "server_name a b; access_log off;" + rest, 1},
+		{true, "server_name a b; listen 80; access_log off;" + rest, "server_name a; listen 80; listen 443; access_log off;" + rest, 0},
 		{true, "listen 80;" + health, "listen 443;" + health, 0},
 		{true, health, health + "} server {" + health, 1},
 		{true, "listen 80; access_log off;", "listen [::]:80; access_log off;", 0},
@@ -187,6 +195,42 @@ func TestABypassThatWasNeverLoadedEndsWithItsLine(t *testing.T) {
 		if new(loads).stillBypass(path, []string{"worker"}, inSettings) {
 			t.Fatal("a new keeper suspects a worker from before the bypass")
 		}
+	}
+}
+
+func TestASetUpEndsABypassOnlyWithAReload(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir() + "/a.spool"
+	isSuspect := func(inSettings bool, present ...string) bool {
+		return new(loads).stillBypass(path, present, inSettings)
+	}
+	if !isSuspect(true, "old") {
+		t.Fatal("a worker with the bypass is not suspect")
+	} else if err := accept(path, nil); err != nil || !isSuspect(false, "old") || !isSuspect(false, "old") {
+		t.Errorf("a set-up whose reload failed has cleared it (%v)", err)
+	} else if isSuspect(false, "old", "new") {
+		t.Error("it is still suspect after the set-up's reload")
+	}
+}
+
+func TestAnEarlierReleasesSetUpExcusesOnlyWhatTheFirstLookFinds(t *testing.T) {
+	t.Parallel()
+	const own = "location /a { access_log /own.log; proxy_pass http://a; }"
+	m := Machine{Root: t.TempDir()}
+	w, conf := watchOf(m), m.Root+"/conf"
+	look := func(server string) []Bypass {
+		writeServer(t, m, server)
+		long := time.Now().Add(-time.Hour)
+		err := errors.Join(write(conf, ""), os.Chtimes(m.Root+NginxSettings, long, long))
+		bypasses, unread := Bypasses(m.Root+NginxSettings, w.Spool)
+		if err := errors.Join(err, unread, w.noteUnlogged(w.Spool, conf, bypasses)); err != nil {
+			t.Fatal(err)
+		}
+		found, _ := w.unaccepted(w.Spool, bypasses)
+		return found
+	}
+	if first, later := look(own), look(own+strings.Replace(own, "/a ", "/b ", 1)); len(first) != 0 || len(later) != 1 {
+		t.Errorf("found %v, and then %v", first, later)
 	}
 }
 

@@ -232,3 +232,14 @@
 | [2300](2300-an-abandoned-include-is-not-logged-open.md) | An abandoned include is not logged (open) |
 | [2301](2301-a-killed-varnishs-last-lines-come-late-open.md) | A killed Varnish's last lines come late (open) |
 | [2302](2302-an-empty-outbox-refuses-a-new-name-open.md) | An empty outbox refuses a new name (open) |
+| [2440](2440-a-log-beside-a-spool-counted-slices.md) | A log beside a spool counted slices as requests |
+| [2441](2441-a-redirected-subrequest-counted-as-a-request.md) | A redirected subrequest counted as a request |
+| [2442](2442-a-counted-block-within-a-bypass-was-lost.md) | A counted block within a bypass was lost unseen |
+| [2443](2443-a-second-set-up-missed-a-failed-reload.md) | A second set-up missed a failed reload |
+| [2444](2444-an-old-file-excused-a-new-bypass.md) | An old file excused a new bypass |
+| [2445](2445-a-cut-off-squids-gap-ended-too-soon.md) | A cut-off Squid's gap ended too soon |
+| [2446](2446-a-harmless-edit-beside-a-secret-file-was-a-gap.md) | A harmless edit beside a secret file was a gap |
+| [2447](2447-an-accepted-server-took-a-counted-name.md) | An accepted server took a counted name |
+| [2448](2448-a-closed-folder-cut-squid-off-unseen.md) | A closed folder cut Squid off unseen |
+| [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
+| [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
