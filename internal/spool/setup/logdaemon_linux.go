@@ -37,11 +37,10 @@ func sparingLogDaemons(ctx context.Context, pids []int, reload func() error) err
 
 // logDaemons returns the processes through which a running Squid writes a log.
 func logDaemons(log string) (pids []int) {
-	commands, _ := filepath.Glob("/proc/[0-9]*/cmdline") // the pattern is valid
-	for _, path := range commands {
-		command, _ := os.ReadFile(path) // a process may have ended
-		if named, ok := strings.CutPrefix(string(command), "(logfile-daemon)\x00"); ok && resolved(strings.TrimSuffix(named, "\x00")) == resolved(log) {
-			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
+	all, _ := filepath.Glob("/proc/[0-9]*") // a longer pattern would list each folder
+	for _, process := range all {
+		if named, ok := strings.CutPrefix(factOf(process, "cmdline"), "(logfile-daemon)\x00"); ok && resolved(strings.TrimSuffix(named, "\x00")) == resolved(log) {
+			pid, _ := strconv.Atoi(filepath.Base(process))
 			pids = append(pids, pid)
 		}
 	}

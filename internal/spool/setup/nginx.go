@@ -152,10 +152,10 @@ func (n nginx) hasOpened() (bool, error) {
 
 // processesOf returns a program's folders in /proc.
 func processesOf(program string) (folders []string) {
-	names, _ := filepath.Glob("/proc/[0-9]*/comm") // the pattern is valid
-	for _, path := range names {
-		if name, _ := os.ReadFile(path); strings.HasPrefix(string(name), program) {
-			folders = append(folders, filepath.Dir(path))
+	all, _ := filepath.Glob("/proc/[0-9]*") // a longer pattern would list each folder
+	for _, process := range all {
+		if strings.HasPrefix(factOf(process, "comm"), program) {
+			folders = append(folders, process)
 		}
 	}
 	return folders
