@@ -58,6 +58,13 @@ func (l *loads) stillBypass(path string, present []string, settingsBypass bool) 
 		l.accepted, l.suspects, l.sound = lines[0], strings.Fields(lines[1]), strings.Fields(lines[2])
 	}
 	before, accepted := *l, fmt.Sprint(acceptedAt(path).UnixMicro())
+	// A set-up accepts what the files say, and the cache has that only once its reload has worked.
+	isNew := func(thing string) bool {
+		return !slices.Contains(before.suspects, thing) && !slices.Contains(before.sound, thing)
+	}
+	if len(before.suspects) > 0 && exists(path+acceptedSuffix) && !slices.ContainsFunc(present, isNew) {
+		accepted = before.accepted
+	}
 	*l = loads{accepted: accepted, cleanAt: l.cleanAt, cleanSockets: l.cleanSockets}
 	for _, thing := range present {
 		if slices.Contains(before.suspects, thing) && accepted == before.accepted || settingsBypass && !before.isSound(thing) {
@@ -96,7 +103,7 @@ func nginxWorkers(settings string) []string {
 // squidListeners identifies the sockets at the ports in Squid's settings. A Squid of several processes
 // shares those through a reload, so its resolvers' sockets stand in.
 func squidListeners(settings string) (sockets []string) {
-	lines, _ := parseSquid(settings, 0) // the look at the settings reports a failure
+	lines, _ := parseSquid(settings) // the look at the settings reports a failure
 	var ports []string
 	for _, l := range lines {
 		switch name, first := l.words[0], l.words[1]; {
