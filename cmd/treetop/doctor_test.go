@@ -15,11 +15,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
-// expectDoctor repeats the doctor until it exits with code and has a line that matches each of wants.
-func expectDoctor(t *testing.T, line string, code int, wants ...string) {
+// expectDoctor repeats the doctor until it exits with code and has a line that matches each of wants. It returns that output.
+func expectDoctor(t *testing.T, line string, code int, wants ...string) string {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		got, stdout, stderr := runAsking(t.Context(), strings.Fields("doctor "+line)...)
@@ -28,7 +29,7 @@ func expectDoctor(t *testing.T, line string, code int, wants ...string) {
 			matches = matches && regexp.MustCompile(strings.ReplaceAll(want, " ", " +")).MatchString(stdout+stderr)
 		}
 		if matches {
-			return
+			return stdout
 		} else if time.Now().After(deadline) {
 			t.Fatalf("treetop doctor %s: exit %d, want %d and %q\n%s%s", line, got, code, wants, stdout, stderr)
 		}
@@ -169,4 +170,44 @@ func TestTheDoctorChecksWhatARunningNodeUses(t *testing.T) {
 		t.Fatal(stderr)
 	}
 	expectDoctor(t, nodes["b1.pem"], exitFailure, "PROBLEM udp "+added+" refuses UDP", "connected to 1 of 2")
+}
+
+// examineWithAlias checks the doctor's word on a branch that has a second address of its only coordinator, by a flag or from the settings.
+func examineWithAlias(t *testing.T, byFlag bool) {
+	binary := launchtest.Binary(t)
+	t.Chdir(t.TempDir())
+	runAsking(t.Context(), "pki", "init", "--dir", "pki")
+	runAsking(t.Context(), "pki", "issue", "--dir", "pki", "b1")
+	if err := os.WriteFile("roster.csv", []byte("name,kbps\nb1,100000\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	hq := unusedAddress(t)
+	alias := strings.Replace(hq, ":", ":0", 1) // the same port
+	line := "branch --data b1 --identity pki/b1.pem --listen " + unusedAddress(t) + " --coordinator " + hq
+	if byFlag {
+		line += " --coordinator " + alias
+	}
+	spawn(t, binary, "coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen "+hq+" --listen-branches "+hq)
+	spawn(t, binary, line)
+	if !byFlag {
+		expectDoctor(t, line, 0, "ok connected")
+		if code, _, stderr := runAsking(t.Context(), "settings", "--server", "http://"+hq, "coordinators="+alias); code != 0 {
+			t.Fatal(stderr)
+		}
+	}
+	if said := expectDoctor(t, line, 0, "ok udp "+alias, "connected to 1 of"); !strings.Contains(said, "1 of 1") {
+		t.Errorf("the doctor counts a coordinator twice:\n%s", said)
+	}
+}
+
+func TestTheDoctorCountsNoCoordinatorAgainThatTheSettingsList(t *testing.T) {
+	if !tier.Alone(t) {
+		examineWithAlias(t, false)
+	}
+}
+
+func TestTheDoctorCountsACoordinatorOnceThatTwoFlagsName(t *testing.T) {
+	if !knownbug.Open(t, 2483, "counts a coordinator twice") {
+		examineWithAlias(t, true)
+	}
 }

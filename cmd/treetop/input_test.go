@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -28,4 +30,20 @@ func TestAnInterruptEndsAWaitForInput(t *testing.T) {
 		limit.Stop()
 		keyboard.Close()
 	}
+}
+
+func TestInputThatEndsJustBeforeAnInterruptIsNotWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for lag, want := range map[time.Duration]error{100 * time.Millisecond: context.Canceled, time.Second: nil} {
+			ctx, interrupt := context.WithCancel(t.Context())
+			timer := time.AfterFunc(lag, interrupt)
+			root := newRootCommand()
+			root.SetContext(ctx)
+			root.SetIn(strings.NewReader("name,kbps\n"))
+			if text, err := io.ReadAll(input(root)); !errors.Is(err, want) || string(text) != "name,kbps\n" {
+				t.Errorf("with an interrupt after %v: %q, %v", lag, text, err)
+			}
+			timer.Stop()
+		}
+	})
 }

@@ -369,6 +369,25 @@ func TestOnlyAURLThatVarnishHasCutIsDoubted(t *testing.T) {
 	}
 }
 
+func TestNoOtherLimitsOfVarnishHideACutURL(t *testing.T) {
+	t.Parallel()
+	for _, limits := range []string{
+		"-p http_req_hdr_len=16k -p http_req_size=16k",
+		"-p http_req_hdr_len=16k -p http_req_size=8k",
+		"-p http_resp_hdr_len=16k -p http_resp_size=8k",
+	} {
+		cache := cachetest.New(t, "varnish")
+		cache.VarnishArgs = strings.Fields("-p vsl_reclen=255 " + limits)
+		cache.Start("")
+		if _, _, err := cache.Send(cache.Request(http.MethodHead, cachetest.Host, "/a?"+strings.Repeat("s", 400))); err != nil {
+			t.Fatal(err)
+		}
+		if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errCutURL) {
+			t.Errorf("with %s the causes are %v", limits, got.causes)
+		}
+	}
+}
+
 func TestNoHeaderPutsAURLInDoubtWithOurSettings(t *testing.T) {
 	t.Parallel()
 	cache := cachetest.New(t, "varnish")

@@ -148,8 +148,8 @@ func local(listen string) string {
 	return listen
 }
 
-// findings checks what a running branch says of itself. It is set to dial so many coordinators.
-func (s *state) findings(dialled int) (findings []Finding) {
+// findings checks what a running branch says of itself. It should have the expected number of coordinators, or up to as many as it dials.
+func (s *state) findings(expected, dialled int) (findings []Finding) {
 	const connected, clock, data, fed = check("connected"), check("clock"), check("data"), check("fed")
 	if s.Behind {
 		findings = append(findings, data.fail("it has lost batches that it once had", "Start its shippers, which send them again. If the logs are gone, use 'treetop accept-loss'."))
@@ -159,13 +159,14 @@ func (s *state) findings(dialled int) (findings []Finding) {
 	}
 
 	const whyNot = "If UDP gets through, the coordinator has refused it, and the branch's log says why: it may be off the roster, revoked, of another fleet or of another version."
-	found := fmt.Sprintf("it is connected to %d of %d coordinators", min(*s.Coordinators, dialled), dialled)
+	held := min(*s.Coordinators, dialled)
+	found := fmt.Sprintf("it is connected to %d of %d coordinators", held, max(held, expected))
 	switch {
 	case s.Disagreement != "":
 		findings = append(findings, connected.fail("a coordinator does not count it: "+s.Disagreement, "Mend the setting on whichever is wrong, and restart that node."))
 	case *s.Coordinators == 0:
 		findings = append(findings, connected.fail(found, whyNot))
-	case *s.Coordinators < dialled:
+	case *s.Coordinators < expected:
 		findings = append(findings, connected.warn(found, whyNot))
 	default:
 		findings = append(findings, connected.ok("%s", found))

@@ -7,7 +7,6 @@ package oldlogs
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -75,6 +74,10 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if err := im.chooseNames(ctx, files, branch.Imported); err != nil {
 		return Progress{}, err
 	}
+	files, later, err := im.keepToFirstRun(ctx, files, branch.Imported)
+	if err != nil {
+		return Progress{}, err
+	}
 	remembered := len(branch.Imported)
 	for _, f := range files {
 		im.progress.Bytes += f.size
@@ -93,6 +96,9 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if err := im.begin(ctx, files); err != nil {
 		return im.progress, err
 	}
+	if branch.Importing && im.had == 0 {
+		im.retireFalseStarts(ctx, files)
+	}
 	wasFinished := !branch.Importing && len(branch.Producers) == 0
 	im.handedOver = wasFinished && branch.Shipping && im.countedUntil != 0 // that is 0 if the branch wants lost batches again
 	if err := im.run(ctx, files); (errors.Is(err, ErrNotNew) || wasFinished && errors.Is(err, errChanged)) && im.progress.Sent == 0 {
@@ -100,7 +106,10 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	} else if err != nil {
 		return im.progress, fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
 	}
-	return im.progress, nil
+	if len(later) == 0 {
+		return im.progress, nil
+	}
+	return im.importLater(ctx, later)
 }
 
 type importer struct {
@@ -131,22 +140,6 @@ type importer struct {
 	reached []client.ImportedFile
 
 	reported, told time.Time
-}
-
-// chooseNames names the import. Earlier builds named a file by its head, so that stays its name if the branch knows it.
-func (im *importer) chooseNames(ctx context.Context, files []*file, imported []client.ImportedFile) error {
-	names := map[*file][sha256.Size]byte{}
-	for _, f := range files {
-		names[f], f.name = f.name, f.head
-	}
-	expected, err := im.Client.ExpectedBatch(ctx, arrange(files))
-	for _, f := range files {
-		if expected == 1 && !slices.ContainsFunc(imported, f.is) {
-			f.name = names[f]
-		}
-	}
-	im.name = arrange(files)
-	return err
 }
 
 // begin makes the import a feed, so that no window passes for whole before it has ended.

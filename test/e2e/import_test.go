@@ -114,6 +114,51 @@ func TestAnImportGoesOnThoughItsLiveFilesHaveGrown(t *testing.T) {
 	c.want(between(daysAgo(14), pastNoon(0)), "exact /a=20180 /b=20")
 }
 
+func TestAnImportGoesOnThoughItsEmptyLiveFileHasGainedLines(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	whole := gzipped(oldLog("/a", daysAgo(14), daysAgo(0)))
+	if done, err := b.importLogs(map[string][]byte{"a.log.1.gz": whole[:len(whole)/2], "a.log": nil}); err == nil || done.Sent == 0 {
+		t.Fatalf("with a file cut short: %+v, %v", done, err)
+	}
+	files := map[string][]byte{"a.log.1.gz": whole, "a.log": oldLog("/b", pastNoon(-60), pastNoon(-50))}
+	for run := range 2 {
+		if done := must(b.importLogs(files))(t); done.Lines != 20170 || !done.Last.Equal(pastNoon(-51)) || (done.Sent > 0) != (run == 0) {
+			t.Errorf("run %d ended with %+v", run, done)
+		}
+		c.want(between(daysAgo(14), pastNoon(0)), "exact /a=20160 /b=10")
+	}
+
+	files["copy"] = oldLog("/c", pastNoon(-55), pastNoon(-40))
+	if _, err := b.importLogs(files); !errors.Is(err, oldlogs.ErrNotNew) {
+		t.Errorf("with a new file from the imported time: %v", err)
+	}
+	c.want(between(daysAgo(14), pastNoon(0)), "exact /a=20160 /b=10")
+
+	delete(files, "copy")
+	files["c.log"] = oldLog("/c", pastNoon(-10), pastNoon(0))
+	must(b.api.ReportLogFeed(t.Context(), "nginx", "0123abcd", time.Now(), ""))(t)
+	if _, err := b.importLogs(files); !errors.Is(err, oldlogs.ErrNotNew) {
+		t.Errorf("with a new file beside a shipper: %v", err)
+	}
+}
+
+func TestAnImportThatSentNothingLeavesNoFeedThoughItsLiveFileWasEmpty(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	whole := gzipped(bytes.Repeat(oldLog("/a", pastNoon(-90), pastNoon(-89)), 9000))
+	done, err := b.importLogs(map[string][]byte{"a.log.1.gz": whole[:len(whole)-4], "a.log": nil})
+	if err == nil || !strings.Contains(err.Error(), "unfinished") || done.Sent != 0 {
+		t.Fatalf("with a file cut short: %+v, %v", done, err)
+	}
+	must(b.importLogs(map[string][]byte{"a.log.1.gz": whole, "a.log": oldLog("/b", pastNoon(-60), pastNoon(-50))}))(t)
+	c.want(inMinutes(-120, 0), "exact /a=9000 /b=10")
+}
+
 // resumeWithLateLines cuts an import short, and runs it again once a file has gained lines from before the point that was reached.
 func resumeWithLateLines(t *testing.T) (c node, _ error) {
 	r := newRig(t, 1, "b1")
@@ -314,6 +359,28 @@ func TestAnImportMendsABranchThatHasLostIt(t *testing.T) {
 	c.await("b1", client.StateBehind, "behind")
 	must(b.importLogs(files))(t)
 	c.awaitSummary("", "exact /a=60 /live=20")
+}
+
+func TestALostImportIsTakenAgainThoughItsLiveFileHasGrown(t *testing.T) {
+	if knownbug.Open(t, 2481, "has counted the same time") {
+		return
+	}
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	noted := func(config *branch.Config) { config.ProgressFile = r.path("b1" + branch.ProgressSuffix) }
+	c, b := r.coordinator(0), r.branch("b1", noted)
+	c.await("b1", client.StateUp)
+	text := oldLog("/a", pastNoon(-60), pastNoon(-7))
+	must(b.importLogs(map[string][]byte{"a.log": text}))(t)
+	text = append(text, oldLog("/b", pastNoon(-8), pastNoon(0))...) // its first line shares the import's last second
+	b.check(b.shipOnce(text))
+	c.want("", "exact /a=53 /b=8")
+	b.stop()
+	r.check(os.RemoveAll(r.path("b1")))
+	b = r.branch("b1", noted)
+	b.check(b.shipOnce(text))
+	must(b.importLogs(map[string][]byte{"a.log": text}))(t)
+	c.awaitSummary("", "exact /a=53 /b=8")
 }
 
 func TestAnImportTellsLeadingZerosFromLostLines(t *testing.T) {

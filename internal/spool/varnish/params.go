@@ -1,9 +1,9 @@
 package varnish
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -41,10 +41,15 @@ func (p params) close() error {
 
 // logWholeURLs reports whether vsl_buffer and vsl_reclen are as in deploy/caches/varnish.conf.
 // They are neighbours, at an offset that depends on the release, so they are found by their values.
+// Two limits of HTTP can have those too, but only this pair follows vsm_free_cooldown, a double of 10 to 600 s.
 func (p params) logWholeURLs() bool {
 	const buffer, reclen = 16 << 10, 8192
-	add := binary.NativeEndian.AppendUint32
-	ours := add(add(nil, buffer), reclen)
-	// An http_req_size of 16k looks the same, but the limit before it is 8k too.
-	return bytes.Count(p, ours) > bytes.Count(p, append(add(nil, 8<<10), ours...))
+	order := binary.NativeEndian
+	for at := 0; at+16 <= len(p); at += 4 {
+		cooldown := math.Float64frombits(order.Uint64(p[at:]))
+		if 10 <= cooldown && cooldown <= 600 && order.Uint32(p[at+8:]) == buffer && order.Uint32(p[at+12:]) == reclen {
+			return true
+		}
+	}
+	return false
 }

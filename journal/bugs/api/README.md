@@ -44,3 +44,4 @@
 | [1856](1856-csv-gave-0-for-a-counter-that-was-not-counted.md) | CSV gave 0 for a counter that was not counted |
 | [2162](2162-ctrl-c-did-not-end-a-wait-for-input.md) | Ctrl-C did not end a wait for input |
 | [2164](2164-a-client-does-not-wait-for-a-restart-open.md) | A client does not wait for a restart (open) |
+| [2484](2484-ctrl-c-could-store-a-cut-roster.md) | Ctrl-C could store a cut roster |

@@ -143,3 +143,4 @@
 | [2012](2012-a-second-move-leaves-the-note-behind-open.md) | A second move leaves the note behind (open) |
 | [2013](2013-a-second-loss-accepted-elsewhere-open.md) | An answer outlives a second loss that was accepted elsewhere (open) |
 | [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
+| [2483](2483-the-doctor-counts-a-coordinator-twice-open.md) | The doctor counts a coordinator with two addresses twice (open) |
