@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -281,12 +282,19 @@ func TestAMoveKeepsWhatSquidsLogDaemonHasNotWritten(t *testing.T) {
 	s.expectCounted(unwritten)
 }
 
-// interruptSetup runs a set-up that cannot end, and stops it as a person would.
+// interruptSetup runs a set-up that cannot end, and stops it as a person would, 5 s after its reload.
 func (s *shop) interruptSetup() {
-	ctx, cancel := context.WithTimeout(s.Context(), 5*time.Second)
+	ctx, cancel := context.WithCancel(s.Context())
 	defer cancel()
-	if err := s.machine().Setup(ctx, s.cache); err == nil {
-		s.Fatal("the set-up claims to be done")
+	m := s.machine()
+	m.Run = func(ctx context.Context, command ...string) (string, error) {
+		if slices.Contains(command, "try-reload-or-restart") {
+			time.AfterFunc(5*time.Second, cancel)
+		}
+		return s.run(ctx, command...)
+	}
+	if err := m.Setup(ctx, s.cache); err == nil || !strings.Contains(err.Error(), "has not opened the spool") {
+		s.Fatalf("the set-up ended with %v", err)
 	}
 }
 

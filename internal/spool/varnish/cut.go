@@ -52,8 +52,12 @@ func (d dialect) text(records []byte, tag uint32, prefix string) string {
 
 // micros returns the Unix time of an event of a transaction's, or 0.
 func (d dialect) micros(records []byte, event string) int64 {
+	return microsOf(d.text(records, d.tagTime, event+": "))
+}
+
+func microsOf(timestamp string) int64 {
 	var seconds, fraction int64
-	_, _ = fmt.Sscanf(d.text(records, d.tagTime, event+": "), "%d.%d", &seconds, &fraction) // it has six places
+	_, _ = fmt.Sscanf(timestamp, "%d.%d", &seconds, &fraction) // it has six places
 	return seconds*1e6 + fraction
 }
 

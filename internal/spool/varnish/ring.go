@@ -173,16 +173,27 @@ func (r *ring) next(place int64, buffer []byte) (entry []byte, isBatch bool, aft
 	return buffer, isBatch, after, err
 }
 
-// endFrom returns the last place that can be reached from another.
-func (r *ring) endFrom(place int64) int64 {
-	for buffer := []byte(nil); ; {
+// walk visits each batch from a place on, with the place after it, until visit says stop or the ring ends.
+// It returns the place that it has reached. It is many times faster than a cursor.
+func (r *ring) walk(place int64, visit func(batch []byte, after int64) (stop bool, _ error)) (int64, error) {
+	for buffer, stop := []byte(nil), false; !stop; {
 		place = max(place, r.oldest())
-		entry, _, after, err := r.next(place, buffer[:0])
+		entry, isBatch, after, err := r.next(place, buffer[:0])
 		if errors.Is(err, errOverrun) {
 			continue
-		} else if err != nil || after == place {
-			return place
+		} else if err == nil && isBatch {
+			stop, err = visit(entry, after)
+		}
+		if err != nil || after == place {
+			return place, err
 		}
 		place, buffer = after, entry
 	}
+	return place, nil
+}
+
+// endFrom returns the last place that can be reached from another.
+func (r *ring) endFrom(place int64) int64 {
+	end, _ := r.walk(place, func([]byte, int64) (bool, error) { return false, nil }) // a cursor reports any damage there
+	return end
 }

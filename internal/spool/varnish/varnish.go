@@ -170,30 +170,33 @@ func (c *copier) moveAfter(id uint64) error {
 	if err := c.findRing(); err != nil {
 		return err
 	}
-	var latest int64
+	var latest string // times have a fixed width
 	note, found, skips := spool.Note{Ended: true}, false, false
 	if c.ring != nil {
-		scan := newCursor(c.ring, 0)
-		if id == 0 {
-			scan.place = c.ring.endFrom(0) // a cursor on a starved core may never catch up with a busy Varnish
-		}
-		for more := id != 0; more && !found; {
-			got, records, err := scan.next()
-			if err != nil {
-				return err
+		// The logger waits for this, while Varnish goes on to overwrite the place.
+		place, err := c.ring.walk(0, func(batch []byte, after int64) (bool, error) {
+			if id == 0 {
+				return false, nil
 			}
-			more, found = records != nil, got == id
-			latest = max(latest, c.ring.micros(scan.last, "Resp"))
-			skips = skips || latest != 0 && scan.place <= c.note.Place
+			got, _, ends, err := c.ring.describe(batch)
+			if err != nil {
+				return false, err
+			}
+			latest = max(latest, c.ring.text(batch, c.ring.tagTime, "Resp: "))
+			found, skips = ends && got == id, skips || latest != "" && after <= c.note.Place
+			return found, nil
+		})
+		if err != nil {
+			return err
 		}
-		note, c.scanned = spool.Note{Source: c.ring.name, Place: scan.place}, time.Now()
+		note, c.scanned = spool.Note{Source: c.ring.name, Place: place}, time.Now()
 		_, note.Absent = c.ring.worker() // a boot may come before any logger reads on from here
 	}
 	switch {
 	case id == 0:
 		return c.save(note)
 	case found:
-		return errors.Join(c.saveCut(cut{note.Place, latest}), c.save(note))
+		return errors.Join(c.saveCut(cut{note.Place, microsOf(latest)}), c.save(note))
 	case skips:
 		return c.out.Lost(spool.MoveUnproven)
 	}

@@ -16,6 +16,8 @@
 | `deploy`'s tests of Squid's doubled log | A second daemon had 1 s to write. | They count after the log is closed. |
 | `deploy.TestASetUpFailsBesideACacheThatSystemdDidNotStart` | nginx listens before it takes its title. | It serves a request first. |
 | `deploy.TestAMoveWaitsForAnOldWorker` | nginx gave up on the held request after 60 s, and the test then hung. | Only the test ends that request, and it fails if the move did not wait. |
+| `deploy`'s two tests of a refused reload | They stopped the set-up after 5 s, when it might not have renamed the log yet. | The 5 s start at the reload, and the error must be that of a refusal. |
+| `ship`'s tests of restores | `ship --once` passed its 20 s. It seeks the caches' processes eight times, and listed each one's folder in `/proc`. | It lists none, so a search among 900 takes 20 ms of CPU, and not 100. |
 
 We first suspected that our settings hang nginx. The failure's 78,000 bytes show that 39 slices came in the first minute, and the other 461 in at most 20 s. An origin that hangs there makes nginx log a timeout, and it had logged none. 106,000 slices with our settings had no pause of a second.
 On two cores with 20 busy loops, the old test had the same shape, though it passed: 2 slices a second beside the other tests, and 20 once they had ended. It took over 80 s there, 54 s with the cheaper origin, and under 5 s alone.
