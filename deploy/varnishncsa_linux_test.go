@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/spool"
 )
 
@@ -228,4 +229,25 @@ func (s *shop) noteEarlierBoot() {
 	s.must(err)
 	note.Boot = "earlier"
 	s.must(errors.Join(header.Save(*note), header.Close()))
+}
+
+// It runs alone, since it slows every varnishncsa that is started meanwhile.
+func TestALoggerThatCannotKeepUpStopsWhenItIsTold(t *testing.T) {
+	s := newShop(t, "varnish")
+	s.varnishFlags = " -p vsl_space=16m -p thread_pool_min=20"
+	slow := "#!/bin/sh\nsleep 0.5\nexec " + launchtest.Need(t, "varnishncsa") + ` "$@"`
+	s.must(os.WriteFile(s.root+"/varnishncsa", []byte(slow), 0o755))
+	t.Setenv("PATH", s.root+":"+os.Getenv("PATH"))
+	s.read()
+	s.start(logger)
+	s.awaitLogger()
+	s.start("varnish")
+	defer s.visit(strings.Repeat("x", 4000), 0).end()
+	s.serve("beside", 3000)
+	s.signal(logger, syscall.SIGTERM)
+	select {
+	case <-s.running[logger].ended:
+	case <-time.After(time.Minute):
+		t.Error("it still chases the ring's end")
+	}
 }

@@ -145,7 +145,8 @@ func (c *copier) run(ctx context.Context) (err error) {
 		}
 	}
 	if c.ring != nil {
-		_, c.note.Absent = c.ring.worker()
+		_, alive := c.ring.worker()
+		c.note.Absent = alive || c.ring.endFrom(c.cursor.place) != c.cursor.place // it may have ended during the last step
 	}
 	return c.out.Save(c.note)
 }
@@ -317,8 +318,10 @@ func (c *copier) lose(cause spool.Cause) error {
 	return c.out.Lost(cause)
 }
 
-// copy appends the lines of the transactions that have ended.
+// copy appends the lines of the transactions that have ended. Of a run that goes on it may leave those
+// that end meanwhile, since a logger that is slower than Varnish would otherwise never return.
 func (c *copier) copy(runEnded bool) error {
+	past := (c.ring.newestSegment() + 1) * c.ring.segmentSize
 	for more := true; more; {
 		var chunk []byte
 		for more && len(chunk) < chunkSize {
@@ -354,6 +357,7 @@ func (c *copier) copy(runEnded bool) error {
 		}
 		c.cursor.lost, c.note.Place = false, c.cursor.place
 		_ = c.cursor.remember(c.memoryFile()) // a failure costs at most a gap at the next restart
+		more = more && (runEnded || c.cursor.place < past)
 	}
 	return nil
 }
