@@ -137,7 +137,9 @@ func (c *combinedLine) addedByLists(end int) (added int, ofAddresses bool) {
 			continue
 		}
 		following := strings.TrimSuffix(c.fields[next].text, ",")
-		if isUpstream(value) && isUpstream(following) {
+		// With none of a group's servers alive, nginx gives the group's name, and error_page may hand on to another.
+		isGroup := next == i+2 && isDomain(value)
+		if (isUpstream(value) || isGroup) && isUpstream(following) {
 			added, ofAddresses = added+next-i, true
 		} else if isNumber := orEmpty(isDecimal); isNumber(value) && isNumber(following) {
 			added += next - i

@@ -108,6 +108,20 @@ func TestASecondUpstreamChangesNoHost(t *testing.T) {
 	}
 }
 
+func TestADeadGroupOfUpstreamsChangesNoHost(t *testing.T) {
+	hit, miss := strings.NewReplacer("ADDR", "-", "STATUS", "-"), strings.NewReplacer("ADDR", "10.0.0.8:80", "STATUS", "200")
+	dead := strings.NewReplacer("ADDR", "origin.example : 10.0.0.9:80", "STATUS", "502 : 200")
+	for _, format := range []string{"ADDR STATUS blog.example MISS", "ADDR blog.example MISS", "blog.example ADDR STATUS MISS", "blog.example : ADDR MISS"} {
+		lines := func(r *strings.Replacer, n int) string {
+			return strings.Repeat(plainRequest+" "+r.Replace(format)+"\n", n)
+		}
+		log := lines(miss, 1) + lines(hit, 49) + lines(dead, 40) + lines(miss, 10)
+		if got := countAll(t, Rules{}, log).requests(); !maps.Equal(got, map[string]uint64{"blog.example/a": 100}) {
+			t.Errorf("%s gives %v", format, got)
+		}
+	}
+}
+
 func TestALogThatStartsWithRetriesKeepsItsHosts(t *testing.T) {
 	plain := strings.NewReplacer("ADDR", "10.0.0.8:80", "STATUS", "200", "TIME", "0.004")
 	retried := strings.NewReplacer("ADDR", "10.0.0.8:80, 10.0.0.9:80", "STATUS", "502, 200", "TIME", "0.004, -")

@@ -173,14 +173,15 @@ func (s *shipper) greet(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, greetingPatience)
 	defer cancel()
-	_, err := s.sender.ask(brief)
+	branch, err := s.sender.ask(brief)
 	if err == nil && s.outbox.current().isBlank() {
 		// No import begins after this report, and the second reply has any that began before.
 		s.report(brief)
 		_, err = s.sender.ask(brief)
 	}
 	// That branch would otherwise never learn that it has a shipper, and is not fed.
-	if r, ok := errors.AsType[refusal](err); ok && errors.Is(r.error, errOtherBranch) {
+	// But one that is fed under this name has its own, and would wait for this one for good.
+	if r, ok := errors.AsType[refusal](err); ok && errors.Is(r.error, errOtherBranch) && !s.outbox.current().hasRival(branch) {
 		s.feed.hinder(err.Error())
 		s.report(ctx)
 	}

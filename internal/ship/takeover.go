@@ -243,11 +243,16 @@ func (s *sender) takeOver(ctx context.Context) error {
 	return nil
 }
 
+// hasRival reports whether a shipper of another log keeps the branch fed under this one's name.
+func (st state) hasRival(branch client.Namesakes) bool {
+	return slices.ContainsFunc(branch.Senders, func(sender string) bool { return sender != st.Sender })
+}
+
 // mayTakeOver refuses where the unknown batches are more likely those of a mistake than of a loss.
 func (s *sender) mayTakeOver(branch client.Namesakes) error {
 	st := s.outbox.current()
 	switch own := branch.Batches[st.Producer]; {
-	case slices.ContainsFunc(branch.Senders, func(sender string) bool { return sender != st.Sender }):
+	case st.hasRival(branch):
 		return refusal{fmt.Errorf("a shipper of another log is running as %q: give this one another --name", s.Name)}
 	case s.epoch != "" && own > 0 && !st.allowsFor(othersThan(st.Producer, branch), branch):
 		return refusal{fmt.Errorf("another shipper has taken over as %q: stop one of the two, or give it another --name", s.Name)}

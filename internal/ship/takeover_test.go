@@ -384,6 +384,20 @@ func TestAnOutboxRemembersItsBranchThroughATakeover(t *testing.T) {
 	}
 }
 
+func TestAStrayShipperLeavesNoFeedAtABranchThatHasItsOwn(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.serve("/a", 5)
+	w.expectExact()
+	w.kill()
+	w.restore(nil)
+	w.fleet.Branch, w.senders, w.reports = "york", []string{"another"}, nil
+	w.expectError(Run(t.Context(), w.config), `of the branch "leeds"`)
+	if len(w.reports) > 0 {
+		t.Errorf("york was told %v", w.reports)
+	}
+}
+
 func TestAnOutboxWithNoNameKeepsItsCountsFromAnotherBranch(t *testing.T) {
 	if knownbug.Open(t, 2263, "york has counted") {
 		return

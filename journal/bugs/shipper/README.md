@@ -234,3 +234,5 @@
 | [2421](2421-a-stop-cut-off-a-restart-or-a-fetch-unmarked.md) | Varnish's stop cut off a restarted request, or a lone fetch, with no mark |
 | [2422](2422-a-closed-logger-kept-its-lock.md) | A logger that had closed its spool kept its lock for a moment |
 | [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
+| [2464](2464-a-dead-group-of-upstreams-moved-the-host.md) | A dead group of upstreams moved the host |
+| [2465](2465-a-stray-shipper-left-a-feed.md) | A stray shipper left a feed that never ended |
