@@ -216,7 +216,7 @@
 | [2224](2224-settings-in-a-hidden-folder-changed-unseen.md) | Settings in a hidden folder changed unseen |
 | [2225](2225-slices-within-a-bypass-passed-for-saved.md) | Slices within a bypass passed for saved |
 | [2226](2226-a-file-behind-a-secret-one-changed-unseen.md) | A file behind a secret one changed unseen |
-| [2227](2227-a-new-file-behind-a-secret-one-goes-unseen-open.md) | A new file behind a secret one goes unseen (open) |
+| [2227](2227-a-new-file-behind-a-secret-one-went-unseen.md) | A new file behind a secret one went unseen |
 | [2228](2228-what-a-mirror-fetched-was-not-counted.md) | What a mirror fetched was not counted |
 | [2229](2229-nginxs-own-log-is-written-twice-open.md) | nginx's own log is written twice (open) |
 | [2230](2230-a-maintenance-page-ended-an-acceptance.md) | A maintenance page ended an acceptance |
@@ -231,8 +231,23 @@
 | [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |
 | [2300](2300-an-abandoned-include-is-not-logged-open.md) | An abandoned include is not logged (open) |
 | [2301](2301-a-killed-varnishs-last-lines-come-late-open.md) | A killed Varnish's last lines come late (open) |
+| [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
 | [2421](2421-a-stop-cut-off-a-restart-or-a-fetch-unmarked.md) | Varnish's stop cut off a restarted request, or a lone fetch, with no mark |
 | [2422](2422-a-closed-logger-kept-its-lock.md) | A logger that had closed its spool kept its lock for a moment |
-| [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
+| [2423](2423-a-starved-set-up-chased-varnishs-ring.md) | A starved set-up chased the end of Varnish's ring |
+| [2440](2440-a-log-beside-a-spool-counted-slices.md) | A log beside a spool counted slices as requests |
+| [2441](2441-a-redirected-subrequest-counted-as-a-request.md) | A redirected subrequest counted as a request |
+| [2442](2442-a-counted-block-within-a-bypass-was-lost.md) | A counted block within a bypass was lost unseen |
+| [2443](2443-a-second-set-up-missed-a-failed-reload.md) | A second set-up missed a failed reload |
+| [2444](2444-an-old-file-excused-a-new-bypass.md) | An old file excused a new bypass |
+| [2445](2445-a-cut-off-squids-gap-ended-too-soon.md) | A cut-off Squid's gap ended too soon |
+| [2446](2446-a-harmless-edit-beside-a-secret-file-was-a-gap.md) | A harmless edit beside a secret file was a gap |
+| [2447](2447-an-accepted-server-took-a-counted-name.md) | An accepted server took a counted name |
+| [2448](2448-a-closed-folder-cut-squid-off-unseen.md) | A closed folder cut Squid off unseen |
+| [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
+| [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
 | [2464](2464-a-dead-group-of-upstreams-moved-the-host.md) | A dead group of upstreams moved the host |
 | [2465](2465-a-stray-shipper-left-a-feed.md) | A stray shipper left a feed that never ended |
+| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
+| [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
+| [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
