@@ -433,6 +433,18 @@ func TestAnOutboxThatNeverHadALineServesAnyBranch(t *testing.T) {
 	}
 }
 
+func TestAVisitToABranchWithItsOwnShipperRenamesNoEmptyOutbox(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "york"
+	w.expectExact()
+	w.fleet.Branch, w.senders = "leeds", []string{"another"}
+	w.expectError(w.once(), `of the branch "york"`)
+	w.fleet.Branch, w.senders = "york", nil
+	w.serve("/a", 5)
+	w.must(w.poll())
+	w.expectCounted()
+}
+
 // Nothing says under which name the lines were served, so they wait in the log for a person's choice.
 func TestAnEmptyOutboxKeepsItsNameIfTheLogHasGainedLines(t *testing.T) {
 	for _, rotated := range []bool{false, true} {
