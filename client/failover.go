@@ -214,12 +214,13 @@ func getBest[T verdict](ctx context.Context, c *Client, path string, query url.V
 	return best, nil
 }
 
-// isDown reports whether a failure is one that a server's restart would cause.
+// isDown reports whether a failure is one that a restart of a server, or of its machine, would cause.
 func isDown(err error) bool {
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p.Status == http.StatusBadGateway
 	}
-	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
+	causes := []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EHOSTUNREACH, syscall.ENETUNREACH, io.EOF}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // retryAfter says when the first server that was busy or not ready is worth asking again.

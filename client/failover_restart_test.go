@@ -36,7 +36,7 @@ func askDuring(t *testing.T, first error, lasts, patience time.Duration) (took t
 
 func TestAQuestionOutlastsARestartOfItsOnlyCoordinator(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for _, first := range []error{syscall.ECONNREFUSED, syscall.ECONNRESET, io.EOF} {
+		for _, first := range []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EHOSTUNREACH, syscall.ENETUNREACH, io.EOF} {
 			if _, err := askDuring(t, first, 12*time.Second, 0); err != nil {
 				t.Errorf("after %v: %v", first, err)
 			}

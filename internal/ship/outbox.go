@@ -109,7 +109,6 @@ func (o *outbox) load(config Config) (err error) {
 	o.state, err = loadState(o.dir)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && o.state.isBlank() {
 		o.state = newState(config)
-		o.state.Lineless = old == ""
 		err = o.dropUncommitted()
 		if err == nil {
 			err = o.migrate(config)
@@ -205,7 +204,6 @@ func (o *outbox) commit(at *position, batches ...storedBatch) error {
 	var frames []byte
 	for _, b := range batches {
 		next.Last, next.Latest = next.Last+1, max(next.Latest, b.Latest)
-		next.Lineless = next.Lineless && b.Len() == 0
 		b.Latest, b.Tag = next.Latest, mathrand.Uint64()
 		frames = o.appendFrame(frames, next.Last, b)
 	}

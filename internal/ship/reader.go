@@ -208,12 +208,12 @@ func (r *reader) read() (chunk, error) {
 	return r.readSpool()
 }
 
-// hasNoLines reports whether the outbox has never had a line, and the log has neither a line nor a gap for it.
+// hasNoLines reports whether the outbox is empty, and the log has neither a line nor a gap for it.
 // It commits nothing, so a shipper that stops now leaves any lines in the log.
 func (r *reader) hasNoLines() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	isIdle := func() bool { return r.outbox.current().Lineless && len(r.pending) == 0 && r.waiting == nil }
+	isIdle := func() bool { return r.outbox.current().isEmpty() && len(r.pending) == 0 && r.waiting == nil }
 	if !isIdle() || r.parser == nil && r.open() != nil {
 		return false
 	}

@@ -445,6 +445,18 @@ func TestAVisitToABranchWithItsOwnShipperRenamesNoEmptyOutbox(t *testing.T) {
 	w.expectCounted()
 }
 
+// Another branch would take a later batch, even one with no lines, for a sign that it has lost those before.
+func TestAnOutboxThatHasSentASecondBatchKeepsItsName(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.expectExact()
+	w.must(w.ship.reader.addGap(t.Context(), gap{reason: "an import ended earlier"}))
+	w.must(w.poll())
+	w.fleet.Branch = "york"
+	w.restore(nil)
+	w.expectError(w.poll(), `of the branch "leeds"`)
+}
+
 // Nothing says under which name the lines were served, so they wait in the log for a person's choice.
 func TestAnEmptyOutboxKeepsItsNameIfTheLogHasGainedLines(t *testing.T) {
 	for _, rotated := range []bool{false, true} {
@@ -461,7 +473,7 @@ func TestAnEmptyOutboxKeepsItsNameIfTheLogHasGainedLines(t *testing.T) {
 			w.fleet.Branch = "york"
 			w.restore(nil)
 			w.expectError(Run(t.Context(), w.config), `of the branch "leeds"`)
-			if st, err := loadState(w.config.Dir); err != nil || !st.Lineless || len(w.counted()) > 0 {
+			if st, err := loadState(w.config.Dir); err != nil || st.Latest != 0 || len(w.counted()) > 0 {
 				t.Errorf("york has counted %v, and the outbox is %+v: %v", w.counted(), st, err)
 			}
 			w.fleet.Branch = "leeds"

@@ -6,9 +6,10 @@
 
 **Cause.** Only a blank outbox took a new name, and it stops being blank once the log is opened.
 
-**Fix.** A new outbox records that it has had no line, until it commits one. Such an outbox takes a new name if one more reading of the log finds no line and no gap.
-That reading commits nothing, so a refusal leaves a spool's lines in the spool. The time of the latest line could not stand for the record, since a log may have no times.
+**Fix.** An outbox that has only its first batch, which is empty, takes a new name if one more reading of the log finds no line and no gap. That reading commits nothing, so a refusal leaves a spool's lines in the spool.
+At first any outbox that had had no line did so. That caused bugs [2466](2466-a-refused-visit-renamed-an-empty-outbox.md) and [2467](2467-a-renamed-outbox-claimed-a-loss.md).
 
 **Test.** `ship.TestAnOutboxThatNeverHadALineServesAnyBranch` and `ship.TestAnEmptyOutboxKeepsItsNameIfTheLogHasGainedLines`.
 
-**Cost.** An optional field in the state, which the earlier release ignores. The reading is made only when the name differs. If the cache has served requests since the shipper last ran, it still stops, since nothing says under which name.
+**Cost, and what is left.** The reading is made only when the name differs. The shipper still stops if the cache has served requests since it last ran, since nothing says under which name.
+So it does once the first branch has had a second batch, as after a gap or a restart of the shipper.

@@ -249,6 +249,7 @@
 | [2464](2464-a-dead-group-of-upstreams-moved-the-host.md) | A dead group of upstreams moved the host |
 | [2465](2465-a-stray-shipper-left-a-feed.md) | A stray shipper left a feed that never ended |
 | [2466](2466-a-refused-visit-renamed-an-empty-outbox.md) | A refused visit renamed an empty outbox |
+| [2467](2467-a-renamed-outbox-claimed-a-loss.md) | A renamed outbox made its new branch claim a loss |
 | [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
 | [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
