@@ -194,31 +194,15 @@ func (r *reader) step() (c chunk, err error) {
 	if err != nil {
 		return c, err
 	}
-	c, err = r.read()
+	if r.follower != nil {
+		c, err = r.follow()
+	} else {
+		c, err = r.readSpool()
+	}
 	if !holdsBack() {
 		err = cmp.Or(r.commit(), err)
 	}
 	return c, err
-}
-
-func (r *reader) read() (chunk, error) {
-	if r.follower != nil {
-		return r.follow()
-	}
-	return r.readSpool()
-}
-
-// hasNoLines reports whether the outbox is empty, and the log has neither a line nor a gap for it.
-// It commits nothing, so a shipper that stops now leaves any lines in the log.
-func (r *reader) hasNoLines() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	isIdle := func() bool { return r.outbox.current().isEmpty() && len(r.pending) == 0 && r.waiting == nil }
-	if !isIdle() || r.parser == nil && r.open() != nil {
-		return false
-	}
-	c, err := r.read()
-	return err == nil && !c.more && isIdle()
 }
 
 func (r *reader) commit() error {

@@ -135,7 +135,7 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	if err != nil {
 		return branch, err
 	}
-	if err := s.keepToBranch(branch); err != nil {
+	if err := s.keepToBranch(branch.Branch); err != nil {
 		return branch, err
 	}
 	if unknown := lacking(branch.Counters, s.Rules.Counters); len(unknown) == len(s.Rules.Counters) || len(unknown) > 0 && !s.Optional {

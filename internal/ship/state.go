@@ -105,10 +105,9 @@ type position struct {
 
 // isBlank reports whether the outbox has neither opened a log nor anything to say. It then sends
 // nothing and keeps no name, so a mistyped path binds nothing.
-func (st state) isBlank() bool { return st.Position == position{} && st.isEmpty() }
-
-// isEmpty reports whether the outbox has only a producer's first batch, and no gap in that. Any branch may be sent it.
-func (st state) isEmpty() bool { return st.Last == 1 && st.TookOver == 0 }
+func (st state) isBlank() bool {
+	return st.Position == position{} && st.Last == 1 && st.TookOver == 0
+}
 
 var errDamaged = errors.New("it is damaged")
 

@@ -137,14 +137,11 @@ var errOtherBranch = errors.New("the outbox is another branch's")
 // That would pass for a lost disk, and be sent the first one's counts. Nor can the outbox go on from
 // what it has sent, since nothing says which of the two served the lines after that.
 // The same name in another fleet is the same shop, and is sent everything.
-func (s *sender) keepToBranch(branch client.Namesakes) error {
-	st, name := s.outbox.current(), branch.Branch
-	// A branch that has had another shipper of this name may yet refuse this one, and is more likely the wrong one.
-	isVacant := !st.hasRival(branch) && len(othersThan(st.Producer, branch)) == 0
-	switch {
+func (s *sender) keepToBranch(name string) error {
+	switch st := s.outbox.current(); {
 	case name == "" || name == st.Branch:
 		return nil
-	case st.Branch == "" || st.isBlank() || isVacant && s.reader.hasNoLines():
+	case st.Branch == "" || st.isBlank():
 		return s.outbox.update(func(next *sending) { next.Branch = name })
 	default:
 		return refusal{fmt.Errorf("%w: %s has the requests of the branch %q, and this branch is %q: check --server. "+

@@ -231,7 +231,7 @@
 | [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |
 | [2300](2300-an-abandoned-include-is-not-logged-open.md) | An abandoned include is not logged (open) |
 | [2301](2301-a-killed-varnishs-last-lines-come-late-open.md) | A killed Varnish's last lines come late (open) |
-| [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
+| [2302](2302-an-empty-outbox-refuses-a-new-name-open.md) | An empty outbox refuses a new name (open) |
 | [2421](2421-a-stop-cut-off-a-restart-or-a-fetch-unmarked.md) | Varnish's stop cut off a restarted request, or a lone fetch, with no mark |
 | [2422](2422-a-closed-logger-kept-its-lock.md) | A logger that had closed its spool kept its lock for a moment |
 | [2423](2423-a-starved-set-up-chased-varnishs-ring.md) | A starved set-up chased the end of Varnish's ring |
