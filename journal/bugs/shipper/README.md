@@ -231,7 +231,7 @@
 | [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |
 | [2300](2300-an-abandoned-include-is-not-logged-open.md) | An abandoned include is not logged (open) |
 | [2301](2301-a-killed-varnishs-last-lines-come-late-open.md) | A killed Varnish's last lines come late (open) |
-| [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
+| [2302](2302-an-empty-outbox-refuses-a-new-name-open.md) | An empty outbox refuses a new name (open) |
 | [2421](2421-a-stop-cut-off-a-restart-or-a-fetch-unmarked.md) | Varnish's stop cut off a restarted request, or a lone fetch, with no mark |
 | [2422](2422-a-closed-logger-kept-its-lock.md) | A logger that had closed its spool kept its lock for a moment |
 | [2423](2423-a-starved-set-up-chased-varnishs-ring.md) | A starved set-up chased the end of Varnish's ring |
@@ -246,6 +246,10 @@
 | [2448](2448-a-closed-folder-cut-squid-off-unseen.md) | A closed folder cut Squid off unseen |
 | [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
 | [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
+| [2464](2464-a-dead-group-of-upstreams-moved-the-host.md) | A dead group of upstreams moved the host |
+| [2465](2465-a-stray-shipper-left-a-feed.md) | A stray shipper left a feed that never ended |
+| [2466](2466-a-refused-visit-renamed-an-empty-outbox.md) | A refused visit renamed an empty outbox |
+| [2467](2467-a-renamed-outbox-claimed-a-loss.md) | A renamed outbox made its new branch claim a loss |
 | [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
 | [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
