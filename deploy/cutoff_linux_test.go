@@ -87,6 +87,7 @@ func TestASquidThatWasCutOffIsAGapUntilItReloads(t *testing.T) {
 	_, err := watch.Look()
 	s.must(err)
 	s.start("squid")
+	s.serve("lost", 1) // until then it may still act as root
 	s.must(watch.Glance())
 	if _, err := watch.Look(); err == nil {
 		t.Fatal("the keeper finds Squid sound")

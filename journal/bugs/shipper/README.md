@@ -245,3 +245,4 @@
 | [2448](2448-a-closed-folder-cut-squid-off-unseen.md) | A closed folder cut Squid off unseen |
 | [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
 | [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
+| [2451](2451-nginxs-own-reply-counted-as-saved.md) | nginx's own reply counted as saved |
