@@ -234,6 +234,7 @@
 | [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
 | [2421](2421-a-stop-cut-off-a-restart-or-a-fetch-unmarked.md) | Varnish's stop cut off a restarted request, or a lone fetch, with no mark |
 | [2422](2422-a-closed-logger-kept-its-lock.md) | A logger that had closed its spool kept its lock for a moment |
+| [2423](2423-a-starved-set-up-chased-varnishs-ring.md) | A starved set-up chased the end of Varnish's ring |
 | [2440](2440-a-log-beside-a-spool-counted-slices.md) | A log beside a spool counted slices as requests |
 | [2441](2441-a-redirected-subrequest-counted-as-a-request.md) | A redirected subrequest counted as a request |
 | [2442](2442-a-counted-block-within-a-bypass-was-lost.md) | A counted block within a bypass was lost unseen |
@@ -246,3 +247,6 @@
 | [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
 | [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
 | [2451](2451-nginxs-own-reply-counted-as-saved.md) | nginx's own reply counted as saved |
+| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
+| [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
+| [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
