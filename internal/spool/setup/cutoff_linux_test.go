@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
@@ -59,6 +60,28 @@ func TestAServiceWithAPrivateWorkingFolderIsCutOff(t *testing.T) {
 	}
 	if varnishElsewhere(path, func(process string) bool { return process == own }) == "" {
 		t.Error("the keeper finds Varnish sound")
+	}
+}
+
+func TestALossOutlastsAKeeperThatIsShutOutOfTheSpool(t *testing.T) {
+	if knownbug.Open(t, 2452, "the spool has no loss") {
+		return
+	}
+	dropRights(t)
+	m := Machine{Root: t.TempDir()}
+	w := watchOf(m)
+	writeServer(t, m, "access_log off;")
+	_, err := spool.Keep(w.Spool, 1<<20)
+	err = errors.Join(err, accept(w.Spool, nil), os.Chmod(w.Spool, 0))
+	found, _ := w.Look() // it says that it may not write
+	writeServer(t, m, "")
+	err = errors.Join(err, os.Chmod(w.Spool, 0o600))
+	_, failure := watchOf(m).Look()
+	header, unread := os.ReadFile(w.Spool)
+	if err := errors.Join(err, failure, unread); err != nil || len(found) == 0 {
+		t.Fatal(found, err)
+	} else if !strings.Contains(string(header), string(spool.Bypassed)) {
+		t.Error("the spool has no loss")
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -44,12 +45,14 @@ const filesSuffix = ".files"
 // leafMark starts a second line in that list for each file that includes no other.
 const leafMark = "leaf "
 
+var includeWord = regexp.MustCompile(`\binclude\b`)
+
 func mayInclude(file string) bool {
 	if info, err := os.Stat(file); err != nil || !info.Mode().IsRegular() {
 		return true
 	}
 	text, err := os.ReadFile(file)
-	return err != nil || strings.Contains(string(text), "include")
+	return err != nil || includeWord.Match(text)
 }
 
 // ListSettings tells the keeper of a packaged cache which files to watch behind any that it may not read.

@@ -113,7 +113,7 @@ func TestASecretFileThatIncludesNothingHidesNoOther(t *testing.T) {
 	secret, snippet := m.Root+"/secret", m.Root+"/snippet"
 	writeServer(t, m, "include "+secret+"; include "+snippet+";")
 	_, err := spool.Keep(w.Spool, 1<<20)
-	err = errors.Join(err, write(secret, "gzip on;"), write(snippet, "deny all;"), accept(w.Spool, nil), m.ListSettings("nginx"),
+	err = errors.Join(err, write(secret, "add_header Strict-Transport-Security includeSubDomains;"), write(snippet, "deny all;"), accept(w.Spool, nil), m.ListSettings("nginx"),
 		os.Chmod(secret, 0), os.Chtimes(w.Spool+acceptedSuffix, later, later.Add(-time.Second)))
 	writeServer(t, m, "include "+secret+";")
 	if err := errors.Join(err, os.Chtimes(snippet, later, later)); err != nil {

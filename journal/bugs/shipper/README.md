@@ -247,6 +247,7 @@
 | [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
 | [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
 | [2451](2451-nginxs-own-reply-counted-as-saved.md) | nginx's own reply counted as saved |
+| [2452](2452-a-keeper-that-is-shut-out-records-no-loss-open.md) | A keeper that is shut out records no loss (open) |
 | [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
 | [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
