@@ -35,38 +35,31 @@ type reading struct {
 	bypasses []Bypass
 	// named says that they name the log at all.
 	named bool
-	files []string
+	// sources are the files that were tried, even if empty or unreadable, and the globs that were followed.
+	sources []string
 	// counts reports whether the log gets the requests of an entry of a list, if no bypass has it.
 	counts func(entry string) bool
+	inner  innerBlocks
 }
 
 var watchedCaches = []watchedCache{
 	{"nginx", NginxSettings, nginx{}.conf(), nginxCommand, nginxWorkers,
 		func(settings, log string) (reading, error) {
-			top, err := parseNginx(settings)
-			bypasses, counted := sortBlocks(top, log)
+			top, sources, err := readNginx(settings)
+			bypasses, counted, inner := sortBlocks(top, log)
 			counts := func(entry string) bool {
 				itself, writes := counted[entry[:strings.LastIndexByte(entry, ' ')+1]]
 				return itself || writes && err == nil // an unread file may give the block another log
 			}
-			return reading{bypasses, namesLog(top, log), filesOf(top), counts}, err
+			return reading{bypasses, namesLog(top, log), sources, counts, inner}, err
 		}},
 	{"squid", SquidSettings, squid{}.conf(), squidCommand, squidListeners,
 		func(settings, log string) (reading, error) {
-			lines, err := parseSquid(settings, 0)
-			r := reading{bypasses: squidsBypasses(lines, log), counts: func(string) bool { return err == nil }}
-			for _, l := range lines {
-				r.named, r.files = r.named || l.logsTo(log), append(r.files, l.file)
-			}
-			return r, err
+			var sources []string
+			lines, err := readSquid(settings, 0, &sources)
+			named := slices.ContainsFunc(lines, func(l squidLine) bool { return l.logsTo(log) })
+			return reading{squidsBypasses(lines, log), named, sources, func(string) bool { return err == nil }, innerBlocks{}}, err
 		}},
-}
-
-func filesOf(block crossplane.Directives) (files []string) {
-	for _, d := range block {
-		files = append(append(files, d.File), filesOf(d.Block)...)
-	}
-	return slices.Compact(files)
 }
 
 // A Watch notices when a cache's settings come to let requests bypass a spool.
@@ -104,7 +97,8 @@ func (w *Watch) Look() ([]Bypass, error) {
 		w.mended = mended + v.mended
 		err = errors.Join(err, mendedNote.save(path, w.mended))
 	}
-	if !w.StandIn && w.loads.stillBypass(path, present, len(v.found) > 0 || v.unparsed) && len(v.found) == 0 {
+	why := w.cutOff(path) // Squid does not try its spool again before its next load
+	if !w.StandIn && w.loads.stillBypass(path, present, len(v.found) > 0 || v.unparsed || why != "") && len(v.found) == 0 && why == "" {
 		v.found = []Bypass{{}}
 	}
 	if len(v.found) > 0 {
@@ -113,7 +107,7 @@ func (w *Watch) Look() ([]Bypass, error) {
 		w.cleared = versionsOf(v.files...)
 		err = errors.Join(err, clearedNote.save(path, w.cleared))
 	}
-	if why := w.cutOff(path); why != "" {
+	if why != "" {
 		err = errors.Join(err, errors.New(why), spool.RecordLoss(path, spool.CutOff))
 	}
 	return v.found, errors.Join(err, v.failures)
@@ -132,7 +126,7 @@ func (w *Watch) Glance() error {
 		sockets = append(sockets, squidListeners(settings)...)
 	}
 	if v := w.judge(path); len(v.found) == 0 {
-		if !v.unparsed {
+		if !v.unparsed && (slices.Equal(sockets, w.loads.cleanSockets) || w.cutOff(path) == "") {
 			w.loads.cleanAt, w.loads.cleanSockets = now, sockets
 		}
 		return nil
@@ -222,7 +216,7 @@ type verdict struct {
 	unparsed bool
 	files    []string
 	failures error
-	// mended has the entries of accepted bypasses whose requests now reach the spool.
+	// mended has the entries of accepted bypasses whose requests now reach the spool, and of counted inner blocks.
 	mended string
 }
 
@@ -233,14 +227,14 @@ func (w *Watch) judge(path string) (v verdict) {
 	for _, c := range watchedCaches {
 		for _, settings := range w.settings[c.name] {
 			r, err := c.read(settings, path)
-			v.files, v.failures = append(v.files, r.files...), errors.Join(v.failures, err)
+			v.files, v.failures = append(v.files, r.sources...), errors.Join(v.failures, err)
 			if !r.named && err == nil {
 				v.found = append(v.found, Bypass{File: settings})
 			}
 			if w.StandIn && acceptedAt(path).IsZero() {
 				continue
 			} else if r.named && !exists(path+acceptedSuffix) {
-				v.failures = errors.Join(v.failures, w.noteUnlogged(path, r.bypasses))
+				v.failures = errors.Join(v.failures, w.noteUnlogged(path, c.conf, r.bypasses))
 			}
 			unseen := unreadIn(err)
 			if !w.StandIn { // the keeper may see more than a shipper
@@ -261,10 +255,15 @@ func (w *Watch) judge(path string) (v verdict) {
 					v.found = append(v.found, Bypass{File: unread.Path, Unread: true})
 				}
 			}
-			found, unused := w.unaccepted(path, c.conf, r.bypasses)
+			found, unused := w.unaccepted(path, r.bypasses)
 			v.found = append(v.found, found...)
+			if !r.named || v.unparsed || len(w.settings[c.name]) > 1 {
+				continue
+			}
+			lost, counted := r.inner.since(w.mendedIn(path))
+			v.found, v.mended = append(v.found, lost...), v.mended+counted
 			for entry := range strings.Lines(unused) {
-				if r.named && !v.unparsed && len(w.settings[c.name]) == 1 && r.counts(entry) {
+				if r.counts(entry) {
 					v.mended += entry
 				}
 			}
