@@ -43,7 +43,7 @@
 | [1855](1855-a-region-opened-its-neighbours-too.md) | A region opened its neighbours too |
 | [1856](1856-csv-gave-0-for-a-counter-that-was-not-counted.md) | CSV gave 0 for a counter that was not counted |
 | [2162](2162-ctrl-c-did-not-end-a-wait-for-input.md) | Ctrl-C did not end a wait for input |
-| [2484](2484-ctrl-c-could-store-a-cut-roster.md) | Ctrl-C could store a cut roster |
 | [2164](2164-a-client-does-not-wait-for-a-restart.md) | A client did not wait for a restart |
 | [2462](2462-an-items-table-hid-a-gap.md) | An item's table showed a branch with a gap as whole |
 | [2463](2463-a-branch-that-was-left-out-was-said-to-count.md) | A branch that was left out was said to count |
+| [2484](2484-ctrl-c-could-store-a-cut-roster.md) | Ctrl-C could store a cut roster |

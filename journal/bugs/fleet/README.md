@@ -143,5 +143,5 @@
 | [2012](2012-a-second-move-leaves-the-note-behind-open.md) | A second move leaves the note behind (open) |
 | [2013](2013-a-second-loss-accepted-elsewhere.md) | An answer outlived a second loss that was accepted elsewhere |
 | [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
-| [2483](2483-the-doctor-counts-a-coordinator-twice-open.md) | The doctor counts a coordinator with two addresses twice (open) |
 | [2461](2461-a-coordinator-deleted-its-own-note.md) | A coordinator deleted its own note |
+| [2483](2483-the-doctor-counts-a-coordinator-twice-open.md) | The doctor counts a coordinator with two addresses twice (open) |

@@ -231,12 +231,9 @@
 | [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |
 | [2300](2300-an-abandoned-include-is-not-logged-open.md) | An abandoned include is not logged (open) |
 | [2301](2301-a-killed-varnishs-last-lines-come-late-open.md) | A killed Varnish's last lines come late (open) |
-| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
-| [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
-| [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
+| [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
 | [2421](2421-a-stop-cut-off-a-restart-or-a-fetch-unmarked.md) | Varnish's stop cut off a restarted request, or a lone fetch, with no mark |
 | [2422](2422-a-closed-logger-kept-its-lock.md) | A logger that had closed its spool kept its lock for a moment |
-| [2302](2302-an-empty-outbox-refuses-a-new-name.md) | An empty outbox refused a new name |
 | [2423](2423-a-starved-set-up-chased-varnishs-ring.md) | A starved set-up chased the end of Varnish's ring |
 | [2440](2440-a-log-beside-a-spool-counted-slices.md) | A log beside a spool counted slices as requests |
 | [2441](2441-a-redirected-subrequest-counted-as-a-request.md) | A redirected subrequest counted as a request |
@@ -249,3 +246,6 @@
 | [2448](2448-a-closed-folder-cut-squid-off-unseen.md) | A closed folder cut Squid off unseen |
 | [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
 | [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
+| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
+| [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
+| [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
