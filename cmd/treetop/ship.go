@@ -91,6 +91,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 			defer config.Client.Close()
 			var buffers setup.Buffers
 			config.LogDelay, config.LastKill, config.CarryBuffers = buffers.Delay, buffers.LastKill, buffers.Carry
+			config.LongestDelay = setup.Machine{}.LongestDelay
 			config.AreIdle, config.TwinLogs, config.LogsSubrequests = setup.AreIdle, setup.Machine{}.TwinLogs, setup.Machine{}.LogsSubrequests
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)

@@ -104,11 +104,15 @@ func (s *sender) leaveOutImported(st state) error {
 // The gap of a takeover covers that time already.
 func (s *sender) bridgeImport() error {
 	st := s.outbox.current()
-	at, end := st.Position, window.ImportedSpan(s.branch.Imported)[1]
+	imported := window.ImportedSpan(s.branch.Imported)
+	at, end := st.Position, imported[1]
 	hasRead := at.Followed != nil || at.Spool.CaughtUp != 0 || at.LastLine != 0
 	bridged := st.Bridged && (st.BridgedTo == 0 || at.Began <= st.BridgedTo)
 	if bridged || st.TookOver != 0 || !hasRead || end == 0 || at.Began < end {
 		return nil
+	}
+	if s.LongestDelay != nil { // the import could not read what was still in a buffer
+		end = max(end-int64(math.Ceil(s.LongestDelay(s.Log).Seconds())), imported[0])
 	}
 	gap := s.gapBatch(max(end, st.BridgedTo), at.Began, "no log was read from the end of the import to the shipper's start")
 	if err := s.outbox.commit(nil, storedBatch{gap, label{Earliest: noLines}}); err != nil {

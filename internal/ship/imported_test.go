@@ -1,6 +1,7 @@
 package ship
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -29,6 +30,23 @@ func TestTheTimeBetweenAnImportAndASpoolIsOneGap(t *testing.T) {
 			w.expectCounted()
 			if gaps := w.gaps(); len(gaps) != 1 || gaps[0].Since != end || gaps[0].Until != start {
 				t.Errorf("the gaps are %v, want one from %d to %d", gaps, end, start)
+			}
+		}))
+	}
+}
+
+func TestAnImportsGapHasTheTimeOfLinesThatWereStillInABuffer(t *testing.T) {
+	for delay, want := range map[time.Duration]int64{59500 * time.Millisecond: 60, math.MaxInt64: 100} {
+		t.Run(delay.String(), inBubble(func(t *testing.T) {
+			w := newWorld(t)
+			end := w.clock.Unix() - 3600
+			w.fleet.Imported = []client.ImportedFile{{Ended: window.Period{end - 100, end}}}
+			w.config.LongestDelay = func(string) time.Duration { return delay }
+			w.useSpool()
+			w.serve("/a", 5)
+			w.expectGap("end of the import")
+			if gaps := w.gaps(); len(gaps) != 1 || gaps[0].Since != end-want {
+				t.Errorf("the gaps are %v, want one from %d", gaps, end-want)
 			}
 		}))
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	AreIdle func(daemons string) bool
 	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
 	LogDelay func(log string) time.Duration
+	// LongestDelay says the same of all the logs of the cache that writes one. It may be nil.
+	LongestDelay func(log string) time.Duration
 	// LastKill, if not nil, returns when a worker of nginx last died that buffered a log, and for how long it could.
 	LastKill func(log string) (time.Time, time.Duration)
 	// CarryBuffers, if not nil, returns what those two must remember. It is given what it returned last.

@@ -1,10 +1,12 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -144,9 +146,10 @@ func (s *sender) keepToBranch(name string) error {
 	case st.Branch == "" || st.isBlank() || s.reader.hasNoLines():
 		return s.outbox.update(func(next *sending) { next.Branch = name })
 	default:
+		folder, _ := filepath.EvalSymlinks(s.Dir) // systemd would only make its link again
 		return refusal{fmt.Errorf("%w: %s has the requests of the branch %q, and this branch is %q: check --server. "+
 			"If the machine has changed its name, move that folder away, and also %s and its rotated files, and have the cache open a new log",
-			errOtherBranch, s.Dir, st.Branch, name, s.Log)}
+			errOtherBranch, cmp.Or(folder, s.Dir), st.Branch, name, s.Log)}
 	}
 }
 

@@ -3,6 +3,7 @@ package ship
 import (
 	"fmt"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -365,6 +366,19 @@ func TestAnOutboxKeepsItsCountsForItsOwnBranch(t *testing.T) {
 			w.expectExact()
 		}))
 	}
+}
+
+func TestTheOutboxToMoveAwayIsNamedByItsRealPath(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.serve("/a", 5)
+	w.expectExact()
+	w.kill()
+	folder, link := w.config.Dir, t.TempDir()+"/link"
+	w.must(os.Symlink(folder, link))
+	w.config.Dir, w.fleet.Branch = link, "york"
+	w.restore(nil)
+	w.expectError(w.once(), folder+" has the requests")
 }
 
 func TestAnOutboxRemembersItsBranchThroughATakeover(t *testing.T) {

@@ -132,3 +132,21 @@ func (n nginxStart) errorLogs(settings crossplane.Directives) (paths []string) {
 	}
 	return paths
 }
+
+// LongestDelay returns the longest Delay that the settings give any log of an nginx which writes this one.
+func (m Machine) LongestDelay(log string) (longest time.Duration) {
+	log, _ = filepath.Abs(log) // the shipper has opened it
+	for _, n := range m.nginxes() {
+		settings := n.readable()
+		if hasLog(settings, func(named string) bool { return n.names(named, log) }) {
+			longest = max(longest, delayIn(settings, func(string) bool { return true }))
+		}
+	}
+	return longest
+}
+
+func hasLog(block crossplane.Directives, isLog func(named string) bool) bool {
+	return slices.ContainsFunc(block, func(d *crossplane.Directive) bool {
+		return d.Directive == "access_log" && len(d.Args) > 0 && isLog(d.Args[0]) || hasLog(d.Block, isLog)
+	})
+}

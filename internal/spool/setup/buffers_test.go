@@ -22,6 +22,19 @@ func TestLogDelayIsThatOfTheLogsOwnBuffer(t *testing.T) {
 	}
 }
 
+func TestLongestDelayIsOfAnyLogOfTheSameNginx(t *testing.T) {
+	m := Machine{Root: t.TempDir()}
+	text := "http { access_log /a.spool ours; server { access_log /a.log main buffer=64k flush=5m; access_log /b.log main gzip flush=1s; } }"
+	if err := write(m.Root+"/etc/nginx/nginx.conf", text); err != nil {
+		t.Fatal(err)
+	}
+	for log, want := range map[string]time.Duration{"/a.spool": 5 * time.Minute, "/squid.spool": 0} {
+		if got := m.LongestDelay(log); got != want {
+			t.Errorf("%s gives %v, want %v", log, got, want)
+		}
+	}
+}
+
 func TestOnlyAReloadEndsABuffer(t *testing.T) {
 	was := buffer{Delay: time.Minute, Workers: []string{"old"}}
 	for name, c := range map[string]struct {

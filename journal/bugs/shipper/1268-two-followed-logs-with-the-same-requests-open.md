@@ -13,6 +13,8 @@ The test passed. But of two honest logs with other requests, the second's shippe
 
 A second try refused only a shipper's first lines, so that no upgrade would meet it. The test passed, but `neighbour-log-counted-twice` failed: an honest second log, set up as the released manual says, was left out of an exact answer. It was undone too.
 
+A model testing access logs showed that turns need no person. Two such shippers were started together 25 times: one ran 14 times, the other 10, and once neither. 20 requests were an exact 40. A fixed winner was considered, and not built: the loser cannot see one that has yet to start. Nor can an outbox keep its refusal, since both may be refused.
+
 To refuse only equal lines was not built. It misses two formats of one cache's log, and two caches in a row can leave the same lines.
 
 **Test.** `setup.TestOnlyLogsWithJustTheSameRequestsAreTwins` and `ship.TestALogIsRefusedWhileItsTwinIsCounted`. What is left has `e2e.TestTwoFollowedLogsWithTheSameRequestsCountThemOnce`, which is expected to fail.

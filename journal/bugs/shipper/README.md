@@ -249,3 +249,5 @@
 | [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
 | [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
+| [2485](2485-an-import-missed-buffered-lines.md) | An import missed buffered lines, with no mark |
+| [2486](2486-the-outbox-to-move-was-only-a-link.md) | The outbox to move away was only a link |
