@@ -256,3 +256,5 @@
 | [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
 | [2424](2424-a-lagging-logger-did-not-stop.md) | A logger that was slower than Varnish did not stop |
+| [2485](2485-an-import-missed-buffered-lines.md) | An import missed buffered lines, with no mark |
+| [2486](2486-the-outbox-to-move-was-only-a-link.md) | The outbox to move away was only a link |
