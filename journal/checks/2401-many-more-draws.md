@@ -35,8 +35,9 @@ A quoted wait is still an estimate, so this shows only that failures are rare.
 | `store`: `TestKill`, `TestEverythingAtOnce`, `TestWholeLives` | 13, 12, 12 |
 | `store`: `TestFailureThenPowerLoss`, and with a tail | 8, 7 |
 | `lab/check.TestFleetKeepsItsPromises` | 6 |
+| `store.TestPowerLossWithATail` | 4 |
 
-Counts under 30 are what fitted the time. `store.TestPowerLossWithATail` did not finish one run in 12 minutes on part of a core.
+Counts under 30 are what fitted the time. A run of `TestPowerLossWithATail` took 10 to 14 minutes, and two more were cut off at 14.
 The lab's sequences and benchmarks, and the tests of `deploy`, `enrol`, `link` and `ship` that draw only addresses, pauses or keys, were not repeated.
 
 ## One failure that was not mended
