@@ -179,7 +179,7 @@ func (s *shop) commandOf(unit string) []string {
 		return words("varnishd -F -j none -T 127.0.0.1:0 -f /etc/varnish/default.vcl -s malloc,64m -a " + s.address() +
 			workdir + strings.Join(parameters, "") + s.varnishFlags)
 	case "varnishadm":
-		return words(unit + workdir)
+		return words(unit + workdir + "-t 60")
 	case "varnishncsa":
 		return words(unit+workdir+"-a -w /var/log/varnish/varnishncsa.log -D -P /run/varnishncsa.pid -F", s.ownFormat)
 	case logger:

@@ -26,7 +26,7 @@ import (
 func varnishHolding(t *testing.T, path string) *cachetest.Cache {
 	t.Helper()
 	cache := cachetest.New(t, "varnish")
-	cache.VarnishArgs = []string{"-p", "ping_interval=1", "-p", "timeout_idle=3600", "-P", cache.Dir + "/pid"}
+	cache.VarnishArgs = []string{"-p", "ping_interval=1", "-p", "timeout_idle=3600", "-p", "between_bytes_timeout=3600", "-P", cache.Dir + "/pid"}
 	cache.Start(`import vtc;
 		sub vcl_recv { if (req.url ~ "restarted" && req.restarts == 0) { return (restart); } }
 		sub vcl_backend_fetch { if (bereq.url ~ "retried" && bereq.retries == 0) { set bereq.url = "/absent" + bereq.url; } }

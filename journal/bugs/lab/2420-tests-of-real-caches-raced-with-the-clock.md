@@ -18,10 +18,19 @@
 | `deploy.TestAMoveWaitsForAnOldWorker` | nginx gave up on the held request after 60 s, and the test then hung. | Only the test ends that request, and it fails if the move did not wait. |
 | `deploy`'s two tests of a refused reload | They stopped the set-up after 5 s, when it might not have renamed the log yet. | The 5 s start at the reload, and the error must be that of a refusal. |
 | `ship`'s tests of restores | `ship --once` passed its 20 s. It seeks the caches' processes eight times, and listed each one's folder in `/proc`. | It lists none, so a search among 900 takes 20 ms of CPU, and not 100. |
+| `deploy.TestFaultsLoseAndDoubleNoSyncedLine` | Once, `varnishadm` could not greet a starved Varnish in its 5 s, so a reload was not made. | It has 60 s. |
 
 We first suspected that our settings hang nginx. The failure's 78,000 bytes show that 39 slices came in the first minute, and the other 461 in at most 20 s. An origin that hangs there makes nginx log a timeout, and it had logged none. 106,000 slices with our settings had no pause of a second.
 On two cores with 20 busy loops, the old test had the same shape, though it passed: 2 slices a second beside the other tests, and 20 once they had ended. It took over 80 s there, 54 s with the cheaper origin, and under 5 s alone.
 
-**Fix.** As in the table. No limit is longer, and no demand is weaker.
+**Fix.** As in the table. No demand is weaker. Only the caches' and `varnishadm`'s own timeouts are longer, and those set no limit on Treetop.
 
-**Test.** The same.
+**Test.** The same. These then passed under the race detector, pinned to two to five cores of a busy machine:
+
+| Tests | Runs |
+| --- | --- |
+| The changed ones of `accesslog` and of `deploy`, and those of `spool`'s logger | 20 each |
+| All of `accesslog` with real caches | 7 |
+| `ship`'s with real processes | 3 |
+| `test/shipping` | 2 |
+| All of `deploy` | 2, after two that showed these bugs and bugs 2423 and 2424 |
