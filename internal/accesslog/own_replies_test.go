@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAReplyThatNginxPutsInAHitsPlaceSavesNothing(t *testing.T) {
@@ -68,5 +69,23 @@ func TestAReplyThatNginxPutsInAHitsPlaceSavesNothing(t *testing.T) {
 	}
 	if hits != len(saves) {
 		t.Errorf("%d of %d second requests were hits", hits, len(saves))
+	}
+}
+
+func TestACompressedReplyWithNoETagInAHitsPlaceSavesNothing(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2451, "bytes are saved") {
+		return
+	}
+	cache := cachetest.New(t, "nginx")
+	cache.Write("app.html", strings.Repeat("x", 1000))
+	cache.Start(`gzip on; etag off; proxy_cache_valid 404 1h; proxy_intercept_errors on; error_page 404 =200 /own/app.html;`)
+	for range 2 {
+		if status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/absent/a", "Accept-Encoding: gzip")); status != http.StatusOK {
+			t.Fatal(status, err)
+		}
+	}
+	if saved := countAll(t, Rules{}, string(cache.Log(cache.Spool))).keys[cachetest.Host+"/absent/a"][bytesSaved]; saved > 0 {
+		t.Errorf("%d bytes are saved", saved)
 	}
 }

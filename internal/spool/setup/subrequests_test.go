@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestWhichLogsGetSubrequests(t *testing.T) {
@@ -63,4 +65,19 @@ func TestALogBesideASpoolHasSubrequestsOnceThatHasLines(t *testing.T) {
 	expect(log+".before-spool", false, write(log+".before-spool", "a line\n"))
 	expect(log+".1", true, write(log+".1", "a line\n"))
 	expect(log+".1", false, os.Chtimes(log+".1", long, long))
+}
+
+func TestALogFromBesideAnEarlierSpoolHasSubrequests(t *testing.T) {
+	if knownbug.Open(t, 2440, "the log passes for clean") {
+		return
+	}
+	m := Machine{Root: t.TempDir()}
+	log, path := m.Root+"/a.log", m.spool("nginx")
+	writeServer(t, m, "log_subrequest on; slice 1m; SPOOL access_log "+log+";")
+	header := strings.Repeat(" ", 4095) + "\n"
+	if err := errors.Join(write(path, header+"a line\n"), write(log+".1", "a line\n"), os.Remove(path), write(path, header)); err != nil {
+		t.Fatal(err)
+	} else if !m.LogsSubrequests(log + ".1") {
+		t.Error("the log passes for clean")
+	}
 }

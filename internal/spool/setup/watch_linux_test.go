@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func writeServer(t *testing.T, m Machine, server string) {
@@ -130,6 +131,27 @@ func TestWhatWasAlwaysLeftOutIsNoGap(t *testing.T) {
 		if err := errors.Join(err, first, second); err != nil || len(found) != c.want {
 			t.Errorf("%+v: found %v (%v)", c, found, err)
 		}
+	}
+}
+
+func TestACountedBlockThatIsDeletedFromABypassIsAGap(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2442, "the keeper finds nothing") {
+		return
+	}
+	const rest = "access_log /own.log; location / { proxy_pass http://a; }"
+	m := Machine{Root: t.TempDir()}
+	w := watchOf(m)
+	writeServer(t, m, rest+" location /a { SPOOL proxy_pass http://a; }")
+	known, err := Bypasses(m.Root+NginxSettings, w.Spool)
+	_, unmade := spool.Keep(w.Spool, 1<<20)
+	err = errors.Join(err, unmade, accept(w.Spool, known))
+	before, first := w.Look()
+	writeServer(t, m, rest)
+	if found, second := w.Look(); errors.Join(err, first, second) != nil || len(before) > 0 {
+		t.Fatal(before, err, first, second)
+	} else if len(found) == 0 {
+		t.Error("the keeper finds nothing")
 	}
 }
 

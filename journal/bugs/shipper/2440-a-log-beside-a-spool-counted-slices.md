@@ -11,3 +11,5 @@
 **Test.** `setup.TestALogBesideASpoolHasSubrequestsOnceThatHasLines`.
 
 **Cost, and what is left.** The gap takes the whole file, even its lines from before the set-up. A spool that was deleted and made again still excuses the files from before that.
+
+**Still open.** `setup.TestALogFromBesideAnEarlierSpoolHasSubrequests` is expected to fail. Nothing else says when the settings were first loaded.

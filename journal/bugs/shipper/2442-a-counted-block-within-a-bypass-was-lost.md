@@ -11,3 +11,5 @@
 **Test.** `setup.TestWhatWasAlwaysLeftOutIsNoGap`.
 
 **Cost, and what is left.** The keeper's log names the block, and the doctor only the server. A block that is deleted is not noticed, and nor is one with an uncounted namesake in a server of the same name.
+
+**Still open.** `setup.TestACountedBlockThatIsDeletedFromABypassIsAGap` is expected to fail. A gap for each deleted block would hit sites that retire a path.

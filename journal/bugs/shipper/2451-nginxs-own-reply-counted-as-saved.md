@@ -11,3 +11,5 @@
 **Test.** `accesslog.TestAReplyThatNginxPutsInAHitsPlaceSavesNothing`, with a real nginx, which also checks that FastCGI's hits still save.
 
 **Cost.** A hit takes nginx 19.9 to 20.8 µs of CPU, from 20.3 to 21.3, in three runs each on a busy machine. A reply of nginx's that is compressed or a range, and has no ETag, still passes for the hit. A hit of FastCGI that a filter gives another stated length saves nothing.
+
+**Still open.** `accesslog.TestACompressedReplyWithNoETagInAHitsPlaceSavesNothing` is expected to fail. By the variables that the label reads, it looks like a compressed hit of FastCGI.
