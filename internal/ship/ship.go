@@ -53,6 +53,8 @@ type Config struct {
 	AreIdle func(daemons string) bool
 	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
 	LogDelay func(log string) time.Duration
+	// LongestDelay says the same of all the logs of the cache that writes one. It may be nil.
+	LongestDelay func(log string) time.Duration
 	// LastKill, if not nil, returns when a worker of nginx last died that buffered a log, and for how long it could.
 	LastKill func(log string) (time.Time, time.Duration)
 	// CarryBuffers, if not nil, returns what those two must remember. It is given what it returned last.
@@ -173,14 +175,15 @@ func (s *shipper) greet(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, greetingPatience)
 	defer cancel()
-	_, err := s.sender.ask(brief)
+	branch, err := s.sender.ask(brief)
 	if err == nil && s.outbox.current().isBlank() {
 		// No import begins after this report, and the second reply has any that began before.
 		s.report(brief)
 		_, err = s.sender.ask(brief)
 	}
 	// That branch would otherwise never learn that it has a shipper, and is not fed.
-	if r, ok := errors.AsType[refusal](err); ok && errors.Is(r.error, errOtherBranch) {
+	// But one that is fed under this name has its own, and would wait for this one for good.
+	if r, ok := errors.AsType[refusal](err); ok && errors.Is(r.error, errOtherBranch) && !s.outbox.current().hasRival(branch) {
 		s.feed.hinder(err.Error())
 		s.report(ctx)
 	}

@@ -1,10 +1,12 @@
 package ship
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -141,12 +143,13 @@ func (s *sender) keepToBranch(name string) error {
 	switch st := s.outbox.current(); {
 	case name == "" || name == st.Branch:
 		return nil
-	case st.Branch == "" || st.isBlank() || s.reader.hasNoLines():
+	case st.Branch == "" || st.isBlank():
 		return s.outbox.update(func(next *sending) { next.Branch = name })
 	default:
+		folder, _ := filepath.EvalSymlinks(s.Dir) // systemd would only make its link again
 		return refusal{fmt.Errorf("%w: %s has the requests of the branch %q, and this branch is %q: check --server. "+
 			"If the machine has changed its name, move that folder away, and also %s and its rotated files, and have the cache open a new log",
-			errOtherBranch, s.Dir, st.Branch, name, s.Log)}
+			errOtherBranch, cmp.Or(folder, s.Dir), st.Branch, name, s.Log)}
 	}
 }
 
@@ -243,11 +246,16 @@ func (s *sender) takeOver(ctx context.Context) error {
 	return nil
 }
 
+// hasRival reports whether a shipper of another log keeps the branch fed under this one's name.
+func (st state) hasRival(branch client.Namesakes) bool {
+	return slices.ContainsFunc(branch.Senders, func(sender string) bool { return sender != st.Sender })
+}
+
 // mayTakeOver refuses where the unknown batches are more likely those of a mistake than of a loss.
 func (s *sender) mayTakeOver(branch client.Namesakes) error {
 	st := s.outbox.current()
 	switch own := branch.Batches[st.Producer]; {
-	case slices.ContainsFunc(branch.Senders, func(sender string) bool { return sender != st.Sender }):
+	case st.hasRival(branch):
 		return refusal{fmt.Errorf("a shipper of another log is running as %q: give this one another --name", s.Name)}
 	case s.epoch != "" && own > 0 && !st.allowsFor(othersThan(st.Producer, branch), branch):
 		return refusal{fmt.Errorf("another shipper has taken over as %q: stop one of the two, or give it another --name", s.Name)}

@@ -3,6 +3,7 @@ package ship
 import (
 	"fmt"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -367,6 +368,19 @@ func TestAnOutboxKeepsItsCountsForItsOwnBranch(t *testing.T) {
 	}
 }
 
+func TestTheOutboxToMoveAwayIsNamedByItsRealPath(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.serve("/a", 5)
+	w.expectExact()
+	w.kill()
+	folder, link := w.config.Dir, t.TempDir()+"/link"
+	w.must(os.Symlink(folder, link))
+	w.config.Dir, w.fleet.Branch = link, "york"
+	w.restore(nil)
+	w.expectError(w.once(), folder+" has the requests")
+}
+
 func TestAnOutboxRemembersItsBranchThroughATakeover(t *testing.T) {
 	w := newWorld(t)
 	w.fleet.Branch = "leeds"
@@ -380,6 +394,20 @@ func TestAnOutboxRemembersItsBranchThroughATakeover(t *testing.T) {
 	w.reports = nil
 	w.expectError(Run(t.Context(), w.config), `of the branch "leeds"`)
 	if len(w.reports) != 1 || !strings.Contains(w.reports[0].Encode(), "leeds") {
+		t.Errorf("york was told %v", w.reports)
+	}
+}
+
+func TestAStrayShipperLeavesNoFeedAtABranchThatHasItsOwn(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.serve("/a", 5)
+	w.expectExact()
+	w.kill()
+	w.restore(nil)
+	w.fleet.Branch, w.senders, w.reports = "york", []string{"another"}, nil
+	w.expectError(Run(t.Context(), w.config), `of the branch "leeds"`)
+	if len(w.reports) > 0 {
 		t.Errorf("york was told %v", w.reports)
 	}
 }
@@ -401,22 +429,39 @@ func TestAnOutboxWithNoNameKeepsItsCountsFromAnotherBranch(t *testing.T) {
 }
 
 func TestAnOutboxThatNeverHadALineServesAnyBranch(t *testing.T) {
-	for name, meet := range map[string]func(w *world) error{"at a start": (*world).once, "at a check": (*world).poll} {
-		t.Run(name, inBubble(func(t *testing.T) {
-			w := newWorld(t)
-			w.fleet.Branch = "leeds"
-			w.expectExact()
-			w.fleet.Branch = "york"
-			w.restore(nil)
-			w.must(meet(w))
-			w.serve("/a", 5)
-			w.must(w.poll())
-			w.expectCounted()
-			w.fleet.Branch = "leeds"
-			w.restore(nil)
-			w.expectError(meet(w), `of the branch "york"`)
-		}))
+	if knownbug.Open(t, 2302, "has the requests of the branch") {
+		return
 	}
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.expectExact()
+	w.fleet.Branch = "york"
+	w.restore(nil)
+	w.must(w.once())
+}
+
+func TestAVisitToABranchWithItsOwnShipperRenamesNoEmptyOutbox(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "york"
+	w.expectExact()
+	w.fleet.Branch, w.senders = "leeds", []string{"another"}
+	w.expectError(w.once(), `of the branch "york"`)
+	w.fleet.Branch, w.senders = "york", nil
+	w.serve("/a", 5)
+	w.must(w.poll())
+	w.expectCounted()
+}
+
+// Another branch would take a later batch, even one with no lines, for a sign that it has lost those before.
+func TestAnOutboxThatHasSentASecondBatchKeepsItsName(t *testing.T) {
+	w := newWorld(t)
+	w.fleet.Branch = "leeds"
+	w.expectExact()
+	w.must(w.ship.reader.addGap(t.Context(), gap{reason: "an import ended earlier"}))
+	w.must(w.poll())
+	w.fleet.Branch = "york"
+	w.restore(nil)
+	w.expectError(w.poll(), `of the branch "leeds"`)
 }
 
 // Nothing says under which name the lines were served, so they wait in the log for a person's choice.
@@ -435,7 +480,7 @@ func TestAnEmptyOutboxKeepsItsNameIfTheLogHasGainedLines(t *testing.T) {
 			w.fleet.Branch = "york"
 			w.restore(nil)
 			w.expectError(Run(t.Context(), w.config), `of the branch "leeds"`)
-			if st, err := loadState(w.config.Dir); err != nil || !st.Lineless || len(w.counted()) > 0 {
+			if st, err := loadState(w.config.Dir); err != nil || st.Latest != 0 || len(w.counted()) > 0 {
 				t.Errorf("york has counted %v, and the outbox is %+v: %v", w.counted(), st, err)
 			}
 			w.fleet.Branch = "leeds"

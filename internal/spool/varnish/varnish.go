@@ -145,7 +145,8 @@ func (c *copier) run(ctx context.Context) (err error) {
 		}
 	}
 	if c.ring != nil {
-		_, c.note.Absent = c.ring.worker()
+		_, alive := c.ring.worker()
+		c.note.Absent = alive || c.ring.endFrom(c.cursor.place) != c.cursor.place // it may have ended during the last step
 	}
 	return c.out.Save(c.note)
 }
@@ -170,30 +171,33 @@ func (c *copier) moveAfter(id uint64) error {
 	if err := c.findRing(); err != nil {
 		return err
 	}
-	var latest int64
+	var latest string // times have a fixed width
 	note, found, skips := spool.Note{Ended: true}, false, false
 	if c.ring != nil {
-		scan := newCursor(c.ring, 0)
-		if id == 0 {
-			scan.place = c.ring.endFrom(0) // a cursor on a starved core may never catch up with a busy Varnish
-		}
-		for more := id != 0; more && !found; {
-			got, records, err := scan.next()
-			if err != nil {
-				return err
+		// The logger waits for this, while Varnish goes on to overwrite the place.
+		place, err := c.ring.walk(0, func(batch []byte, after int64) (bool, error) {
+			if id == 0 {
+				return false, nil
 			}
-			more, found = records != nil, got == id
-			latest = max(latest, c.ring.micros(scan.last, "Resp"))
-			skips = skips || latest != 0 && scan.place <= c.note.Place
+			got, _, ends, err := c.ring.describe(batch)
+			if err != nil {
+				return false, err
+			}
+			latest = max(latest, c.ring.text(batch, c.ring.tagTime, "Resp: "))
+			found, skips = ends && got == id, skips || latest != "" && after <= c.note.Place
+			return found, nil
+		})
+		if err != nil {
+			return err
 		}
-		note, c.scanned = spool.Note{Source: c.ring.name, Place: scan.place}, time.Now()
+		note, c.scanned = spool.Note{Source: c.ring.name, Place: place}, time.Now()
 		_, note.Absent = c.ring.worker() // a boot may come before any logger reads on from here
 	}
 	switch {
 	case id == 0:
 		return c.save(note)
 	case found:
-		return errors.Join(c.saveCut(cut{note.Place, latest}), c.save(note))
+		return errors.Join(c.saveCut(cut{note.Place, microsOf(latest)}), c.save(note))
 	case skips:
 		return c.out.Lost(spool.MoveUnproven)
 	}
@@ -314,8 +318,10 @@ func (c *copier) lose(cause spool.Cause) error {
 	return c.out.Lost(cause)
 }
 
-// copy appends the lines of the transactions that have ended.
+// copy appends the lines of the transactions that have ended. Of a run that goes on it may leave those
+// that end meanwhile, since a logger that is slower than Varnish would otherwise never return.
 func (c *copier) copy(runEnded bool) error {
+	past := (c.ring.newestSegment() + 1) * c.ring.segmentSize
 	for more := true; more; {
 		var chunk []byte
 		for more && len(chunk) < chunkSize {
@@ -351,6 +357,7 @@ func (c *copier) copy(runEnded bool) error {
 		}
 		c.cursor.lost, c.note.Place = false, c.cursor.place
 		_ = c.cursor.remember(c.memoryFile()) // a failure costs at most a gap at the next restart
+		more = more && (runEnded || c.cursor.place < past)
 	}
 	return nil
 }
