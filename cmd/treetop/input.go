@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,12 +15,30 @@ import (
 const interruptLag = 250 * time.Millisecond
 
 // input returns a command's standard input. Main turns Ctrl-C into the end of the context, so a read must end with that too.
-func input(cmd *cobra.Command) io.Reader { return interruptible{cmd} }
+func input(cmd *cobra.Command) io.Reader { return interruptible{cmd.Context(), cmd.InOrStdin()} }
 
-type interruptible struct{ cmd *cobra.Command }
+// readInput returns all of a file, or of standard input for "-". A name can be that of a pipe too, as /dev/stdin is.
+func readInput(cmd *cobra.Command, path string) ([]byte, error) {
+	if path == "-" {
+		return io.ReadAll(input(cmd))
+	} else if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() {
+		return os.ReadFile(path)
+	}
+	pipe, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer pipe.Close()
+	return io.ReadAll(interruptible{cmd.Context(), pipe})
+}
+
+type interruptible struct {
+	ctx  context.Context
+	from io.Reader
+}
 
 func (in interruptible) Read(p []byte) (int, error) {
-	ctx := in.cmd.Context()
+	ctx := in.ctx
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)
 	}
@@ -28,7 +47,7 @@ func (in interruptible) Read(p []byte) (int, error) {
 	buffer, done := make([]byte, len(p)), make(chan error, 1)
 	go func() {
 		var err error
-		n, err = in.cmd.InOrStdin().Read(buffer)
+		n, err = in.from.Read(buffer)
 		done <- err
 	}()
 	select {

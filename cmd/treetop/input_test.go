@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -44,6 +45,18 @@ func TestInputThatEndsJustBeforeAnInterruptIsNotWhole(t *testing.T) {
 				t.Errorf("with an interrupt after %v: %q, %v", lag, text, err)
 			}
 			timer.Stop()
+		}
+	})
+}
+
+func TestAFileThatIsNotRegularIsReadAsStandardInputIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, interrupt := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer interrupt()
+		root := newRootCommand()
+		root.SetContext(ctx)
+		if _, err := readInput(root, os.DevNull); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("it ended with %v", err)
 		}
 	})
 }

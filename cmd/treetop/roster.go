@@ -2,8 +2,6 @@ package main
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,19 +34,14 @@ with. A new kbps is used within seconds.`,
 				return err
 			}
 			defer c.Close()
-			var text []byte
-			switch {
-			case len(args) == 0:
+			if len(args) == 0 {
 				text, version, err := c.Roster(cmd.Context())
 				if err == nil {
 					_, err = cmd.OutOrStdout().Write(roster.WithVersion(text, version))
 				}
 				return err
-			case args[0] == "-":
-				text, err = io.ReadAll(input(cmd))
-			default:
-				text, err = os.ReadFile(args[0])
 			}
+			text, err := readInput(cmd, args[0])
 			if err != nil {
 				return err
 			}

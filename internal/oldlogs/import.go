@@ -7,6 +7,7 @@ package oldlogs
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -74,10 +75,6 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if err := im.chooseNames(ctx, files, branch.Imported); err != nil {
 		return Progress{}, err
 	}
-	files, later, err := im.keepToFirstRun(ctx, files, branch.Imported)
-	if err != nil {
-		return Progress{}, err
-	}
 	remembered := len(branch.Imported)
 	for _, f := range files {
 		im.progress.Bytes += f.size
@@ -106,10 +103,7 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	} else if err != nil {
 		return im.progress, fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
 	}
-	if len(later) == 0 {
-		return im.progress, nil
-	}
-	return im.importLater(ctx, later)
+	return im.progress, nil
 }
 
 type importer struct {
@@ -142,6 +136,22 @@ type importer struct {
 	reported, told time.Time
 }
 
+// chooseNames names the import. Earlier builds named a file by its head, so that stays its name if the branch knows it.
+func (im *importer) chooseNames(ctx context.Context, files []*file, imported []client.ImportedFile) error {
+	names := map[*file][sha256.Size]byte{}
+	for _, f := range files {
+		names[f], f.name = f.name, f.head
+	}
+	expected, err := im.Client.ExpectedBatch(ctx, arrange(files))
+	for _, f := range files {
+		if expected == 1 && !slices.ContainsFunc(imported, f.is) {
+			f.name = names[f]
+		}
+	}
+	im.name = arrange(files)
+	return err
+}
+
 // begin makes the import a feed, so that no window passes for whole before it has ended.
 func (im *importer) begin(ctx context.Context, files []*file) error {
 	expected, err := im.Client.ExpectedBatch(ctx, im.name)
@@ -160,6 +170,13 @@ func (im *importer) begin(ctx context.Context, files []*file) error {
 	im.grid, im.countedUntil = window.At(time.Unix(files[len(files)-1].first, 0), branch.HourSeconds), branch.CountedUntil
 	im.open()
 	return nil
+}
+
+// retireFalseStarts takes away the feed of any run that failed before its first batch, while a live file was still empty.
+func (im *importer) retireFalseStarts(ctx context.Context, files []*file) {
+	for n := 1; n < len(files); n++ {
+		_ = im.Client.RetireFeed(ctx, arrange(files[:n])) // most are unknown, and one that stays shows in answers
+	}
 }
 
 func formatTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
@@ -220,6 +237,10 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 	// A batch that will not be sent again must have only lines that the branch has counted.
 	if im.made+1 < im.had && l.end > f.counted {
 		return errChanged
+	}
+	// And a new batch must have none: a lost import may have been run again with other files beside this one.
+	if im.made >= im.had && l.end <= f.counted {
+		return fmt.Errorf("another import has counted %s, so use 'treetop accept-loss' if the branch still awaits this one; %w", f.path, ErrNotNew)
 	}
 	// One file may end in the second in which the next starts.
 	if im.made >= im.had && im.others[0] <= l.at && l.at < im.others[1] {

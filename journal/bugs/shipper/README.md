@@ -252,9 +252,10 @@
 | [2467](2467-a-renamed-outbox-claimed-a-loss.md) | A renamed outbox made its new branch claim a loss |
 | [2451](2451-nginxs-own-reply-counted-as-saved.md) | nginx's own reply counted as saved |
 | [2452](2452-a-keeper-that-is-shut-out-records-no-loss-open.md) | A keeper that is shut out records no loss (open) |
-| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import could not go on after its empty live file gained a line |
+| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew-open.md) | An import cannot go on after its empty live file gains a line (open) |
 | [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
 | [2424](2424-a-lagging-logger-did-not-stop.md) | A logger that was slower than Varnish did not stop |
 | [2485](2485-an-import-missed-buffered-lines.md) | An import missed buffered lines, with no mark |
 | [2486](2486-the-outbox-to-move-was-only-a-link.md) | The outbox to move away was only a link |
+| [2487](2487-lost-imports-counted-twice-in-two-groupings.md) | Lost imports counted twice in two groupings |

@@ -1,0 +1,20 @@
+# Bug 2480: an import cannot go on after its empty live file gains a line (open)
+
+**How it showed.** An import was cut short while the live file was empty. That gained a line, the same command was refused, and 1.35 million lines stayed out (`import-with-empty-live-file`).
+
+**Found by** a model testing access logs and imports.
+
+**Cause.** An import is named by the files that have lines, so the second run was another import.
+
+**Tried.** The oldest files stayed one import if the branch had batches under their name, and the later ones followed as a second. The case passed. But a model testing that found two new faults, so it was undone:
+
+- After a lost disk nothing showed the split. The same command had a third name, and did not mend the branch (`lost-split-import`).
+- A waiting shipper could start between the two parts, and the command then failed.
+
+To add the later files to the first import was considered, and not built. One of them may have been imported by itself, and would count twice.
+
+**Fix.** In part. If the first run had sent nothing, the second takes away its feed.
+
+**Test.** `e2e.TestAnImportThatSentNothingLeavesNoFeedThoughItsLiveFileWasEmpty`. `e2e.TestAnImportGoesOnThoughItsEmptyLiveFileHasGainedLines` is expected to fail.
+
+**Cost.** One call to the branch for each file, if a new import finds an unfinished one.
