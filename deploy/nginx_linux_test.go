@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -154,6 +155,32 @@ func expectBuiltInLog(t *testing.T, afterSetUp func(s *shop, log string)) {
 		}
 		return nil
 	})
+}
+
+func TestASiteInConfDCanTakeTheAdvice(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	site := "server { listen " + s.host + ":7173; access_log /var/log/nginx/blog.log; "
+	s.write("/etc/nginx/conf.d/blog.conf", site+"}")
+	s.open()
+	bypasses := func() []setup.Bypass {
+		found, err := setup.Bypasses(s.root+setup.NginxSettings, s.spool)
+		s.must(err)
+		return found
+	}
+	found := bypasses()
+	if len(found) != 1 {
+		t.Fatalf("the bypasses are %v", found)
+	}
+	s.write("/etc/nginx/conf.d/blog.conf", site+setup.NginxInclude+" }")
+	if prefix := regexp.MustCompile(`put (\S+) before the file's name`).FindStringSubmatch(found[0].Advice()); prefix != nil {
+		s.must(os.Rename(found[0].File, s.root+"/etc/nginx/conf.d/"+prefix[1]+"blog.conf"))
+	}
+	s.must(s.machine().Setup(t.Context(), "nginx"))
+	if left := bypasses(); len(left) > 0 {
+		t.Errorf("after the advice, the bypasses are %v", left)
+	}
+	s.expectCounted(s.serve("after", 10))
 }
 
 func TestAMendedBypassThatReturnsIsAGap(t *testing.T) {

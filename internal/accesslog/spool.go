@@ -65,7 +65,7 @@ func (p *Parser) readNginxSpool(line string) error {
 	e.part = isRequest == "0" && !isEmpty(e.url) // a subrequest has its request's URL
 	e.ended, e.status, e.size, e.escaped = parseTime(ended), some(status), some(size), true
 	e.outcome = outcomeOf(cache)
-	if isEmpty(cache) && isEmpty(bodies) || p.fields[len(p.fields)-5].label == "own" {
+	if isEmpty(cache) && isEmpty(bodies) {
 		e.outcome = local
 	}
 	if status == "101" {

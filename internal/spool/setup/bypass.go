@@ -80,7 +80,7 @@ func (b Bypass) Advice() string {
 	case b.Subrequests:
 		return "Take out any 'log_subrequest off', end your own access_log line with if=$treetop_is_request, and run 'treetop spool setup nginx'."
 	}
-	return fmt.Sprintf("Add %q to that block, take out any 'access_log off', and reload nginx.", NginxInclude)
+	return fmt.Sprintf("Add %q to that block, take out any 'access_log off', and reload nginx. %s", NginxInclude, includeOrder)
 }
 
 // Bypasses reads nginx's settings, and all that they include. It returns the outermost blocks that

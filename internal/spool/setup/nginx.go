@@ -22,6 +22,10 @@ import (
 // still starts once the file is gone.
 const NginxInclude = "include treetop/*.conf;"
 
+// includeOrder follows the advice to add NginxInclude, since nginx needs a log's format before its use.
+const includeOrder = "If its file is in conf.d and sorts before treetop-spool.conf, first put zz- before the file's name, " +
+	"and keep each port's first server its default with default_server."
+
 // NginxSettings is the file that Debian's nginx starts from.
 const NginxSettings = "/etc/nginx/nginx.conf"
 
@@ -180,7 +184,7 @@ func (n nginx) beforeCut(log string) error {
 	}
 	for _, b := range bypasses {
 		if slices.ContainsFunc(slices.Concat(b.Logs, b.instead), isLog) {
-			err = errors.Join(err, fmt.Errorf("%v, so its requests would stop counting: add %q to it, and run this again", b, NginxInclude))
+			err = errors.Join(err, fmt.Errorf("%v, so its requests would stop counting: add %q to it, and run this again. %s", b, NginxInclude, includeOrder))
 		}
 	}
 	return err
