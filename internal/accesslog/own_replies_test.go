@@ -12,33 +12,49 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-func TestAHitOfFastCGICountsWhateverFiltersMakeOfIt(t *testing.T) {
-	t.Parallel()
+// beforeFastCGI starts an nginx that caches a FastCGI page of 1,000 bytes at each path, with that path's settings.
+func beforeFastCGI(t *testing.T, filters map[string]string) *cachetest.Cache {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
+	t.Cleanup(func() { _ = listener.Close() })
 	go fcgi.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "max-age=600")
 		http.ServeContent(w, r, "a.html", time.Time{}, strings.NewReader(strings.Repeat("x", 1000)))
 	}))
+	var locations string
+	for path, filter := range filters {
+		locations += "location " + path + " { " + filter + " fastcgi_pass " + listener.Addr().String() + "; }\n"
+	}
+	return cachetest.New(t, "nginx").Start(`server { listen ADDRESS; server_name ` + cachetest.Host + `;
+		fastcgi_cache php; fastcgi_cache_key $request_uri$slice_range; fastcgi_param HTTP_RANGE $slice_range if_not_empty;
+		fastcgi_param REQUEST_METHOD GET; fastcgi_param SERVER_PROTOCOL HTTP/1.1; fastcgi_param REQUEST_URI $request_uri;
+		` + locations + `location / { proxy_pass http://ORIGIN; } }
+		fastcgi_cache_path DIR/php keys_zone=php:1m;`)
+}
+
+func TestAFetchFromFastCGICountsOnlyItsBody(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2457, `1\d{3} bytes are missed`) {
+		return
+	}
+	cache := beforeFastCGI(t, map[string]string{"/plain": ""})
+	getTwice(t, cache, "/plain", "Accept-Encoding: identity")
+	if missed := countAll(t, Rules{}, string(cache.Log(cache.Spool))).keys[cachetest.Host+"/plain"][bytesMissed]; missed != 1000 {
+		t.Errorf("%d bytes are missed", missed)
+	}
+}
+
+func TestAHitOfFastCGICountsWhateverFiltersMakeOfIt(t *testing.T) {
+	t.Parallel()
 	filters := map[string]string{
 		"/plain":  "",
 		"/zipped": "gzip on;",
 		"/sliced": "slice 400;",
 		"/tagged": `add_header ETag '"1-2"';`,
 	}
-	var locations string
-	for path, filter := range filters {
-		locations += "location " + path + " { " + filter + " fastcgi_pass " + listener.Addr().String() + "; }\n"
-	}
-	cache := cachetest.New(t, "nginx")
-	cache.Start(`server { listen ADDRESS; server_name ` + cachetest.Host + `;
-		fastcgi_cache php; fastcgi_cache_key $request_uri$slice_range; fastcgi_param HTTP_RANGE $slice_range if_not_empty;
-		fastcgi_param REQUEST_METHOD GET; fastcgi_param SERVER_PROTOCOL HTTP/1.1; fastcgi_param REQUEST_URI $request_uri;
-		` + locations + `location / { proxy_pass http://ORIGIN; } }
-		fastcgi_cache_path DIR/php keys_zone=php:1m;`)
+	cache := beforeFastCGI(t, filters)
 	for path := range filters {
 		getTwice(t, cache, path, "Accept-Encoding: gzip")
 	}

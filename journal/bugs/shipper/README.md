@@ -249,6 +249,7 @@
 | [2451](2451-nginxs-own-reply-counted-as-saved-open.md) | nginx's own reply counts as saved (open) |
 | [2455](2455-a-sliced-gateway-hit-was-no-hit.md) | A sliced hit of FastCGI, uwsgi or SCGI was no hit |
 | [2456](2456-the-advised-include-broke-a-site-in-conf-d.md) | The advised include broke a site in conf.d |
+| [2457](2457-fastcgis-framing-counts-as-fetched-open.md) | FastCGI's framing counts as fetched (open) |
 | [2464](2464-a-dead-group-of-upstreams-moved-the-host.md) | A dead group of upstreams moved the host |
 | [2465](2465-a-stray-shipper-left-a-feed.md) | A stray shipper left a feed that never ended |
 | [2466](2466-a-refused-visit-renamed-an-empty-outbox.md) | A refused visit renamed an empty outbox |

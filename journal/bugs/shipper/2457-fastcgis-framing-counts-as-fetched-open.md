@@ -1,0 +1,11 @@
+# Bug 2457: FastCGI's framing counts as fetched (open)
+
+**How it showed.** A body of 10,000 bytes from FastCGI was an exact `bytes_missed` of 10,024. A request with one cached slice of 4,096 bytes and two fetched ones saved 4,048. uwsgi and SCGI gave the right counts. `4b159d91` has it too.
+
+**Found by** a model running the case of [2455](2455-a-sliced-gateway-hit-was-no-hit.md) again.
+
+**Cause.** `$upstream_response_length` includes the headers of FastCGI's records after the first.
+
+**What was tried.** No fix was built. A line does not say how many records there were, and such replies often state no length.
+
+**Test.** `accesslog.TestAFetchFromFastCGICountsOnlyItsBody`, with a real nginx, which is expected to fail.
