@@ -6,6 +6,6 @@
 
 **Cause.** `$upstream_cache_status` outlives an internal redirect.
 
-**What was tried.** A redirect clears `$proxy_host`, but a hit of FastCGI, uwsgi or SCGI has none either. So the spool's settings labelled a hit that also had another length than the cached one, or a file's ETag that the cached one lacked. That missed a compressed reply with no ETag, and it took the hits of ordinary requests ([2455](2455-a-sliced-gateway-hit-was-no-hit.md)), so it was undone.
+**What was tried.** A redirect clears `$proxy_host`, but a hit of FastCGI, uwsgi or SCGI has none either. So the spool's settings labelled a hit that also had another length than the cached one, or a file's ETag that the cached one lacked. That missed a compressed reply with no ETag, and each page under `ssi` or `sub_filter`. It also took the hits of ordinary requests ([2455](2455-a-sliced-gateway-hit-was-no-hit.md)), so it was undone.
 
 **Test.** `accesslog.TestAReplyThatNginxPutsInAHitsPlaceSavesNothing`, with a real nginx, which is expected to fail.
