@@ -129,7 +129,7 @@ func (c *copier) run(ctx context.Context) (err error) {
 	for last, grace := false, signalGrace; !last; {
 		last = ctx.Err() != nil
 		began := time.Now()
-		if err := c.step(); err != nil {
+		if err := c.step(ctx); err != nil {
 			return err
 		}
 		if err := c.out.Reach(began); err != nil {
@@ -219,7 +219,7 @@ func (c *copier) save(note spool.Note) error {
 }
 
 // step copies all that is new, from one run of Varnish and then from the next.
-func (c *copier) step() error {
+func (c *copier) step(ctx context.Context) error {
 	if err := c.out.Check(); err != nil {
 		return err
 	}
@@ -232,7 +232,7 @@ func (c *copier) step() error {
 		if !ended {
 			c.watched = now
 		}
-		if err := c.copy(ended); err != nil || !ended {
+		if err := c.copy(ctx, ended); err != nil || !ended {
 			return err
 		}
 		if err := c.save(spool.Note{Source: c.note.Source, Ended: true}); err != nil {
@@ -318,9 +318,9 @@ func (c *copier) lose(cause spool.Cause) error {
 	return c.out.Lost(cause)
 }
 
-// copy appends the lines of the transactions that have ended. Of a run that goes on it may leave those
-// that end meanwhile, since a logger that is slower than Varnish would otherwise never return.
-func (c *copier) copy(runEnded bool) error {
+// copy appends the lines of the transactions that have ended. Once ctx has ended it may leave those
+// that end meanwhile, since a logger that is slower than Varnish would otherwise never stop.
+func (c *copier) copy(ctx context.Context, runEnded bool) error {
 	past := (c.ring.newestSegment() + 1) * c.ring.segmentSize
 	for more := true; more; {
 		var chunk []byte
@@ -357,7 +357,7 @@ func (c *copier) copy(runEnded bool) error {
 		}
 		c.cursor.lost, c.note.Place = false, c.cursor.place
 		_ = c.cursor.remember(c.memoryFile()) // a failure costs at most a gap at the next restart
-		more = more && (runEnded || c.cursor.place < past)
+		more = more && (runEnded || ctx.Err() == nil || c.cursor.place < past)
 	}
 	return nil
 }

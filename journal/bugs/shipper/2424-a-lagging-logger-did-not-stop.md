@@ -6,8 +6,8 @@
 
 **Cause.** Each step copied until it met the ring's end, and the logger looks for a signal only between steps.
 
-**Fix.** While Varnish runs, a step ends once it has passed the eighth of the ring that was newest at its start. A logger that stops with records unread notes that it is absent, even if Varnish has just ended. So a boot that takes them is a gap.
+**Fix.** Once the logger is told to stop, a step ends when it has passed the eighth of the ring that was newest at its start. A logger that stops with records unread notes that it is absent, even if Varnish has just ended. So a boot that takes them is a gap.
 
 **Test.** `deploy.TestALoggerThatCannotKeepUpStopsWhenItIsTold`. No test has Varnish end during the last step.
 
-**Cost.** A logger that is behind pauses for 250 ms between steps, as one that has caught up does.
+**Cost.** Its first form ended every step so, which caused [bug 2502](2502-a-busy-logger-paused-with-records-unread.md).

@@ -262,3 +262,4 @@
 | [2485](2485-an-import-missed-buffered-lines.md) | An import missed buffered lines, with no mark |
 | [2486](2486-the-outbox-to-move-was-only-a-link.md) | The outbox to move away was only a link |
 | [2487](2487-lost-imports-counted-twice-in-two-groupings.md) | Lost imports counted twice in two groupings |
+| [2502](2502-a-busy-logger-paused-with-records-unread.md) | A busy logger paused with records unread |
