@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,13 +29,16 @@ func (w *Watch) cutOff(path string) string {
 		}
 	}
 	if path == (Machine{}).spool("varnish") {
-		return varnishElsewhere(path, func(process string) bool { return varnishService.MatchString(factOf(process, "cgroup")) })
+		isService := func(process string) bool { return varnishService.MatchString(factOf(process, "cgroup")) }
+		loggers := slices.DeleteFunc(localProcessesOf("treetop"), func(process string) bool { return !loggerService.MatchString(factOf(process, "cgroup")) })
+		return cmp.Or(varnishElsewhere(path, isService), varnishApart(isService, loggers))
 	}
 	return ""
 }
 
 var (
 	varnishService  = regexp.MustCompile(`(?m):/system\.slice/varnish\.service$`)
+	loggerService   = regexp.MustCompile(`(?m):/system\.slice/treetop-varnishncsa\.service$`)
 	varnishsWorkdir = regexp.MustCompile(`(?s).*\x00-[dF]*n\x00?([^\x00]+)`)
 	// debiansCommand starts Debian's build of a cache. Any other build has other default settings.
 	debiansCommand = regexp.MustCompile(`^(nginx: master process )?((/usr)?/sbin/)?(nginx|squid)([ \x00]|$)`)
@@ -108,17 +112,24 @@ func whyUnwritable(process, path string) string {
 	return ""
 }
 
-// isReadOnly finds a path's mount in a process's table of them.
-func isReadOnly(mounts, path string) (readOnly bool) {
-	const point, options = 4, 5
+func isReadOnly(mounts, path string) bool {
+	_, readOnly := mountOf(mounts, path)
+	return readOnly
+}
+
+// mountOf finds a path's mount in a process's table of them. The place is a device and a path
+// within it, which a sandbox's binding of a folder onto itself does not change. It is "" if unknown.
+func mountOf(mounts, path string) (place string, readOnly bool) {
+	const device, root, point, options = 2, 3, 4, 5
 	path, longest := strings.ReplaceAll(path, " ", `\040`)+"/", 0
 	for line := range strings.Lines(mounts) {
 		row := strings.Fields(line)
 		if len(row) > options && len(row[point]) >= longest && strings.HasPrefix(path, strings.TrimSuffix(row[point], "/")+"/") {
 			longest, readOnly = len(row[point]), strings.HasPrefix(row[options], "ro")
+			place = row[device] + filepath.Join(row[root], strings.TrimPrefix(path, row[point]))
 		}
 	}
-	return readOnly
+	return place, readOnly
 }
 
 // varnishElsewhere finds a service that runs while no Varnish has the folder that a spool's logger reads.
@@ -135,4 +146,26 @@ func varnishElsewhere(path string, isService func(process string) bool) (why str
 		}
 	}
 	return why
+}
+
+// varnishApart finds a service whose working folder has the path that its logger reads, but another mount.
+// The keeper's own mounts play no part. A process that is ending has no table, and proves nothing.
+func varnishApart(isService func(process string) bool, loggers []string) string {
+	for _, process := range localProcessesOf("varnishd") {
+		command := factOf(process, "cmdline")
+		if !isService(process) || len(loggers) == 0 || command == "" || strings.Contains(command, "\x00-C") {
+			continue
+		}
+		mayBeShared := func(dir string) bool {
+			own, _ := mountOf(factOf(process, "mountinfo"), resolved(dir))
+			return slices.ContainsFunc(loggers, func(logger string) bool {
+				read, _ := mountOf(factOf(logger, "mountinfo"), resolved(dir))
+				return own == "" || read == "" || own == read
+			})
+		}
+		if !slices.ContainsFunc(varnish.Config{Name: words(varnishsWorkdir, command)}.Folders(), mayBeShared) {
+			return "varnishd and its logger have different mounts at its working folder"
+		}
+	}
+	return ""
 }

@@ -3,6 +3,7 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAServiceThatLeavesItsLoggersFolderIsCutOff(t *testing.T) {
@@ -46,11 +46,9 @@ func TestAServiceWithAPrivateWorkingFolderIsCutOff(t *testing.T) {
 	}
 	if inPrivate("true").Run() != nil {
 		t.Skip("a private mount needs root")
-	} else if knownbug.Open(t, 2450, "the keeper finds Varnish sound") {
-		return
 	}
-	path, service := t.TempDir()+"/varnish.spool", inPrivate(`"$1" -F -j none -f "" -T 127.0.0.1:0 -a 127.0.0.1:0 -n "$0/shop"`)
-	if err := errors.Join(write(path, ""), syscall.Setxattr(path, "user.treetop.workdirs", []byte(dir+"/shop"), 0), service.Start()); err != nil {
+	service := inPrivate(`"$1" -F -j none -f "" -T 127.0.0.1:0 -a 127.0.0.1:0 -n "$0/shop"`)
+	if err := service.Start(); err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = service.Process.Signal(syscall.SIGTERM); _ = service.Wait() }()
@@ -58,30 +56,81 @@ func TestAServiceWithAPrivateWorkingFolderIsCutOff(t *testing.T) {
 	for end := time.Now().Add(time.Minute); !exists(own+"/root"+dir+"/shop") && time.Now().Before(end); {
 		time.Sleep(10 * time.Millisecond)
 	}
-	if varnishElsewhere(path, func(process string) bool { return process == own }) == "" {
-		t.Error("the keeper finds Varnish sound")
+	for logger, want := range map[string]bool{"/proc/self": true, own: false, "/proc/ended": false} {
+		if why := varnishApart(func(process string) bool { return process == own }, []string{logger}); why != "" != want {
+			t.Errorf("a logger with the mounts of %s gives %q", logger, why)
+		}
+	}
+}
+
+func TestASandboxDoesNotMoveAFolder(t *testing.T) {
+	const machine = "1 0 8:1 / / rw - ext4 /dev/a rw\n2 1 8:2 / /var rw - ext4 /dev/b rw\n"
+	for mount, same := range map[string]bool{
+		"": true, "8:2 / /var": true, "8:2 /lib/varnish /var/lib/varnish": true, "0:9 / /var/lib/var": true,
+		"0:9 / /var/lib/varnish": false, "8:2 /other /var/lib/varnish/shop": false,
+	} {
+		if place, _ := mountOf(machine+"3 2 "+mount+" ro", "/var/lib/varnish/shop"); place == "8:2/lib/varnish/shop" != same {
+			t.Errorf("under %q it is at %s", mount, place)
+		}
 	}
 }
 
 func TestALossOutlastsAKeeperThatIsShutOutOfTheSpool(t *testing.T) {
-	if knownbug.Open(t, 2452, "the spool has no loss") {
-		return
-	}
 	dropRights(t)
-	m := Machine{Root: t.TempDir()}
-	w := watchOf(m)
-	writeServer(t, m, "access_log off;")
+	for _, loaded := range []bool{true, false} {
+		m := Machine{Root: t.TempDir()}
+		w := watchOf(m)
+		writeServer(t, m, "")
+		_, err := spool.Keep(w.Spool, 1<<20)
+		err = errors.Join(err, accept(w.Spool, nil))
+		_, first := w.Look()
+		err = errors.Join(err, first, os.Chmod(w.Spool, 0))
+		writeServer(t, m, "access_log off;")
+		if loaded {
+			standInNginx(t, m.Root+NginxSettings)
+		}
+		found, _ := w.Look() // it says that it may not write
+		err = errors.Join(err, os.Chmod(w.Spool, 0o600))
+		header, unread := os.ReadFile(w.Spool)
+		if err := errors.Join(err, unread); err != nil || len(found) == 0 {
+			t.Fatal(found, err)
+		} else if lost := strings.Contains(string(header), string(spool.Bypassed)); lost != loaded {
+			t.Errorf("the bypass was loaded: %t. The spool has a loss: %t", loaded, lost)
+		}
+	}
+}
+
+func TestAGlanceFindsASquidThatStartedWithoutItsSpool(t *testing.T) {
+	dir := t.TempDir()
+	settings := dir + "/squid.conf"
+	w := &Watch{Spool: dir + "/squid.spool", settings: map[string][]string{"squid": {settings}}}
 	_, err := spool.Keep(w.Spool, 1<<20)
-	err = errors.Join(err, accept(w.Spool, nil), os.Chmod(w.Spool, 0))
-	found, _ := w.Look() // it says that it may not write
-	writeServer(t, m, "")
+	w.hold.Renew(w.Spool)
+	port, listened := net.Listen("tcp", "127.0.0.1:0")
+	if err := errors.Join(err, listened); err != nil {
+		t.Fatal(err)
+	}
+	defer port.Close()
+	squid := exec.Command(dir+"/squid", "-c", "echo; read line", "-f", settings)
+	if os.Geteuid() == 0 {
+		squid.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1, Gid: 1}}
+	}
+	input, inErr := squid.StdinPipe()
+	output, outErr := squid.StdoutPipe()
+	err = errors.Join(inErr, outErr, os.Symlink("/bin/sh", squid.Path), os.Chmod(dir, 0o755), os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(w.Spool, 0),
+		write(settings, fmt.Sprintf("http_port %s\naccess_log stdio:%s\n", port.Addr(), w.Spool)))
+	if err != nil {
+		t.Fatal(err)
+	} else if err := squid.Start(); err != nil {
+		t.Skip("cannot start a process as another user: ", err)
+	}
+	defer func() { input.Close(); _ = squid.Wait() }()
+	_, err = output.Read(make([]byte, 1))
+	dropRights(t)
+	_ = w.Glance() // it says that it may not write
 	err = errors.Join(err, os.Chmod(w.Spool, 0o600))
-	_, failure := watchOf(m).Look()
-	header, unread := os.ReadFile(w.Spool)
-	if err := errors.Join(err, failure, unread); err != nil || len(found) == 0 {
-		t.Fatal(found, err)
-	} else if !strings.Contains(string(header), string(spool.Bypassed)) {
-		t.Error("the spool has no loss")
+	if header, unread := os.ReadFile(w.Spool); errors.Join(err, unread) != nil || !strings.Contains(string(header), string(spool.CutOff)) {
+		t.Errorf("the spool has no loss (%v)", errors.Join(err, unread))
 	}
 }
 

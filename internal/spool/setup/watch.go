@@ -77,6 +77,7 @@ type Watch struct {
 	cleared, mended string
 	loads           loads
 	began           time.Time
+	hold            spool.Hold
 }
 
 // HasSettings reports whether a look has found settings that name the spool.
@@ -89,6 +90,9 @@ func (w *Watch) Look() ([]Bypass, error) {
 		return nil, err
 	}
 	w.began = cmp.Or(w.began, time.Now())
+	if !w.StandIn {
+		w.hold.Renew(path)
+	}
 	err = w.findSettings(path)
 	present := w.loaded()
 	mended := w.mendedIn(path)
@@ -102,15 +106,25 @@ func (w *Watch) Look() ([]Bypass, error) {
 		v.found = []Bypass{{}}
 	}
 	if len(v.found) > 0 {
-		err = errors.Join(err, spool.RecordLoss(path, spool.Bypassed))
+		err = errors.Join(err, w.recordLoss(path, spool.Bypassed))
 	} else if !w.StandIn && !v.unparsed {
 		w.cleared = versionsOf(v.files...)
 		err = errors.Join(err, clearedNote.save(path, w.cleared))
 	}
 	if why != "" {
-		err = errors.Join(err, errors.New(why), spool.RecordLoss(path, spool.CutOff))
+		err = errors.Join(err, errors.New(why), w.recordLoss(path, spool.CutOff))
 	}
 	return v.found, errors.Join(err, v.failures)
+}
+
+// recordLoss also reaches a spool that has been closed to the keeper, but only while a load is suspect.
+// The cache has the spool open from any other, and such a keeper cannot read what was accepted.
+func (w *Watch) recordLoss(path string, cause spool.Cause) error {
+	err := spool.RecordLoss(path, cause)
+	if errors.Is(err, os.ErrPermission) && len(w.loads.suspects) > 0 {
+		return errors.Join(err, w.hold.RecordLoss(cause))
+	}
+	return err
 }
 
 // Glance is for the time between two looks, in which a bypass may be loaded and taken out again. It
@@ -125,15 +139,18 @@ func (w *Watch) Glance() error {
 	for _, settings := range w.settings["squid"] {
 		sockets = append(sockets, squidListeners(settings)...)
 	}
-	if v := w.judge(path); len(v.found) == 0 {
-		if !v.unparsed && (slices.Equal(sockets, w.loads.cleanSockets) || w.cutOff(path) == "") {
+	cause := spool.Bypassed
+	if !slices.Equal(sockets, w.loads.cleanSockets) && w.cutOff(path) != "" {
+		cause = spool.CutOff
+	} else if v := w.judge(path); len(v.found) == 0 {
+		if !v.unparsed {
 			w.loads.cleanAt, w.loads.cleanSockets = now, sockets
 		}
 		return nil
 	}
 	before, present := w.loads.suspects, w.loaded()
-	if w.loads.stillBypass(path, present, len(w.judge(path).found) > 0) && !slices.Equal(before, w.loads.suspects) {
-		return spool.RecordLoss(path, spool.Bypassed)
+	if w.loads.stillBypass(path, present, w.cutOff(path) != "" || len(w.judge(path).found) > 0) && !slices.Equal(before, w.loads.suspects) {
+		return w.recordLoss(path, cause)
 	}
 	return nil
 }

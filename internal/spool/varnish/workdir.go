@@ -26,6 +26,15 @@ func (c Config) workdirs() []string {
 	return dirs
 }
 
+// Folders returns where Varnish's working folder may be, less those that are absent if one is there.
+func (c Config) Folders() []string {
+	isAbsent := func(dir string) bool { _, err := os.Stat(dir); return err != nil }
+	if made := slices.DeleteFunc(c.workdirs(), isAbsent); len(made) > 0 {
+		return made
+	}
+	return c.workdirs()
+}
+
 // workdir returns the one that is in use. The other may hold a killed run's ring for ever.
 func (c Config) workdir() string {
 	dirs := c.workdirs()

@@ -10,4 +10,4 @@
 
 **Test.** `setup.TestAClosedFolderCutsASpoolOff`.
 
-**Cost.** A folder with an ACL is not judged. [2452](2452-a-keeper-that-is-shut-out-records-no-loss-open.md) is left.
+**Cost.** A folder with an ACL is not judged. [2452](2452-a-keeper-that-is-shut-out-records-no-loss.md) followed.

@@ -245,13 +245,13 @@
 | [2447](2447-an-accepted-server-took-a-counted-name.md) | An accepted server took a counted name |
 | [2448](2448-a-closed-folder-cut-squid-off-unseen.md) | A closed folder cut Squid off unseen |
 | [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
-| [2450](2450-a-private-working-folder-hides-varnish-open.md) | A private working folder hides Varnish (open) |
+| [2450](2450-a-private-working-folder-hides-varnish.md) | A private working folder hides Varnish |
 | [2451](2451-nginxs-own-reply-counted-as-saved.md) | nginx's own reply counted as saved (open) |
 | [2464](2464-a-dead-group-of-upstreams-moved-the-host.md) | A dead group of upstreams moved the host |
 | [2465](2465-a-stray-shipper-left-a-feed.md) | A stray shipper left a feed that never ended |
 | [2466](2466-a-refused-visit-renamed-an-empty-outbox.md) | A refused visit renamed an empty outbox |
 | [2467](2467-a-renamed-outbox-claimed-a-loss.md) | A renamed outbox made its new branch claim a loss |
-| [2452](2452-a-keeper-that-is-shut-out-records-no-loss-open.md) | A keeper that is shut out records no loss (open) |
+| [2452](2452-a-keeper-that-is-shut-out-records-no-loss.md) | A keeper that is shut out records no loss |
 | [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew-open.md) | An import cannot go on after its empty live file gains a line (open) |
 | [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
