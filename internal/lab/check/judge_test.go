@@ -129,6 +129,12 @@ func TestJudge(t *testing.T) {
 		delete(x.Answer.Snapshots, "b0")
 		x.Answer.UnlistedUpper, s.Exchanges = nil, append(s.Exchanges, x)
 	}
+	// slowlyCounted has b0 last counted at 14 s, when its slow clock said shown, and unbounded in the window from start.
+	slowlyCounted := func(s story, slow time.Duration, shown, start float64) {
+		s.Lives[0].Skew = -slow
+		dated(s.Exchanges[2], "b0", at(shown))
+		unboundedSince(s, start)
+	}
 	unboundedUntil := func(s story, end float64) {
 		unboundedSince(s, 10)
 		until(s.Exchanges[len(s.Exchanges)-1], at(end))
@@ -323,6 +329,9 @@ func TestJudge(t *testing.T) {
 			unboundedSince(s, 10)
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(9), Ended: at(9.9)})
 		}},
+		{"a branch is unbounded in a window that its slow clock had not reached", "", func(s story) { slowlyCounted(s, 600*time.Millisecond, 13.5, 13.75) }},
+		{"a branch is unbounded in a window that its slow clock had just reached", WindowBounded, func(s story) { slowlyCounted(s, 600*time.Millisecond, 13.75, 13.75) }},
+		{"a branch is unbounded in a window that only a far slower clock had not reached", WindowBounded, func(s story) { slowlyCounted(s, time.Hour, 9, 11) }},
 		{"a branch is unbounded once a producer has shown it a loss", "", func(s story) { lateLoss(s, 35, false) }},
 		{"it is unbounded before that", WindowBounded, func(s story) { lateLoss(s, 37, false) }},
 		{"it is unbounded though it was counted after that", WindowBounded, func(s story) { lateLoss(s, 31.5, false) }},

@@ -212,7 +212,10 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 		}
 		blameless := !j.hadAnotherDisk(name, x.Received) && !upset(time.Time{})
 		for _, w := range slices.Backward(witnesses) {
-			if w.Coordinator != x.Coordinator || !w.Received.Before(x.oldest()) || !w.oldest().After(since) {
+			// A window begins at a branch by the clock that places its batches, which may be slow by an edge's precision.
+			slow := max(min(w.life.slowest, 0), -2*j.tolerance())
+			begun := w.oldest().After(since) && (w.oldest().Add(slow).After(since) || !w.TakenAt.Before(since))
+			if w.Coordinator != x.Coordinator || !w.Received.Before(x.oldest()) || !begun {
 				continue
 			}
 			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAServiceThatLeavesItsLoggersFolderIsCutOff(t *testing.T) {
@@ -100,6 +101,28 @@ func TestALossOutlastsAKeeperThatIsShutOutOfTheSpool(t *testing.T) {
 	}
 }
 
+func TestALossOutlastsAKeeperThatIsShutOutFromItsStart(t *testing.T) {
+	if knownbug.Open(t, 2503, "the spool has no loss") {
+		return
+	}
+	dropRights(t)
+	m := Machine{Root: t.TempDir()}
+	w := watchOf(m)
+	writeServer(t, m, "access_log off;")
+	_, err := spool.Keep(w.Spool, 1<<20)
+	err = errors.Join(err, accept(w.Spool, nil), os.Chmod(w.Spool, 0))
+	found, _ := w.Look() // it says that it may not write
+	writeServer(t, m, "")
+	err = errors.Join(err, os.Chmod(w.Spool, 0o600))
+	_, failure := watchOf(m).Look()
+	header, unread := os.ReadFile(w.Spool)
+	if err := errors.Join(err, failure, unread); err != nil || len(found) == 0 {
+		t.Fatal(found, err)
+	} else if !strings.Contains(string(header), string(spool.Bypassed)) {
+		t.Error("the spool has no loss")
+	}
+}
+
 func TestAGlanceFindsASquidThatStartedWithoutItsSpool(t *testing.T) {
 	dir := t.TempDir()
 	settings := dir + "/squid.conf"
@@ -122,7 +145,7 @@ func TestAGlanceFindsASquidThatStartedWithoutItsSpool(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	} else if err := squid.Start(); err != nil {
-		t.Skip("cannot start a process as another user: ", err)
+		knownbug.Lacks(t, fmt.Errorf("a process of another user: %w", err))
 	}
 	defer func() { input.Close(); _ = squid.Wait() }()
 	_, err = output.Read(make([]byte, 1))

@@ -24,7 +24,7 @@ const NginxInclude = "include treetop/*.conf;"
 
 // includeOrder follows the advice to add NginxInclude, since nginx needs a log's format before its use.
 const includeOrder = "If its file is in conf.d and sorts before treetop-spool.conf, first put zz- before the file's name, " +
-	"and keep each port's first server its default with default_server."
+	"and keep each port's first server its default with default_server. Leave any map_hash_ line in an earlier file."
 
 // NginxSettings is the file that Debian's nginx starts from.
 const NginxSettings = "/etc/nginx/nginx.conf"

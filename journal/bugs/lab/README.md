@@ -21,3 +21,4 @@
 | [2155](2155-the-judge-hurried-a-starved-link.md) | The judge gave a starved link too little time to recover |
 | [2420](2420-tests-of-real-caches-raced-with-the-clock.md) | Tests of real caches raced with the clock |
 | [2460](2460-the-judge-allowed-hours-that-nobody-heard.md) | The judge allowed a start at hours in which nobody heard the branch |
+| [2504](2504-the-judge-began-a-window-before-a-slow-clock.md) | The judge began a window before a slow clock had |

@@ -11,3 +11,5 @@
 **Test.** `deploy.TestASiteInConfDCanTakeTheAdvice`, with a real nginx.
 
 **Cost.** The operator renames a file. The doctor does not run `nginx -t`, so it does not notice an include that comes too early.
+
+**A second form.** A model testing this advice renamed a file that set `map_hash_bucket_size`, which nginx refuses after our maps. The advice now says to leave such lines in an earlier file. No test follows that part.

@@ -263,3 +263,4 @@
 | [2486](2486-the-outbox-to-move-was-only-a-link.md) | The outbox to move away was only a link |
 | [2487](2487-lost-imports-counted-twice-in-two-groupings.md) | Lost imports counted twice in two groupings |
 | [2502](2502-a-busy-logger-paused-with-records-unread.md) | A busy logger paused with records unread |
+| [2503](2503-a-keeper-that-starts-shut-out-records-no-loss-open.md) | A keeper that starts shut out records no loss (open) |
