@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // "Once accept-loss has returned, no report from before the loss bounds the branch."
@@ -42,6 +43,36 @@ func TestASavedReportFromBeforeAnAcceptedLossDoesNotReturnAfterARestart(t *testi
 		r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
 		wantNoSavedReportOfTheLostDisk(r)
 	})
+}
+
+func TestAForgottenAcceptanceLeavesTheOtherBranchesBounded(t *testing.T) {
+	if knownbug.Open(t, 2505, "a has no snapshot") {
+		return
+	}
+	r := newRig(t, 1, "a", "b")
+	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
+	a.send("p", 1, "/v/kept", 10)
+	b.send("p", 1, "/v/lost", 5)
+	c.await("a", client.StateUp)
+	c.await("b", client.StateUp)
+	c.want("k=1", "exact /v/kept=10")
+	a.stop()
+	b.stop()
+	c.stop()
+	backup := must(os.ReadFile(r.path("coordinator0/fleet.db")))(t)
+	r.wipe("b")
+	c, b = r.coordinator(0), r.branch("b")
+	c.await("b", client.StateBehind, "behind")
+	must(c.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
+	b.stop()
+	c.stop()
+	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
+	c = r.coordinator(0)
+	r.branch("b")
+	c.await("b", client.StateUp)
+	if _, bounded := c.top("k=1").Snapshots["a"]; !bounded {
+		t.Error("a has no snapshot, though it was counted and has lost nothing")
+	}
 }
 
 // loseADiskWhoseReportIsSaved has b report a large key, which the coordinator saves, and then come back empty.

@@ -145,3 +145,4 @@
 | [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
 | [2461](2461-a-coordinator-deleted-its-own-note.md) | A coordinator deleted its own note |
 | [2483](2483-the-doctor-counts-a-coordinator-twice-open.md) | The doctor counts a coordinator with two addresses twice (open) |
+| [2505](2505-a-forgotten-acceptance-drops-every-view-open.md) | A forgotten acceptance takes every missing branch's bounds (open) |

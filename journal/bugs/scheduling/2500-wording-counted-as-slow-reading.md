@@ -10,7 +10,7 @@
 
 **Test.** `replybudget.TestNobodyIsHungUpOnForTheTimeThatTheirReplyTookToWord`.
 
-The first test words 300 MB, and no answer waits over a minute for room. At a load of 145 it took 58 s under the race detector and 8 s without. So `scripts/test-all` now runs it without, as it does its two neighbours on long keys. Its askers, sizes and limits are the same.
+The first test words 300 MB, and no answer waits over a minute for room. At a load of 145 it took 58 s under the race detector and 8 s without. So `scripts/test-all` now runs it without, as it does its two neighbours on long keys. Its askers, sizes and limits are the same. Its second reader called that weaker, since the race detector no longer sees it.
 
 **What is left.** The wording of other replies, which are smaller, still counts as the asker's time.
 
