@@ -129,10 +129,13 @@ func TestJudge(t *testing.T) {
 		delete(x.Answer.Snapshots, "b0")
 		x.Answer.UnlistedUpper, s.Exchanges = nil, append(s.Exchanges, x)
 	}
-	// slowlyCounted has b0 last counted at 14 s, when its slow clock said shown, and unbounded in the window from start.
+	// slowlyCounted has b0 last counted at 12.3 s, when its slow clock said shown, and unbounded in the window from start.
 	slowlyCounted := func(s story, slow time.Duration, shown, start float64) {
 		s.Lives[0].Skew = -slow
-		dated(s.Exchanges[2], "b0", at(shown))
+		s.Exchanges[1].Sent, s.Exchanges[1].Received = at(12.3), at(12.4)
+		dated(s.Exchanges[1], "b0", at(shown))
+		dated(s.Exchanges[1], "b1", at(12.3))
+		s.Exchanges = slices.Delete(s.Exchanges, 2, 3)
 		unboundedSince(s, start)
 	}
 	unboundedUntil := func(s story, end float64) {
@@ -329,9 +332,9 @@ func TestJudge(t *testing.T) {
 			unboundedSince(s, 10)
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Kind: wrongClock, Began: at(9), Ended: at(9.9)})
 		}},
-		{"a branch is unbounded in a window that its slow clock had not reached", "", func(s story) { slowlyCounted(s, 600*time.Millisecond, 13.5, 13.75) }},
-		{"a branch is unbounded in a window that its slow clock had just reached", WindowBounded, func(s story) { slowlyCounted(s, 600*time.Millisecond, 13.75, 13.75) }},
-		{"a branch is unbounded in a window that only a far slower clock had not reached", WindowBounded, func(s story) { slowlyCounted(s, time.Hour, 9, 11) }},
+		{"a branch is unbounded in a window that its slow clock had not reached", "", func(s story) { slowlyCounted(s, 600*time.Millisecond, 11.8, 12) }},
+		{"a branch is unbounded in a window that its slow clock had just reached", WindowBounded, func(s story) { slowlyCounted(s, 600*time.Millisecond, 12, 12) }},
+		{"a branch is unbounded in a window that only a far slower clock had not reached", WindowBounded, func(s story) { slowlyCounted(s, time.Hour, 9, 10) }},
 		{"a branch is unbounded once a producer has shown it a loss", "", func(s story) { lateLoss(s, 35, false) }},
 		{"it is unbounded before that", WindowBounded, func(s story) { lateLoss(s, 37, false) }},
 		{"it is unbounded though it was counted after that", WindowBounded, func(s story) { lateLoss(s, 31.5, false) }},
