@@ -417,6 +417,13 @@ func TestARequestThatNginxCannotReadIsAnError(t *testing.T) {
 	cache := cachetest.New(t, "nginx").Start("access_log DIR/own.log combined if=$treetop_is_request;")
 	_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/a b"))
 	for _, log := range []string{cache.Spool, cache.Dir + "/own.log"} {
+		// After such a request nginx lingers, and logs it only once it sees the client's close.
+		cachetest.Eventually(t, func() error {
+			if text := string(cache.Log(log)); !strings.Contains(text, `" 400 `) {
+				return fmt.Errorf("%s has only %q", log, text)
+			}
+			return nil
+		})
 		var errors uint64
 		for r := range newParser(t, Rules{Counters: []string{"errors_4xx"}}).Records(cache.Log(log)) {
 			if r.Kind == Traffic && r.Status == http.StatusBadRequest {

@@ -46,6 +46,7 @@ Of 215 cases, 213 passed with their controls, and `long` passed at `04a00aba`. `
 | The lab's `window-bounded`, seed 381882398 | A bug of the judge: 2504. |
 | The lab's `stays-bounded`, seed 356587803 | Open bug 2505. |
 | The lab's `window-bounded`, seed 17623715 | Not mended, and it has no test. |
+| `accesslog.TestARequestThatNginxCannotReadIsAnError`, once | The spool lacked the line that the log read next had. We infer that nginx was still lingering on that connection. The test now waits for the line, and still demands just one. It had no second reader. |
 | `inputs/cases/standing-bom-a`, once | The case races with the first standing answer, which was true for its snapshot. |
 
 The lab's last two came from 36 runs of `TestFleetKeepsItsPromises`, twelve at a time. Its judge has no waiver for either, so **a full run can still fail now and then.**
