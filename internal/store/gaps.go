@@ -150,6 +150,8 @@ func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level 
 	if !sel.Windowed() {
 		if len(p.Gaps()) > 0 {
 			return item.LinesLost
+		} else if p.logsHeld {
+			return item.LinesAwaited
 		}
 		return 0
 	}
@@ -171,7 +173,7 @@ func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level 
 	if sel.Until != 0 && sel.Until <= now {
 		edge = sel.Until
 	}
-	if p.shipped && p.passed < edge && p.passed <= now-window.Grace {
+	if p.shipped && p.passed < edge && p.passed <= now-window.Grace || p.logsHeld && (sel.Until == 0 || p.passed < sel.Until) {
 		return item.LinesAwaited
 	}
 	if answered := p.store.answered.Load(); edge == sel.Until && (edge > answered || answered > now) {

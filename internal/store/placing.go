@@ -65,6 +65,14 @@ func (s *Store) PassLogs(passed *int64) {
 	s.passed = passed
 }
 
+// HoldLogs tells the store whether a shipper holds back lines until a person gives it a flag.
+// Any question that reaches past the time of PassLogs then lacks them. It is not saved.
+func (s *Store) HoldLogs(held bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.logsHeld = held
+}
+
 // Now returns the time as the store knows it.
 func (s *Store) Now() time.Time {
 	s.mu.RLock()

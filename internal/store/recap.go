@@ -23,7 +23,7 @@ type recapper struct {
 func (p *Snapshot) Recap() item.Recap {
 	l, step := p.manifest, p.store.stepSeconds()
 	r := item.Recap{Step: p.takenAt.Unix() / step * step, Roofs: slices.Clone(p.roofs), Losses: l.LossCount}
-	hopeful := &Snapshot{store: p.store, manifest: l, takenAt: p.takenAt, known: p.known, confirmed: p.known, shipped: p.shipped, passed: p.passed}
+	hopeful := &Snapshot{store: p.store, manifest: l, takenAt: p.takenAt, known: p.known, confirmed: p.known, shipped: p.shipped, passed: p.passed, logsHeld: p.logsHeld}
 	add := func(time int64, sel item.Selection) {
 		if since, sound := p.startOf(sel); sound {
 			r.Edges = append(r.Edges, item.Edge{Time: time, Seq: since})

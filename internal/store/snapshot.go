@@ -275,10 +275,11 @@ type Snapshot struct {
 	internal   bool                     // a checkpoint or a baseline depends on it
 	upkeep     bool                     // no question waits for its reads
 	// If the branch is shipped to, its shippers had sent every line from before passed.
-	shipped bool
-	passed  int64
-	roofs   []item.Roof
-	sums    counterSums
+	shipped  bool
+	passed   int64
+	logsHeld bool // see HoldLogs
+	roofs    []item.Roof
+	sums     counterSums
 
 	// Guarded by store.mu.
 	closed   bool
@@ -312,6 +313,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 	}
 	p := s.pinLocked(now, false)
 	p.passed, p.shipped = s.passedAt(now.Unix())
+	p.logsHeld = s.logsHeld
 	p.known, p.confirmed = known, known && s.confirms(heard.agreed)
 	if ahead := max(s.opts.Now().Unix(), heard.sent.Unix()) - now.Unix(); !p.confirmed && ahead > s.tolerance() {
 		p.lag = ahead

@@ -250,6 +250,7 @@ type Store struct {
 	boundary boundary
 	// passed is from PassLogs. answered is the newest end of a window that a snapshot has given as whole, and needs no lock.
 	passed   *int64
+	logsHeld bool // from HoldLogs
 	answered atomic.Int64
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
