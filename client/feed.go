@@ -108,6 +108,19 @@ func (c *Client) ReportLogFeed(ctx context.Context, name, sender string, caughtU
 	return c.reportFeed(ctx, query, name, sender, !caughtUp.IsZero(), problem)
 }
 
+// ReportWaitingFeed is ReportLogFeed for a feed that cannot go on until a person does what problem
+// says. Until it next catches up, the branch is listed by every question that its lines could change.
+func (c *Client) ReportWaitingFeed(ctx context.Context, name, sender, problem string) error {
+	_, err := c.reportFeed(ctx, url.Values{"log": {"true"}, "waits": {"true"}}, name, sender, false, problem)
+	return err
+}
+
+// RetireWaitingFeed is RetireFeed for one sender, if that has reported that it waits.
+func (c *Client) RetireWaitingFeed(ctx context.Context, name, sender string) error {
+	query := url.Values{"waiting": {sender}}
+	return c.callBranch(ctx, http.MethodDelete, "/v1/feeds/"+segment(name)+"?"+query.Encode(), http.Header{}, nil, new(struct{}))
+}
+
 func (c *Client) reportFeed(ctx context.Context, query url.Values, name, sender string, caughtUp bool, problem string) (reply FeedReply, err error) {
 	query.Set("caught_up", strconv.FormatBool(caughtUp))
 	if sender != "" {

@@ -38,6 +38,8 @@ type Namesakes struct {
 	CountedUntil int64 `json:"counted_until,omitempty"`
 	// Senders are those that report as the feed NAME, and keep up.
 	Senders []string `json:"senders,omitempty"`
+	// Waiting are those that have reported that they wait for a person, and have not caught up since.
+	Waiting []string `json:"waiting,omitempty"`
 	// Counters are the branch's.
 	Counters []string `json:"counters,omitempty"`
 	// HourSeconds is the length of the fleet's hour.
