@@ -28,9 +28,11 @@ import (
 
 const (
 	// feedsFile names the list in the store, and a copy, which is read only if the store has none.
-	// A line has a feed's name and, if it gave one, a tab and its sender. That of a log's feed ends in ofLog.
+	// A line has a feed's name and, if it gave one, a tab and its sender. That of a log's feed
+	// then has ofLog, and that of one that waits for a flag ends in waitsMark.
 	feedsFile = "feeds"
 	ofLog     = "\t\tlog"
+	waitsMark = "\t\twaits"
 	// heardFile says when each was last heard, so that a restart of the branch gives a dead one no more time.
 	// It is not synced: a feed for which it is old or damaged counts as silent until its next report.
 	heardFile = "feeds-heard"
@@ -92,14 +94,15 @@ func (f *feeds) read(list string, heard map[string]savedFeed) (sound bool) {
 	sound = true
 	for line := range strings.Lines(list) {
 		var id feedID
-		line, log := strings.CutSuffix(strings.TrimSuffix(line, "\n"), ofLog)
+		line, waits := strings.CutSuffix(strings.TrimSuffix(line, "\n"), waitsMark)
+		line, log := strings.CutSuffix(line, ofLog)
 		id.name, id.sender, _ = strings.Cut(line, "\t")
 		if checkFeedName(id.name) != nil || len(f.byID) == client.MaxFeeds {
 			sound = false
 			continue
 		}
 		was, wasHeard := heard[id.String()]
-		one := feed{heard: f.uptimeAt(was.Heard), caughtUp: f.uptimeAt(was.CaughtUp), problem: was.Problem, log: log, passed: was.Passed}
+		one := feed{heard: f.uptimeAt(was.Heard), caughtUp: f.uptimeAt(was.CaughtUp), problem: was.Problem, log: log, passed: was.Passed, waits: waits}
 		if !wasHeard {
 			one.restored = max(f.store.LastLineOf(id.name)-window.Grace, 1)
 		}
@@ -210,6 +213,9 @@ func (f *feeds) save() error {
 		names.WriteString(id.String())
 		if one.log {
 			names.WriteString(ofLog)
+		}
+		if one.waits {
+			names.WriteString(waitsMark)
 		}
 		names.WriteByte('\n')
 	}

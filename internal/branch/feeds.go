@@ -59,6 +59,8 @@ type feed struct {
 	passed int64
 	// restored stands in for a passed that was lost, until it next catches up. The store has the lines before it.
 	restored int64
+	// waits means that it has said that it needs a flag, and has not caught up since.
+	waits bool
 }
 
 // uptimeAt converts a time in the past. Any other, or none, gives one that is just long enough ago for a warning.
@@ -90,6 +92,7 @@ func checkFeedName(name string) error {
 type feedReport struct {
 	at            time.Time
 	log, caughtUp bool
+	waits         bool
 	problem       string
 	// ago is how long before then it had caught up. A report can wait out a pause of either program.
 	ago time.Duration
@@ -125,7 +128,7 @@ func (f *feeds) note(id feedID, r feedReport) error {
 		// A new outbox has taken over from those that stopped before its first report, with a gap for their lines.
 		before := len(f.byID)
 		maps.DeleteFunc(f.byID, func(other feedID, old feed) bool {
-			return other.name == id.name && old.log && old.heard < was.caughtUp && now-old.caughtUp >= client.FeedPatience
+			return other.name == id.name && old.log && old.heard < was.caughtUp && (old.waits || now-old.caughtUp >= client.FeedPatience)
 		})
 		f.changes += before - len(f.byID)
 	}
@@ -136,7 +139,11 @@ func (f *feeds) note(id feedID, r feedReport) error {
 		was.passed, was.caughtUp = max(was.passed, r.at.Add(-r.ago).Unix()), max(was.caughtUp, now-r.ago)
 		was.restored = 0
 	}
-	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, was.restored}
+	waits := r.waits || was.waits && !r.caughtUp
+	if waits != was.waits {
+		f.changes++
+	}
+	f.byID[id] = feed{now, was.caughtUp, r.problem, r.log, was.passed, was.restored, waits}
 	return nil
 }
 
@@ -146,7 +153,9 @@ func (f *feeds) pass(st *store.Store) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var passed *int64
+	held := false
 	for id, one := range f.byID {
+		held = held || one.waits
 		// A shipper that awaits its upgrade never said that it has a log, and its lines are still to come.
 		if !one.log && shippersSender.MatchString(id.sender) {
 			one.log, one.passed = true, now.Add(one.caughtUp-f.uptime().Elapsed).Unix()
@@ -157,6 +166,7 @@ func (f *feeds) pass(st *store.Store) {
 		}
 	}
 	st.PassLogs(passed)
+	st.HoldLogs(held)
 }
 
 var shippersSender = regexp.MustCompile(`^[0-9a-f]{8}$`)
@@ -183,6 +193,29 @@ func (f *feeds) remove(name string) error {
 	return nil
 }
 
+// retireWaiting takes away a feed if it waits. A run with --once is a feed only for that time.
+func (f *feeds) retireWaiting(id feedID) error {
+	f.mu.Lock()
+	if f.byID[id].waits {
+		delete(f.byID, id)
+		f.changes++
+	}
+	f.mu.Unlock()
+	return f.save()
+}
+
+// waiting returns the senders of a name that wait for a flag.
+func (f *feeds) waiting(name string) (senders []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, id := range f.named(name) {
+		if f.byID[id].waits {
+			senders = append(senders, id.sender)
+		}
+	}
+	return senders
+}
+
 // list returns the feeds as they stand, in order of name.
 func (f *feeds) list() (list []client.Feed) {
 	f.mu.Lock()
@@ -191,7 +224,7 @@ func (f *feeds) list() (list []client.Feed) {
 	seconds := func(since time.Duration) uint32 { return uint32(max(0, now-since) / time.Second) }
 	for _, id := range f.ids() {
 		one := f.byID[id]
-		if one.log && one.passed == 0 { // it has never caught up with this folder, so it may be behind by any time
+		if one.waits || one.log && one.passed == 0 { // one that has never caught up with this folder may be behind by any time
 			one.caughtUp = min(one.caughtUp, now-client.FeedPatience)
 		}
 		list = append(list, client.Feed{Name: id.name, SilentSeconds: seconds(one.heard), BacklogSeconds: seconds(one.caughtUp), Problem: one.problem})
@@ -267,7 +300,7 @@ func (t *feedTeller) tell(f *feeds, gaps []window.Gap, question bool) *wire.Feed
 func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	query, name := httpapi.ParseQuery(r), r.PathValue("name")
 	caughtUp, problem, sender := query.Bool("caught_up"), query.Text("problem"), query.Text("sender")
-	log, ago := query.Bool("log"), time.Duration(0)
+	log, waits, ago := query.Bool("log"), query.Bool("waits"), time.Duration(0)
 	if asOf := query.Time("as_of"); !asOf.IsZero() {
 		ago = max(n.feeds.now().Sub(asOf), 0) // both are by the wall clock, which may be wrong
 	}
@@ -279,7 +312,7 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 	}
 	problem = strings.ToValidUTF8(problem[:min(len(problem), client.MaxFeedText)], "")
 	isKnown := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return f.Name == name })
-	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, problem, ago}); err != nil {
+	if err := n.feeds.report(feedID{name, sender}, feedReport{n.store.Now(), log, caughtUp, waits, problem, ago}); err != nil {
 		return err
 	}
 	n.feeds.pass(n.store)
@@ -295,11 +328,15 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (n *Node) serveRetireFeed(w http.ResponseWriter, r *http.Request) error {
-	if err := httpapi.ParseQuery(r).Err(); err != nil {
-		return err
+	query, name := httpapi.ParseQuery(r), r.PathValue("name")
+	sender := query.Text("waiting")
+	err := query.Err()
+	if err == nil && sender != "" {
+		err = n.feeds.retireWaiting(feedID{name, sender})
+	} else if err == nil {
+		err = n.feeds.retire(name)
 	}
-	name := r.PathValue("name")
-	if err := n.feeds.retire(name); err != nil {
+	if err != nil {
 		return err
 	}
 	n.feeds.pass(n.store)
@@ -331,6 +368,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	found := client.Namesakes{Senders: n.feeds.senders(name), Counters: n.config.Counters, HourSeconds: int64(n.config.Hour / time.Second)}
+	found.Waiting = n.feeds.waiting(name)
 	found.Branch, found.Fleet = n.config.Identity.Name(), pki.FleetDigest(n.config.Identity.Secret())
 	found.SettingsUnheard = n.settings.unheard() // first, so that the settings are no older
 	settings := n.settings.current()

@@ -2,6 +2,9 @@ package ship
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,13 +20,40 @@ type feed struct {
 	caughtUp time.Time // the branch has every line that the log had then; each report clears it
 	told     bool      // the last report said so, and nothing has failed since
 	problem  string
+	// waitsFor is the text of the last needsFlag, met at waitedAt, until the shipper next catches up.
+	waitsFor string
+	waitedAt time.Time
+	toldWait bool // the last report had it, and nothing has failed since
+}
+
+// A needsFlag is an error that lasts until a person gives the shipper a flag. Its text names that
+// within client.MaxFeedText bytes.
+//
+// The shipper keeps running, so that it follows rotations, and its lines wait. It reports the text,
+// and the branch then makes every answer that those lines could change incomplete. That ends when
+// the shipper has caught up, or its feed is retired. A run with Once reports in the same way, and fails.
+type needsFlag struct{ error }
+
+func isWait(err error) bool { return errors.As(err, new(needsFlag)) }
+
+// wait notes that the shipper needs a flag.
+func (f *feed) wait(why error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.caughtUp, f.told, f.waitsFor, f.waitedAt = time.Time{}, false, why.Error(), time.Now()
+	if !f.toldWait {
+		nudge(f.urgent)
+	}
 }
 
 // catchUp notes that the branch has every line that the log had at a time. Its windows wait for the first such report.
 func (f *feed) catchUp(at time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.caughtUp, f.problem = at, ""
+	if at.Before(f.waitedAt) {
+		return // that reading did not reach the lines that wait
+	}
+	f.caughtUp, f.problem, f.waitsFor = at, "", ""
 	if !f.told {
 		nudge(f.urgent)
 	}
@@ -33,15 +63,15 @@ func (f *feed) catchUp(at time.Time) {
 func (f *feed) hinder(problem string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.caughtUp, f.told, f.problem = time.Time{}, false, problem
+	f.caughtUp, f.told, f.toldWait, f.problem = time.Time{}, false, false, problem
 }
 
 // report tells the branch once. It needs no retry, since the next report is soon.
 func (s *shipper) report(ctx context.Context) {
 	f := &s.feed
 	f.mu.Lock()
-	caughtUp, problem := f.caughtUp, f.problem
-	f.caughtUp, f.told = time.Time{}, !caughtUp.IsZero()
+	caughtUp, problem, waitsFor := f.caughtUp, f.problem, f.waitsFor
+	f.caughtUp, f.told, f.toldWait = time.Time{}, !caughtUp.IsZero(), waitsFor != ""
 	select {
 	case <-f.urgent:
 	default:
@@ -49,12 +79,32 @@ func (s *shipper) report(ctx context.Context) {
 	f.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, client.FeedEvery)
 	defer cancel()
-	_, err := s.Client.ReportLogFeed(ctx, s.Name, s.outbox.current().Sender, caughtUp, problem)
+	var err error
+	if sender := s.outbox.current().Sender; waitsFor != "" {
+		err = s.Client.ReportWaitingFeed(ctx, s.Name, sender, waitsFor)
+	} else {
+		_, err = s.Client.ReportLogFeed(ctx, s.Name, sender, caughtUp, problem)
+	}
 	if client.Permanent(err) {
 		s.warn("the branch refuses the shipper's reports, so headquarters will not notice if it stops", "error", err)
 	} else if err != nil {
 		f.hinder(problem)
 	}
+}
+
+// concludeOnce makes a run with Once a feed if it has ended for lack of a flag, and takes that feed
+// away when a later run has got through. It returns the run's error.
+func (s *shipper) concludeOnce(ctx context.Context, err error) error {
+	sender := s.outbox.current().Sender
+	if isWait(err) {
+		if failure := s.Client.ReportWaitingFeed(ctx, s.Name, sender, err.Error()); failure != nil {
+			return errors.Join(err, failure)
+		}
+		return fmt.Errorf("%w. Answers list the branch until then, or until you run 'treetop retire-feed %s'", err, s.Name)
+	} else if err == nil && slices.Contains(s.told.Load().Waiting, sender) {
+		return s.Client.RetireWaitingFeed(ctx, s.Name, sender)
+	}
+	return err
 }
 
 // keepReporting reports until stop is called. If the shipper is stopping for an error, stop reports that.

@@ -60,9 +60,11 @@ type reader struct {
 	// at is where the lines of the committed batches and of those that are pending end.
 	at      position
 	pending []storedBatch
-	// waiting is a chunk before at that cannot be cut yet (rules.go), or nil.
-	waiting *chunk
-	total   Tally
+	// waiting is a chunk before at that cannot be cut yet, or nil. whyWaiting is then
+	// errRulesUnknown or a needsFlag.
+	waiting    *chunk
+	whyWaiting error
+	total      Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
 	// delay is what LogDelay gave at the time delayRead.
@@ -207,7 +209,7 @@ func (r *reader) step() (c chunk, err error) {
 
 func (r *reader) commit() error {
 	if r.waiting != nil {
-		return errRulesUnknown
+		return r.whyWaiting
 	}
 	// A look that has found nothing is worth a commit only if it is the last.
 	saved := r.outbox.current().Position
@@ -355,7 +357,7 @@ func (r *reader) cut(c chunk) {
 	}
 	heard, counters := r.outbox.current(), rules.Counters
 	if !heard.suffice(c.lines, rules) {
-		r.waiting = &c
+		r.waiting, r.whyWaiting = &c, errRulesUnknown
 		return
 	}
 	r.waiting = nil

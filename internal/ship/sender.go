@@ -46,8 +46,11 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case isFinal(err), err == nil && finished:
+		case isFinal(err), isWait(err) && s.Once, err == nil && finished:
 			return err
+		case isWait(err): // the flag may be given to another shipper
+			s.failed(err)
+			added, pause = nil, heartbeatEvery
 		case err != nil:
 			s.failed(err)
 			added, pause = nil, retryEvery

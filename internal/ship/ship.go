@@ -127,7 +127,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		s.Logger.Info("stopped", "lines", total.Counted, "ignored_lines", total.Ignored, "bad_lines", total.Bad)
 	}()
 	if s.Once {
-		return s.once(ctx)
+		return s.concludeOnce(ctx, s.once(ctx))
 	}
 	stop := s.keepReporting(ctx)
 	defer func() { stop(err) }()
@@ -208,6 +208,11 @@ func (s *shipper) once(ctx context.Context) error {
 
 func (s *shipper) failed(err error) {
 	s.failures.Inc()
+	if isWait(err) {
+		s.feed.wait(err)
+		s.warn("lines wait for a flag, so the answers that they could change are incomplete", "why", err)
+		return
+	}
 	s.feed.hinder(err.Error())
 	s.warn("cannot ship everything; will keep trying", "error", err)
 }
