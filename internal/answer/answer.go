@@ -236,11 +236,14 @@ const (
 	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
 )
 
+// DetailAwaited is the detail of a branch whose shipper has yet to send some lines.
+const DetailAwaited = "its shipper has stopped, is far behind or needs a flag, and has not sent all of the log that this question needs: run 'treetop doctor' there"
+
 // logFaults has the detail of each way in which a branch's batches may not be the lines of its logs.
 var logFaults = map[item.Level]string{
 	item.LinesLost:      "its log has a gap, so it may lack some requests: 'treetop branches' says why, and 'treetop accept-loss' ends that for questions without a window",
 	item.LinesMisplaced: "some lines of its log came late, and count at a later time than their own: this window may lack those, or have some from before it",
-	item.LinesAwaited:   "its shipper has stopped or is far behind, and has not sent all of the log that this window needs: run 'treetop doctor' there",
+	item.LinesAwaited:   DetailAwaited,
 }
 
 // missing lists the missing branches, with their reasons and the ages of their snapshots.

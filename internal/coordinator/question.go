@@ -151,6 +151,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Missing = n.withFeedProblems(answer.Missing)
 	answer.Coverage = n.coverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered)
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
@@ -225,6 +226,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Missing = n.withFeedProblems(answer.Missing)
 	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	if doubt != nil {

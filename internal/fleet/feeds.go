@@ -81,8 +81,24 @@ func notFedAdvice(feeds []client.Feed) string {
 
 // NotFed reports whether one of a branch's feeds had stopped, or was far behind, when the branch last told of them.
 func (f *Fleet) NotFed(name string) bool {
+	return slices.ContainsFunc(f.feedsOf(name), client.Feed.InTrouble)
+}
+
+// FeedProblems returns what those feeds last said was holding them up, or "".
+func (f *Fleet) FeedProblems(name string) string {
+	var said []string
+	for _, feed := range f.feedsOf(name) {
+		if feed.InTrouble() && feed.Problem != "" {
+			said = append(said, fmt.Sprintf("The shipper %s said: %s", feed.Name, feed.Problem))
+		}
+	}
+	return strings.Join(said, ". ")
+}
+
+// feedsOf returns nil for a branch that has always been fed.
+func (f *Fleet) feedsOf(name string) []client.Feed {
 	if _, once := f.onceNotFed.Load(name); !once {
-		return false
+		return nil
 	}
 	b := f.branch(name)
 	b.mu.Lock()
@@ -91,7 +107,10 @@ func (f *Fleet) NotFed(name string) bool {
 	if b.up != nil {
 		known = &b.up.facts
 	}
-	return known != nil && known.notFed()
+	if known == nil {
+		return nil
+	}
+	return known.feeds
 }
 
 func (f *facts) notFed() bool { return slices.ContainsFunc(f.feeds, client.Feed.InTrouble) }
