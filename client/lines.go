@@ -13,7 +13,7 @@ import (
 const LinesHeader = "Treetop-Lines"
 
 // SourceHeader is on a shipper's batch, beside LinesHeader. It is a LogSource as JSON, of at most MaxSourceBytes. A branch counts no second
-// from both a spool and a followed log that are not apart, and refuses the later batch with a Problem that names the Rival.
+// from both a followed log and another that is not apart, and refuses the later batch with a Problem that names the Rival.
 const (
 	SourceHeader   = "Treetop-Source"
 	MaxSourceBytes = 2048

@@ -47,8 +47,8 @@ shipper is no gap. Truncating it is one, and so is rotating it while the shipper
 first run counts the rotated files too, unless --from-end is given. They are found beside LOG, as
 access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated.
 
-A cache with a spool has each request in its own log too. So beside a spool, a branch takes a
-followed log only if one of the two shippers names the other in --apart-from.
+A cache can write each request to several logs. So beside a spool or another followed log, a branch
+takes a followed log only if one of the two shippers names the other in --apart-from.
 
 ` + accesslog.Help,
 		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
@@ -92,7 +92,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 			var buffers setup.Buffers
 			config.LogDelay, config.LastKill, config.CarryBuffers = buffers.Delay, buffers.LastKill, buffers.Carry
 			config.LongestDelay = setup.Machine{}.LongestDelay
-			config.AreIdle, config.TwinLogs, config.LogsSubrequests = setup.AreIdle, setup.Machine{}.TwinLogs, setup.Machine{}.LogsSubrequests
+			config.AreIdle, config.LogsSubrequests = setup.AreIdle, setup.Machine{}.LogsSubrequests
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
 			config.OddHosts, config.NginxFormats = setup.OddHosts(config.Log, config.Logger), setup.NginxFormats
@@ -107,7 +107,7 @@ followed log only if one of the two shippers names the other in --apart-from.
 	flags.StringVar(&config.Dir, "data", "", "the `DIR` of the outbox; one for each log (required)")
 	flags.Int64Var(&outboxMiB, "outbox-size", ship.DefaultOutboxBytes>>20, "the `MiB` of batches to keep for a branch that is down or is restored")
 	flags.StringVar(&config.Name, "name", "", "the `NAME` that tells this log from others at the branch (default: the file's name)")
-	flags.StringSliceVar(&config.ApartFrom, "apart-from", nil, "the `NAMES` of the branch's shippers that have none of this log's requests; needed between a spool and a followed log")
+	flags.StringSliceVar(&config.ApartFrom, "apart-from", nil, "the `NAMES` of the branch's shippers that have none of this log's requests; needed between a followed log and any other")
 	flags.StringVar(&config.Rules.Format, "format", "auto", "the log's `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
 	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named like the JSON fields (url or key, host, status, method, bytes, cache), in place of --format")
 	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to; of the default ones, those that the branch has")

@@ -33,36 +33,18 @@ func claimLog(config Config) (*claim, error) {
 	if isShared(config.Name) || slices.ContainsFunc(config.Rules.Counters, isCounted) {
 		c.release()
 		return nil, fmt.Errorf("another shipper is reading %s, so its lines would count twice: stop that one first", config.Log)
-	} else if twin := countedTwin(config); twin != "" {
-		c.release()
-		return nil, fmt.Errorf("another shipper is reading %s, which has the same requests as %s, so they would count twice: ship only one of them", twin, config.Log)
 	}
 	return c, nil
 }
 
-// countedTwin returns a log with the same requests that another shipper adds to the same counters, or "".
-func countedTwin(config Config) string {
-	if config.TwinLogs == nil {
-		return ""
-	}
-	for _, twin := range config.TwinLogs(config.Log) {
-		for _, counter := range config.Rules.Counters {
-			if isClaimed(twin, config.Branch, config.Rules.Pattern, counter) {
-				return twin
-			}
-		}
-	}
-	return ""
-}
-
-// isClaimed reports whether some shipper has a part of a claim on a log.
-func isClaimed(log string, parts ...string) bool {
+// isClaimed reports whether some shipper has a claim on a log.
+func isClaimed(log string) bool {
 	folder, err := os.Open(filepath.Dir(log))
 	if err != nil {
 		return false
 	}
 	defer folder.Close()
-	return isHeld(folder, claimedByte(log, parts...))
+	return isHeld(folder, claimedByte(log))
 }
 
 // release unlocks first, since a child process that is being started shares the folder for a moment.

@@ -20,18 +20,3 @@ func TestALogMayHaveShippersThatCountOtherThings(t *testing.T) {
 		}
 	}
 }
-
-func TestALogIsRefusedWhileItsTwinIsCounted(t *testing.T) {
-	w := newWorld(t)
-	w.expectExact()
-	second := w.config
-	second.Name, second.Log = "second", t.TempDir()+"/access.json"
-	second.TwinLogs = func(string) []string { return []string{w.config.Log} }
-	_, err := claimLog(second)
-	w.expectError(err, "has the same requests")
-
-	second.Branch = "http://other"
-	c, err := claimLog(second)
-	c.release()
-	w.must(err)
-}

@@ -100,7 +100,7 @@ func (s *shipper) concludeOnce(ctx context.Context, err error) error {
 		if failure := s.Client.ReportWaitingFeed(ctx, s.Name, sender, err.Error()); failure != nil {
 			return errors.Join(err, failure)
 		}
-		return fmt.Errorf("%w. Answers list the branch until then, or until you run 'treetop retire-feed %s'", err, s.Name)
+		return fmt.Errorf("%w. Answers list the branch until this log is shipped, or you run 'treetop retire-feed %s'", err, s.Name)
 	} else if err == nil && slices.Contains(s.told.Load().Waiting, sender) {
 		return s.Client.RetireWaitingFeed(ctx, s.Name, sender)
 	}

@@ -156,7 +156,7 @@ func (m *migration) run() error {
 		return err
 	}
 	h, st := m.header, &m.outbox.state
-	st.Producer = h.Producer
+	st.Producer, st.NeedsApart = h.Producer, false
 	if nameOf(h.Producer) != m.Name {
 		return nil // the caller refuses it
 	}

@@ -96,7 +96,7 @@ func newProducer(name string) string { return name + "." + strings.ToLower(rand.
 func newState(config Config) state {
 	path, _ := filepath.Abs(config.Log)
 	return state{
-		Version: outboxVersion, Sender: fmt.Sprintf("%08x", uint32(xxh3.HashString(path))),
+		Version: outboxVersion, Sender: fmt.Sprintf("%08x", uint32(xxh3.HashString(path))), NeedsApart: true,
 		sending: sending{Producer: newProducer(config.Name), Offered: 1}, Last: 1,
 	}
 }

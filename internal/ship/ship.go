@@ -63,8 +63,6 @@ type Config struct {
 	LastDrop func(log string) time.Time
 	// NginxFormats, if not nil, returns the function of that name for the parser of a followed log.
 	NginxFormats func(log string) func() []string
-	// TwinLogs, if not nil, returns the other logs that are known to have just the same requests as one.
-	TwinLogs func(log string) []string
 	// LogsSubrequests, if not nil, reports whether nginx writes those to a followed log.
 	LogsSubrequests func(log string) bool
 	// OddHosts is for the parser of a followed log. It may be nil.

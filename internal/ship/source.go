@@ -10,24 +10,40 @@ import (
 	"github.com/fernway/treetop/internal/window"
 )
 
-// A cache with a spool writes each request there, and to its own log too. Only the branch sees the shippers
-// of both, so each batch tells it which kind of log it is from (store/sources.go). If the branch refuses one
-// for a rival, a follower stops and keeps the batch. The spool's shipper puts a gap in its place, and goes on.
+// A cache can write each request to several logs. Only the branch sees the shippers of them all, so
+// each batch tells it which kind of log it is from (store/sources.go). The branch may refuse it:
+//
+//	this log  the rival  the shipper
+//	followed  followed   keeps the batch, and waits for --apart-from (needsFlag)
+//	followed  a spool    keeps the batch, and stops: the spool has its cache's requests
+//	a spool   followed   puts a gap in the batch's place, and goes on
 
 // source returns nil if the shipper adds only to counters of the fleet's own, which no spool has.
 func (r *replay) source(number uint64) *client.LogSource {
 	if !slices.ContainsFunc(r.Rules.Counters, accesslog.IsMeasure) {
 		return nil
 	}
-	return &client.LogSource{Name: r.Name, Spool: r.isOfSpool(number), Live: !r.Once, ApartFrom: r.ApartFrom, SkipsImport: &r.state.Position.SkipsImport}
+	return &client.LogSource{
+		Name: r.Name, Spool: r.isOfSpool(number), Live: !r.Once, SkipsImport: &r.state.Position.SkipsImport,
+		ApartFrom: r.ApartFrom, NeedsApart: r.state.NeedsApart,
+	}
 }
 
 func (r *replay) isOfSpool(number uint64) bool {
 	return spool.Is(r.Log) && r.state.Position.Followed == nil && r.state.Base+number > r.state.LastFollowed
 }
 
-// yield returns the gap that takes the place of a batch which a rival may have counted, or why the shipper must stop.
-func (r *replay) yield(number uint64, refused label, rival string) (*client.Batch, error) {
+// yield returns the gap that takes the place of a batch which a rival may have counted, or why the shipper cannot go on.
+func (r *replay) yield(number uint64, refused label, why *client.Problem) (*client.Batch, error) {
+	rival := why.Rival
+	if why.BothFollowed {
+		advice := ""
+		if !r.Once {
+			advice = fmt.Sprintf(": then stop this shipper, and run 'treetop retire-feed %s'", r.Name)
+		}
+		return nil, needsFlag{fmt.Errorf("give --apart-from %s if that shipper's log has none of this one's requests. "+
+			"If it has, they would count twice%s", rival, advice)}
+	}
 	reason := "the same requests may have been counted from the followed log " + rival
 	if rival == window.ImportRival {
 		reason = repeatsImport

@@ -30,6 +30,8 @@ type state struct {
 	Version   int    `json:"version"`
 	// Sender tells this log's reports from those of another that is given the same name.
 	Sender string `json:"sender"`
+	// NeedsApart is for the branch: see client.LogSource. Only an earlier release's outbox lacks it.
+	NeedsApart bool `json:"needs_apart,omitzero"`
 	sending
 	// Last is the newest batch. Segment names its segment, of which SegmentBytes are committed.
 	Last         uint64 `json:"last"`

@@ -1,13 +1,16 @@
 package store
 
-// Sources. A cache with a spool writes each request there, and to its own log too. Neither the lines
-// nor their paths prove that two logs are of different caches, so only a person can say that. Unless one has,
+// Sources. A cache can write each request to several logs, such as a spool and a log of its own.
+// Neither the lines nor their paths prove that two logs are of different caches, so only a person
+// can say that. Unless one has,
 //
-//	no second is counted both from one shipper's spool and from another shipper's followed log.
+//	no second is counted both from one shipper's followed log and from another shipper's log.
 //
 // Each batch claims some seconds for its shipper, in its own entry of the log. A batch with counts is refused
 // if a rival has claimed any of them. The spool wins, because its empty batches claim the present too:
 // the follower can then add nothing more, and the spool soon has only lines that are later than the follower's.
+// Of two followed logs the first wins: while its shipper is expected, the second can claim nothing
+// after its lines. Two that were both followed before that rule are apart.
 //
 // An import is the rival of every shipper that has not left out its lines, whichever of the two comes first.
 //
@@ -26,6 +29,8 @@ type source struct {
 	ApartFrom []string      `json:"apart_from,omitempty"`
 	Spooled   window.Period `json:"spooled,omitzero"`
 	Followed  window.Period `json:"followed,omitzero"`
+	// NeedsApart is that of the batch that first claimed Followed, so a lost outbox does not change it.
+	NeedsApart bool `json:"needs_apart,omitempty"`
 	// LastLine is the time of the newest line that was counted.
 	LastLine int64 `json:"last_line,omitempty"`
 	// Counted spans the lines of those batches that gave a SkipsImport, which is that of the last.
@@ -34,7 +39,11 @@ type source struct {
 }
 
 // A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
-type RivalError struct{ Rival string }
+type RivalError struct {
+	Rival string
+	// BothFollowed means that neither log is a spool or an import.
+	BothFollowed bool
+}
 
 func (e *RivalError) Error() string {
 	return fmt.Sprintf("the shipper %q has counted the same time from another log, so requests could count twice", e.Rival)
@@ -95,10 +104,18 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 		switch {
 		case theirs.IsZero() || !own.isRival(other):
 		case b.Len() > 0 && theirs.Touches(seconds[0], seconds[1]+1):
-			return nil, nil, &RivalError{other.Name}
+			return nil, nil, &RivalError{Rival: other.Name}
 		case startsSpool && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name):
 			// Its unsent lines will be refused, and may be older than the spool.
 			gaps = append(gaps, window.Gap{Since: other.LastLine, Reason: window.Reason("a spool has taken the place of the followed log " + other.Name)})
+		}
+	}
+	if !b.source.Spool {
+		if own.Followed.IsZero() {
+			own.NeedsApart = b.source.NeedsApart
+		}
+		if rival := own.followedRival(b, seconds, sources, now); rival != "" {
+			return nil, nil, &RivalError{Rival: rival, BothFollowed: true}
 		}
 	}
 	claimed := own.claimed(b.source.Spool)
@@ -107,6 +124,23 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 		own.Counted, own.SkipsImport = own.Counted.Join(b.lines.Ended), *skips
 	}
 	return &own, gaps, nil
+}
+
+// followedRival returns the name of another followed log that may have the requests of a batch, or "".
+func (s source) followedRival(b *Batch, seconds window.Period, sources []source, now int64) string {
+	for _, other := range sources {
+		theirs := other.Followed
+		if b.Len() == 0 || theirs.IsZero() || !s.isRival(other) || !s.NeedsApart && !other.NeedsApart {
+			continue
+		}
+		if s.Followed.IsZero() && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name) {
+			theirs = theirs.Join(window.Period{now, now}) // its next lines must not be the ones to wait
+		}
+		if theirs.Touches(seconds[0], seconds[1]+1) {
+			return other.Name
+		}
+	}
+	return ""
 }
 
 // checkImports refuses a batch with which an import and a shipper would both have counted some second.
@@ -119,11 +153,11 @@ func (g *group) checkImports(b *Batch) error {
 		return skips < imported[1] && shipped.Touches(imported[0], imported[1]+1)
 	}
 	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport) {
-		return &RivalError{window.ImportRival}
+		return &RivalError{Rival: window.ImportRival}
 	}
 	for _, s := range g.manifest.Sources {
 		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport) {
-			return &RivalError{s.Name}
+			return &RivalError{Rival: s.Name}
 		}
 	}
 	return nil

@@ -112,3 +112,37 @@ func TestAShipperOfAnEarlierBuildMayHaveCountedAnyTime(t *testing.T) {
 		t.Error("an old file was counted")
 	}
 }
+
+func TestWhichFollowedLogsAreRivals(t *testing.T) {
+	old := window.Source{Name: "second", Live: true}
+	second := window.Source{Name: "second", Live: true, NeedsApart: true}
+	first := window.Source{Name: aFollower.Name, Live: true, NeedsApart: true}
+	apart := window.Source{Name: "second", Live: true, NeedsApart: true, ApartFrom: []string{first.Name}}
+	retired := window.Source{Name: "retired", Live: true, NeedsApart: true}
+	for name, c := range map[string]struct {
+		// These offer a line each, in turn and five minutes apart. Only the last may be refused.
+		sources []window.Source
+		taken   bool
+	}{
+		"two new ones":                      {[]window.Source{first, second}, false},
+		"a new one beside an old one":       {[]window.Source{aFollower, second}, false},
+		"an old one beside a new one":       {[]window.Source{first, old}, false},
+		"two old ones":                      {[]window.Source{aFollower, old, aFollower}, true},
+		"two old ones, with new outboxes":   {[]window.Source{aFollower, old, first, second}, true},
+		"one names the other":               {[]window.Source{first, apart, first}, true},
+		"one follows another that has gone": {[]window.Source{retired, second}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newShop(t)
+			for i, source := range c.sources {
+				now := 5 * int64(i+1)
+				m.wait(now)
+				m.restart()
+				want := c.taken || i < len(c.sources)-1
+				if got := m.offer(source, endedAt(minutes(now)), one("/a", 1)); got != want {
+					t.Fatalf("batch %d was taken: %t", i, got)
+				}
+			}
+		})
+	}
+}

@@ -12,4 +12,7 @@ type Source struct {
 	SkipsImport *int64 `json:"skips_import,omitempty"`
 	// ApartFrom names the shippers whose logs have none of this one's requests.
 	ApartFrom []string `json:"apart_from,omitempty"`
+	// NeedsApart means that another followed log is taken to have this one's requests, unless either
+	// names the other. An outbox from before that rule does not say so, and two such are apart.
+	NeedsApart bool `json:"needs_apart,omitempty"`
 }

@@ -24,7 +24,6 @@ import (
 	"github.com/fernway/treetop/internal/oldlogs"
 	"github.com/fernway/treetop/internal/ship"
 	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // beforePosts is a transport that calls a function before each batch.
@@ -169,9 +168,6 @@ func TestRandomImportsRestoresAndShippersCountNoLineTwice(t *testing.T) {
 }
 
 func TestTwoFollowedLogsWithTheSameRequestsCountThemOnce(t *testing.T) {
-	if knownbug.Open(t, 1268, "exact /a=120") {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.setMinute(1)
 	c, b := r.coordinator(0), r.branch("b1")

@@ -155,3 +155,12 @@ func tellsRequests(top crossplane.Directives, condition string) bool {
 	all := strings.Join(texts, " ")
 	return strings.Contains(all, "treetop_is_request") || strings.Contains(all, "request_length")
 }
+
+func blocksIn(directives crossplane.Directives) (blocks crossplane.Directives) {
+	for _, d := range directives {
+		if d.IsBlock() {
+			blocks = append(append(blocks, d), blocksIn(d.Block)...)
+		}
+	}
+	return blocks
+}
