@@ -17,22 +17,35 @@ import (
 const ancestrySuffix = ".runs"
 
 func (n *noteFile) readAncestry() (ancestry *lineage.Tip) {
-	file, err := os.OpenFile(n.path+ancestrySuffix, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	raw, _ := io.ReadAll(io.LimitReader(file, maxNoteBytes)) // what is cut short fails its checksum
-	sum, text, _ := bytes.Cut(raw, []byte(" "))
-	if string(sum) != n.sum(text) || json.Unmarshal(text, &ancestry) != nil {
+	if !n.readSummed(n.path+ancestrySuffix, &ancestry) {
 		return nil
 	}
 	return ancestry
 }
 
 func (n *noteFile) saveAncestry(ancestry *lineage.Tip) {
-	text, _ := json.Marshal(ancestry) // numbers cannot fail
-	if err := durable.Replace(n.path+ancestrySuffix, fmt.Appendf(nil, "%s %s", n.sum(text), text)); err != nil {
+	if err := n.replaceSummed(n.path+ancestrySuffix, ancestry); err != nil {
 		n.log.Warn("could not list the earlier runs beside the note, so after a loss an old mark may pass for another", "error", err)
 	}
+}
+
+// readSummed decodes a file that replaceSummed has written, and reports whether it is whole.
+func (n *noteFile) readSummed(path string, value any) bool {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	raw, _ := io.ReadAll(io.LimitReader(file, maxNoteBytes)) // what is cut short fails its checksum
+	sum, text, _ := bytes.Cut(raw, []byte(" "))
+	return string(sum) == n.sum(text) && json.Unmarshal(text, value) == nil
+}
+
+// replaceSummed writes a checksum as the note's, a space, and a value as JSON.
+func (n *noteFile) replaceSummed(path string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(path, fmt.Appendf(nil, "%s %s", n.sum(text), text))
 }

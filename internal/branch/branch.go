@@ -67,6 +67,7 @@ type Node struct {
 	losses   *losses
 	note     *noteFile
 	feeds    *feeds
+	imports  importPlans
 	shippers *shippers
 	witness  *witness
 	settings *settings
@@ -142,6 +143,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.losses.feeds = n.feeds
 	n.feeds.pass(n.store)
+	n.readImportPlans()
 	n.witness = openWitness(config.Dir, config.Identity.JoinStamp(), n.log)
 	n.settings = openSettings(config.Dir, n.store, config.Coordinators, n.log)
 	n.hello.Place = placeOf(config.Dir, secret)

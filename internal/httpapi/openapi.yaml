@@ -624,6 +624,7 @@ paths:
                   bookmark: {type: string, description: "The Treetop-Bookmark of the newest of those batches."}
                   counted_until: {type: integer, description: "The Unix time at which the newest counts were placed."}
                   senders: {type: array, items: {type: string}, description: "Those that report as the feed NAME, and keep up."}
+                  waiting: {type: array, items: {type: string}, description: "Those that have reported `waits`, and have not caught up since."}
                   counters: {type: array, items: {type: string}, description: "The branch's counters."}
                   hour_seconds: {type: integer, description: "The length of the fleet's hour."}
                   imported: {type: array, items: {type: object}, description: "How far imports have counted each file."}
@@ -650,6 +651,7 @@ paths:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "At some time since its last report, the branch had acknowledged all that it had to send."}
         - {name: as_of, in: query, schema: {type: string, format: date-time}, description: "That time, by the clock of the branch's machine. The default is the report's arrival."}
         - {name: log, in: query, schema: {type: boolean}, description: "Its batches have `Treetop-Lines`. While it is behind, windows that it has yet to pass list the branch."}
+        - {name: waits, in: query, schema: {type: boolean}, description: "It cannot go on until a person does what `problem` says. Until it next catches up, every question that its lines could change lists the branch."}
         - {name: sender, in: query, schema: {type: string}, description: "Tells apart programs that have been given one name. The branch expects each."}
         - {name: problem, in: query, schema: {type: string}, description: "What is holding it up, for people. The first 200 bytes are kept."}
       responses:
@@ -668,8 +670,44 @@ paths:
       operationId: retireFeed
       summary: Stop expecting a feed
       description: Needs `ingest`. What it has counted stays.
+      parameters:
+        - {name: waiting, in: query, schema: {type: string}, description: "Retire only this sender, and only if it waits."}
       responses:
         "200": {description: It is no longer expected., content: {application/json: {schema: {type: object}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/imports:
+    get:
+      tags: [branch]
+      operationId: imports
+      summary: The plans of `treetop import`
+      description: Needs `ingest`. A plan says from which bytes an import's batches were made. It outlives the data folder.
+      responses:
+        "200":
+          description: Lists that would be empty are left out.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  plans: {type: array, items: {type: object}, description: "Each import's `name`, and those of its `runs` of which a batch was acknowledged."}
+                  acknowledged: {type: object, additionalProperties: {type: integer}, description: "The last such batch of each, even if it is lost."}
+                  shipped: {type: boolean, description: "A shipper's batch was acknowledged too."}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/imports/{name}:
+    put:
+      tags: [branch]
+      operationId: saveImportPlan
+      summary: Save an import's plan
+      description: Needs `ingest`. It must keep the runs that the branch lists, or it gets 409.
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Producer"}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: array, items: {type: object}, description: "The runs, each with its `first_batch` and `files`."}}}
+      responses:
+        "200": {description: It is synced., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/backup:
