@@ -26,7 +26,8 @@ request ended. Run it before the branch's shipper first starts: it refuses a bra
 anything newer than the first line.
 
 The files may be compressed, may overlap in time, and may be named in any order. If the import is cut
-short, run it again with the same files: no line counts twice. A line that cannot be read becomes a gap.
+short, or the branch loses it, run it again with the same files, even if they have grown: no line
+counts twice. A line that cannot be read becomes a gap.
 
 ` + accesslog.Help,
 		Example: `  treetop import /var/log/nginx/access.log.*
@@ -83,6 +84,9 @@ func runImport(cmd *cobra.Command, config oldlogs.Config) error {
 		verb = "The branch already had these"
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %s, from %s to %s.\n", verb, counted(done.Lines, "line", "lines"), stamp(done.First), stamp(done.Last))
+	if len(done.Left) > 0 {
+		cmd.PrintErrf("The lines that have come since the import are left to the shipper, in %s.\n", strings.Join(done.Left, ", "))
+	}
 	if done.Unreadable > 0 {
 		err = errors.Join(err, fmt.Errorf("%d more could not be read, so the branch has gaps: see 'treetop accept-loss'. The first was in %w", done.Unreadable, done.Cause))
 	} else if done.Cause != nil {

@@ -36,7 +36,9 @@ const (
 // A file is one log.
 type file struct {
 	path string
-	size int64
+	// size is its bytes as stored, and length those of its text. Only the lines of that from from to to are read.
+	size, length int64
+	from, to     int64
 	// formats are those in which an nginx on this machine writes its log.
 	formats []string
 	// hasSubrequests says that it writes those there too.
@@ -47,6 +49,8 @@ type file struct {
 	opening opening
 	// name is what the branch knows it by. It is a digest of its text up to the first line with a time, so a live file keeps it.
 	name [sha256.Size]byte
+	// start is that digest's id, even if the file has had to take another name.
+	start uint64
 	// firstSum is the XXH3 of its first request, by which a shipper knows it.
 	firstSum uint64
 	// Its lines are from after the start of the file before, which is 0 if there is none, and from before it was last written.
@@ -78,8 +82,8 @@ type line struct {
 	since, until int64
 }
 
-// chunks calls each with the file's text, some whole lines at a time, and with how many more of its stored bytes have been read.
-func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) error) error {
+// read calls use with the file, and with its text.
+func (f *file) read(use func(stored *os.File, text io.Reader) error) error {
 	stored, err := os.Open(f.path)
 	if err != nil {
 		return err
@@ -90,26 +94,36 @@ func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) er
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
 	defer text.Close()
-	var before int64
-	for reader := bufio.NewReaderSize(text, chunkBytes); ctx.Err() == nil; {
-		chunk, err := reader.Peek(chunkBytes)
-		if err != nil && err != io.EOF {
-			return fmt.Errorf("%s: %w", f.path, err)
-		}
-		if end := bytes.LastIndexByte(chunk, '\n'); err == nil && end >= 0 {
-			chunk = chunk[:end+1]
-		}
-		offset, _ := stored.Seek(0, io.SeekCurrent) // it only shows progress
-		if failure := each(chunk, offset-before); failure != nil || err == io.EOF {
-			return failure
-		}
-		_, _ = reader.Discard(len(chunk)) // it is in the buffer
-		before = offset
-	}
-	return ctx.Err()
+	return use(stored, text)
 }
 
-// survey returns the files that have lines, in the order in which they start. It reads only their beginnings.
+// chunks calls each with the file's text, some whole lines at a time, and with how many more of its stored bytes have been read.
+func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) error) error {
+	return f.read(func(stored *os.File, text io.Reader) error {
+		var before int64
+		for reader := bufio.NewReaderSize(io.LimitReader(text, f.to), chunkBytes); ctx.Err() == nil; {
+			chunk, err := reader.Peek(chunkBytes)
+			if err != nil && err != io.EOF {
+				return fmt.Errorf("%s: %w", f.path, err)
+			}
+			offset := f.size // it only shows progress
+			if err == nil {
+				offset, _ = stored.Seek(0, io.SeekCurrent)
+			}
+			if end := bytes.LastIndexByte(chunk, '\n'); err == nil && end >= 0 {
+				chunk = chunk[:end+1]
+			}
+			if failure := each(chunk, offset-before); failure != nil || err == io.EOF {
+				return failure
+			}
+			_, _ = reader.Discard(len(chunk)) // it is in the buffer
+			before = offset
+		}
+		return ctx.Err()
+	})
+}
+
+// survey returns the files that have lines, in the order in which they start.
 func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files []*file, _ error) {
 	for _, path := range paths {
 		info, err := os.Stat(path)
@@ -120,11 +134,15 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 		}
 		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
 		f.hasSubrequests = setup.Machine{}.LogsSubrequests(path)
+		if err := f.measure(); err != nil {
+			return nil, err
+		}
 		if err := f.findStart(ctx, rules); err != nil {
 			return nil, err
 		} else if f.first == 0 {
 			continue
 		}
+		f.start = f.id()
 		if i := slices.IndexFunc(files, f.startsLike); i >= 0 {
 			return nil, fmt.Errorf("%s starts with the same lines as %s, so they would count twice: leave the shorter out", path, files[i].path)
 		}
@@ -269,6 +287,11 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		for r := range parser.Records(text) {
 			whole := text[start:r.End]
 			start = r.End
+			if offset < f.from && offset+int64(lastLineOf(text[:r.End])) < f.from { // an earlier run has it
+				cuts = slices.DeleteFunc(cuts, func(cut int) bool { return cut < r.End })
+				hasLines, newest = true, max(newest, timeOf(r, now))
+				continue
+			}
 			checkZeros(whole)
 			for ; len(cuts) > 0 && cuts[0] < r.End; cuts = cuts[1:] {
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, accesslog.ErrCut), unread.unreadable+1
@@ -288,7 +311,9 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 				lines, newest = append(lines, l), max(newest, l.at)
 			}
 		}
-		checkZeros(text[start:])
+		if offset+int64(len(text)) > f.from {
+			checkZeros(text[start:])
+		}
 		offset += int64(len(text))
 		send(parsed{lines: lines, read: read})
 		return nil
@@ -298,6 +323,12 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		last = append(last, line{at: newest, cause: accesslog.ErrSubrequests, since: f.first, until: newest})
 	}
 	send(parsed{lines: last, err: err})
+}
+
+// lastLineOf returns where the last line of a text starts, after any zeros.
+func lastLineOf(text []byte) int {
+	last := text[bytes.LastIndexByte(text[:len(text)-1], '\n')+1:]
+	return len(text) - len(bytes.TrimLeft(last, "\x00"))
 }
 
 // A cursor is a file that is being merged. Another goroutine parses ahead of it.

@@ -1,8 +1,9 @@
 // Package oldlogs loads finished access logs into a branch, each line at its own time.
 //
 // A branch can place lines only in the order of their times. So the files are merged by time,
-// and the branch must have counted nothing newer than their first line. The same files always give
-// the same numbered batches, so an import that was cut short goes on when it is run again.
+// and the branch must have counted nothing newer than their first line. The same bytes always give
+// the same numbered batches, and the branch remembers which bytes those were (plan.go). So an import
+// that was cut short, or that the branch has lost, goes on when it is run again.
 package oldlogs
 
 import (
@@ -47,6 +48,8 @@ type Progress struct {
 	First, Last time.Time
 	// Sent is how many batches the branch did not have yet.
 	Sent int
+	// Left names the files that have lines which are left to a shipper.
+	Left []string
 	// Unreadable lines have become gaps. Cause says where the first was, and what was wrong with it.
 	Unreadable int64
 	Cause      error
@@ -71,49 +74,107 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 	if err != nil {
 		return Progress{}, err
 	}
-	im := &importer{Config: config, rulesUnknown: branch.SettingsUnheard && !config.Rules.SettlesQueries()}
-	if err := im.chooseNames(ctx, files, branch.Imported); err != nil {
-		return Progress{}, err
-	}
 	remembered := len(branch.Imported)
 	for _, f := range files {
-		im.progress.Bytes += f.size
-		if i := slices.IndexFunc(branch.Imported, f.is); i >= 0 {
-			f.counted = branch.Imported[i].Offset
-		} else {
+		if !slices.ContainsFunc(branch.Imported, func(i client.ImportedFile) bool { return i.Head == f.firstSum }) {
 			remembered++
 		}
 	}
 	if remembered > window.MaxImported {
 		return Progress{}, fmt.Errorf("a branch can import %d files, and not %d: leave out the oldest", window.MaxImported, remembered)
 	}
-	im.others = window.ImportedSpan(slices.DeleteFunc(branch.Imported, func(imported client.ImportedFile) bool {
-		return slices.ContainsFunc(files, func(f *file) bool { return f.is(imported) })
-	}))
-	if err := im.begin(ctx, files); err != nil {
-		return im.progress, err
+	known, err := config.Client.Imports(ctx)
+	if err != nil {
+		return Progress{}, fmt.Errorf("ask the branch, which must be of this release, for its imports: %w", err)
 	}
-	if branch.Importing && im.had == 0 {
-		im.retireFalseStarts(ctx, files)
+	plans, err := plansOf(ctx, files, known.Plans)
+	if err != nil {
+		return Progress{}, err
 	}
-	wasFinished := !branch.Importing && len(branch.Producers) == 0
+	var progress Progress
+	for _, p := range plans {
+		im := &importer{Config: config, plan: p, progress: &progress, known: known}
+		failure := im.load(ctx)
+		err = errors.Join(err, failure)
+		if failure != nil && !errors.Is(failure, ErrNotNew) { // the branch may still lack a later import
+			break
+		}
+	}
+	return progress, err
+}
+
+// load carries out one plan.
+func (im *importer) load(ctx context.Context) error {
+	branch, err := im.Client.Namesakes(ctx, "import")
+	if err != nil {
+		return err
+	}
+	im.rulesUnknown = branch.SettingsUnheard && !im.Rules.SettlesQueries()
+	if len(im.runs) == 0 {
+		if err := im.chooseNames(ctx, im.added, branch.Imported); err != nil {
+			return err
+		}
+	}
+	im.noteImported(branch.Imported)
+	rest, err := im.rest()
+	if err == nil && len(im.runs) == 0 {
+		err = im.planAnew(ctx, rest)
+		rest = run{}
+	}
+	if err == nil {
+		err = im.begin(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	wasFinished, sent := !branch.Importing && len(branch.Producers) == 0, im.progress.Sent
 	im.handedOver = wasFinished && branch.Shipping && im.countedUntil != 0 // that is 0 if the branch wants lost batches again
-	if err := im.run(ctx, files); (errors.Is(err, ErrNotNew) || wasFinished && errors.Is(err, errChanged)) && im.progress.Sent == 0 {
-		return im.progress, errors.Join(fmt.Errorf("nothing more was imported: %w", err), im.Client.RetireFeed(ctx, im.name))
-	} else if err != nil {
-		return im.progress, fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
+	switch err := im.sendAll(ctx, rest); {
+	case err == nil:
+		return im.Client.RetireFeed(ctx, im.name)
+	case im.isWhole && errors.Is(err, ErrNotNew), im.progress.Sent == sent && (errors.Is(err, ErrNotNew) || wasFinished && errors.Is(err, errChanged)):
+		return errors.Join(fmt.Errorf("nothing more was imported: %w", err), im.Client.RetireFeed(ctx, im.name))
+	default:
+		return fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
 	}
-	return im.progress, nil
+}
+
+// noteImported notes how much the branch has of the plan's files, and the time that it has from others.
+func (im *importer) noteImported(imported []client.ImportedFile) {
+	for f := range im.files() {
+		if i := slices.IndexFunc(imported, f.is); i >= 0 {
+			f.counted = imported[i].Offset
+			imported = slices.Delete(imported, i, i+1)
+		}
+	}
+	im.others = window.ImportedSpan(imported)
+}
+
+// planAnew gives an import its first run. If an earlier release has sent batches of it, the files
+// may have grown since, so that run is saved only once it has been found to give the same ones.
+func (im *importer) planAnew(ctx context.Context, first run) error {
+	first.FirstBatch = 1
+	im.runs = []run{first}
+	i := slices.IndexFunc(im.known.Plans, func(p client.ImportPlan) bool { return p.Name == im.name })
+	if i < 0 {
+		return im.Client.SaveImportPlan(ctx, im.saved())
+	} else if len(im.known.Plans[i].Runs) > 0 {
+		return errChanged
+	}
+	im.unsaved = true
+	return nil
 }
 
 type importer struct {
 	Config
-	progress Progress
+	*plan
+	progress *Progress
+	known    client.Imports
+	// unsaved means that the branch lacks the plan. isWhole means that it is to get no more of its batches.
+	unsaved, isWhole bool
 	// rulesUnknown means that a query may have a token which the fleet drops.
 	rulesUnknown bool
-	// name is that of the producer and of the feed.
-	name string
-	hour time.Duration
+	hour         time.Duration
 	// grid has every edge that a window of these lines can have. It does not depend on when the import runs.
 	grid window.Grid
 	// The branch had so many of the batches at the start, and so many have been made since.
@@ -153,7 +214,8 @@ func (im *importer) chooseNames(ctx context.Context, files []*file, imported []c
 }
 
 // begin makes the import a feed, so that no window passes for whole before it has ended.
-func (im *importer) begin(ctx context.Context, files []*file) error {
+func (im *importer) begin(ctx context.Context) error {
+	files := im.runs[0].files
 	expected, err := im.Client.ExpectedBatch(ctx, im.name)
 	if err != nil {
 		return err
@@ -167,32 +229,82 @@ func (im *importer) begin(ctx context.Context, files []*file) error {
 			formatTime(branch.CountedUntil), files[0].path, formatTime(first), ErrNotNew), im.Client.RetireFeed(ctx, im.name))
 	}
 	im.had, im.hour, im.reported, im.told = expected-1, branch.Hour(), time.Now(), time.Now()
-	im.grid, im.countedUntil = window.At(time.Unix(files[len(files)-1].first, 0), branch.HourSeconds), branch.CountedUntil
+	im.countedUntil = branch.CountedUntil
 	im.open()
 	return nil
 }
 
-// retireFalseStarts takes away the feed of any run that failed before its first batch, while a live file was still empty.
-func (im *importer) retireFalseStarts(ctx context.Context, files []*file) {
-	for n := 1; n < len(files); n++ {
-		_ = im.Client.RetireFeed(ctx, arrange(files[:n])) // most are unknown, and one that stays shows in answers
-	}
-}
-
 func formatTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
 
-func (im *importer) run(ctx context.Context, files []*file) error {
+// sendAll sends what the branch lacks of the plan's runs, and then adds the rest of its files if it may.
+func (im *importer) sendAll(ctx context.Context, rest run) error {
+	for _, r := range im.runs {
+		im.progress.Bytes += r.storedBytes()
+	}
+	sent := im.progress.Sent
+	for _, r := range im.runs {
+		if err := im.sendRun(ctx, r); err != nil {
+			return err
+		}
+	}
+	if im.lacksFiles {
+		return fmt.Errorf("a later run added a file that is not among these: %w", errChanged)
+	} else if im.made < im.had {
+		return errChanged
+	}
+	if im.unsaved {
+		if err := im.Client.SaveImportPlan(ctx, im.saved()); err != nil {
+			return err
+		}
+	}
+	im.isWhole = true
+	if len(rest.files) == 0 {
+		return nil
+	} else if !im.known.Shipped && !im.handedOver {
+		return im.addRun(ctx, rest)
+	} else if im.progress.Sent == sent {
+		return fmt.Errorf("%s has further lines, which are left to its shipper; %w", rest.files[0].path, ErrNotNew)
+	}
+	for _, f := range rest.files {
+		im.progress.Left = append(im.progress.Left, f.path)
+	}
+	return nil
+}
+
+// addRun saves and sends one more run.
+func (im *importer) addRun(ctx context.Context, r run) error {
+	for i, f := range r.files {
+		// A file that was empty may start a moment earlier, if its cache holds lines back.
+		if r.Files[i].From == 0 && f.first < im.progress.Last.Unix()-window.Grace {
+			return fmt.Errorf("%s starts at %s, and the import has got to %s; %w", f.path, formatTime(f.first), formatTime(im.progress.Last.Unix()), ErrNotNew)
+		}
+	}
+	if len(im.runs) == client.MaxImportRuns {
+		return fmt.Errorf("the files have grown for %d runs, so use 'treetop ship' for the rest; %w", len(im.runs), ErrNotNew)
+	}
+	r.FirstBatch = im.made + 1
+	im.runs = append(im.runs, r)
+	if err := im.Client.SaveImportPlan(ctx, im.saved()); err != nil {
+		return err
+	}
+	im.progress.Bytes += r.storedBytes()
+	sent := im.progress.Sent
+	err := im.sendRun(ctx, r)
+	im.isWhole = im.progress.Sent == sent // a run with no batch binds nothing
+	return err
+}
+
+func (im *importer) sendRun(ctx context.Context, r run) error {
+	if r.FirstBatch != im.made+1 {
+		return errChanged
+	}
+	files := r.confine()
+	im.grid = window.At(time.Unix(files[len(files)-1].first, 0), int64(im.hour/time.Second))
 	err := merge(ctx, files, im.Rules, func(f *file, l *line) error { return im.add(ctx, f, l) }, func(read int64) { im.advance(ctx, read) })
-	if err == nil {
-		err = im.send(ctx)
-	}
-	if err == nil && im.made < im.had {
-		err = errChanged
-	}
 	if err != nil {
 		return err
 	}
-	return im.Client.RetireFeed(ctx, im.name)
+	return im.send(ctx)
 }
 
 var errChanged = errors.New("an import of these files has been made with other contents or other flags, or under other settings of the fleet")
@@ -204,7 +316,7 @@ func (im *importer) open() {
 }
 
 func (im *importer) add(ctx context.Context, f *file, l *line) error {
-	p, at := &im.progress, time.Unix(l.at, 0)
+	p, at := im.progress, time.Unix(l.at, 0)
 	if l.cause != nil {
 		if p.Unreadable == 0 {
 			p.Cause = fmt.Errorf("%s: %w", f.path, l.cause)
@@ -290,6 +402,11 @@ func (im *importer) send(ctx context.Context) error {
 	if im.made > im.had && im.had > 0 && (im.handedOver || im.countedUntil > max(im.progress.Last.Unix(), 0)+window.Grace) {
 		return ErrNotNew
 	}
+	// So may one whose batches the branch has lost with those of the import.
+	if acknowledged := im.known.Acknowledged[im.name]; im.known.Shipped && im.had < acknowledged && acknowledged < im.made {
+		im.isWhole = true
+		return fmt.Errorf("the branch has its lost batches again, and the rest is left to its shipper; %w", ErrNotNew)
+	}
 	im.batch.MarkImported(im.reached...)
 	receipt, err := im.Client.Deliver(ctx, client.Delivery{
 		Producer: im.name, Number: im.made, Batch: im.batch, Asked: im.made <= im.had+1, Rerun: true, Retrying: im.Retrying,
@@ -311,7 +428,7 @@ func (im *importer) advance(ctx context.Context, read int64) {
 	im.progress.Read += read
 	if im.Progress != nil && time.Since(im.told) >= tellEvery {
 		im.told = time.Now()
-		im.Progress(im.progress)
+		im.Progress(*im.progress)
 	}
 	if time.Since(im.reported) >= client.FeedEvery {
 		im.reported = time.Now()

@@ -20,7 +20,6 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/oldlogs"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // daysAgo is the midnight so many days before pastNoon.
@@ -108,16 +107,13 @@ func TestAnImportGoesOnThoughItsLiveFilesHaveGrown(t *testing.T) {
 	must(b.importLogs(files(whole, 20)))(t)
 	grown := files(whole, 20)
 	grown["a.log"] = append(grown["a.log"], oldLog("/late", pastNoon(-41), pastNoon(-40))...)
-	if _, err := b.importLogs(grown); err == nil {
-		t.Error("a finished import changed its last batch")
+	for range 2 {
+		must(b.importLogs(grown))(t)
+		c.want(between(daysAgo(14), pastNoon(0)), "exact /a=20180 /b=20 /late=1")
 	}
-	c.want(between(daysAgo(14), pastNoon(0)), "exact /a=20180 /b=20")
 }
 
 func TestAnImportGoesOnThoughItsEmptyLiveFileHasGainedLines(t *testing.T) {
-	if knownbug.Open(t, 2480, "nothing was imported") {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.setMinute(1)
 	c, b := r.coordinator(0), r.branch("b1")
@@ -168,9 +164,6 @@ func TestAResumedImportSkipsNoLateLineInSilence(t *testing.T) {
 }
 
 func TestAResumedImportTakesLateLines(t *testing.T) {
-	if knownbug.Open(t, 2120, "with other contents") {
-		return
-	}
 	must(resumeWithLateLines(t))(t).want("", "exact /a=20160 /b=20")
 }
 
@@ -365,16 +358,14 @@ func TestLostImportsCountOnceInAnyGrouping(t *testing.T) {
 		t.Fatalf("the import of both ended with %+v", done)
 	}
 	for _, files := range imports {
-		if done, err := b.importLogs(files); !errors.Is(err, oldlogs.ErrNotNew) || done.Sent != 0 {
+		if done, err := b.importLogs(files); err != nil || done.Sent != 0 {
 			t.Errorf("an import of one ended with %+v, %v", done, err)
 		}
 	}
+	c.awaitSummary("", "exact /a=20 /b=10")
 }
 
 func TestALostImportIsTakenAgainThoughItsLiveFileHasGrown(t *testing.T) {
-	if knownbug.Open(t, 2481, "has counted the same time") {
-		return
-	}
 	r := newRig(t, 1, "b1")
 	r.setMinute(1)
 	noted := func(config *branch.Config) { config.ProgressFile = r.path("b1" + branch.ProgressSuffix) }
