@@ -2,10 +2,11 @@ package ship
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/window"
 )
 
 func TestABufferedLogIsCaughtUpOnlyToItsLastFlush(t *testing.T) {
@@ -22,17 +23,34 @@ func TestABufferedLogIsCaughtUpOnlyToItsLastFlush(t *testing.T) {
 	}
 }
 
-func TestABufferOutOfSightHoldsBackCatchingUp(t *testing.T) {
-	if knownbug.Open(t, 1257, "without the buffered line") {
-		return
-	}
-	w := newWorld(t)
-	w.clock, w.tick = time.Now(), 0
-	buffered := w.lines("/a", 1)
-	w.must(w.poll())
-	if at := w.ship.reader.reachedEnd.Load(); at != nil && at.After(w.clock) {
-		t.Errorf("it has caught up without the buffered line %q", buffered)
-	}
+// A buffer that the shipper cannot see leaves the log of a cache that has served nothing. That one
+// must be caught up, or the windows of every closed shop would wait. The line counts when it comes,
+// with its own time, by which the branch marks its window.
+func TestABufferOutOfSightIsTheTwinOfAnIdleCache(t *testing.T) {
+	inBubble(func(t *testing.T) {
+		idle, buffering := newWorld(t), newWorld(t)
+		for _, w := range []*world{idle, buffering} {
+			w.serve("/a", 3)
+		}
+		buffering.clock, buffering.tick = time.Now(), 0
+		buffered := buffering.lines("/b", 1)
+		time.Sleep(5 * time.Minute)
+		if idle.content("") != buffering.content("") {
+			t.Fatal("the two histories leave different logs")
+		}
+		buffering.must(buffering.poll())
+		idle.expectExact()
+		if at := idle.ship.reader.reachedEnd.Load(); at == nil || time.Since(*at) > 0 {
+			t.Errorf("the idle log is caught up to %v", at)
+		}
+
+		buffering.write(buffered)
+		buffering.expectExact()
+		ended := buffering.clock.Unix()
+		if !slices.ContainsFunc(buffering.backup(), func(a applied) bool { return a.described().Ended == window.Period{ended, ended} }) {
+			t.Errorf("no batch has the buffered line's time: %v", buffering.backup())
+		}
+	})(t)
 }
 
 func TestAWorkerThatDiesWithItsBufferIsOneGap(t *testing.T) {

@@ -3,19 +3,25 @@ package ship
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/accesslog"
 )
 
-// A person who cuts and joins logs can leave a file that starts with lines from inside another. At a
-// first run no gap excuses a guess, so the follower compares the bytes. They prove a copy only if honest
-// traffic cannot repeat them, as a load test does within a second. So they must span more than two
-// seconds, or else be several lines with more than one time, start with one that is unique, and last
-// until a file ends.
+// A person who copies, cuts and joins logs can leave a file that starts with lines of another. At a
+// first run no gap excuses a guess, so the follower compares the bytes. It takes them for a copy, with
+// a gap, unless honest traffic could well repeat them, as a load test does within a second. So they
+// must span more than two seconds, or else last until a file ends and be telling (areTelling).
 
-// leastCopiedLines is more than a client's retry repeats.
-const leastCopiedLines = 3
+const (
+	// leastCopiedLines is more than a client's retry repeats.
+	leastCopiedLines = 3
+	// tellingLines is more different lines than a client repeats in order within a second.
+	tellingLines = 64
+	// A file with no times is looked for in the live one, and in nearFiles on each side of it.
+	nearFiles = 8
+)
 
 // endOfCopy returns how much of a new file, which starts with some lines, is a copy of part of another.
 func (f *follower) endOfCopy(p *part, lines []byte) (end int64, _ error) {
@@ -31,12 +37,19 @@ func (f *follower) endOfCopy(p *part, lines []byte) (end int64, _ error) {
 }
 
 // mayContain returns the files within whose times a new one starts. Of those that have yet to be read,
-// whose ends are unknown, that is the last to begin before it.
+// whose ends are unknown, that is the last to begin before it. With no times, any file may.
 func (f *follower) mayContain(p *part, lines []byte) (found []*part) {
 	var unread *part
-	for _, q := range f.parts {
+	place := slices.Index(f.parts, p)
+	for i, q := range f.parts {
 		switch {
-		case q == p || q.file == nil || p.First == 0 || p.Offset != 0:
+		case q == p || q.file == nil || p.Offset != 0:
+		case q.Head == p.Head:
+			found = append(found, q)
+		case p.First == 0:
+			if q.Live || p.Live || max(i-place, place-i) <= nearFiles {
+				found = append(found, q)
+			}
 		case q.Origin != "":
 			if begins := f.beginning(q); 0 < begins && begins < p.First && (unread == nil || begins > unread.begins) {
 				unread = q
@@ -65,14 +78,11 @@ func (f *follower) beginning(q *part) int64 {
 // copiedBytes returns how much of p is proved to be a copy of part of q.
 func (f *follower) copiedBytes(p, q *part, lines []byte) (int64, error) {
 	var spanning []byte
-	if rest := linesAfter(f.scout, lines, p.First+1); rest != nil {
+	if rest := linesAfter(f.scout, lines, p.First+1); rest != nil && p.First != 0 {
 		spanning = lines[:len(lines)-len(rest)+bytes.IndexByte(rest, '\n')+1]
 	}
-	at, times, err := q.search(lines[:bytes.IndexByte(lines, '\n')+1])
-	if times > 1 && err == nil {
-		at, times, err = q.search(spanning)
-	}
-	if times == 0 || err != nil {
+	at, err := q.locate(leadingLines(lines, 1), leadingLines(lines, leastCopiedLines), leadingLines(lines, tellingLines), spanning)
+	if at < 0 || at == 0 && q.Origin != "" || err != nil { // a file that starts alike finds this one at its own turn
 		return 0, err
 	}
 	var shared int64
@@ -91,12 +101,60 @@ func (f *follower) copiedBytes(p, q *part, lines []byte) (int64, error) {
 		if n == chunkBytes && whole > 0 {
 			continue
 		}
-		endsFile := n == shorter && sharedLines >= leastCopiedLines && timesDiffer(f.scout, lines[:min(shared, int64(len(lines)))])
+		endsFile := n == shorter && sharedLines >= leastCopiedLines && f.areTelling(p, lines[:min(shared, int64(len(lines)))])
 		if endsFile || spanning != nil && shared >= int64(len(spanning)) {
 			return shared, nil
 		}
 		return 0, nil
 	}
+}
+
+// areTelling reports whether honest traffic is unlikely to repeat the first lines of a file. It is
+// if they have more than one time, or else are many different ones, and not the rounds of a poller.
+// Lines with no time need to be fewer, since nothing shows that they came so close together.
+func (f *follower) areTelling(p *part, lines []byte) bool {
+	if timesDiffer(f.scout, lines) {
+		return true
+	}
+	least, different := tellingLines, map[string]bool{}
+	if p.First == 0 {
+		least = leastCopiedLines
+	}
+	for line := range bytes.Lines(lines) {
+		if different[string(line)] = true; len(different) == least {
+			return !bytes.Contains(lines[1:], lines[:len(lines)/2])
+		}
+	}
+	return false
+}
+
+// leadingLines returns up to n lines.
+func leadingLines(text []byte, n int) []byte {
+	end := 0
+	for line := range bytes.Lines(text) {
+		if n == 0 {
+			break
+		}
+		end, n = end+len(line), n-1
+	}
+	return text[:end]
+}
+
+// locate returns where a file has the start of a text, or -1. It looks for ever longer openings of
+// that text, until just one place is left, or none.
+func (f *file) locate(openings ...[]byte) (int64, error) {
+	slices.SortFunc(openings, func(a, b []byte) int { return len(a) - len(b) })
+	found := int64(-1)
+	for _, opening := range slices.DeleteFunc(openings, func(o []byte) bool { return len(o) == 0 }) {
+		at, times, err := f.search(opening)
+		if times > 0 {
+			found = at
+		}
+		if times <= 1 || err != nil {
+			return found, err
+		}
+	}
+	return found, nil
 }
 
 // timesDiffer reports whether some lines have more than one time, as finely as they give it.

@@ -1,11 +1,11 @@
 package ship
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAPieceOfAnotherFileCountsOnceAtAFirstRun(t *testing.T) {
@@ -25,10 +25,13 @@ func TestAPieceOfAnotherFileCountsOnceAtAFirstRun(t *testing.T) {
 			w.put(".1", piece)
 			w.write(piece + w.lines("/c", 5))
 		},
-		"from within the last second": func(w *world) {
+		"of many lines from within the last second": func(w *world) {
 			w.serve("/a", 20)
 			w.tick = 0
-			piece := w.lines("/b", 1) + w.lines("/c", 4)
+			var piece string
+			for i := range tellingLines {
+				piece += w.lines(fmt.Sprint("/b", i), 1)
+			}
 			w.write(piece)
 			w.rotate(".2")
 			w.put(".1", piece+w.lines("/d", 5))
@@ -52,9 +55,6 @@ func TestAPieceOfAnotherFileCountsOnceAtAFirstRun(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "from within the last second" && knownbug.Open(t, 2122, "has counted (2, of 1|8, of 4) written") {
-				return
-			}
 			w := newWorld(t)
 			story(w)
 			w.expectGap(repeatsLines)
@@ -76,15 +76,78 @@ func TestALoadTestAcrossARotationIsNoCopy(t *testing.T) {
 	w.expectExact()
 }
 
-// These files have the same bytes as those of a piece "from within the last second".
-func TestRequestsRepeatedAcrossARotationAreNoCopy(t *testing.T) {
-	w := newWorld(t)
-	w.serve("/a", 20)
-	w.tick = 0
-	round := func() string { return w.lines("/b", 1) + w.lines("/c", 4) }
-	w.write(round())
-	w.rotate(".2")
-	w.write(round() + w.lines("/d", 5))
-	w.rotate(".1")
-	w.expectExact()
+// A person who copies a few lines of one second leaves the files of a client that asks twice.
+func TestRequestsRepeatedAcrossARotationAreTheTwinOfACopy(t *testing.T) {
+	start := time.Now().Add(-time.Hour)
+	history := func(isCopied bool) *world {
+		w := newWorld(t)
+		w.clock = start
+		w.serve("/a", 20)
+		w.tick = 0
+		round := func() string { return w.lines("/b", 1) + w.lines("/c", 4) }
+		piece := round()
+		w.write(piece)
+		w.rotate(".2")
+		if !isCopied {
+			piece = round()
+		}
+		w.write(piece + w.lines("/d", 5))
+		w.rotate(".1")
+		return w
+	}
+	copied, honest := history(true), history(false)
+	for _, suffix := range []string{".2", ".1", ""} {
+		if copied.content(suffix) != honest.content(suffix) {
+			t.Errorf("the two histories differ in access.log%s", suffix)
+		}
+	}
+	if copied.want["/b"] == honest.want["/b"] {
+		t.Error("the two histories have the same requests")
+	}
+	honest.expectExact()
+}
+
+// undated returns a line with no time for each letter of some keys.
+func (w *world) undated(keys string) (text string) {
+	for _, key := range keys {
+		text += fmt.Sprintf(`{"url":"/%c","status":200,"bytes":1,"cache":"HIT"}`+"\n", key)
+	}
+	return text
+}
+
+func TestFilesWithNoTimesAtAFirstRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		oldest, older, live string
+		// requests is "" if no file is a copy.
+		requests string
+	}{
+		"a copy of the start":        {"", "abcd", "abcdefg", "abcdefg"},
+		"a whole copy":               {"", "abcd", "abcd", "abcd"},
+		"a copy of each day":         {"abc", "abcde", "abcdefg", "abcdefg"},
+		"a live file that was cut":   {"", "abcdefg", "abcd", "abcdefg"},
+		"a copy with repeated lines": {"", "aabaacab", "aabaacabde", "aabaacabde"},
+		"a piece of a later file":    {"cde", "xyz", "abcdefg", "xyzabcdefg"},
+		"a piece of an earlier file": {"abcdefg", "xyz", "cde", "xyzabcdefg"},
+		"an overlap":                 {"", "cabcde", "cdefg", "cabcdefg"},
+		"other requests":             {"abc", "abd", "acbd", ""},
+		"one request":                {"aaa", "aaaa", "aaaaa", ""},
+		"a retry":                    {"", "abcd", "cdef", ""},
+		"a poller":                   {"", "abcabc", "abcabcabc", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.put(".2.gz", pack(w.undated(c.oldest)))
+			w.put(".1", w.undated(c.older))
+			w.write(w.undated(c.live))
+			for _, key := range cmp.Or(c.requests, c.oldest+c.older+c.live) {
+				w.want["/"+string(key)]++
+			}
+			if c.requests == "" {
+				w.expectExact()
+				return
+			}
+			w.expectGap(repeatsLines)
+			w.expectCounted()
+		})
+	}
 }
