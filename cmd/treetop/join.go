@@ -30,7 +30,10 @@ import (
 )
 
 // packagedBranch is where the package's units look for things.
-var packagedBranch = branchService{user: "treetop", identity: "/var/lib/treetop/identity/branch.pem", settings: "/etc/treetop/branch.env"}
+var packagedBranch = branchService{
+	user: "treetop", identity: "/var/lib/treetop/identity/branch.pem", settings: "/etc/treetop/branch.env",
+	outboxes: "/var/lib/private/treetop-ship",
+}
 
 // These files are beside a packaged branch's settings: its tokens, that of its shippers, and root's.
 const branchTokensFile, shipperSettingsFile, rootTokenFile = "branch.tokens", "ship.env", "branch.token"
@@ -189,6 +192,8 @@ func withSettings(old string, settings map[string]string) string {
 // A branchService is a branch that systemd runs as a user, with an identity file and an environment file.
 type branchService struct {
 	user, identity, settings string
+	// outboxes has a folder for each shipper.
+	outboxes string
 	// notes, if not nil, is told what a person should look at.
 	notes io.Writer
 }
@@ -205,6 +210,10 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, advice)
+	}
+	// A join under another name fails next, and the identity may then be moved away without them.
+	if err := s.nameOutboxes(); err != nil {
+		return err
 	}
 	old, settings, err := join(ctx, invitation, coordinators, s.identity, s.settings, s.notes)
 	if err != nil {

@@ -131,6 +131,9 @@ func (o *outbox) load(config Config) (err error) {
 		return err
 	}
 	o.state.Converted = old
+	if err := o.takeName(config.Branch); err != nil {
+		return err
+	}
 	// The two copies of the state must agree before anything is sent.
 	if err := errors.Join(o.save(o.state), syncData(o.folder)); err != nil {
 		return err
@@ -138,7 +141,7 @@ func (o *outbox) load(config Config) (err error) {
 	if parent, err := os.Open(filepath.Join(o.dir, "..")); err == nil {
 		_ = errors.Join(syncData(parent), parent.Close()) // it need not be ours to sync
 	}
-	return os.RemoveAll(filepath.Join(o.dir, oldFile))
+	return errors.Join(os.RemoveAll(filepath.Join(o.dir, oldFile)), os.RemoveAll(filepath.Join(o.dir, branchFile)))
 }
 
 // dropUncommitted lists the segments, and cuts off what the state does not name.

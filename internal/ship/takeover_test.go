@@ -412,22 +412,6 @@ func TestAStrayShipperLeavesNoFeedAtABranchThatHasItsOwn(t *testing.T) {
 	}
 }
 
-func TestAnOutboxWithNoNameKeepsItsCountsFromAnotherBranch(t *testing.T) {
-	if knownbug.Open(t, 2263, "york has counted") {
-		return
-	}
-	inBubble(func(t *testing.T) {
-		w := newWorld(t)
-		w.serve("/a", 5)
-		w.expectExact()
-		w.fleet.Branch = "york"
-		w.restore(nil)
-		if err := w.once(); len(w.counted()) > 0 {
-			t.Errorf("york has counted %v: %v", w.counted(), err)
-		}
-	})(t)
-}
-
 func TestAnOutboxThatNeverHadALineServesAnyBranch(t *testing.T) {
 	if knownbug.Open(t, 2302, "has the requests of the branch") {
 		return

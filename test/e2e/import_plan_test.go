@@ -77,22 +77,21 @@ func TestALostImportOfSeveralRunsIsMadeAgain(t *testing.T) {
 
 func TestALostImportStopsWhereItsShipperWentOn(t *testing.T) {
 	s := newImportingShop(t)
-	text := oldLog("/a", daysAgo(9), daysAgo(1))
-	whole := gzipped(text)
+	whole, live := gzipped(oldLog("/a", daysAgo(5), daysAgo(1))), minutesOf("/b", -10, -9)
 	if done, err := s.importLogs(map[string][]byte{"a.log.1.gz": whole[:len(whole)*3/4]}); err == nil || done.Sent == 0 {
 		t.Fatalf("with a file cut short: %+v, %v", done, err)
 	}
 	s.check(os.WriteFile(s.path("a.log.1.gz"), whole, 0o600))
 	s.check(s.api.RetireFeed(t.Context(), must(s.api.Imports(t.Context()))(t).Plans[0].Name))
-	s.check(s.shipOnce(nil))
-	s.hq.want("", "exact /a=11520")
+	s.check(s.shipOnce(live))
+	s.hq.want("", "exact /a=5760 /b=1")
 
 	s.lose("b1")
 	if _, err := s.importLogs(map[string][]byte{"a.log.1.gz": whole}); !errors.Is(err, oldlogs.ErrNotNew) {
 		t.Errorf("the import ended with %v", err)
 	}
-	s.check(s.shipOnce(nil))
-	s.hq.awaitSummary("", "exact /a=11520")
+	s.check(s.shipOnce(live))
+	s.hq.awaitSummary("", "exact /a=5760 /b=1")
 }
 
 func TestAnImportKnowsGrownFilesThatStartWithOneLine(t *testing.T) {
