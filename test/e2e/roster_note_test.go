@@ -72,11 +72,7 @@ func rehearseAndMove(t *testing.T, tidied bool) {
 }
 
 func TestANoteFollowsAFolderThroughASecondMove(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, 2012, "exact without b2") {
-		return
-	}
-	t.Run("third path", func(t *testing.T) { restoreAMovedFolder(t, "third") })
+	restoreAMovedFolder(t, "third")
 }
 
 func TestARunOfTheFormerFolderKeepsTheNoteOfAMovedOne(t *testing.T) { restoreAMovedFolder(t, "second") }
@@ -109,4 +105,23 @@ func restoreAMovedFolder(t *testing.T, to string) {
 	if c.firstVerdict("b1") == "exact" {
 		t.Error("the answer is exact without b2")
 	}
+}
+
+// The first folder is deleted only after the second has been lost, so the third store writes the first note.
+func TestANoteOfALostMoveOutlivesTheOriginalFolder(t *testing.T) {
+	r, c := notedFleet(t)
+	c.stop()
+	r.moveCoordinator("second", "coordinator0").addB2AndStop()
+	r.wipe("second")
+	r.copyDir("backup", "coordinator0")
+	r.wipe("coordinator0")
+	c = r.moveCoordinator("third", "backup")
+	r.branch("b1", r.dialling(0))
+	if got := c.firstVerdict("b1"); got != "outdated" {
+		t.Errorf("without b2 the answer is %s", got)
+	}
+	c.accept()
+	c.awaitTop("", "exact")
+	c.stop()
+	r.coordinator(0, func(c *coordinator.Config) { c.Dir = r.path("third") }).awaitTop("", "exact")
 }
