@@ -25,6 +25,8 @@ const (
 	// admitted or refused. It then waits in the queue.
 	holdAfter  = 100 * time.Millisecond
 	checkEvery = 50 * time.Millisecond
+	// refusalTime is how long before a question is due its refusal leaves.
+	refusalTime = time.Second
 )
 
 // outdated explains roster.ErrOutdated and roster.ErrOvertaken, and returns nil for nil.
@@ -70,16 +72,20 @@ func (n *Node) enforce() {
 //
 // A question that a revocation overtakes is refused. But a branch can claim accepted losses at will, and must not stop all answers.
 // So the question is then asked again: once with that branch, and if its part is void once more, without it.
+// All its askings share the time that the first was promised.
 func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error),
 	parts func(A) []proof.Part) (none A, _ *client.Unverified, _ error) {
 	var askedFor []string
+	due := time.Now().Add(q.TimeLeft() - refusalTime)
 	for {
 		began, rules, voidings := time.Now(), n.rules(), n.ledger.Voidings()
-		got, doubt, err := verifiedOnce(ctx, n, q, ask)
-		if askedFor != nil && errors.Is(err, schedule.ErrBusy) {
-			err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
-		} else if askedFor != nil && err == nil && doubt == nil {
-			doubt, err = n.confirm(ctx) // the store may have a further acceptance, from another coordinator
+		var got A
+		var doubt *client.Unverified
+		var err error
+		if askedFor == nil {
+			got, doubt, err = verifiedOnce(ctx, n, q, ask)
+		} else {
+			got, doubt, err = verifiedAgain(ctx, n, q, ask, due)
 		}
 		if err != nil || n.rules().TrustAlike(rules) && n.ledger.Voidings() == voidings {
 			return got, doubt, err
@@ -100,6 +106,21 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 		askedFor = append(askedFor, forgiven...)
 		q.Repeat(time.Since(began))
 	}
+}
+
+// verifiedAgain repeats a question whose answer an accepted loss has made void. It gives up when that is due.
+func verifiedAgain[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error),
+	due time.Time) (A, *client.Unverified, error) {
+	inTime, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	got, doubt, err := verifiedOnce(inTime, n, q, ask)
+	if err == nil && doubt == nil {
+		doubt, err = n.confirm(inTime) // the store may have a further acceptance, from another coordinator
+	}
+	if errors.Is(err, schedule.ErrBusy) || inTime.Err() != nil && ctx.Err() == nil {
+		err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
+	}
+	return got, doubt, err
 }
 
 func verifiedOnce[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ *client.Unverified, _ error) {

@@ -83,14 +83,14 @@ func (j *job) lastEnd() time.Time {
 	return last.Add(-min(last.Sub(j.round.start)/10, listVerdictTime))
 }
 
-// Due returns when a question that has been asked is promised its answer: at its deadline and two more rounds.
-func (q *Question) Due() time.Time {
+// TimeLeft returns how soon after its asking a question is promised its answer: by its deadline and two more rounds.
+func (q *Question) TimeLeft() time.Duration {
 	most := defaultBudget*3/2 + 2*defaultBudget
 	if q.Wait > 0 {
 		budget := max(q.Wait, leastBudget)
 		most = budget + 2*min(budget, defaultBudget)
 	}
-	return q.arrived.Add(most - q.Waited)
+	return most - q.Waited
 }
 
 // isHeldUp reports whether a call has waited behind others of ours: it has not left, or its branch has since answered one of those.

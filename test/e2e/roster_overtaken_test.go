@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/wire"
 )
 
 // The questions wait for b2 while etcd is lost and accepted. Their rounds were spent under a roster that may have been wrong.
@@ -188,4 +191,57 @@ func (r *rig) acceptTwoLossesInAQuestion(c, secondAt node, second string) {
 		lose(second, b)
 		accept(secondAt, second)
 	})
+}
+
+// Each asking takes two seconds, and meets a newly accepted loss. The shops would last for twice the time that the question is promised.
+func TestAcceptedLossesDoNotPutOffAQuestionsEnd(t *testing.T) {
+	var shops []string
+	for i := range 24 {
+		shops = append(shops, fmt.Sprint("s", i))
+	}
+	r := newRig(t, 1, append([]string{"far"}, shops...)...)
+	c := r.coordinator(0)
+	var slow atomic.Bool
+	r.relayed("far", func(ctx context.Context, request *wire.Request, _ *wire.Reply) {
+		if slow.Load() && request.GetReads() != nil {
+			select {
+			case <-time.After(2 * time.Second):
+			case <-ctx.Done():
+			}
+		}
+	})
+	var running []node
+	for _, name := range shops {
+		b := r.branch(name)
+		b.send("p", 1, "/a", 1)
+		running = append(running, b)
+	}
+	c.awaitTop("", "exact /rogue=1000 /a=24")
+	for i, name := range shops {
+		running[i].stop()
+		r.wipe(name)
+		r.branch(name)
+	}
+	for _, name := range shops {
+		c.await(name, client.StateBehind, "behind")
+	}
+	slow.Store(true)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ended := make(chan struct{})
+	asking.Go(func() {
+		defer close(ended)
+		if status, text := c.do("GET", "/v1/top?wait=5s", ""); status != 200 && !strings.Contains(text, "a loss was accepted") {
+			t.Errorf("got %d %s", status, text)
+		}
+	})
+	for _, name := range shops {
+		select {
+		case <-ended:
+			return
+		case <-time.After(1250 * time.Millisecond):
+			must(c.api.AcceptLoss(t.Context(), name, "a bad rollout"))(t)
+		}
+	}
+	t.Error("the question lasted for as long as losses were accepted")
 }
