@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -184,17 +185,39 @@ func isTransient(err error) bool {
 	return status.Code(err) == codes.Unavailable || known.Code() == codes.Unavailable
 }
 
-// Commit compares values and not revisions, since an etcd that was restored uses its revisions again.
+// largestCompared is the longest value that a transaction carries only to compare it. etcd counts that against its limit on a request.
+const largestCompared = 32 << 10
+
+// hasValue returns the condition that a record has a value, or nil if it is already known to have another.
+// It compares values and not revisions, since an etcd that was restored uses its revisions again. A long value is
+// compared here, and the condition is that the record has not been written since.
+func (s *etcdStore) hasValue(ctx context.Context, key string, value []byte) (*etcd.Cmp, error) {
+	key = s.prefix + key
+	switch {
+	case value == nil:
+		return new(etcd.Compare(etcd.CreateRevision(key), "=", 0)), nil
+	case len(value) <= largestCompared:
+		return new(etcd.Compare(etcd.Value(key), "=", string(value))), nil
+	}
+	found, err := s.client.Get(ctx, key)
+	if err != nil || len(found.Kvs) == 0 || !bytes.Equal(found.Kvs[0].Value, value) {
+		return nil, err
+	}
+	return new(etcd.Compare(etcd.ModRevision(key), "=", found.Kvs[0].ModRevision)), nil
+}
+
 func (s *etcdStore) Commit(ctx context.Context, txn fleetstate.Txn) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, etcdTimeout)
 	defer cancel()
 	var conditions []etcd.Cmp
 	for key, value := range txn.If {
-		if value == nil {
-			conditions = append(conditions, etcd.Compare(etcd.CreateRevision(s.prefix+key), "=", 0))
-		} else {
-			conditions = append(conditions, etcd.Compare(etcd.Value(s.prefix+key), "=", string(value)))
+		condition, err := s.hasValue(ctx, key, value)
+		if err != nil {
+			return false, fmt.Errorf("write to etcd: %w", err)
+		} else if condition == nil {
+			return false, nil
 		}
+		conditions = append(conditions, *condition)
 	}
 	var writes []etcd.Op
 	size := 0

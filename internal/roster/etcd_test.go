@@ -158,3 +158,22 @@ func (forbiddenStore) Read(context.Context, ...string) (records, error) {
 func TestAStartNeedsNoRightToTheEarliestPrefix(t *testing.T) {
 	check(t, MoveEarliest(t.Context(), forbiddenStore{}, newMemoryStore()))
 }
+
+// The roster is both compared and written, and twice its size is more than etcd takes in a request.
+func TestALargeRosterOfTheEarliestReleaseMoves(t *testing.T) {
+	present, err := OpenEtcd([]string{etcdtest.Start(t).URL}, "present/", nil, quiet)
+	check(t, err)
+	defer present.Close()
+	earliest, large := Beside(present, "earliest/"), []byte(`{"csv":"`+strings.Repeat("x", 1<<20)+`"}`)
+	check(t, putAll(t.Context(), earliest, records{"roster": large}))
+	stale := fleetstate.Txn{If: records{"roster": large[1:]}, Put: records{"roster": []byte("{}")}}
+	if applied, err := earliest.Commit(t.Context(), stale); applied || err != nil {
+		t.Fatalf("a write over another value gave %v, %v", applied, err)
+	}
+	check(t, MoveEarliest(t.Context(), earliest, present))
+	moved, err := present.Read(t.Context(), "roster")
+	check(t, err)
+	if !slices.Equal(moved["roster"], large) {
+		t.Errorf("the moved roster has %d bytes, want %d", len(moved["roster"]), len(large))
+	}
+}
