@@ -73,7 +73,7 @@ func Parse(text []byte) (*Roster, error) {
 	return roster, nil
 }
 
-// unifySpelling gives the values of a label that differ only in case their commonest spelling.
+// unifySpelling gives the values of a label that look alike their commonest spelling.
 func unifySpelling(entries []Entry, label string) {
 	uses, commonest := map[string]int{}, map[string]string{}
 	for _, entry := range entries {

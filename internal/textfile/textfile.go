@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-	"golang.org/x/text/unicode/norm"
 )
 
 // NewReader returns the text of r in UTF-8, without a byte-order mark. Broken UTF-16 is an error.
@@ -24,6 +23,3 @@ func Decode(text []byte) []byte {
 	text, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), text) // it refuses no input
 	return []byte(lineEnds.Replace(string(text)))
 }
-
-// Fold returns the same string for words that differ only in case, or in how accents are encoded.
-func Fold(word string) string { return strings.ToLower(strings.ToUpper(norm.NFC.String(word))) }
