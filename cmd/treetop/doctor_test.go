@@ -15,12 +15,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // expectDoctor repeats the doctor until it exits with code and has a line that matches each of wants. It returns that output.
-func expectDoctor(t *testing.T, line string, code int, wants ...string) string {
+func expectDoctor(t *testing.T, line string, code int, wants ...string) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 		got, stdout, stderr := runAsking(t.Context(), strings.Fields("doctor "+line)...)
@@ -29,7 +28,7 @@ func expectDoctor(t *testing.T, line string, code int, wants ...string) string {
 			matches = matches && regexp.MustCompile(strings.ReplaceAll(want, " ", " +")).MatchString(stdout+stderr)
 		}
 		if matches {
-			return stdout
+			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("treetop doctor %s: exit %d, want %d and %q\n%s%s", line, got, code, wants, stdout, stderr)
 		}
@@ -195,9 +194,7 @@ func examineWithAlias(t *testing.T, byFlag bool) {
 			t.Fatal(stderr)
 		}
 	}
-	if said := expectDoctor(t, line, 0, "ok udp "+alias, "connected to 1 of"); !strings.Contains(said, "1 of 1") {
-		t.Errorf("the doctor counts a coordinator twice:\n%s", said)
-	}
+	expectDoctor(t, line, 0, "ok udp "+alias, "ok connected it is connected to 1 of 1")
 }
 
 func TestTheDoctorCountsNoCoordinatorAgainThatTheSettingsList(t *testing.T) {
@@ -207,7 +204,7 @@ func TestTheDoctorCountsNoCoordinatorAgainThatTheSettingsList(t *testing.T) {
 }
 
 func TestTheDoctorCountsACoordinatorOnceThatTwoFlagsName(t *testing.T) {
-	if !knownbug.Open(t, 2483, "counts a coordinator twice") {
+	if !tier.Alone(t) {
 		examineWithAlias(t, true)
 	}
 }

@@ -81,8 +81,10 @@ type Node struct {
 	disagreements sync.Map
 	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.
 	sessions, clockOffset atomic.Int64
-	pinSets               pinSets
-	knocker               knocker
+	// inReserve counts the addresses that lead to a coordinator which another has reached.
+	inReserve atomic.Int64
+	pinSets   pinSets
+	knocker   knocker
 	// stretch is as in lineage.Tip.
 	stretch atomic.Uint32
 
@@ -197,7 +199,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
-			Learned: n.settings.learned, LearnedChanged: n.settings.changed,
+			Learned: n.settings.learned, LearnedChanged: n.settings.changed, InReserve: &n.inReserve,
 			Renew:      func(ctx context.Context) { enrol.KeepRenewed(ctx, n.config.Identity, n.settings.coordinators, n.log) },
 			NewHandler: n.newSession, Witness: n.witness, Logger: n.log, Registerer: n.config.Registry,
 		})

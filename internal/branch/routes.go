@@ -39,12 +39,14 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 		Feeds              []client.Feed     `json:"feeds,omitempty"`
 		Coordinators       *int64            `json:"coordinators,omitempty"`
 		Dialled            []string          `json:"dialled,omitempty"`
+		InReserve          int64             `json:"in_reserve,omitempty"`
 		Disagreement       string            `json:"disagreement,omitempty"`
 		ClockOffsetSeconds *float64          `json:"clock_offset_seconds,omitempty"`
 	}{Status: "ready", Behind: health.Behind, IdentityTrouble: n.config.Identity.InTrouble()}
 	if n.http.Authorize(r, httpapi.Ingest) == nil || n.http.Authorize(r, httpapi.Admin) == nil {
 		ready.Owed, ready.Unheard, ready.Dialled = health.Owed, health.Unheard, n.settings.coordinators()
 		ready.Feeds, ready.Coordinators = n.feeds.list(), new(n.sessions.Load())
+		ready.InReserve = n.inReserve.Load()
 		for _, why := range n.disagreements.Range {
 			ready.Disagreement = why.(string)
 		}

@@ -56,21 +56,15 @@ type Node struct {
 func Branch(ctx context.Context, n Node) []Finding {
 	findings := []Finding{checkIdentity(n.Identity, false), checkDisk(n.Dir), checkClockIsSet(), checkTokens(n.Tokens)}
 	state, running := checkRunning(ctx, n)
-	given, expected := len(n.UDP), len(n.UDP)
 	if state != nil { // the fleet's settings can add coordinators
 		n.UDP = slices.Concat(n.UDP, slices.DeleteFunc(state.Dialled, func(addr string) bool { return slices.Contains(n.UDP, addr) }))
 	}
-	for i, addr := range n.UDP {
-		found := checkUDP(ctx, addr)
-		findings = append(findings, found)
-		// An added address that answers may lead to a coordinator that the branch has already. It then has no connection.
-		if i >= given && found.Level != OK {
-			expected++
-		}
+	for _, addr := range n.UDP {
+		findings = append(findings, checkUDP(ctx, addr))
 	}
 	findings = append(findings, running...)
 	if state != nil {
-		findings = append(findings, state.findings(expected, len(n.UDP))...)
+		findings = append(findings, state.findings(len(n.UDP))...)
 	}
 	return findings
 }

@@ -43,7 +43,7 @@ func TestDisks(t *testing.T) {
 
 func TestABranchThatIsBehindOrNotFed(t *testing.T) {
 	s := state{Behind: true, Coordinators: new(1), Feeds: []client.Feed{{Name: "squid", SilentSeconds: 90}}}
-	findings := s.findings(2, 2)
+	findings := s.findings(2)
 	expect(t, findings[0], Problem, "accept-loss")
 	expect(t, findings[1], Warning, "1 of 2")
 	expect(t, findings[2], Problem, "retire-feed squid")

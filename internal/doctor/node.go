@@ -70,6 +70,7 @@ type state struct {
 	// A branch gives these only on loopback, or for a token.
 	Coordinators       *int          `json:"coordinators"`
 	Dialled            []string      `json:"dialled"`
+	InReserve          int           `json:"in_reserve"`
 	ClockOffsetSeconds *float64      `json:"clock_offset_seconds"`
 	Disagreement       string        `json:"disagreement"`
 	Feeds              []client.Feed `json:"feeds"`
@@ -148,8 +149,8 @@ func local(listen string) string {
 	return listen
 }
 
-// findings checks what a running branch says of itself. It should have the expected number of coordinators, or up to as many as it dials.
-func (s *state) findings(expected, dialled int) (findings []Finding) {
+// findings checks what a running branch says of itself. Each of the addresses that it dials should be connected or in reserve.
+func (s *state) findings(dialled int) (findings []Finding) {
 	const connected, clock, data, fed = check("connected"), check("clock"), check("data"), check("fed")
 	if s.Behind {
 		findings = append(findings, data.fail("it has lost batches that it once had", "Start its shippers, which send them again. If the logs are gone, use 'treetop accept-loss'."))
@@ -159,7 +160,7 @@ func (s *state) findings(expected, dialled int) (findings []Finding) {
 	}
 
 	const whyNot = "If UDP gets through, the coordinator has refused it, and the branch's log says why: it may be off the roster, revoked, of another fleet or of another version."
-	held := min(*s.Coordinators, dialled)
+	held, expected := min(*s.Coordinators, dialled), dialled-s.InReserve
 	found := fmt.Sprintf("it is connected to %d of %d coordinators", held, max(held, expected))
 	switch {
 	case s.Disagreement != "":

@@ -61,6 +61,8 @@ type DialConfig struct {
 	TrafficFile string
 	// Renew, if set, runs until its context ends. Applications that are made under that are paid from the share, as dials are.
 	Renew func(context.Context)
+	// InReserve, if set, is kept at the number of addresses that are not dialled because another leads to their coordinator.
+	InReserve *atomic.Int64
 	// Witness, if set, has the stamp that every dial shows.
 	Witness    Witness
 	Logger     *slog.Logger
@@ -99,6 +101,7 @@ type dialer struct {
 
 func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*dialer, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.InReserve = cmp.Or(config.InReserve, new(atomic.Int64))
 	for _, addr := range config.Coordinators {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return nil, fmt.Errorf("a coordinator's address must be HOST:PORT: %w", err)
@@ -229,11 +232,13 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		current = nil
 		if needed := t.lost(ended, renewal, direct); needed != nil {
 			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
+			d.config.InReserve.Add(1)
 			select {
 			case <-needed:
 			case <-time.After(reserveLasts + rand.N(reserveLasts)):
 			case <-ctx.Done():
 			}
+			d.config.InReserve.Add(-1)
 		}
 		pause(ended)
 	}
