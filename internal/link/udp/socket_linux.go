@@ -79,7 +79,9 @@ func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
 	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < max(readers(), 2)) {
 		fd, bound, err := bind(addr, len(s.fds) > 0)
-		if err != nil {
+		if err != nil && len(s.fds) > 0 {
+			break // Linux does not promise that a socket can be shared after its bind, and fewer sockets will do
+		} else if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
 		s.fds, s.addr = append(s.fds, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}), bound
