@@ -99,7 +99,11 @@ func scrape(w http.ResponseWriter, r *http.Request, series int, collect func(gau
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(undescribed(func(metrics chan<- prometheus.Metric) {
 		collect(func(desc *prometheus.Desc, value float64, labels ...string) {
-			metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+			kind := prometheus.GaugeValue
+			if desc == totalDesc {
+				kind = prometheus.UntypedValue // Prometheus reserves the ending _total, among typed metrics, for counters
+			}
+			metric, err := prometheus.NewConstMetric(desc, kind, value, labels...)
 			if err != nil {
 				metric = prometheus.NewInvalidMetric(desc, err)
 			}

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
+
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/item"
@@ -110,6 +112,15 @@ func TestPrometheusScrapesStandingQuestions(t *testing.T) {
 	await(`treetop_standing_window_seconds >= bool 900 and treetop_standing_window_seconds <= 1200`, "question", "hot=1")
 	await(`ceil(`+guideExample(t, "promql", 0)+`)`, "key", odd+"=1 /a=1")
 	await(`treetop_standing_late_start_branches`, "question", "hot=2")
+	for _, page := range []struct {
+		node
+		path string
+	}{{c, "/metrics"}, {c, "/metrics/standing"}, {c, "/metrics/branches"}, {a, "/metrics"}} {
+		status, text := page.do("GET", page.path, "")
+		if problems := must(promlint.New(strings.NewReader(text)).Lint())(t); status != 200 || len(problems) > 0 {
+			t.Errorf("%s gives %d, with %v", page.path, status, problems)
+		}
+	}
 
 	// The alert goes on while a branch is missing that nothing bounds.
 	must(c.api.SetRoster(t.Context(), rosterOf("a1", "b1", "d1"), client.RosterEdit{}))(t)
