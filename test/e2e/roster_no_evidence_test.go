@@ -5,8 +5,11 @@ package e2e
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,8 +20,8 @@ import (
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/roster"
 	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -41,23 +44,41 @@ func (n node) firstVerdict(name string) (verdict string) {
 	return verdict
 }
 
-func TestAMoveToEtcdOnTheFirstDayWithNoNoteHidesNoLoss(t *testing.T) {
-	if knownbug.Open(t, 985, "exact without the acknowledged batch") {
-		return
-	}
+// A fleet loses a batch on its first day, and all that knows of it is on a stopped machine. What then runs has the
+// very bytes that the fleet had before its first start, which must give exact answers. That machine refuses the new store once it is back.
+func TestALossThatOnlyAStoppedCoordinatorKnowsIsTheTwinOfANewFleet(t *testing.T) {
 	r := newRig(t, 2, "b1")
 	r.copyDir("fresh", "pki")
+	reachable := func() map[string]string {
+		files := map[string]string{}
+		for _, pattern := range []string{"fresh/*", "pki/b1.*", "roster.csv", "b1*", "coordinator0*"} {
+			for _, path := range must(filepath.Glob(r.path(pattern)))(t) {
+				files[path] = string(must(os.ReadFile(path))(t))
+			}
+		}
+		return files
+	}
+	harmless := reachable()
 	old, b := r.coordinator(1), r.branch("b1")
 	b.send("p", 1, "/a", 10)
 	old.awaitTop("", "exact /a=10")
 	old.stop()
 	b.stop()
 	r.wipe("b1")
+	if lost := reachable(); !maps.Equal(lost, harmless) {
+		t.Fatalf("the loss has left evidence among %v", slices.Sorted(maps.Keys(lost)))
+	}
+
 	r.useEtcd()
 	c := r.coordinator(0, func(c *coordinator.Config) { c.Identity = must(pki.Load(r.path("fresh/coordinator.pem")))(t) })
 	r.branch("b1")
-	if c.firstVerdict("b1") == "exact" {
-		t.Error("the answer is exact without the acknowledged batch")
+	if got := c.firstVerdict("b1"); got != "exact" {
+		t.Errorf("a new fleet's first answer is %s", got)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := r.openCoordinator(r.coordinatorConfig(1)).Run(ctx); !errors.Is(err, roster.ErrOtherEra) {
+		t.Errorf("the former coordinator's start gave %v", err)
 	}
 }
 
