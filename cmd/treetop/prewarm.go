@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -24,12 +25,16 @@ import (
 // listsAtOnce are asked for together. They use different links, but one coordinator.
 const listsAtOnce = 4
 
+// savedCounter shows that a key can be cached. Loading any other URL is useless, and may place an order.
+const savedCounter = "bytes_saved"
+
 type prewarmCommand struct {
 	askingFlags
 	window                  windowFlags
 	coverage                minCoverage
 	question                client.Question
 	each, scheme, host, dir string
+	uncached                bool
 }
 
 func newPrewarmCommand() *cobra.Command {
@@ -38,7 +43,10 @@ func newPrewarmCommand() *cobra.Command {
 		Use:   "prewarm",
 		Short: "List each region's top objects as URLs",
 		Long: `List each region's top objects as URLs, to fill its caches with. Each line has a region, a tab and
-a URL. With --dir, each region gets a file of URLs alone. Keys that are no URLs are left out.
+a URL. With --dir, each region gets a file of URLs alone.
+
+A list has only URLs that one of the region's caches has served from its store, as bytes_saved
+shows. So it has no form's target, no private page and no tunnel.
 
 Visitors choose keys, hosts included, so give --prefix if your caches serve any host.
 If some list is incomplete, it is that of the branches that answered, and the command exits with 3.`,
@@ -56,6 +64,9 @@ If some list is incomplete, it is that of the branches that answered, and the co
 	flags.StringVar(&p.scheme, "scheme", "https", "the URLs' `scheme`: https or http")
 	flags.StringVar(&p.host, "host", "", "the `HOST` of each key that has none")
 	flags.StringVar(&p.dir, "dir", "", "write each list to VALUE.txt in this `folder`")
+	// This gives a list where the logs have no cache status. It is off because such a list can have URLs that must not be
+	// loaded. Turn it on with a --prefix that has only static files (journal 2763).
+	flags.BoolVar(&p.uncached, "uncached", false, "also list URLs that no cache is known to have stored; give a safe --prefix with it")
 	p.window.register(cmd)
 	flags.DurationVar(&q.Wait, "wait", 5*time.Minute, "wait up to this long for each list")
 	p.coverage.register(cmd)
@@ -86,14 +97,12 @@ func (p *prewarmCommand) run(cmd *cobra.Command) error {
 		return err
 	}
 	values := slices.Sorted(maps.Keys(scopes))
-	answers, failures := make([]*client.Answer, len(values)), make([]error, len(values))
+	lists, failures := make([]urlList, len(values)), make([]error, len(values))
 	var group errgroup.Group
 	group.SetLimit(listsAtOnce)
 	for i, value := range values {
 		group.Go(func() error {
-			q := p.question
-			q.Where = scopes[value]
-			answers[i], failures[i] = c.Top(cmd.Context(), q)
+			lists[i], failures[i] = p.list(cmd.Context(), c, scopes[value])
 			return nil
 		})
 	}
@@ -105,8 +114,8 @@ func (p *prewarmCommand) run(cmd *cobra.Command) error {
 			failure = cmp.Or(failure, fmt.Errorf("%s: %w", value, blameUsage(failures[i])))
 			continue
 		}
-		a := answers[i]
-		if err := p.write(cmd, value, a); err != nil {
+		a := lists[i].answer
+		if err := p.write(cmd, value, lists[i]); err != nil {
 			return err
 		}
 		verdict = cmp.Or(verdict, p.coverage.judge(a.Status, a.Unverified, len(a.Missing), a.Branches))
@@ -154,22 +163,70 @@ func (p *prewarmCommand) scopes(ctx context.Context, c *client.Client) (map[stri
 	return scopes, nil
 }
 
-// write gives out one list, and says on standard error what it lacks. If no branch answered, an earlier file stays.
-func (p *prewarmCommand) write(cmd *cobra.Command, value string, a *client.Answer) error {
-	var list strings.Builder
-	skipped := 0
-	for _, it := range a.Items {
-		switch address, ok := urlOf(it.Key, p.scheme, p.host); {
-		case !ok:
-			skipped++
-		case p.dir == "":
-			fmt.Fprintf(&list, "%s\t%s\n", display.Safe(value), address)
-		default:
-			fmt.Fprintln(&list, address)
+// A urlList is the URLs of an answer, and how many of the keys before the last of them were left out.
+type urlList struct {
+	answer          *client.Answer
+	urls            []string
+	noURL, uncached int
+}
+
+// list asks for more and more keys, until enough of them can be listed.
+func (p *prewarmCommand) list(ctx context.Context, c *client.Client, where []string) (urlList, error) {
+	q := p.question
+	q.Where = where
+	if !p.uncached {
+		q.Also = []string{savedCounter}
+	}
+	for q.K = min(q.K+q.K/4, largestK); ; q.K = min(4*q.K, largestK) {
+		a, err := c.Top(ctx, q)
+		if err != nil {
+			return urlList{}, err
+		}
+		list := p.urlsIn(a)
+		if len(list.urls) == 0 && list.uncached > 0 && a.PartlyCounted[savedCounter].Never > 0 {
+			return list, errors.New("the logs do not say what was served from a cache: log the cache's status, or give --uncached and a --prefix that is safe to load")
+		}
+		if len(list.urls) == p.question.K || len(a.Items) < q.K || q.K == largestK {
+			return list, nil
 		}
 	}
-	if skipped > 0 {
-		cmd.PrintErrf("%s: left out %s; give --host if the keys have none\n", display.Safe(value), counted(skipped, "key that is no URL", "keys that are no URLs"))
+}
+
+func (p *prewarmCommand) urlsIn(a *client.Answer) urlList {
+	list := urlList{answer: a}
+	for _, it := range a.Items {
+		saved := it.Also[savedCounter].Lower
+		if a.By == savedCounter {
+			saved = it.Lower
+		}
+		switch address, ok := urlOf(it.Key, p.scheme, p.host); {
+		case len(list.urls) == p.question.K:
+			return list
+		case !ok:
+			list.noURL++
+		case saved == 0 && !p.uncached:
+			list.uncached++
+		default:
+			list.urls = append(list.urls, address)
+		}
+	}
+	return list
+}
+
+// write gives out one list, and says on standard error what it lacks. If no branch answered, an earlier file stays.
+func (p *prewarmCommand) write(cmd *cobra.Command, value string, found urlList) error {
+	a, list := found.answer, strings.Builder{}
+	for _, address := range found.urls {
+		if p.dir == "" {
+			address = display.Safe(value) + "\t" + address
+		}
+		fmt.Fprintln(&list, address)
+	}
+	if found.noURL > 0 {
+		cmd.PrintErrf("%s: left out %s; give --host if the keys have none\n", display.Safe(value), counted(found.noURL, "key that is no URL", "keys that are no URLs"))
+	}
+	if found.uncached > 0 {
+		cmd.PrintErrf("%s: left out %s that no cache has served from its store\n", display.Safe(value), counted(found.uncached, "URL", "URLs"))
 	}
 	if a.Status != client.Exact {
 		cmd.PrintErrln(display.Safe(value + ": " + display.Verdict(a, time.Now())))

@@ -23,7 +23,7 @@ func TestPrewarmListsEachRegionsURLs(t *testing.T) {
 		where := strings.Join(r.URL.Query()["where"], "&")
 		a := client.Answer{Status: client.Exact, Branches: 1}
 		for _, key := range []string{"shop.example/?" + where, "/bare", "(no URL)", "shop.example/cut…12ab", "user@other.example/"} {
-			a.Items = append(a.Items, client.Item{Key: key})
+			a.Items = append(a.Items, client.Item{Key: key, Also: map[string]client.Bounds{"bytes_saved": {Lower: 1}}})
 		}
 		if strings.Contains(where, "south") {
 			a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "c", Reason: client.Late}}

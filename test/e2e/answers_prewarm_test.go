@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/fernway/treetop/client"
@@ -14,9 +15,13 @@ import (
 func TestPrewarmListsOfARealFleet(t *testing.T) {
 	r := newRig(t, 1, "n1", "n2", "s1")
 	c, branches := r.coordinator(0), map[string]node{}
-	for name, lines := range map[string]string{"n1": "h.example/a\t3\nh.example/b?v=2\t2\n", "n2": "h.example/b?v=2\t2\nh.example/c\t1\n", "s1": "h.example/c\t1\n(no URL)\t9\n"} {
+	for name, lines := range map[string]string{
+		"n1": "h.example/order\t50\t0\nh.example/login\t40\t0\nh.example/a\t3\t200\nh.example/b?v=2\t2\t0\n",
+		"n2": "h.example/b?v=2\t2\t100\nh.example/c\t1\t100\n",
+		"s1": "h.example/c\t1\t100\n(no URL)\t9\t0\n",
+	} {
 		branches[name] = r.branch(name)
-		branches[name].post("key\trequests\n" + lines)
+		branches[name].post("key\trequests\tbytes_saved\n" + lines)
 		c.await(name, client.StateUp)
 	}
 	want := func(code int) {
@@ -36,4 +41,17 @@ func TestPrewarmListsOfARealFleet(t *testing.T) {
 	branches["s1"].stop()
 	c.await("s1", client.StateDown)
 	want(3)
+}
+
+func TestPrewarmNeedsAWordToListWhatNoCacheIsKnownToStore(t *testing.T) {
+	r := newRig(t, 1, "n1")
+	c := r.coordinator(0)
+	r.branch("n1").post("key\trequests\nh.example/order\t5\n")
+	c.await("n1", client.StateUp)
+	for flag, want := range map[string]string{"--uncached=false": "give --uncached", "--uncached": "n\thttps://h.example/order\n"} {
+		out, err := exec.CommandContext(t.Context(), launchtest.Binary(t), "prewarm", flag, "--server", c.url).CombinedOutput()
+		if !strings.Contains(string(out), want) || (err == nil) != (flag == "--uncached") {
+			t.Errorf("%s gives %q and %v", flag, out, err)
+		}
+	}
 }
