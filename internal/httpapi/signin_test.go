@@ -70,7 +70,9 @@ func TestWhoMaySignIn(t *testing.T) {
 		"verified, as a string":               {"", maria + `,"email_verified":"true"`, `"maria@example.com"`},
 		"verified only in the user info":      {maria + `,"groups":[]`, maria + verified, `"maria@example.com"`},
 		"an address with capitals":            {`,"email":"Maria@Example.com"` + verified, "", `"maria@example.com"`},
+		"a group that is named by an address": {`,"groups":["ops@example.com"]`, "", `"u1"`},
 
+		"the address of an allowed group":    {`,"email":"ops@example.com"` + verified, "", "may not use"},
 		"an address that is not verified":    {maria, maria + `,"email_verified":"false"`, "u1 may not use"},
 		"another address is verified":        {`,"email":"eve@example.com"` + verified, maria, "eve@example.com may not use"},
 		"an address that looks alike":        {`,"email":"\u212aim@example.com"` + verified, "", "may not use"},
@@ -87,7 +89,7 @@ func TestWhoMaySignIn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Tokens: filepath.Join(t.TempDir(), "tokens"), SignIn: signin.Config{
-				Issuer: startProvider(t, c.inToken, c.inInfo), ClientID: "treetop", Allow: []string{"operators", "maria@example.com", "Kim@example.com"},
+				Issuer: startProvider(t, c.inToken, c.inInfo), ClientID: "treetop", Allow: []string{"operators", "maria@example.com", "Kim@example.com", "group:ops@example.com"},
 				Key: func() ([32]byte, error) { return [32]byte{1}, nil },
 			}}
 			check(t, os.WriteFile(config.Tokens, nil, 0o600))

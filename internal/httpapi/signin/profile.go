@@ -45,8 +45,11 @@ func (p *Profile) UnmarshalJSON(text []byte) error {
 }
 
 // Matches reports whether an entry of Allow covers the person. An entry with an @ matches only an address and
-// never a group, since a provider may let people name groups as they like.
+// never a group, since a provider may let people name groups as they like. One that starts with "group:" can name any group.
 func (p *Profile) Matches(entry string) bool {
+	if group, ok := strings.CutPrefix(entry, "group:"); ok && slices.Contains(p.groups, group) {
+		return true
+	}
 	if strings.Contains(entry, "@") {
 		return lowerASCII(entry) == p.address
 	}
