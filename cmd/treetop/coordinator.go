@@ -127,6 +127,9 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	// (journal 02). Turn it on only to compare.
 	flags.StringVar(&config.Plan, "plan", engine.Adaptive, "adaptive, or tput: the published algorithm, as a yardstick")
 	flags.Float64Var(&config.Alpha, "alpha", 0.5, "the pruning parameter of --plan tput")
+	// This cuts a large question by the plan tput from 500 s to 140 (journal bug 1804). It is off because it fills the shops' links.
+	// The lab turns it on, so that its comparisons cannot favour our own plan.
+	flags.BoolVar(&config.TPUTWholeLink, "tput-whole-link", false, "let the plan tput take all of each link; only for comparisons in a lab")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
 	flags.IntVar(&config.PortPackets, "port-pps", protocol.DefaultPortPackets, "the packets a second, each way, that this host's own line carries")
 	flags.IntVar(&config.PortKbps, "port-kbps", protocol.DefaultPortBytes/protocol.BytesPerKbit, "the Kb/s, each way, that this host's own line carries")
@@ -139,7 +142,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	flags.StringVar(&signIn.Issuer, "oidc-issuer", "", "the `URL` of the OpenID Connect provider through which people sign in to the console")
 	flags.StringVar(&signIn.ClientID, "oidc-client-id", "", "the `ID` under which the provider knows Treetop")
 	flags.StringVar(&signIn.ClientSecret, "oidc-client-secret", "", "its `SECRET`; TREETOP_OIDC_CLIENT_SECRET keeps it out of the process list")
-	flags.StringSliceVar(&signIn.Allow, "oidc-allow", nil, "the `GROUPS` and email addresses that may ask, or * for all who can sign in")
+	flags.StringSliceVar(&signIn.Allow, "oidc-allow", nil, "the `GROUPS` and email addresses that may ask (group:NAME if a group's name has an @), or * for all who can sign in")
 	flags.StringSliceVar(&signIn.Scopes, "oidc-scopes", []string{"email", "profile"}, "the `SCOPES` to ask for besides openid; some providers need groups too")
 	flags.StringVar(&signIn.RedirectURL, "oidc-redirect-url", "", "the `URL` of /auth/callback as browsers see it, if a proxy stands between")
 	cmd.MarkFlagsRequiredTogether("oidc-issuer", "oidc-client-id", "oidc-allow")

@@ -56,6 +56,8 @@ type Config struct {
 	// Plan, Alpha and LinkShare take the engine's and the link's defaults when zero.
 	Plan             string
 	Alpha, LinkShare float64
+	// TPUTWholeLink is as in schedule.Config.
+	TPUTWholeLink bool
 	// PortPackets and PortKbps are as in link.ListenConfig.
 	PortPackets, PortKbps int
 	// CertificateLifetime is that of the certificates that it signs for branches; 0 means pki.RenewedLifetime.
@@ -112,6 +114,8 @@ type Node struct {
 	// accepting lets one saveAccepted run at a time, and accepted is the text that it last wrote.
 	accepting sync.Mutex
 	accepted  string
+	// rollbacks is as in acceptances. It is set before the coordinator has caught up, and never changes after.
+	rollbacks map[string]uint64
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -183,7 +187,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.keepRetention(false)
 	n.engine, err = engine.New(engine.Config{
 		Fleet: n.fleet, Dir: config.Dir, Shared: n.updateShared(), Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,
-		Memory: config.Memory, LimitMemory: config.LimitMemory, Logger: n.log, Registerer: config.Registry,
+		TPUTWholeLink: config.TPUTWholeLink, Memory: config.Memory, LimitMemory: config.LimitMemory, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
 		return nil, err
@@ -328,6 +332,9 @@ func (n *Node) catchUp(ctx context.Context) error {
 		case err == nil && n.ledger.Roster().Version == 0 && n.ledger.Outdated() == nil:
 			return errors.New("no roster is stored yet: give one with --roster")
 		case err == nil:
+			if err := n.voidForgottenReports(); err != nil {
+				return err
+			}
 			n.foundOpen.Store(n.hasOpenInvitations())
 			n.caughtUp.Store(true)
 			return nil
@@ -395,9 +402,6 @@ func (n *Node) work(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		// The branches connect meanwhile.
-		if err := n.dropVoidViews(); err != nil {
-			return err
-		}
 		group.Go(func() error {
 			n.followAccepted(saving)
 			return nil

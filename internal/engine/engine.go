@@ -53,6 +53,8 @@ type Config struct {
 	// Plan and Alpha are for questions that name none. Alpha is used by TPUT only; 0 means 0.5.
 	Plan  string
 	Alpha float64
+	// TPUTWholeLink is as in schedule.Config.
+	TPUTWholeLink bool
 	// Memory is the most bytes that the coordinator may take; 0 means schedule.DefaultMemory.
 	// LimitMemory, if not nil, is told the part of that to which the garbage collector is to keep.
 	Memory      int
@@ -116,7 +118,7 @@ func New(config Config) (*Engine, error) {
 	e.turns, e.unwritten = make(chan struct{}, cores.Count()), map[string]bool{}
 	e.heads = headKeeper{turn: make(chan struct{}, 1), patience: diskPatience}
 	e.scheduler = schedule.New(schedule.Config{
-		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, Seed: rand.Uint64(),
+		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, TPUTWholeLink: config.TPUTWholeLink, Seed: rand.Uint64(),
 		Hour: config.Hour, Memory: config.Memory, Cores: cores.Count(), Progress: e.progress, Backlog: e.backlog, ReadOutline: e.readOutline,
 	})
 	e.replies.SetLimit(e.scheduler.ReplyLimit())

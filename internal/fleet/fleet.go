@@ -91,6 +91,7 @@ type Fleet struct {
 	majorityTime atomic.Pointer[majority]
 	// clockDoubted means that the clocks have been counted, and that there was no such majority.
 	clockDoubted atomic.Bool
+	rollbacks    atomic.Pointer[map[string]uint64]
 	seals        seals
 	receipts     ownReceipts
 

@@ -121,7 +121,7 @@ func (f *Fleet) Void(parts []proof.Part) (barred bool, forgiven []string) {
 			continue
 		}
 		barred = barred || revoked.Has(p.Source)
-		if p.Source.Generation < f.ledger.Mark(p.Source.Branch).Since {
+		if p.Source.Generation < f.reportGeneration(p.Source.Branch, f.ledger.Mark(p.Source.Branch).Since) {
 			forgiven = append(forgiven, p.Source.Branch)
 		}
 	}
@@ -167,12 +167,13 @@ func (m *Member) Status() Status {
 	absence, setbacks, gaps, lastGap := b.absence, b.setbacks, b.gaps, b.lastGap
 	b.mu.Unlock()
 	mark := b.account.Mark()
+	generation := b.fleet.reportGeneration(b.name, mark.Since)
 	if v.usable {
-		return Status{Generation: mark.Since, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
+		return Status{Generation: generation, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, Epoch: v.session.epoch, LastContact: v.lastHeard, Stats: v.session.conn.Stats()}
 	}
 	rate := float64(m.Kbps) * 1000 / 8
 	return Status{
-		Absence: absence, Generation: mark.Since, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, LastContact: v.lastContact(mark),
+		Absence: absence, Generation: generation, Setbacks: setbacks, Gaps: gaps, LastGap: lastGap, LastContact: v.lastContact(mark),
 		Stats: link.Stats{RTT: nominalRTT, Up: rate, Down: rate, Share: b.fleet.config.Share},
 	}
 }
@@ -325,7 +326,8 @@ func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 		c.snapshot = &wire.Snapshot{Seq: reply.Snapshot.Seq, TakenAtMillis: reply.Snapshot.TakenAtMillis}
 		c.next.Branch, c.next.Sender = s.branch.name, s.sender
 		if c.reads.Take {
-			c.next.Asked, c.next.Generation = c.before.at, max(c.before.mark.Generation, reply.Standing.GetGeneration())
+			c.next.Asked = c.before.at
+			c.next.Generation = s.branch.fleet.reportGeneration(s.branch.name, max(c.before.mark.Generation, reply.Standing.GetGeneration()))
 			c.next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)
 			c.next.SlowMillis = s.slowBy(reply.Snapshot, c.before.wall).Milliseconds()
 		}

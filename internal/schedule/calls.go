@@ -19,7 +19,7 @@ const (
 	Urgent = protocol.Urgent
 	// Ordinary is for the other questions.
 	Ordinary = protocol.Ordinary
-	// Exempt ignores Treetop's share of the link. It is for the yardstick plan.
+	// Exempt is for the yardstick plan. Its calls go in the background, unless Config lets them ignore Treetop's share of the link.
 	Exempt = protocol.Exempt
 	// Background is for upkeep, and for transfers that take minutes.
 	Background = protocol.Background
@@ -129,6 +129,9 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	c := &Call{
 		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
 		Reads: &wire.Reads{Take: slices.ContainsFunc(parts, part.isFirst), OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
+	}
+	if c.Priority == Exempt && !s.config.TPUTWholeLink {
+		c.Priority = Background
 	}
 	if c.Reads.Take {
 		b.askForRecap(parts[slices.IndexFunc(parts, part.isFirst)].read.Ask)

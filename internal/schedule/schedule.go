@@ -56,6 +56,8 @@ type Config struct {
 	// A yardstick or a test then sees only its own traffic. It is off because upkeep prepares familiar questions, and the bounds of missing
 	// branches (journal 05 and 145). Only the plan tput and tests set it. The bytes that it saves were not measured.
 	NoUpkeep bool
+	// TPUTWholeLink lets the plan tput ignore Treetop's share of the links, so that a comparison cannot favour our own plan.
+	TPUTWholeLink bool
 	// Seed decides the tags by which branches tell one coordinator's views from another's, and the salts of names.
 	Seed uint64
 }

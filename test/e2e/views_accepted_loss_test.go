@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // "Once accept-loss has returned, no report from before the loss bounds the branch."
@@ -46,9 +45,6 @@ func TestASavedReportFromBeforeAnAcceptedLossDoesNotReturnAfterARestart(t *testi
 }
 
 func TestAForgottenAcceptanceLeavesTheOtherBranchesBounded(t *testing.T) {
-	if knownbug.Open(t, 2505, "a has no snapshot") {
-		return
-	}
 	r := newRig(t, 1, "a", "b")
 	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
 	a.send("p", 1, "/v/kept", 10)
@@ -75,6 +71,38 @@ func TestAForgottenAcceptanceLeavesTheOtherBranchesBounded(t *testing.T) {
 	}
 }
 
+// The mark uses its generations a second time, and the saved reports must not be taken for new ones.
+func TestReportsStayVoidAndNewOnesHoldAfterAForgottenAcceptance(t *testing.T) {
+	r := newRig(t, 1, "a", "b")
+	var backup []byte
+	c, b := loseADiskWhoseReportIsSaved(r, func() { backup = must(os.ReadFile(r.path("coordinator0/fleet.db")))(t) })
+	must(c.api.AcceptLoss(t.Context(), "b", "the disk died"))(t)
+	b.stop()
+	c.stop()
+	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
+	r.check(os.WriteFile(r.path("coordinator0/accepted.json"), []byte(`{"b":1}`), 0o600)) // as e805e1da wrote it
+	wantNoSavedReportOfTheLostDisk(r).stop()
+
+	c, b = r.coordinator(0), r.branch("b")
+	b.send("q", 1, "/v/new", 500)
+	c.awaitTop("k=1", "exact /v/new=500")
+	b.stop()
+	c.stop()
+	c = r.coordinator(0)
+	c.await("a", client.StateUp)
+	if a := c.want("k=1", "incomplete b:unreachable"); a.Snapshots["b"].Seq != 1 || a.UnlistedUpper == nil || *a.UnlistedUpper < 500 {
+		t.Errorf("b is at %+v, and other keys have at most %v: want the bounds of its new report", a.Snapshots["b"], a.UnlistedUpper)
+	}
+
+	r.wipe("b")
+	b = r.branch("b")
+	c.await("b", client.StateBehind, "behind")
+	must(c.api.AcceptLoss(t.Context(), "b", "it died again"))(t)
+	b.stop()
+	c.stop()
+	wantNoSavedReportOfTheLostDisk(r)
+}
+
 // loseADiskWhoseReportIsSaved has b report a large key, which the coordinator saves, and then come back empty.
 func loseADiskWhoseReportIsSaved(r *rig, meanwhile func()) (c, b node) {
 	c, a, b := r.coordinator(0), r.branch("a"), r.branch("b")
@@ -93,15 +121,16 @@ func loseADiskWhoseReportIsSaved(r *rig, meanwhile func()) (c, b node) {
 	return c, b
 }
 
-func wantNoSavedReportOfTheLostDisk(r *rig) {
+func wantNoSavedReportOfTheLostDisk(r *rig) node {
 	r.Helper()
 	c := r.coordinator(0)
 	c.await("a", client.StateUp)
 	answer := c.want("k=1", "incomplete b:unreachable")
-	if top := answer.Items[0]; top.Key != "/v/kept" {
+	if top := answer.Items[0]; top.Key != "/v/kept" || answer.Snapshots["b"].Seq > 0 {
 		r.Errorf("accept-loss had returned, yet b is counted at seq %d of the disk that died: %s has at least %d, and is certain=%v",
 			answer.Snapshots["b"].Seq, top.Key, top.Lower, top.Certain)
 	}
+	return c
 }
 
 // A coordinator that has only heard of the acceptance keeps the promise too, when both of its stores go back.

@@ -136,7 +136,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	}
 	began := time.Now()
 	fleet, err := sim.New(sim.Config{
-		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed, Hour: config.Hour,
+		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed, Hour: config.Hour, TPUTWholeLink: true,
 		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Loading: settings.Loading, Workers: settings.Workers,
 	})
 	if err != nil {

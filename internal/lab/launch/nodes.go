@@ -152,9 +152,9 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	c.Dir = f.dataDir(name)
 	args := []string{"treetop", "coordinator", "--data", c.Dir, "--identity", f.identity(pki.Coordinator),
 		"--roster", f.Roster, "--listen", listen, "--listen-branches", listen}
-	// The host cannot see what the emulated port drops, so it is told, as an operator would tell it of a thin line.
 	// A --binary that is too old to know the flags ignores their variables.
-	var env []string
+	env := []string{"TREETOP_TPUT_WHOLE_LINK=true"}
+	// The host cannot see what the emulated port drops, so it is told, as an operator would tell it of a thin line.
 	if f.port.PacketsPerSecond > 0 {
 		env = append(env, fmt.Sprint("TREETOP_PORT_PPS=", f.port.PacketsPerSecond))
 	}

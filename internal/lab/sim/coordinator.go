@@ -103,7 +103,7 @@ func (c *coordinator) start() {
 	p.scheduler = schedule.New(schedule.Config{
 		Secret: f.secret, Counters: counters, Hour: f.config.Hour, Memory: f.config.Memory, Cores: f.config.Cores, Seed: f.random.Uint64(), Progress: p.progress,
 		Backlog:     func() time.Duration { return p.cores.backlog() },
-		ReadOutline: c.readOutline,
+		ReadOutline: c.readOutline, TPUTWholeLink: f.config.TPUTWholeLink,
 	})
 	p.cores, p.backlogs = cores{fleet: f, freeAt: make([]time.Duration, f.config.Cores)}, map[uint64]*backlog{}
 	// The operator has told the coordinator what its port carries.

@@ -51,6 +51,8 @@ type Config struct {
 	Port         netmodel.PortShape
 	Memory       int
 	Seed         uint64
+	// TPUTWholeLink is as in schedule.Config.
+	TPUTWholeLink bool
 	// Hour is the length of the fleet's hour, which sets the steps of a sliding window. 0: an hour.
 	Hour time.Duration
 	// Each coordinator has so many Cores, at least one, on which its work has these Costs.

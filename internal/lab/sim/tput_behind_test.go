@@ -9,7 +9,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // Short jobs pass long ones, and an asker with many jobs waits mostly for its own. A TPUT question for one item takes 1.3 s alone.
@@ -50,9 +49,7 @@ func TestASmallTPUTQuestionPassesAnotherAskersLargeOnes(t *testing.T) {
 }
 
 func TestTPUTKeepsToTheShare(t *testing.T) {
-	if knownbug.Open(t, 1804, "a link of 128 Kb/s carried") {
-		return
-	}
+	t.Parallel()
 	f := newFleet(t, 3, 20_000, Config{Cores: 8, Sites: newSites(t, 3, "128kbps/400ms")})
 	f.RunUntil(f.Now().Add(2 * time.Minute))
 	done, most := false, 0
