@@ -156,6 +156,9 @@ type Coverage struct {
 	// KeptSince is set if the fleet has a retention and the question has no window. The answer
 	// then covers all that each branch keeps, which is at least every batch since that time.
 	KeptSince *time.Time `json:"kept_since,omitempty"`
+	// Removed names, in order, the branches that were heard in or after the window and have since been taken off the roster.
+	// The answer lacks their counts, which an earlier answer may have had.
+	Removed []RemovedBranch `json:"removed,omitempty"`
 	// NotFed names the branches with a Feed that has stopped or is far behind. Their counts are true, but old.
 	NotFed []string `json:"not_fed,omitempty"`
 	// BytesServed is set if the question has a counter of bytes, and some branches' logs say only

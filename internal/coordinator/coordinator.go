@@ -116,6 +116,8 @@ type Node struct {
 	accepted  string
 	// rollbacks is as in acceptances. It is set before the coordinator has caught up, and never changes after.
 	rollbacks map[string]uint64
+
+	removed removedBranches
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.

@@ -156,6 +156,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if q.Also.Has(item.Before) {
 		answer.Before = n.comparison(q, answer.Snapshots(), answer.Seconds)
 	}
+	answer.Removed = n.removedFrom(q)
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
 		doubt = &client.Unverified{Since: asked.UTC(), Reason: "this coordinator cannot save what it has counted"}
@@ -227,6 +228,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
+	answer.Removed = n.removedFrom(q)
 	if doubt != nil {
 		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil
 	}

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/textfile"
+)
+
+// removedLasts is how long a list of removed branches serves. Another coordinator's last marks of one may come late.
+const removedLasts = 10 * time.Second
+
+// removedBranches keeps the branches that have counted and are off the roster, since finding them reads every mark.
+type removedBranches struct {
+	mu     sync.Mutex
+	roster *roster.Roster
+	listed time.Time
+	all    []client.RemovedBranch
+}
+
+func (r *removedBranches) list(ledger *roster.Ledger) []client.RemovedBranch {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := ledger.Roster()
+	if now == r.roster && time.Since(r.listed) < removedLasts {
+		return r.all
+	}
+	marks := ledger.Marks()
+	for _, entry := range now.Entries {
+		delete(marks, entry.Name)
+	}
+	r.roster, r.listed, r.all = now, time.Now(), nil
+	for name, mark := range marks {
+		if len(mark.Progress) > 0 {
+			r.all = append(r.all, client.RemovedBranch{Branch: name, LastSeen: time.Unix(mark.Seen, 0).UTC()})
+		}
+	}
+	slices.SortFunc(r.all, func(a, b client.RemovedBranch) int { return cmp.Compare(a.Branch, b.Branch) })
+	return r.all
+}
+
+// removedFrom returns the removed branches whose counts a question's answer would have had. Their
+// labels went with them, so only a question that names its branches is known not to concern them.
+func (n *Node) removedFrom(q *question) (removed []client.RemovedBranch) {
+	for label := range q.Where {
+		if textfile.Fold(label) == nameLabel {
+			return nil
+		}
+	}
+	since := q.Selection.Since
+	if q.Before.Since != 0 {
+		since = q.Before.Since
+	}
+	since = max(since, n.oldestKept())
+	for _, b := range n.removed.list(n.ledger) {
+		if b.LastSeen.Unix() >= since {
+			removed = append(removed, b)
+		}
+	}
+	return removed
+}

@@ -1,0 +1,54 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+func TestAnAnswerNamesTheRemovedBranchesWhoseCountsItLacks(t *testing.T) {
+	r := newRig(t, 1, "a1", "a2", "idle")
+	r.clock.Store(time.Now().Unix())
+	c := r.coordinator(0)
+	r.branch("a1").send("p", 1, "/a", 1)
+	r.branch("a2").send("p", 1, "/a", 1000)
+	r.branch("idle")
+	c.awaitTop("", "exact /a=1001")
+	must(c.api.SetRoster(t.Context(), rosterOf("a1"), client.RosterEdit{Remove: true}))(t)
+	want := func(path, want string) {
+		t.Helper()
+		var coverage client.Coverage
+		_, text := c.do("GET", path+"&wait=1m", "")
+		r.check(json.Unmarshal([]byte(text), &coverage))
+		var names []string
+		for _, b := range coverage.Removed {
+			names = append(names, b.Branch)
+		}
+		if got := strings.Join(names, " "); got != want || !strings.Contains(text, `"status":"exact"`) {
+			t.Errorf("%s names %q as removed, want %q: %s", path, got, want, text)
+		}
+	}
+	for _, path := range []string{"/v1/top?k=1", "/v1/top?last=1h", "/v1/top?where=region=a", "/v1/item?key=/a", "/v1/traffic?group=name"} {
+		want(path, "a2")
+	}
+	want("/v1/top?where=name=a1", "")
+	c.wantReply("GET", "/v1/history?key=/a&period=hour&points=2&wait=1m", "", 200, `"removed":[{"branch":"a2"`)
+
+	c.stop()
+	r.writeRoster("a1")
+	r.clock.Add(3600)
+	c = r.coordinator(0)
+	c.awaitTop("last=10m", "exact")
+	want("/v1/top?k=1", "a2")
+	want("/v1/top?last=10m", "")
+	want("/v1/top?last=10m&compare=1h", "a2")
+
+	must(c.api.SetRoster(t.Context(), rosterOf("a1", "a2"), client.RosterEdit{}))(t)
+	c.awaitTop("", "exact /a=1001")
+	want("/v1/top?k=1", "")
+}
