@@ -62,7 +62,8 @@ func (f *fleet) backUp(s *site) {
 	s.backups = append(s.backups, file)
 }
 
-// restore puts a backup in place of the branch's folder. A new machine lacks the note too.
+// restore puts a backup in place of the branch's folder. A new machine lacks the note too, so the
+// operator gives --no-new-producers. The manual asks for that at each restore until the branch is whole.
 func (f *fleet) restore(s *site, backup string, newMachine bool) {
 	defer f.fault(map[bool]string{false: "restore", true: "restore without the note"}[newMachine], s.name)()
 	f.stop(s.branch, syscall.SIGKILL)
@@ -71,7 +72,11 @@ func (f *fleet) restore(s *site, backup string, newMachine bool) {
 		note := f.path("pki", s.name+".pem.progress")
 		f.check(errors.Join(os.RemoveAll(note), os.RemoveAll(note+".birthmark")))
 	}
-	f.run("restore", backup, "--data", f.path(s.name), fmt.Sprint("--no-new-producers=", newMachine))
+	needsFlag := newMachine || s.flaggedAt > s.wholeAt.Load()
+	if needsFlag {
+		s.flaggedAt = time.Now().UnixNano()
+	}
+	f.run("restore", backup, "--data", f.path(s.name), fmt.Sprint("--no-new-producers=", needsFlag))
 	f.start(s.branch)
 }
 

@@ -16,6 +16,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -50,6 +51,10 @@ type site struct {
 	branch  *process
 	logs    []*accessLog
 	backups []string
+	// flaggedAt is the time of the last restore with --no-new-producers, and wholeAt that of the
+	// start of a question that has counted the branch. Both are in Unix nanoseconds.
+	flaggedAt int64
+	wholeAt   atomic.Int64
 }
 
 type process struct {
@@ -216,6 +221,11 @@ func (f *fleet) ask(query string) event {
 	}
 	e.Answer = new(answer)
 	f.check(json.Unmarshal(body, e.Answer))
+	for _, s := range f.sites {
+		if began := e.Began.UnixNano(); e.Answer.counts(s.name) && began > s.wholeAt.Load() {
+			s.wholeAt.Store(began)
+		}
+	}
 	for _, l := range f.logs {
 		if lines, _ := e.Answer.sum(l.name); int64(lines) > l.counted.Load() {
 			l.counted.Store(int64(lines))
