@@ -1,4 +1,4 @@
-# Bug 1257: a cache out of the shipper's sight (open)
+# Bug 1257: a cache out of the shipper's sight
 
 **How it showed.** A shipper that sees only the log, as from a container of its own, gives exact windows without the lines that nginx still buffers, or that Squid's daemon has dropped.
 
@@ -10,6 +10,8 @@
 
 A middle way was built and undone: a log with no known buffer was caught up only to its last line, or to 45 s ago. Every idle log's windows then waited 45 s, which two tests forbid, and a longer flush would still be missed. A follower that the package sets up now sees nginx's processes (1332).
 
-**Test.** `ship.TestABufferOutOfSightHoldsBackCatchingUp`, which is expected to fail. `deploy.TestLinesThatSquidsDaemonDropsLeaveTheBytesOfAQuietReload` has the twin for Squid.
+**A limit.** No record of ours could tell a buffer from an idle cache. The request is only in the memory of a process that the shipper cannot see, and the setting in a file that it cannot read. Until the flush, all that it could store is the same in both histories. What a flush shows afterwards is kept: the lines count, and mark their window if they are late.
 
-**Cost, and what is left.** Buffered lines count, or mark their window, once they appear. An old worker's lines to a deleted spool are lost in the same way, if the keeper cannot see nginx either and the shipper has restarted.
+**Test.** `ship.TestABufferOutOfSightIsTheTwinOfAnIdleCache`, in place of a test that demanded a wait of every idle log. `e2e.TestLateLinesAreInNoBoundOfABranchThatIsAway` has the mark. `deploy.TestLinesThatSquidsDaemonDropsLeaveTheBytesOfAQuietReload` has the twin for Squid.
+
+An old worker's lines to a deleted spool are lost in the same way, if the keeper cannot see nginx either and the shipper has restarted.

@@ -8,8 +8,10 @@
 
 **Fix.** Those lines must have more than one time.
 
-**Still open.** That undoes a part of the earlier fix: lines of one time that a person has copied count twice again. The two histories leave the same bytes, and only the rotation is plain use.
+**A limit.** Lines of one time that a person has copied count twice, unless 64 of them differ and are not the rounds of a poller ([bug 2702](2702-a-copy-with-no-times.md)). A client that asks twice across a rotation leaves the same bytes, and only that is plain use.
 
-**Test.** `ship.TestRequestsRepeatedAcrossARotationAreNoCopy`. Its twin, "from within the last second" in `ship.TestAPieceOfAnotherFileCountsOnceAtAFirstRun`, is expected to fail.
+No record of ours could tell the two apart. The files were written before the shipper's first run, so we were not there to keep one. Their inodes and times show nothing either: compressing or moving honest logs makes new files too.
+
+**Test.** `ship.TestRequestsRepeatedAcrossARotationAreTheTwinOfACopy` makes both histories, compares their files, and demands the honest one's exact counts.
 
 **Cost.** Up to a chunk of shared lines is parsed once more.

@@ -1,4 +1,4 @@
-# Bug 2480: an import cannot go on after its empty live file gains a line (open)
+# Bug 2480: an import cannot go on after its empty live file gains a line
 
 **How it showed.** An import was cut short while the live file was empty. That gained a line, the same command was refused, and 1.35 million lines stayed out (`import-with-empty-live-file`).
 
@@ -13,8 +13,6 @@
 
 To add the later files to the first import was considered, and not built. One of them may have been imported by itself, and would count twice.
 
-**Fix.** In part. If the first run had sent nothing, the second takes away its feed.
+**Fix.** [Decision 2701](../../decisions/shipper/2701-the-plan-of-an-import.md): an import is found by the files of its first run, and a file that has gained lines joins it as one more run. Saving a plan retires the feed of any that sent nothing, so the calls that guessed such feeds' names are deleted.
 
-**Test.** `e2e.TestAnImportThatSentNothingLeavesNoFeedThoughItsLiveFileWasEmpty`. `e2e.TestAnImportGoesOnThoughItsEmptyLiveFileHasGainedLines` is expected to fail.
-
-**Cost.** One call to the branch for each file, if a new import finds an unfinished one.
+**Test.** `e2e.TestAnImportGoesOnThoughItsEmptyLiveFileHasGainedLines`, `e2e.TestAnImportThatSentNothingLeavesNoFeedThoughItsLiveFileWasEmpty` and `e2e.TestAnImportThatSentNothingBindsNoFiles`.

@@ -1,4 +1,4 @@
-# Bug 2481: a lost import is not taken again once its live file has grown (open)
+# Bug 2481: a lost import is not taken again once its live file has grown
 
 **How it showed.** A live file was imported, and its shipper went on. The branch lost its disk, and the shipper replayed. The same import was always refused, and after `accept-loss` the answer was exact with 4,159 of 5,000 imported lines (`lost-import-with-grown-log`).
 
@@ -10,6 +10,8 @@
 
 To stop before that second was considered. It takes the lost batch's number with other contents, so the whole batch could never be put back. A fix needs the import's offsets in something that outlives the disk, which changes the note's format. [Bug 2120](2120-a-resumed-import-and-late-lines-open.md) lacks a like record: how long each file was at each run.
 
-**Test.** `e2e.TestALostImportIsTakenAgainThoughItsLiveFileHasGrown` is expected to fail.
+**Fix.** [Decision 2701](../../decisions/shipper/2701-the-plan-of-an-import.md): the branch keeps each file's length beside its identity, and a later run makes its batches from just those bytes.
 
-**What works.** An import of the file as it was, such as a copy of its first lines. A backup from after the import needs no import at all.
+**Test.** `e2e.TestALostImportIsTakenAgainThoughItsLiveFileHasGrown`, `e2e.TestALostImportOfSeveralRunsIsMadeAgain` and `e2e.TestALostImportStopsWhereItsShipperWentOn`.
+
+**Cost.** If the identity's folder is lost too, or an earlier release made the import, there is no plan. The files are then needed as they were, and the branch stays `behind` without them.
