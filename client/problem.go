@@ -32,8 +32,6 @@ type Problem struct {
 	FullKey string `json:"full_key,omitempty"`
 	// Rival is a shipper that may have counted the batch's requests, when that is why Status is 400. See SourceHeader.
 	Rival string `json:"rival,omitempty"`
-	// BothFollowed means that neither the batch's log nor the Rival's is a spool.
-	BothFollowed bool `json:"both_followed,omitempty"`
 	// Unverified means that Status is 400 by a roster that the coordinator cannot confirm. The next one is then asked too.
 	Unverified bool `json:"unverified,omitempty"`
 	// RetryAfter is the reply's Retry-After header, or 0.

@@ -225,7 +225,7 @@ func explain(err error) error {
 	}
 	if rival, ok := errors.AsType[*store.RivalError](err); ok {
 		problem := httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
-		problem.Rival, problem.BothFollowed = rival.Rival, rival.BothFollowed
+		problem.Rival = rival.Rival
 		return problem
 	}
 	switch {

@@ -43,7 +43,8 @@ type plan struct {
 // measure sets the length of the file's text, and has no more than that be read.
 func (f *file) measure() error {
 	return f.read(func(_ *os.File, text io.Reader) (err error) {
-		if f.length, err = io.Copy(io.Discard, text); err != nil {
+		f.length, err = io.Copy(io.Discard, text)
+		if err != nil {
 			f.length = unknownLength // the import meets the damage, after it has counted the lines before
 		}
 		f.to = f.length

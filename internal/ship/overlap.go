@@ -121,7 +121,8 @@ func (f *follower) areTelling(p *part, lines []byte) bool {
 		least = leastCopiedLines
 	}
 	for line := range bytes.Lines(lines) {
-		if different[string(line)] = true; len(different) == least {
+		different[string(line)] = true
+		if len(different) == least {
 			return !bytes.Contains(lines[1:], lines[:len(lines)/2])
 		}
 	}

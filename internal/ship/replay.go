@@ -64,7 +64,7 @@ func (r *replay) leaveOut(batch *client.Batch, why *client.Problem) (*client.Bat
 		rest.MarkKeysLeftOut()
 	case why.Rival != "":
 		var err error
-		rest, err = r.yield(number, refused.label, why)
+		rest, err = r.yield(number, refused.label, why.Rival)
 		if err != nil {
 			return nil, err
 		}

@@ -11,12 +11,8 @@ import (
 )
 
 // A cache can write each request to several logs. Only the branch sees the shippers of them all, so
-// each batch tells it which kind of log it is from (store/sources.go). The branch may refuse it:
-//
-//	this log  the rival  the shipper
-//	followed  followed   keeps the batch, and waits for --apart-from (needsFlag)
-//	followed  a spool    keeps the batch, and stops: the spool has its cache's requests
-//	a spool   followed   puts a gap in the batch's place, and goes on
+// each batch tells it which kind of log it is from (store/sources.go). If the branch refuses one for a
+// rival, a follower keeps it and waits for --apart-from. A spool's shipper puts a gap in its place.
 
 // source returns nil if the shipper adds only to counters of the fleet's own, which no spool has.
 func (r *replay) source(number uint64) *client.LogSource {
@@ -34,26 +30,17 @@ func (r *replay) isOfSpool(number uint64) bool {
 }
 
 // yield returns the gap that takes the place of a batch which a rival may have counted, or why the shipper cannot go on.
-func (r *replay) yield(number uint64, refused label, why *client.Problem) (*client.Batch, error) {
-	rival := why.Rival
-	if why.BothFollowed {
+func (r *replay) yield(number uint64, refused label, rival string) (*client.Batch, error) {
+	reason := "the same requests may have been counted from the followed log " + rival
+	if rival == window.ImportRival {
+		reason = repeatsImport
+	} else if !r.isOfSpool(number) {
 		advice := ""
 		if !r.Once {
 			advice = fmt.Sprintf(": then stop this shipper, and run 'treetop retire-feed %s'", r.Name)
 		}
 		return nil, needsFlag{fmt.Errorf("give --apart-from %s if that shipper's log has none of this one's requests. "+
 			"If it has, they would count twice%s", rival, advice)}
-	}
-	reason := "the same requests may have been counted from the followed log " + rival
-	if rival == window.ImportRival {
-		reason = repeatsImport
-	} else if !r.isOfSpool(number) {
-		advice := "ship it no more"
-		if !r.Once {
-			advice += fmt.Sprintf(", and run 'treetop retire-feed %s'", r.Name)
-		}
-		return nil, refusal{fmt.Errorf("the spool of %q may have this log's requests, which would count twice. If it has none of them, give --apart-from %s. Otherwise %s",
-			rival, rival, advice)}
 	}
 	r.gapsFound.Inc()
 	r.warn("lines may be missing, so the answers that they could change are incomplete", "why", reason)

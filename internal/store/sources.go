@@ -39,11 +39,7 @@ type source struct {
 }
 
 // A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
-type RivalError struct {
-	Rival string
-	// BothFollowed means that neither log is a spool or an import.
-	BothFollowed bool
-}
+type RivalError struct{ Rival string }
 
 func (e *RivalError) Error() string {
 	return fmt.Sprintf("the shipper %q has counted the same time from another log, so requests could count twice", e.Rival)
@@ -104,7 +100,7 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 		switch {
 		case theirs.IsZero() || !own.isRival(other):
 		case b.Len() > 0 && theirs.Touches(seconds[0], seconds[1]+1):
-			return nil, nil, &RivalError{Rival: other.Name}
+			return nil, nil, &RivalError{other.Name}
 		case startsSpool && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name):
 			// Its unsent lines will be refused, and may be older than the spool.
 			gaps = append(gaps, window.Gap{Since: other.LastLine, Reason: window.Reason("a spool has taken the place of the followed log " + other.Name)})
@@ -115,7 +111,7 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 			own.NeedsApart = b.source.NeedsApart
 		}
 		if rival := own.followedRival(b, seconds, sources, now); rival != "" {
-			return nil, nil, &RivalError{Rival: rival, BothFollowed: true}
+			return nil, nil, &RivalError{rival}
 		}
 	}
 	claimed := own.claimed(b.source.Spool)
@@ -153,11 +149,11 @@ func (g *group) checkImports(b *Batch) error {
 		return skips < imported[1] && shipped.Touches(imported[0], imported[1]+1)
 	}
 	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport) {
-		return &RivalError{Rival: window.ImportRival}
+		return &RivalError{window.ImportRival}
 	}
 	for _, s := range g.manifest.Sources {
 		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport) {
-			return &RivalError{Rival: s.Name}
+			return &RivalError{s.Name}
 		}
 	}
 	return nil

@@ -59,15 +59,11 @@ func (s *twoLogShop) start(config ship.Config) <-chan error {
 	return ended
 }
 
+// wantRefused waits for a run with Once to fail for lack of --apart-from.
 func (s *twoLogShop) wantRefused(ended <-chan error) {
 	s.Helper()
-	select {
-	case err := <-ended:
-		if err == nil || !strings.Contains(err.Error(), "--apart-from cache") {
-			s.Fatalf("the follower ended with %v, and the answer is %q", err, summary(s.hq.top("by=requests")))
-		}
-	case <-time.After(20 * time.Second):
-		s.Fatalf("the follower goes on, and the answer is %q", summary(s.hq.top("by=requests")))
+	if err := <-ended; err == nil || !strings.Contains(err.Error(), "--apart-from cache") {
+		s.Fatalf("the follower ended with %v, and the answer is %q", err, summary(s.hq.top("by=requests")))
 	}
 }
 
@@ -82,7 +78,15 @@ func TestACachesOwnLogIsRefusedBesideItsSpool(t *testing.T) {
 			s.branchAtOneAddress("b1", len(item.DefaultCounters()))
 			s.hq.awaitSummary("by=requests", "exact shop/a=1")
 			s.follower.Once = once
-			s.wantRefused(s.start(s.follower))
+			if once {
+				s.wantRefused(s.start(s.follower))
+				s.awaitWait("by=requests")
+			} else {
+				follower := s.follow(s.follower)
+				s.awaitWait("by=requests")
+				follower.stop()
+			}
+			s.check(s.shop.api.RetireFeed(t.Context(), "own"))
 			s.hq.awaitSummary("by=requests", "exact shop/a=1")
 		})
 	}
@@ -91,7 +95,7 @@ func TestACachesOwnLogIsRefusedBesideItsSpool(t *testing.T) {
 func TestASpoolWhoseShipperComesLateRepeatsNoFollowedLine(t *testing.T) {
 	s := newTwoLogShop(t, "elsewhere.log")
 	s.serve(time.Now(), "/a", s.spool, s.follower)
-	ended := s.start(s.follower)
+	s.start(s.follower)
 	s.hq.awaitSummary("by=requests", "exact shop/a=1")
 	counted := time.Now()
 	s.start(s.spool)
@@ -102,8 +106,10 @@ func TestASpoolWhoseShipperComesLateRepeatsNoFollowedLine(t *testing.T) {
 		return nil
 	})
 	s.serve(time.Now(), "/b", s.spool, s.follower)
-	s.wantRefused(ended)
 	s.eventually(func() error {
+		if _, ready := s.shop.do("GET", "/readyz", ""); !strings.Contains(ready, "--apart-from cache") {
+			return fmt.Errorf("the follower goes on: %s", ready)
+		}
 		answer := s.hq.top("by=requests")
 		if len(answer.Items) != 2 || answer.Items[0].Lower != 1 || answer.Status != client.Incomplete {
 			return fmt.Errorf("the answer is %s with %+v", answer.Status, answer.Items)
@@ -117,7 +123,9 @@ func TestTheLogOfAnotherCacheLosesNothingByItsRefusal(t *testing.T) {
 	s.serve(time.Now(), "/a", s.spool, s.follower)
 	s.start(s.spool)
 	s.hq.awaitSummary("by=requests", "exact shop/a=1")
-	s.wantRefused(s.start(s.follower))
+	follower := s.follow(s.follower)
+	s.awaitWait("by=requests")
+	follower.stop()
 	s.follower.ApartFrom = []string{"cache"}
 	s.start(s.follower)
 	s.serve(time.Now(), "/a", s.spool, s.follower)

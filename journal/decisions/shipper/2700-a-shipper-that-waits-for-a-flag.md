@@ -18,6 +18,8 @@ A run with `--once` must end, so it is a feed only from its refusal until a late
 
 **Pairs from before the rule.** A list of pairs, made at the branch's upgrade, would be lost with its disk, and the replay would then need a person. So a new outbox says that it needs the flag, and the branch keeps what a name said first. Either an outbox or the branch can be lost. No format is raised.
 
-**A follower beside a spool still stops,** and answers stay exact. That is nearly always the cache's own log, whose requests the spool has. The log of another cache is then left out, with only `not_fed`, until it is given the flag.
+**A follower beside a spool waits too.** It used to stop, and answers stayed exact, which is right for the cache's own log. That was kept at first. But the log of another cache was then left out in just the same way, and the branch cannot tell the two. A live follower needed `retire-feed` already, for its windows.
+
+**Other refusals still end the shipper,** such as a `--name` that another log has, or a counter that the branch lacks. The mended shipper may be another feed, so nothing would end its wait.
 
 **Cost.** Lines that waited while another shipper counted are late, so their windows stay incomplete.
