@@ -47,3 +47,6 @@
 | [2462](2462-an-items-table-hid-a-gap.md) | An item's table showed a branch with a gap as whole |
 | [2463](2463-a-branch-that-was-left-out-was-said-to-count.md) | A branch that was left out was said to count |
 | [2484](2484-ctrl-c-could-store-a-cut-roster.md) | Ctrl-C could store a cut roster |
+| [2762](2762-a-label-that-only-looked-the-same.md) | A label that only looked the same left a branch out |
+| [2763](2763-prewarm-listed-a-forms-target.md) | `prewarm` listed a form's target |
+| [2764](2764-a-removed-shop-lowered-past-totals.md) | A removed shop lowered past totals with no word |

@@ -1,4 +1,4 @@
-# Bug 985: a move to etcd in the wrong order can hide a loss (open)
+# Bug 985: a move to etcd in the wrong order can hide a loss
 
 **How it showed.** In `move-to-etcd-new-first`, a new coordinator started first, and a branch came back with no data and no note. An answer was exact without its batches.
 
@@ -17,7 +17,7 @@ A model testing headquarters showed that the hand-over missed a revocation that 
 
 **Cost, and what is left.** A fleet that first starts on etcd over a day after `pki init` needs one `accept-roster`.
 On a fleet's first day, a coordinator whose identity has no note still has the very bytes of a new fleet's, and begins etcd.
-`TestAMoveToEtcdOnTheFirstDayWithNoNoteHidesNoLoss` shows that, and is marked as expected to fail.
+`TestALossThatOnlyAStoppedCoordinatorKnowsIsTheTwinOfANewFleet` compares the two byte for byte, so this is one of the stated limits. The former coordinator refuses the new store when it is back.
 In the fleet's first hour, such a coordinator does not wait 25 s for a witness either.
 
 ## A token in place of the clock

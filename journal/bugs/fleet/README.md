@@ -107,7 +107,7 @@
 | [979](979-twins-apart.md) | Twins and clones that never met were both counted |
 | [980](980-the-earliest-stores.md) | An upgrade missed what the earliest coordinators had in etcd |
 | [982](982-marks-and-other-coordinators.md) | One coordinator's marks held up another, or were hidden from it |
-| [985](985-a-move-to-etcd-in-the-wrong-order.md) | A move to etcd in the wrong order can hide a loss (open) |
+| [985](985-a-move-to-etcd-in-the-wrong-order.md) | A move to etcd in the wrong order can hide a loss |
 | [986](986-etcds-memory.md) | Etcd outgrows the manual's 2 GB |
 | [1041](1041-a-join-copied-a-mistyped-retention.md) | A join copied a mistyped retention |
 | [1350](1350-branches-kept-lost-settings.md) | Branches kept settings that the store had lost |
@@ -140,9 +140,11 @@
 | [2002](2002-a-command-waited-for-a-hung-coordinator.md) | A command waited for a hung coordinator |
 | [2010](2010-an-upgraded-note-had-no-digests.md) | An upgraded note had no digests |
 | [2011](2011-a-rehearsals-note-stops-the-move-open.md) | A rehearsal's note stops the move (open) |
-| [2012](2012-a-second-move-leaves-the-note-behind-open.md) | A second move leaves the note behind (open) |
+| [2012](2012-a-second-move-leaves-the-note-behind.md) | A second move leaves the note behind |
 | [2013](2013-a-second-loss-accepted-elsewhere.md) | An answer outlived a second loss that was accepted elsewhere |
 | [2281](2281-the-doctor-missed-an-added-coordinator.md) | The doctor never tried a coordinator that the settings added |
 | [2461](2461-a-coordinator-deleted-its-own-note.md) | A coordinator deleted its own note |
-| [2483](2483-the-doctor-counts-a-coordinator-twice-open.md) | The doctor counts a coordinator with two addresses twice (open) |
-| [2505](2505-a-forgotten-acceptance-drops-every-view-open.md) | A forgotten acceptance takes every missing branch's bounds (open) |
+| [2483](2483-the-doctor-counts-a-coordinator-twice.md) | The doctor counts a coordinator with two addresses twice |
+| [2505](2505-a-forgotten-acceptance-drops-every-view.md) | A forgotten acceptance takes every missing branch's bounds |
+| [2760](2760-accepted-losses-held-a-question.md) | Accepted losses held a question past its deadline |
+| [2761](2761-a-large-roster-could-not-move.md) | A large roster could not move to the present etcd records |

@@ -41,5 +41,5 @@
 | [1408](1408-much-jitter-overrates-a-link.md) | Much jitter can make a test overrate a link |
 | [1362](1362-dead-neighbours-hold-up-the-writer.md) | Dead neighbours hold up the UDP writer |
 | [1802](1802-applications-were-outside-the-share.md) | Joins and renewals were outside the share |
-| [1804](1804-tput-was-outside-the-share.md) | `--plan tput` was outside the share (open) |
+| [1804](1804-tput-was-outside-the-share.md) | `--plan tput` was outside the share |
 | [2161](2161-an-idle-link-takes-twice-its-bytes-open.md) | An idle link takes twice its bytes (open) |

@@ -43,3 +43,4 @@
 | [1857](1857-the-rest-of-a-token-reached-a-label.md) | The rest of a token reached a label |
 | [1951](1951-an-issued-identity-hides-a-theft.md) | An issued identity hides a theft |
 | [2280](2280-the-doctor-passed-an-unused-identity.md) | The doctor passed a node that could not use its identity file |
+| [2765](2765-assumptions-about-other-software.md) | Three assumptions about other software were wrong |
