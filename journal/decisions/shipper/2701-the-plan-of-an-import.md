@@ -22,4 +22,4 @@ So they are one more run of the same plan, with the same producer and feed, unle
 
 **A lost import that a shipper had gone on from** stops at its last acknowledged batch.
 
-**Cost.** Each file is unpacked once more, to measure it. TIMES
+**Cost.** Each file is unpacked once more, to measure it. That is within the noise of a busy machine. In three runs each, 2 million lines took 7.5 to 9.3 s before and 6.8 to 8.0 s after; in gzip, 7.6 to 8.7 s and 8.2 to 8.4 s. A thousand lines take 0.3 s either way.
