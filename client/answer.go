@@ -394,6 +394,8 @@ type Round struct {
 type ItemAnswer struct {
 	Status Status `json:"status"`
 	Key    string `json:"key"`
+	// ByPath means that Key is a path, and that the counts are those of its keys with and without a query.
+	ByPath bool `json:"by_path,omitempty"`
 	// Lower sums each counter over the branches that answered. Totals repeats
 	// it in exact answers only.
 	Lower  map[string]Count `json:"lower"`

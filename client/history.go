@@ -21,6 +21,8 @@ const (
 type HistoryQuestion struct {
 	// It is about one Key, or else about the sum of all the keys that start with Prefix, which may be empty.
 	Key, Prefix string
+	// ByPath, with a Key, adds up all the keys that have its path: its text before the first question mark.
+	ByPath bool
 	// By keeps only one counter. Without a Key that is so many times less work for every branch.
 	By string
 	// Also names a counter that the answer has even if no branch counts it.
@@ -43,6 +45,8 @@ type History struct {
 	// Status is Exact if every point's is.
 	Status Status `json:"status"`
 	Key    string `json:"key,omitempty"`
+	// ByPath is as in an ItemAnswer.
+	ByPath bool   `json:"by_path,omitempty"`
 	Prefix string `json:"prefix,omitempty"`
 	Period Period `json:"period"`
 	// Branches is how many branches the question covers.
@@ -68,6 +72,7 @@ type Point struct {
 func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, error) {
 	v := Question{Where: q.Where, Wait: q.Wait}.scope()
 	set(v, "key", q.Key, q.Key != "")
+	set(v, "group", "path", q.ByPath)
 	set(v, "prefix", q.Prefix, q.Prefix != "")
 	set(v, "by", q.By, q.By != "")
 	need(v, q.Also)

@@ -121,10 +121,12 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 }
 
 // Item returns one key's totals for every counter, and the branches that they
-// come from. Of q it uses only Where, the window, Wait, and By, which the answer has even if no branch counts it.
+// come from. Of q it uses only Where, the window, Wait, ByPath, and By, which the answer has even if no branch counts it.
+// With ByPath it adds up all the keys that have this key's path, as a row of Top does.
 func (c *Client) Item(ctx context.Context, key string, q Question) (*ItemAnswer, error) {
 	v := q.scope()
 	v.Set("key", key)
+	set(v, "group", "path", q.ByPath)
 	need(v, q.By)
 	return getBest[ItemAnswer](ctx, c, "/v1/item", v)
 }

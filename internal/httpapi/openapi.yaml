@@ -101,6 +101,7 @@ paths:
       description: Needs `ask`.
       parameters:
         - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
@@ -144,6 +145,7 @@ paths:
       description: Needs `ask`. Each point is a question of its own, as of `/v1/item`.
       parameters:
         - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: prefix, in: query, description: "In place of `key`: add up the keys that start with it. With neither, all keys.", schema: {type: string}}
         - {name: by, in: query, description: "Give only this counter. Without `key` that is so many times less work for every branch.", schema: {type: string}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
@@ -1004,6 +1006,7 @@ components:
       properties:
         status: {$ref: "#/components/schemas/Status"}
         key: {$ref: "#/components/schemas/Key"}
+        by_path: {type: boolean, description: "`key` is a path, and the counts are those of its keys with and without a query."}
         lower: {$ref: "#/components/schemas/Counts"}
         totals: {description: In exact answers only., allOf: [{$ref: "#/components/schemas/Counts"}]}
         hit_ratio: {type: number, minimum: 0, maximum: 1, description: "That of `lower`, unless one of its counters is in `partly_counted`."}
@@ -1085,6 +1088,7 @@ components:
       properties:
         status: {$ref: "#/components/schemas/Status"}
         key: {$ref: "#/components/schemas/Key"}
+        by_path: {type: boolean, description: "`key` is a path, and the counts are those of its keys with and without a query."}
         prefix: {type: string}
         period: {type: string, enum: [5m, hour, day]}
         branches: {type: integer, description: How many branches the question covers.}

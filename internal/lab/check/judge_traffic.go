@@ -29,7 +29,7 @@ func asItem(t *client.Traffic) *client.ItemAnswer {
 	return a
 }
 
-// held returns what a span has of one counter, in the key or under the prefix that an exchange asks about.
+// held returns what a span has of one counter, in the key, the path or under the prefix that an exchange asks about.
 func (j *judge) held(x *Exchange, s span, counter int) (value uint64) {
 	totals := make([]uint64, len(j.traffic.keys))
 	// All traffic includes that for which a branch had no names.
@@ -37,11 +37,12 @@ func (j *judge) held(x *Exchange, s span, counter int) (value uint64) {
 		s = s.named()
 	}
 	j.count(totals, s, counter)
-	if !x.Sums {
+	if !x.Sums && !x.Question.ByPath {
 		return totals[j.keys[x.Key]]
 	}
+	path, _, _ := strings.Cut(x.Key, "?")
 	for i, key := range j.traffic.keys {
-		if strings.HasPrefix(key, x.Question.Prefix) {
+		if own, _, _ := strings.Cut(key, "?"); x.Sums && strings.HasPrefix(key, x.Question.Prefix) || !x.Sums && own == path {
 			value += totals[i]
 		}
 	}
