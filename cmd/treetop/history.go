@@ -14,18 +14,20 @@ type historyCommand struct {
 	askingFlags
 	question client.HistoryQuestion
 	by       string
+	group    string
 }
 
 func newHistoryCommand() *cobra.Command {
 	var h historyCommand
 	cmd := &cobra.Command{
 		Use:   "history [KEY]",
-		Short: "Show the counters of one key, a prefix or all traffic over time",
-		Long: `Show the counters of one key, of all keys under a prefix, or of all traffic: in each of the last
-periods of five minutes, hours, or days from midnight UTC.
+		Short: "Show the counters of one key or path, a prefix or all traffic over time",
+		Long: `Show the counters of one key or path, of all keys under a prefix, or of all traffic: in each of the
+last periods of five minutes, hours, or days from midnight UTC.
 
 When branches are missing from a period its totals are only lower bounds, and the command exits with 3.`,
 		Example: `  treetop history /video/fall.mp4
+  treetop history /video/fall.mp4 --group path
   treetop history --prefix /video/ --period 5m --by bytes_missed
   treetop history /video/fall.mp4 --period day --points 30 --by requests
   treetop history /video/fall.mp4 --where region=r07 --output csv`,
@@ -35,12 +37,14 @@ When branches are missing from a period its totals are only lower bounds, and th
 	flags := cmd.Flags()
 	flags.StringVar((*string)(&h.question.Period), "period", string(client.Hour), "5m, `hour` or day")
 	flags.StringVar(&h.question.Prefix, "prefix", "", "add up the keys that start with this `text`")
+	flags.StringVar(&h.group, "group", "", "with `path`, add up the keys that differ from KEY only after the first ?")
 	flags.IntVar(&h.question.Points, "points", 0, "how many periods: up to 24 of 5m, 48 hours or 35 days (default 12, 24 or 7)")
 	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved); without a key only that is read, which is faster")
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&h.question.Wait, "wait", 0, "wait up to this long for slow branches")
 	h.register(cmd)
 	completeFlag(cmd, "by", h.completeCounters())
+	completeFlag(cmd, "group", cobra.FixedCompletions([]string{"path"}, cobra.ShellCompDirectiveNoFileComp))
 	completeFlag(cmd, "period", cobra.FixedCompletions([]string{string(client.FiveMinutes), string(client.Hour), string(client.Day)}, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
 }
@@ -52,6 +56,10 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
 			return usagef("give a key, --prefix, or neither for all traffic")
 		}
 	}
+	if h.group != "" && h.group != "path" {
+		return usagef("--group must be path, not %q; --where picks branches", h.group)
+	}
+	h.question.ByPath = h.group != ""
 	c, err := h.connect()
 	if err != nil {
 		return err

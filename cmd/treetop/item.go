@@ -17,7 +17,7 @@ type itemCommand struct {
 	coverage minCoverage
 	window   windowFlags
 	question client.Question
-	group    string
+	groups   []string
 	rows     int
 }
 
@@ -27,9 +27,11 @@ func newItemCommand() *cobra.Command {
 		Use:   "item KEY",
 		Short: "Show one key's totals, and where they come from",
 		Long: `Show one key's total for every counter, and the regions and branches that it comes from.
+With --group path, show those of a row of 'treetop top --group path': the key with any query or none.
 
 When branches are missing the totals are only lower bounds, and the command exits with 3.`,
 		Example: `  treetop item /video/fall.mp4
+  treetop item /video/fall.mp4 --group path
   treetop item /video/fall.mp4 --since today --by requests --rows 25
   treetop item /video/fall.mp4 --where region=r07 --output csv`,
 		Args: cobra.ExactArgs(1),
@@ -37,7 +39,7 @@ When branches are missing the totals are only lower bounds, and the command exit
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&it.question.By, "by", "", "the `counter` to rank regions and branches by (default bytes_saved)")
-	flags.StringVar(&it.group, "group", "region", "the `label` by which the table groups branches")
+	flags.StringArrayVar(&it.groups, "group", nil, "path, to add up the keys that differ only after the first ?; or the `label` by which the table groups branches (default region); repeat it for both")
 	flags.IntVar(&it.rows, "rows", 10, "how many groups and branches the table shows")
 	it.window.register(cmd)
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
@@ -45,7 +47,7 @@ When branches are missing the totals are only lower bounds, and the command exit
 	it.coverage.register(cmd)
 	it.register(cmd)
 	completeFlag(cmd, "by", it.completeCounters())
-	completeFlag(cmd, "group", it.fromFleet(func(fleet *client.Fleet) []string { return slices.Collect(maps.Keys(fleet.Labels)) }))
+	completeFlag(cmd, "group", it.fromFleet(func(fleet *client.Fleet) []string { return slices.AppendSeq([]string{"path"}, maps.Keys(fleet.Labels)) }))
 	return cmd
 }
 
@@ -60,6 +62,14 @@ func (it *itemCommand) run(cmd *cobra.Command, key string) error {
 	defer c.Close()
 	q, out := it.question, cmd.OutOrStdout()
 	q.Where = it.where
+	label := "region"
+	for _, group := range it.groups {
+		if group == "path" {
+			q.ByPath = true
+		} else {
+			label = group
+		}
+	}
 	if err := it.window.apply(cmd.Context(), c, &q, time.Now()); err != nil {
 		return err
 	}
@@ -74,7 +84,7 @@ func (it *itemCommand) run(cmd *cobra.Command, key string) error {
 
 	switch it.output {
 	case outputTable:
-		_, err = io.WriteString(out, pageFor(out).Item(q, answer, it.group, it.rows))
+		_, err = io.WriteString(out, pageFor(out).Item(q, answer, label, it.rows))
 	case outputJSON:
 		err = display.JSON(out, answer, true)
 	case outputCSV:

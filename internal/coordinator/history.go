@@ -30,17 +30,20 @@ var periods = map[client.Period]struct {
 	client.Day:         {24, 7, window.KeptDays},
 }
 
-// serveHistory asks about one key, or all under a prefix, in each of some windows. The questions leave together, so they share their calls to each branch.
+// serveHistory asks about one key or path, or all under a prefix, in each of some windows. The questions leave together, so they share their calls to each branch.
 func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
 	q := n.readBranches(query)
-	q.Key, q.Selection.Prefix, q.Asker, q.fromNow = item.AllKeys, readPrefix(query), n.http.Asker(r), true
-	key := query.Text("key")
-	if query.Has("key") {
-		q.Key = readKey(query)
-		if q.Selection.Prefix != "" {
-			query.Failf("give key or prefix, not both")
-		}
+	key, prefix := "", readPrefix(query)
+	q.Key, q.Selection.Prefix, q.Asker, q.fromNow = item.AllKeys, prefix, n.http.Asker(r), true
+	switch {
+	case query.Has("key") && prefix != "":
+		query.Failf("give key or prefix, not both")
+	case query.Has("key"):
+		q.readKey(query)
+		key = q.Key
+	case readByPath(query):
+		query.Failf("group=path needs a key: a prefix has all of its paths' keys already")
 	}
 	by := query.Text("by")
 	if query.Has("by") {
@@ -65,7 +68,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 
-	history := client.History{Status: client.Exact, Key: key, Prefix: q.Selection.Prefix, Period: name, Points: make([]client.Point, count)}
+	history := client.History{Status: client.Exact, Key: key, ByPath: q.Selection.Paths(), Prefix: prefix, Period: name, Points: make([]client.Point, count)}
 	lookups := make([]answer.Lookup, count)
 	err := n.itemInPeriods(r.Context(), q, cmp.Or(period.hours*n.hourSeconds(), window.Step(n.hourSeconds())), int64(count), func(i int64, found answer.Lookup) {
 		a := found.ItemAnswer

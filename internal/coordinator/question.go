@@ -91,10 +91,8 @@ func (n *Node) readTop(query *httpapi.Query) (*question, error) {
 		q.Also = q.Also.With(n.findCounter(query, "also", name))
 	}
 	q.Selection.Filter, q.Selection.Depth = readFilter(query), int(query.Uint("depth", 0, 1, item.MaxDepth))
-	if group := query.Text("group"); group == "path" {
+	if readByPath(query) {
 		q.Selection.Depth += item.ByPath
-	} else if query.Has("group") {
-		query.Failf("group must be path, not %q; depth ranks directories, and /v1/traffic groups branches", group)
 	}
 	q.sources = n.readSources(query)
 	n.readComparison(query, q)
@@ -171,7 +169,8 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
 	q := n.readScope(query)
-	q.Key, q.Asker = readKey(query), n.http.Asker(r)
+	q.Asker = n.http.Asker(r)
+	q.readKey(query)
 	needed := n.readNeeded(query)
 	if err := query.Err(); err != nil {
 		return err
@@ -187,14 +186,6 @@ func (n *Node) serveItem(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	return httpapi.WriteJSON(w, found.ItemAnswer)
-}
-
-func readKey(query *httpapi.Query) string {
-	key := query.Text("key")
-	if err := item.CheckKey([]byte(key)); err != nil {
-		query.Failf("key: %v", err)
-	}
-	return key
 }
 
 // lookUpOne is lookUp for a question that needs no other, and counts its outcome.
@@ -225,7 +216,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
-	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
+	answer.ByPath, answer.Coverage = q.Selection.Paths(), n.coverage(q.Selection, everyCounter, covered)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	if doubt != nil {
 		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil

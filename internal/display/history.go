@@ -33,7 +33,7 @@ func HistoryCounters(h *client.History) []string {
 // History writes a line for each period, with a bar for the counter by.
 func (p Page) History(where []string, by string, h *client.History) string {
 	counters := HistoryCounters(h)
-	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, Where: where}, nil, nil)), good
+	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, ByPath: h.ByPath, Where: where}, nil, nil)), good
 	if h.Status != client.Exact {
 		title, style = "INCOMPLETE: "+title, warning
 	}
@@ -61,7 +61,7 @@ func (p Page) History(where []string, by string, h *client.History) string {
 	header := strings.Split(strings.ToUpper("from\t"+strings.Join(counters, "\t")+"\t"), "\t")
 	s := p.paragraph(bold, title) + "\n" + p.table("l"+strings.Repeat("r", len(counters)), header, rows) + "\n"
 	if !seen && h.Key != "" {
-		s += p.paragraph(plain, noSuchKey)
+		s += p.paragraph(plain, noSuchKey(h.ByPath))
 	}
 	return s + p.paragraph(style, HistoryVerdict(h, p.Now))
 }

@@ -11,7 +11,14 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-const noSuchKey = "No branch that answered has counted this key. A key has no scheme, and from a log with hosts it starts with its host, as in shop.example/img/a.png."
+// noSuchKey says why no branch has a key or a path, and what to try.
+func noSuchKey(byPath bool) string {
+	const form = "A key has no scheme, and from a log with hosts it starts with its host, as in shop.example/img/a.png."
+	if byPath {
+		return "No branch that answered has counted this path, with or without a query. " + form
+	}
+	return "No branch that answered has counted this key. " + form + " --group path adds the keys that differ from it only after a ?."
+}
 
 // ItemVerdict says whether an item's totals are whole, and if not who is missing.
 func ItemVerdict(a *client.ItemAnswer, now time.Time) string {
@@ -120,7 +127,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		})
 	}
 	if len(a.Holders) == 0 {
-		s += "\n" + p.paragraph(plain, noSuchKey)
+		s += "\n" + p.paragraph(plain, noSuchKey(a.ByPath))
 	} else {
 		branches := sources(a, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
 		s += breakdown("branch", branches, true, func(b source) string { return b.name })
