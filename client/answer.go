@@ -103,6 +103,7 @@ type Earlier struct {
 	PartlyCounted map[string]PartialCount `json:"partly_counted,omitempty"`
 	LateStart     *LateStart              `json:"late_start,omitempty"`
 	BytesServed   *BytesServed            `json:"bytes_served,omitempty"`
+	WrittenOff    []WriteOff              `json:"written_off,omitempty"`
 }
 
 // A Turnout tells of the branches that answered. One that is Missing.Answered counts with what it has.
@@ -161,6 +162,16 @@ type Coverage struct {
 	// BytesServed is set if the question has a counter of bytes, and some branches' logs say only
 	// what was served, and not what was fetched.
 	BytesServed *BytesServed `json:"bytes_served,omitempty"`
+	// WrittenOff names, in order, every branch with an accepted loss or gap that could have changed
+	// a figure of the answer, in either window of a comparison. The figures lack what was lost.
+	WrittenOff []WriteOff `json:"written_off,omitempty"`
+}
+
+// A WriteOff names a branch that has lost counts for good: batches that went with a disk, or lines
+// in a gap of a log. Its Loss spans all such losses of the branch that touch the answer.
+type WriteOff struct {
+	Branch string `json:"branch"`
+	Loss
 }
 
 // BytesServed tells of the branches whose logs do not say what their caches fetched. There,
@@ -183,13 +194,16 @@ type PartialCount struct {
 	Examples []string `json:"examples"`
 }
 
-// A LateStart tells of the branches that had taken no batch before an answer's window. Without a Since, those are
-// the ones that have taken none at all. They add 0 for the time before their first batch, whatever traffic they had.
+// A LateStart tells of the branches that have no batch from before an answer's window. Without a Since, those are
+// the ones that have none at all. They add 0 for the time before their first batch, whatever traffic they had.
 type LateStart struct {
 	Branches int `json:"branches"`
 	// Never is how many of them had taken none by the window's end either.
 	Never int `json:"never"`
-	// Examples names the first few.
+	// WrittenOff is how many of them may well have been counting, but have lost those batches.
+	// Coverage.WrittenOff names them.
+	WrittenOff int `json:"written_off,omitempty"`
+	// Examples names the first few of the others.
 	Examples []string `json:"examples"`
 	// NothingCounted means that this goes for every branch that the answer has a snapshot of, so its zeros say nothing.
 	NothingCounted bool `json:"nothing_counted,omitempty"`

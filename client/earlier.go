@@ -3,12 +3,12 @@ package client
 import "slices"
 
 // Comparable reports whether an answer's two windows were counted alike, so that a difference between them is one in the
-// traffic. They were not if some batches left the counter out, or a branch began to count after the earlier window's start.
+// traffic. They were not if some batches left the counter out or were written off, or a branch began to count after the earlier window's start.
 // A branch that has counted in neither window makes no difference. The answer must have a Before.
 // A ranking by rise is always comparable, since it lists such branches as missing.
 func (a *Answer) Comparable() bool {
 	_, partly := a.PartlyCounted[a.By]
-	return a.Sort == ByRise || !partly && !a.lacksBefore()
+	return a.Sort == ByRise || !partly && len(a.WrittenOff) == 0 && !a.lacksBefore()
 }
 
 func (a *Answer) lacksBefore() bool {
@@ -18,7 +18,7 @@ func (a *Answer) lacksBefore() bool {
 	}
 	_, partly := a.Before.PartlyCounted[a.By]
 	late := a.Before.LateStart
-	return partly || late != nil && (late.Branches > idle || late.NothingCounted)
+	return partly || len(a.Before.WrittenOff) > 0 || late != nil && (late.Branches > idle || late.NothingCounted)
 }
 
 // ComparedItems returns the Items with only those bounds on the earlier window that hold for

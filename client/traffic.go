@@ -54,6 +54,8 @@ type Group struct {
 	NothingCounted bool `json:"nothing_counted,omitempty"`
 	// LateStart is how many of them were not counting yet when the window began. Their links took more than LinkShare says.
 	LateStart int `json:"late_start,omitempty"`
+	// WrittenOff is how many of them are in Coverage.WrittenOff. Counters then lack what those have lost.
+	WrittenOff int `json:"written_off,omitempty"`
 
 	// The rest are over the branches that answered.
 	HitRatio     *float64 `json:"hit_ratio,omitempty"`
