@@ -80,8 +80,7 @@ type Answer struct {
 	TrafficIsEstimate bool `json:"traffic_is_estimate,omitempty"`
 	// Sources has, for each label of Question.Sources, where that traffic is, with the most first.
 	Sources map[string][]Source `json:"sources,omitempty"`
-	// UncountedEstimate guesses what share of all traffic, from 0 to 1, the
-	// missing branches have counted since their snapshots. It is not a bound.
+	// UncountedEstimate repeats Answered.OthersShareEstimate, if some branch did not answer.
 	UncountedEstimate *float64 `json:"uncounted_share_estimate,omitempty"`
 	// WaitNeededSeconds is a wait that is enough for an exact answer, when a
 	// branch is missing as OverBudget, or was still sending a long list.
@@ -118,7 +117,8 @@ type Turnout struct {
 	// NeededToChange is the least of the items' NeededToDisplace, or 0 if the list has room for another key.
 	NeededToChange Count `json:"needed_to_change"`
 	// OthersShareEstimate guesses what share of the counter, from 0 to 1, the other branches usually carry. It goes
-	// by all their keys when they were last heard from, and takes an unknown branch to be of the mean size. It is not a bound.
+	// by all their keys when they were last heard from, or by the selected keys if they had a larger share of those.
+	// It takes an unknown branch to be of the mean size, and is not a bound.
 	OthersShareEstimate float64 `json:"others_share_estimate"`
 }
 

@@ -59,9 +59,8 @@ type Notes struct {
 	Reasons map[string]client.Missing
 	// Needed is the wait in seconds that would have been enough, if the proof was over budget.
 	Needed float64
-	// Totals has about the sum of each branch's selected values, and Growth is the part by which those grow each second.
+	// Totals has about the sum of each branch's selected values.
 	Totals []float32
-	Growth float64
 	// Sampled means that some of Totals are estimates.
 	Sampled bool
 	// Sizes has about the sum of all of each branch's values when it was last heard from, or 0.
@@ -150,8 +149,8 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	if o.Sampled {
 		markEstimate(a)
 	}
-	if absent && a.AllTraffic > 0 {
-		a.UncountedEstimate = new(o.uncounted(parts))
+	if absent && a.Answered != nil {
+		a.UncountedEstimate = new(a.Answered.OthersShareEstimate)
 	}
 	if q.Explain {
 		a.Explain = new(o.Explanation)
@@ -350,40 +349,4 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
 	return Lookup{a, named, entries, parts}, nil
-}
-
-// uncounted guesses what share of all traffic the missing branches have had
-// since their snapshots, supposing that each has grown like the others. One
-// without a snapshot or a total is taken to be of the mean size. Nor can a
-// snapshot's time be checked, so none is taken to have had more than the TotalCap.
-func (o *Outcome) uncounted(parts []proof.Part) float64 {
-	totals := make([]float64, len(parts))
-	for b, total := range o.Totals[:min(len(o.Totals), len(parts))] {
-		totals[b] = float64(total)
-	}
-	counted, most := report.CappedSum(totals), report.TotalCap(totals)
-	var unseen, unknown float64
-	for b, p := range parts {
-		if p.Source == nil {
-			unknown++
-		} else if p.Missing {
-			size := cmp.Or(totals[b], counted/float64(len(parts)))
-			unseen += min(most, size*o.grownSince(p.Source))
-		}
-	}
-	unseen += counted * unknown / max(1, float64(len(parts))-unknown)
-	return unseen / (counted + unseen)
-}
-
-// grownSince guesses by what part a branch's selected values have grown since a snapshot.
-// A window starts from nothing, so it grows at least in step with its length, until it ends.
-func (o *Outcome) grownSince(s *proof.Source) float64 {
-	taken, end, growth := time.UnixMilli(s.Snapshot.TakenAtMillis), o.Start, o.Growth
-	if until := time.Unix(s.Selection.Until, 0); s.Selection.Until != 0 && until.Before(end) {
-		end = until
-	}
-	if s.Selection.Since != 0 {
-		growth = max(growth, 1/max(1, taken.Sub(time.Unix(s.Selection.Since, 0)).Seconds()))
-	}
-	return growth * max(0, end.Sub(taken).Seconds())
 }

@@ -3,8 +3,6 @@ package answer
 import (
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -109,61 +107,6 @@ func TestALookupCountsOnlyTheRepliesThatAreToIt(t *testing.T) {
 		a, err := o.Item(Question{Key: "/a", Arrived: now}, reporttest.Secret, counters)
 		if exact := name == ""; err != nil || (a.Status == client.Exact) != exact || (a.Lower["requests"] == 10) != exact {
 			t.Errorf("%q: got %+v, %v", name, a, err)
-		}
-	}
-}
-
-func TestOneBranchIsASmallPartOfTheUncountedShare(t *testing.T) {
-	for name, rogue := range map[string]struct {
-		total   float32
-		takenAt int64
-		missing bool
-	}{
-		"a huge total":           {math.MaxFloat32, now.UnixMilli(), false},
-		"one that has then gone": {math.MaxFloat32, now.UnixMilli() - 1e5, true},
-		"an ancient snapshot":    {100, 1, true},
-	} {
-		// One branch in twenty has been away while the others doubled.
-		o := newOutcome(20, func(b int, s *proof.Source) {
-			s.Snapshot.TakenAtMillis -= 1e5
-			if b == 0 {
-				s.Snapshot.TakenAtMillis = rogue.takenAt
-			}
-			if b == 0 && rogue.missing || b == 1 {
-				s.Asked = time.Time{}
-			}
-		})
-		o.Growth, o.Totals = 0.01, slices.Repeat([]float32{100}, 20)
-		o.Totals[0] = rogue.total
-		a, err := o.Top(Question{K: 1, Arrived: now}, counters)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got := *a.UncountedEstimate; got < 0.04 || got > 0.1 {
-			t.Errorf("%s: the share is %.3g, want 0.05 to 0.09", name, got)
-		}
-	}
-}
-
-func TestTheUncountedShareOfAWindow(t *testing.T) {
-	since := now.Add(-15 * time.Minute)
-	for until, want := range map[int64]float64{0: 0.04, since.Unix() + 60: 0, since.Unix() + 360: 0.025} {
-		// One branch in twenty was last heard from three minutes into the window. The fleet's counts of all time hardly grow.
-		selection := item.Selection{Since: since.Unix(), Until: until}
-		o := newOutcome(20, func(b int, s *proof.Source) {
-			s.Selection = selection
-			if b == 1 {
-				s.Asked, s.Snapshot.TakenAtMillis = time.Time{}, since.Add(3*time.Minute).UnixMilli()
-			}
-		})
-		o.Growth, o.Totals = 1e-6, slices.Repeat([]float32{100}, 20)
-		o.Totals[1] = map[int64]float32{0: 20, since.Unix() + 60: 100, since.Unix() + 360: 50}[until]
-		a, err := o.Top(Question{Selection: selection, K: 1, Arrived: now}, counters)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got := *a.UncountedEstimate; math.Abs(got-want) > 1e-3 {
-			t.Errorf("until %d: the share is %.3g, want %.3g", until, got, want)
 		}
 	}
 }

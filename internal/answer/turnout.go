@@ -35,7 +35,8 @@ func (o *Outcome) addTurnout(a *client.Answer, v proof.Verdict) {
 	a.Answered = t
 }
 
-// missingShare guesses what share of all traffic the missing branches usually carry.
+// missingShare guesses what share of the traffic the missing branches usually carry. It goes by all
+// their keys, unless their last snapshots show that they have a larger share of the selected ones.
 func (o *Outcome) missingShare(parts []proof.Part) float64 {
 	sizes := make([]float64, len(parts))
 	var sum, known float64
@@ -44,15 +45,19 @@ func (o *Outcome) missingShare(parts []proof.Part) float64 {
 			sizes[b], sum, known = float64(size), sum+float64(size), known+1
 		}
 	}
-	var missing, all float64
+	var missing, all, missingSelected, allSelected float64
 	for b, p := range parts {
 		size := cmp.Or(sizes[b], max(1, sum/max(1, known)))
-		all += size
+		var selected float64
+		if b < len(o.Totals) {
+			selected = float64(o.Totals[b])
+		}
+		all, allSelected = all+size, allSelected+selected
 		if p.Missing {
-			missing += size
+			missing, missingSelected = missing+size, missingSelected+selected
 		}
 	}
-	return missing / all
+	return max(missing/all, missingSelected/max(1, allSelected))
 }
 
 func loss(lost item.Loss) *client.Loss {

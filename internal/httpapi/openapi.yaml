@@ -946,7 +946,7 @@ components:
             unlisted_upper: {description: Bounds their total of every key that is not listed., allOf: [{$ref: "#/components/schemas/Count"}]}
             proven: {type: boolean, description: "The items have all of their top k, each with its total."}
             needed_to_change: {description: "The least `needed_to_displace`, or 0 if the list has room for another key.", allOf: [{$ref: "#/components/schemas/Count"}]}
-            others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry, over all keys. It is not a bound."}
+            others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry: of all keys, or of the selected ones if that is larger. It is not a bound."}
         sort: {type: string, enum: [rise], description: "If present, every total and bound is of rises, but for each item's `now`, `before`, `also` and `answered`. The sums of traffic are 0."}
         before:
           type: object
@@ -996,7 +996,7 @@ components:
                 branches: {type: integer}
                 missing: {type: integer, description: "How many of them did not answer, and add nothing to `traffic`."}
                 traffic: {type: number, description: "Their sum over every selected key, to about seven digits."}
-        uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: A guess at the share of traffic that missing branches have counted since their snapshots. It is not a bound.}
+        uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: "The same as `answered.others_share_estimate`, if some branch did not answer."}
         wait_needed_seconds: {type: number, description: "The `wait` that exactness would need, when a branch is `over_budget`."}
         explain: {$ref: "#/components/schemas/Explanation"}
 

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -92,7 +91,6 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 		o.Needed = 0
 	}
 	if v := j.view; v != nil && o.Verdict.Question() != nil { // a void verdict must serve no later question
-		o.Growth = cmp.Or(v.growth, s.standingView(v.selection.Counter).growth)
 		if j.questions[0].Without == nil && (v.recent == nil || v.recent.Start.Before(o.Start)) {
 			v.recent, v.recentEra, v.recentKeyBytes = o, j.era, 0
 			for _, row := range o.Verdict.Rows() {
