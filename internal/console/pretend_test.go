@@ -193,7 +193,7 @@ func (p *pretend) top(r *http.Request) any {
 		case <-r.Context().Done():
 		}
 	case "bounded", "unbounded":
-		a.Status, gap, a.UncountedEstimate = client.Incomplete, client.Count(5e10/unit[a.By]), new(0.0021)
+		a.Status, gap = client.Incomplete, client.Count(5e10/unit[a.By])
 		for _, b := range p.branches {
 			if b.State == client.StateDown {
 				a.Missing = append(a.Missing, client.Missing{Branch: b.Name, Reason: client.Unreachable, LastContact: b.LastContact, SnapshotAgeSeconds: new(330.0)})

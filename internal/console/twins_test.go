@@ -84,7 +84,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	keys := append([]string{"/a;-b", ` "x",y`, "＝1", "/café ❤️\u00a0\u3164\u2800\U000e0041"}, hostileKeys...)
 	reasons := []client.Reason{client.Unreachable, client.Unreachable, client.Late, client.OverBudget}
 	for range 100 {
-		a := client.Answer{Status: client.Incomplete, By: "bytes_saved", K: 1 + random.IntN(3) + 20*random.IntN(2), Branches: 2400, Items: []client.Item{}, UncountedEstimate: new(random.Float64() / 50)}
+		a := client.Answer{Status: client.Incomplete, By: "bytes_saved", K: 1 + random.IntN(3) + 20*random.IntN(2), Branches: 2400, Items: []client.Item{}}
 		if random.IntN(6) > 0 {
 			a.UnlistedUpper = new(client.Count(random.IntN(2)))
 		}

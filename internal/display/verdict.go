@@ -28,9 +28,6 @@ func Verdict(a *client.Answer, now time.Time) string {
 		s = fmt.Sprintf("INCOMPLETE: Every branch answered, but the small rises at %s are too many to rule out.", grouped(len(a.Missing))) + unverifiedNote(a.Unverified, now)
 	}
 	s += " " + outlook(a) + lackNotes(a.Missing, now)
-	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
-		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
-	}
 	if a.AgeSeconds > 0 {
 		s += fmt.Sprintf(" That was %s ago.", age(a.AgeSeconds))
 	}

@@ -1,6 +1,6 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
 import { isUnproven, riseOutlook } from "./compare.js";
-import { age, ageOf, counted, grouped, hasAnswered, moment, share, words } from "./format.js";
+import { age, ageOf, counted, grouped, hasAnswered, moment, words } from "./format.js";
 
 const namedMissing = 3;
 
@@ -63,10 +63,9 @@ function flawNotes(missing, ofGap, ofLoss) {
 
 // doubts is all that must be said of an incomplete answer.
 export function doubts(answer, now) {
-  const estimate = answer.uncounted_share_estimate > 0 ? ` An estimated ${share(answer.uncounted_share_estimate, 1)} of traffic is uncounted.` : "";
   const who = isUnproven(answer) ? `Every branch answered, but the small rises at ${grouped(answer.missing.length)} are too many to rule out.`
     : whoIsMissing(answer.missing, answer.branches, now);
-  return `${who}${unverifiedNote(answer.unverified, now)} ${outlook(answer)}${lackNotes(answer.missing)}${estimate}`.trim();
+  return `${who}${unverifiedNote(answer.unverified, now)} ${outlook(answer)}${lackNotes(answer.missing)}`.trim();
 }
 
 // coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.
