@@ -90,7 +90,7 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
 		err = display.CSV(out, display.HistoryRows(history))
 	}
 	if h.output != outputTable {
-		printCoverage(cmd, history.Points[len(history.Points)-1].Coverage, history.Branches)
+		printCoverage(cmd, display.HistoryCoverage(history), history.Branches)
 	}
 	if err != nil || history.Status == client.Exact {
 		return err

@@ -58,3 +58,31 @@ func TestASumThatRestsOnASampleIsMarked(t *testing.T) {
 		t.Errorf("the sum is %q", sum)
 	}
 }
+
+func TestEveryViewNamesALossThatWasWrittenOff(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("written off")
+	b.moveTo("UTC")
+	const note = "Counts were lost and written off at 1 of 2,400 branches (b0001 before Wed 4 Mar 2020 09:00 UTC)"
+	b.open(p.url)
+	b.see("#overview-notes", note)
+	b.see("#summary", "Requests ≥ 60 million")
+	b.see("#summary", "Hit ratio ≈ 90.0%")
+
+	b.open(p.url + "?k=3&key=/a")
+	b.see("#verdict", note)
+	b.see("#ranking tbody tr", "≥ 2.400 TB ≈ 4.00%")
+	b.see("#item-body", note)
+	b.see("#item-body", "b0000 r00 270.0 GB")
+	b.see("#item-body", "b0001 r01 ≥ 135.0 GB")
+	b.see("#item-body .history", note)
+	b.await(`document.querySelector("#item-body .column.unsure:nth-child(3)")?.ariaLabel`, "unknown; some counts were written off")
+	b.photograph("written-off")
+
+	b.open(p.url + "?view=fleet&colour=counter:requests")
+	b.see("#fleet-notes", note)
+	b.filterFleet("b0000, b0001")
+	b.see("#branches tbody", "b0001 up r01 ≈ 90.0% ≥ 1,001")
+	b.see("#branches tbody", "b0000 up r00 90.0% 1,000")
+}

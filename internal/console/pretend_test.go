@@ -25,6 +25,8 @@ var hostileKeys = []string{
 	"/downloads/firmware/tills/2027/01/release-candidate-with-a-name-that-goes-on-and-on/and-on/till-4.2.1-arm64.img?a=1&b=#2",
 }
 
+var pretendLoss = []client.WriteOff{{Branch: "b0001", Loss: client.Loss{Until: time.Date(2020, 3, 4, 9, 0, 0, 0, time.UTC)}}}
+
 // A pretend coordinator serves the console with thousands of branches in every state
 // at once, which no fleet small enough for a test could show. The prefix of a
 // question picks its answer.
@@ -181,6 +183,8 @@ func (p *pretend) top(r *http.Request) any {
 	case "gap":
 		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "b0003", Reason: client.Behind, Gap: true, Detail: "its log has a gap"}}
 		a.BytesServed = &client.BytesServed{Branches: 1, Examples: []string{"b0004"}}
+	case "written off":
+		a.WrittenOff = pretendLoss
 	case "refused":
 		return client.Problem{Status: http.StatusBadRequest, Detail: "no branch matches <b>that</b>"}
 	case "busy":
@@ -267,6 +271,9 @@ func (p *pretend) item(r *http.Request) any {
 	if p.mood.Load() == "bounded" {
 		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "away", Reason: client.Behind}}
 	}
+	if p.mood.Load() == "written off" {
+		a.WrittenOff = pretendLoss
+	}
 	if p.mood.Load() == "gap" {
 		a.Status, a.Missing = client.Incomplete, []client.Missing{{Branch: "b0003", Reason: client.Behind, Gap: true}}
 	}
@@ -289,6 +296,9 @@ func (p *pretend) traffic(r *http.Request) any {
 		} else {
 			g.Missing, t.Missing = 1, append(t.Missing, client.Missing{Branch: b.Name, Reason: client.Unreachable})
 		}
+		if i == 1 && p.mood.Load() == "written off" {
+			g.WrittenOff, t.WrittenOff = 1, pretendLoss
+		}
 		t.Groups = append(t.Groups, g)
 	}
 	return t
@@ -307,7 +317,7 @@ func (p *pretend) sources(traffic float64) map[string][]client.Source {
 
 // history has a point that was partly counted, one from before any counting, and one that lacks a branch.
 func (p *pretend) history(r *http.Request) any {
-	h := client.History{Status: client.Incomplete, Period: client.Period(r.FormValue("period"))}
+	h := client.History{Status: client.Incomplete, Branches: len(p.branches), Period: client.Period(r.FormValue("period"))}
 	length := map[client.Period]time.Duration{client.FiveMinutes: 5 * time.Minute, client.Hour: time.Hour, client.Day: 24 * time.Hour}[h.Period]
 	n, _ := strconv.Atoi(r.FormValue("points"))
 	for i := range n {
@@ -319,6 +329,11 @@ func (p *pretend) history(r *http.Request) any {
 			point.Lower["bytes_saved"], point.PartlyCounted = 0, map[string]client.PartialCount{"bytes_saved": {}}
 		case 1:
 			point.Lower["bytes_saved"], point.LateStart = 0, &client.LateStart{Branches: 2400, Never: 2400, NothingCounted: true}
+		case 2:
+			if p.mood.Load() == "written off" {
+				point.Lower["bytes_saved"], point.WrittenOff = 0, pretendLoss
+				point.LateStart = &client.LateStart{Branches: 1, Never: 1, WrittenOff: 1, NothingCounted: true}
+			}
 		case 9:
 			point.Status, point.Missing = client.Incomplete, []client.Missing{{Branch: "b0007", Reason: client.Behind}}
 		}

@@ -141,12 +141,22 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if random.IntN(2) == 0 {
 			a.LateStart = &client.LateStart{Branches: 2, Never: random.IntN(3), Examples: []string{"b5"}, NothingCounted: random.IntN(3) == 0}
 		}
+		for i := range max(0, random.IntN(9)-4) {
+			lost := client.Loss{Until: time.Date(2020, 3, 4, 9, 0, 0, 0, time.UTC)}
+			if random.IntN(2) == 0 {
+				lost.Since = new(lost.Until.Add(-time.Hour))
+			}
+			a.WrittenOff = append(a.WrittenOff, client.WriteOff{Branch: fmt.Sprint("b", i), Loss: lost})
+		}
+		if a.LateStart != nil {
+			a.LateStart.WrittenOff = min(2, len(a.WrittenOff))
+		}
 		a.NotFed = []string{"b7", "b8", "b9", "b10"}[random.IntN(5):]
 		if random.IntN(2) == 0 {
 			a.Since = &now
 		}
 		if random.IntN(2) == 0 {
-			a.Before = &client.Earlier{Since: now.Add(-time.Hour), Until: now, LengthRatio: 1 + random.Float64()/4}
+			a.Before = &client.Earlier{Since: now.Add(-time.Hour), Until: now, LengthRatio: 1 + random.Float64()/4, WrittenOff: a.WrittenOff[random.IntN(1+len(a.WrittenOff)):]}
 			a.Sort = []string{"", client.ByRise}[random.IntN(2)]
 			if len(a.Missing) > 0 && a.Sort != "" && random.IntN(2) == 0 {
 				a.Missing = []client.Missing{{Branch: "b0", Reason: client.OverBudget, Unproven: true}}

@@ -26,8 +26,11 @@ var ratios = []ratio{
 }
 
 // text writes an item's ratio, or else that over the branches that answered, which is marked.
-func (r ratio) text(it client.Item) string {
+// So is a ratio of counts that lack a loss.
+func (r ratio) text(it client.Item, coverage client.Coverage) string {
 	switch {
+	case r.of(it) != nil && len(coverage.WrittenOff) > 0:
+		return about + share(*r.of(it), 1)
 	case r.of(it) != nil:
 		return share(*r.of(it), 1)
 	case it.Answered != nil && r.answered(*it.Answered) != nil:
@@ -52,8 +55,9 @@ func alsoColumns(q client.Question, a *client.Answer) (columns []column) {
 		}})
 	}
 	for _, r := range ratios {
-		if slices.ContainsFunc(a.Items, func(it client.Item) bool { return r.text(it) != unknown }) {
-			columns = append(columns, column{strings.ToUpper(r.name), r.text})
+		text := func(it client.Item) string { return r.text(it, a.Coverage) }
+		if slices.ContainsFunc(a.Items, func(it client.Item) bool { return text(it) != unknown }) {
+			columns = append(columns, column{strings.ToUpper(r.name), text})
 		}
 	}
 	return columns

@@ -19,7 +19,7 @@ func measure(a *client.Answer) string {
 }
 
 func earlierCoverage(e *client.Earlier) client.Coverage {
-	return client.Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart, BytesServed: e.BytesServed}
+	return client.Coverage{PartlyCounted: e.PartlyCounted, LateStart: e.LateStart, BytesServed: e.BytesServed, WrittenOff: e.WrittenOff}
 }
 
 // compared returns an answer with its ComparedItems.
@@ -104,9 +104,9 @@ func withComparison(rows [][]string, a *client.Answer) [][]string {
 		return rows
 	}
 	rows[0] = append(rows[0], "now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until",
-		"before_partly_counted", "before_late_start", "before_bytes_served")
+		"before_partly_counted", "before_late_start", "before_bytes_served", "before_written_off")
 	earlier := earlierCoverage(a.Before)
-	common := []string{stamp(&a.Before.Since), stamp(&a.Before.Until), coverageCells(earlier)[0], lateCell(earlier), servedCell(earlier)}
+	common := []string{stamp(&a.Before.Since), stamp(&a.Before.Until), coverageCells(earlier)[0], lateCell(earlier), servedCell(earlier), writtenOffCell(earlier)}
 	for i := 1; i < len(rows); i++ {
 		own := make([]string, 4)
 		if i <= len(a.Items) {

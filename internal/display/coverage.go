@@ -16,14 +16,14 @@ const unknown = "unknown"
 
 func exactly(n client.Count) client.Bounds { return client.Bounds{Lower: n, Upper: &n} }
 
-// figure writes a counter's bounds beside a key. Of a counter that was only partly counted, the
-// sum is no more than a lower bound on the traffic, and 0 says nothing at all.
+// figure writes a counter's bounds beside a key. If the counter was only partly counted, or counts were
+// written off, the sum is no more than a lower bound on the traffic, and 0 says nothing at all.
 func figure(counter string, b client.Bounds, coverage client.Coverage) string {
-	_, partly := coverage.PartlyCounted[counter]
+	short := mayBeShort(counter, coverage)
 	switch {
-	case partly && b.Lower == 0, nothingCounted(coverage):
+	case short && b.Lower == 0, nothingCounted(coverage):
 		return unknown
-	case partly || b.Upper == nil || *b.Upper > b.Lower:
+	case short || b.Upper == nil || *b.Upper > b.Lower:
 		return "≥ " + amount(counter, b.Lower, down)
 	}
 	return amount(counter, b.Lower, nearest)
@@ -41,8 +41,7 @@ const shareNote = "A share with ≈ is of what was counted at the branches that 
 
 // allCounted reports whether an answer's sum of a counter is all of its traffic.
 func allCounted(counter string, status client.Status, coverage client.Coverage) bool {
-	_, partly := coverage.PartlyCounted[counter]
-	return status == client.Exact && !partly
+	return status == client.Exact && !mayBeShort(counter, coverage)
 }
 
 // shareOf writes a part of a sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
@@ -95,10 +94,13 @@ func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []str
 		}
 		notes = append(notes, subject+ending)
 	}
-	if late := coverage.LateStart; late != nil && late.Never == late.Branches {
-		notes = append(notes, fmt.Sprintf("Counting had not begun at %s.", who(late.Branches, late.Examples)))
-	} else if late != nil {
-		notes = append(notes, fmt.Sprintf("Counting began only after the window's start at %s.", who(late.Branches, late.Examples)))
+	if all := coverage.WrittenOff; len(all) > 0 {
+		notes = append(notes, fmt.Sprintf("Counts were lost and written off at %s, so the figures may be too low.", who(len(all), lossExamples(all, now))))
+	}
+	if late, n := coverage.LateStart, lateStarters(coverage); n > 0 && late.Never == late.Branches {
+		notes = append(notes, fmt.Sprintf("Counting had not begun at %s.", who(n, late.Examples)))
+	} else if n > 0 {
+		notes = append(notes, fmt.Sprintf("Counting began only after the window's start at %s.", who(n, late.Examples)))
 	}
 	if n := len(coverage.NotFed); n > 0 {
 		notes = append(notes, fmt.Sprintf("A shipper has stopped or is far behind at %s, so the counts from there are old.", who(n, coverage.NotFed[:min(n, namedMissing)])))
@@ -149,11 +151,11 @@ func lateCell(coverage client.Coverage) string {
 	return strconv.Itoa(cmp.Or(coverage.LateStart, &client.LateStart{}).Branches)
 }
 
-// withLateStart adds the last column of every answer's CSV: how many branches were not counting when a row's window began.
-func withLateStart(rows [][]string, coverageOf func(row int) client.Coverage) [][]string {
-	rows[0] = append(rows[0], "late_start")
+// withLastColumns ends every answer's CSV with how many branches have nothing from before a row's window, and which have had a loss written off.
+func withLastColumns(rows [][]string, coverageOf func(row int) client.Coverage) [][]string {
+	rows[0] = append(rows[0], "late_start", "written_off")
 	for i := 1; i < len(rows); i++ {
-		rows[i] = append(rows[i], lateCell(coverageOf(i-1)))
+		rows[i] = append(rows[i], lateCell(coverageOf(i-1)), writtenOffCell(coverageOf(i-1)))
 	}
 	return rows
 }
@@ -177,7 +179,7 @@ func WhyEmpty(q client.Question, a *client.Answer) string {
 	case len(missing) > 0:
 		return "At the branches that answered, " + whyNoKeys(q, a)
 	}
-	if len(a.Missing) > 0 || a.Unverified != nil {
+	if len(a.Missing) > 0 || a.Unverified != nil || len(a.WrittenOff) > 0 {
 		return "As far as is known, " + whyNoKeys(q, a)
 	}
 	why := whyNoKeys(q, a)
@@ -194,6 +196,8 @@ func whyNoKeys(q client.Question, a *client.Answer) string {
 		window = " in this window"
 	}
 	switch {
+	case nothingCounted(a.Coverage) && len(a.WrittenOff) > 0:
+		return fmt.Sprintf("no counts are left%s: they were lost and written off.", window)
 	case nothingCounted(a.Coverage) && a.Until != nil:
 		return "nothing had been counted by the end of this window."
 	case nothingCounted(a.Coverage):

@@ -71,14 +71,14 @@ func HistoryVerdict(h *client.History, now time.Time) string {
 	var incomplete, late int
 	partly := map[string]bool{}
 	var unverified *client.Unverified
-	var lasting client.Coverage
+	lasting := client.Coverage{WrittenOff: HistoryCoverage(h).WrittenOff}
 	for _, point := range h.Points {
 		unverified = cmp.Or(unverified, point.Unverified)
 		lasting.NotFed, lasting.BytesServed = point.NotFed, cmp.Or(point.BytesServed, lasting.BytesServed)
 		if len(point.Missing) > 0 {
 			incomplete++
 		}
-		if point.LateStart != nil {
+		if lateStarters(point.Coverage) > 0 {
 			late++
 		}
 		for counter := range point.PartlyCounted {
@@ -117,5 +117,5 @@ func HistoryRows(h *client.History) [][]string {
 		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))},
 			coverageCells(point.Coverage), caveatCells(point.Unverified, point.Missing, point.Coverage)))
 	}
-	return withLateStart(rows, func(i int) client.Coverage { return h.Points[i].Coverage })
+	return withLastColumns(rows, func(i int) client.Coverage { return h.Points[i].Coverage })
 }

@@ -42,11 +42,13 @@ type source struct {
 	branches int
 	// missing means that one of them is listed as missing, though it has answered.
 	missing bool
-	values  map[string]client.Count
+	// coverage has only the losses that could have changed its values.
+	coverage client.Coverage
+	values   map[string]client.Count
 }
 
 // sources adds up the holders that share a name, and sorts the sums by one counter.
-func sources(a *client.ItemAnswer, by string, name func(client.Holder) string) []source {
+func sources(a *client.ItemAnswer, by string, name func(client.Holder) string, coverageOf func(client.Holder) client.Coverage) []source {
 	sums := map[string]source{}
 	missing := map[string]bool{}
 	for _, m := range a.Missing {
@@ -55,7 +57,7 @@ func sources(a *client.ItemAnswer, by string, name func(client.Holder) string) [
 	for _, h := range a.Holders {
 		sum, ok := sums[name(h)]
 		if !ok {
-			sum = source{name: name(h), values: map[string]client.Count{}}
+			sum = source{name: name(h), coverage: coverageOf(h), values: map[string]client.Count{}}
 		}
 		sum.branches, sum.missing = sum.branches+1, sum.missing || missing[h.Branch]
 		for counter, n := range h.Values {
@@ -90,7 +92,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		totals = append(totals, []string{total, counter})
 	}
 	for _, r := range ratios {
-		if value := r.of(client.Item{HitRatio: a.HitRatio, ByteHitRatio: a.ByteHitRatio}); value != nil && a.Status == client.Exact {
+		if value := r.of(client.Item{HitRatio: a.HitRatio, ByteHitRatio: a.ByteHitRatio}); value != nil && a.Status == client.Exact && len(a.WrittenOff) == 0 {
 			totals = append(totals, []string{share(*value, 1), r.name})
 		} else if value != nil {
 			totals = append(totals, []string{about + share(*value, 1), r.name})
@@ -108,7 +110,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 				if whole && !src.missing {
 					bounds = exactly(bounds.Lower)
 				}
-				row = append(row, figure(counter, bounds, a.Coverage))
+				row = append(row, figure(counter, bounds, src.coverage))
 			}
 			rows = append(rows, append(row, shareOf(float64(src.values[q.By]), float64(a.Lower[q.By]), all), name(src)))
 		}
@@ -120,8 +122,9 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		return s
 	}
 	if slices.ContainsFunc(a.Holders, func(h client.Holder) bool { return h.Labels[group] != "" }) {
-		groups := sources(a, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") })
-		// The answer does not have the labels of a missing branch, so it may belong to any group.
+		groups := sources(a, q.By, func(h client.Holder) string { return cmp.Or(h.Labels[group], "(none)") },
+			func(client.Holder) client.Coverage { return a.Coverage })
+		// The answer does not have the labels of a branch that is missing or has a loss, so it may belong to any group.
 		s += breakdown(group, groups, a.Status == client.Exact, func(g source) string {
 			return fmt.Sprintf("%s (%s)", g.name, counted(g.branches, "branch", "branches"))
 		})
@@ -129,7 +132,8 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 	if len(a.Holders) == 0 {
 		s += "\n" + p.paragraph(plain, noSuchKey(a.ByPath))
 	} else {
-		branches := sources(a, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) })
+		branches := sources(a, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) },
+			func(h client.Holder) client.Coverage { return atBranch(a.Coverage, h.Branch) })
 		s += breakdown("branch", branches, true, func(b source) string { return b.name })
 	}
 	s += "\n"
@@ -140,7 +144,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 }
 
 // ItemRows returns an item for CSV, header first: a row for each branch that
-// holds the key, and a row without values for each that is missing. An incomplete answer has at least one row.
+// holds the key, and a row without values for each that is missing. An answer that is incomplete or has a loss has at least one row.
 func ItemRows(a *client.ItemAnswer) [][]string {
 	counters := slices.Sorted(maps.Keys(a.Lower))
 	labels := labelNames(a.Holders, func(h client.Holder) map[string]string { return h.Labels })
@@ -148,16 +152,16 @@ func ItemRows(a *client.ItemAnswer) [][]string {
 	for _, h := range a.Holders {
 		row := append([]string{h.Branch}, labelValues(h.Labels, labels)...)
 		for _, counter := range counters {
-			row = append(row, countCell(counter, h.Values[counter], a.Coverage))
+			row = append(row, countCell(counter, h.Values[counter], atBranch(a.Coverage, h.Branch)))
 		}
 		rows = append(rows, slices.Concat(row, []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}
 	for _, m := range a.Missing {
 		rows = append(rows, slices.Concat([]string{m.Branch}, make([]string, len(labels)+len(counters)), []string{string(a.Status), m.Why()}, coverageCells(a.Coverage)))
 	}
-	if len(rows) == 1 && a.Status != client.Exact {
+	if len(rows) == 1 && (a.Status != client.Exact || len(a.WrittenOff) > 0) {
 		rows = append(rows, slices.Concat(make([]string, 1+len(counters)), []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}
 	rows = withCaveats(rows, caveatCells(a.Unverified, a.Missing, a.Coverage))
-	return withLateStart(rows, func(int) client.Coverage { return a.Coverage })
+	return withLastColumns(rows, func(int) client.Coverage { return a.Coverage })
 }

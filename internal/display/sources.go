@@ -36,7 +36,11 @@ func (p Page) sources(a *client.Answer, limit int) (s string) {
 			case label != "name":
 				name += fmt.Sprintf(" (%s)", counted(source.Branches, "branch", "branches"))
 			}
-			sum := figure(a.By, bounds, a.Coverage)
+			coverage := a.Coverage
+			if label == "name" {
+				coverage = atBranch(coverage, source.Value)
+			}
+			sum := figure(a.By, bounds, coverage)
 			if a.TrafficIsEstimate { // it is then no lower bound either
 				sum = about + figure(a.By, exactly(bounds.Lower), client.Coverage{})
 			}

@@ -95,12 +95,12 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		has := "has"
 		if a.Sort == client.ByRise {
 			has = "has risen by"
-		} else if a.PartlyCounted[a.By].Branches > 0 {
+		} else if mayBeShort(a.By, a.Coverage) {
 			has = "is known to have"
 		}
 		s += fmt.Sprintf("No other %s %s more than %s.\n", kind, has, most)
 	}
-	if marked {
+	if marked && len(a.Missing) > 0 {
 		s += p.paragraph(plain, aboutNote)
 	}
 	if !all && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
@@ -146,8 +146,8 @@ func (p Page) Progress(q client.Progress) string {
 }
 
 // TopRows returns an answer for CSV, header first. Every row carries the
-// status, so that it survives sorting and pasting, and an incomplete answer
-// without items is one row of nothing else. The counters of also follow, then the ratios, the caveats, the turnout, and any comparison.
+// status, so that it survives sorting and pasting, and an answer without items
+// that is incomplete or has a loss is one row of nothing else. The counters of also follow, then the ratios, the caveats, the turnout, and any comparison.
 // An answer that max_age or a standing question has kept is dated by when it was first asked.
 func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	a = compared(a)
@@ -158,9 +158,9 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 		row := []string{strconv.Itoa(item.Rank), item.Key, decimal(item.Total), decimal(&item.Lower), decimal(item.Upper), strconv.FormatBool(item.Certain)}
 		rows = append(rows, append(row, common...))
 	}
-	if len(a.Items) == 0 && a.Status != client.Exact {
+	if len(a.Items) == 0 && (a.Status != client.Exact || len(a.WrittenOff) > 0) {
 		rows = append(rows, append(make([]string, 6), common...))
 	}
 	rows = withCaveats(withAlso(rows, a, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
-	return withLateStart(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
+	return withLastColumns(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
 }

@@ -81,6 +81,7 @@ func coverageOfGroup(g client.Group) client.Coverage {
 	for _, counter := range g.PartlyCounted {
 		coverage.PartlyCounted[counter] = client.PartialCount{}
 	}
+	coverage.WrittenOff = make([]client.WriteOff, g.WrittenOff) // only their number matters to a figure
 	return coverage
 }
 
@@ -103,7 +104,7 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 			switch value := r.of(g); {
 			case value == nil:
 				row = append(row, "-")
-			case g.Missing > 0 || g.LateStart > 0:
+			case g.Missing > 0 || g.LateStart > 0 || g.WrittenOff > 0:
 				row = append(row, fmt.Sprintf("%s%.1f%%", about, 100**value))
 			default:
 				row = append(row, fmt.Sprintf("%.1f%%", 100**value))
@@ -138,5 +139,5 @@ func TrafficRows(t *client.Traffic) [][]string {
 			stamp(cmp.Or(t.Since, t.KeptSince)), stamp(t.Until), strings.Join(g.PartlyCounted, " "), strconv.Itoa(len(t.NotFed))))
 	}
 	rows = withCaveats(rows, caveatCells(t.Unverified, t.Missing, t.Coverage))
-	return withLateStart(rows, func(int) client.Coverage { return t.Coverage })
+	return withLastColumns(rows, func(int) client.Coverage { return t.Coverage })
 }

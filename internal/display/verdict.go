@@ -129,20 +129,13 @@ func flawNotes(missing []client.Missing, silent bool, ofGap, ofLoss string, now 
 	var losses []string
 	for _, m := range missing {
 		if m.Silent == silent && m.Lost != nil && len(losses) < namedMissing {
-			losses = append(losses, m.Branch+": "+whatWasLost(m.Lost, now))
+			losses = append(losses, m.Branch+": batches from "+whenLost(*m.Lost, now)+" were written off")
 		}
 	}
 	if len(losses) > 0 {
 		s += fmt.Sprintf(" A branch %s (%s).", ofLoss, strings.Join(losses, "; "))
 	}
 	return s
-}
-
-func whatWasLost(lost *client.Loss, now time.Time) string {
-	if lost.Since == nil {
-		return "batches from before " + moment(lost.Until, now) + " were written off"
-	}
-	return "batches from between " + moment(*lost.Since, now) + " and " + moment(lost.Until, now) + " were written off"
 }
 
 // absence says why one branch is missing. Only an unreachable one has a "since": the others are connected.

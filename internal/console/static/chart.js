@@ -1,7 +1,8 @@
 // The history of a key, a prefix or all traffic, as a column for each period.
 import { keepFresh, watched } from "./api.js";
 import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
-import { amount, asOf, counted, figure, isPartly, moment, safe, words } from "./format.js";
+import { amount, asOf, counted, figure, hasLoss, lateStarters, mayBeShort, moment, safe, words } from "./format.js";
+import { allLosses, coverageNotes } from "./verdict.js";
 
 const periods = { "5m": "5 minutes", hour: "By hour", day: "By day" };
 const points = { "5m": "24", hour: "24", day: "14" };
@@ -37,17 +38,17 @@ export function historySection(subject, { by, where, wait }, signal, { first, re
   return el("section", el("header.tabs", el("h3", `History of ${words(by)}`), buttons), body);
 }
 
-function chart({ points, period }, by) {
+function chart({ points, period, branches }, by) {
   const largest = points.reduce((most, p) => (BigInt(p.lower[by]) > most ? BigInt(p.lower[by]) : most), 0n);
-  const whole = (p) => p.status === "exact" && !isPartly(by, p);
-  const before = (p) => p.status === "exact" && p.late_start?.nothing_counted;
+  const whole = (p) => p.status === "exact" && !mayBeShort(by, p);
+  const before = (p) => p.status === "exact" && p.late_start?.nothing_counted && !hasLoss(p);
   // Hatching needs room above the tallest column.
   const scale = Number(largest) * (points.every(whole) ? 1 : 1.15);
   const describe = (p) => {
     const value = figure(by, { lower: p.lower[by], upper: p.status === "exact" ? p.lower[by] : null }, p);
     const missing = p.missing.length > 0 ? `; ${counted(p.missing.length, "branch", "branches")} missing` : "";
-    const late = p.late_start && !before(p) ? `; ${counted(p.late_start.branches, "branch", "branches")} began counting late` : "";
-    const doubts = `${p.unverified ? "; unverified" : ""}${p.bytes_served && by.includes("bytes") ? "; bytes as served" : ""}`;
+    const late = lateStarters(p) > 0 && !before(p) ? `; ${counted(lateStarters(p), "branch", "branches")} began counting late` : "";
+    const doubts = `${hasLoss(p) ? "; some counts were written off" : ""}${p.unverified ? "; unverified" : ""}${p.bytes_served && by.includes("bytes") ? "; bytes as served" : ""}`;
     return `From ${moment(p.since)}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${late}${doubts}`;
   };
   const reading = el("p.reading", describe(points.at(-1)));
@@ -64,7 +65,8 @@ function chart({ points, period }, by) {
     largest > 0n ? `The tallest is ${points.every(whole) ? amount(by, largest) : `≥ ${amount(by, largest, "down")}`}.` : points.every(whole) ? "Nothing was counted." : "Nothing is known to have been counted.",
     period === "day" && "Days start at midnight UTC.",
     points.some(before) && "Grey marks the time before any branch was counting.",
-    !points.every(whole) && "Hatching marks where branches are missing or did not count it all, or the answer is unverified, so there may be more.",
+    !points.every(whole) && "Hatching marks where branches are missing or do not have it all, or the answer is unverified, so there may be more.",
+    ...coverageNotes({ written_off: allLosses(points) }, branches),
   ];
   return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", asOf(new Date()))), el("p.note", notes.filter(Boolean).join(" "))];
 }

@@ -30,12 +30,23 @@ export const amount = (counter, n, rounding) => (counter.includes("bytes") ? siz
 
 export const isPartly = (counter, { partly_counted = {} }) => Object.hasOwn(partly_counted, counter);
 
-// figure writes a counter's bounds beside a key. Of a counter that was only partly counted, the
-// sum is no more than a lower bound on the traffic, and 0 says nothing at all.
+export const hasLoss = ({ written_off = [] }) => written_off.length > 0;
+
+// mayBeShort reports whether a counter's sums may be below the traffic of the branches that answered.
+export const mayBeShort = (counter, coverage) => isPartly(counter, coverage) || hasLoss(coverage);
+
+// atBranch returns an answer without the other branches' losses, which cannot change this one's figures.
+export const atBranch = (answer, branch) => ({ ...answer, written_off: answer.written_off?.filter((w) => w.branch === branch) });
+
+// lateStarters is how many branches began to count late. One that has lost its early batches did not.
+export const lateStarters = ({ late_start: late }) => (late ? late.branches - (late.written_off ?? 0) : 0);
+
+// figure writes a counter's bounds beside a key. If the counter was only partly counted, or counts were
+// written off, the sum is no more than a lower bound on the traffic, and 0 says nothing at all.
 export function figure(counter, { lower, upper }, coverage) {
-  const partly = isPartly(counter, coverage);
-  if (partly && BigInt(lower) === 0n || coverage.late_start?.nothing_counted) return "unknown";
-  return partly || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower);
+  const short = mayBeShort(counter, coverage);
+  if (short && BigInt(lower) === 0n || coverage.late_start?.nothing_counted) return "unknown";
+  return short || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower);
 }
 
 // trafficFigure is figure for a sum over all selected keys, of which only the first seven digits are known.
@@ -66,7 +77,7 @@ export function share(part, whole) {
 
 // shareOf writes a part of an answer's sum. Unless the sum is all of the traffic, the true share may be larger or smaller, and a part of 0 says nothing.
 export function shareOf(part, sum, counter, answer) {
-  if (answer.status === "exact" && !isPartly(counter, answer) && !answer.traffic_is_estimate) return share(part, sum);
+  if (answer.status === "exact" && !mayBeShort(counter, answer) && !answer.traffic_is_estimate) return share(part, sum);
   return part > 0 && sum > 0 ? `≈ ${share(part, sum)}` : "unknown";
 }
 
@@ -126,7 +137,7 @@ export function csv(given, also, askedAt) {
   const more = [...also.flatMap((counter) => [`${counter}_lower`, `${counter}_upper`]), ...fields];
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
     ...also.flatMap((counter) => [item.also[counter].lower, Object.hasOwn(given.partly_counted ?? {}, counter) ? null : item.also[counter].upper]), ...fields.map((field) => item[field])]);
-  if (rows.length === 0 && answer.status !== "exact") rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
+  if (rows.length === 0 && (answer.status !== "exact" || hasLoss(answer))) rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
   const caveats = [answer.unverified?.reason, answer.missing?.filter((m) => m.gap).length ?? 0, answer.bytes_served?.branches ?? 0];
   const { answered } = answer;
   const turnout = [answer.branches, answered?.branches ?? answer.branches, someNames(answer.missing ?? [], 20, " "), answered && Math.round(1e6 * answered.others_share_estimate) / 1e6];
@@ -137,14 +148,15 @@ export function csv(given, also, askedAt) {
   rows.forEach((row, i) => row.push(...caveats, ...(answer.items[i] ? own(answer.items[i]) : ["", "", ""]), ...turnout));
   rows.unshift(["rank", "key", "total", "lower", "upper", "certain", "status", "by", "since", "until", "asked_at", "partly_counted", "not_fed", ...more, "unverified", "gaps", "bytes_served",
     "answered_total", "certain_among_answered", "needed_to_displace", "branches", "answered_branches", "missing", "others_share_estimate"]);
+  const losses = ({ written_off = [] }) => written_off.map((w) => w.branch).join(" ");
   if (answer.before) {
     const pair = (bounds) => [bounds?.lower, bounds?.upper];
-    rows[0].push("now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until", "before_partly_counted", "before_late_start", "before_bytes_served");
+    rows[0].push("now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until", "before_partly_counted", "before_late_start", "before_bytes_served", "before_written_off");
     const { since, until, partly_counted: partly = {}, late_start: late, bytes_served: served } = answer.before;
     rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), ...pair(item?.before),
-      stamp(since), stamp(until), Object.keys(partly).sort().join(" "), late?.branches ?? 0, served?.branches ?? 0));
+      stamp(since), stamp(until), Object.keys(partly).sort().join(" "), late?.branches ?? 0, served?.branches ?? 0, losses(answer.before)));
   }
-  rows.forEach((row, i) => row.push(i === 0 ? "late_start" : answer.late_start?.branches ?? 0));
+  rows.forEach((row, i) => row.push(...(i === 0 ? ["late_start", "written_off"] : [answer.late_start?.branches ?? 0, losses(answer)])));
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

@@ -3,7 +3,7 @@ import * as address from "./address.js";
 import { get, watched } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, set, shareFigure, tally } from "./dom.js";
-import { asOf, counted, figure, hasAnswered, ratios, regionAmong, sentence, share, takenAt, windowUsed, words } from "./format.js";
+import { asOf, atBranch, counted, figure, hasAnswered, hasLoss, ratios, regionAmong, sentence, share, takenAt, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
 import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
@@ -54,7 +54,7 @@ function describe(answer, question, { counters }, signal) {
   const group = regionAmong(labels) ?? labels[0];
   const groupOf = (h) => h.labels?.[group] || "(none)";
   return [
-    el("p.note", `Counted at ${exact ? "" : "≥ "}${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
+    el("p.note", `Counted at ${exact && !hasLoss(answer) ? "" : "≥ "}${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, ${asOf(takenAt(answer))}.`)
       : banner("incomplete", "Incomplete",
@@ -63,7 +63,7 @@ function describe(answer, question, { counters }, signal) {
     caveat(coverageNotes(answer, covered)),
     el("div.tallies",
       counters.map((counter) => tally(sentence(words(counter)), total(counter, answer))),
-      ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact ? "" : "≈ "}${share(answer[field], 1)}`))),
+      ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact && !hasLoss(answer) ? "" : "≈ "}${share(answer[field], 1)}`))),
     historySection({ key: answer.key }, question, signal, { first: "hour" }),
     // The answer does not have the labels of a missing branch, so it may belong to any group.
     group && breakdown(group, answer, exact, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
@@ -80,7 +80,7 @@ function breakdown(heading, answer, whole, by, nameOf, remark) {
   const missing = new Set(answer.missing.map((m) => m.branch));
   const row = ({ name, members, sum }) => el("tr",
     el("td", name), el("td.soft", remark(members)), el("td.plot", bar(sum, sum, sources[0].sum)),
-    el("td.number", figure(by, { lower: sum, upper: whole && !members.some((h) => missing.has(h.branch)) ? sum : null }, answer)), el("td.number", shareFigure(sum, lower[by], by, answer)));
+    el("td.number", figure(by, { lower: sum, upper: whole && !members.some((h) => missing.has(h.branch)) ? sum : null }, heading === "branch" ? atBranch(answer, name) : answer)), el("td.number", shareFigure(sum, lower[by], by, answer)));
   const more = el("footer", el("button.quiet"));
   return el("section", el("h3", `${sentence(words(by))} by ${heading}`), el("table", paged(el("tbody"), more, sources, row, 100, rowsPerPage)), more);
 }

@@ -3,10 +3,10 @@ import * as address from "./address.js";
 import { get, keepFresh, poll } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, refill, set, tally } from "./dom.js";
-import { age, asOf, counted, grouped, hasAnswered, isPartly, sentence, takenAt, trafficFigure, windowUsed, words } from "./format.js";
+import { age, asOf, counted, grouped, hasAnswered, hasLoss, isPartly, sentence, takenAt, trafficFigure, windowUsed, words } from "./format.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
-import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
+import { allLosses, coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const rows = "8";
 const refreshMillis = 30_000;
@@ -136,7 +136,7 @@ function hitRatio({ answer, error }) {
   const [least, most] = [(listed - missed) / all, 1 - missed / all].map((ratio) => 1000 * ratio);
   const percent = (tenths) => `${(tenths / 10).toFixed(1)}%`;
   const ratio = most - least < 0.5 ? percent(least) : `${percent(Math.floor(least))} to ${percent(Math.ceil(most))}`;
-  const figure = card(answer.status === "exact" ? ratio : `≈ ${ratio}`);
+  const figure = card(answer.status === "exact" && !hasLoss(answer) ? ratio : `≈ ${ratio}`);
   if (absent > 0) figure.append(el("span.note", `at ${grouped(answer.branches - absent)} of ${counted(answer.branches, "branch", "branches")}`));
   if (error) figure.append(el("span.note", "from an earlier answer"));
   return figure;
@@ -162,7 +162,7 @@ function leastCounted(answers) {
     coverage.partly_counted[counter] = partly_counted[counter];
     if (Object.hasOwn(counted_since, counter)) coverage.counted_since[counter] = counted_since[counter];
   }
-  return { ...coverage, not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
+  return { ...coverage, written_off: allLosses(answers), not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
 }
 
 function drawSummary({ panels, ratio, label, sources, branches, outdated }) {

@@ -3,7 +3,7 @@ import * as address from "./address.js";
 import { change, earlierNote, isUnproven } from "./compare.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
 import { compared } from "./earlier.js";
-import { amount, figure, grouped, hasAnswered, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
+import { amount, figure, grouped, hasAnswered, hasLoss, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
 
 const rowsPerPage = 200;
@@ -26,7 +26,7 @@ function keyLink(key, href, first) {
 // ratioOf returns an item's ratio, or else that over the branches that answered, which is marked. It may have neither.
 // While a branch is away only the second will do, since the first may rest on that branch's old snapshot.
 function ratioOf(answer, item, field) {
-  if (item[field] !== undefined && answer.missing.every(hasAnswered)) return share(item[field], 1);
+  if (item[field] !== undefined && answer.missing.every(hasAnswered)) return `${hasLoss(answer) ? "≈ " : ""}${share(item[field], 1)}`;
   const answered = item.answered?.[field];
   return answered !== undefined && set(el("span", `≈ ${share(answered, 1)}`), { title: "Over the branches that answered" });
 }

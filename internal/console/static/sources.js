@@ -1,7 +1,7 @@
 // Which regions and branches carry the most of a selection.
 import * as address from "./address.js";
 import { el, fill, paged, set, shareFigure } from "./dom.js";
-import { grouped, hasAnswered, regionAmong, trafficFigure } from "./format.js";
+import { atBranch, grouped, hasAnswered, regionAmong, trafficFigure } from "./format.js";
 import { bar } from "./ranking.js";
 
 const rowsAtFirst = 8;
@@ -28,7 +28,7 @@ export function sourceTable(question, answer, label) {
     return el("tr",
       el("td", name, missing > 0 && [" ", el("span.tag", label === "name" ? "missing" : `${grouped(missing)} missing`)]),
       el("td.plot", bar(sum, sum, sources[0].traffic)),
-      el("td.number", trafficFigure(traffic, missing === 0 && !lacks(value), answer)),
+      el("td.number", trafficFigure(traffic, missing === 0 && !lacks(value), label === "name" ? atBranch(answer, value) : answer)),
       el("td.number", shareFigure(traffic, whole, answer.by, answer)));
   };
   const more = el("footer", el("button.quiet"));

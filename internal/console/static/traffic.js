@@ -9,7 +9,7 @@ const quarters = [0, 0.25, 0.5, 0.75, 1];
 export function trafficScales(counters, traffic, groupOf) {
   const ratio = (title, field, by, shade, stops) => ({
     title, by, shade, stops, text: percent, of: (b) => groupOf(b)?.[field],
-    cell: (g) => (g[field] === undefined ? "unknown" : `${g.missing > 0 || g.late_start ? "≈ " : ""}${percent(g[field])}`),
+    cell: (g) => (g[field] === undefined ? "unknown" : `${g.missing > 0 || g.late_start || g.written_off ? "≈ " : ""}${percent(g[field])}`),
   });
   const has = (...names) => names.every((name) => counters.includes(name));
   const scales = {};
@@ -18,7 +18,10 @@ export function trafficScales(counters, traffic, groupOf) {
   if (has("bytes_saved", "bytes_missed")) scales.byte_hit_ratio = ratio("Byte hit ratio", "byte_hit_ratio", "bytes_missed", (v) => 1 - v, quarters.toReversed());
   for (const counter of counters) {
     const most = Math.max(1, ...(traffic?.groups ?? []).map((g) => Number(g.counters[counter]?.lower ?? 0)));
-    const coverage = (g) => ({ late_start: traffic.late_start, partly_counted: Object.fromEntries((g.partly_counted ?? []).map((name) => [name, {}])) });
+    const coverage = (g) => ({
+      late_start: traffic.late_start, partly_counted: Object.fromEntries((g.partly_counted ?? []).map((name) => [name, {}])),
+      written_off: g.written_off ? traffic.written_off : [],
+    });
     const cell = (g) => (g.answered > 0 && !g.nothing_counted && g.counters[counter] ? figure(counter, g.counters[counter], coverage(g)) : "unknown");
     scales[`counter:${counter}`] = {
       title: sentence(words(counter)), by: counter, cell, shade: (v) => v / most, stops: [0, most / 2, most], text: (v) => amount(counter, Math.round(v)),

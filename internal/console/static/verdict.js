@@ -1,6 +1,6 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
 import { isUnproven, riseOutlook } from "./compare.js";
-import { age, ageOf, counted, grouped, hasAnswered, moment, words } from "./format.js";
+import { age, ageOf, counted, grouped, hasAnswered, hasLoss, lateStarters, moment, words } from "./format.js";
 
 const namedMissing = 3;
 
@@ -53,10 +53,11 @@ export function lackNotes(missing) {
     + flawNotes(missing.filter((m) => m.silent), "that is left out has a gap", "that is left out has a loss");
 }
 
+const whenLost = ({ since, until }) => `${since ? `between ${moment(since)} and` : "before"} ${moment(until)}`;
+
 function flawNotes(missing, ofGap, ofLoss) {
   const gaps = [...Map.groupBy(missing.filter((m) => m.gap), (m) => m.detail ?? "")].slice(0, namedMissing).map(([detail, [m]]) => `${m.branch}: ${detail}`);
-  const losses = missing.filter((m) => m.lost).slice(0, namedMissing).map(({ branch, lost: { since, until } }) =>
-    `${branch}: batches from ${since ? `between ${moment(since)} and` : "before"} ${moment(until)} were written off`);
+  const losses = missing.filter((m) => m.lost).slice(0, namedMissing).map(({ branch, lost }) => `${branch}: batches from ${whenLost(lost)} were written off`);
   return (gaps.length > 0 ? ` A branch ${ofGap} (${gaps.join("; ")}).` : "")
     + (losses.length > 0 ? ` A branch ${ofLoss} (${losses.join("; ")}).` : "");
 }
@@ -69,7 +70,8 @@ export function doubts(answer, now) {
 }
 
 // coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.
-export function coverageNotes({ partly_counted = {}, counted_since = {}, late_start: late, not_fed = [], bytes_served: served }, of) {
+export function coverageNotes(coverage, of) {
+  const { partly_counted = {}, counted_since = {}, late_start: late, not_fed = [], bytes_served: served, written_off = [] } = coverage;
   const who = (n, examples) => `${grouped(n)} of ${counted(of, "branch", "branches")} (${examples.join(", ")}${n > examples.length ? ", …" : ""})`;
   const how = (counter, { branches, never, unknown }) => {
     if (unknown === branches) return "not known to be counted";
@@ -79,10 +81,21 @@ export function coverageNotes({ partly_counted = {}, counted_since = {}, late_st
   const endingOf = (counter, partial = partly_counted[counter]) => `${how(counter, partial)} at ${who(partial.branches, partial.examples)}.`;
   const notes = [...Map.groupBy(Object.keys(partly_counted).sort(), (counter) => endingOf(counter))].map(([ending, counters]) =>
     (counters.length > 1 ? `${counters.slice(0, -1).join(", ")} and ${counters.at(-1)} were ${ending}` : `${counters[0]} was ${ending}`));
-  if (late) notes.push(`Counting ${late.never === late.branches ? "had not begun" : "began only after the window's start"} at ${who(late.branches, late.examples)}.`);
+  const losses = written_off.slice(0, namedMissing).map((w) => `${w.branch} ${whenLost(w)}`);
+  if (losses.length > 0) notes.push(`Counts were lost and written off at ${who(written_off.length, losses)}, so the figures may be too low.`);
+  if (lateStarters(coverage) > 0) notes.push(`Counting ${late.never === late.branches ? "had not begun" : "began only after the window's start"} at ${who(lateStarters(coverage), late.examples)}.`);
   if (not_fed.length > 0) notes.push(`A shipper has stopped or is far behind at ${who(not_fed.length, not_fed.slice(0, namedMissing))}, so the counts from there are old.`);
   if (served) notes.push(`Bytes are those served, and not those fetched, at ${who(served.branches, served.examples)}, whose logs do not say what was fetched.`);
   return notes;
+}
+
+// allLosses lists the write-offs of some answers, with one for each branch that spans all of its own.
+export function allLosses(answers) {
+  const byBranch = Map.groupBy(answers.flatMap((a) => a.written_off ?? []), (w) => w.branch);
+  return [...byBranch.keys()].sort().map((branch) => {
+    const times = (end) => byBranch.get(branch).map((w) => w[end] ?? "").sort();
+    return { branch, since: times("since")[0], until: times("until").at(-1) };
+  });
 }
 
 const cacheCounters = ["bytes_saved", "misses", "bytes_missed"];
@@ -93,11 +106,12 @@ export function whyEmpty(question, answer) {
   if (missing.length === branches) return `No keys are listed, because no branch answered${missing[0]?.detail ? ` (${missing[0].branch}: ${missing[0].detail})` : ""}.`;
   const why = whyNoKeys(question, answer);
   if (missing.length > 0) return `At the branches that answered, ${why}`;
-  return answer.missing.length > 0 || answer.unverified ? `As far as is known, ${why}` : why[0].toUpperCase() + why.slice(1);
+  return answer.missing.length > 0 || answer.unverified || hasLoss(answer) ? `As far as is known, ${why}` : why[0].toUpperCase() + why.slice(1);
 }
 
 // whyNoKeys speaks only of the branches that answered. It starts in lower case.
-function whyNoKeys(question, { by, sort, since, until, late_start, partly_counted = {} }) {
+function whyNoKeys(question, { by, sort, since, until, late_start, partly_counted = {}, written_off = [] }) {
+  if (late_start?.nothing_counted && written_off.length > 0) return `no counts are left${since || until ? " in this window" : ""}: they were lost and written off.`;
   if (late_start?.nothing_counted) {
     return until ? "nothing had been counted by the end of this window." : "nothing has been counted yet. Feed each branch its cache's log, with 'treetop ship'.";
   }
