@@ -62,7 +62,10 @@ func (n *Node) readWindow(query *httpapi.Query, now time.Time) (since, until int
 	switch {
 	case since > now.Unix():
 		query.Failf("since is in the future: it is %s at the coordinator", formatTime(now.Unix()))
-	case until != 0 && (until <= since || to.Before(from)):
+	case until == 0 || until > since && !to.Before(from):
+	case last > 0:
+		query.Failf("last counts back from now, to %s, and until must be after that: give since in place of last", formatTime(from.Unix()))
+	default:
 		query.Failf("until must be after since")
 	}
 	return since, until

@@ -90,7 +90,7 @@ func ParseLast(text string) (time.Duration, error) {
 
 // Parse reads one time in the time zone of now, and does not round it.
 func Parse(text string, now time.Time) (time.Time, error) {
-	switch text {
+	switch strings.ToLower(text) {
 	case "now":
 		return now, nil
 	case "today":

@@ -80,7 +80,7 @@ func TestComparingWithYesterday(t *testing.T) {
 	for query, part := range map[string]string{
 		"compare=1d": "needs a window", "last=1h&compare=7m": "multiple of 5m", "last=1h&sort=rise": "needs compare", "last=5m&compare=1h&sort=rise&k=1001": "at most 1000",
 		"last=1h&compare=1d&plan=tput": "leave out", "compare=1d&since=" + noon.Add(24*time.Hour+5*time.Minute).Format(time.RFC3339): "widen=true", "group=host": "must be path",
-		"last=4h&widen=true&until=" + noon.Add(20*time.Hour+10*time.Minute).Format(time.RFC3339): "until must be after since",
+		"last=4h&widen=true&until=" + noon.Add(20*time.Hour+10*time.Minute).Format(time.RFC3339): "last counts back from now",
 	} {
 		c.wantReply("GET", "/v1/top?"+query, "", 400, part)
 	}
