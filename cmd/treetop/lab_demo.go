@@ -31,6 +31,7 @@ behind them, and one link has been nearly full for a while. They stay up for que
 		},
 	}
 	cmd.Flags().StringSliceVar(&spec.CoordinatorsAt, "coordinators-at", nil, "the coordinator's `HOST:PORT`, for both TCP and UDP (default: picked, on loopback)")
+	cmd.Flags().StringVar(&spec.Dir, "dir", "", "the folder for data and logs, kept for the next start (default: a temporary one)")
 	return cmd
 }
 

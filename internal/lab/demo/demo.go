@@ -21,6 +21,8 @@ import (
 
 type counts = [6]uint64
 
+const producer = "demo"
+
 // In the incident, a till at TroubledShop keeps asking for TroubledKey, and gets a large error each time.
 const (
 	TroubledShop, TroubledKey = "hull", "shop.example/api/stock"
@@ -64,8 +66,16 @@ type Shop struct {
 	sent  uint64
 }
 
-// Load sends the shop's past to its branch, which must be new, as a batch for each period that a window can tell apart.
+// Load sends the shop's past to its branch, as a batch for each period that a window can tell apart.
+// A branch that has been in the demo before keeps the past that it has.
 func (s *Shop) Load(ctx context.Context) error {
+	next, err := s.Branch.ExpectedBatch(ctx, producer)
+	if err != nil {
+		return err
+	}
+	if s.sent = next - 1; s.sent > 0 {
+		return nil
+	}
 	grid := window.At(s.Start, int64(time.Hour/time.Second))
 	for from := s.Start.Truncate(time.Hour).Add(-pastHours * time.Hour); from.Before(s.Start); {
 		until := time.Unix(min(grid.Ceil(from.Add(time.Second)), s.Start.Unix()), 0)
@@ -106,7 +116,7 @@ func (s *Shop) send(ctx context.Context, batch *client.Batch, from, until time.T
 	}
 	s.sent++
 	_, err := s.Branch.Deliver(ctx, client.Delivery{
-		Producer: "demo", Number: s.sent, Batch: batch,
+		Producer: producer, Number: s.sent, Batch: batch,
 		Earlier: func(uint64) (*client.Batch, error) { return nil, errors.New("the demo keeps no earlier batches") },
 	})
 	return err
