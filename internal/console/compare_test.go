@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/lab/launch"
-	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
 // shortStep is the "five minutes" of a fleet whose hour is a minute.
@@ -18,8 +16,7 @@ func nextStep() time.Time { return time.Now().Truncate(shortStep).Add(shortStep)
 
 func TestOnlyLikeWindowsGiveARiseOrAChange(t *testing.T) {
 	t.Parallel()
-	b, args := openTab(t), []string{"--hour=1m"}
-	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
+	b, fleet := openTab(t), startQuickFleet(t)
 	began := time.Now().Truncate(shortStep)
 	post(t, fleet.Branches[0].URL, "key\tbytes_saved\n/a\t1\n")
 	since := nextStep()
@@ -32,7 +29,7 @@ func TestOnlyLikeWindowsGiveARiseOrAChange(t *testing.T) {
 			fleet.CoordinatorURLs[0], start.UTC().Format(time.RFC3339), since.Add(length).UTC().Format(time.RFC3339), compare))
 	}
 
-	open(since.Truncate(time.Minute).Add(-3*shortStep), 24*time.Minute)
+	b.open(fleet.CoordinatorURLs[0] + "?wait=10s&sort=rise&last=15s&compare=24m")
 	b.see("#verdict", "No answer a rise needs windows of one length")
 	for _, compare := range []time.Duration{2 * length, length} {
 		open(since, compare)

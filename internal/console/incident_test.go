@@ -121,12 +121,15 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.see("#ranking tbody tr", "0 B new")
 	b.photograph("rise")
 	b.click("#ranking tbody a")
-	b.see("#ranking tbody tr", "?sig=")
+	b.see("#item-body", "hull north")
 	seeStart := func(chart string) {
 		b.eval(fmt.Sprintf(`document.querySelector('%s button[value="5m"]').click()`, chart))
 		b.await(fmt.Sprintf(`document.querySelectorAll("%[1]s .column .known").length > 0 && document.querySelector("%[1]s .column:has(.known)").ariaLabel.match(/:\d\d(:\d\d)? /)[0]`, chart),
 			strings.TrimSuffix(began.Format(":04:05"), ":00")+" ")
 	}
+	seeStart("#item-body")
+	b.click("#item-body p a")
+	b.see("#ranking tbody tr", "?sig=")
 	seeStart("#over-time")
 	b.photograph("incident")
 	b.click("#ranking tbody a")

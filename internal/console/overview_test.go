@@ -32,7 +32,7 @@ func TestTheOverviewShowsARecentAnswerUntilTheFreshOneArrives(t *testing.T) {
 	b.see("#item-key", "/video/training/module-0.mp4")
 	b.see("#ranking-title", "Top 100 by misses")
 	b.see("#ranking", "Requests Hit ratio")
-	b.see("#ranking-scope", "All keys · all branches · since")
+	b.see("#ranking-scope", "All keys · all branches · from ")
 }
 
 func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {

@@ -141,6 +141,9 @@ func (p *pretend) top(r *http.Request) any {
 	if since, err := time.Parse(time.RFC3339, q.Get("since")); err == nil {
 		a.Since = &since
 	}
+	if until, err := time.Parse(time.RFC3339, q.Get("until")); err == nil {
+		a.Until = &until
+	}
 	if last, err := time.ParseDuration(q.Get("last")); err == nil {
 		a.Since = new(time.Now().Add(-last).Truncate(time.Hour))
 	}

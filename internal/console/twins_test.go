@@ -31,7 +31,7 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 	t.Parallel()
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
-	texts := []string{"", "now", "today", "yesterday", "3h", "2h", "15m", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
+	texts := []string{"", "now", "today", "yesterday", "Today", "NOW", "3h", "2h", "15m", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
 		"2027-03-28T09:10:00+05:45", "2027-03-28T09:00:00Z", "2027-02-30", "25:00", "0s", "-3h", "h", "soon"}
 	for _, name := range []string{"Europe/Oslo", "Asia/Kolkata", "America/St_Johns"} {
 		zone, err := time.LoadLocation(name)

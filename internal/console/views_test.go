@@ -2,7 +2,6 @@ package console
 
 import (
 	"fmt"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -37,45 +36,28 @@ func (b tab) moveTo(zone string) {
 	}
 }
 
-func TestAPathOpensOnlyItsOwnKeys(t *testing.T) {
-	t.Parallel()
-	b := openTab(t)
-	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks})
-	post(t, fleet.Branches[0].URL, "key\tbytes_saved\n/app.js?v=1\t1000\n/app.js?v=2\t1000\n/app.js\t7\n/app.js.map\t900000\n/app.json?v=1\t500000\n")
-	b.open(fleet.CoordinatorURLs[0] + "?group=path&wait=10s")
-	b.click(`#ranking a[title="/app.js"]`)
-	b.see("#ranking", "v=2")
-	b.await(`"[" + [...document.querySelectorAll("#ranking a.key")].map((a) => a.title) + "]"`, "[/app.js?v=1,/app.js?v=2]")
-	b.see("#sources", "2.000 kB")
-	b.see("#bare-path", "/app.js without a query: 7 B")
-	b.photograph("path")
-	b.click("#bare-path a")
-	b.see("#item-body", "Bytes saved 7 B")
-}
-
 func TestARowOpensInTheWindowOfItsAnswer(t *testing.T) {
 	t.Parallel()
-	b, args := openTab(t), []string{"--hour=1m"}
-	fleet := launchtest.Start(t, launch.Spec{Branches: 1, Links: launch.NoLinks, BranchArgs: args, CoordinatorArgs: args})
+	b, fleet := openTab(t), startQuickFleet(t)
 	post(t, fleet.Branches[0].URL, "key\tbytes_saved\nkey\t7\ndir/key\t5\n")
 	b.open(fleet.CoordinatorURLs[0] + "?last=40s&depth=1&wait=10s")
 	b.see("#ranking", "dir/")
 	_, since, _ := strings.Cut(b.eval(`document.querySelector("#ranking-scope").innerText`), "since ")
 	time.Sleep(5 * time.Second) // one of this fleet's steps
 	b.click(`#ranking a[title="key"]`)
-	b.see("#item-body", "since "+since)
+	b.see("#item-body", "from "+since+" to ")
 	b.click("#item-close")
 	b.await(`location.search.includes("key=")`, "false")
 	b.click(`#ranking a[title="dir/"]`)
 	b.see("#ranking", "dir/key")
-	b.see("#ranking-scope", "since "+since)
+	b.see("#ranking-scope", "from "+since+" to ")
 }
 
 func TestALinkKeepsItsWindowInAnyZone(t *testing.T) {
 	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
 	window := func() string {
-		b.see("#ranking-scope", "since ")
+		b.see("#ranking-scope", "from ")
 		q := p.questions()[len(p.questions())-1].URL.Query()
 		return q.Get("since") + " to " + q.Get("until")
 	}
@@ -95,10 +77,8 @@ func TestALinkKeepsItsWindowInAnyZone(t *testing.T) {
 
 	b.open(p.url + "?last=15m")
 	b.see("#verdict", "Exact")
-	b.eval(`navigator.clipboard.writeText = async (text) => (window.copied = text)`)
-	b.click("#copy-link")
-	if copied, err := url.Parse(b.eval("copied")); err != nil || copied.Query().Has("last") || !strings.HasSuffix(copied.Query().Get("since"), ":00:00Z") {
-		t.Errorf("copied %v: %v", copied, err)
+	if copied := b.copyLink(); copied.Query().Has("last") || !strings.HasSuffix(copied.Query().Get("since"), ":00:00Z") {
+		t.Errorf("copied %v", copied)
 	}
 }
 

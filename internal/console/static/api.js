@@ -31,6 +31,12 @@ export const query = (values) =>
 
 class Unauthorized extends Error {}
 
+// A Refused question is one that the coordinator has found wrong.
+export class Refused extends Error {}
+
+// Unanswered means that the coordinator is down or hangs.
+export class Unanswered extends Error {}
+
 // get returns a decoded reply, or throws an Error that says what to change. Each attempt, but no wait for a token, runs inside timed.
 export async function get(path, values = {}, signal, timed = (attempt) => attempt(signal)) {
   for (;;) {
@@ -47,7 +53,7 @@ async function getWithToken(path, values, signal) {
     const token = sessionStorage.getItem("token");
     const headers = token ? { Authorization: `Bearer ${token}` } : {};
     const reply = await fetch(`v1/${path}?${query(values)}`, { headers, signal }).catch((error) => {
-      throw signal?.aborted ? error : new Error("The coordinator cannot be reached.");
+      throw signal?.aborted ? error : new Unanswered("The coordinator cannot be reached.");
     });
     byId("token-refused").hidden = true;
     if (reply.ok) return reply.json();
@@ -58,6 +64,7 @@ async function getWithToken(path, values, signal) {
       await new Promise((wake) => setTimeout(wake, 1000 * pause));
       continue;
     }
+    if (reply.status === 400) throw new Refused(message);
     if (reply.status !== 401 && reply.status !== 403) throw new Error(message);
     byId("token-refused").hidden = !token;
     throw new Unauthorized(message);
@@ -83,7 +90,7 @@ export function watched(path, values, signal, late) {
 // poll is get for what a page shows as the present state. A coordinator that hangs keeps its
 // connections open, so that no request fails. Then poll calls late with an Error, and in the end throws it.
 export async function poll(path, signal, late) {
-  const silence = new Error("The coordinator is not answering.");
+  const silence = new Unanswered("The coordinator is not answering.");
   return get(path, {}, signal, async (attempt) => {
     const givenUp = AbortSignal.timeout(silentMillis);
     const timer = setTimeout(() => signal.aborted || late(silence), lateMillis);
@@ -98,10 +105,12 @@ export async function poll(path, signal, late) {
 }
 
 // keepFresh calls refresh now, and then every so often. While the page cannot be seen, it waits until it can.
+// It then tells refresh that it has slept, since what is on show may be hours old.
 export async function keepFresh(signal, millis, refresh) {
-  for (let first = true; !signal.aborted; first = false) {
-    await refresh(first);
+  for (let first = true, slept = false; !signal.aborted; first = false) {
+    await refresh({ first, slept });
     await new Promise((wake) => setTimeout(wake, millis));
-    if (document.hidden) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
+    slept = document.hidden;
+    if (slept) await new Promise((wake) => document.addEventListener("visibilitychange", wake, { once: true }));
   }
 }

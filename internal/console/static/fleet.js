@@ -17,6 +17,9 @@ const largeGroup = 150;
 const mostCells = 2500;
 const mostGroups = 250;
 
+// noLabel stands in the address for a map without groups.
+const noLabel = "(none)";
+
 const conditions = ["down", "behind", "warned", "up"];
 const condition = (b) => (b.state === "up" && b.warnings?.length ? "warned" : b.state);
 const kbps = (b) => b.measured_kbps || b.kbps;
@@ -39,19 +42,27 @@ let figures = {};
 let trafficIsExact = false;
 const scaleInUse = () => linkScales[colour.value] ?? figures[colour.value];
 
-export async function showFleet(fleet, state, signal) {
+// leaveFleet forgets the branches. On a return they would pass for the present state of the fleet.
+export function leaveFleet() {
+  branches = [];
+  for (const id of ["tallies", "legend", "map", "branches"]) fill(byId(id));
+  fill(byId("list-title"), "Waiting for the coordinator…");
+  byId("branches-more").hidden = true;
+}
+
+export function showFleet(fleet, state, signal) {
   document.title = "Fleet · Treetop";
   knownLabels = fleet.labels;
-  if (group.length === 0) {
-    const labels = Object.keys(fleet.labels).filter((label) => label !== "name");
-    fill(group, labels.map((label) => option(label)), option("", "Nothing"));
-    group.value = regionAmong(labels) ?? group.value;
-  }
+  const labels = Object.keys(fleet.labels).filter((label) => label !== "name");
+  if (group.length === 0) fill(group, labels.map((label) => option(label)), option("", "Nothing"));
+  group.value = state.label === noLabel ? "" : labels.find((label) => label === state.label) ?? regionAmong(labels) ?? labels[0] ?? "";
+  filter.value = state.filter;
   setTraffic(fleet);
   if (byId("fleet-figures").children.length === 0) fill(byId("fleet-figures"), Object.entries(figures).map(([value, { title }]) => option(value, title)));
   for (const [select, value] of [[colour, state.colour], [period, state.period]]) select.selectedIndex = Math.max(0, [...select.options].findIndex((o) => o.value === value));
   period.parentElement.hidden = !figures[colour.value];
   if (branches.length > 0) draw();
+  else leaveFleet();
   let following;
   const followAnew = () => {
     following?.abort();
@@ -61,7 +72,8 @@ export async function showFleet(fleet, state, signal) {
   };
   if (figures[colour.value]) followAnew();
   else fill(byId("fleet-notes"));
-  while (!signal.aborted) {
+  keepFresh(signal, refreshMillis, async ({ slept }) => {
+    if (slept) showOutdated(new Error("Asking the coordinator again."));
     try {
       const list = await poll("branches", signal, showOutdated);
       ({ branches } = list);
@@ -71,8 +83,7 @@ export async function showFleet(fleet, state, signal) {
     } catch (error) {
       if (!signal.aborted) showOutdated(error);
     }
-    await new Promise((wake) => setTimeout(wake, refreshMillis));
-  }
+  });
 }
 
 function setTraffic({ counters }, answer) {
@@ -260,7 +271,7 @@ function choose(value) {
   const changes = { colour: value, period: period.value };
   // Another figure of the same window needs no new answer.
   if (traffic.size > 0 && figures[value] && period.value === (address.read().period || period.options[0].value)) {
-    history.replaceState(null, "", address.link(changes));
+    address.replace(changes);
     draw();
     return;
   }
@@ -268,10 +279,14 @@ function choose(value) {
   address.go(changes);
 }
 
-group.onchange = drawMap;
+group.onchange = () => {
+  address.replace({ label: group.value || noLabel });
+  if (branches.length > 0) drawMap();
+};
 colour.onchange = period.onchange = () => choose(colour.value);
 filter.oninput = () => {
+  address.replace({ filter: filter.value });
   markChosenGroup();
-  drawList();
+  if (branches.length > 0) drawList();
 };
 arrowKeys(byId("map"), "button");

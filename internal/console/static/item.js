@@ -1,4 +1,4 @@
-// The drawer that shows where one key's counts come from.
+// The drawer that shows where the counts of one key, or of one path, come from.
 import * as address from "./address.js";
 import { get, watched } from "./api.js";
 import { historySection } from "./chart.js";
@@ -6,6 +6,7 @@ import { banner, byId, caveat, el, fill, paged, set, shareFigure, tally } from "
 import { asOf, atBranch, counted, figure, hasAnswered, hasLoss, ratios, regionAmong, sentence, share, takenAt, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
 import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
+import { windowOf } from "./window.js";
 
 const dialog = byId("item");
 const rowsPerPage = 8;
@@ -13,19 +14,43 @@ const rowsPerPage = 8;
 byId("item-close").onclick = () => dialog.close();
 // A click on the backdrop is a click on the dialog, to the left of its box.
 dialog.onclick = (event) => event.target === dialog && event.offsetX < 0 && dialog.close();
-dialog.onclose = () => !dialog.open && address.read().key && address.go({ key: "" });
+dialog.onclose = () => !dialog.open && address.read().key && address.closeKey();
 
-export async function showItem(fleet, key, question, scope, signal) {
-  if (!key) return dialog.close();
+export const closeItem = () => dialog.close();
+
+// showItem looks up a row of the list that asking has asked for, in the same branches and window.
+export async function showItem(fleet, key, question, asking, signal) {
   fill(byId("item-key"), key);
   fill(byId("item-body"), banner("waiting", "Asking", "Waiting for the branches…"));
   if (!dialog.open) dialog.showModal();
   const late = (error) => fill(byId("item-body"), banner("problem", "No answer yet", error.message));
   try {
-    fill(byId("item-body"), describe(await watched("item", { key, also: question.by, ...scope }, signal, late), question, fleet, signal));
+    // Only the list's answer tells which window it has.
+    const list = await asking.answer;
+    if (signal.aborted) return;
+    const answer = await watched("item", { key, group: question.group, also: question.by, ...asking.scope }, signal, late);
+    fill(byId("item-key"), answer.key);
+    fill(byId("item-body"), describe(answer, list, question, fleet, signal));
   } catch (error) {
     if (!signal.aborted) fill(byId("item-body"), banner("problem", "No answer", error.message));
   }
+}
+
+// keysOfPath says what a path's totals add up, and leads to those keys.
+function keysOfPath(answer) {
+  // A key that starts with a question mark is a path by itself.
+  if (!answer.by_path || answer.key.startsWith("?")) return false;
+  const changes = { ...windowOf(answer), prefix: `${answer.key}?`, depth: "", group: "", contains: [], exclude: [], suffix: [], sort: "", key: "" };
+  return el("p.note", "This adds up the path with any query or none. ",
+    set(el("a", "List its keys"), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }));
+}
+
+// rowNote explains why the row has another figure. A lookup takes snapshots of its own.
+function rowNote(answer, list) {
+  const row = list?.items.find((item) => item.key === answer.key);
+  const listed = row && (row.now ?? row.among_answered ?? row);
+  return Boolean(listed) && listed.lower !== answer.lower[list.by] && el("p.note",
+    `The list has ${figure(list.by, listed, list)}, ${asOf(takenAt(list))}. These figures are from newer snapshots.`);
 }
 
 // total writes one of a key's counters. An answer leaves out those that no branch counts.
@@ -46,7 +71,7 @@ export async function showBarePath({ prefix, by }, scope, signal) {
   }
 }
 
-function describe(answer, question, { counters }, signal) {
+function describe(answer, list, question, { counters }, signal) {
   const { holders, missing } = answer;
   const exact = answer.status === "exact";
   const covered = new Set([...Object.keys(answer.snapshots), ...missing.map((m) => m.branch)]).size;
@@ -55,6 +80,7 @@ function describe(answer, question, { counters }, signal) {
   const groupOf = (h) => h.labels?.[group] || "(none)";
   return [
     el("p.note", `Counted at ${exact && !hasLoss(answer) ? "" : "≥ "}${counted(holders.length, "branch", "branches")} · ${windowUsed(answer, question)}`),
+    keysOfPath(answer),
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, ${asOf(takenAt(answer))}.`)
       : banner("incomplete", "Incomplete",
@@ -64,7 +90,8 @@ function describe(answer, question, { counters }, signal) {
     el("div.tallies",
       counters.map((counter) => tally(sentence(words(counter)), total(counter, answer))),
       ratios.map(({ title, field }) => answer[field] !== undefined && tally(title, `${exact && !hasLoss(answer) ? "" : "≈ "}${share(answer[field], 1)}`))),
-    historySection({ key: answer.key }, question, signal, { first: "hour" }),
+    rowNote(answer, list),
+    historySection({ key: answer.key, group: question.group }, question, signal, { first: "hour" }),
     // The answer does not have the labels of a missing branch, so it may belong to any group.
     group && breakdown(group, answer, exact, question.by, groupOf, (members) => counted(members.length, "branch", "branches")),
     holders.length > 0 && breakdown("branch", answer, true, question.by, (h) => h.branch, ([h]) => group && groupOf(h)),

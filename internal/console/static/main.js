@@ -1,11 +1,15 @@
 // Starts the page, and shows whichever view the address names.
 import * as address from "./address.js";
-import { askForToken, poll } from "./api.js";
-import { byId, fill } from "./dom.js";
-import { showFleet } from "./fleet.js";
+import { askForToken, poll, Unanswered } from "./api.js";
+import { byId, fill, set } from "./dom.js";
+import { leaveFleet, showFleet } from "./fleet.js";
 import { showOverview } from "./overview.js";
 import { offerSignIn } from "./session.js";
 import { leaveTop, showTop } from "./top.js";
+import { fleetTimes } from "./window.js";
+
+// How soon a page that has not started tries its coordinator again.
+const retryMillis = 3000;
 
 function setTheme(theme) {
   if (theme) document.documentElement.dataset.theme = theme;
@@ -29,8 +33,9 @@ async function show() {
   const state = address.read();
   const view = address.viewOf(state);
   if (view !== "top") leaveTop();
+  if (view !== "fleet") leaveFleet();
   if (byId(`${view}-view`).hidden) scrollTo(0, 0);
-  byId("problem").hidden = true;
+  if (fleet) byId("problem").hidden = true;
   for (const name of ["overview", "top", "fleet"]) {
     byId(`${name}-view`).hidden = name !== view || !fleet;
     byId(`to-${name}`).ariaCurrent = name === view ? "page" : null;
@@ -40,9 +45,11 @@ async function show() {
     byId("problem").hidden = true;
   } catch (error) {
     if (!signal.aborted) report(error);
+    if (error instanceof Unanswered) setTimeout(() => signal.aborted || show(), retryMillis);
     return;
   }
   if (signal.aborted) return;
+  set(fleetTimes, { hour_seconds: fleet.hour_seconds, step_seconds: fleet.step_seconds });
   byId(`${view}-view`).hidden = false;
   if (view === "fleet") showFleet(fleet, state, signal);
   else if (view === "overview") showOverview(fleet, state, signal);
@@ -56,6 +63,7 @@ addEventListener("popstate", show);
 addEventListener("pageshow", ({ persisted }) => {
   if (!persisted) return;
   leaveTop();
+  leaveFleet();
   show();
 });
 addEventListener("keydown", (event) => {

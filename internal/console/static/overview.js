@@ -60,12 +60,16 @@ export function showOverview(fleet, state, signal) {
   panels.forEach(drawPanel);
   drawSummary(page);
   // The questions leave together, so they share their calls to each branch, and mostly their snapshots.
-  keepFresh(signal, refreshMillis, (first) => Promise.all(panels.concat(page.ratio ?? []).map(async (panel) => {
+  keepFresh(signal, refreshMillis, ({ first, slept }) => Promise.all(panels.concat(page.ratio ?? []).map(async (panel) => {
+    if (slept && panel.card) drawPanel(set(panel, { updating: true }));
     await ask(panel, page, first ? recent : shared, signal);
     if (panel.updating) await ask(panel, page, "", signal);
   })));
   // A question may wait for ever, and must not keep the fleet's health from being renewed.
-  keepFresh(signal, refreshMillis, () => askOfFleet(page, signal));
+  keepFresh(signal, refreshMillis, ({ slept }) => {
+    if (slept) drawSummary(set(page, { branches: undefined }));
+    return askOfFleet(page, signal);
+  });
 }
 
 async function askOfFleet(page, signal) {
@@ -142,8 +146,18 @@ function hitRatio({ answer, error }) {
   return figure;
 }
 
-function health(branches, outdated) {
-  const up = branches?.filter((b) => b.state === "up").length;
+// missingNow returns an answer's missing branches. The answer and the fleet's list differ in age, so where
+// they disagree the newer one holds: a branch that has been heard from since is no longer called unreachable.
+function missingNow(answer, branches = []) {
+  const heard = new Map(branches.filter((b) => b.state !== "down").map((b) => [b.name, new Date(b.last_contact)]));
+  const asked = takenAt(answer);
+  const isBack = (m) => m.reason === "unreachable" && heard.get(m.branch) > Math.max(asked, new Date(m.last_contact ?? 0));
+  return answer.missing.map((m) => (isBack(m) ? { ...m, reason: "unreachable when asked, but back now" } : m));
+}
+
+function health(branches, missing, outdated) {
+  const unreachable = new Set(missing.filter((m) => m.reason === "unreachable").map((m) => m.branch));
+  const up = branches?.filter((b) => b.state === "up" && !unreachable.has(b.name)).length;
   const warned = branches?.filter((b) => b.warnings?.length).length;
   const card = tally("Branches up", branches ? `${grouped(up)} of ${grouped(branches.length)}` : outdated ? "unknown" : "…", up < branches?.length ? "down" : warned > 0 && "warned");
   const changes = { view: "fleet" };
@@ -168,19 +182,20 @@ function leastCounted(answers) {
 function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
   const byCounter = new Map(panels.filter((panel) => !panel.question.depth).map((panel) => [panel.question.by, panel]));
   const requests = byCounter.get("requests");
-  refill(byId("summary"),
-    [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
-    ratio && hitRatio(ratio),
-    health(branches, outdated));
-
   const answers = panels.map((panel) => panel.answer).filter(Boolean);
   // The lists differ in how far they are proven, so the banner speaks only of who is missing.
   const worst = answers.filter((a) => a.status !== "exact").sort((a, b) => b.missing.length - a.missing.length)[0];
+  const missing = worst ? missingNow(worst, branches) : [];
+  refill(byId("summary"),
+    [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
+    ratio && hitRatio(ratio),
+    health(branches, missing, outdated));
+
   const notes = coverageNotes(leastCounted(answers), answers[0]?.branches);
   fill(byId("overview-notes"),
     outdated && banner("problem", "Out of date", `${outdated.message} What is shown may be out of date.`),
     worst && banner("incomplete", "Incomplete",
-      worst.answered && `${grouped(worst.answered.branches)} of ${counted(worst.branches, "branch", "branches")} answered, and the figures are theirs. `, whoIsMissing(worst.missing, worst.branches, new Date()),
+      worst.answered && `${grouped(worst.answered.branches)} of ${counted(worst.branches, "branch", "branches")} answered, and the figures are theirs. `, whoIsMissing(missing, worst.branches, new Date()),
       worst.missing.length > 0 && " The true figures may be higher, and their order may differ.", lackNotes(worst.missing),
       unverifiedNote(answers.find((a) => a.unverified)?.unverified), ratioNote(...answers)),
     caveat(notes));

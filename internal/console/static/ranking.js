@@ -5,6 +5,7 @@ import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } f
 import { compared } from "./earlier.js";
 import { amount, figure, grouped, hasAnswered, hasLoss, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { whyEmpty } from "./verdict.js";
+import { wasWidened, windowOf } from "./window.js";
 
 const rowsPerPage = 200;
 const keyTail = 16;
@@ -68,12 +69,8 @@ export const ratioNote = (...answers) => (answers.some((a) => a.items.some((item
 // isGroup reports whether an item stands for all the keys that start with its text.
 const isGroup = ({ prefix = "", depth }, key) => depth > 0 && key.slice(prefix.length).split("/").length > depth;
 
-// opening returns what a click on a row changes: it opens a key, goes one level down in a group, or lists the keys of a path.
-function opening(question, answer, key) {
-  if (isGroup(question, key)) return { ...address.windowOf(answer), prefix: key, depth: "1", key: "" };
-  // A key that starts with a question mark is a path by itself.
-  return question.group && !key.startsWith("?") ? { ...address.windowOf(answer), prefix: `${key}?`, depth: "", group: "", contains: [], exclude: [], suffix: [], sort: "", key: "" } : { key };
-}
+// opening returns what a click on a row changes: it goes one level down in a group, in the same times, or opens a key or a path.
+const opening = (question, times, key) => (isGroup(question, key) ? { ...times, prefix: key, depth: "1", key: "" } : { key });
 
 // drawRanking fills a table. Each row links to the address with some changes, and with that row opened.
 function drawRanking(table, more, question, answer, { brief, changes }) {
@@ -81,7 +78,7 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
   // With a branch missing, only the others' rises are known.
   const partial = answer.sort && answer.answered;
   const [rest, plotted] = [(partial || answer).unlisted_upper, (item) => (partial ? item.among_answered : item)];
-  const columns = figureColumns(question, answer, brief);
+  const [columns, times] = [figureColumns(question, answer, brief), windowOf(answer)];
   // A narrow screen has no room for the header, so each figure carries its column's title.
   const cell = ({ title }, content) => {
     const td = el("td.number.figure", content);
@@ -91,10 +88,10 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
   // Unbounded bars need room in which to fade out.
   const scale = Math.max(...items.map(plotted).map((item) => Number(item.upper ?? 1.15 * item.lower)), Number(rest));
   const row = (item) => {
-    const target = { ...changes, ...opening(question, answer, item.key) };
+    const target = { ...changes, ...opening(question, times, item.key) };
     return set(el("tr",
       el("td.number.soft.rank", String(item.rank)),
-      el("td.name", keyLink(item.key, address.link({ ...target, ...address.windowOf(answer) }), item === items[0])),
+      el("td.name", keyLink(item.key, address.link({ ...target, ...times }), item === items[0])),
       !brief && el("td.plot", bar(plotted(item).lower, plotted(item).upper, scale)),
       columns.map((column) => cell(column, column.of(item))),
     ), { onclick: (event) => address.follow(event, target) });
@@ -102,11 +99,12 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
   const body = paged(el("tbody"), more, items, row, rowsPerPage);
   if (items.length === 0) return fill(table, fill(body, el("tr", el("td.empty", whyEmpty(question, answer)))));
 
-  const head = el("thead", el("tr", el("th.number", "#"), el("th.name", question.depth ? "Directory or key" : "Key"), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
+  const noun = question.group ? "path" : "key";
+  const head = el("thead", el("tr", el("th.number", "#"), el("th.name", question.depth ? `Directory or ${noun}` : sentence(noun)), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
   const restBar = bar(0, rest, scale);
   restBar.classList.add("rest");
   const foot = !brief && rest !== "0" && el("tfoot", el("tr.soft",
-    el("td.rank"), el("td.name", question.depth ? "Any other" : "Any other key"), el("td.plot", restBar), columns.map((column) => cell(column, column.rest?.(rest)))));
+    el("td.rank"), el("td.name", question.depth ? "Any other" : `Any other ${noun}`), el("td.plot", restBar), columns.map((column) => cell(column, column.rest?.(rest)))));
   return fill(table, head, body, foot);
 }
 
@@ -114,7 +112,7 @@ function drawRanking(table, more, question, answer, { brief, changes }) {
 export function rankingTable(question, answer, changes) {
   const table = el("table.ranking.brief");
   arrowKeys(table, "a");
-  return drawRanking(table, el("footer", el("button")), question, answer, { brief: true, changes: { ...changes, ...address.windowOf(answer) } });
+  return drawRanking(table, el("footer", el("button")), question, answer, { brief: true, changes: { ...changes, ...windowOf(answer) } });
 }
 
 export function showRanking(question, answer) {
@@ -128,6 +126,7 @@ export function showRanking(question, answer) {
     question.depth && `grouped at depth ${question.depth}`,
     question.where.join(", ") || "all branches",
     windowUsed(answer, question),
+    wasWidened(question, answer) && "widened to times that branches still keep",
   ].filter(Boolean).join(" · "), answer.before && [el("br"), earlierNote(answer)]);
   set(byId("up"), { hidden: !question.depth || !question.prefix, onclick: () => address.go({ prefix: question.prefix.replace(/[^/]*\/?$/, "") }) });
   drawRanking(byId("ranking"), byId("ranking-more"), question, compared(answer), {});

@@ -3,6 +3,7 @@ import * as address from "./address.js";
 import { el, fill, paged, set, shareFigure } from "./dom.js";
 import { atBranch, grouped, hasAnswered, regionAmong, trafficFigure } from "./format.js";
 import { bar } from "./ranking.js";
+import { windowOf } from "./window.js";
 
 const rowsAtFirst = 8;
 const rowsPerPage = 50;
@@ -18,11 +19,11 @@ export const answered = (sources) => sources.reduce((sum, source) => sum + sourc
 // sourceTable lists one label's values. Each links to the question, narrowed to those branches.
 export function sourceTable(question, answer, label) {
   const sources = answer.sources[label];
-  const whole = answered(sources);
+  const [whole, times] = [answered(sources), windowOf(answer)];
   // The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
   const lacks = (value) => answer.missing.some((m) => hasAnswered(m) && (label !== "name" || m.branch === value));
   const row = ({ value, missing, traffic }) => {
-    const changes = { ...question, ...address.windowOf(answer), view: "top", key: "", where: [...question.where.filter((w) => !w.toLowerCase().startsWith(`${label.toLowerCase()}=`)), `${label}=${value}`] };
+    const changes = { ...question, ...times, view: "top", key: "", where: [...question.where.filter((w) => !w.toLowerCase().startsWith(`${label.toLowerCase()}=`)), `${label}=${value}`] };
     const sum = BigInt(Math.round(traffic));
     const name = value ? set(el("a", value), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }) : "(none)";
     return el("tr",

@@ -1,18 +1,18 @@
 // The question form, and the asking of its question.
 import * as address from "./address.js";
-import { get, poll } from "./api.js";
+import { get, poll, Refused } from "./api.js";
 import { historySection } from "./chart.js";
 import { isUnproven } from "./compare.js";
 import { banner, byId, caveat, el, fill, option, set } from "./dom.js";
 import { age, asOf, counted, csv, grouped, size, takenAt, words } from "./format.js";
-import { showBarePath, showItem } from "./item.js";
+import { closeItem, showBarePath, showItem } from "./item.js";
 import { ratioNote, showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
 import { groupLabel, showSources } from "./sources.js";
 import { joinTexts, splitTexts, splitWhere } from "./terms.js";
 import { outsiders, turnout } from "./turnout.js";
 import { coverageNotes, doubts } from "./verdict.js";
-import { anchored, inLocalTime, resolve } from "./window.js";
+import { anchored, inLocalTime, resolve, widerWindows, windowOf } from "./window.js";
 
 const form = byId("question");
 const fields = ["k", "by", "prefix", "depth", "group", "last", "compare", "sort", "wait"];
@@ -28,12 +28,13 @@ let formFleet;
 export function leaveTop() {
   current?.cancel.abort();
   current = undefined;
+  closeItem();
   byId("answer").hidden = true;
   fill(byId("verdict"));
 }
 
 export function showTop(fleet, state, signal) {
-  const { view, period, colour, key, ...question } = state;
+  const question = address.questionOf(state);
   question.k ||= "100";
   question.by ||= fleet.counters.includes("bytes_saved") ? "bytes_saved" : fleet.counters[0];
   document.title = `Top ${question.k} by ${words(question.by)} · Treetop`;
@@ -47,9 +48,10 @@ export function showTop(fleet, state, signal) {
     }
     current?.cancel.abort();
     current = { id, cancel: new AbortController() };
-    ask(fleet, question, current);
+    current.answer = ask(fleet, question, current);
   }
-  showItem(fleet, current.scope ? key : "", question, current.scope, signal);
+  if (current.scope && state.key) showItem(fleet, state.key, question, current, signal);
+  else closeItem();
 }
 
 function fillForm(fleet, question) {
@@ -85,9 +87,9 @@ form.onsubmit = (event) => {
   submit({ ...Object.fromEntries(values), ...anchored(...times, new Date(), formFleet), also: text("also").split(","), where: splitWhere(text("where"), formFleet.labels) });
 };
 
-// A window starts either since a time or so long ago, so writing one clears the other.
+// A window either has its times or is the last so long, so writing one clears the other.
 form.elements.since.oninput = () => (form.elements.last.value = "");
-form.elements.last.oninput = () => (form.elements.since.value = "");
+form.elements.last.oninput = () => (form.elements.since.value = form.elements.until.value = "");
 // A rise needs two windows.
 form.elements.sort.onchange = () => {
   const { sort, compare, last, since } = form.elements;
@@ -97,31 +99,59 @@ form.elements.sort.onchange = () => {
 };
 byId("more-fields").onclick = ({ currentTarget: button }) => (button.ariaExpanded = String(button.ariaExpanded !== "true"));
 
-// ask sets asking.scope, which an item's question shares, before it first waits.
+// getTop asks a question. A rise needs the same times in both windows, and branches keep ever fewer of the
+// earlier one's. So a list or a link that has grown too old for its own times gets the narrowest that will do.
+async function getTop(values, signal) {
+  const wider = values.sort === "rise" && values.since ? widerWindows(values) : [];
+  let refusal;
+  for (const times of [{}, ...wider]) {
+    try {
+      return await get("top", { ...values, ...times }, signal);
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      refusal ??= error;
+    }
+  }
+  throw refusal;
+}
+
+// ask resolves to the answer, if there is one. It sets asking.scope, which an item's question shares, before it first waits.
 async function ask(fleet, question, asking) {
   const { signal } = asking.cancel;
   const askedAt = new Date();
+  const focused = document.activeElement;
   const tag = crypto.getRandomValues(new Uint32Array(2)).join("-");
   const answered = new AbortController();
   fill(byId("verdict"), banner("waiting", "Asking", "Waiting for the branches…"));
   byId("answer").ariaBusy = "true";
   byId("export").disabled = byId("copy-link").disabled = true;
   followProgress(tag, AbortSignal.any([signal, answered.signal]));
+  let answer;
   try {
     asking.scope = { where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
-    const answer = await get("top", { ...question, ...asking.scope, sources: question.sort !== "rise" && [groupLabel(fleet), "name"], explain: "true", tag }, signal);
-    set(asking.scope, address.windowOf(answer));
+    answer = await getTop({ ...question, ...asking.scope, sources: question.sort !== "rise" && [groupLabel(fleet), "name"], explain: "true", tag }, signal);
+    set(asking.scope, windowOf(answer));
     showAnswer(question, answer, askedAt, signal);
+    restoreFocus(focused);
     showBarePath(question, asking.scope, signal);
   } catch (error) {
     if (signal.aborted) return;
-    fill(byId("verdict"), banner("problem", "No answer", error.message));
+    const problem = banner("problem", "No answer", error.message);
+    if (error instanceof Refused && question.sort === "rise") problem.append(set(el("button", "Sort by total"), { onclick: () => submit({ sort: "" }) }));
+    fill(byId("verdict"), problem);
     byId("answer").hidden = true;
     asking.id = null;
   } finally {
     answered.abort();
   }
   byId("answer").ariaBusy = "false";
+  return answer;
+}
+
+// restoreFocus gives the first row the focus, if the link or button that asked has gone with the last answer.
+function restoreFocus(asker) {
+  if (asker === document.body || asker.checkVisibility() || ![asker, document.body].includes(document.activeElement)) return;
+  (byId("ranking").querySelector("a") ?? form.elements.prefix).focus({ preventScroll: true });
 }
 
 async function followProgress(tag, signal) {
@@ -179,7 +209,7 @@ function showAnswer(question, answer, askedAt, signal) {
 }
 
 async function copyLink(answer) {
-  const [button, { href }] = [byId("copy-link"), new URL(address.link(address.windowOf(answer)), location)];
+  const [button, { href }] = [byId("copy-link"), new URL(address.link(windowOf(answer)), location)];
   fill(button, await navigator.clipboard.writeText(href).then(() => "Copied", () => "Copy it from the address bar"));
   setTimeout(() => fill(button, "Copy link"), 2000);
 }

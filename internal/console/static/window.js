@@ -1,13 +1,19 @@
 // The twin of the Go package window, in the browser's time zone.
+import { takenAt } from "./format.js";
 
 const stepHours = 2;
 const keptHours = 48;
+
+// fleetTimes has the lengths of the fleet's hour and step, once the page has asked for them.
+export const fleetTimes = { hour_seconds: 3600, step_seconds: 300 };
+
+const stamp = (time) => (time === undefined ? "" : new Date(time).toISOString().replace(".000", ""));
 
 const midnight = (time, days) => new Date(time.getFullYear(), time.getMonth(), time.getDate() + days);
 
 function parse(text, now) {
   const named = new Map([["now", now], ["today", midnight(now, 0)], ["yesterday", midnight(now, -1)]]);
-  if (named.has(text)) return named.get(text);
+  if (named.has(text.toLowerCase())) return named.get(text.toLowerCase());
   let m;
   if ((m = /^(\d{1,4})d$/.exec(text))) return new Date(new Date(now).setDate(now.getDate() - m[1]));
   if ((m = /^(?:([\d.]+)h)?(?:([\d.]+)m)?(?:([\d.]+)s)?$/.exec(text))) {
@@ -45,14 +51,32 @@ export function resolve(sinceText, untilText, now, { hour_seconds, step_seconds 
     until = round(time, untilText, Math.ceil);
     if (until <= since || sinceText && time < parse(sinceText, now)) throw new Error("the window must end after it starts: all of yesterday is since yesterday, until today");
   }
-  const stamp = (time) => (time === undefined ? "" : new Date(time).toISOString().replace(".000", ""));
   return { since: stamp(since), until: stamp(until) };
 }
+
+// windowOf returns the changes to an address that name the window of an answer, whenever and in whichever time zone
+// they are read. An open end becomes the first time after the answer's snapshots that branches keep.
+export function windowOf(answer) {
+  const { since = "", until = "" } = answer;
+  if (!since || until) return { since, until, last: "" };
+  const step = 1000 * fleetTimes.step_seconds;
+  return { since, until: stamp(step * (Math.floor(Math.max(takenAt(answer), new Date(since)) / step) + 1)), last: "" };
+}
+
+// widerWindows returns ever wider ends for a window in RFC 3339: those that branches still keep when it is older.
+export function widerWindows({ since, until }) {
+  const round = (text, how, length) => text && stamp(length * how(new Date(text) / length));
+  const lengths = [1, 24].map((hours) => 1000 * hours * fleetTimes.hour_seconds);
+  return lengths.flatMap((length) => [until, round(until, Math.ceil, length)].map((end) => ({ since: round(since, Math.floor, length), until: end })));
+}
+
+// wasWidened reports whether an answer's window is not the one that an address has fixed in UTC.
+export const wasWidened = (question, answer) => ["since", "until"].some((end) => question[end]?.endsWith("Z") && Date.parse(question[end]) !== Date.parse(answer[end]));
 
 // anchored returns the ends for an address, which may be read on another day or in another zone. A length of time
 // means the same there, and stays as it is. So does a mistake, which the question will report.
 export function anchored(since, until, now, fleet) {
-  const isRelative = (text) => /^(now|[\d.hmsd]+)$/.test(text);
+  const isRelative = (text) => /^(now|[\d.hmsd]+)$/i.test(text);
   try {
     const times = resolve(since, until, now, fleet);
     return { since: isRelative(since) ? since : times.since, until: isRelative(until) ? until : times.until };
