@@ -265,7 +265,7 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 			continue
 		}
 		if p.Source != nil && p.Source.Lost.Any() {
-			m.Lost = loss(p.Source.Lost)
+			m.Lost = Loss(p.Source.Lost)
 		}
 		m.Silent = p.Missing && m.Answered()
 		m.Branch, m.Reason = names[b], cmp.Or(m.Reason, client.Late)

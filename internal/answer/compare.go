@@ -63,7 +63,7 @@ func (q Question) answered(it *client.Item, verdict *proof.Verdict, i int, count
 func Unlike(s *proof.Source) *report.Absence {
 	a, why := &report.Absence{Reason: client.Behind}, "some of its batches left this counter out"
 	if lost := s.Lost.Or(s.Before.Lost); lost.Any() {
-		a.Lost = loss(lost)
+		a.Lost = Loss(lost)
 	}
 	switch _, bounded := s.Before.Unnamed.Most(s.Selection.Counter); {
 	case !bounded:

@@ -55,7 +55,8 @@ func (o *Outcome) missingShare(parts []proof.Part) float64 {
 	return missing / all
 }
 
-func loss(lost item.Loss) *client.Loss {
+// Loss returns a loss as an answer gives it.
+func Loss(lost item.Loss) *client.Loss {
 	l := &client.Loss{Until: time.Unix(lost.Until, 0).UTC()}
 	if lost.Since > 0 {
 		l.Since = new(time.Unix(lost.Since, 0).UTC())
@@ -64,7 +65,7 @@ func loss(lost item.Loss) *client.Loss {
 }
 
 func detailLost(lost item.Loss) string {
-	l, when := loss(lost), "before"
+	l, when := Loss(lost), "before"
 	if l.Since != nil {
 		when = "between " + l.Since.Format(time.RFC3339) + " and"
 	}

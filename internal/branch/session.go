@@ -377,6 +377,7 @@ func (r *replier) describe(snap snapshot) {
 	r.gaps = snap.Gaps()
 	r.standing.Coverage.LogGaps = uint32(len(r.gaps))
 	r.standing.Coverage.LastGap, r.standing.Coverage.LastMisplaced = snap.LastFlaws()
+	r.standing.Coverage.SetWrittenOff(snap.WrittenOff())
 	r.node.settings.hear(r.request.Settings)
 	r.standing.Receipts = r.node.witness.hearReceipts(r.request)
 	r.standing.Stamp = r.node.witness.hear(r.request)

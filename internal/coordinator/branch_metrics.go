@@ -27,6 +27,7 @@ var (
 
 	groupMissingDesc = trafficSeries("missing_branches", "The group's branches that are missing from the answer. The other series are over those that answered.")
 	groupLateDesc    = trafficSeries("late_start_branches", "Those that were not counting yet when the window began, if there are any. The rates and the share of the link are then too low.")
+	groupLossDesc    = trafficSeries("written_off_branches", "Those with an accepted loss or gap in the window, if there are any. The other series lack what was lost.")
 	groupSumDesc     = trafficSeries("sum", "A counter's sum in the window, unless some batch left it out. Only a question whose window has no start has it.", "counter")
 	groupRateDesc    = trafficSeries("per_second", "A counter's sum in the window, divided by the window's length, unless some batch left it out.", "counter")
 	groupLinkDesc    = trafficSeries("link_share", "The part of the roster's rates that bytes_missed took in the window.")
@@ -83,6 +84,9 @@ func collectGroup(g client.Group, seconds float64, gauge gauger) {
 	gauge(groupMissingDesc, float64(g.Missing))
 	if g.LateStart > 0 {
 		gauge(groupLateDesc, float64(g.LateStart))
+	}
+	if g.WrittenOff > 0 {
+		gauge(groupLossDesc, float64(g.WrittenOff))
 	}
 	for desc, ratio := range map[*prometheus.Desc]*float64{groupLinkDesc: g.LinkShare, groupHitsDesc: g.HitRatio, groupBytesDesc: g.ByteHitRatio} {
 		if ratio != nil {

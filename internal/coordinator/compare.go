@@ -97,16 +97,16 @@ func (n *Node) keepPace(q *question) {
 }
 
 // comparison describes the earlier window of an answer whose own has lasted so many seconds.
-func (n *Node) comparison(q *question, snapshots answer.Snapshots, length float64) *client.Earlier {
+func (n *Node) comparison(q *question, snapshots answer.Snapshots, missing []client.Missing, length float64) *client.Earlier {
 	var parts []part
 	for name, s := range snapshots {
 		if s.Before != nil {
 			parts = append(parts, part{branch: name, sinceSeq: s.Before.SinceSeq, seq: s.Before.Seq, counted: s.Coverage})
 		}
 	}
-	coverage := n.coverage(q.Selection.In(q.Before), item.CounterSet(0).With(q.Selection.Counter), parts)
+	coverage := n.answerCoverage(q.Selection.In(q.Before), item.CounterSet(0).With(q.Selection.Counter), parts, missing)
 	return &client.Earlier{
 		Since: *windowEnd(q.Before.Since), Until: *windowEnd(q.Before.Until), PartlyCounted: coverage.PartlyCounted, LateStart: coverage.LateStart,
-		BytesServed: coverage.BytesServed, LengthRatio: float64(q.Before.Until-q.Before.Since) / length,
+		BytesServed: coverage.BytesServed, WrittenOff: coverage.WrittenOff, LengthRatio: float64(q.Before.Until-q.Before.Since) / length,
 	}
 }

@@ -60,7 +60,7 @@ func namesOf(missing []client.Missing) map[string]bool {
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
 func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
 	var sums [item.MaxCounters]gapSum
-	coverage := client.Coverage{LateStart: lateStart(selection, parts)}
+	coverage := client.Coverage{LateStart: lateStart(selection, parts, nil)}
 	for counter, name := range n.config.Counters {
 		if counters.Has(counter) && (name == "bytes_saved" || name == "bytes_missed") {
 			coverage.BytesServed = bytesServed(parts)
@@ -136,9 +136,9 @@ func (s *gapSum) add(p part, counter int) {
 	}
 }
 
-// lateStart describes the parts that had no batch before the selection's window, or returns nil if there are none.
-func lateStart(selection item.Selection, parts []part) *client.LateStart {
-	var late client.LateStart
+// lateStart describes the parts that have no batch from before the selection's window, or returns nil if there are none.
+func lateStart(selection item.Selection, parts []part, writtenOff []client.WriteOff) *client.LateStart {
+	late := client.LateStart{Examples: []string{}}
 	for _, p := range parts {
 		if p.seq == 0 {
 			late.Never++
@@ -146,7 +146,10 @@ func lateStart(selection item.Selection, parts []part) *client.LateStart {
 			continue
 		}
 		late.Branches++
-		if len(late.Examples) < maxExamples {
+		// A branch whose loss began within the window, before which it had no batch, did start late.
+		if w := writeOffOf(writtenOff, p.branch); w != nil && (p.seq == 0 || w.Since == nil || w.Since.Unix() <= selection.Since) {
+			late.WrittenOff++
+		} else if len(late.Examples) < maxExamples {
 			late.Examples = append(late.Examples, p.branch)
 		}
 	}

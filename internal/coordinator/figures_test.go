@@ -78,6 +78,7 @@ func TestEveryCaveatReachesEveryOutput(t *testing.T) {
 	caveats := map[string]any{
 		"PartlyCounted": map[string]client.PartialCount{"bytes_saved": {Branches: 1}},
 		"LateStart":     &client.LateStart{Branches: 1},
+		"WrittenOff":    []client.WriteOff{{Branch: "shop"}},
 		"NotFed":        []string{"shop"},
 		"BytesServed":   &client.BytesServed{Branches: 1},
 		// These are no caveats.

@@ -151,10 +151,11 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
-	answer.Coverage = n.coverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered)
+	answer.Coverage = n.answerCoverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered, answer.Missing)
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
-		answer.Before = n.comparison(q, answer.Snapshots(), answer.Seconds)
+		answer.Before = n.comparison(q, answer.Snapshots(), answer.Missing, answer.Seconds)
+		answer.WrittenOff = oneForEachBranch(slices.Concat(answer.WrittenOff, answer.Before.WrittenOff))
 	}
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
@@ -225,7 +226,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
-	answer.Coverage = n.coverage(q.Selection, everyCounter, covered)
+	answer.Coverage = n.answerCoverage(q.Selection, everyCounter, covered, answer.Missing)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	if doubt != nil {
 		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil

@@ -36,6 +36,7 @@ var (
 	trafficDesc  = standingDesc("traffic", "The sum over every selected key, to about seven digits. Unless the answer is exact, it may lack that of missing branches.")
 	sampledDesc  = standingDesc("traffic_is_estimate", "1 if the traffic and its sources rest on a sample of some branch's keys, and absent otherwise.")
 	windowDesc   = standingDesc("window_seconds", "How long the answer's window is, if it has a start. That of last=15m is 15 to 20 minutes.")
+	lossDesc     = standingDesc("written_off_branches", "Branches with an accepted loss or gap that could have changed the figures.")
 	lateDesc     = standingDesc("late_start_branches", "Branches that were not counting yet when the window began.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
 
@@ -62,6 +63,7 @@ var (
 	beforeUpperDesc  = standingDesc("before_upper", "The most that the key had in the earlier window. +Inf means unbounded.", "key")
 	beforeWindowDesc = standingDesc("before_window_seconds", "How long the earlier window is.")
 	beforePartlyDesc = standingDesc("before_partly_counted_branches", "Branches that have not counted all of the ranked counter in the earlier window.")
+	beforeLossDesc   = standingDesc("before_written_off_branches", "Branches with an accepted loss or gap in the earlier window.")
 	beforeLateDesc   = standingDesc("before_late_start_branches", "Branches that were not counting yet when the earlier window began.")
 	beforeServedDesc = standingDesc("before_bytes_served_branches", "Branches whose bytes in the earlier window are those served, and not those fetched.")
 )
@@ -220,6 +222,7 @@ func collectCaveats(status client.Status, missing []client.Missing, doubt *clien
 	gauge(gapDesc, gaps)
 	gauge(doubtDesc, oneIf(doubt != nil))
 	gauge(servedDesc, float64(cmp.Or(coverage.BytesServed, &client.BytesServed{}).Branches))
+	gauge(lossDesc, float64(len(coverage.WrittenOff)))
 	gauge(notFedDesc, float64(len(coverage.NotFed)))
 	gauge(lateDesc, float64(cmp.Or(coverage.LateStart, &client.LateStart{}).Branches))
 	for counter, partial := range coverage.PartlyCounted {
@@ -248,6 +251,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 	if a.Before != nil {
 		gauge(beforeWindowDesc, a.Before.Until.Sub(a.Before.Since).Seconds())
 		gauge(beforePartlyDesc, float64(a.Before.PartlyCounted[a.By].Branches))
+		gauge(beforeLossDesc, float64(len(a.Before.WrittenOff)))
 		gauge(beforeLateDesc, float64(cmp.Or(a.Before.LateStart, &client.LateStart{}).Branches))
 		gauge(beforeServedDesc, float64(cmp.Or(a.Before.BytesServed, &client.BytesServed{}).Branches))
 	}

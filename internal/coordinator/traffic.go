@@ -98,13 +98,15 @@ type share struct {
 	// part is nil if it did not answer, and missing is nil unless the answer lists it.
 	part    *part
 	missing *client.Missing
+	// writtenOff means that the answer names a loss of the branch.
+	writtenOff bool
 }
 
 func sharesOf(found answer.Lookup) []*share {
 	shares := make([]*share, len(found.Entries))
 	byName := make(map[string]*share, len(shares))
 	for i, entry := range found.Entries {
-		shares[i] = &share{Entry: entry}
+		shares[i] = &share{Entry: entry, writtenOff: writeOffOf(found.WrittenOff, entry.Name) != nil}
 		byName[entry.Name] = shares[i]
 	}
 	for _, h := range found.Holders {
@@ -125,6 +127,9 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 	sums, bounded := map[string]client.Count{}, true
 	var parts []part
 	for _, s := range members {
+		if s.writtenOff {
+			g.WrittenOff++
+		}
 		if m := s.missing; m != nil {
 			g.Missing++
 			// What a branch has lost is in no snapshot, so the sums of the rest are still their own bounds.

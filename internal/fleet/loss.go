@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/window"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -84,4 +85,15 @@ func (f *Fleet) accept(ctx context.Context, name string, onlyGaps bool) (lost ma
 	// The loss is accepted even if this poll fails.
 	_, _ = s.poll(ctx, link.Urgent)
 	return lost, nil
+}
+
+// readWrittenOff takes the times of a branch's accepted losses. They change no count, so
+// impossible ones are put in range and too many are cut short, and neither is a violation.
+func readWrittenOff(c *wire.Coverage) (periods []window.Period) {
+	latest := latestMillis / 1000
+	for rest := c.GetWrittenOff(); len(rest) >= 2 && len(periods) < window.MaxWrittenOff; rest = rest[2:] {
+		since := min(max(rest[0], 0), latest)
+		periods = append(periods, window.Period{since, min(max(rest[1], since, 1), latest)})
+	}
+	return periods
 }

@@ -359,7 +359,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	s.hearStamp(standing)
 	seq := reply.Snapshot.Seq
 	got := before.complete(standing)
-	got.Seen = b.fleet.seenAt(reply.Snapshot)
+	got.Seen, got.WrittenOff = b.fleet.seenAt(reply.Snapshot), readWrittenOff(standing.GetCoverage())
 	lacking := got.Lacks(before.mark)
 	tip := before.completeTip(reply, got.Progress)
 	var unheld []lineage.Tip

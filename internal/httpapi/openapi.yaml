@@ -818,14 +818,27 @@ components:
     LateStart:
       type: object
       description: |
-        The branches that had taken no batch before the window began, or without `since`, that have taken none at all.
+        The branches that have no batch from before the window, or without `since`, that have none at all.
         They add 0 for the time before their first batch, whatever traffic they had. `status` is unaffected.
       required: [branches, never, examples]
       properties:
         branches: {type: integer}
         never: {type: integer, description: "How many of them had taken none by the window's end either."}
-        examples: {type: array, items: {type: string}, description: The first few of them.}
+        written_off: {type: integer, description: "How many of them may well have been counting, but have lost those batches. The answer's `written_off` names them."}
+        examples: {type: array, items: {type: string}, description: The first few of the others.}
         nothing_counted: {type: boolean, description: "That goes for every branch in `snapshots`, so the answer's zeros say nothing."}
+    WrittenOff:
+      type: array
+      description: |
+        Every branch with an accepted loss or gap that could have changed a figure of the answer, in either window of a comparison.
+        The figures lack what was lost. Without a window, `status` is unaffected.
+      items:
+        type: object
+        required: [branch, until]
+        properties:
+          branch: {type: string}
+          since: {type: string, format: date-time, description: "When the first such loss began. Absent if it may be from any earlier time."}
+          until: {type: string, format: date-time, description: When the last one ended.}
     PartlyCounted:
       type: object
       description: |
@@ -957,6 +970,7 @@ components:
             partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
             late_start: {$ref: "#/components/schemas/LateStart"}
             bytes_served: {$ref: "#/components/schemas/BytesServed"}
+            written_off: {$ref: "#/components/schemas/WrittenOff"}
         outsiders:
           type: array
           description: Keys that are not listed, but would be in the top k by their lower bounds, which count the missing branches at their old snapshots.
@@ -975,6 +989,7 @@ components:
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        written_off: {$ref: "#/components/schemas/WrittenOff"}
         unverified: {$ref: "#/components/schemas/Unverified"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
@@ -1028,6 +1043,7 @@ components:
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        written_off: {$ref: "#/components/schemas/WrittenOff"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Traffic:
@@ -1051,6 +1067,7 @@ components:
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        written_off: {$ref: "#/components/schemas/WrittenOff"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Group:
@@ -1073,6 +1090,7 @@ components:
               upper: {type: string, nullable: true, pattern: "^[0-9]+$", description: "Null if a branch did not answer, is full, or lacks lines of its log."}
         partly_counted: {type: array, items: {type: string}, description: The counters that some batch of these branches left out. No ratio rests on one.}
         late_start: {type: integer, description: "How many of these branches were not counting yet when the window began. Their links took more than `link_share` says."}
+        written_off: {type: integer, description: "How many of these branches are in the answer's `written_off`. `counters` then lack what those have lost."}
         nothing_counted: {type: boolean, description: "None of these branches had begun to count, so their zeros say nothing of their traffic."}
         hit_ratio: {type: number, minimum: 0, maximum: 1}
         byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
@@ -1107,6 +1125,7 @@ components:
               late_start: {$ref: "#/components/schemas/LateStart"}
               not_fed: {$ref: "#/components/schemas/NotFed"}
               bytes_served: {$ref: "#/components/schemas/BytesServed"}
+              written_off: {$ref: "#/components/schemas/WrittenOff"}
               unverified: {$ref: "#/components/schemas/Unverified"}
 
     Snapshots:

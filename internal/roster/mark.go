@@ -10,6 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/prefetch"
+	"github.com/fernway/treetop/internal/window"
 )
 
 // Accepting a loss forgives the batches that were acknowledged before it, and no
@@ -62,6 +63,9 @@ type Mark struct {
 	Seen int64 `json:"seen,omitempty"`
 	// Coverage is the newest from a snapshot that had lost nothing, or nil. It is forgiven with Progress.
 	Coverage *item.Coverage `json:"coverage,omitempty"`
+	// WrittenOff has the times of all the losses and gaps that any disk of the branch has accepted.
+	// It is never forgiven, since a later disk may know nothing of them.
+	WrittenOff []window.Period `json:"written_off,omitempty"`
 }
 
 // An Epoch is what a mark knows of one process of its branch.
@@ -159,6 +163,9 @@ func (m Mark) Merge(other Mark) Mark {
 	m.Generation, m.Since = max(ours, theirs), since
 	m.Unused = m.Generation - max(oursUsed, theirsUsed)
 	m.Forgiven, m.Epochs, m.Seen = forgiven, mergeEpochs(m.Epochs, other.Epochs), max(m.Seen, other.Seen)
+	if len(other.WrittenOff) > 0 && !slices.Equal(m.WrittenOff, other.WrittenOff) {
+		m.WrittenOff = window.Unite(slices.Concat(m.WrittenOff, other.WrittenOff), window.MaxWrittenOff)
+	}
 	return m
 }
 

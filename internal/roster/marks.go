@@ -177,6 +177,7 @@ func (m *marks) touchAll() { m.each(func(s *markShard, _ *heldMark) { m.touch(s)
 // addsTo reports whether m, which has been merged with old, is worth a write. A change of Seen alone is not.
 func (m Mark) addsTo(old Mark) bool {
 	return !old.Covers(m) || old.Generation != m.Generation || old.Since != m.Since || !slices.Equal(old.Epochs, m.Epochs) ||
+		!slices.Equal(old.WrittenOff, m.WrittenOff) ||
 		m.Coverage.Compare(old.Coverage) != 0 || old.Seen == 0 && m.Seen != 0 || !slices.EqualFunc(old.Tips, m.Tips, lineage.Tip.Same)
 }
 

@@ -8,7 +8,6 @@ package store
 // A note's list is always taken over, and stands only for the one tip that it names. The loss of any other goes by its hindsights.
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/fernway/treetop/internal/item"
@@ -36,7 +35,7 @@ type Flaws struct {
 }
 
 func (l *manifest) flaws() Flaws {
-	f := Flaws{Losses: slices.Clone(l.EarlierLosses), Misplaced: slices.Clip(l.Misplaced)}
+	f := Flaws{Losses: l.writtenOffLosses(false), Misplaced: slices.Clip(l.Misplaced)}
 	for _, gap := range l.LogGaps {
 		if gap.Late == (item.Span{}) {
 			f.Lines = append(f.Lines, gap.period())
@@ -44,29 +43,35 @@ func (l *manifest) flaws() Flaws {
 			f.Misplaced = append(f.Misplaced, misplaced{gap.period(), gap.Late})
 		}
 	}
-	for _, lost := range l.Losses {
-		if !l.isReplayed(lost) {
-			f.Losses = append(f.Losses, l.periodOf(lost, false))
-		}
-	}
 	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, len(l.Misplaced), l.Unlisted, lineage.Point{Run: l.Runs.last(), Seq: l.Seq}}
 }
 
-// unite returns in order at most maxLogRecords periods that cover the given ones, which it reorders. It joins no more of the nearest than it must.
-func unite(periods []window.Period) (united []window.Period) {
-	slices.SortFunc(periods, func(a, b window.Period) int { return cmp.Compare(a[0], b[0]) })
-	for _, p := range periods {
-		if n := len(united); n > 0 && p[0]-united[n-1][1] <= 1 {
-			united[n-1][1] = max(united[n-1][1], p[1])
-			continue
-		}
-		united = append(united, p)
-		if n := len(united) - 1; n == maxLogRecords {
-			i := nearest(n, func(i int) int64 { return united[i+1][0] - united[i][1] })
-			united = slices.Replace(united, i, i+2, window.Period{united[i][0], united[i+1][1]})
+// unite returns in order at most maxLogRecords periods that cover the given ones.
+func unite(periods []window.Period) []window.Period { return window.Unite(periods, maxLogRecords) }
+
+// WrittenOff returns the times of the losses and gaps that have been accepted.
+func (p *Snapshot) WrittenOff() []window.Period {
+	l := p.manifest
+	periods := l.writtenOffLosses(p.confirmed)
+	// An inherited gap comes again with a replay, and must then be accepted like any other.
+	notReplayed := len(periods) > 0
+	for _, gap := range l.LogGaps {
+		if gap.Accepted && (gap.Reason != inheritedGap || notReplayed) {
+			periods = append(periods, gap.period())
 		}
 	}
-	return united
+	return window.Unite(periods, window.MaxWrittenOff)
+}
+
+// writtenOffLosses returns the times of the losses that this disk or an earlier one has written off.
+func (l *manifest) writtenOffLosses(trustProvisional bool) []window.Period {
+	periods := slices.Clone(l.EarlierLosses)
+	for _, lost := range l.Losses {
+		if !l.isReplayed(lost) {
+			periods = append(periods, l.periodOf(lost, trustProvisional))
+		}
+	}
+	return periods
 }
 
 // beyond returns those of some periods that no known one covers, from a second on.

@@ -103,21 +103,11 @@ func addRecord[R logRecord[R]](list []R, record R) []R {
 	if len(list) <= maxLogRecords {
 		return list
 	}
-	i := nearest(len(list)-1, func(i int) int64 {
+	i := window.Nearest(len(list)-1, func(i int) int64 {
 		a, b := list[i].period(), list[i+1].period()
 		return max(abs(a[0]-b[0]), abs(a[1]-b[1]))
 	})
 	return slices.Replace(list, i, i+2, list[i].join(list[i+1]))
-}
-
-// nearest returns the first of so many pairs that is least apart.
-func nearest(pairs int, apart func(int) int64) (best int) {
-	for i := range pairs {
-		if apart(i) < apart(best) {
-			best = i
-		}
-	}
-	return best
 }
 
 func (g logGap) period() window.Period { return window.Period{g.Since, g.Until.unix} }

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/fernway/treetop/internal/item"
+import (
+	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/window"
+)
 
 // NewCoverage returns a coverage as it travels. Its seq is that of the reply's snapshot.
 func NewCoverage(c *item.Coverage) *Coverage {
@@ -44,4 +47,11 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 		})
 	}
 	return coverage
+}
+
+// SetWrittenOff gives the coverage the times of a branch's accepted losses and gaps.
+func (c *Coverage) SetWrittenOff(periods []window.Period) {
+	for _, p := range periods {
+		c.WrittenOff = append(c.WrittenOff, p[:]...)
+	}
 }

@@ -221,6 +221,8 @@ type Coverage struct {
 	// The last batch that told of a gap, accepted or not, and the last whose lines missed their window. 0 is none.
 	LastGap       uint64 `protobuf:"varint,8,opt,name=last_gap,json=lastGap,proto3" json:"last_gap,omitempty"`
 	LastMisplaced uint64 `protobuf:"varint,9,opt,name=last_misplaced,json=lastMisplaced,proto3" json:"last_misplaced,omitempty"`
+	// The first and the last second of each period in which losses or gaps have been accepted.
+	WrittenOff    []int64 `protobuf:"varint,10,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +311,13 @@ func (x *Coverage) GetLastMisplaced() uint64 {
 		return x.LastMisplaced
 	}
 	return 0
+}
+
+func (x *Coverage) GetWrittenOff() []int64 {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return nil
 }
 
 // Gap is item.Omission.
@@ -414,7 +423,7 @@ const file_coverage_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
 	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xab\x02\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xcc\x02\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
@@ -424,7 +433,10 @@ const file_coverage_proto_rawDesc = "" +
 	"\x12after_bytes_served\x18\x06 \x01(\x04R\x10afterBytesServed\x12\x19\n" +
 	"\blog_gaps\x18\a \x01(\rR\alogGaps\x12\x19\n" +
 	"\blast_gap\x18\b \x01(\x04R\alastGap\x12%\n" +
-	"\x0elast_misplaced\x18\t \x01(\x04R\rlastMisplacedJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
+	"\x0elast_misplaced\x18\t \x01(\x04R\rlastMisplaced\x12\x1f\n" +
+	"\vwritten_off\x18\n" +
+	" \x03(\x03R\n" +
+	"writtenOffJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
 	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +
