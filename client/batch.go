@@ -36,6 +36,7 @@ type Batch struct {
 	hour  int64
 
 	mayOverflow, lacksKeys bool
+	id                     uint64 // see SetID
 	reportedLoss           uint64 // see LossHeader
 	goneThrough            uint64 // see GoneHeader
 	// history is that of a Producer's receipt from a disk that was known to have all of its earlier batches, or "".
@@ -98,7 +99,7 @@ func (b *Batch) rowSize(key string) int {
 func (b *Batch) empty(counters []string) *Batch {
 	e := NewBatch(counters...)
 	e.partial, e.mayOverflow, e.lacksKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys
-	e.ofLog, e.lines, e.hour = b.ofLog, b.lines, b.hour
+	e.ofLog, e.lines, e.hour, e.id = b.ofLog, b.lines, b.hour, b.id
 	return e
 }
 
@@ -150,6 +151,11 @@ func (b *Batch) AllowOverflow() { b.mayOverflow = true }
 // MarkKeysLeftOut says that some keys' increments were left out of the batch because their counters are full.
 // Answers that hold such a batch are incomplete, and have no upper bounds.
 func (b *Batch) MarkKeysLeftOut() { b.lacksKeys = true }
+
+// SetID gives the batch a random number that no other batch of its producer has: see BatchIDHeader.
+// Keep it with the batch, and give the same one whenever the batch is made again. 0 is none.
+// A Producer does that by itself.
+func (b *Batch) SetID(id uint64) { b.id = id }
 
 // Len returns the number of distinct keys.
 func (b *Batch) Len() int { return len(b.keys) }

@@ -21,6 +21,7 @@ type storedHead struct {
 	MayOverflow bool          `json:"may_overflow,omitempty"`
 	LacksKeys   bool          `json:"lacks_keys,omitempty"`
 	Lines       *window.Lines `json:"lines,omitempty"`
+	ID          uint64        `json:"id,omitempty"`
 }
 
 var errNotBatch = errors.New("the bytes are not a stored batch, or are one of a newer release")
@@ -28,7 +29,7 @@ var errNotBatch = errors.New("the bytes are not a stored batch, or are one of a 
 // MarshalBinary returns the batch and all that has been said of it, in a form that every later release reads.
 // It never fails. The form has no checksum, and is not compressed.
 func (b *Batch) MarshalBinary() ([]byte, error) {
-	head := storedHead{b.counters, len(b.keys), b.partial, b.mayOverflow, b.lacksKeys, nil}
+	head := storedHead{b.counters, len(b.keys), b.partial, b.mayOverflow, b.lacksKeys, nil, b.id}
 	if b.ofLog {
 		head.Lines = &b.lines
 	}
@@ -53,7 +54,7 @@ func (b *Batch) UnmarshalBinary(data []byte) error {
 		return errNotBatch
 	}
 	read := NewBatch(head.Counters...)
-	read.partial, read.mayOverflow, read.lacksKeys = head.Partial, head.MayOverflow, head.LacksKeys
+	read.partial, read.mayOverflow, read.lacksKeys, read.id = head.Partial, head.MayOverflow, head.LacksKeys, head.ID
 	if head.Lines != nil {
 		read.ofLog, read.lines = true, *head.Lines
 	}

@@ -22,6 +22,10 @@ const updateTimeout = time.Minute
 // A branch that has lost one of that number refuses it with 412, and one that has the same increments under it with 422.
 const NewBatchHeader = "Treetop-New-Batch"
 
+// BatchIDHeader has any text that is drawn at random for each batch, and is the same in its retries and replays.
+// A branch that has lost the batch then takes no other for it, though that has the same number and increments.
+const BatchIDHeader = "Treetop-Batch-Id"
+
 // NumberingHeader says how the producer came by the batch's number.
 const NumberingHeader = "Treetop-Numbering"
 
@@ -125,6 +129,7 @@ type Delivery struct {
 	// Bookmark, if set, is sent with Batch: see BookmarkHeader.
 	Bookmark string
 	// New means that the producer has never sent a batch of this number, as far as it knows.
+	// A Batch with no id then gets one for the attempts of this call: see Batch.SetID.
 	New bool
 	// Asked means that Number comes from ExpectedBatch, and not from the producer's own record.
 	Asked bool
@@ -151,6 +156,8 @@ type Delivery struct {
 	// Retrying, if set, is told of each failure after which Deliver will try again.
 	Retrying func(error)
 
+	// drawnID is the id of a New batch that has none of its own, or 0.
+	drawnID uint64
 	// replaying, if set, is called before a replay from next.
 	replaying func(next uint64, epoch string)
 	// reportedAs keeps the number under which batches were reported as gone, or 0, over the calls that deliver
@@ -185,6 +192,9 @@ func (c *Client) Deliver(ctx context.Context, d Delivery) (Receipt, error) {
 		ahead     lookahead
 	)
 	d.reportedAs = cmp.Or(d.reportedAs, new(uint64))
+	if d.New && d.Batch.id == 0 {
+		d.drawnID = rand.Uint64()
+	}
 	for {
 		var receipt Receipt
 		isNew := d.New && number == d.Number && !sent
@@ -300,7 +310,11 @@ func (c *Client) offerBatch(ctx context.Context, d *Delivery, number uint64, bat
 		if d.Seen != nil {
 			seen = d.Seen()
 		}
-		receipt, err := c.post(ctx, d.Producer, number, batch, isNew, numbering, bookmark, seen, d.onlyIn(number, epoch), source)
+		sent := *batch
+		if number == d.Number {
+			sent.id = cmp.Or(sent.id, d.drawnID)
+		}
+		receipt, err := c.post(ctx, d.Producer, number, &sent, isNew, numbering, bookmark, seen, d.onlyIn(number, epoch), source)
 		p, refused := errors.AsType[*Problem](err)
 		switch {
 		case !refused || p.Overtaken || errors.As(err, new(*TakenError)):
@@ -354,6 +368,9 @@ func (c *Client) post(ctx context.Context, producer string, number uint64, batch
 	header.Set("User-Agent", "treetop") // with Go's own, some names would pass for those of old shippers
 	if isNew {
 		header.Set(NewBatchHeader, "true")
+	}
+	if batch.id != 0 {
+		header.Set(BatchIDHeader, strconv.FormatUint(batch.id, 16))
 	}
 	if bookmark != "" {
 		header.Set(BookmarkHeader, bookmark)

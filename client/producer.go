@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 )
@@ -141,10 +142,10 @@ func (p *Producer) cut() bool {
 	return true
 }
 
-// keep gives a batch the next number.
+// keep gives a batch the next number, and an id.
 func (p *Producer) keep(batch *Batch) {
 	p.last, p.kept, p.keptSize, p.unnumbered = p.last+1, append(p.kept, batch), p.keptSize+batch.size, nil
-	p.goneAs = 0
+	p.goneAs, batch.id = 0, rand.Uint64()
 	for p.keptSize > keptBytes && len(p.kept) > 1 {
 		p.keptSize -= p.kept[0].size
 		p.kept[0], p.kept = nil, p.kept[1:]

@@ -126,6 +126,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return err
 	}
 	batch.Numbered(numbering, marks.isNew)
+	batch.Identify(r.Header.Get(client.BatchIDHeader))
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
 	batch.Names(told.named)
 	ofLog := lines != nil

@@ -38,6 +38,7 @@ type Batch struct {
 	came      time.Time
 	numbering repair.Numbering
 	isNew     bool
+	id        uint32 // see Identify
 	bookmark  string
 	lines     *window.Lines  // nil unless it is of a log
 	source    *window.Source // see From

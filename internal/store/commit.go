@@ -436,6 +436,9 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.noteReplay(offer)
 	slots := g.nextSlot
 	h.origin, h.placement = g.originOf(offer), g.place(b)
+	if !offer.Empty && offer.Producer != "" {
+		h.id = b.id
+	}
 	if source != nil {
 		h.placement.Source, h.placement.Gaps = source, append(h.placement.Gaps, g.dateGaps(stopped, 0)...)
 	}

@@ -18,7 +18,7 @@ const (
 	wideBatchEntry  = 4  // with a digest for each counter after the leading ones
 	trimmedEntry    = 8  // added to one of those two, since format 8: updates leave out the zeros at their ends
 	placedEntry     = 16 // a placement, and then a batch's entry
-	originEntry     = 17 // an origin, and then a batch's entry or its placement
+	originEntry     = 17 // an origin and an id, and then a batch's entry or its placement
 )
 
 type batchHeader struct {
@@ -31,8 +31,8 @@ type batchHeader struct {
 	// laterCounters is how many of digests.later it has.
 	laterCounters int
 	// placement is nil unless the batch is of a log.
-	placement *placement
-	origin    uint32 // see origins.go
+	placement  *placement
+	origin, id uint32 // see origins.go
 }
 
 func (h batchHeader) append(b []byte) []byte {
@@ -40,8 +40,8 @@ func (h batchHeader) append(b []byte) []byte {
 	if h.laterCounters > 0 {
 		kind = wideBatchEntry
 	}
-	if h.origin != 0 {
-		b = binary.AppendUvarint(append(b, originEntry), uint64(h.origin))
+	if both := uint64(h.id)<<32 | uint64(h.origin); both != 0 {
+		b = binary.AppendUvarint(append(b, originEntry), both)
 	}
 	b = binary.AppendUvarint(append(h.placement.append(b), kind+trimmedEntry), h.seq)
 	b = binary.AppendUvarint(b, uint64(h.at))
@@ -116,14 +116,14 @@ var errMalformed = errors.New("malformed contents")
 
 // readBatchHeader reads an entry that is no event, up to its updates.
 func readBatchHeader(d *coding.Decoder, first byte) (batchHeader, error) {
-	var origin uint32
+	var both uint64
 	if first == originEntry {
-		origin, first = uint32(d.Uvarint()), byte(d.Uvarint())
+		both, first = d.Uvarint(), byte(d.Uvarint())
 	}
 	placement, kind := readPlacement(d, first)
 	h := batchHeader{
 		seq: d.Uvarint(), at: int64(d.Uvarint()), producer: string(d.Bytes()), number: d.Uvarint(),
-		digested: kind != plainBatchEntry, trimmed: kind > trimmedEntry, placement: placement, origin: origin,
+		digested: kind != plainBatchEntry, trimmed: kind > trimmedEntry, placement: placement, origin: uint32(both), id: uint32(both >> 32),
 	}
 	switch kind {
 	case plainBatchEntry:

@@ -20,7 +20,7 @@ const (
 	packedFormat    = 3 // the first whose columns are packed
 	basedFormat     = 4 // the first whose files of counters name their base
 	watermarkFormat = 5 // the first whose watermark is synced before an acknowledgement
-	formatVersion   = 9
+	formatVersion   = 10
 )
 
 // The files of a data folder. All but the first two are numbered.

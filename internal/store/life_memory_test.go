@@ -31,7 +31,8 @@ func (l *life) weighTrails(m *manifest) {
 		}
 		check(len(p.Origins), cap(p.Origins), p.Batch)
 		check(len(p.Arrivals), cap(p.Arrivals), p.Batch)
-		p.Sums, p.Later, p.Origins, p.Arrivals = nil, nil, nil, nil
+		check(len(p.IDs), cap(p.IDs), p.Batch)
+		p.Sums, p.Later, p.Origins, p.Arrivals, p.IDs = nil, nil, nil, nil, nil
 		m.Producers[name] = p
 	}
 }

@@ -237,10 +237,13 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	if h.origin != 0 || len(last.Origins) > 0 {
 		next.Origins, next.Arrivals = last.Origins.add(h.origin, most), last.Arrivals.add(uint32(h.at), most)
 	}
+	if h.id != 0 || len(last.IDs) > 0 {
+		next.IDs = last.IDs.add(h.id, most)
+	}
 	if len(l.Digests) == longestTrail {
 		l.dropDigest(h.seq-longestTrail, l.Digests[0])
 	}
-	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at)+uint64(h.origin), next.Sums.last()), longestTrail)
+	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at)+uint64(h.origin)+uint64(h.id)<<32, next.Sums.last()), longestTrail)
 	return next
 }
 

@@ -82,6 +82,8 @@ type progress struct {
 	Origins series[uint32] `json:"origins,omitempty"`
 	// Arrivals has the Unix times of the newest of those batches.
 	Arrivals series[uint32] `json:"arrivals,omitempty"`
+	// IDs has the id of each of the newest batches, from the first that had one (origins.go).
+	IDs series[uint32] `json:"ids,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }

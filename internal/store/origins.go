@@ -5,10 +5,17 @@ package store
 // new batch a number that no other arrival would get, its origin, and a claim has the last few.
 // If one number has two origins there are two batches, and one of them is lost. So there are if
 // it came in a retry before it came as new, which the times of those arrivals show.
+//
+// Times are only as good as the branch's clock, which may have gone back with the disk. So a
+// producer can give each batch a random id, which is the same in its retries and replays. A claim
+// has the last one. Where both disks have a batch's id, that alone decides.
 
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/lineage"
@@ -27,13 +34,23 @@ const (
 	// timeFollows is added to a count of batches in the extras, if a time comes after it in place of an origin.
 	// No trail is so long, so a store that knows nothing of times ignores it.
 	timeFollows = longestTrail
+	// idFollows is the same for an id.
+	idFollows = 2 * timeFollows
 )
 
-// An arrival is a batch's origin, and the Unix time at which it got that, or 0 if that is not known.
-type arrival struct{ origin, at uint32 }
+// An arrival is a batch's origin, the Unix time at which it got that, and its id. 0 is not known.
+type arrival struct{ origin, at, id uint32 }
+
+// Identify passes on the id that the producer has given the batch. The empty one is none.
+func (b *Batch) Identify(id string) {
+	if id != "" {
+		b.id = max(uint32(xxh3.HashString(id)), 1)
+	}
+}
 
 // arrival returns that of the batch which so many have followed.
 func (p progress) arrival(back uint64) (a arrival) {
+	a.id, _ = p.IDs.back(back)
 	a.origin, _ = p.Origins.back(back)
 	if a.origin != 0 {
 		a.at, _ = p.Arrivals.back(back)
@@ -43,6 +60,9 @@ func (p progress) arrival(back uint64) (a arrival) {
 
 // excludes reports whether two arrivals under one number cannot be of the same batch.
 func (a arrival) excludes(b arrival) bool {
+	if a.id != 0 && b.id != 0 {
+		return a.id != b.id
+	}
 	if a.origin > b.origin {
 		a, b = b, a
 	}
@@ -62,8 +82,8 @@ func (g *group) originOf(o repair.Offer) uint32 {
 	return 0
 }
 
-// withExtras adds the producer's hindsight, its newest origins and the time of the last
-// one to a claim's Later, which has each counter of p.Later.
+// withExtras adds the producer's hindsight, its newest origins, its last id and the time of its
+// last origin to a claim's Later, which has each counter of p.Later.
 func (p progress) withExtras(later []byte) []byte {
 	later = append(later, make([]byte, laterCounters-len(p.Later)+1)...)
 	later = binary.AppendUvarint(later, p.Hindsight.Batch)
@@ -75,16 +95,28 @@ func (p progress) withExtras(later []byte) []byte {
 			later, n = binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, uint64(back)), origin), n+1
 		}
 	}
-	for back := range uint64(len(p.Origins)) {
-		if last := p.arrival(back); last.origin != 0 {
-			timed := binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, timeFollows+back), last.at)
-			if len(timed) <= lineage.MaxLaterBytes {
-				return timed
-			}
-			break
+	addIfRoom := func(back uint64, value uint32) {
+		if longer := binary.LittleEndian.AppendUint32(binary.AppendUvarint(later, back), value); len(longer) <= lineage.MaxLaterBytes {
+			later = longer
 		}
 	}
+	if back, found := lastSet(p.IDs); found {
+		addIfRoom(idFollows+back, p.arrival(back).id)
+	}
+	if back, found := lastSet(p.Origins); found {
+		addIfRoom(timeFollows+back, p.arrival(back).at)
+	}
 	return later
+}
+
+// lastSet returns how many values have followed the last one that is not 0.
+func lastSet(values series[uint32]) (back uint64, found bool) {
+	for i, value := range slices.Backward(values) {
+		if value != 0 {
+			return uint64(len(values) - 1 - i), true
+		}
+	}
+	return 0, false
 }
 
 // extrasOf returns the arrivals in a claim by the numbers of their batches, and its hindsight, if it has extras.
@@ -110,11 +142,16 @@ func extrasOf(c lineage.Claim) (arrivals map[uint64]arrival, r hindsight, found 
 			break
 		}
 		number, value := c.Batch-back%timeFollows, binary.LittleEndian.Uint32(raw)
-		if back < timeFollows {
-			arrivals[number] = arrival{origin: value}
-		} else {
-			arrivals[number] = arrival{max(arrivals[number].origin, retried), value}
+		a := arrivals[number]
+		switch {
+		case back < timeFollows:
+			a.origin = value
+		case back < idFollows:
+			a.origin, a.at = max(a.origin, retried), value
+		default:
+			a.id = value
 		}
+		arrivals[number] = a
 	}
 	return arrivals, r, true
 }
@@ -129,14 +166,14 @@ func (p progress) retakes(c lineage.Claim) bool {
 	for number, theirs := range claimed {
 		if ours := p.arrival(p.Batch - number); ours.excludes(theirs) {
 			return true
-		} else if ours.origin == retried && theirs.origin > retried {
+		} else if ours.origin == retried && theirs.origin > retried && min(ours.id, theirs.id) == 0 {
 			retries++
 		}
 	}
 	return retries == claimedOrigins // none could be compared, and a replay has only one newest batch
 }
 
-// inheritOrigins gives a producer the origins of the claims that its replay has just borne out, so that its own claims pass them on.
+// inheritOrigins gives a producer the origins and ids of the claims that its replay has just borne out, so that its own claims pass them on.
 func (l *manifest) inheritOrigins(producer string) {
 	for _, c := range l.Due[producer] {
 		p := l.Producers[producer]
@@ -145,8 +182,15 @@ func (l *manifest) inheritOrigins(producer string) {
 		}
 		claimed, _, _ := extrasOf(c)
 		for number, theirs := range claimed {
-			if back := p.Batch - number; back < uint64(len(p.Sums)) && theirs.origin >= p.arrival(back).origin {
+			back := p.Batch - number
+			if back >= uint64(len(p.Sums)) {
+				continue
+			}
+			if theirs.origin != 0 && theirs.origin >= p.arrival(back).origin {
 				p.Origins, p.Arrivals = p.Origins.with(back, theirs.origin), p.Arrivals.with(back, theirs.at)
+			}
+			if theirs.id != 0 {
+				p.IDs = p.IDs.with(back, theirs.id)
 			}
 		}
 		l.Producers[producer] = p

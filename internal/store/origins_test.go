@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -74,20 +75,46 @@ func TestANewBatchDoesNotPayForALostOneThatCameInARetry(t *testing.T) {
 	}
 }
 
-// The job and the clock go back with the disk. The lost disk took its only lost batch in a retry.
-func TestANewBatchDoesNotPayForARetryOfTheSameSecond(t *testing.T) {
-	if knownbug.Open(t, 2063, "behind is false, want true") {
-		return
+// sendWithID sends the job's newest batch.
+func sendWithID(t *testing.T, s *Store, isNew bool, number uint64, id string) {
+	t.Helper()
+	b := s.NewBatch("job", number)
+	wantError(t, b.Add([]byte("/a"), []uint64{1, 0}), nil)
+	b.Numbered(repair.Newest, isNew)
+	b.Identify(id)
+	must(s.Apply(t.Context(), b))
+}
+
+// The job and the clock go back with the disk, so the times of two equal batches show nothing. Either may come in a retry.
+func TestOnlyABatchWithItsIDPaysForALostOne(t *testing.T) {
+	for _, isNew := range [][2]bool{{false, true}, {true, false}, {false, false}} {
+		for _, id := range []string{"lost", "another"} {
+			s, _ := forkedJob(t)
+			s = reopen(t, s)
+			old, replayed := copyOf(t, s), copyOf(t, s)
+			sendWithID(t, s, isNew[0], 6, "lost")
+			sendWithID(t, old, isNew[1], 6, id)
+			// A replay without the id passes it on.
+			wantError(t, replayed.Owe(nil, tipOf(s)), nil)
+			replayJob(t, replayed, 6, 6)
+			for _, lost := range []*Store{reopen(t, s), reopen(t, replayed)} {
+				kept := copyOf(t, old)
+				wantError(t, kept.Owe(nil, tipOf(lost)), nil)
+				sendWithID(t, kept, true, 7, "next")
+				wantBehind(t, kept, id != "lost")
+			}
+		}
 	}
-	s, _ := forkedJob(t)
-	s = reopen(t, s)
-	old := copyOf(t, s)
-	runJob(t, s, false, 6, 6)
-	runJob(t, old, true, 6, 6)
-	old = reopen(t, old)
-	wantError(t, old.Owe(nil, tipOf(s)), nil)
-	runJob(t, old, true, 7, 7)
-	wantBehind(t, old, true)
+}
+
+// The lost disk was of a release that kept no ids.
+func TestAReplayWithIDsPaysForBatchesWithout(t *testing.T) {
+	lost, s := forkedJob(t)
+	wantError(t, s.Owe(nil, tipOf(lost)), nil)
+	for n := uint64(3); n <= 5; n++ {
+		sendWithID(t, s, false, n, fmt.Sprint(n))
+	}
+	wantBehind(t, s, false)
 }
 
 // The lost disk took its retry just after a boot, before any coordinator had confirmed its time.
@@ -110,23 +137,25 @@ func TestANewBatchDoesNotPayForARetryFromBeforeAnyContact(t *testing.T) {
 }
 
 // A job's only batch is lost with its disk. The replacement gets the retry 5 s later, before it meets a coordinator.
+// Only an id can show that if the replacement's clock is slow.
 func TestATrueRetryPaysForALostBatch(t *testing.T) {
-	replace := func(t *testing.T, slowSeconds int64) {
+	replace := func(t *testing.T, slowSeconds int64, id string) {
 		lost, clock := mustOpen(t, testOptions(vfs.NewMem(), newClock())), newClock()
-		runJob(t, lost, true, 1, 1)
+		sendWithID(t, lost, true, 1, id)
 		clock.Add(5 - slowSeconds)
 		s := must(Open(testOptions(vfs.NewMem(), clock)))
 		defer s.Close()
-		runJob(t, s, false, 1, 1)
+		sendWithID(t, s, false, 1, id)
 		wantError(t, s.Owe(nil, tipOf(lost)), nil)
 		wantBehind(t, s, false)
 	}
-	t.Run("right", func(t *testing.T) { replace(t, 0) })
-	t.Run("slow", func(t *testing.T) {
+	t.Run("right", func(t *testing.T) { replace(t, 0, "") })
+	t.Run("slow", func(t *testing.T) { replace(t, 20, "only") })
+	t.Run("slow, with no id", func(t *testing.T) {
 		if knownbug.Open(t, 2061, "behind is true, want false.*~reused") {
 			return
 		}
-		replace(t, 20)
+		replace(t, 20, "")
 	})
 }
 

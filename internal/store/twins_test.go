@@ -174,3 +174,25 @@ func TestAnotherValueOfACounterWithNoDigestIsTheTwinOfItsReplay(t *testing.T) {
 		return s, []lineage.Tip{seen}
 	})
 }
+
+// The job gives its batches no ids. The lost disk took batch 6 in a retry, and the old one has an equal batch 6 as new.
+// Either the job and the clock went back with the disk, and those are two batches. Or the old disk took it first, and lost the reply.
+func TestANewBatchInTheSecondOfALostRetryIsTheTwinOfItsFirstAttempt(t *testing.T) {
+	wantTwins(t, func(t *testing.T, harmful bool) (*Store, []lineage.Tip) {
+		lost, _ := forkedJob(t)
+		lost = reopen(t, lost)
+		s := copyOf(t, lost)
+		if harmful {
+			runJob(t, lost, false, 6, 6)
+			runJob(t, s, true, 6, 6)
+		} else {
+			runJob(t, s, true, 6, 6)
+			runJob(t, lost, false, 6, 6)
+		}
+		seen := tipOf(lost)
+		s = reopen(t, s)
+		wantError(t, s.Owe(nil, seen), nil)
+		runJob(t, s, true, 7, 7)
+		return s, []lineage.Tip{seen}
+	})
+}
