@@ -176,6 +176,7 @@ func (s *sender) batch(st state, number uint64) (storedBatch, error) {
 		}
 	}
 	b.Batch = b.Only(counters...)
+	b.SetID(b.Tag)
 	if b.Tag == 0 && !b.HasGap() { // it is from an old outbox, and may not know its times
 		b.MarkDatedLater(time.Unix(b.Earliest, 0), cmp.Or(timeOf(b.Latest), time.Now()))
 	}
