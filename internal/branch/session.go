@@ -121,7 +121,8 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 	if c := request.Correction; c != nil {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
-	heard := n.store.HearRequest(time.UnixMilli(request.SentAtMillis), request.KnownSeq, correction)
+	sender := store.CoordinatorClock{ID: request.ClockId, Steps: request.ClockSteps}
+	heard := n.store.HearRequest(time.UnixMilli(request.SentAtMillis), sender, request.KnownSeq, correction)
 	if heard.WallAgrees {
 		return heard, nil
 	}
@@ -381,7 +382,6 @@ func (r *replier) describe(snap snapshot) {
 	r.node.settings.hear(r.request.Settings)
 	r.standing.Receipts = r.node.witness.hearReceipts(r.request)
 	r.standing.Stamp = r.node.witness.hear(r.request)
-	snap.Show()
 	r.standing.Tip, r.standing.Losses = wire.NewTip(snap.Tip(r.request.KnownSeq)), snap.Losses()
 	r.standing.Tip.Seq = 0 // the snapshot has it
 	for i, t := range r.request.Tips[:min(len(r.request.Tips), lineage.MaxTips)] {

@@ -125,17 +125,27 @@ func (s *session) slowBy(snapshot *wire.Snapshot, asked time.Time) time.Duration
 	return slow
 }
 
-// countClocks sets majorityTime, by whether most of the fleet's clocks agree with the coordinator's.
-func (f *Fleet) countClocks() {
-	now, members := f.now(), f.Members().All
-	votes := make([]time.Duration, 1, 1+len(members)) // the first is our own
+// clockVotes returns the skews of the connected branches whose clocks agree with the coordinator's, and how many do not.
+func (f *Fleet) clockVotes(now instant) (agreeing []time.Duration, differing int) {
+	members := f.Members().All
+	agreeing = make([]time.Duration, 0, len(members)+1)
 	for _, m := range members {
 		if skew, known := m.branch.skew(now); known && skew.Abs() <= f.clockTolerance() {
-			votes = append(votes, skew)
+			agreeing = append(agreeing, skew)
+		} else if known {
+			differing++
 		}
 	}
+	return agreeing, differing
+}
+
+// countClocks sets majorityTime, by whether most of the fleet's clocks agree with the coordinator's.
+func (f *Fleet) countClocks() {
+	now := f.now()
+	votes, _ := f.clockVotes(now)
+	votes = append(votes, 0) // our own
 	slices.Sort(votes)
-	if 2*len(votes) > len(members)+1 {
+	if 2*len(votes) > len(f.Members().All)+1 {
 		f.majorityTime.Store(&majority{now, votes[len(votes)/2]})
 	} else {
 		f.majorityTime.Store(nil)
@@ -152,10 +162,11 @@ func (f *Fleet) seenAt(snapshot *wire.Snapshot) int64 {
 	return time.Now().Add(max(time.UnixMilli(snapshot.TakenAtMillis).Sub(f.config.Now()), 0)).Unix()
 }
 
-// tellTime adds the time to a request. It also adds a correction if the branch needs one, the coordinator's
+// tellTime adds the time to a request, and how far it has been set. It also adds a correction if the branch needs one, the coordinator's
 // clock agrees with the majority, and that clock has not been moved between the sample and the count.
 func (f *Fleet) tellTime(request *wire.Request, sample clockSample) *wire.Request {
-	request.SentAtMillis = f.config.Now().UnixMilli()
+	now, steps := f.config.Now(), f.clockSteps.Load()
+	request.SentAtMillis, request.ClockId, request.ClockSteps = now.UnixMilli(), steps.ID, steps.sumAt(now, f.config.Uptime())
 	if m := f.majorityTime.Load(); m != nil && sample.clocks != nil && sample.at.jumpTo(m.at).Abs() <= f.clockTolerance()/2 {
 		request.Correction = f.correct(sample, m.ahead)
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/fernway/treetop/internal/link"
 	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/uptime"
 	"github.com/fernway/treetop/internal/wire"
 )
 
@@ -53,7 +54,10 @@ type Config struct {
 	// PortPackets, PortKbps and Memory are as in link.ListenConfig.
 	PortPackets, PortKbps, Memory int
 	// Now is the wall clock, by which branches are told the time; nil means time.Now.
-	Now        func() time.Time
+	Now func() time.Time
+	// Uptime shows how far that has been set; nil means uptime.Now. ClockFile keeps that over a boot, unless it is "".
+	ClockFile  string
+	Uptime     func() uptime.Reading
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -65,11 +69,12 @@ type Fleet struct {
 	// shownTags has the tag of each revoked machine's stamp that has been shown.
 	shownTags sync.Map
 
-	config   Config
-	ledger   *roster.Ledger
-	log      *slog.Logger
-	listener *link.Listener
-	closing  sync.Once
+	config     Config
+	ledger     *roster.Ledger
+	log        *slog.Logger
+	listener   *link.Listener
+	closing    sync.Once
+	clockSteps atomic.Pointer[clockSteps]
 	// origin is where pollGrid starts.
 	origin time.Time
 	// Run closes running, and Close closes closed.
@@ -115,6 +120,9 @@ func New(config Config) (*Fleet, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
+	if config.Uptime == nil {
+		config.Uptime = uptime.Now
+	}
 	if config.MayBeOld == nil {
 		config.MayBeOld = func() bool { return false }
 	}
@@ -135,6 +143,7 @@ func New(config Config) (*Fleet, error) {
 		noting:      make(chan struct{}, 1),
 		earlyStamps: map[shownStamp]string{},
 	}
+	f.clockSteps.Store(loadClockSteps(config.ClockFile))
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
 		Identity: config.Identity, Admit: f.admitOnceRunning, Share: config.Share, Logger: config.Logger, Registerer: config.Registerer,
@@ -190,6 +199,7 @@ func (f *Fleet) Run(ctx context.Context) error {
 	running.Go(func() { f.vigil.keep(ctx) })
 	running.Go(func() { f.watch(ctx, started) })
 	running.Go(func() { f.sweep(ctx) })
+	running.Go(func() { f.followClockSteps(ctx) })
 	running.Go(func() { f.recordLostJoins(ctx) })
 	for {
 		conn, err := f.listener.Accept(ctx)

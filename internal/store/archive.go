@@ -153,8 +153,8 @@ func (a *Archive) Lacks(older *Archive) error {
 		return fmt.Errorf("it is the backup of another branch, %q", older.owner.Branch)
 	}
 	tip := lineage.Tip{Point: lineage.Point{Run: cmp.Or(had.Runs.last(), lineage.Root), Seq: had.Seq}, Digest: had.Digests.last()}
-	if has.Seq >= had.Seq+longestTrail {
-		tip.Digest = 0 // a backup can end where no coordinator has seen the branch
+	if has.Seq >= had.Seq+uint64(len(has.Digests)) {
+		tip.Digest = 0 // an Archive does not read its files of digests
 	}
 	holds := has.leadsThrough(tip)
 	// All folders of older formats have the same run, and no digests.

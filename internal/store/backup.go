@@ -106,6 +106,13 @@ func (s *Store) openMembers() (members []member, _ error) {
 		if slices.Contains(salvageable, name) {
 			return s.salvageBaseline(name)
 		}
+		if kind, _, _ := parseName(name); kind == digestsKind {
+			from, err := s.digestsOrBlank(name)
+			if err != nil {
+				return member{}, err
+			}
+			f = from
+		}
 		b, err := f.openBlocks(name)
 		if err != nil {
 			return member{}, err

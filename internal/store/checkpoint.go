@@ -44,11 +44,12 @@ type state struct {
 	// Allowance is Store.allowance.
 	Allowance int64       `json:"allowance,omitempty"`
 	Tail      editionInfo `json:"tail,omitzero"`
+	Digests   digestFiles `json:"digest_files,omitzero"`
 }
 
 // files lists what the state needs besides itself and the log.
 func (st *state) files() []string {
-	names := baselineFiles(st.Tail.files(), st.Manifest)
+	names := append(baselineFiles(st.Tail.files(), st.Manifest), st.Digests.names()...)
 	if st.Number > 0 {
 		names = append(names, fileName(valuesKind, st.Number))
 	}
@@ -347,6 +348,9 @@ func (cp *checkpoint) write() error {
 		pin.closeLocked()
 		cp.mu.Unlock()
 	}
+	if err := cp.fileDigests(); err != nil {
+		return err
+	}
 	cp.state.Allowance = cp.allowance.Load()
 	err := cp.pin.saveValues(fileName(valuesKind, cp.state.Number), cp.writeFreeSlots)
 	if err != nil {
@@ -436,6 +440,7 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	defer cp.filesMu.Unlock()
 	saved := cp.state
 	cp.saved, cp.savedAt = &saved, new(cp.pin.generation)
+	cp.filed.saved.Store(new(saved.Digests))
 	for _, k := range cp.merging {
 		cp.keyFiles = without(cp.keyFiles, k)
 		k.close()

@@ -76,6 +76,8 @@ type hearing struct {
 	lead, leadBefore, leadSince int64
 	// starts has some of the newest groups, at most one a second.
 	starts []groupStart
+	// coordinators has the clocks that have yet to be logged.
+	coordinators []CoordinatorClock
 	// due asks the committer for a group. It was last set at the uptime askedAt.
 	due     bool
 	askedAt int64
@@ -153,14 +155,14 @@ type Heard struct {
 	sent   time.Time
 }
 
-// HearTime is HearRequest for a request that was surely sent after every batch.
+// HearTime is HearRequest for a request that was surely sent after every batch, and says nothing of steps.
 func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
-	return s.HearRequest(sent, math.MaxUint64, c)
+	return s.HearRequest(sent, CoordinatorClock{}, math.MaxUint64, c)
 }
 
 // HearRequest tells the store when a coordinator sent a request, by that coordinator's clock, and which seq it had seen
 // by then. It passes on its correction if there is one. The request's snapshot is then taken with PinFor.
-func (s *Store) HearRequest(sent time.Time, seen uint64, c *Correction) Heard {
+func (s *Store) HearRequest(sent time.Time, sender CoordinatorClock, seen uint64, c *Correction) Heard {
 	s.mu.Lock()
 	r, l, h := s.readClocks(), s.manifest, &s.hearing
 	up, boot := r.uptimeMicros(), r.Uptime.Boot
@@ -219,6 +221,13 @@ func (s *Store) HearRequest(sent time.Time, seen uint64, c *Correction) Heard {
 	}
 
 	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
+	if heard.agreed.boot != "" && sender.ID != 0 && !(known && l.hasClock(sender, s.tolerance())) {
+		h.coordinators = withClock(h.coordinators, sender)
+		h.due = true
+		s.queue.signal()
+		// It may show a step that puts windows in doubt.
+		news = news || slices.ContainsFunc(l.EarlierClocks, sender.sameID)
+	}
 	if news || !s.agree(up, h.askedAt) || l.isDatedBy(h.newest) {
 		h.due, h.askedAt = true, up
 		s.queue.signal()
@@ -303,6 +312,10 @@ func (g *group) keepTime() {
 	}
 	switch {
 	case heard.boot == t.Boot && heard.uptimeMicros <= r.uptimeMicros()+microsPerSecond*g.tolerance():
+		for _, c := range g.hearing.coordinators {
+			g.now = timeBy(t.OffsetMicros)
+			g.addEvent(event{Coordinator: &clockReport{c, heard.offsetMicros, heard.unix(), g.hourSeconds()}})
+		}
 		// An idle branch has no provisional times, and so writes nothing, unless it has keys to age.
 		// A boot makes a leap of all the time since the last agreement that was logged.
 		ageing := g.opts.Retention > 0 && g.manifest.Horizon < g.manifest.Seq && heard.unix() > t.Agreed+g.stepSeconds()
@@ -316,6 +329,7 @@ func (g *group) keepTime() {
 		// The wall clock has been set, and is the best guess at where the hours fall.
 		change(clockChange{OffsetMicros: r.wallOffset()})
 	}
+	g.hearing.coordinators = nil // if the group is not logged, the next request brings them again
 	g.hearing.noteGroup(groupStart{g.manifest.Seq, r.uptimeMicros(), t.OffsetMicros})
 	g.now = timeBy(t.OffsetMicros)
 	if last := g.manifest.LastBatch; t.Known || last.provisional {

@@ -59,7 +59,7 @@ func TestACoordinatorThatIsALittleSlowStillDatesTheLastBatch(t *testing.T) {
 
 // request is one from a coordinator that had seen a seq when it sent it.
 func (m *machine) request(sent time.Time, seen uint64) {
-	m.heard = m.s.HearRequest(sent, seen, nil)
+	m.heard = m.s.HearRequest(sent, CoordinatorClock{}, seen, nil)
 	settle(m.s)
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"sync/atomic"
@@ -28,6 +29,8 @@ type machine struct {
 	s             *Store
 	// heard is from the last request since the program started.
 	heard Heard
+	// coordinator is the id of the clock that meet tells of, or 0.
+	coordinator uint64
 }
 
 func newMachine(t *testing.T) *machine {
@@ -73,9 +76,10 @@ func (m *machine) pause(seconds int64) {
 // meet has a coordinator poll the branch twice. Its clock, and the fleet's, is off by so many seconds.
 func (m *machine) meet(off int64) {
 	now := time.Unix(m.Load()+off, 0)
-	m.hear(now)
+	sender := CoordinatorClock{m.coordinator, off}
+	m.heard = m.s.HearRequest(now, sender, math.MaxUint64, nil)
 	if !m.heard.WallAgrees {
-		m.heard = m.s.HearTime(now, &Correction{m.heard.Uptime.Elapsed, now})
+		m.heard = m.s.HearRequest(now, sender, math.MaxUint64, &Correction{m.heard.Uptime.Elapsed, now})
 	}
 	settle(m.s)
 }

@@ -432,7 +432,6 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	g.enterRun()
-	g.noteShown()
 	g.noteReplay(offer)
 	slots := g.nextSlot
 	h.origin, h.placement = g.originOf(offer), g.place(b)

@@ -34,6 +34,7 @@ const (
 	runKind      = "tail"
 	movedKind    = "moved"
 	deadKind     = "dead"
+	digestsKind  = "digests"
 	tempSuffix   = ".tmp"
 )
 
@@ -42,7 +43,7 @@ func fileName(kind string, number uint64) string { return fmt.Sprintf("%s-%012d"
 func parseName(name string) (kind string, number uint64, ok bool) {
 	kind, digits, _ := strings.Cut(name, "-")
 	number, err := strconv.ParseUint(digits, 10, 64)
-	return kind, number, err == nil && len(digits) == 12 && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind || isTailKind(kind))
+	return kind, number, err == nil && len(digits) == 12 && (kind == logKind || kind == keysKind || kind == valuesKind || kind == baselineKind || kind == digestsKind || isTailKind(kind))
 }
 
 func isTailKind(kind string) bool { return kind == runKind || kind == movedKind || kind == deadKind }

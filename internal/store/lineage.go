@@ -83,8 +83,9 @@ type descent struct {
 	RunCount  uint64 `json:"run_count,omitempty"`
 	// RootEnd is how many batches came before the first run.
 	RootEnd uint64 `json:"root_end,omitempty"`
-	// Digests has the lineage's digest after each of the newest batches.
+	// Digests has the lineage's digest after each of the newest batches, and filed has the older ones.
 	Digests trail `json:"digests,omitempty"`
+	filed   *filedDigests
 	// Adopted has tips of other lineages. The store has their batches, or owes them, or has had their loss accepted.
 	Adopted []adopted `json:"adopted,omitempty"`
 	// ForgivenRuns is what RunCount was when a loss was last accepted.
@@ -240,10 +241,7 @@ func (l *manifest) addDigest(h batchHeader) progress {
 	if h.id != 0 || len(last.IDs) > 0 {
 		next.IDs = last.IDs.add(h.id, most)
 	}
-	if len(l.Digests) == longestTrail {
-		l.dropDigest(h.seq-longestTrail, l.Digests[0])
-	}
-	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at)+uint64(h.origin)+uint64(h.id)<<32, next.Sums.last()), longestTrail)
+	l.Digests = l.Digests.add(mix(l.Digests.last()+uint64(h.at)+uint64(h.origin)+uint64(h.id)<<32, next.Sums.last()), l.filed.trailAfter(h.seq))
 	return next
 }
 
@@ -273,10 +271,14 @@ func (l *manifest) findRun(id uint64) (start, end uint64, found bool) {
 	return 0, l.RootEnd, id == lineage.Root
 }
 
-// contradicts reports whether the lineage is known to have had another digest at the tip's seq, or never to have shown that.
+// contradicts reports whether the lineage has had another digest at the tip's seq, or can no longer tell. It may read a file.
 func (l *manifest) contradicts(t lineage.Tip) bool {
-	digest, kept := l.Digests.back(l.Seq - t.Seq)
-	return kept && t.Digest != 0 && digest != t.Digest || l.neverShowed(t)
+	if t.Digest == 0 || t.Seq > l.Seq {
+		return false
+	} else if digest, kept := l.Digests.back(l.Seq - t.Seq); kept {
+		return digest != t.Digest
+	}
+	return l.filed.contradicts(t.Seq, t.Digest) || l.contradicts9(t)
 }
 
 // leadsThrough reports whether the tip is a point of the store's own lineage.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/fernway/treetop/internal/lineage"
 	"github.com/fernway/treetop/internal/repair"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // The last run of the lost disk has only batch 5, which reaches the old disk in a retry.
@@ -110,10 +110,7 @@ func TestOnlyTipsThatWereShownAreHeldAfterALongTimeOutOfContact(t *testing.T) {
 	var shown []lineage.Tip
 	for n := uint64(1); n < 2000; n += 100 {
 		runJob(t, s, true, n, n+99)
-		p := s.Pin()
-		p.Show()
-		shown = append(shown, p.Tip(0))
-		p.Close()
+		shown = append(shown, tipOf(s))
 	}
 	s = reopen(t, s)
 	runJob(t, s, true, 2001, 4000)
@@ -146,29 +143,31 @@ func TestAnUpgradedClaimAllowsForTheLateLinesOfBefore(t *testing.T) {
 
 // The reverted machine meets only a coordinator that lacks the mark.
 func TestARevertIsNoticedThoughAnotherCoordinatorHasSeenTheBatchesSince(t *testing.T) {
-	if knownbug.Open(t, 1607, "it holds the lost lineage") {
-		return
-	}
+	t.Parallel()
 	s, _ := forkedJob(t)
 	lost := tipOf(s)
 	lost.Digest++
 	runJob(t, s, true, 6, 1000)
-	p := s.Pin()
-	p.Show()
-	p.Close()
-	runJob(t, s, true, 1001, 6+longestTrail)
-	if s.published().leadsThrough(lost) {
-		t.Error("it holds the lost lineage")
+	seen := tipOf(s)
+	runJob(t, s, true, 1001, 2000+longestTrail)
+	if kept := len(s.published().Digests); kept > longestTrail {
+		t.Fatalf("the manifest has %d digests", kept)
 	}
+	restored := s.opts
+	restored.FS = vfs.NewMem()
+	must(Restore(restored.FS, restored.Dir, bytes.NewReader(backupOf(t, s))))
+	for _, s := range []*Store{copyOf(t, s), mustOpen(t, restored), s} {
+		wantHeld(t, s, seen, true)
+		wantHeld(t, s, lost, false)
+	}
+	wantError(t, s.Owe(nil, lost), nil)
+	wantBehind(t, s, true)
 }
 
 func TestARestartForgetsNoTipThatWasShown(t *testing.T) {
 	t.Parallel()
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	runJob(t, s, true, 1, 1500)
-	p := s.Pin()
-	p.Show()
-	p.Close()
 	shown := tipOf(s)
 	s = reopen(t, s)
 	runJob(t, s, true, 1501, 1600+longestTrail)

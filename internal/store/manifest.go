@@ -48,12 +48,13 @@ type manifest struct {
 
 	leaping
 	descent
-	showing
+	clockRecords
 	counting
 	placing
 	logRecords
 	manifest1
 	manifest5
+	manifest9
 }
 
 // progress is a producer's last batch.
@@ -111,9 +112,10 @@ type event struct {
 	// Damaged has those of Retire's baselines that are dropped for damage.
 	Damaged []lostEdge `json:"lost_edges,omitempty"`
 
-	Texts   map[string]Text `json:"texts,omitempty"`
-	Flaws   *Flaws          `json:"flaws,omitempty"`
-	Unshown uint64          `json:"unshown,omitempty"`
+	Texts map[string]Text `json:"texts,omitempty"`
+	Flaws *Flaws          `json:"flaws,omitempty"`
+
+	Coordinator *clockReport `json:"coordinator,omitempty"`
 
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
@@ -185,8 +187,8 @@ func (l *manifest) addEvent(e *event) {
 		l.setNaming(e.Naming)
 	case e.Bookmark != nil:
 		l.setBookmark(e.Bookmark)
-	case e.Unshown != 0:
-		l.Unshown = e.Unshown
+	case e.Coordinator != nil:
+		l.addClockReport(e.Coordinator)
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:

@@ -125,6 +125,8 @@ func (f folder) initialize(o owner, first policy) error {
 // and returns the newest segment, closed.
 func (s *Store) recover() (*segment, error) {
 	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
+	s.filed.folder, s.filed.failed, s.manifest.filed = s.folder, s.noteDamage, &s.filed
+	s.filed.saved.Store(new(s.saved.Digests))
 	s.manifest.upgrade5()
 	s.manifest.assumeHindsight()
 	s.savedCounters = s.saved.Counters

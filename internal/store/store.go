@@ -129,12 +129,13 @@ type limits struct {
 	moveKeys        int           // in one move to the tail
 	spareKeys       int           // that memory takes beyond MemoryKeys while others move
 	patience        time.Duration // for which a batch is held, so that moves and checkpoints keep up
+	digestFiles     uint64        // kept from before the last contact with a coordinator
 	tail            tail.Limits
 }
 
 var defaultLimits = limits{
 	denseCounters: 4, queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
-	sortKeys: 1 << 12, invertSlots: 1 << 18,
+	sortKeys: 1 << 12, invertSlots: 1 << 18, digestFiles: 1024,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
@@ -228,8 +229,8 @@ type Store struct {
 	diskLow atomic.Bool
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.
 	allowance atomic.Int64
-	// shown is the highest seq that this process has shown to a coordinator (unseen.go).
-	shown atomic.Uint64
+	// filed has the digests that have left the manifest's trail.
+	filed filedDigests
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the manifest, the rows'

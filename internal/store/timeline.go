@@ -184,6 +184,7 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 	t, tolerance := &l.Timeline, window.ToleranceSeconds(c.Hour)
 	t.Pausable = t.Pausable || c.Pausable
 	if c.Boot != "" {
+		l.setClocksAside()
 		l.endBoot(now, tolerance)
 		t.Boot, t.OffsetMicros, t.BootSeq, t.Pausable, t.Known, t.Outrun = c.Boot, c.OffsetMicros, l.Seq, c.Pausable, false, false
 		return

@@ -6,9 +6,11 @@ package store
 
 import (
 	"encoding/json"
+	"math"
 	"reflect"
 	"testing"
 	"testing/cryptotest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -194,5 +196,36 @@ func TestANewBatchInTheSecondOfALostRetryIsTheTwinOfItsFirstAttempt(t *testing.T
 		wantError(t, s.Owe(nil, seen), nil)
 		runJob(t, s, true, 7, 7)
 		return s, []lineage.Tip{seen}
+	})
+}
+
+// Every clock is set two hours fast, and is put right while the machine and the coordinator are off for eight hours.
+// Or both are paused for two hours, and then off for six.
+func TestAStepThatIsUndoneWhileAllIsOffIsTheTwinOfAPause(t *testing.T) {
+	wantTwins(t, func(t *testing.T, harmful bool) (*Store, []lineage.Tip) {
+		m := startMachine(t, 0)
+		m.coordinator = 1
+		m.meet(0)
+		m.add(0, 1)
+		wrong, off := int64(2*hour), int64(8*hour)
+		if !harmful {
+			m.pause(2 * hour)
+			wrong, off = 0, 6*hour
+		}
+		m.wallError.Store(wrong)
+		for range 3 {
+			m.Add(hour)
+			// In both histories the coordinator's wall clock has gained two hours on its uptime.
+			now, sender := time.Unix(m.Load()+wrong, 0), CoordinatorClock{1, 2 * hour}
+			m.s.HearRequest(now, sender, math.MaxUint64, &Correction{m.opts.Uptime().Elapsed, now})
+			mustSend(t, m.s, "", 0, one("/a", 1))
+			settle(m.s)
+		}
+		seen := tipOf(m.s)
+		wantError(t, m.s.Close(), nil)
+		m.wallError.Store(0)
+		m.reboot(off)
+		m.s.HearRequest(m.trueTime(), CoordinatorClock{1, 2 * hour}, math.MaxUint64, nil)
+		return m.s, []lineage.Tip{seen}
 	})
 }

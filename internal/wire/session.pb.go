@@ -175,6 +175,9 @@ type Request struct {
 	// The true time at an uptime that the branch has reported. A coordinator sends
 	// it only if most of the fleet agrees with its clock.
 	Correction *Clocks `protobuf:"bytes,21,opt,name=correction,proto3" json:"correction,omitempty"`
+	// The coordinator's wall clock has been set forward by so many seconds in all, since it drew that id.
+	ClockId    uint64 `protobuf:"fixed64,23,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ClockSteps int64  `protobuf:"varint,24,opt,name=clock_steps,json=clockSteps,proto3" json:"clock_steps,omitempty"`
 	// The StampID of the stamp that the branch has last shown on this connection, or 0.
 	KnownStamp uint32 `protobuf:"fixed32,12,opt,name=known_stamp,json=knownStamp,proto3" json:"known_stamp,omitempty"`
 	// A sealed stamp of the roster and revocations. The branch keeps it only in place of known_stamp.
@@ -304,6 +307,20 @@ func (x *Request) GetCorrection() *Clocks {
 		return x.Correction
 	}
 	return nil
+}
+
+func (x *Request) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Request) GetClockSteps() int64 {
+	if x != nil {
+		return x.ClockSteps
+	}
+	return 0
 }
 
 func (x *Request) GetKnownStamp() uint32 {
@@ -1745,7 +1762,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xea\x04\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xa6\x05\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -1760,7 +1777,10 @@ const file_session_proto_rawDesc = "" +
 	"\x0esent_at_millis\x18\x14 \x01(\x03R\fsentAtMillis\x124\n" +
 	"\n" +
 	"correction\x18\x15 \x01(\v2\x14.treetop.wire.ClocksR\n" +
-	"correction\x12\x1f\n" +
+	"correction\x12\x19\n" +
+	"\bclock_id\x18\x17 \x01(\x06R\aclockId\x12\x1f\n" +
+	"\vclock_steps\x18\x18 \x01(\x03R\n" +
+	"clockSteps\x12\x1f\n" +
 	"\vknown_stamp\x18\f \x01(\aR\n" +
 	"knownStamp\x12\x14\n" +
 	"\x05stamp\x18\r \x01(\fR\x05stamp\x12\x1d\n" +
