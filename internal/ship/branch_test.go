@@ -35,7 +35,7 @@ type modelBranch struct {
 	fails func() bool
 }
 
-type applied struct{ producer, body, lines, partial, lacksKeys, bookmark string }
+type applied struct{ producer, body, lines, partial, lacksKeys, bookmark, id string }
 
 func (b *modelBranch) with(change func()) {
 	b.mu.Lock()
@@ -74,6 +74,7 @@ func (b *modelBranch) serve(r *http.Request) (status int, reply any) {
 	batch := applied{
 		r.URL.Query().Get("producer"), string(body), r.Header.Get(client.LinesHeader),
 		r.Header.Get(client.PartialHeader), r.Header.Get(client.LacksKeysHeader), r.Header.Get(client.BookmarkHeader),
+		r.Header.Get(client.BatchIDHeader),
 	}
 	own := slices.DeleteFunc(slices.Clone(b.applied), func(a applied) bool { return a.producer != batch.producer })
 	number, _ := strconv.Atoi(r.URL.Query().Get("batch"))
