@@ -175,7 +175,7 @@ func Open(config Config) (_ *Node, err error) {
 		Addr: config.BranchAddr, Identity: config.Identity, Ledger: n.ledger, Applications: n.answerApplication, Share: config.LinkShare,
 		PortPackets: config.PortPackets, PortKbps: config.PortKbps, Memory: config.Memory, MayBeOld: n.mayBeOld, Note: config.Note, Store: storePath,
 		Hello: wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
-		Now:   config.Now, Logger: n.log, Registerer: config.Registry,
+		Now:   config.Now, Uptime: config.Uptime, ClockFile: filepath.Join(config.Dir, "clock.json"), Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
 		return nil, err
