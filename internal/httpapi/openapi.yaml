@@ -101,6 +101,7 @@ paths:
       description: Needs `ask`.
       parameters:
         - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
@@ -144,6 +145,7 @@ paths:
       description: Needs `ask`. Each point is a question of its own, as of `/v1/item`.
       parameters:
         - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: prefix, in: query, description: "In place of `key`: add up the keys that start with it. With neither, all keys.", schema: {type: string}}
         - {name: by, in: query, description: "Give only this counter. Without `key` that is so many times less work for every branch.", schema: {type: string}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
@@ -958,7 +960,7 @@ components:
             unlisted_upper: {description: Bounds their total of every key that is not listed., allOf: [{$ref: "#/components/schemas/Count"}]}
             proven: {type: boolean, description: "The items have all of their top k, each with its total."}
             needed_to_change: {description: "The least `needed_to_displace`, or 0 if the list has room for another key.", allOf: [{$ref: "#/components/schemas/Count"}]}
-            others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry, over all keys. It is not a bound."}
+            others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry: of all keys, or of the selected ones if that is larger. It is not a bound."}
         sort: {type: string, enum: [rise], description: "If present, every total and bound is of rises, but for each item's `now`, `before`, `also` and `answered`. The sums of traffic are 0."}
         before:
           type: object
@@ -1010,7 +1012,7 @@ components:
                 branches: {type: integer}
                 missing: {type: integer, description: "How many of them did not answer, and add nothing to `traffic`."}
                 traffic: {type: number, description: "Their sum over every selected key, to about seven digits."}
-        uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: A guess at the share of traffic that missing branches have counted since their snapshots. It is not a bound.}
+        uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: "The same as `answered.others_share_estimate`, if some branch did not answer."}
         wait_needed_seconds: {type: number, description: "The `wait` that exactness would need, when a branch is `over_budget`."}
         explain: {$ref: "#/components/schemas/Explanation"}
 
@@ -1020,6 +1022,7 @@ components:
       properties:
         status: {$ref: "#/components/schemas/Status"}
         key: {$ref: "#/components/schemas/Key"}
+        by_path: {type: boolean, description: "`key` is a path, and the counts are those of its keys with and without a query."}
         lower: {$ref: "#/components/schemas/Counts"}
         totals: {description: In exact answers only., allOf: [{$ref: "#/components/schemas/Counts"}]}
         hit_ratio: {type: number, minimum: 0, maximum: 1, description: "That of `lower`, unless one of its counters is in `partly_counted`."}
@@ -1104,6 +1107,7 @@ components:
       properties:
         status: {$ref: "#/components/schemas/Status"}
         key: {$ref: "#/components/schemas/Key"}
+        by_path: {type: boolean, description: "`key` is a path, and the counts are those of its keys with and without a query."}
         prefix: {type: string}
         period: {type: string, enum: [5m, hour, day]}
         branches: {type: integer, description: How many branches the question covers.}
