@@ -149,10 +149,11 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
-	answer.Coverage = n.coverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered)
+	answer.Coverage = n.answerCoverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered, answer.Missing)
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
-		answer.Before = n.comparison(q, answer.Snapshots(), answer.Seconds)
+		answer.Before = n.comparison(q, answer.Snapshots(), answer.Missing, answer.Seconds)
+		answer.WrittenOff = oneForEachBranch(slices.Concat(answer.WrittenOff, answer.Before.WrittenOff))
 	}
 	answer.Removed = n.removedFrom(q)
 	addRatios(answer.Answer)
@@ -217,7 +218,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
-	answer.ByPath, answer.Coverage = q.Selection.Paths(), n.coverage(q.Selection, everyCounter, covered)
+	answer.ByPath, answer.Coverage = q.Selection.Paths(), n.answerCoverage(q.Selection, everyCounter, covered, answer.Missing)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	answer.Removed = n.removedFrom(q)
 	if doubt != nil {
