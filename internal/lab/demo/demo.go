@@ -77,7 +77,7 @@ func (s *Shop) Load(ctx context.Context) error {
 		return nil
 	}
 	grid := window.At(s.Start, int64(time.Hour/time.Second))
-	for from := s.Start.Truncate(time.Hour).Add(-pastHours * time.Hour); from.Before(s.Start); {
+	for from := s.Start.Truncate(time.Hour).Add(-pastHours * time.Hour); from.Unix() < s.Start.Unix(); {
 		until := time.Unix(min(grid.Ceil(from.Add(time.Second)), s.Start.Unix()), 0)
 		batch := client.NewLogBatch(time.Hour, item.DefaultCounters()...)
 		if err := s.send(ctx, batch, from, until, func(key string, c counts) error { return batch.AddLine(from, key, c[:]...) }); err != nil {

@@ -48,7 +48,7 @@ func TestAShopStartsAgainOnItsFolder(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			ended := make(chan error, 1)
 			go func() { ended <- shop.Run(ctx) }()
-			for errors() == loaded && len(ended) == 0 {
+			for deadline := time.Now().Add(time.Minute); errors() == loaded && len(ended) == 0 && time.Now().Before(deadline); {
 				time.Sleep(50 * time.Millisecond)
 			}
 			stop()
