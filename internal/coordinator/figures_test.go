@@ -79,6 +79,7 @@ func TestEveryCaveatReachesEveryOutput(t *testing.T) {
 		"PartlyCounted": map[string]client.PartialCount{"bytes_saved": {Branches: 1}},
 		"LateStart":     &client.LateStart{Branches: 1},
 		"WrittenOff":    []client.WriteOff{{Branch: "shop"}},
+		"Removed":       []client.RemovedBranch{{Branch: "shop"}},
 		"NotFed":        []string{"shop"},
 		"BytesServed":   &client.BytesServed{Branches: 1},
 		// These are no caveats.

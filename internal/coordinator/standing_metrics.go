@@ -37,6 +37,7 @@ var (
 	sampledDesc  = standingDesc("traffic_is_estimate", "1 if the traffic and its sources rest on a sample of some branch's keys, and absent otherwise.")
 	windowDesc   = standingDesc("window_seconds", "How long the answer's window is, if it has a start. That of last=15m is 15 to 20 minutes.")
 	lossDesc     = standingDesc("written_off_branches", "Branches with an accepted loss or gap that could have changed the figures.")
+	removedDesc  = standingDesc("removed_branches", "Branches that were taken off the roster, and whose counts the figures lack.")
 	lateDesc     = standingDesc("late_start_branches", "Branches that were not counting yet when the window began.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
 
@@ -227,6 +228,7 @@ func collectCaveats(status client.Status, missing []client.Missing, doubt *clien
 	gauge(doubtDesc, oneIf(doubt != nil))
 	gauge(servedDesc, float64(cmp.Or(coverage.BytesServed, &client.BytesServed{}).Branches))
 	gauge(lossDesc, float64(len(coverage.WrittenOff)))
+	gauge(removedDesc, float64(len(coverage.Removed)))
 	gauge(notFedDesc, float64(len(coverage.NotFed)))
 	gauge(lateDesc, float64(cmp.Or(coverage.LateStart, &client.LateStart{}).Branches))
 	for counter, partial := range coverage.PartlyCounted {

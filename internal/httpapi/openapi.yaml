@@ -830,6 +830,15 @@ components:
         written_off: {type: integer, description: "How many of them may well have been counting, but have lost those batches. The answer's `written_off` names them."}
         examples: {type: array, items: {type: string}, description: The first few of the others.}
         nothing_counted: {type: boolean, description: "That goes for every branch in `snapshots`, so the answer's zeros say nothing."}
+    Removed:
+      type: array
+      description: The branches that had counted and were then taken off the roster, if they were heard from in the window or after it. The figures lack their counts, and `status` is unaffected.
+      items:
+        type: object
+        required: [branch, last_seen]
+        properties:
+          branch: {type: string}
+          last_seen: {type: string, format: date-time}
     WrittenOff:
       type: array
       description: |
@@ -993,6 +1002,7 @@ components:
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
+        removed: {$ref: "#/components/schemas/Removed"}
         unverified: {$ref: "#/components/schemas/Unverified"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
@@ -1048,6 +1058,7 @@ components:
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
+        removed: {$ref: "#/components/schemas/Removed"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Traffic:
@@ -1072,6 +1083,7 @@ components:
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
+        removed: {$ref: "#/components/schemas/Removed"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Group:
@@ -1131,6 +1143,7 @@ components:
               not_fed: {$ref: "#/components/schemas/NotFed"}
               bytes_served: {$ref: "#/components/schemas/BytesServed"}
               written_off: {$ref: "#/components/schemas/WrittenOff"}
+              removed: {$ref: "#/components/schemas/Removed"}
               unverified: {$ref: "#/components/schemas/Unverified"}
 
     Snapshots:

@@ -158,6 +158,7 @@ func seriesOf(a *client.Answer) map[string]float64 {
 	add("gap_branches", float64(len(slices.DeleteFunc(slices.Clone(a.Missing), func(m client.Missing) bool { return !m.Gap }))))
 	add("bytes_served_branches", float64(cmp.Or(a.BytesServed, new(client.BytesServed)).Branches))
 	add("written_off_branches", float64(len(a.WrittenOff)))
+	add("removed_branches", float64(len(a.Removed)))
 	add("not_fed_branches", float64(len(a.NotFed)))
 	add("unlisted_upper", outwards(a.UnlistedUpper, big.Above))
 	add("late_start_branches", float64(cmp.Or(a.LateStart, new(client.LateStart)).Branches))
