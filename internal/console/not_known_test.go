@@ -86,3 +86,25 @@ func TestEveryViewNamesALossThatWasWrittenOff(t *testing.T) {
 	b.see("#branches tbody", "b0001 up r01 ≈ 90.0% ≥ 1,001")
 	b.see("#branches tbody", "b0000 up r00 90.0% 1,000")
 }
+
+func TestTheConsoleNamesTheBranchesThatWereRemoved(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("removed")
+	const note = "This lacks the counts of 2 branches that were taken off the roster (hull, york)."
+	b.open(p.url)
+	b.see("#overview-notes", note)
+	b.open(p.url + "?k=3&key=/a")
+	b.see("#verdict", note)
+	b.see("#item-body .history", note)
+}
+
+func TestTheFleetShowsNoLinkAsSeveralTimesFull(t *testing.T) {
+	t.Parallel()
+	p, b := startPretend(t, ""), openTab(t)
+	p.mood.Store("incident")
+	b.open(p.url + "?view=fleet&colour=link_share&period=24h&filter=b0002")
+	b.see("#branches tbody", "b0002 up r02 over 100%")
+	b.see("#fleet-notes", "A download may count only when it ends")
+	b.photograph("over-full")
+}

@@ -27,6 +27,8 @@ var hostileKeys = []string{
 
 var pretendLoss = []client.WriteOff{{Branch: "b0001", Loss: client.Loss{Until: time.Date(2020, 3, 4, 9, 0, 0, 0, time.UTC)}}}
 
+var pretendRemoved = []client.RemovedBranch{{Branch: "hull"}, {Branch: "york"}}
+
 // A pretend coordinator serves the console with thousands of branches in every state
 // at once, which no fleet small enough for a test could show. The prefix of a
 // question picks its answer.
@@ -188,6 +190,8 @@ func (p *pretend) top(r *http.Request) any {
 		a.BytesServed = &client.BytesServed{Branches: 1, Examples: []string{"b0004"}}
 	case "written off":
 		a.WrittenOff = pretendLoss
+	case "removed":
+		a.Removed = pretendRemoved
 	case "refused":
 		return client.Problem{Status: http.StatusBadRequest, Detail: "no branch matches <b>that</b>"}
 	case "busy":
@@ -302,6 +306,9 @@ func (p *pretend) traffic(r *http.Request) any {
 		if i == 1 && p.mood.Load() == "written off" {
 			g.WrittenOff, t.WrittenOff = 1, pretendLoss
 		}
+		if i == 2 && p.mood.Load() == "incident" && r.FormValue("last") == "24h" {
+			g.LinkShare = new(4.32)
+		}
 		t.Groups = append(t.Groups, g)
 	}
 	return t
@@ -339,6 +346,9 @@ func (p *pretend) history(r *http.Request) any {
 			}
 		case 9:
 			point.Status, point.Missing = client.Incomplete, []client.Missing{{Branch: "b0007", Reason: client.Behind}}
+		}
+		if i < 5 && p.mood.Load() == "removed" {
+			point.Removed = pretendRemoved
 		}
 		h.Points = append(h.Points, point)
 	}

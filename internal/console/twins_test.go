@@ -148,6 +148,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			}
 			a.WrittenOff = append(a.WrittenOff, client.WriteOff{Branch: fmt.Sprint("b", i), Loss: lost})
 		}
+		a.Removed = []client.RemovedBranch{{Branch: "hull"}, {Branch: "ripon"}, {Branch: "ryde"}, {Branch: "york"}}[random.IntN(5):]
 		if a.LateStart != nil {
 			a.LateStart.WrittenOff = min(2, len(a.WrittenOff))
 		}

@@ -97,6 +97,10 @@ func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []str
 	if all := coverage.WrittenOff; len(all) > 0 {
 		notes = append(notes, fmt.Sprintf("Counts were lost and written off at %s, so the figures may be too low.", who(len(all), lossExamples(all, now))))
 	}
+	if names := removedNames(coverage); len(names) > 0 {
+		notes = append(notes, fmt.Sprintf("This lacks the counts of %s taken off the roster (%s).",
+			counted(len(names), "branch that was", "branches that were"), firstFew(names, namedMissing, ", ")))
+	}
 	if late, n := coverage.LateStart, lateStarters(coverage); n > 0 && late.Never == late.Branches {
 		notes = append(notes, fmt.Sprintf("Counting had not begun at %s.", who(n, late.Examples)))
 	} else if n > 0 {
@@ -109,6 +113,13 @@ func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []str
 		notes = append(notes, fmt.Sprintf("Bytes are those served, and not those fetched, at %s, whose logs do not say what was fetched.", who(served.Branches, served.Examples)))
 	}
 	return notes
+}
+
+func removedNames(coverage client.Coverage) (names []string) {
+	for _, r := range coverage.Removed {
+		names = append(names, r.Branch)
+	}
+	return names
 }
 
 func nothingCounted(coverage client.Coverage) bool {
@@ -151,11 +162,13 @@ func lateCell(coverage client.Coverage) string {
 	return strconv.Itoa(cmp.Or(coverage.LateStart, &client.LateStart{}).Branches)
 }
 
-// withLastColumns ends every answer's CSV with how many branches have nothing from before a row's window, and which have had a loss written off.
+// withLastColumns ends every answer's CSV with how many branches have nothing from before a row's window,
+// which have had a loss written off, and which were taken off the roster.
 func withLastColumns(rows [][]string, coverageOf func(row int) client.Coverage) [][]string {
-	rows[0] = append(rows[0], "late_start", "written_off")
+	rows[0] = append(rows[0], "late_start", "written_off", "removed")
 	for i := 1; i < len(rows); i++ {
-		rows[i] = append(rows[i], lateCell(coverageOf(i-1)), writtenOffCell(coverageOf(i-1)))
+		coverage := coverageOf(i - 1)
+		rows[i] = append(rows[i], lateCell(coverage), writtenOffCell(coverage), firstFew(removedNames(coverage), namedInCSV, " "))
 	}
 	return rows
 }

@@ -71,7 +71,8 @@ func HistoryVerdict(h *client.History, now time.Time) string {
 	var incomplete, late int
 	partly := map[string]bool{}
 	var unverified *client.Unverified
-	lasting := client.Coverage{WrittenOff: HistoryCoverage(h).WrittenOff}
+	all := HistoryCoverage(h)
+	lasting := client.Coverage{WrittenOff: all.WrittenOff, Removed: all.Removed}
 	for _, point := range h.Points {
 		unverified = cmp.Or(unverified, point.Unverified)
 		lasting.NotFed, lasting.BytesServed = point.NotFed, cmp.Or(point.BytesServed, lasting.BytesServed)

@@ -12,6 +12,8 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
+const downloadsNote = "A download may count only when it ends, so a low share of a link does not prove it idle."
+
 // TrafficVerdict says whether the totals of traffic are whole, and if not who is missing.
 func TrafficVerdict(t *client.Traffic, now time.Time) string {
 	return ItemVerdict(&client.ItemAnswer{Status: t.Status, Snapshots: t.Snapshots, Missing: t.Missing, Unverified: t.Unverified}, now)
@@ -51,6 +53,9 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 	}
 	if t.Seconds == 0 {
 		s += p.paragraph(plain, "Give a window, such as --last 10m, to see how much of each link was taken.")
+	}
+	if slices.Contains(header, "LINK_SHARE") {
+		s += p.paragraph(plain, downloadsNote)
 	}
 	if t.Total.Answered > 0 && len(t.Missing) > 0 {
 		s += p.paragraph(plain, aboutNote)
@@ -104,6 +109,8 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 			switch value := r.of(g); {
 			case value == nil:
 				row = append(row, "-")
+			case *value > 1: // a download that began before the window, or a rate in the roster that is too low
+				row = append(row, "over 100%")
 			case g.Missing > 0 || g.LateStart > 0 || g.WrittenOff > 0:
 				row = append(row, fmt.Sprintf("%s%.1f%%", about, 100**value))
 			default:

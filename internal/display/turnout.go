@@ -51,11 +51,16 @@ func Turnout(a *client.Answer) string {
 // someNames joins the names of the first few branches.
 func someNames(missing []client.Missing, most int, between string) string {
 	var names []string
-	for _, m := range missing[:min(most, len(missing))] {
+	for _, m := range missing {
 		names = append(names, m.Branch)
 	}
-	if len(missing) > most {
-		return strings.Join(names, between) + " and " + grouped(len(missing)-most) + " more"
+	return firstFew(names, most, between)
+}
+
+// firstFew joins the first few names, and counts the others.
+func firstFew(names []string, most int, between string) string {
+	if len(names) > most {
+		return strings.Join(names[:most], between) + " and " + grouped(len(names)-most) + " more"
 	}
 	return strings.Join(names, between)
 }

@@ -56,7 +56,7 @@ func writtenOffCell(coverage client.Coverage) string {
 	return strings.Join(names, " ")
 }
 
-// HistoryCoverage returns that of a history's last period, with the losses of all its periods.
+// HistoryCoverage returns that of a history's last period, with the losses and the removed branches of all its periods.
 func HistoryCoverage(h *client.History) (coverage client.Coverage) {
 	var all []client.WriteOff
 	for _, point := range h.Points {
@@ -72,5 +72,8 @@ func HistoryCoverage(h *client.History) (coverage client.Coverage) {
 	}
 	slices.SortFunc(all, func(a, b client.WriteOff) int { return cmp.Compare(a.Branch, b.Branch) })
 	coverage.WrittenOff = all
+	if len(h.Points) > 0 {
+		coverage.Removed = h.Points[0].Removed // a branch that is missed later is missed from the start
+	}
 	return coverage
 }

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,7 +20,7 @@ func TestTrafficMarksEveryRowThatLacksALoss(t *testing.T) {
 			t.Errorf("%q is not in %s", want, table)
 		}
 	}
-	if rows := TrafficRows(traffic); rows[2][1] != "" || rows[2][len(rows[2])-1] != "truro" {
+	if rows := TrafficRows(traffic); rows[2][1] != "" || rows[2][slices.Index(rows[0], "written_off")] != "truro" {
 		t.Errorf("the CSV is %q", rows)
 	}
 }

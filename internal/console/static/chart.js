@@ -66,7 +66,7 @@ function chart({ points, period, branches }, by) {
     period === "day" && "Days start at midnight UTC.",
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or do not have it all, or the answer is unverified, so there may be more.",
-    ...coverageNotes({ written_off: allLosses(points) }, branches),
+    ...coverageNotes({ written_off: allLosses(points), removed: points[0].removed }, branches),
   ];
   return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", asOf(new Date()))), el("p.note", notes.filter(Boolean).join(" "))];
 }

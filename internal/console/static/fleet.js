@@ -111,7 +111,8 @@ function followTraffic(fleet, signal) {
         answer.status === "exact"
           ? banner("exact", "Exact", `Traffic ${windowUsed(answer, question)}, ${asOf(takenAt(answer))}.`)
           : banner("incomplete", "Incomplete", `Traffic ${windowUsed(answer, question)}. `, whoIsMissing(answer.missing, all, new Date()), lackNotes(answer.missing), unverifiedNote(answer.unverified)),
-        caveat(coverageNotes(answer, all)));
+        caveat(coverageNotes(answer, all)),
+        figures.link_share && el("p.note", "A download may count only when it ends, so a low share of a link does not prove it idle."));
     } catch (error) {
       if (signal.aborted) return;
       setTraffic(fleet);

@@ -14,9 +14,9 @@ export const counted = (n, one, many) => `${grouped(n)} ${n === 1 ? one : many}`
 // hasAnswered reports whether a missing branch counts with what it has.
 export const hasAnswered = (m) => !m.silent && Boolean(m.full || m.gap || m.lost || m.unproven);
 
-// someNames joins the names of the first few missing branches.
-export const someNames = (missing, most, between) =>
-  missing.slice(0, most).map((m) => m.branch).join(between) + (missing.length > most ? ` and ${grouped(missing.length - most)} more` : "");
+// someNames joins the names of the first few branches of a list.
+export const someNames = (list, most, between) =>
+  list.slice(0, most).map((entry) => entry.branch).join(between) + (list.length > most ? ` and ${grouped(list.length - most)} more` : "");
 
 // regionAmong returns a roster's spelling of the label region, if it has one.
 export const regionAmong = (labels) => labels.find((label) => label.toLowerCase() === "region");
@@ -156,7 +156,7 @@ export function csv(given, also, askedAt) {
     rows.slice(1).forEach((row, i, _, item = answer.items[i]) => row.push(...pair(item?.now ?? item), ...pair(item?.before),
       stamp(since), stamp(until), Object.keys(partly).sort().join(" "), late?.branches ?? 0, served?.branches ?? 0, losses(answer.before)));
   }
-  rows.forEach((row, i) => row.push(...(i === 0 ? ["late_start", "written_off"] : [answer.late_start?.branches ?? 0, losses(answer)])));
+  rows.forEach((row, i) => row.push(...(i === 0 ? ["late_start", "written_off", "removed"] : [answer.late_start?.branches ?? 0, losses(answer), someNames(answer.removed ?? [], 20, " ")])));
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

@@ -176,7 +176,7 @@ function leastCounted(answers) {
     coverage.partly_counted[counter] = partly_counted[counter];
     if (Object.hasOwn(counted_since, counter)) coverage.counted_since[counter] = counted_since[counter];
   }
-  return { ...coverage, written_off: allLosses(answers), not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
+  return { ...coverage, written_off: allLosses(answers), removed: answers.find((a) => a.removed)?.removed, not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
 }
 
 function drawSummary({ panels, ratio, label, sources, branches, outdated }) {

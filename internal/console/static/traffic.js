@@ -1,7 +1,8 @@
 // The figures of /v1/traffic, by which the fleet can be coloured and sorted.
 import { amount, figure, sentence, words } from "./format.js";
 
-const percent = (v) => `${(100 * v).toFixed(1)}%`;
+// A link's share is above 1 after a download that began before the window, or if the roster's rate is too low.
+const percent = (v) => (v > 1 ? "over 100%" : `${(100 * v).toFixed(1)}%`);
 const quarters = [0, 0.25, 0.5, 0.75, 1];
 
 // trafficScales returns a scale for each ratio that the counters give, and for each counter. groupOf finds a branch's traffic.
@@ -9,7 +10,7 @@ const quarters = [0, 0.25, 0.5, 0.75, 1];
 export function trafficScales(counters, traffic, groupOf) {
   const ratio = (title, field, by, shade, stops) => ({
     title, by, shade, stops, text: percent, of: (b) => groupOf(b)?.[field],
-    cell: (g) => (g[field] === undefined ? "unknown" : `${g.missing > 0 || g.late_start || g.written_off ? "≈ " : ""}${percent(g[field])}`),
+    cell: (g) => (g[field] === undefined ? "unknown" : `${g[field] <= 1 && (g.missing > 0 || g.late_start || g.written_off) ? "≈ " : ""}${percent(g[field])}`),
   });
   const has = (...names) => names.every((name) => counters.includes(name));
   const scales = {};

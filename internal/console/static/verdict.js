@@ -1,6 +1,6 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
 import { isUnproven, riseOutlook } from "./compare.js";
-import { age, ageOf, counted, grouped, hasAnswered, hasLoss, lateStarters, moment, words } from "./format.js";
+import { age, ageOf, counted, grouped, hasAnswered, hasLoss, lateStarters, moment, someNames, words } from "./format.js";
 
 const namedMissing = 3;
 
@@ -71,7 +71,7 @@ export function doubts(answer, now) {
 
 // coverageNotes has some sentences on what was not counted. Counters of which the same is to be said share one.
 export function coverageNotes(coverage, of) {
-  const { partly_counted = {}, counted_since = {}, late_start: late, not_fed = [], bytes_served: served, written_off = [] } = coverage;
+  const { partly_counted = {}, counted_since = {}, late_start: late, not_fed = [], bytes_served: served, written_off = [], removed = [] } = coverage;
   const who = (n, examples) => `${grouped(n)} of ${counted(of, "branch", "branches")} (${examples.join(", ")}${n > examples.length ? ", …" : ""})`;
   const how = (counter, { branches, never, unknown }) => {
     if (unknown === branches) return "not known to be counted";
@@ -83,6 +83,9 @@ export function coverageNotes(coverage, of) {
     (counters.length > 1 ? `${counters.slice(0, -1).join(", ")} and ${counters.at(-1)} were ${ending}` : `${counters[0]} was ${ending}`));
   const losses = written_off.slice(0, namedMissing).map((w) => `${w.branch} ${whenLost(w)}`);
   if (losses.length > 0) notes.push(`Counts were lost and written off at ${who(written_off.length, losses)}, so the figures may be too low.`);
+  if (removed.length > 0) {
+    notes.push(`This lacks the counts of ${counted(removed.length, "branch that was", "branches that were")} taken off the roster (${someNames(removed, namedMissing, ", ")}).`);
+  }
   if (lateStarters(coverage) > 0) notes.push(`Counting ${late.never === late.branches ? "had not begun" : "began only after the window's start"} at ${who(lateStarters(coverage), late.examples)}.`);
   if (not_fed.length > 0) notes.push(`A shipper has stopped or is far behind at ${who(not_fed.length, not_fed.slice(0, namedMissing))}, so the counts from there are old.`);
   if (served) notes.push(`Bytes are those served, and not those fetched, at ${who(served.branches, served.examples)}, whose logs do not say what was fetched.`);
