@@ -21,18 +21,7 @@ import (
 
 // startProvider installs and runs the provider in testdata, and returns its issuer.
 func startProvider(t *testing.T, redirectURL string) string {
-	dir := t.TempDir()
-	if err := os.CopyFS(dir, os.DirFS("testdata/provider")); err != nil {
-		t.Fatal(err)
-	}
-	install := exec.Command(launchtest.Need(t, "npm"), "ci", "--ignore-scripts", "--prefer-offline", "--no-audit", "--no-fund")
-	install.Dir = dir
-	out, err := install.CombinedOutput()
-	if err != nil && os.Getenv("TREETOP_TEST_ALL") != "1" {
-		t.Skipf("the provider cannot be installed: %s", out)
-	} else if err != nil {
-		t.Fatalf("installing the provider: %s", out)
-	}
+	dir := installPackages(t, "provider")
 	provider := exec.Command("node", filepath.Join(dir, "provider.js"), redirectURL)
 	// Only a process that has been started already can fail these.
 	_, _ = provider.StdinPipe()

@@ -11,7 +11,7 @@ const renewMillis = 60_000;
 
 // historySection returns a section that fetches the history of a key or a prefix, for whichever period the reader picks.
 // Without a first one it asks the branches nothing until then.
-export function historySection(subject, { by, where, wait }, signal, { first, renews } = {}) {
+export function historySection(subject, { by, where = [], wait = "" }, signal, { first = "", renews = false } = {}) {
   const body = el("div.history", el("p.note", "Pick a period to see how this has changed."));
   const late = (error) => fill(body, banner("problem", "No answer yet", error.message));
   const buttons = Object.entries(periods).map(([period, text]) => set(el("button.quiet", text), { value: period, onclick: () => show(period) }));

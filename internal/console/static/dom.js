@@ -1,6 +1,7 @@
 // The page is built from elements and text nodes, never from markup.
 import { grouped, safe, shareOf } from "./format.js";
 
+/** @returns {any} since only the markup says which kind of element it is */
 export const byId = (id) => document.getElementById(id);
 
 const nodes = (children) => children.flat(Infinity).filter(Boolean).map((child) => (child instanceof Node ? child : safe(child)));
@@ -22,6 +23,7 @@ export function fill(element, ...children) {
 // refill is fill for what is drawn again and again. Lists stay as long as the reader has made them, and the focus stays on the same link or button.
 export function refill(element, ...children) {
   const stops = () => [...element.querySelectorAll("a, button")];
+  /** @type {any} */
   const focused = element.contains(document.activeElement) && document.activeElement;
   const place = stops().indexOf(focused);
   const lengths = [...element.querySelectorAll("tbody")].map((body) => body.rows.length);

@@ -236,7 +236,7 @@ function matcher(text) {
 }
 
 // drawList has the traffic's columns while the fleet is coloured by one of them, and then sorts those in each state by that. If again, it is as long as before.
-function drawList(again) {
+function drawList(again = false) {
   const chosen = figures[colour.value];
   const urgency = (b) => conditions.indexOf(chosen ? b.state : condition(b));
   const found = branches.filter(matcher(filter.value.trim())).sort((a, b) => urgency(a) - urgency(b) || (chosen ? worstFirst(chosen)(a, b) : 0));

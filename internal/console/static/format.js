@@ -93,7 +93,7 @@ export function age(seconds) {
   return `${(seconds / 86400).toFixed(0)} days`;
 }
 
-export const ageOf = (time, now = new Date()) => age((now - new Date(time)) / 1000);
+export const ageOf = (time, now = new Date()) => age((+now - +new Date(time)) / 1000);
 
 export const rate = (kbps) => (kbps < 1000 ? `${kbps.toFixed(0)} Kb/s` : `${(kbps / 1000).toFixed(1)} Mb/s`);
 

@@ -67,9 +67,10 @@ addEventListener("pageshow", ({ persisted }) => {
   show();
 });
 addEventListener("keydown", (event) => {
-  if (event.key !== "/" || event.target.matches("input, select") || document.querySelector("dialog[open]")) return;
+  if (event.key !== "/" || document.activeElement.matches("input, select") || document.querySelector("dialog[open]")) return;
   event.preventDefault();
-  document.querySelector("main > section:not([hidden]) [aria-keyshortcuts]")?.select();
+  const field = document.querySelector("main > section:not([hidden]) [aria-keyshortcuts]");
+  if (field instanceof HTMLInputElement) field.select();
 });
 setTheme(localStorage.getItem("theme"));
 offerSignIn();

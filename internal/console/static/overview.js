@@ -53,7 +53,8 @@ export function showOverview(fleet, state, signal) {
   const label = groupLabel(fleet);
   const last = period.value === "all" ? "" : period.value;
   const panels = choosePanels(fleet).map(({ title, otherwise, ...question }) => ({ title, otherwise, question: { ...question, k: rows, last, where: [] }, card: el("section.card") }));
-  const page = { label, panels, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
+  // The fleet's list, and why it could not be renewed, come later.
+  const page = { label, panels, ratio: undefined, branches: undefined, outdated: undefined, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
   if (["requests", "misses"].every((counter) => fleet.counters.includes(counter))) page.ratio = { question: { ...ratioQuestion, last } };
   fill(byId("panels"), panels.map((panel) => panel.card), page.sources,
     el("section.card.over-time", historySection({}, { by: fleet.counters.includes("bytes_missed") ? "bytes_missed" : fleet.counters[0] }, signal, { renews: true })), page.standing);
@@ -149,9 +150,9 @@ function hitRatio({ answer, error }) {
 // missingNow returns an answer's missing branches. The answer and the fleet's list differ in age, so where
 // they disagree the newer one holds: a branch that has been heard from since is no longer called unreachable.
 function missingNow(answer, branches = []) {
-  const heard = new Map(branches.filter((b) => b.state !== "down").map((b) => [b.name, new Date(b.last_contact)]));
+  const heard = new Map(branches.filter((b) => b.state !== "down").map((b) => [b.name, Date.parse(b.last_contact)]));
   const asked = takenAt(answer);
-  const isBack = (m) => m.reason === "unreachable" && heard.get(m.branch) > Math.max(asked, new Date(m.last_contact ?? 0));
+  const isBack = (m) => m.reason === "unreachable" && heard.get(m.branch) > Math.max(+asked, +new Date(m.last_contact ?? 0));
   return answer.missing.map((m) => (isBack(m) ? { ...m, reason: "unreachable when asked, but back now" } : m));
 }
 
@@ -187,7 +188,7 @@ function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
   const worst = answers.filter((a) => a.status !== "exact").sort((a, b) => b.missing.length - a.missing.length)[0];
   const missing = worst ? missingNow(worst, branches) : [];
   refill(byId("summary"),
-    [...byCounter].sort(([a], [b]) => (b === "requests") - (a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
+    [...byCounter].sort(([a], [b]) => Number(b === "requests") - Number(a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
     ratio && hitRatio(ratio),
     health(branches, missing, outdated));
 

@@ -33,6 +33,7 @@ function ratioOf(answer, item, field) {
 }
 
 // figureColumns returns the columns after the key and its bar. A brief table keeps only the totals of those that answered and the ratios, and no column that says the same in every row.
+/** @returns {{title: string, of: Function, rest?: Function}[]} */
 function figureColumns({ also }, answer, brief) {
   const { by, sort, before } = answer;
   const exact = answer.status === "exact";
@@ -73,7 +74,7 @@ const isGroup = ({ prefix = "", depth }, key) => depth > 0 && key.slice(prefix.l
 const opening = (question, times, key) => (isGroup(question, key) ? { ...times, prefix: key, depth: "1", key: "" } : { key });
 
 // drawRanking fills a table. Each row links to the address with some changes, and with that row opened.
-function drawRanking(table, more, question, answer, { brief, changes }) {
+function drawRanking(table, more, question, answer, { brief = false, changes = {} }) {
   const { items } = answer;
   // With a branch missing, only the others' rises are known.
   const partial = answer.sort && answer.answered;

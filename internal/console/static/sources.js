@@ -38,7 +38,7 @@ export function sourceTable(question, answer, label) {
 
 // showSources fills a card with a tab for each label of the answer.
 export function showSources(card, question, answer) {
-  const labels = Object.keys(answer.sources ?? {}).sort((a, b) => (a === "name") - (b === "name"));
+  const labels = Object.keys(answer.sources ?? {}).sort((a, b) => Number(a === "name") - Number(b === "name"));
   card.hidden = labels.length === 0 || answer.items.length === 0;
   const body = el("div");
   const buttons = labels.map((label) => set(el("button.quiet", label === "name" ? "branch" : label), { value: label, onclick: () => show(label) }));

@@ -47,7 +47,7 @@ export function showTop(fleet, state, signal) {
       return;
     }
     current?.cancel.abort();
-    current = { id, cancel: new AbortController() };
+    current = { id, cancel: new AbortController(), answer: undefined };
     current.answer = ask(fleet, question, current);
   }
   if (current.scope && state.key) showItem(fleet, state.key, question, current, signal);
@@ -209,7 +209,7 @@ function showAnswer(question, answer, askedAt, signal) {
 }
 
 async function copyLink(answer) {
-  const [button, { href }] = [byId("copy-link"), new URL(address.link(windowOf(answer)), location)];
+  const [button, { href }] = [byId("copy-link"), new URL(address.link(windowOf(answer)), location.href)];
   fill(button, await navigator.clipboard.writeText(href).then(() => "Copied", () => "Copy it from the address bar"));
   setTimeout(() => fill(button, "Copy link"), 2000);
 }

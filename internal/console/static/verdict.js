@@ -11,7 +11,7 @@ export function absence(missing, now) {
   return missing.last_contact ? `unreachable for ${ageOf(missing.last_contact, now)}` : "unreachable, not heard from";
 }
 
-export const longestSilentFirst = (missing) => missing.toSorted((a, b) => new Date(a.last_contact ?? 0) - new Date(b.last_contact ?? 0));
+export const longestSilentFirst = (missing) => missing.toSorted((a, b) => +new Date(a.last_contact ?? 0) - +new Date(b.last_contact ?? 0));
 
 export function whoIsMissing(missing, of, now) {
   if (missing.length === 0) return "";

@@ -15,16 +15,16 @@ function parse(text, now) {
   const named = new Map([["now", now], ["today", midnight(now, 0)], ["yesterday", midnight(now, -1)]]);
   if (named.has(text.toLowerCase())) return named.get(text.toLowerCase());
   let m;
-  if ((m = /^(\d{1,4})d$/.exec(text))) return new Date(new Date(now).setDate(now.getDate() - m[1]));
+  if ((m = /^(\d{1,4})d$/.exec(text))) return new Date(new Date(now).setDate(now.getDate() - Number(m[1])));
   if ((m = /^(?:([\d.]+)h)?(?:([\d.]+)m)?(?:([\d.]+)s)?$/.exec(text))) {
-    const seconds = 3600 * (m[1] ?? 0) + 60 * (m[2] ?? 0) + 1 * (m[3] ?? 0);
+    const seconds = 3600 * Number(m[1] ?? 0) + 60 * Number(m[2] ?? 0) + Number(m[3] ?? 0);
     if (seconds > 0) return new Date(now - 1000 * seconds);
   }
-  if ((m = /^([01]?\d|2[0-3]):([0-5]\d)$/.exec(text))) return new Date(new Date(now).setHours(m[1], m[2], 0, 0));
+  if ((m = /^([01]?\d|2[0-3]):([0-5]\d)$/.exec(text))) return new Date(new Date(now).setHours(Number(m[1]), Number(m[2]), 0, 0));
   if ((m = /^(\d{4}-\d\d-(\d\d))(?:[T ](\d\d:\d\d(?::\d\d(?:\.\d+)?(?:Z|[+-]\d\d:\d\d)?)?))?$/.exec(text))) {
     const time = new Date(`${m[1]}T${m[3] ?? "00:00"}`);
     // Date would take the 30th of February for a day in March.
-    if (!isNaN(time) && new Date(m[1]).getUTCDate() === Number(m[2])) return time;
+    if (!isNaN(+time) && new Date(m[1]).getUTCDate() === Number(m[2])) return time;
   }
   throw new Error(`"${text}" is not a time: write today, yesterday, 3h, 7d, 09:00, 2027-01-04 or 2027-01-04 09:00`);
 }
@@ -60,12 +60,12 @@ export function windowOf(answer) {
   const { since = "", until = "" } = answer;
   if (!since || until) return { since, until, last: "" };
   const step = 1000 * fleetTimes.step_seconds;
-  return { since, until: stamp(step * (Math.floor(Math.max(takenAt(answer), new Date(since)) / step) + 1)), last: "" };
+  return { since, until: stamp(step * (Math.floor(Math.max(+takenAt(answer), Date.parse(since)) / step) + 1)), last: "" };
 }
 
 // widerWindows returns ever wider ends for a window in RFC 3339: those that branches still keep when it is older.
 export function widerWindows({ since, until }) {
-  const round = (text, how, length) => text && stamp(length * how(new Date(text) / length));
+  const round = (text, how, length) => text && stamp(length * how(Date.parse(text) / length));
   const lengths = [1, 24].map((hours) => 1000 * hours * fleetTimes.hour_seconds);
   return lengths.flatMap((length) => [until, round(until, Math.ceil, length)].map((end) => ({ since: round(since, Math.floor, length), until: end })));
 }
@@ -89,5 +89,5 @@ export function anchored(since, until, now, fleet) {
 export function inLocalTime(text) {
   const time = new Date(text);
   if (time.toJSON()?.replace(".000", "") !== text) return text;
-  return new Date(time - 60_000 * time.getTimezoneOffset()).toISOString().replace("T", " ").replace(/(:00)?\.000Z/, "");
+  return new Date(+time - 60_000 * time.getTimezoneOffset()).toISOString().replace("T", " ").replace(/(:00)?\.000Z/, "");
 }
