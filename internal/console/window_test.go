@@ -76,15 +76,19 @@ func TestAListByRiseOutlivesTheTimesOfItsEarlierWindow(t *testing.T) {
 	b, fleet := openTab(t), startQuickFleet(t)
 	now := time.Now()
 	sendAt(t, fleet.Branches[0].URL, "dir/key", []time.Time{now.Add(-20 * time.Minute), now.Add(-5 * time.Second)}, 1, 70)
-	// A start on a whole hour would be kept.
-	for ; ; time.Sleep(time.Until(nextStep())) {
+	// A start on a whole hour would be kept, and a question that reaches the branch after its step is to be asked again.
+	var link *url.URL
+	for tries := 0; link == nil; tries++ {
+		if tries == 6 {
+			t.Fatalf("there is no list by rise: %s", b.eval(`document.querySelector("#verdict").innerText`))
+		}
+		time.Sleep(time.Until(nextStep()))
 		b.open(fleet.CoordinatorURLs[0] + "?by=requests&last=1m&compare=1m&sort=rise&depth=1&wait=10s")
-		b.see("#ranking", "dir/ ")
-		if !strings.HasSuffix(b.copyLink().Query().Get("since"), ":00Z") {
-			break
+		b.see("#ranking-title", "by rise")
+		if copied := b.copyLink(); !strings.HasSuffix(copied.Query().Get("since"), ":00Z") && b.eval(`Boolean(document.querySelector("#verdict .exact"))`) == "true" {
+			link = copied
 		}
 	}
-	link := b.copyLink()
 	time.Sleep(time.Until(nextStep()) + 100*time.Millisecond)
 	b.click(`#ranking a[title="dir/"]`)
 	b.see("#ranking", "dir/key 70")

@@ -6,8 +6,9 @@
 
 **Cause.** The row led to the path as a prefix.
 
-**Fix.** It leads to the prefix `app.js?`. Any list of such a prefix has a line for the key without a query, which is looked up by itself and opens its drawer.
+**First fix.** The row led to the prefix `app.js?`, with a line for the key without a query. That showed no path's sum anywhere.
+A row of 1,000 opened a page of 100 and a drawer of 900, and a path with no query opened as empty.
 
-**Test.** `console.TestAPathOpensOnlyItsOwnKeys`.
+**Fix.** The row opens [a lookup by path](../../decisions/api/2740-a-lookup-by-path.md). Its drawer leads to that list of keys.
 
-**Cost, and what is left.** That line is one more lookup, at snapshots of its own. A lookup by path would give one sum, but needs a new parameter, and a scan of a whole host for a home page.
+**Tests.** `console.TestAPathOpensItsOwnTotalHistoryAndBranches` and `e2e.TestALookupByPathAddsUpItsKeysAndNoOthers`.
