@@ -30,7 +30,7 @@ const (
 	StaysBounded  Promise = "stays-bounded"  // a branch that was once counted has finite bounds
 	WindowBounded Promise = "window-bounded" // so it has in each window that had begun by then
 	NewestReport  Promise = "newest-report"  // those are from its newest report
-	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss
+	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss, which the answer names
 	MissingListed Promise = "missing-listed" // who was left out is listed
 	Healthy       Promise = "healthy"        // and a branch that has no fault seldom is
 	Rosters       Promise = "roster"         // a confirmed roster is the one in force

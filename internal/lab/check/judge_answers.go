@@ -119,6 +119,7 @@ func (j *judge) attendance(i int) map[string]bool {
 	got := x.branches()
 	one, other := selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1)
 	j.ofExchange(i, MissingListed, slices.Equal(got, one) || slices.Equal(got, other), "it accounts for %v, but the roster selects %v or %v", got, one, other)
+	j.writtenOff(i)
 
 	for branch, name := range j.Branches {
 		for _, f := range j.faults[node{branchPart, branch}] {

@@ -302,7 +302,16 @@ func TestJudge(t *testing.T) {
 		{"a missing branch goes back to an older report", NewestReport, func(s story) { s.Exchanges[2].Question.K = s.Exchanges[3].Question.K }},
 		{"a report from before an accepted loss", AcceptedLoss, func(s story) {
 			s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Began: at(32), Ended: at(32.1), AcceptedBy: new(0)})
+			for _, x := range s.Exchanges {
+				if x.Answer != nil && x.Sent.After(at(32)) {
+					x.Answer.WrittenOff = []client.WriteOff{{Branch: "b1"}}
+				}
+			}
 		}},
+		{"an accepted loss is not named", AcceptedLoss, func(s story) {
+			s.Faults = append(s.Faults, &Fault{Part: branchPart, Index: 1, Kind: acceptLoss, Began: at(0), Ended: at(0.1), AcceptedBy: new(0)})
+		}},
+		{"a loss is named that nobody accepted", AcceptedLoss, func(s story) { s.Exchanges[0].Answer.WrittenOff = []client.WriteOff{{Branch: "b1"}} }},
 		{"a branch that was counted is forgotten", StaysBounded, func(s story) {
 			s.Exchanges[0].Question.K = 100
 			delete(s.Exchanges[3].Answer.Snapshots, "b0")

@@ -1,4 +1,4 @@
-# 2720. Naming what was written off
+# 2720: Naming what was written off
 
 **The problem.** A shop's disk died with no backup, and its loss was accepted. A key with 1,011 requests was then `exact` at 11, and no field named the shop. An accepted gap left no trace either.
 A window from before the loss said "Counting had not begun", and the `all` row of `traffic` had no `≥`. A model that played an operator found these.
