@@ -36,13 +36,13 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	q := n.readBranches(query)
 	key, prefix := "", readPrefix(query)
 	q.Key, q.Selection.Prefix, q.Asker, q.fromNow = item.AllKeys, prefix, n.http.Asker(r), true
-	switch {
-	case query.Has("key") && prefix != "":
-		query.Failf("give key or prefix, not both")
-	case query.Has("key"):
+	if query.Has("key") {
 		q.readKey(query)
 		key = q.Key
-	case readByPath(query):
+		if prefix != "" {
+			query.Failf("give key or prefix, not both")
+		}
+	} else if readByPath(query) {
 		query.Failf("group=path needs a key: a prefix has all of its paths' keys already")
 	}
 	by := query.Text("by")

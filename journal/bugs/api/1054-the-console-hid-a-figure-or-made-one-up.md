@@ -8,4 +8,4 @@
 
 **Fix.** A phone keeps the chosen column. Both kinds of uncounted figure show as unknown. Without a provider the route gives 204.
 
-**Test.** `console.TestAPhoneShowsTheFigureThatTheFleetIsSortedBy`, `TestTheFleetsTrafficPutsABranchThatGoesAwayFirst`, `TestAPathOpensOnlyItsOwnKeys` and `TestTheConsoleLoadsWithoutARefusal`.
+**Test.** `console.TestAPhoneShowsTheFigureThatTheFleetIsSortedBy`, `TestTheFleetsTrafficPutsABranchThatGoesAwayFirst`, `TestAPathOpensItsOwnTotalHistoryAndBranches` and `TestTheConsoleLoadsWithoutARefusal`.

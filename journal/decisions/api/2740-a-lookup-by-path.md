@@ -23,4 +23,4 @@ The last is the limit that a ranking by path already has, so a list without a de
 
 **The flag.** `treetop item --group` already took a label. A new flag would have left `--group path`, as typed for `top`, showing the bare key with no word. So `path` now means the same on all three commands, and the flag repeats for a label.
 
-**Tests.** `e2e.TestALookupByPathAddsUpItsKeysAndNoOthers` holds rows, items, branches and histories against a plain sum. The lab's check already passed `ByPath` to one lookup in a few, where it was ignored; its judge now adds up the path.
+**Tests.** `e2e.TestALookupByPathAddsUpItsKeysAndNoOthers` holds rows, items, branches and histories against a plain sum. The lab's check already passed `ByPath` to some lookups, where it was ignored; its judge now adds up the path.

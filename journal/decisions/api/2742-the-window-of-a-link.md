@@ -10,6 +10,8 @@ A list by rise went dead: "the last hour against the one before" starts at the o
 | End at the step before the answer | fixed figures, but not those shown, and nothing for a window of under a step |
 | End at the step after the answer's snapshots (chosen) | at most five minutes more than was shown. The drawer gives the row's figure and time whenever it differs |
 
+In the demo a directory took one round and 0.63 s, with that end or without it.
+
 **The rise.**
 
 | Option | Result |
