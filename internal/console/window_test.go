@@ -41,7 +41,8 @@ func sendAt(t *testing.T, branch, key string, times []time.Time, requests ...uin
 	defer c.Close()
 	for i, at := range times {
 		batch := client.NewLogBatch(time.Minute, "requests")
-		if err = batch.AddLine(at, key, requests[i]); err == nil {
+		err = batch.AddLine(at, key, requests[i])
+		if err == nil {
 			_, err = c.Deliver(t.Context(), client.Delivery{Producer: "past", Number: uint64(i + 1), Batch: batch})
 		}
 		if err != nil {

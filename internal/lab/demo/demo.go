@@ -73,7 +73,8 @@ func (s *Shop) Load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.sent = next - 1; s.sent > 0 {
+	s.sent = next - 1
+	if s.sent > 0 {
 		return nil
 	}
 	grid := window.At(s.Start, int64(time.Hour/time.Second))

@@ -53,7 +53,8 @@ func TestAShopStartsAgainOnItsFolder(t *testing.T) {
 			}
 			stop()
 			err = <-ended
-			if kept = errors(); kept == loaded {
+			kept = errors()
+			if kept == loaded {
 				t.Fatalf("it gets no live traffic: %v", err)
 			}
 		})
