@@ -91,7 +91,7 @@ func TestBadQuestionsSayWhatToChange(t *testing.T) {
 		"/v1/top?" + strings.Repeat("suffix=a&", 17):  "may have 16 texts",
 		"/v1/top?last=0s":                             "more than 0",
 		"/v1/top?last=5m&since=2027-01-04T09:00:00Z":  "not both",
-		"/v1/top?last=5m&until=2027-01-04T09:00:00Z":  "after since",
+		"/v1/top?last=5m&until=2027-01-04T09:00:00Z":  "last counts back from now",
 		"/v1/top?widen=yes":                           "true or false",
 		"/v1/top?widen=true&since=2027-01-04T09:20:00Z&until=2027-01-04T09:10:00Z": "after since",
 		"/v1/top?since=2027-01-04T13:00:00Z":                                       "in the future",
