@@ -101,6 +101,7 @@ paths:
       description: Needs `ask`.
       parameters:
         - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
@@ -144,6 +145,7 @@ paths:
       description: Needs `ask`. Each point is a question of its own, as of `/v1/item`.
       parameters:
         - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
+        - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: prefix, in: query, description: "In place of `key`: add up the keys that start with it. With neither, all keys.", schema: {type: string}}
         - {name: by, in: query, description: "Give only this counter. Without `key` that is so many times less work for every branch.", schema: {type: string}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
@@ -507,6 +509,7 @@ paths:
         - {name: producer, in: query, schema: {$ref: "#/components/schemas/Producer"}}
         - {name: batch, in: query, schema: {type: integer, format: int64, minimum: 1}}
         - {name: Treetop-New-Batch, in: header, schema: {type: boolean}, description: "The producer has never sent this number before, so the batch must not pass for one that the branch has, or has lost."}
+        - {name: Treetop-Batch-Id, in: header, schema: {type: string}, description: "Any text that is drawn at random for each batch, and is the same in its retries and replays. A branch that has lost the batch then takes no other for it, though that has the same number and increments."}
         - {name: Treetop-Numbering, in: header, schema: {type: string, enum: [remembered, asked]}, description: "`remembered`: the branch has acknowledged every earlier number, so a gap is always a loss. `asked`: the producer has the number only from the branch, so it cannot tell a branch with an old disk what that lacks."}
         - {name: Treetop-Replay-Epoch, in: header, schema: {type: string}, description: "For a batch that is not the producer's newest: the `epoch` of the reply to the newest. In any other epoch the batch is refused with 412 and `overtaken`, and the producer must send its newest again."}
         - {name: Treetop-Reported-Loss, in: header, schema: {type: integer, format: int64, minimum: 1}, description: "The batch must be empty and not new. It stands in for one that the producer cannot make again. The producer has reported that as a gap in the batches of `PRODUCER.lost-NUMBER`, with this number. The branch records that gap again before it applies the batch, in case its disk has gone back since."}
@@ -856,14 +859,36 @@ components:
     LateStart:
       type: object
       description: |
-        The branches that had taken no batch before the window began, or without `since`, that have taken none at all.
+        The branches that have no batch from before the window, or without `since`, that have none at all.
         They add 0 for the time before their first batch, whatever traffic they had. `status` is unaffected.
       required: [branches, never, examples]
       properties:
         branches: {type: integer}
         never: {type: integer, description: "How many of them had taken none by the window's end either."}
-        examples: {type: array, items: {type: string}, description: The first few of them.}
+        written_off: {type: integer, description: "How many of them may well have been counting, but have lost those batches. The answer's `written_off` names them."}
+        examples: {type: array, items: {type: string}, description: The first few of the others.}
         nothing_counted: {type: boolean, description: "That goes for every branch in `snapshots`, so the answer's zeros say nothing."}
+    Removed:
+      type: array
+      description: The branches that had counted and were then taken off the roster, if they were heard from in the window or after it. The figures lack their counts, and `status` is unaffected.
+      items:
+        type: object
+        required: [branch, last_seen]
+        properties:
+          branch: {type: string}
+          last_seen: {type: string, format: date-time}
+    WrittenOff:
+      type: array
+      description: |
+        Every branch with an accepted loss or gap that could have changed a figure of the answer, in either window of a comparison.
+        The figures lack what was lost. Without a window, `status` is unaffected.
+      items:
+        type: object
+        required: [branch, until]
+        properties:
+          branch: {type: string}
+          since: {type: string, format: date-time, description: "When the first such loss began. Absent if it may be from any earlier time."}
+          until: {type: string, format: date-time, description: When the last one ended.}
     PartlyCounted:
       type: object
       description: |
@@ -982,7 +1007,7 @@ components:
             unlisted_upper: {description: Bounds their total of every key that is not listed., allOf: [{$ref: "#/components/schemas/Count"}]}
             proven: {type: boolean, description: "The items have all of their top k, each with its total."}
             needed_to_change: {description: "The least `needed_to_displace`, or 0 if the list has room for another key.", allOf: [{$ref: "#/components/schemas/Count"}]}
-            others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry, over all keys. It is not a bound."}
+            others_share_estimate: {type: number, minimum: 0, maximum: 1, description: "A guess at the share of the counter that the other branches usually carry: of all keys, or of the selected ones if that is larger. It is not a bound."}
         sort: {type: string, enum: [rise], description: "If present, every total and bound is of rises, but for each item's `now`, `before`, `also` and `answered`. The sums of traffic are 0."}
         before:
           type: object
@@ -995,6 +1020,7 @@ components:
             partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
             late_start: {$ref: "#/components/schemas/LateStart"}
             bytes_served: {$ref: "#/components/schemas/BytesServed"}
+            written_off: {$ref: "#/components/schemas/WrittenOff"}
         outsiders:
           type: array
           description: Keys that are not listed, but would be in the top k by their lower bounds, which count the missing branches at their old snapshots.
@@ -1013,6 +1039,8 @@ components:
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        written_off: {$ref: "#/components/schemas/WrittenOff"}
+        removed: {$ref: "#/components/schemas/Removed"}
         unverified: {$ref: "#/components/schemas/Unverified"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
@@ -1032,7 +1060,7 @@ components:
                 branches: {type: integer}
                 missing: {type: integer, description: "How many of them did not answer, and add nothing to `traffic`."}
                 traffic: {type: number, description: "Their sum over every selected key, to about seven digits."}
-        uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: A guess at the share of traffic that missing branches have counted since their snapshots. It is not a bound.}
+        uncounted_share_estimate: {type: number, minimum: 0, maximum: 1, description: "The same as `answered.others_share_estimate`, if some branch did not answer."}
         wait_needed_seconds: {type: number, description: "The `wait` that exactness would need, when a branch is `over_budget`."}
         explain: {$ref: "#/components/schemas/Explanation"}
 
@@ -1042,6 +1070,7 @@ components:
       properties:
         status: {$ref: "#/components/schemas/Status"}
         key: {$ref: "#/components/schemas/Key"}
+        by_path: {type: boolean, description: "`key` is a path, and the counts are those of its keys with and without a query."}
         lower: {$ref: "#/components/schemas/Counts"}
         totals: {description: In exact answers only., allOf: [{$ref: "#/components/schemas/Counts"}]}
         hit_ratio: {type: number, minimum: 0, maximum: 1, description: "That of `lower`, unless one of its counters is in `partly_counted`."}
@@ -1066,6 +1095,8 @@ components:
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        written_off: {$ref: "#/components/schemas/WrittenOff"}
+        removed: {$ref: "#/components/schemas/Removed"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Traffic:
@@ -1089,6 +1120,8 @@ components:
         late_start: {$ref: "#/components/schemas/LateStart"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        written_off: {$ref: "#/components/schemas/WrittenOff"}
+        removed: {$ref: "#/components/schemas/Removed"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Group:
@@ -1111,6 +1144,7 @@ components:
               upper: {type: string, nullable: true, pattern: "^[0-9]+$", description: "Null if a branch did not answer, is full, or lacks lines of its log."}
         partly_counted: {type: array, items: {type: string}, description: The counters that some batch of these branches left out. No ratio rests on one.}
         late_start: {type: integer, description: "How many of these branches were not counting yet when the window began. Their links took more than `link_share` says."}
+        written_off: {type: integer, description: "How many of these branches are in the answer's `written_off`. `counters` then lack what those have lost."}
         nothing_counted: {type: boolean, description: "None of these branches had begun to count, so their zeros say nothing of their traffic."}
         hit_ratio: {type: number, minimum: 0, maximum: 1}
         byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
@@ -1123,6 +1157,7 @@ components:
       properties:
         status: {$ref: "#/components/schemas/Status"}
         key: {$ref: "#/components/schemas/Key"}
+        by_path: {type: boolean, description: "`key` is a path, and the counts are those of its keys with and without a query."}
         prefix: {type: string}
         period: {type: string, enum: [5m, hour, day]}
         branches: {type: integer, description: How many branches the question covers.}
@@ -1145,6 +1180,8 @@ components:
               late_start: {$ref: "#/components/schemas/LateStart"}
               not_fed: {$ref: "#/components/schemas/NotFed"}
               bytes_served: {$ref: "#/components/schemas/BytesServed"}
+              written_off: {$ref: "#/components/schemas/WrittenOff"}
+              removed: {$ref: "#/components/schemas/Removed"}
               unverified: {$ref: "#/components/schemas/Unverified"}
 
     Snapshots:
