@@ -32,15 +32,39 @@ var (
 	laterSquid    = regexp.MustCompile(`^[^"]*?[\s:](\d{9,10}\.\d+\s+-?\d+\s+\S+\s+\w+/\d+\s)`)
 )
 
-// detect reads a line in whichever format it has.
+// detect reads a line by a declared format, or else by the one that it is recognised to have.
+func (p *Parser) detect(whole string) error {
+	whole = strings.TrimLeft(withoutColours(whole), blanks)
+	line := p.stripPrefix(whole)
+	if p.entry.times > math.MaxUint64/maxValue {
+		return errSuppressed
+	}
+	var fits bool
+	var err error
+	if len(p.formats) > 0 {
+		fits, err = p.readByFormats(p.formats, line)
+		if !fits && len(line) < len(whole) && p.entry.times == 1 { // a format may start as a prefix does
+			fits, err = p.readByFormats(p.formats, whole)
+		}
+	}
+	if !fits {
+		err = p.recognise(line)
+	}
+	if e := &p.entry; e.ended.IsZero() && err == nil {
+		e.ended = carriedAt(whole)
+		if front, _, _ := strings.Cut(whole, "{"); p.line.form == jsonForm && clockTime.MatchString(front) {
+			e.hasOddTime = true
+		}
+	}
+	return err
+}
+
+// recognise reads a line in a stock format, or with labelled fields.
 //
 // A client can write what looks like a record into its user name or its headers. So a record that
 // starts the line, or follows a known prefix, is preferred to one that starts anywhere later.
-func (p *Parser) detect(line string) error {
-	line = p.stripPrefix(strings.TrimLeft(line, blanks))
-	if p.entry.times > math.MaxUint64/maxValue {
-		return errSuppressed
-	} else if strings.HasPrefix(line, "{") {
+func (p *Parser) recognise(line string) error {
+	if strings.HasPrefix(line, "{") {
 		return p.readJSON(line)
 	}
 	if len(line) > 4 && (line[0] == '#' || line[4] == '/') && serverMessage.MatchString(line) {
@@ -49,7 +73,12 @@ func (p *Parser) detect(line string) error {
 	if err := p.readSquid(line); err != errUnfit {
 		return err
 	}
-	err := p.readCombined(line)
+	if tab := strings.IndexByte(line, '\t'); tab > 0 && strings.Contains(line[:tab], ":") {
+		if err := p.readLTSV(line); err != errUnfit {
+			return err
+		}
+	}
+	err := p.readText(line)
 	if err != errUnfit && err != errJoined {
 		return err
 	}
@@ -61,7 +90,21 @@ func (p *Parser) detect(line string) error {
 	if at := laterSquid.FindStringSubmatchIndex(line); at != nil && !startsWithSeconds(line) {
 		return p.readSquid(line[at[2]:])
 	}
-	return unfit(line, err)
+	err = unfit(line, err)
+	if err == errUnfit && looksLikeRequest(line) {
+		p.line = reading{doubt: doubt{role: urlRole, strength: marked}}
+	}
+	return err
+}
+
+var (
+	anyStatus = regexp.MustCompile(`(?:^|[^\w.:])[2-5]\d\d(?:$|[^\w.:])`)
+	anyTime   = regexp.MustCompile(`\d:\d\d:\d\d|\b1\d{9}\b`)
+)
+
+// looksLikeRequest reports whether a line that fits no format is whole, so that a declared one may read it.
+func looksLikeRequest(line string) bool {
+	return anyStatus.MatchString(line) && anyTime.MatchString(line) && strings.Count(line, `"`)%2 == 0
 }
 
 var colour = regexp.MustCompile("\x1b\\[[0-9;]*[mK]")

@@ -2,9 +2,11 @@ package accesslog
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -51,6 +53,8 @@ func writeLog(layout string) (log string, want map[string][6]uint64, ends []time
 			"time_local": at.Format("02/Jan/2006:15:04:05 -0700"), "iso": at.Format(time.RFC3339),
 			"msec": fmt.Sprint(at.Unix(), ".000"), "millis": at.UnixMilli(), "syslog": at.Format(time.Stamp),
 			"forwarded": "192.0.2.1" + strings.Repeat(", 2001:db8::1", i%4), "tab": "\t", "cr": "\r", "space": " ",
+			"day": at.In(localZone).Format(time.DateOnly), "clock": at.In(localZone).Format(time.TimeOnly),
+			"slashed": at.In(localZone).Format("2006/01/02 15:04:05.000"), "newline": "\n", "colour": "\x1b[0;36m",
 			"bom": map[bool]string{true: byteOrderMark}[i%5 == 0], "quote": "\x01",
 		}
 		line := layout
@@ -81,33 +85,69 @@ func layouts(t *testing.T, name string) []string {
 	return slices.DeleteFunc(strings.Split(string(text), "\n"), func(line string) bool { return line == "" || line[0] == '#' })
 }
 
+// countsTruly demands the true counts and times of a layout.
+func countsTruly(t *testing.T, rules Rules, layout string) {
+	t.Helper()
+	log, want, ends := writeLog(layout)
+	got := countAll(t, rules, strings.TrimSuffix(log, "\n"))
+	if !maps.Equal(got.keys, want) || got.causes != nil || got.waits != nil || !got.bytesServed {
+		t.Errorf("with %+v, %s\ngave %v %v %v", rules, layout, got.keys, slices.Compact(got.causes), got.waits)
+	}
+	var times []time.Time
+	for r := range newParser(t, rules).Records([]byte(log)) {
+		if r.Kind == Traffic {
+			times = append(times, r.Ended)
+		}
+	}
+	if !slices.EqualFunc(times, ends, time.Time.Equal) {
+		t.Errorf("%s\ngave the times %.60v", layout, fmt.Sprint(times))
+	}
+}
+
 func TestLayoutsThatAreRead(t *testing.T) {
 	for _, layout := range layouts(t, "readable.txt") {
-		log, want, ends := writeLog(layout)
 		for _, format := range Formats {
-			got := countAll(t, Rules{Format: format}, strings.TrimSuffix(log, "\n"))
-			if !maps.Equal(got.keys, want) || got.causes != nil || !got.bytesServed {
-				t.Errorf("as %s, %s\ngave %v %v", format, layout, got.keys, slices.Compact(got.causes))
-				break
-			}
-		}
-		var got []time.Time
-		for r := range newParser(t, Rules{}).Records([]byte(log)) {
-			if r.Kind == Traffic {
-				got = append(got, r.Ended)
-			}
-		}
-		if !slices.EqualFunc(got, ends, time.Time.Equal) {
-			t.Errorf("%s\ngave the times %.60v", layout, fmt.Sprint(got))
+			countsTruly(t, Rules{Format: format}, layout)
 		}
 	}
 }
 
-// Each counter is true, or the cause says what to change.
+var flagInAdvice = regexp.MustCompile(`(--log-format) '(.*?)'|(--fields) '?([^ ,']+)`)
+
+func TestLayoutsThatWaitCountOnceTheyAreDeclared(t *testing.T) {
+	for _, line := range layouts(t, "declared.txt") {
+		given, layout, _ := strings.Cut(line, " <- ")
+		log, _, _ := writeLog(layout)
+		waits := countAll(t, Rules{}, log).waits
+		if !errors.Is(waits, ErrUnclear) {
+			t.Errorf("%s does not wait", layout)
+			continue
+		}
+		flag, value, _ := strings.Cut(given, " ")
+		if m := flagInAdvice.FindStringSubmatch(waits.Error()); given == "paste" && m != nil {
+			flag, value = m[1]+m[3], m[2]+m[4]
+		}
+		if !strings.Contains(fmt.Sprintf("%.150s", waits), flag) {
+			t.Errorf("%s\nhas the advice %q, with no early %s", layout, waits, flag)
+		} else if flag == "--fields" {
+			countsTruly(t, Rules{Fields: []string{value}}, layout)
+		} else {
+			countsTruly(t, Rules{LogFormats: []string{value}}, layout)
+		}
+	}
+}
+
+// The lines wait, or each counter is true, or the cause says what to change.
 func TestLayoutsThatAreUnclearNameTheCause(t *testing.T) {
 	for _, line := range layouts(t, "unclear.txt") {
 		advice, layout, _ := strings.Cut(line, " <- ")
 		log, want, _ := writeLog(layout)
+		if waits := countAll(t, Rules{}, log).waits; waits != nil {
+			if !strings.Contains(waits.Error(), advice) {
+				t.Errorf("%s\nhas the advice %q", layout, waits)
+			}
+			continue
+		}
 		var marked []string
 		for r := range newParser(t, Rules{}).Records([]byte(log)) {
 			if r.Cause != nil && !strings.Contains(r.Cause.Error(), advice) {
@@ -138,6 +178,9 @@ func TestMessagesAmongTheRequestsAreNoTraffic(t *testing.T) {
 		`2027/01/04 09:00:00 kid1| Logfile: opening log stdio:/var/log/squid/access.log`,
 		`/docker-entrypoint.sh: Looking for shell scripts in /docker-entrypoint.d/`,
 		`{"level":"info","ts":1799388000.1,"msg":"using config from /etc/caddy"}`,
+		`{"level":"warn","msg":"aborting","request":{"method":"GET","host":"shop","uri":"/a"}}`,
+		`{"level":"debug","logger":"http.handlers.reverse_proxy","msg":"roundtrip","request":{"uri":"/a"},"status":200}`,
+		`level=warn msg="client has left" path=/a`,
 		`-- Boot 0f3a --`, `#Version: 1.0`, "  ",
 	} {
 		expect(t, "", line+"\nJan  8 06:00:00 edge1 nginx[7]: "+line, nil, false)

@@ -1,29 +1,250 @@
 package accesslog
 
-// Some lines can be read in two ways, and other lines of the same log show which is right. A bare
-// dash is a cache status only in the place where other lines have HIT or MISS. Parser.Layout keeps
-// such evidence as traits.
+import (
+	"cmp"
+	"errors"
+	"time"
+)
+
+// No role is guessed. Where a line leaves one open, its reader notes a doubt, and Settle decides
+// what that means. One odd line may be a visitor's doing, and must not stop a shipper. If doubts
+// are the rule, they are the format's doing, and the lines wait until the operator declares it.
+
+// ErrUnclear is in each error of Settle.
+var ErrUnclear = errors.New("the log's layout is unclear")
+
+// A form is the way in which a line was read.
+type form int
+
+const (
+	otherForm form = iota // a spool, a pattern or a line that was not read
+	combinedForm
+	declaredForm
+	squidForm
+	jsonForm
+	logfmtForm
+	ltsvForm
+)
+
+// A strength says what a doubt does to its line, if the lines around it show that it is an exception.
+type strength int
+
+const (
+	none strength = iota
+	// usual is for a field that has a usual role, which a visitor may have filled with something
+	// else. The line is read as usual.
+	usual
+	// marked leaves the counters that depend on the role partly counted.
+	marked
+)
+
+// A doubt says that a line does not show which field has a role.
+type doubt struct {
+	role     role
+	strength strength
+	// fields are those that may have it, if they have names.
+	fields [2]*meaning
+}
+
+// A reading is what a line has shown of its layout.
+type reading struct {
+	form   form
+	format *nginxFormat // for declaredForm
+	doubt  doubt        // the strongest
+	// shape and outline are hashes. Lines of one format have one outline, and mostly one shape.
+	shape, outline uint32
+	// abstains means that two fields could have had a role, and happen to agree. Such a line counts,
+	// but does not show that the layout is clear.
+	abstains bool
+	// quotedCache is the place of a quoted cache status that was not taken, or 0.
+	quotedCache int8
+}
+
+// hashText adds text to a hash, as FNV does.
+func hashText(sum uint32, text string) uint32 {
+	for i := range len(text) {
+		sum = (sum ^ uint32(text[i])) * 16777619
+	}
+	return sum + 1
+}
+
+func (p *Parser) doubtField(r role, s strength) { p.doubtName(r, s, nil, nil) }
+
+// doubtName notes a doubt, and takes from the entry what depends on it.
+func (p *Parser) doubtName(r role, s strength, field, rival *meaning) {
+	if s > p.line.doubt.strength {
+		p.line.doubt = doubt{r, s, [2]*meaning{field, rival}}
+	}
+	switch e := &p.entry; {
+	case s == usual:
+	case r == cacheRole:
+		e.outcome, e.whyNoOutcome = unknown, errWhichCache
+	case r == sizeRole:
+		e.size, e.whyNoSize = optional{}, errWhichSize
+	case r == hostRole:
+		e.host, e.whyOtherKey = "", errWhichHost
+	case r == endRole:
+		e.whyOtherKey = errWhichTime
+	default:
+		e.whyOtherKey = errWhichURL
+	}
+}
+
+const (
+	// Each clear line of the usual shape earns a credit, up to mostCredit. From leastCredit on, a
+	// doubted line of that shape spends one and passes.
+	leastCredit, mostCredit = 5, 25
+	// mostStrays is how many doubted lines of an outline pass as damaged, if clear lines follow.
+	mostStrays = 2
+	// mostOutlines bounds the doubts of a parser whose caller never settles them.
+	mostOutlines = 64
+)
+
+// A backlog has the doubted lines of one outline that clear ones have not outnumbered.
+type backlog struct {
+	lines int
+	// order and last number the first and the last of them, among all the lines that vote.
+	order, last int
+	// contested means that clear lines have this outline too.
+	contested bool
+	sample    string
+}
+
+// unsettled is what the records since the last call of Settle have shown.
+type unsettled struct {
+	begun bool
+	// layout and latest are what Parser.Layout and the time of Varnish's last line were before them.
+	layout uint64
+	latest time.Time
+
+	backlogs         map[uint32]*backlog
+	votes, lastClear int
+}
+
+// vote counts a line for or against its layout.
+func (p *Parser) vote(text string, r *Record) {
+	u, line := &p.unsettled, &p.line
+	if line.doubt.strength == none && r.Kind == Traffic {
+		p.lastClear = text
+	}
+	if line.doubt.strength == none && (r.Kind != Traffic || line.abstains) || r.Kind == NoTraffic || p.entry.measured {
+		return
+	}
+	u.votes++
+	credit, isUsual := p.trait(credits), p.hasUsualShape()
+	outline := line.outline
+	if line.doubt.strength == none {
+		u.lastClear = u.votes
+		if b := u.backlogs[outline]; b != nil {
+			b.lines, b.contested = max(0, b.lines-1), true
+		}
+		if isUsual {
+			p.setTrait(credits, min(credit+1, mostCredit))
+		} else if credit > 1 {
+			p.setTrait(credits, min(credit, mostCredit)-1)
+		} else {
+			p.Layout = uint64(uint32(p.Layout)) | uint64(line.shape)<<usualShape
+			p.setTrait(credits, 1)
+		}
+		return
+	} else if isUsual && credit >= leastCredit {
+		p.setTrait(credits, credit-1)
+		return
+	}
+	if len(u.backlogs) >= mostOutlines && u.backlogs[outline] == nil {
+		outline = 0
+	}
+	b := u.backlogs[outline]
+	if b == nil || b.lines == 0 {
+		b = &backlog{order: u.votes, sample: text, contested: b != nil}
+		if u.backlogs == nil {
+			u.backlogs = map[uint32]*backlog{}
+		}
+		u.backlogs[outline] = b
+	}
+	b.lines, b.last = b.lines+1, u.votes
+}
+
+func (p *Parser) hasUsualShape() bool { return uint32(p.Layout>>usualShape) == p.line.shape }
+
+// Settle judges the records since its last call. If it returns nil, they stand. Otherwise the
+// layout of some is unclear, and the error says which flag declares it. The caller must then drop
+// all those records, and may read their lines again later, with any that have come since.
+func (p *Parser) Settle() error {
+	u := p.unsettled
+	p.unsettled = unsettled{}
+	var first *backlog
+	for _, b := range u.backlogs {
+		isStray := b.lines <= mostStrays && !b.contested && b.last < u.lastClear
+		if b.lines > 0 && !isStray && (first == nil || b.order < first.order) {
+			first = b
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	err := p.reread(first.sample).advice()
+	p.Layout, p.varnish.latest = u.layout, u.latest
+	return err
+}
+
+// reread returns a parser that has just read a line, as this one would.
+func (p *Parser) reread(text string) *Parser {
+	again := p.scout()
+	again.parse(text)
+	return again
+}
+
+// scout returns a parser with the same rules and knowledge, whose reading changes nothing here.
+func (p *Parser) scout() *Parser {
+	return &Parser{Layout: p.Layout, rules: p.rules, pattern: p.pattern, formats: p.formats, roleOf: p.roleOf, absent: p.absent,
+		measures: p.measures, values: make([]uint64, len(p.values))}
+}
+
+// learn reads the lines from the present one on, only for what they show of the layout.
+func (p *Parser) learn(data []byte) {
+	scout, shape := p.scout(), p.line.shape
+	alike, bare, quoted := 0, int8(0), map[int8]int{}
+	for _, line := range p.lines(data) {
+		scout.setTrait(cachePlace, 0)
+		if scout.parse(string(line)).Kind == Traffic && scout.line.shape == shape {
+			alike++
+			bare = cmp.Or(bare, scout.trait(cachePlace))
+			quoted[scout.line.quotedCache]++
+		}
+	}
+	p.Layout |= scout.Layout & (1<<cachePlace - 1) &^ quotesCache.mask()
+	if p.hasUsualShape() && p.trait(cachePlace) == 0 {
+		alike += int(p.trait(credits)) // earlier lines had no status there
+	}
+	for place, n := range quoted {
+		if place != 0 && 2*n > alike {
+			p.setTrait(cachePlace, place)
+			p.setTrait(quotesCache, 1)
+		}
+	}
+	if bare != 0 {
+		p.setTrait(cachePlace, bare)
+		p.setTrait(quotesCache, 0)
+	}
+}
 
 // A trait is the offset of a bit in the first byte of Parser.Layout, or of a later byte. Shippers
 // save the layout, so the numbers are fixed.
 type trait int
 
 const (
-	isSpool       trait = 0  // a line of a spool has been seen
-	keepsQueries  trait = 1  // Squid has logged a query
-	hasForwarded  trait = 2  // the field after the user agent is a header, not a cache status
-	logsPaths     trait = 3  // a request has had a bare path, so the format adds no host to it
-	hostCameLate  trait = 4  // hostPlace was set after the vote, so only a domain name counts there
-	hostHasRival  trait = 5  // a line has had nothing in hostPlace, and a name where others had addresses
-	hasSideC      trait = 6  // a line has had a bare c, as for Varnish's client side
-	hasLetters    trait = 7  // a line has had a bare letter that is no side
-	cachePlace    trait = 8  // the place of the last unlabelled cache status
-	hostPlace     trait = 16 // the place of the unlabelled host, or 0
-	hostVotes     trait = 24 // by how many lines hostPlace leads
-	headerPlaces  trait = 32 // the places, modulo 8, that have looked like a header
-	notStatuses   trait = 40 // which unknown numbers of JSON lines have been no status code
-	noRivalPlaces trait = 48 // the places, modulo 8, that have been empty, or had a name beside the host's
-	serverPlace   trait = 56 // the place that has had the same name as the labelled server, or 0
+	isSpool      trait = 0  // a line of a spool has been seen
+	keepsQueries trait = 1  // Squid has logged a query
+	logsPaths    trait = 3  // a request has had a bare path, so the format adds no host to it
+	hasForwarded trait = 4  // the field after the agent has had a dash or a list, which $host never has
+	quotesCache  trait = 5  // the field in cachePlace is quoted
+	hasSideC     trait = 6  // a line has had a bare c, as for Varnish's client side
+	hasLetters   trait = 7  // a line has had a bare letter that is no side
+	cachePlace   trait = 8  // the place of the unlabelled cache status
+	credits      trait = 16 // see mostCredit
+	// usualShape has the last four bytes: the shape of most of the recent clear lines.
+	usualShape = 32
 )
 
 func (t trait) mask() uint64 {
@@ -43,28 +264,4 @@ func (p *Parser) setTrait(t trait, value int8) {
 func (p *Parser) shows(t trait) bool {
 	p.unsure = p.unsure || p.trait(t) == 0
 	return p.trait(t) != 0
-}
-
-// voteForHost counts a line that has a domain name in some place, or in none (0). It is the
-// majority vote of Boyer and Moore. A clear lead ends it for good, since a later change would let
-// a run of health checks, or one client, change the keys of all others. But a log that has
-// shown no host gains one from the first line that has it in a trusted place.
-func (p *Parser) voteForHost(place int8, trusted bool) {
-	const clearLead = 20
-	switch votes := p.trait(hostVotes); {
-	case trusted && p.trait(hostPlace) == 0:
-		p.setTrait(hostPlace, place)
-		if votes == clearLead {
-			p.setTrait(hostCameLate, 1)
-		} else {
-			p.setTrait(hostVotes, 0)
-		}
-	case votes == clearLead:
-	case place == p.trait(hostPlace):
-		p.setTrait(hostVotes, votes+1)
-	case votes > 0:
-		p.setTrait(hostVotes, votes-1)
-	default:
-		p.setTrait(hostPlace, place)
-	}
 }

@@ -231,7 +231,7 @@ func TestARestartThatVarnishncsaLogsIsPartlyCounted(t *testing.T) {
 }
 
 // hostsAtNginx asks for /a once at each host, in a log that has these fields after the combined ones.
-// It wants a key for each host, or a doubt if nginx's settings are out of sight.
+// It wants a key for each host, or that the lines wait if nginx's settings are out of sight.
 func hostsAtNginx(t *testing.T, inSight bool, fields string, hosts ...string) {
 	t.Helper()
 	cache := cachetest.New(t, "nginx").Start(ownLog(fields) +
@@ -246,8 +246,11 @@ func hostsAtNginx(t *testing.T, inSight bool, fields string, hosts ...string) {
 		}
 	}
 	got := countOwnLog(t, cache, inSight)
+	if inSight && got.waits != nil {
+		t.Error(got.waits)
+	}
 	for _, host := range hosts {
-		if host != "" && (inSight || got.causes == nil) && got.requests()[host+"/a"] == 0 {
+		if host != "" && (inSight || got.waits == nil) && got.requests()[host+"/a"] == 0 {
 			t.Errorf("%s is not a host of its own in %v", host, got.requests())
 		}
 	}
@@ -278,15 +281,11 @@ func TestAnUnlabelledNameIsReadRightlyOrDoubted(t *testing.T) {
 	t.Parallel()
 	t.Run("a machine's name", func(t *testing.T) {
 		t.Parallel()
-		if !knownbug.Open(t, 1312, "not a host of its own") {
-			hostsAtNginx(t, false, "gate7.fernway.example $upstream_cache_status", "www.example", "blog.example")
-		}
+		hostsAtNginx(t, false, "gate7.fernway.example $upstream_cache_status", "www.example", "blog.example")
 	})
 	t.Run("hosts with no dot", func(t *testing.T) {
 		t.Parallel()
-		if !knownbug.Open(t, 1312, "not a host of its own") {
-			hostsAtNginx(t, false, "$host $upstream_cache_status", "localhost", "intranet")
-		}
+		hostsAtNginx(t, false, "$host $upstream_cache_status", "localhost", "intranet")
 	})
 }
 

@@ -71,20 +71,35 @@ type Parser struct {
 	varnish  varnishMemory
 	oddHosts oddHosts
 
-	nginxFormats []nginxFormat
+	// formats has those of Rules.LogFormats, and then those of formatsInSight that give a URL.
+	formats        []*nginxFormat
+	formatsInSight []string
+	// roleOf and absent are from Rules.Fields: the role of each name, and the roles that no field has.
+	roleOf   map[string]role
+	absent   [roles]bool
+	meanings map[string]*meaning
+
+	unsettled unsettled
+	// lastClear is the last line that counted with no doubt.
+	lastClear string
 
 	// The rest is reused from line to line.
-	entry   entry
-	fields  []field
-	json    jsonReader
-	values  []uint64
-	unknown []string
-	silent  []string
+	entry    entry
+	line     reading
+	combined combinedLine
+	labelled labelledLine
+	fitting  fitting
+	fields   []field
+	json     jsonReader
+	values   []uint64
+	unknown  []string
+	silent   []string
 
 	lastTime knownTime
 }
 
 // Records returns the record of each line that is not blank. The last line needs no newline.
+// Whoever counts the records must first call Settle.
 func (p *Parser) Records(data []byte) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
 		if p.Excerpts {
@@ -94,14 +109,23 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 		if len(data) > 0 {
 			p.askNginxFormats()
 		}
-		lookedAhead := false
-		for end, line := range p.lines(data) {
-			r := p.parse(line)
-			if p.unsure && !lookedAhead {
-				lookedAhead = true
-				p.learn(data[end:])
-				r = p.parse(line)
+		if u := &p.unsettled; !u.begun {
+			u.begun, u.layout, u.latest = true, p.Layout, p.varnish.latest
+		}
+		start, lookedAt := 0, map[uint32]bool{}
+		for end, line := range joinPieces(p.lines(data)) {
+			text := string(line)
+			r := p.parse(text)
+			if p.unsure && !lookedAt[p.line.shape] && len(lookedAt) < mostLooks {
+				lookedAt[p.line.shape] = true
+				p.learn(data[start:])
+				r = p.parse(text)
 			}
+			if lacksItsEnd(line) {
+				r, p.line = Record{Kind: Unreadable, Ended: r.Ended, Cause: errPiece}, reading{}
+			}
+			p.vote(text, &r)
+			start = end
 			p.oddHosts.endLine()
 			r.Line, r.End = line, end
 			if !yield(r) {
@@ -111,14 +135,8 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 	}
 }
 
-// learn reads lines only for what they show of the layout.
-func (p *Parser) learn(data []byte) {
-	scout := Parser{Layout: p.Layout, rules: p.rules, pattern: p.pattern, nginxFormats: p.nginxFormats}
-	for _, line := range p.lines(data) {
-		scout.parse(line)
-	}
-	p.Layout = scout.Layout
-}
+// mostLooks bounds how often one call of Records looks ahead, which it does once for each shape.
+const mostLooks = 4
 
 // lines returns each record with the offset after it. It parts records that share a line.
 func (p *Parser) lines(data []byte) iter.Seq2[int, []byte] {
@@ -150,10 +168,10 @@ var ErrZeros = errors.New("the log has zeros in place of lines, as after a power
 
 const byteOrderMark = "\uFEFF"
 
-func (p *Parser) parse(line []byte) Record {
-	p.entry, p.unsure = entry{times: 1}, false
+func (p *Parser) parse(line string) Record {
+	p.entry, p.line, p.unsure = entry{times: 1}, reading{}, false
 	var r Record
-	err := p.read(string(line))
+	err := p.read(line)
 	if err == nil {
 		err = p.count(&r)
 	}
@@ -180,10 +198,5 @@ func (p *Parser) read(line string) error {
 	case p.pattern != nil:
 		return p.readPattern(line)
 	}
-	line = withoutColours(line)
-	err := p.detect(line)
-	if p.entry.ended.IsZero() && err == nil {
-		p.entry.ended = carriedAt(line)
-	}
-	return err
+	return p.detect(line)
 }

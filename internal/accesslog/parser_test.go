@@ -16,6 +16,8 @@ type tally struct {
 	causes      []error
 	unreadable  int
 	bytesServed bool
+	// waits is why a shipper would count none of it yet, or nil.
+	waits error
 }
 
 func newParser(t testing.TB, rules Rules) *Parser {
@@ -52,6 +54,7 @@ func countWith(parser *Parser, log string) tally {
 		}
 		sum.bytesServed = sum.bytesServed || r.BytesServed
 	}
+	sum.waits = parser.Settle()
 	return sum
 }
 
@@ -116,6 +119,7 @@ const combined = `192.0.2.1 - jo ann [04/Jan/2027:13:00:02 +0000] "GET /a.png?v=
 
 func TestFormats(t *testing.T) {
 	const hit, miss, unknown, bad = "/a.png?v=1 [1 512 0]", "/a.png?v=1 [1 0 512]", "/a.png?v=1 [1 ? ?]", "bad"
+	const own = "/a.png?v=1 [1 0 0]" // the cache made the reply itself
 	for _, c := range []struct{ format, line, want string }{
 		{"nginx", combined + ` HIT`, hit},
 		{"nginx", combined + ` REVALIDATED`, hit},
@@ -157,8 +161,12 @@ func TestFormats(t *testing.T) {
 		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":true}`, unknown},
 		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":"RefreshHit"}`, unknown},
 		{"json", `{"key":"/a.png?v=1","bytes":512,"cache":"MISS, HIT"}`, unknown},
-		{"squid", `1799067602.123 0 192.0.2.1 NONE_NONE/200 512 GET /a.png?v=1 - HIER_NONE/- -`, miss},
-		{"squid", `1799067602.123 0 192.0.2.1 TCP_REDIRECT/302 512 GET /a.png?v=1 - HIER_NONE/- -`, miss},
+		{"squid", `1799067602.123 0 192.0.2.1 NONE_NONE/200 512 GET /a.png?v=1 - HIER_NONE/- -`, own},
+		{"squid", `1799067602.123 0 192.0.2.1 TCP_REDIRECT/302 512 GET /a.png?v=1 - HIER_NONE/- -`, own},
+		{"squid", `1799067602.123 0 192.0.2.1 TCP_DENIED_REPLY/302 512 GET /a.png?v=1 - HIER_DIRECT/- -`, miss},
+		{"squid", combined + ` TCP_DENIED:HIER_NONE`, own},
+		{"json", `{"url":"/a.png?v=1","bytes":512,"cache":"TCP_DENIED"}`, own},
+		{"varnish", combined + ` synth`, own},
 		{"json", `{"key":"/a\tb","bytes":512}`, bad},
 		{"json", `{"key":"/a","bytes":-1}`, bad},
 		{"json", `{"bytes":1}`, bad},
@@ -181,8 +189,8 @@ func TestFormats(t *testing.T) {
 			}
 		}
 	}
-	own := Rules{Pattern: `(?P<cache>\w+) (?P<key>\S+) (?P<millis>\d+)`, Counters: []string{"millis", "hits", "misses"}}
-	if got := parse(t, own, "hit /a 17"); got != "/a [17 1 0]" {
+	rules := Rules{Pattern: `(?P<cache>\w+) (?P<key>\S+) (?P<millis>\d+)`, Counters: []string{"millis", "hits", "misses"}}
+	if got := parse(t, rules, "hit /a 17"); got != "/a [17 1 0]" {
 		t.Errorf("a counter from a group gave %s", got)
 	}
 }

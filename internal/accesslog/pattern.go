@@ -33,7 +33,8 @@ func (p *Parser) readPattern(line string) error {
 		e.noteTime(group("time").text)
 	}
 	if cache := group("cache"); cache.given {
-		e.outcome = outcomeOf(cache.text)
+		e.outcome = outcomeInLog(cache.text)
+		p.checkQueryIfSquids(cache.text)
 	}
 	for i, measure := range p.measures {
 		if measure < 0 {

@@ -55,8 +55,16 @@ func (p *Parser) readSquid(line string) error {
 	if err := read(line); err != nil {
 		return err
 	}
+	p.line.form = squidForm
 	p.checkSquidQuery()
 	return nil
+}
+
+// checkQueryIfSquids is for a line in a format of the operator's own, with the word of its cache status.
+func (p *Parser) checkQueryIfSquids(word string) {
+	if strings.HasPrefix(word, "TCP_") || p.rules.Format == "squid" {
+		p.checkSquidQuery()
+	}
 }
 
 // checkSquidQuery notices Squid's default, which is to log a query as a bare question mark. A client
@@ -64,7 +72,7 @@ func (p *Parser) readSquid(line string) error {
 // Squid does not cut a URL that it could not parse.
 func (p *Parser) checkSquidQuery() {
 	_, query, has := strings.Cut(p.entry.url, "?")
-	if status, _ := statusCode(p.entry.status.text); !has || !isSuccess(status) {
+	if status, _ := statusCode(p.entry.status.text); !has || p.entry.status.given && !isSuccess(status) {
 		return
 	} else if query != "" {
 		p.setTrait(keepsQueries, 1)
@@ -85,7 +93,7 @@ func (p *Parser) readSquidNative(line string) error {
 		return errUnfit
 	}
 	e := &p.entry
-	e.ended, e.outcome, e.status = parseTime(words[0]), outcomeOf(cache), some(status)
+	e.ended, e.outcome, e.status = parseTime(words[0]), outcomeInLog(cache), some(status)
 	e.size, e.method, e.url = some(words[4]), words[5], words[6]
 	if rest == "" && len(line) >= squidRecordBytes {
 		p.noteCutURL()
@@ -126,7 +134,7 @@ func (p *Parser) readSquidHTTPD(line string) error {
 		return errJoined
 	}
 	e := &p.entry
-	e.ended, e.outcome = parseTime(front[strings.LastIndexByte(front, '[')+1:]), outcomeOf(cache)
+	e.ended, e.outcome = parseTime(front[strings.LastIndexByte(front, '[')+1:]), outcomeInLog(cache)
 	e.method, e.url, e.status, e.size = words[0], words[1], some(words[3]), some(words[4])
 	return nil
 }

@@ -47,7 +47,7 @@ func parseTime(text string) time.Time {
 
 var (
 	clockTime    = regexp.MustCompile(`\d:\d\d:\d\d`)
-	leadingStamp = regexp.MustCompile(`^(?:(?:\d+ )?<\d+>(?:1 )?)?\[?(?:(\d{4}-\d\d-\d\d[T ][\d:.,]{8,}(?:Z| ?[+-]\d\d:?\d\d)?|\d{10}\.\d+)|([A-Z][a-z]{2} +\d\d? [\d:]{8}))`)
+	leadingStamp = regexp.MustCompile(`^(?:(?:\d+ )?<\d+>(?:1 )?)?\[?(?:(\d{4}[-/]\d\d[-/]\d\d[T ][\d:.,]{8,}(?:Z| ?[+-]\d\d:?\d\d)?|\d{10}\.\d+)|([A-Z][a-z]{2} +\d\d? [\d:]{8}))`)
 )
 
 // noteTime takes a field that is meant to be the time.

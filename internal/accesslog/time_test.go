@@ -22,7 +22,7 @@ func TestATimeWithNoZoneCanMeanTwoMoments(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			now, _ := time.Parse(time.DateTime, c.now)
 			time.Sleep(time.Until(now))
-			r := newParser(t, Rules{Counters: []string{"requests"}}).parse([]byte(`192.0.2.1 - - [` + c.text + `] "GET /a HTTP/1.1" 200 1`))
+			r := newParser(t, Rules{Counters: []string{"requests"}}).parse(`192.0.2.1 - - [` + c.text + `] "GET /a HTTP/1.1" 200 1`)
 			if r.Ended.UTC().Format("15:04") != c.ended || r.OrEnded.UTC().Format("15:04") != c.orEnded {
 				t.Errorf("%+v gave %v or %v", c, r.Ended, r.OrEnded)
 			}

@@ -2,7 +2,6 @@ package accesslog
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 )
@@ -23,7 +22,7 @@ var (
 )
 
 // splitJoinedURL parts the Host header from the target, where a line has joined them.
-func (p *Parser) splitJoinedURL(c *combinedLine) error {
+func (p *Parser) splitJoinedURL(c *combinedLine, cacheWord string) error {
 	e, last := &p.entry, len(c.fields)-1
 	if last-3 > c.status && c.fields[last-1].label == "vsl_reclen" && c.fields[last-2].label == "host" {
 		e.queued = true
@@ -41,42 +40,32 @@ func (p *Parser) splitJoinedURL(c *combinedLine) error {
 			e.host, e.url = m[1], m[2]
 		}
 	}
-	// Of the stock formats, only Varnish's has its cache status in lower case.
-	word := c.fields[last]
-	detected := word.bare() && isCacheWord(word.text) && word.text[0] >= 'a'
-	isVarnish := p.rules.Format == "varnish" || detected && p.rules.Format != "nginx" && !c.byNginx
-	if isVarnish {
+	if p.rules.Format == "nginx" || p.rules.Format == "squid" {
+		return p.allowForVarnish(false, false)
+	}
+	// Of the stock formats, only Varnish's has its cache status in lower case, or a host before each path.
+	isVarnish := p.rules.Format == "varnish" || c.cache == last && c.fields[last].bare() && isHandling(cacheWord)
+	return p.allowForVarnish(isVarnish, isVarnish || isHandling(cacheWord) || cacheWord == "" && e.url[0] != '/' && !p.shows(logsPaths))
+}
+
+// allowForVarnish mends or doubts what varnishncsa logs in its own way, if it has or may have written the line.
+func (p *Parser) allowForVarnish(is, mayBe bool) error {
+	e := &p.entry
+	if is {
 		defer p.estimateEnd() // oddHost goes by the request's start
 	}
-	e.queued = isVarnish || p.ByVarnish || p.mayBeVarnish(c)
+	e.queued = is || mayBe || p.ByVarnish
 	if parted, err := p.partOddHost(); parted {
 		return err
 	}
-	target := rest[slash:]
+	target := e.url
+	if _, rest, ok := strings.Cut(target, "://"); ok && !isPath(target) {
+		target = rest[max(0, strings.IndexByte(rest, '/')):]
+	}
 	if len(target) >= stockVarnishURL && e.queued && len(varnishEscape.ReplaceAllString(target, "x")) == stockVarnishURL {
 		p.noteCutURL()
 	}
 	return nil
-}
-
-// mayBeVarnish reports whether a line could be varnishncsa's, and nothing shows another cache.
-func (p *Parser) mayBeVarnish(c *combinedLine) bool {
-	if c.byNginx || p.rules.Format == "nginx" || p.rules.Format == "squid" {
-		return false
-	}
-	for _, f := range c.fields[c.status:] {
-		// A dash for a cache status is nginx's, for a reply of its own.
-		if (f.bare() || f.label != "") && !isEmpty(f.text) && outcomeOf(f.text) != unknown || f.text == "-" && isOwnCacheLabel(f.label) {
-			return f.text[0] >= 'a'
-		}
-	}
-	// A word in quotes may be a header, so it counts only in the place of the cache status.
-	if i := c.request + int(p.trait(cachePlace)); i > c.status && i < len(c.fields) && c.isExtra(i) {
-		if text := c.fields[i].text; text == "-" || isCacheWord(text) && text == strings.ToUpper(text) {
-			return false
-		}
-	}
-	return p.entry.url[0] != '/' && !p.shows(logsPaths)
 }
 
 const longestRequest = time.Hour
@@ -127,29 +116,6 @@ func (p *Parser) splitAtHost(host string, asSent bool) error {
 	}
 	e.host, e.url = strings.Join(parts[:slashes+1], "/"), "/"+parts[slashes+1]
 	return nil
-}
-
-// isOfFetch reports whether a line has "b" for %{Varnish:side}x. The fetch's request has a line too.
-// A bare b may as well be a group of visitors, unless other lines have c and none has another letter.
-func (p *Parser) isOfFetch(c *combinedLine) bool {
-	labelled, bare := false, false
-	for i, f := range c.fields {
-		switch {
-		case len(f.text) != 1 || f.text < "a" || f.text > "z" || !c.isExtra(i) || c.userStart() <= i && i < c.clock:
-		case !f.bare():
-			labelled = labelled || f.text == "b" && meaningOf(f.label).role == sideRole
-		case f.text == "b":
-			bare = strings.Contains(c.fields[c.request].text, " http://")
-		case f.text == "c":
-			p.setTrait(hasSideC, 1)
-		default:
-			p.setTrait(hasLetters, 1)
-		}
-	}
-	if !labelled && !bare || slices.ContainsFunc(c.fields[c.status:], func(f field) bool { return !f.quoted && isHandling(f.text) }) {
-		return false
-	}
-	return labelled || p.trait(hasLetters) == 0 && p.shows(hasSideC)
 }
 
 // isHandling reports whether text is a cache status as Varnish writes it, which it gives no fetch.

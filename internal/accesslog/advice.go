@@ -1,0 +1,195 @@
+package accesslog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Describe says how the last clear line that counted was read, or returns "" if there was none.
+func (p *Parser) Describe() string {
+	if p.lastClear == "" {
+		return ""
+	}
+	again := p.reread(p.lastClear)
+	switch line := again.line; line.form {
+	case combinedForm:
+		return "recognised: " + again.combined.asFormat(&again.labelled)
+	case declaredForm:
+		return line.format.source + ": " + line.format.text
+	case squidForm:
+		return "recognised: one of Squid's own formats"
+	case otherForm:
+		return "--pattern"
+	default:
+		return map[form]string{jsonForm: "JSON", logfmtForm: "logfmt", ltsvForm: "LTSV"}[line.form] + ": " + again.labelled.asFields()
+	}
+}
+
+// fieldWord returns what Rules.Fields calls a role, or "".
+func fieldWord(r role) string {
+	for word, all := range fieldRoles {
+		if slices.Contains(all, r) {
+			return word
+		}
+	}
+	return ""
+}
+
+// asFields lists the field that has each role.
+func (l *labelledLine) asFields() string {
+	var pairs []string
+	seen := map[string]bool{"": true}
+	for r, c := range l.found {
+		if word := fieldWord(role(r)); c.given && !seen[word] {
+			seen[word], pairs = true, append(pairs, word+"="+c.name)
+		}
+	}
+	return strings.Join(pairs, ",")
+}
+
+var roleWords = map[role]string{
+	hostRole: "host", urlRole: "URL", statusRole: "HTTP status", sizeRole: "size", cacheRole: "cache status", endRole: "time",
+}
+
+// advice says which flag declares the layout of the line that was last read. Answers show only the
+// start of it, so the flag comes early. It quotes no value of the line, which may be a visitor's.
+func (p *Parser) advice() error {
+	d, line := p.line.doubt, &p.line
+	what, word := roleWords[d.role], fieldWord(d.role)
+	switch {
+	case line.form == otherForm:
+		return fmt.Errorf("%w: its lines fit no known format. Declare it with --log-format, as nginx's log_format would, or with --pattern", ErrUnclear)
+	case line.form == declaredForm:
+		format, source := line.format.text, line.format.source
+		if p.fitting.leeway == odd {
+			p.formats = nil
+			if p.parse(p.fitting.line); line.form == combinedForm {
+				format = p.combined.asFormat(&p.labelled)
+			}
+		}
+		return fmt.Errorf("%w: by the format from %s, the %s is in doubt. Check and give --log-format %s (a field to pass over is $other). "+
+			"Quote each header in the log's own format", ErrUnclear, source, what, shellWord(format))
+	case d.fields[0] != nil:
+		choices := "--fields " + shellWord(word+"="+d.fields[0].name)
+		if rival := d.fields[1]; rival != nil {
+			choices += " or --fields " + shellWord(word+"="+rival.name)
+		} else if d.role != urlRole {
+			choices += ", or --fields " + word + "= if it has none"
+		}
+		if p.entry.whyOtherKey == errDecodedPath {
+			choices += ", and also query=NAME if that field is a decoded path"
+		}
+		return fmt.Errorf("%w: say which field is the %s, with %s", ErrUnclear, what, choices)
+	case line.form != combinedForm && d.role == urlRole:
+		return fmt.Errorf("%w: no field is called url or request_uri. Name the URL's with --fields url=NAME", ErrUnclear)
+	case line.form != combinedForm:
+		return fmt.Errorf("%w: a field with no label may be the host. Declare the layout with --log-format, or give --fields host= if it has none", ErrUnclear)
+	}
+	more := ""
+	if d.role == hostRole || d.role == cacheRole {
+		more = " If no field is, give --fields " + word + "= instead."
+	}
+	if len(p.rules.LogFormats) > 0 {
+		more += " The lines fit no --log-format that was given; it may be given more than once."
+	}
+	variable := map[role]string{hostRole: "$host", statusRole: "$status", sizeRole: "$body_bytes_sent", cacheRole: "$upstream_cache_status"}[d.role]
+	return fmt.Errorf("%w: say which field is the %s, with --log-format %s (first check that %s is in the right place; a field to pass over is $other).%s",
+		ErrUnclear, what, shellWord(p.combined.asFormat(&p.labelled)), variable, more)
+}
+
+// shellWord quotes text for a shell, if it needs that.
+func shellWord(text string) string {
+	if isLabel(strings.Replace(text, "=", "", 1)) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+// asFormat writes a line's layout in nginx's syntax, with each doubted role in its likeliest place.
+func (c *combinedLine) asFormat(l *labelledLine) string {
+	var format strings.Builder
+	at := 0
+	for i := 0; i < len(c.fields); i++ {
+		f, variable := c.fields[i], c.variable(i, l)
+		from := f.start
+		if f.label != "" && strings.HasPrefix(c.text[from:], f.label) {
+			from += len(f.label) + len("=")
+		}
+		if f.quoted {
+			from++
+		}
+		from += max(0, strings.Index(c.text[from:], f.text))
+		end := from + len(f.text)
+		switch {
+		case variable == "":
+			continue
+		case variable == "$remote_user":
+			from, i = f.start, c.clock-1
+			end = len(strings.TrimRight(c.text[:c.fields[c.clock].start], "[ \t"))
+		case strings.HasPrefix(variable, "$time_") && f.text[0] == '[':
+			from, end = from+1, from+max(1, strings.IndexByte(c.text[from:], ']'))
+			for i+1 < len(c.fields) && c.fields[i+1].start <= end {
+				i++
+			}
+		case variable == "$other" || variable == "$remote_addr":
+			for i+1 < len(c.fields) && c.continuesList(i+1) && c.variable(i+1, l) == "$other" {
+				i++
+				end = c.fields[i].start + len(c.fields[i].text)
+			}
+			if !f.quoted && strings.HasSuffix(c.text[:end], ",") {
+				end--
+			}
+		default:
+			value := aroundOutcome.trim(f.text)
+			if variable == "$host" {
+				value = hostIn(f)
+			}
+			if i != c.request && !c.isVisitors(i) || variable == "$host" {
+				from += strings.Index(f.text, value)
+				end = from + len(value)
+			}
+		}
+		if from >= at && end >= from {
+			format.WriteString(c.text[at:from] + variable)
+			at = end
+		}
+	}
+	return strings.ReplaceAll(strings.TrimRight(format.String()+c.text[at:], blanks), "\t", `\t`)
+}
+
+// variable returns nginx's name for a field, or "" if it is the same in every line.
+func (c *combinedLine) variable(i int, l *labelledLine) string {
+	f := c.fields[i]
+	has := func(r role) bool { return f.label != "" && l.found[r].given && l.found[r].name == f.label }
+	switch {
+	case i == c.request:
+		return "$request"
+	case i == c.status:
+		return "$status"
+	case i == c.size, has(sizeRole) && c.size < 0:
+		return "$body_bytes_sent"
+	case i == c.host, has(hostRole):
+		return "$host"
+	case i == c.cache, has(cacheRole), has(headerRole) && c.cache < 0 && !l.found[cacheRole].given:
+		return "$upstream_cache_status"
+	case has(serverRole):
+		return "$server_name"
+	case i == c.user-1 && f.text == "-", f.text == "" && !f.quoted && f.label == "", f.bare() && (f.text == "|" || f.text == "[" || f.text == "="):
+		return ""
+	case c.user <= i && i < c.clock:
+		if c.user <= c.host && c.host < c.clock || c.user <= c.cache && c.cache < c.clock {
+			return "$other"
+		}
+		return "$remote_user"
+	case i >= c.client && (isTime(f) || f.quoted && !c.isVisitors(i) && !c.isForwarded(i) && !timeAt(c.text, f).IsZero()):
+		if strings.Contains(f.text, "/") {
+			return "$time_local"
+		}
+		return "$time_iso8601"
+	case i == c.user-2 && isAddress(f.text):
+		return "$remote_addr"
+	}
+	return cmp.Or(map[int]string{c.agent - 1: "$http_referer", c.agent: "$http_user_agent"}[i], "$other")
+}

@@ -1,0 +1,124 @@
+package accesslog
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const plainRequest = `192.0.2.1 - - [10/Dec/2026:10:53:20 +0000] "GET /a HTTP/1.1" 200 10 "-" "curl"`
+
+func TestWhichFieldsMakeTheKey(t *testing.T) {
+	for _, c := range []struct {
+		host, log string
+		want      map[string]uint64
+	}{
+		{"", "\x1b[0;36;1mweb.1 | \x1b[0mshop.example:80 " + plainRequest, map[string]uint64{"shop.example/a": 1}},
+		{"HTTPS://shop.example/", plainRequest, map[string]uint64{"shop.example/a": 1}},
+		{"", plainRequest + ` "odd.example" sn="shop.example"` + "\n" + plainRequest + ` "-" sn="shop.example"`, map[string]uint64{"shop.example/a": 2}},
+		{"", `{"request":{"uri":"/a","query":"id=1"}}` + "\n" + `{"request_uri":"/a","query":"rewritten"}`, map[string]uint64{"/a?id=1": 1, "/a": 1}},
+		{"", "host:192.0.2.1\turi:/a\tstatus:200", map[string]uint64{"/a": 1}},
+		{"", `{"host":"192.0.2.1","remote_addr":"192.0.2.2","path":"/a"}`, map[string]uint64{"192.0.2.1/a": 1}},
+		{"", `{"side":"b","url":"/a"}` + "\n" + `{"side":"c","url":"/a"}` + "\n" + `{"side":"b","key":"k"}`, map[string]uint64{"/a": 1, "k": 1}},
+		{"", plainRequest + " side=b\n" + plainRequest + " side=c", map[string]uint64{"/a": 1}},
+		{"", strings.ReplaceAll("b "+plainRequest+"\n"+plainRequest+" b -\n"+plainRequest+" c miss\n"+strings.Replace(plainRequest, "- -", "- b", 1), " /a", " http://s/a"), map[string]uint64{"s/a": 2}},
+		{"", "Dec 10 10:53:20 gate nginx: message repeated 1500 times: [ " + plainRequest + "]", map[string]uint64{"/a": 1500}},
+	} {
+		if got := countAll(t, Rules{Host: c.host}, c.log+"\n"); !maps.Equal(got.requests(), c.want) || got.unreadable > 0 {
+			t.Errorf("%q gives %+v, want %v", c.log, got, c.want)
+		}
+	}
+	for _, host := range []string{"shop.example/img", "a b", "a.example,b.example", "$host", "jo@shop.example"} {
+		if (Rules{Counters: Measures, Host: host}).Check() == nil {
+			t.Errorf("%q passes for a host", host)
+		}
+	}
+}
+
+func TestATimeIsReadWhereverItIsOrElseDoubted(t *testing.T) {
+	want := time.Date(2026, 12, 10, 10, 53, 20, 0, time.UTC)
+	const rest = `"url":"/a","status":200,"bytes":1,"cache":"HIT"}`
+	for _, start := range []string{
+		`{"access_time":"10/Dec/2026:10:53:20 +0000","http_if_modified_since":"Mon, 02 Jan 2006 15:04:05 GMT",`,
+		`{"created_at":1796900000000,"request_time":0.004,`, `{"when":"2026-12-10 10:53:20 UTC",`,
+		"2026-12-10T10:53:20+00:00\tcache.access\t{", "2026-12-10T10:53:20Z stdout F {", "2026-12-10 11:53:20 +0100 cache: {",
+		"<190>1 2026-12-10T10:53:20Z gate nginx - - - {", `2027-01-01T00:00:00Z stdout F {"time":1796900000,`,
+	} {
+		for r := range newParser(t, Rules{}).Records([]byte(start + rest)) {
+			if !r.Ended.Equal(want) || r.Cause != nil {
+				t.Errorf("%s ended at %v (%v)", start, r.Ended, r.Cause)
+			}
+		}
+	}
+	for _, text := range []string{"10.12.26 10:53:20", "Thu, 10 Dec 2026 10:53:20 XYZ"} {
+		if got := countAll(t, Rules{}, `{"time":"`+text+`",`+rest); got.total()[requests] != 1 || !slices.Contains(got.causes, errBadTime) {
+			t.Errorf("%s gives %+v", text, got)
+		}
+	}
+}
+
+func TestAZoneMayBeARule(t *testing.T) {
+	for tz, want := range map[string][2]int{"EST5": {-5, -5}, "CET-1CEST,M3.5.0,M10.5.0/3": {1, 2}, "<+03>-3": {3, 3}} {
+		for i, month := range []time.Month{time.January, time.July} {
+			if _, got := time.Date(2027, month, 9, 0, 0, 0, 0, zoneOf(tz)).Zone(); got != 3600*want[i] {
+				t.Errorf("%s is %d s ahead in %v", tz, got, month)
+			}
+		}
+	}
+}
+
+func TestTheDateOfSomethingElseIsNotTheLines(t *testing.T) {
+	for _, name := range []string{"build_date", "deployed_at", "cert_end_date", "session_start_time", "format"} {
+		for r := range newParser(t, Rules{}).Records([]byte(`{"` + name + `":"2026-01-01T00:00:00Z","url":"/a","status":200}`)) {
+			if !r.Ended.IsZero() {
+				t.Errorf("%s dates the line", name)
+			}
+		}
+	}
+}
+
+func TestADecodedQuestionMarkKeepsItsQueryOrIsDoubted(t *testing.T) {
+	const line = `{"path":"/why?.mp3","query":"v=1","status":200,"bytes":1,"cache":"HIT"}`
+	if got := countAll(t, Rules{}, line); !slices.Contains(got.causes, errDecodedPath) {
+		t.Errorf("undeclared, it gives %+v", got)
+	}
+	for _, rules := range []Rules{
+		{Fields: []string{"url=path", "query=query"}},
+		{LogFormats: []string{`{"path":"$uri","query":"$args","status":$status,"bytes":$bytes_sent,"cache":"$upstream_cache_status"}`}},
+	} {
+		if got := countAll(t, rules, line); got.requests()["/why%3F.mp3?v=1"] != 1 || got.causes != nil {
+			t.Errorf("%+v gives %+v", rules, got)
+		}
+	}
+}
+
+func TestSquidsCutQueryIsNoticedInAnyFormat(t *testing.T) {
+	for line, rules := range map[string]Rules{
+		`{"url":"http://shop/a?","status":200,"squid_status":"TCP_HIT"}`: {},
+		`url=http://shop/a? status=200 cache=TCP_MISS`:                   {},
+		`url=http://shop/a? status=200`:                                  {Format: "squid"},
+		`TCP_HIT http://shop/a?`:                                         {LogFormats: []string{"$upstream_cache_status $request_uri"}},
+		`TCP_MISS http://shop/a?`:                                        {Pattern: `(?P<cache>\w+) (?P<url>.*)`, Counters: []string{"requests"}},
+	} {
+		if got := countAll(t, rules, line); !slices.Contains(got.causes, errCutQuery) {
+			t.Errorf("%s gives %+v", line, got)
+		}
+	}
+}
+
+func TestAGivenHostGivesWayToNoMachineOrBackend(t *testing.T) {
+	for _, names := range []string{
+		`"host":"till-04"`, `"host":"till-04.shops.example","source_type":"file"`, `"server_name":"web1.dc.example"`,
+		`"host":"till-04.shops.example","message":"\"GET /a HTTP/1.1\" 200"`,
+	} {
+		log := strings.Repeat(`{`+names+`,"url":"/a","status":200}`+"\n", 3) + strings.Repeat(`{"server_name":"<CACHE>","url":"/a","status":200}`+"\n", 9)
+		if got := countAll(t, Rules{Host: "shop.example"}, log); got.waits == nil {
+			t.Errorf("%s gives %+v", names, got)
+		}
+		if got := countAll(t, Rules{Host: "shop.example", Fields: []string{"host="}}, log); got.requests()["shop.example/a"] != 12 || got.waits != nil {
+			t.Errorf("with no field for the host, %s gives %+v", names, got)
+		}
+	}
+}
