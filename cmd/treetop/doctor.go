@@ -119,7 +119,8 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 		defer branch.Close()
 		findings := doctor.Shipper(ctx, ship.Config{
 			Log: flags.Arg(0), Rotated: list("rotated"), Dir: text("data"), Name: cmp.Or(text("name"), filepath.Base(flags.Arg(0))), Client: branch,
-			Rules: accesslog.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host")},
+			Rules: accesslog.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host"),
+				LogFormats: list("log-format"), Fields: list("fields")},
 
 			NginxFormats: setup.NginxFormats,
 		})

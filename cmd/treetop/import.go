@@ -55,6 +55,7 @@ short, run it again with the same files: no line counts twice. A line that canno
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&config.Rules.Format, "format", "auto", "the logs' `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
+	registerLayout(flags, &config.Rules)
 	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` with named groups, as for 'treetop ship'; it needs one called time")
 	flags.StringSliceVar(&config.Rules.Counters, "counters", nil, "the `NAMES` of the fleet's counters to add to (default: those of the branch that a log can give)")
 	// See the same flag of ship. Both must be given alike, or an object would have two keys.

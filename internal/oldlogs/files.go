@@ -98,6 +98,9 @@ func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) er
 		}
 		if end := bytes.LastIndexByte(chunk, '\n'); err == nil && end >= 0 {
 			chunk = chunk[:end+1]
+			if whole := accesslog.WithoutOpenPieces(chunk); len(whole) > 0 {
+				chunk = whole
+			}
 		}
 		offset, _ := stored.Seek(0, io.SeekCurrent) // it only shows progress
 		if failure := each(chunk, offset-before); failure != nil || err == io.EOF {
@@ -132,6 +135,9 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 	}
 	if len(files) == 0 {
 		return nil, errors.New("the logs have no requests")
+	}
+	if err := checkLayouts(ctx, files, rules); err != nil {
+		return nil, err
 	}
 	named := map[[sha256.Size]byte]int{}
 	for _, f := range files {
@@ -220,7 +226,7 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 	if err != nil && err != enough {
 		return err
 	} else if cause != nil {
-		return fmt.Errorf("%s: %w", f.path, cause)
+		return fmt.Errorf("%s: %w", f.path, cmp.Or(parser.Settle(), cause))
 	} else if f.first == 0 && hasText && !hasStatus {
 		return fmt.Errorf("%s is no access log, since none of its lines is a request: leave it out", f.path)
 	}

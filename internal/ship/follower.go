@@ -169,6 +169,9 @@ func startFollower(config Config, at followed, path string) (*follower, error) {
 		return nil, err
 	}
 	scout.Excerpts = true
+	if config.NginxFormats != nil {
+		scout.NginxFormats = config.NginxFormats(at.Log)
+	}
 	f := &follower{followed: at, path: path, scout: scout, lastDrop: config.LastDrop, logger: config.Logger, once: config.Once, looked: time.Now(), hasWriter: (*file).hasWriter}
 	boot := uptime.Now().Boot
 	if f.Boot != "" && f.Boot != boot {

@@ -181,7 +181,7 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 
 	body, from := text[known:], p.Offset
 	more = len(body) == chunkBytes
-	lines = body[:bytes.LastIndexByte(body, '\n')+1]
+	lines = accesslog.WithoutOpenPieces(body[:bytes.LastIndexByte(body, '\n')+1])
 	if p.Origin == unbidden && f.hasGrownSinceRelease(p) {
 		f.report("a log file was written long after its rotation")
 	} else if p.Origin == unbidden {

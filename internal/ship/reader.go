@@ -64,6 +64,8 @@ type reader struct {
 	// errRulesUnknown or a needsFlag.
 	waiting    *chunk
 	whyWaiting error
+	// layout is what was last logged of how the lines are read.
+	layout layoutNote
 	total      Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
@@ -183,7 +185,13 @@ func (r *reader) step() (c chunk, err error) {
 	holdsBack := func() bool {
 		return r.Once && r.waiting == nil && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0
 	}
-	if c := r.waiting; c != nil {
+	if r.waitsForMoreLines() {
+		c, err = r.follow()
+		if err == nil && c.more && r.waitsForMoreLines() {
+			return c, nil
+		}
+		return c, cmp.Or(r.commit(), err)
+	} else if c := r.waiting; c != nil {
 		r.cut(*c)
 	}
 	err = r.outbox.makeRoom()
@@ -244,6 +252,9 @@ func (r *reader) open() (err error) {
 	case known != nil:
 		r.follower, err = newMovedFollower(r.Config, known)
 		rules = known.Rules
+		if len(r.Rules.LogFormats)+len(r.Rules.Fields) > 0 && rules.Pattern == "" { // its last lines may have waited for these
+			rules.LogFormats, rules.Fields = r.Rules.LogFormats, r.Rules.Fields
+		}
 	}
 	if err != nil {
 		return err
@@ -287,7 +298,7 @@ func (r *reader) follow() (chunk, error) {
 	r.doubtSubrequests(&c, since)
 	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
-	r.cut(c)
+	r.cut(c.after(r.waiting))
 	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
 		if state, _ := spool.Look(r.Log); f.live() == nil || state.Overlaps { // the next step meets any failure
 			r.at.Skip = r.at.LastLine            // the cache may have written to both
@@ -369,6 +380,10 @@ func (r *reader) cut(c chunk) {
 	}
 	lines.dates, lines.present = dates{max(r.latest, heard.Latest), r.at.Skipped}, time.Now().Unix()
 	lines.addAround(r.parser, c.lines, c.cuts)
+	if err := r.settleLayout(); err != nil {
+		r.waiting, r.whyWaiting = &c, needsFlag{err}
+		return
+	}
 	lines.seal()
 	r.newest, r.latest, r.at.Skipped = lines.newest, lines.dates.latest, lines.dates.skipped
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
