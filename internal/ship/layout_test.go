@@ -1,0 +1,121 @@
+package ship
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/internal/accesslog"
+)
+
+const unlabelledFormat = `$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent "$http_referer" "$http_user_agent" $host cache=$upstream_cache_status`
+
+// serveUnlabelled writes lines in unlabelledFormat.
+func (w *world) serveUnlabelled(path string, n int) {
+	w.write(strings.NewReplacer("GET shop.example", "GET ", " cache=", " shop.example cache=").Replace(w.lines("shop.example"+path, n)))
+}
+
+func (w *world) expectWait(counted int) {
+	w.t.Helper()
+	err := w.poll()
+	w.expectError(err, "--log-format '"+unlabelledFormat+"'")
+	if !isWait(err) || len(w.counted()) != counted || len(w.gaps()) > 0 {
+		w.t.Fatalf("with %v it has counted %v, with the gaps %v", err, w.counted(), w.gaps())
+	}
+}
+
+func (w *world) declare() {
+	w.kill()
+	w.config.Rules.LogFormats = []string{unlabelledFormat}
+}
+
+func TestUnclearLinesWaitForTheFlagAndThenCount(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*world){
+		"nothing":    func(*world) {},
+		"a kill":     (*world).kill,
+		"a rotation": func(w *world) { w.rotate(".1") },
+		"two rotations": func(w *world) {
+			w.rotate(".1")
+			w.serveUnlabelled("/between", 3)
+			w.expectWait(1)
+			w.rename(".1", ".2")
+			w.compress(".2")
+			w.rotate(".1")
+		},
+		"more lines than the reader holds": func(w *world) {
+			w.tick = 0
+			w.serveUnlabelled("/many", 2*mostWaitingBytes/200)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			w.expectExact() // the log is empty
+			w.serve("/before", 30)
+			w.expectExact()
+			w.serveUnlabelled("/a", 1)
+			w.expectWait(1)
+			meanwhile(w)
+			w.serveUnlabelled("/b", 5)
+			w.expectWait(1)
+			w.declare()
+			w.expectExact()
+			if !strings.Contains(w.said.String(), `layout="--log-format: $remote_addr`) {
+				t.Errorf("the layout is not in %s", &w.said)
+			}
+		})
+	}
+}
+
+func TestARunWithOnceCountsNothingUntilTheLayoutIsDeclared(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serveUnlabelled("/old", 5)
+	w.rotate(".1")
+	w.serve("/new", 50)
+	w.expectError(w.once(), accesslog.ErrUnclear.Error())
+	if len(w.counted()) > 0 {
+		t.Errorf("counted %v", w.counted())
+	}
+	w.declare()
+	w.must(w.once())
+	w.expectCounted()
+}
+
+func TestAWaitEndsWhenNginxsSettingsComeIntoSight(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	var formats []string
+	w.config.NginxFormats = func(string) func() []string { return func() []string { return formats } }
+	w.serveUnlabelled("/a", 5)
+	w.expectWait(0)
+	formats = []string{unlabelledFormat}
+	w.expectExact()
+}
+
+func TestAVisitorsFirstLineHoldsUpNoOthers(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	forwarded := func(text string, n int) {
+		w.write(strings.ReplaceAll(w.lines("/a", n), " cache=", ` "`+text+`" cache=`))
+	}
+	forwarded("evil.example", 1)
+	w.expectError(w.poll(), "--log-format")
+	forwarded("-", 10)
+	w.expectExact()
+	forwarded("evil.example", 1)
+	w.expectExact()
+}
+
+func TestASplitLineWaitsForItsLastPiece(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	const stamp = "2026-12-10T10:53:20Z stdout "
+	w.write(stamp + "F " + w.lines("/a", 1))
+	line := w.lines("/b", 1)
+	w.write(stamp + "P " + line[:50] + "\n")
+	w.must(w.poll())
+	w.kill()
+	w.write(stamp + "F " + line[50:])
+	w.expectExact()
+}
