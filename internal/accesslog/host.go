@@ -15,7 +15,7 @@ var noHostWord = regexp.MustCompile(`^(?:https?|h[23]c?|on|off|unknown|gzip|br|.
 
 // mayBeHost reports whether a value could be a Host header. An address with a port is an upstream's.
 func mayBeHost(text string) bool {
-	if text == "" || isDecimal(text) || isCacheWord(text) {
+	if isEmpty(text) || isDecimal(text) || isCacheWord(text) {
 		return false
 	}
 	if isDomain(text) || isAddress(text) {

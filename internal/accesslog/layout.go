@@ -105,7 +105,10 @@ type backlog struct {
 	lines int
 	// order and last number the first and the last of them, among all the lines that vote.
 	order, last int
-	// contested means that clear lines have this outline too.
+	// shape is that of the first, and usualShape that of the clear lines before it. Only clear lines
+	// of those shapes count against them. Any others are of a later layout.
+	shape, usualShape uint32
+	// contested means that such lines have come.
 	contested bool
 	sample    string
 }
@@ -135,7 +138,7 @@ func (p *Parser) vote(text string, r *Record) {
 	outline := line.outline
 	if line.doubt.strength == none {
 		u.lastClear = u.votes
-		if b := u.backlogs[outline]; b != nil {
+		if b := u.backlogs[outline]; b != nil && (line.shape == b.shape || line.shape == b.usualShape) {
 			b.lines, b.contested = max(0, b.lines-1), true
 		}
 		if isUsual {
@@ -156,7 +159,7 @@ func (p *Parser) vote(text string, r *Record) {
 	}
 	b := u.backlogs[outline]
 	if b == nil || b.lines == 0 {
-		b = &backlog{order: u.votes, sample: text, contested: b != nil}
+		b = &backlog{order: u.votes, sample: text, contested: b != nil, shape: line.shape, usualShape: uint32(p.Layout >> usualShape)}
 		if u.backlogs == nil {
 			u.backlogs = map[uint32]*backlog{}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -112,19 +113,22 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 		if u := &p.unsettled; !u.begun {
 			u.begun, u.layout, u.latest = true, p.Layout, p.varnish.latest
 		}
-		start, lookedAt := 0, map[uint32]bool{}
+		start, lookedAt := 0, make([]uint32, 0, mostLooks)
 		for end, line := range joinPieces(p.lines(data)) {
 			text := string(line)
 			r := p.parse(text)
-			if p.unsure && !lookedAt[p.line.shape] && len(lookedAt) < mostLooks {
-				lookedAt[p.line.shape] = true
+			if p.unsure && !slices.Contains(lookedAt, p.line.shape) && len(lookedAt) < mostLooks {
+				lookedAt = append(lookedAt, p.line.shape)
 				p.learn(data[start:])
 				r = p.parse(text)
 			}
 			if lacksItsEnd(line) {
 				r, p.line = Record{Kind: Unreadable, Ended: r.Ended, Cause: errPiece}, reading{}
 			}
-			p.vote(text, &r)
+			// What is left of a torn line shows nothing of a layout that other lines have shown.
+			if isWhole := data[end-1] == '\n' && (end < 2 || data[end-2] != 0); isWhole || p.trait(credits) == 0 {
+				p.vote(text, &r)
+			}
 			start = end
 			p.oddHosts.endLine()
 			r.Line, r.End = line, end

@@ -174,9 +174,7 @@ func (p *Parser) doubtAsHost(c *combinedLine, i int) strength {
 		if !isDomain(name) || p.isGivenHost(name) {
 			return none
 		}
-	case !mayBeHost(name):
-		return none
-	case i < c.user && i == c.client && c.user == i+2: // the client, by its name
+	case i == c.client && c.user == i+2, !mayBeHost(name): // the client may be given by its name
 		return none
 	case isAddress(name) && (i < c.request || c.isForwarded(i) || c.continuesList(i) || strings.HasSuffix(c.fields[i].text, ",")):
 		return none

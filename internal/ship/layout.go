@@ -1,60 +1,160 @@
 package ship
 
 import (
+	"bytes"
+	"cmp"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/internal/accesslog"
 )
 
-// Lines whose layout is unclear wait in the log for a flag. Meanwhile the reader takes in the lines
-// that follow them, which may show that a visitor has sent an odd header, and so end the wait.
+// Lines whose layout is unclear wait for a flag. That may take days, in which the log is rotated
+// and its old files are deleted. So the reader goes on following the log, and copies the lines to a
+// file in the outbox. They are counted from there once the layout is declared, or once later lines
+// have shown that a visitor had only sent an odd header.
 
-// mostWaitingBytes bounds those lines.
-const mostWaitingBytes = 3 * chunkBytes
+const (
+	heldFile = "waiting.log"
+	// judgedBytes is how much of the held lines is read to judge their layout.
+	judgedBytes = 3 * chunkBytes
+	// Held lines of over cheapBytes are judged again only every judgeEvery.
+	cheapBytes, judgeEvery = 256 << 10, 10 * time.Second
+)
 
-func (r *reader) waitsForMoreLines() bool {
-	return r.waiting != nil && isWait(r.whyWaiting) && r.follower != nil && len(r.waiting.lines) < mostWaitingBytes
+// heldLines says which bytes of heldFile have yet to be counted. Sum is the CRC of all before To.
+type heldLines struct {
+	From int64  `json:"from"`
+	To   int64  `json:"to"`
+	Sum  uint32 `json:"sum"`
 }
 
-// after returns a chunk with an earlier one before it, which may be nil.
-func (c chunk) after(earlier *chunk) chunk {
-	if earlier == nil {
-		return c
-	}
-	lines, cuts := earlier.lines, earlier.cuts
-	if n := len(lines); n > 0 && lines[n-1] != '\n' && len(c.lines) > 0 {
-		lines = append(slices.Clip(lines), '\n') // it was the last of its file
-	}
-	for _, at := range c.cuts {
-		cuts = append(slices.Clip(cuts), len(lines)+at)
-	}
-	if len(c.lines) > 0 {
-		lines = slices.Concat(lines, c.lines)
-	}
-	c.lines, c.cuts, c.gaps = lines, cuts, slices.Concat(earlier.gaps, c.gaps)
-	return c
+func (h heldLines) isEmpty() bool { return h.From == h.To }
+
+// layoutWait is the reader's state for this file.
+type layoutWait struct {
+	// unclear is why the first held lines could not be counted when they were last judged, or nil.
+	unclear error
+	judged  time.Time
+	// described is the layout that was last logged.
+	described   string
+	describedAt time.Time
 }
 
-// A layoutNote is the layout that was last logged.
-type layoutNote struct {
-	text string
-	at   time.Time
-}
+func (r *reader) heldPath() string { return filepath.Join(r.Dir, heldFile) }
 
-// settleLayout says whether the lines that were just parsed must wait, and logs a new layout.
-func (r *reader) settleLayout() error {
-	if r.follower == nil {
-		return nil // a spool's lines name their own format
+// settleLayout reports whether the lines of a chunk, which have just been parsed, may count.
+// Otherwise it has them wait.
+func (r *reader) settleLayout(c chunk) bool {
+	if r.follower == nil || len(c.lines) == 0 {
+		return true // a spool's lines name their own format
 	}
-	if err := r.parser.Settle(); err != nil {
-		return err
+	r.unclear, r.judged = r.parser.Settle(), time.Now()
+	if r.unclear != nil {
+		if !c.isHeld {
+			r.hold(c)
+		}
+		return false
+	}
+	if c.isHeld {
+		r.at.Held.From += int64(len(c.lines))
+		if r.at.Held.isEmpty() {
+			r.at.Held = heldLines{}
+		}
 	}
 	// Two servers may write to one log in turn.
-	if r.layout.text != "" && time.Since(r.layout.at) < warnEvery {
-		return nil
+	if time.Since(r.describedAt) >= warnEvery {
+		if text := r.parser.Describe(); text != "" && text != r.described {
+			r.described, r.describedAt = text, time.Now()
+			r.Logger.Info("reading the log", "layout", text)
+		}
 	}
-	if text := r.parser.Describe(); text != "" && text != r.layout.text {
-		r.layout = layoutNote{text, time.Now()}
-		r.Logger.Info("reading the log", "layout", text)
+	return true
+}
+
+// hold appends a chunk's lines to the held ones. Its gaps do not wait.
+func (r *reader) hold(c chunk) {
+	var text []byte
+	gaps, start := c.gaps, 0
+	for _, end := range c.cuts {
+		text = append(text, c.lines[start:start+bytes.LastIndexByte(c.lines[start:end], '\n')+1]...)
+		gaps, start = append(slices.Clip(gaps), gap{timeOf(r.at.LastLine), accesslog.ErrCut.Error()}), end
 	}
-	return nil
+	text = append(text, c.lines[start:]...)
+	if !bytes.HasSuffix(text, []byte{'\n'}) {
+		text = append(text, '\n') // it is the last of its file
+	}
+	held := &r.at.Held
+	err := writeAt(r.heldPath(), text, held.To)
+	if err == nil && held.To == 0 {
+		err = syncData(r.outbox.folder)
+	}
+	if err != nil {
+		r.waiting, r.whyWaiting = &c, err
+		return
+	}
+	held.To, held.Sum = held.To+int64(len(text)), crc32.Update(held.Sum, crc32.IEEETable, text)
+	r.cut(chunk{gaps: gaps, more: c.more})
+}
+
+// stepWithHeld counts the first held lines if it can. While it cannot, it adds the log's new ones,
+// as far as the outbox has room.
+func (r *reader) stepWithHeld() (c chunk, err error) {
+	held, room := &r.at.Held, r.outbox.limit
+	if r.Once {
+		room = judgedBytes // it commits none of them
+	}
+	if r.unclear != nil {
+		if held.To < room {
+			c, err = r.follow()
+		}
+		if err != nil || c.more || r.waiting != nil || !r.Once && held.To-held.From > cheapBytes && time.Since(r.judged) < judgeEvery {
+			return c, err
+		}
+	}
+	lines, err := r.firstHeld()
+	if err != nil {
+		return c, err
+	}
+	r.parser.ByVarnish = r.parser.ByVarnish || r.follower.isVarnishs()
+	wasJudged := r.unclear != nil
+	r.cut(chunk{lines: lines, isHeld: true, more: true})
+	c.more = r.unclear == nil || !wasJudged // after a restart, the log has yet to be read
+	return c, nil
+}
+
+// firstHeld returns the whole lines among the first judgedBytes.
+func (r *reader) firstHeld() ([]byte, error) {
+	f, err := os.Open(r.heldPath())
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	held := r.at.Held
+	lines := make([]byte, min(held.To-held.From, judgedBytes))
+	if _, err := f.ReadAt(lines, held.From); err != nil || len(lines) < judgedBytes {
+		return lines, err
+	}
+	return lines[:cmp.Or(len(accesslog.WithoutOpenPieces(lines[:bytes.LastIndexByte(lines, '\n')+1])), len(lines))], nil
+}
+
+// checkHeld gives up held lines that are damaged or gone, for a gap.
+func (r *reader) checkHeld() {
+	if r.at.Held.isEmpty() || r.follower == nil {
+		return
+	}
+	sum := crc32.NewIEEE()
+	f, err := os.Open(r.heldPath())
+	if err == nil {
+		_, err = io.CopyN(sum, f, r.at.Held.To)
+		f.Close()
+	}
+	if err != nil || sum.Sum32() != r.at.Held.Sum {
+		r.at.Held = heldLines{}
+		r.cut(chunk{gaps: []gap{{timeOf(r.at.LastLine), "the outbox has lost lines that waited for their layout to be declared"}}})
+	}
 }

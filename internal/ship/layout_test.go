@@ -1,6 +1,8 @@
 package ship
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -33,6 +35,7 @@ func TestUnclearLinesWaitForTheFlagAndThenCount(t *testing.T) {
 	for name, meanwhile := range map[string]func(*world){
 		"nothing":    func(*world) {},
 		"a kill":     (*world).kill,
+		"a deletion": func(w *world) { w.rotate(".1"); w.expectWait(1); w.expectWait(1); w.remove(".1") },
 		"a rotation": func(w *world) { w.rotate(".1") },
 		"two rotations": func(w *world) {
 			w.rotate(".1")
@@ -42,9 +45,9 @@ func TestUnclearLinesWaitForTheFlagAndThenCount(t *testing.T) {
 			w.compress(".2")
 			w.rotate(".1")
 		},
-		"more lines than the reader holds": func(w *world) {
+		"more lines than are judged at once": func(w *world) {
 			w.tick = 0
-			w.serveUnlabelled("/many", 2*mostWaitingBytes/200)
+			w.serveUnlabelled("/many", judgedBytes/90)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -60,11 +63,26 @@ func TestUnclearLinesWaitForTheFlagAndThenCount(t *testing.T) {
 			w.expectWait(1)
 			w.declare()
 			w.expectExact()
+			w.kill()
+			w.expectExact()
+			if _, err := os.Stat(filepath.Join(w.config.Dir, heldFile)); err == nil {
+				t.Error("the outbox still has the lines")
+			}
 			if !strings.Contains(w.said.String(), `layout="--log-format: $remote_addr`) {
 				t.Errorf("the layout is not in %s", &w.said)
 			}
 		})
 	}
+}
+
+func TestWaitingLinesThatAreDamagedAreAGap(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serveUnlabelled("/a", 5)
+	w.expectWait(0)
+	w.declare()
+	w.must(writeAt(filepath.Join(w.config.Dir, heldFile), []byte("9"), 70))
+	w.expectGap("lines that waited")
 }
 
 func TestARunWithOnceCountsNothingUntilTheLayoutIsDeclared(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type chunk struct {
 	// cuts are the places in lines at which a piece of a line ends.
 	cuts []int
 	gaps []gap
+	// isHeld means that the lines are the first of those that the outbox holds (layout.go).
+	isHeld bool
 	// more means that the log may have further lines already.
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
@@ -64,9 +67,8 @@ type reader struct {
 	// errRulesUnknown or a needsFlag.
 	waiting    *chunk
 	whyWaiting error
-	// layout is what was last logged of how the lines are read.
-	layout layoutNote
-	total      Tally
+	layoutWait
+	total Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
 	// delay is what LogDelay gave at the time delayRead.
@@ -183,15 +185,9 @@ func (r *reader) catchUp(ctx context.Context) error {
 func (r *reader) step() (c chunk, err error) {
 	// With Once, nothing is committed until some line has counted.
 	holdsBack := func() bool {
-		return r.Once && r.waiting == nil && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0
+		return r.Once && r.waiting == nil && (r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0 || r.unclear != nil)
 	}
-	if r.waitsForMoreLines() {
-		c, err = r.follow()
-		if err == nil && c.more && r.waitsForMoreLines() {
-			return c, nil
-		}
-		return c, cmp.Or(r.commit(), err)
-	} else if c := r.waiting; c != nil {
+	if c := r.waiting; c != nil {
 		r.cut(*c)
 	}
 	err = r.outbox.makeRoom()
@@ -204,13 +200,19 @@ func (r *reader) step() (c chunk, err error) {
 	if err != nil {
 		return c, err
 	}
-	if r.follower != nil {
-		c, err = r.follow()
-	} else {
+	switch {
+	case r.follower == nil:
 		c, err = r.readSpool()
+	case r.at.Held.isEmpty():
+		c, err = r.follow()
+	default:
+		c, err = r.stepWithHeld()
 	}
 	if !holdsBack() {
 		err = cmp.Or(r.commit(), err)
+	}
+	if err == nil && r.unclear != nil && !c.more {
+		err = needsFlag{r.unclear}
 	}
 	return c, err
 }
@@ -232,6 +234,9 @@ func (r *reader) commit() error {
 		return err
 	}
 	r.pending = nil
+	if !saved.Held.isEmpty() && r.at.Held.isEmpty() {
+		_ = os.Remove(r.heldPath()) // if it stays, the next lines that wait overwrite it
+	}
 	if r.spool != nil {
 		return r.spool.Free(r.at.Spool)
 	}
@@ -274,6 +279,7 @@ func (r *reader) open() (err error) {
 		r.parser.NginxFormats = r.NginxFormats(r.follower.Log)
 	}
 	r.parser.Recall(r.at.Memory)
+	r.checkHeld()
 	if r.at != (position{}) || !r.FromEnd || r.follower == nil {
 		return nil
 	}
@@ -298,8 +304,8 @@ func (r *reader) follow() (chunk, error) {
 	r.doubtSubrequests(&c, since)
 	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
-	r.cut(c.after(r.waiting))
-	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
+	r.cut(c)
+	if err == nil && r.waiting == nil && r.at.Held.isEmpty() && !c.more && spool.Is(r.Log) {
 		if state, _ := spool.Look(r.Log); f.live() == nil || state.Overlaps { // the next step meets any failure
 			r.at.Skip = r.at.LastLine            // the cache may have written to both
 			if moved := f.live(); moved != nil { // its last line need not be its latest, nor give its request's end
@@ -366,6 +372,10 @@ func (r *reader) cut(c chunk) {
 	if r.follower != nil {
 		rules = r.follower.Rules
 	}
+	if !r.at.Held.isEmpty() && !c.isHeld && len(c.lines) > 0 {
+		r.hold(c)
+		return
+	}
 	heard, counters := r.outbox.current(), rules.Counters
 	if !heard.suffice(c.lines, rules) {
 		r.waiting, r.whyWaiting = &c, errRulesUnknown
@@ -380,8 +390,7 @@ func (r *reader) cut(c chunk) {
 	}
 	lines.dates, lines.present = dates{max(r.latest, heard.Latest), r.at.Skipped}, time.Now().Unix()
 	lines.addAround(r.parser, c.lines, c.cuts)
-	if err := r.settleLayout(); err != nil {
-		r.waiting, r.whyWaiting = &c, needsFlag{err}
+	if !r.settleLayout(c) {
 		return
 	}
 	lines.seal()

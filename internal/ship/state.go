@@ -91,6 +91,8 @@ type position struct {
 	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	Memory string `json:"memory,omitzero"`
+	// Held locates the lines that were read, and wait for their layout to be declared.
+	Held heldLines `json:"held,omitzero"`
 	// SkipsImport is the end of the imports whose lines the follower has left out, or 0.
 	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
