@@ -3,6 +3,7 @@ package accesslog
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -65,7 +66,8 @@ func (p *Parser) advice() error {
 		format, source := line.format.text, line.format.source
 		if p.fitting.leeway == odd {
 			p.formats = nil
-			if p.parse(p.fitting.line); line.form == combinedForm {
+			p.parse(p.fitting.line)
+			if line.form == combinedForm {
 				format = p.combined.asFormat(&p.labelled)
 			}
 		}
@@ -142,13 +144,13 @@ func (c *combinedLine) asFormat(l *labelledLine) string {
 				end--
 			}
 		default:
-			value := aroundOutcome.trim(f.text)
-			if variable == "$host" {
-				value = hostIn(f)
+			// Brackets and the like stay, but no words, which may differ from line to line.
+			m := aroundValue.FindStringSubmatch(f.text)
+			if i != c.request && (!c.isVisitors(i) || variable == "$host") {
+				from, end = from+len(m[1]), end-len(m[3])
 			}
-			if i != c.request && !c.isVisitors(i) || variable == "$host" {
-				from += strings.Index(f.text, value)
-				end = from + len(value)
+			if path := strings.IndexByte(c.text[from:end], '/'); variable == "$host" && path > 0 && strings.HasSuffix(m[1], "://") {
+				variable = "$host$other"
 			}
 		}
 		if from >= at && end >= from {
@@ -158,6 +160,8 @@ func (c *combinedLine) asFormat(l *labelledLine) string {
 	}
 	return strings.ReplaceAll(strings.TrimRight(format.String()+c.text[at:], blanks), "\t", `\t`)
 }
+
+var aroundValue = regexp.MustCompile(`(?s)^([\[(<' ]*(?:https?://|host=)?)(.*?)([\])>',;: ]*)$`)
 
 // variable returns nginx's name for a field, or "" if it is the same in every line.
 func (c *combinedLine) variable(i int, l *labelledLine) string {

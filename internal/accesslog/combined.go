@@ -161,7 +161,7 @@ func (p *Parser) readLabels(c *combinedLine) {
 			c.fields[next].label, f.label = f.label, ""
 			continue
 		}
-		p.offer(m, strings.TrimSuffix(f.text, ","))
+		p.offer(m, labelledValue(*f))
 	}
 }
 

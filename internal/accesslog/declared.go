@@ -64,7 +64,8 @@ func (m *fitting) fit(f *nginxFormat, i, from int) {
 		if next != "" {
 			n = strings.Index(rest[end:min(len(rest), limit+len(next))], next)
 		}
-		if end += n; n < 0 || end > limit {
+		end += n
+		if n < 0 || end > limit {
 			return
 		}
 		text := rest[:end]

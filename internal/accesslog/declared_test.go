@@ -127,7 +127,8 @@ func FuzzLogFormat(f *testing.F) {
 		if !slices.EqualFunc(got, want, func(a, b Record) bool { return a.End == b.End }) {
 			t.Errorf("the format makes %d records of %d", len(got), len(want))
 		}
-		if p.Describe(); p.Settle() != nil && len(got) == 0 {
+		p.Describe()
+		if p.Settle() != nil && len(got) == 0 {
 			t.Error("nothing waits")
 		}
 	})

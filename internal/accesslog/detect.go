@@ -54,6 +54,8 @@ func (p *Parser) detect(whole string) error {
 		e.ended = carriedAt(whole)
 		if front, _, _ := strings.Cut(whole, "{"); p.line.form == jsonForm && clockTime.MatchString(front) {
 			e.hasOddTime = true
+		} else if e.ended.IsZero() && e.key == "" && p.line.form >= jsonForm {
+			p.doubtSuspects(endRole)
 		}
 	}
 	return err
@@ -98,7 +100,7 @@ func (p *Parser) recognise(line string) error {
 }
 
 var (
-	anyStatus = regexp.MustCompile(`(?:^|[^\w.:])[2-5]\d\d(?:$|[^\w.:])`)
+	anyStatus = regexp.MustCompile(`(?:^|[^\w.:]|[a-z]:)[2-5]\d\d(?:$|[^\w.:])`)
 	anyTime   = regexp.MustCompile(`\d:\d\d:\d\d|\b1\d{9}\b`)
 )
 

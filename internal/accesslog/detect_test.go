@@ -127,7 +127,7 @@ func TestLayoutsThatWaitCountOnceTheyAreDeclared(t *testing.T) {
 		if m := flagInAdvice.FindStringSubmatch(waits.Error()); given == "paste" && m != nil {
 			flag, value = m[1]+m[3], m[2]+m[4]
 		}
-		if !strings.Contains(fmt.Sprintf("%.150s", waits), flag) {
+		if early := fmt.Sprintf("%.150s", waits); !strings.Contains(early, flag) && (given == "paste" || !strings.Contains(early, "--log-format")) {
 			t.Errorf("%s\nhas the advice %q, with no early %s", layout, waits, flag)
 		} else if flag == "--fields" {
 			countsTruly(t, Rules{Fields: []string{value}}, layout)

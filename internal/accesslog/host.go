@@ -24,6 +24,19 @@ func mayBeHost(text string) bool {
 	return isHostName(text) && isLetter(text[0]) && !noHostWord.MatchString(text) && !strings.HasPrefix(text, "unix:")
 }
 
+// domainWithin returns the first domain name in a text that has more, as "(shop.example)", or "".
+func domainWithin(text string) string {
+	if strings.IndexByte(text, '.') < 0 {
+		return ""
+	}
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(" /|()<>[]',;=:", r) }) {
+		if isDomain(word) {
+			return word
+		}
+	}
+	return ""
+}
+
 // isPath reports whether a request's target has no host of its own.
 func isPath(url string) bool { return url != "" && (url[0] == '/' || url[0] == '?') }
 

@@ -153,6 +153,8 @@ func (l *labelledLine) noteUnknown(m *meaning, text string) {
 	case isStatus(text) && isKnownStatus(text):
 		r = statusRole
 	case m.signs&ofOther != 0:
+	case isTime(field{text: text}):
+		r = endRole
 	case isCacheWord(text):
 		r = cacheRole
 	case isDomain(text):
@@ -459,18 +461,52 @@ func isLabel(text string) bool {
 	return text != ""
 }
 
+// labelledValue returns a field's text without what a format may put around a word. A URL keeps it all.
+func labelledValue(f field) string {
+	if f.quoted || strings.Contains(f.text, "/") && f.text[0] != '\'' {
+		return f.text
+	}
+	text := strings.TrimSuffix(f.text, ",")
+	if n := len(text) - 1; n > 0 && (text[0] == '\'' && text[n] == '\'' || text[0] == '[' && text[n] == ']' && !isAddress(text[1:n])) {
+		return text[1:n]
+	}
+	return text
+}
+
+// withZone returns a field that starts a $time_local, with the zone that a space parts from it.
+func withZone(line string, f field) string {
+	rest := line[f.start+len(f.label)+len("="):]
+	if zone := rest[len(f.text):]; len(zone) >= len(" +0000") && (zone[1] == '+' || zone[1] == '-') {
+		return rest[:len(f.text)+len(" +0000")]
+	}
+	return labelledValue(f)
+}
+
 // readLogfmt reads fields such as status=200, or returns errUnfit.
 func (p *Parser) readLogfmt(line string, fields []field) error {
 	p.labelled = labelledLine{}
 	found, unlabelled := &p.labelled.found, ""
+	partedByCommas := len(fields) > 1 && strings.HasSuffix(line[:fields[1].start], ", ")
+	var words []string // cache statuses with no label
 	for _, f := range fields {
 		if f.label != "" {
-			p.offer(p.meaningOf(f.label), f.text)
+			m, text := p.meaningOf(f.label), labelledValue(f)
+			if m.role == endRole && !f.quoted && isTime(f) && strings.Contains(f.text, "/") {
+				text = withZone(line, f)
+			} else if partedByCommas && !f.quoted {
+				text = strings.TrimSuffix(text, ",")
+			}
+			p.offer(m, text)
 		} else if isTime(f) {
 			p.entry.ended = cmp.Or(p.entry.ended, timeAt(line, f))
 		} else if isDomain(hostIn(f)) {
 			unlabelled = f.text
+		} else if f.bare() && isCacheWord(f.text) {
+			words = append(words, f.text)
 		}
+	}
+	if len(words) == 1 && !found[cacheRole].given {
+		p.offer(p.meaningOf("cache"), words[0])
 	}
 	if !found[statusRole].given && !found[urlRole].isDeclared() && !(found[levelRole].given && found[messageRole].given) {
 		return errUnfit

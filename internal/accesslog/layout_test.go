@@ -22,7 +22,8 @@ func (s *trickle) add(n int, line string) {
 		p := newParser(s.t, s.rules)
 		p.Layout, s.waiting = s.layout, s.waiting+line+"\n"
 		got := countWith(p, s.waiting)
-		if s.layout = p.Layout; got.waits != nil {
+		s.layout = p.Layout
+		if got.waits != nil {
 			continue
 		}
 		s.waiting, s.marked = "", s.marked+len(got.causes)
@@ -45,7 +46,8 @@ func TestAVisitorNeitherStopsAShipperNorChoosesAField(t *testing.T) {
 				ordinary, odd := dashes.Replace(start+end), dashes.Replace(strings.Replace(start, field, text, 1)+end)
 				s := newTrickle(t, Rules{})
 				s.add(30, ordinary)
-				if s.add(10, odd); s.waiting != "" {
+				s.add(10, odd)
+				if s.waiting != "" {
 					t.Errorf("%s has stopped the shipper", odd)
 				}
 				s.add(40, odd) // a flood may, until other lines come
@@ -126,7 +128,7 @@ func TestTheSavedLayoutOfAnEarlierReleaseKeepsItsDashButNoHost(t *testing.T) {
 		t.Errorf("a dash after lines with HIT gives %+v", got)
 	}
 	p.Layout = 0x1405060c
-	if got := countWith(p, plainRequest+" shop.example HIT"); got.waits == nil {
+	if got := countWith(p, plainRequest+" shop.example HIT\n"); got.waits == nil {
 		t.Errorf("an unlabelled host gives %+v", got)
 	}
 }
@@ -140,7 +142,8 @@ func TestTheLayoutInUseIsDescribed(t *testing.T) {
 		"# a remark":     "",
 	} {
 		p := newParser(t, Rules{LogFormats: []string{"$request_uri|$status"}})
-		if countWith(p, line); p.Describe() != want {
+		countWith(p, line)
+		if p.Describe() != want {
 			t.Errorf("%s is described as %q", line, p.Describe())
 		}
 	}

@@ -135,7 +135,7 @@ var (
 	// variableRun matches the variables that no literal parts, as one.
 	variableRun = regexp.MustCompile(`(?:\$\w+|\$\{\w+\})+`)
 	// hostAndPath finds two variables that can be told apart, since a host ends at the first slash.
-	hostAndPath = regexp.MustCompile(`(\$\{?(?:http_host|host|server_name)\}?)(\$\{?(?:request_uri|uri|url)\b)`)
+	hostAndPath = regexp.MustCompile(`(\$\{?(?:http_host|host|server_name)\}?)(\$\{?(?:request_uri|uri|url|other)\b)`)
 	wholeTarget = regexp.MustCompile(`\$\{?uri\}?\$\{?is_args\}?\$\{?(?:args|query_string)\b\}?`)
 	// labelBefore finds the label at the end of a literal, as host= or "host":".
 	labelBefore = regexp.MustCompile(`([\w.@-]+)"?\s?[=:]\s?"?$`)

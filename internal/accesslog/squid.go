@@ -130,6 +130,8 @@ func (p *Parser) readSquidHTTPD(line string) error {
 	rest := cutWords(request, words[:])
 	if !strings.HasSuffix(words[2], `"`) || !isDigits(words[3]) || !isDigits(words[4]) {
 		return errUnfit
+	} else if isPath(words[1]) {
+		return errUnfit // Squid's own formats have whole URLs, so another field may be the host
 	} else if strings.Contains(rest, `] "`) && laterRequest.MatchString(rest) {
 		return errJoined
 	}

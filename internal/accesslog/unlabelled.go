@@ -31,12 +31,17 @@ func (p *Parser) findSize(c *combinedLine) error {
 			}
 		}
 	}
-	if !isStatusClear {
+	if !isStatusClear && !p.labelled.found[statusRole].isDeclared() {
 		p.doubtField(statusRole, marked)
 		return errWhichStatus
 	}
 	if numbers == 0 {
 		c.size = dash
+	}
+	if status := p.labelled.found[statusRole]; status.isDeclared() {
+		e.status = status.optional
+	} else if status.given && status.place <= 0 && c.fields[c.status].label == "" {
+		p.compareWithLabel(&status, e.status.text)
 	}
 	labelled := p.labelled.found[sizeRole]
 	switch {
@@ -47,6 +52,9 @@ func (p *Parser) findSize(c *combinedLine) error {
 		p.doubtField(sizeRole, marked)
 	case c.size >= 0:
 		e.size = some(c.fields[c.size].text)
+		if labelled.given && (labelled.place == 0 || labelled.isCalled("bytes") || labelled.isCalled("size")) {
+			p.compareWithLabel(&labelled, e.size.text)
+		}
 	default:
 		for i := end; i < len(c.fields) && c.size < 0; i++ {
 			if c.fields[i].bare() && isDigits(c.fields[i].text) {
@@ -56,6 +64,15 @@ func (p *Parser) findSize(c *combinedLine) error {
 		}
 	}
 	return nil
+}
+
+// compareWithLabel doubts a field in the usual place of a role, if one with that role's label differs.
+func (p *Parser) compareWithLabel(labelled *candidate, text string) {
+	if disagree(labelled.role, labelled.text, text) {
+		p.doubtField(labelled.role, usual)
+	} else {
+		p.line.abstains = true
+	}
 }
 
 // isCacheWord reports whether a field that may be anything is a cache status.
@@ -138,11 +155,12 @@ func (p *Parser) findCache(c *combinedLine) (word string) {
 // findHost finds the host of a line whose request has only a path.
 func (p *Parser) findHost(c *combinedLine) {
 	e := &p.entry
-	if p.takeHost(); p.labelled.found[hostRole].given || p.absent[hostRole] {
+	p.takeHost()
+	if p.labelled.found[hostRole].given || p.absent[hostRole] {
 		return
 	}
 	// Apache's vhost_combined starts with the host and its port.
-	if c.client+2 < c.user && c.fields[c.client].bare() && isAddress(c.fields[c.client+1].text) {
+	if c.client+1 < c.user && c.fields[c.client].bare() && isAddress(c.fields[c.client+1].text) {
 		if name := c.fields[c.client].text; strings.Contains(name, ":") && isHostName(name) {
 			e.host, c.host = name, c.client
 			return
@@ -174,7 +192,14 @@ func (p *Parser) doubtAsHost(c *combinedLine, i int) strength {
 		if !isDomain(name) || p.isGivenHost(name) {
 			return none
 		}
-	case i == c.client && c.user == i+2, !mayBeHost(name): // the client may be given by its name
+	case i == c.client && (c.user == i+2 || c.user == i+1) && isDomain(name):
+		return usual // the client may be given by its name
+	case i == c.client && c.user == i+2 && c.fields[i+1].text == "-":
+		return none
+	case !mayBeHost(name):
+		if domainWithin(name) != "" {
+			return usual // a header or a redirect may have one too
+		}
 		return none
 	case isAddress(name) && (i < c.request || c.isForwarded(i) || c.continuesList(i) || strings.HasSuffix(c.fields[i].text, ",")):
 		return none

@@ -359,7 +359,13 @@ func (m *migration) batch(e oldExtent) storedBatch {
 	rules := m.header.Rules[e.Rules]
 	c := cutter{counters: rules.Counters, newBatch: func() *client.Batch { return client.NewBatch(rules.Counters...) }, untimed: true}
 	if m.parsers[e.Rules] == nil {
+		if rules.Pattern == "" {
+			rules.LogFormats, rules.Fields = m.Rules.LogFormats, m.Rules.Fields
+		}
 		m.parsers[e.Rules], _ = accesslog.NewParser(rules)
+		if p := m.parsers[e.Rules]; p != nil && m.NginxFormats != nil {
+			p.NginxFormats = m.NginxFormats(m.names.Log)
+		}
 	}
 	found := e.Size == 0
 	for _, f := range m.holders[e.Cursor] {
