@@ -54,8 +54,8 @@ var roleWords = map[role]string{
 	hostRole: "host", urlRole: "URL", statusRole: "HTTP status", sizeRole: "size", cacheRole: "cache status", endRole: "time",
 }
 
-// advice says which flag declares the layout of the line that was last read. Answers show only the
-// start of it, so the flag comes early. It quotes no value of the line, which may be a visitor's.
+// advice says which flag declares the layout of the line that was last read. Answers show only its
+// first line, which names the flag. It quotes no value of the line, which may be a visitor's.
 func (p *Parser) advice() error {
 	d, line := p.line.doubt, &p.line
 	what, word := roleWords[d.role], fieldWord(d.role)
@@ -71,8 +71,8 @@ func (p *Parser) advice() error {
 				format = p.combined.asFormat(&p.labelled)
 			}
 		}
-		return fmt.Errorf("%w: by the format from %s, the %s is in doubt. Check and give --log-format %s (a field to pass over is $other). "+
-			"Quote each header in the log's own format", ErrUnclear, source, what, shellWord(format))
+		return fmt.Errorf("%w: the format from %s leaves the %s in doubt. Quote each header in it, or give --log-format.\n%s",
+			ErrUnclear, source, what, formatToPaste(format, d.role))
 	case d.fields[0] != nil:
 		choices := "--fields " + shellWord(word+"="+d.fields[0].name)
 		if rival := d.fields[1]; rival != nil {
@@ -91,14 +91,20 @@ func (p *Parser) advice() error {
 	}
 	more := ""
 	if d.role == hostRole || d.role == cacheRole {
-		more = " If no field is, give --fields " + word + "= instead."
+		more = "\nIf no field is the " + what + ", give --fields " + word + "= instead"
 	}
 	if len(p.rules.LogFormats) > 0 {
-		more += " The lines fit no --log-format that was given; it may be given more than once."
+		more += "\nThe lines fit no --log-format that was given; it may be given more than once"
 	}
-	variable := map[role]string{hostRole: "$host", statusRole: "$status", sizeRole: "$body_bytes_sent", cacheRole: "$upstream_cache_status"}[d.role]
-	return fmt.Errorf("%w: say which field is the %s, with --log-format %s (first check that %s is in the right place; a field to pass over is $other).%s",
-		ErrUnclear, what, shellWord(p.combined.asFormat(&p.labelled)), variable, more)
+	return fmt.Errorf("%w: say which field is the %s, with --log-format.\n%s%s", ErrUnclear, what, formatToPaste(p.combined.asFormat(&p.labelled), d.role), more)
+}
+
+func formatToPaste(format string, doubted role) string {
+	variable := "the URL"
+	if doubted != urlRole {
+		variable = "$" + variableRoles[doubted][0]
+	}
+	return fmt.Sprintf("Check that %s is in its place, with $other for each field to pass over, and give --log-format %s", variable, shellWord(format))
 }
 
 // shellWord quotes text for a shell, if it needs that.

@@ -11,6 +11,7 @@ var ErrSubrequests = errors.New("nginx logs subrequests here, which count as req
 // The causes for which a line is unreadable. They reach answers, so none quotes the line.
 var (
 	errUnfit       = errors.New("a line fits no known format: declare it with --log-format or --pattern")
+	errLineEnds    = errors.New("a line has a carriage return within it: end each line with a newline")
 	errPiece       = errors.New("a container runtime has split a line, and the rest of it had not been written")
 	errUnmatched   = errors.New("a line does not match --pattern")
 	errNotText     = errors.New("a line is not text: the log is damaged, is compressed in an unknown way, or is in UTF-16 or another encoding than UTF-8")

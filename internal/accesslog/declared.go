@@ -106,21 +106,22 @@ func (f *nginxFormat) value(r role, values []string) optional {
 // before nginx's.
 func (p *Parser) readByFormats(formats []*nginxFormat, line string) (fits bool, _ error) {
 	m := &p.fitting
-	*m = fitting{line: line, steps: mostSteps, trying: m.trying, values: m.values}
+	*m = fitting{steps: mostSteps, trying: m.trying, values: m.values}
+	// Blanks at the end are the line's own only if its last value is empty.
+	lines := slices.Compact([]string{strings.TrimRight(line, blanks), line})
 	for ; m.leeway <= odd; m.leeway++ {
-		for _, f := range formats {
-			if m.format != nil && m.format.source != f.source {
-				break
-			} else if strings.HasPrefix(line, f.literals[0]) {
-				m.fit(f, 0, len(f.literals[0]))
+		for _, m.line = range lines {
+			for _, f := range formats {
+				if m.format != nil && m.format.source != f.source {
+					break
+				} else if strings.HasPrefix(m.line, f.literals[0]) {
+					m.fit(f, 0, len(f.literals[0]))
+				}
+			}
+			if m.format != nil {
+				return true, p.readDeclared(m)
 			}
 		}
-		if m.format != nil {
-			return true, p.readDeclared(m)
-		}
-	}
-	if trimmed := strings.TrimRight(line, blanks); trimmed != line {
-		return p.readByFormats(formats, trimmed)
 	}
 	return false, nil
 }

@@ -64,6 +64,17 @@ func TestTheOperatorsFormatComesBeforeNginxs(t *testing.T) {
 	}
 }
 
+func TestADeclaredLineMayEndInBlanksButNotInAReturnAlone(t *testing.T) {
+	rules := Rules{LogFormats: []string{`$status\t\"$request_uri\"|$host`}, Counters: []string{"requests"}}
+	for line, want := range map[string]string{
+		"200\t\"/a\"|shop  \r": "shop/a [1]", "200\t\"/a\"|": "/a [1]", "404\t\"/a\"|shop\r200\t\"/a\"|shop": "bad",
+	} {
+		if got := parse(t, rules, line); got != want {
+			t.Errorf("%q gives %s", line, got)
+		}
+	}
+}
+
 func TestDeclarationsThatCannotWork(t *testing.T) {
 	for want, rules := range map[string]Rules{
 		"single quotation": {LogFormats: []string{` -  [] "" `}},

@@ -38,6 +38,8 @@ func (p *Parser) detect(whole string) error {
 	line := p.stripPrefix(whole)
 	if p.entry.times > math.MaxUint64/maxValue {
 		return errSuppressed
+	} else if strings.IndexByte(strings.TrimRight(line, " \t\r"), '\r') >= 0 && strings.Contains(line, "/") && !strings.ContainsFunc(line, isBinary) {
+		return errLineEnds // every cache escapes a visitor's
 	}
 	var fits bool
 	var err error

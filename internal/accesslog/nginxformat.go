@@ -157,10 +157,10 @@ func parseNginxFormats(source string, texts ...string) (formats []*nginxFormat) 
 }
 
 func parseNginxFormat(source, text string) *nginxFormat {
-	f := &nginxFormat{source: source, text: strings.ReplaceAll(text, "\t", `\t`)}
 	if source == fromFlag {
 		text = flagEscapes.Replace(text)
 	}
+	f := &nginxFormat{source: source, text: strings.ReplaceAll(text, "\t", `\t`)}
 	text = hostAndPath.ReplaceAllString(wholeTarget.ReplaceAllLiteralString(trimBlanks(text), "${url}"), "${1}"+atSlash+"${2}")
 	f.literals = variableRun.Split(text, -1)
 	for i, name := range variableRun.FindAllString(text, -1) {

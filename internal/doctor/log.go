@@ -50,10 +50,13 @@ func checkLog(config ship.Config) (findings []Finding) {
 	switch {
 	case lines == 0:
 		return append(findings, format.warn("the log has no lines to check", "Send a request through the cache. If none is logged, the cache writes elsewhere, or its logger is not running."))
+	case sample.Unclear != nil:
+		found, advice, _ := strings.Cut(sample.Unclear.Error(), "\n")
+		return append(findings, format.fail(found, strings.TrimSpace("Its lines wait until the shipper has that flag. "+advice)))
 	// Port scans leave a few bad lines in any log.
 	case 2*sample.Bad > lines:
 		found := fmt.Sprintf("%d of the last %d lines cannot be understood (%v), such as %q", sample.Bad, lines, sample.WhyBad, sample.FirstBad)
-		return append(findings, format.fail(found, "They are skipped. Make --format or --pattern fit the log. "+recipe))
+		return append(findings, format.fail(found, "They are skipped. Make --log-format or --pattern fit the log. "+recipe))
 	case len(sample.Uncounted) > 0:
 		findings = append(findings, format.warn("some lines say nothing of "+strings.Join(sample.Uncounted, ", "), "Add the cache status and the size to the log's format. "+recipe))
 	default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,11 +37,17 @@ type needsFlag struct{ error }
 
 func isWait(err error) bool { return errors.As(err, new(needsFlag)) }
 
+// firstLine returns as much of an error as answers show.
+func firstLine(err error) string {
+	text, _, _ := strings.Cut(err.Error(), "\n")
+	return strings.TrimSuffix(text, ".")
+}
+
 // wait notes that the shipper needs a flag.
 func (f *feed) wait(why error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.caughtUp, f.told, f.waitsFor, f.waitedAt = time.Time{}, false, why.Error(), time.Now()
+	f.caughtUp, f.told, f.waitsFor, f.waitedAt = time.Time{}, false, firstLine(why), time.Now()
 	if !f.toldWait {
 		nudge(f.urgent)
 	}
@@ -97,7 +104,7 @@ func (s *shipper) report(ctx context.Context) {
 func (s *shipper) concludeOnce(ctx context.Context, err error) error {
 	sender := s.outbox.current().Sender
 	if isWait(err) {
-		if failure := s.Client.ReportWaitingFeed(ctx, s.Name, sender, err.Error()); failure != nil {
+		if failure := s.Client.ReportWaitingFeed(ctx, s.Name, sender, firstLine(err)); failure != nil {
 			return errors.Join(err, failure)
 		}
 		return fmt.Errorf("%w. Answers list the branch until this log is shipped, or you run 'treetop retire-feed %s'", err, s.Name)

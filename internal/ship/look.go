@@ -20,6 +20,8 @@ type Sample struct {
 	// Files is how many the log has, live and rotated.
 	Files int
 	Tally
+	// Unclear, if not nil, says which flag the lines would wait for.
+	Unclear error
 }
 
 // Look samples a spool, or the newest file of another's log that has lines. It needs no outbox,
@@ -37,7 +39,11 @@ func Look(config Config) (Sample, error) {
 	for r := range parser.Records(slices.Concat(lines[max(0, len(lines)-lookLines):]...)) {
 		c.add(r)
 	}
-	return Sample{files, c.Tally}, err
+	sample := Sample{Files: files, Tally: c.Tally}
+	if !spool.Is(config.Log) {
+		sample.Unclear = parser.Settle()
+	}
+	return sample, err
 }
 
 func newestLines(config Config) (files int, lines [][]byte, _ error) {
