@@ -60,8 +60,8 @@ func measureOf(counter string) int {
 
 // Help describes the formats, for a command's help.
 const Help = `An object's key is HOST/PATH?QUERY, with no scheme and no port, or /PATH?QUERY if the log has no
-host. Errors (status 400 and above) have counters of their own. They, CONNECT and purges are no
-requests. A line with no cache status counts as neither a hit nor a miss, and answers say so.
+host. Errors (status 400 and above) have counters of their own. They and purges are no requests. A
+line with no cache status counts as neither a hit nor a miss, and answers say so.
 
 These layouts need no flag, also behind the prefixes of syslog, journald and container runtimes:
   spool    what Treetop has nginx, Varnish and Squid write. Only this format says what the cache

@@ -16,6 +16,10 @@ func TestLookSamplesTheNewestLines(t *testing.T) {
 	expect(2, lookLines, 0)
 	w.write("GET /in/another/format\n")
 	expect(2, 0, 1)
+	w.serveUnlabelled("/a", 3)
+	if s, _ := Look(w.config); s.Unclear == nil {
+		t.Errorf("the sample of an unclear layout is %+v", s)
+	}
 	w.useSpool()
 	w.serve("/a", 3)
 	expect(1, 3, 0)

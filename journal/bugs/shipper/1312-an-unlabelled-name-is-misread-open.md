@@ -16,3 +16,9 @@ Two marks were built and undone. Each passed its case of the test.
 | A line with no host and an unlabelled `localhost` is partly counted. | It knows one word, which is also a common `$proxy_host`. Nothing tells `intranet` from an upstream's name or a machine's. |
 
 **Test.** `accesslog.TestNginxsSettingsShowTheHost` and `TestNginxsFormatSaysWhichNameIsTheHost`. What is left has `TestAnUnlabelledNameIsReadRightlyOrDoubted`, which is expected to fail.
+
+## Fixed
+
+An unlabelled field is no longer taken for the host. Where one could be, the lines wait for `--log-format` ([2680](../../decisions/shipper/2680-a-layout-is-declared-or-recognised.md)).
+
+**Test.** `accesslog.TestAnUnlabelledNameIsReadRightlyOrDoubted`, with a real nginx, and `TestLayoutsThatWaitCountOnceTheyAreDeclared`.
