@@ -106,7 +106,7 @@ func (f *nginxFormat) value(r role, values []string) optional {
 // before nginx's.
 func (p *Parser) readByFormats(formats []*nginxFormat, line string) (fits bool, _ error) {
 	m := &p.fitting
-	*m = fitting{steps: mostSteps, trying: m.trying, values: m.values}
+	*m = fitting{leeway: strict, steps: mostSteps, trying: m.trying, values: m.values}
 	// Blanks at the end are the line's own only if its last value is empty.
 	lines := slices.Compact([]string{strings.TrimRight(line, blanks), line})
 	for ; m.leeway <= odd; m.leeway++ {

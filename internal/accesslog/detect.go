@@ -75,6 +75,7 @@ func (p *Parser) recognise(line string) error {
 		return errNoTraffic // nginx's messages quote requests
 	}
 	if err := p.readSquid(line); err != errUnfit {
+		p.line = reading{form: squidForm, shape: uint32(squidForm)}
 		return err
 	}
 	if tab := strings.IndexByte(line, '\t'); tab > 0 && strings.Contains(line[:tab], ":") {
@@ -92,6 +93,7 @@ func (p *Parser) recognise(line string) error {
 		}
 	}
 	if at := laterSquid.FindStringSubmatchIndex(line); at != nil && !startsWithSeconds(line) {
+		p.line = reading{form: squidForm, shape: uint32(squidForm)}
 		return p.readSquid(line[at[2]:])
 	}
 	err = unfit(line, err)

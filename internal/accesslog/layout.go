@@ -96,6 +96,9 @@ const (
 	leastCredit, mostCredit = 5, 25
 	// mostStrays is how many doubted lines of an outline pass as damaged, if clear lines follow.
 	mostStrays = 2
+	// Lines in which no request was found are under noOutline. Up to mostMessages in a row may be
+	// some program's messages, and are a gap if as many clear lines follow.
+	noOutline, mostMessages = 1<<32 - 1, 20
 	// mostOutlines bounds the doubts of a parser whose caller never settles them.
 	mostOutlines = 64
 )
@@ -141,6 +144,9 @@ func (p *Parser) vote(text string, r *Record) {
 		if b := u.backlogs[outline]; b != nil && (line.shape == b.shape || line.shape == b.usualShape) {
 			b.lines, b.contested = max(0, b.lines-1), true
 		}
+		if b := u.backlogs[noOutline]; b != nil && (b.lines <= mostMessages || line.shape == b.usualShape) {
+			b.lines = max(0, b.lines-1)
+		}
 		if isUsual {
 			p.setTrait(credits, min(credit+1, mostCredit))
 		} else if credit > 1 {
@@ -150,12 +156,14 @@ func (p *Parser) vote(text string, r *Record) {
 			p.setTrait(credits, 1)
 		}
 		return
+	} else if r.Kind == Unreadable && line.doubt.role == urlRole {
+		outline = noOutline
 	} else if isUsual && credit >= leastCredit {
 		p.setTrait(credits, credit-1)
 		return
 	}
 	if len(u.backlogs) >= mostOutlines && u.backlogs[outline] == nil {
-		outline = 0
+		outline = noOutline
 	}
 	b := u.backlogs[outline]
 	if b == nil || b.lines == 0 {

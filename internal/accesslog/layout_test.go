@@ -96,6 +96,20 @@ func TestLinesInAnotherLayoutEndNoWait(t *testing.T) {
 	}
 }
 
+func TestOnlyARunOfLinesInNoKnownFormatWaits(t *testing.T) {
+	const other = "2026-12-10T10:53:20Z|/a|200|10\n"
+	for _, clear := range []string{plainRequest + "\n", samples["squid"] + "\n", samples["json"] + "\n"} {
+		if got := countAll(t, Rules{}, strings.Repeat(other+other+other+strings.Repeat(clear, 5), 9)); got.waits != nil || got.unreadable != 27 {
+			t.Errorf("a few among requests give %+v", got)
+		}
+		for _, log := range []string{strings.Repeat(clear, 30) + other, strings.Repeat(other, 30) + strings.Repeat(clear, 300)} {
+			if got := countAll(t, Rules{}, log); got.waits == nil {
+				t.Errorf("a change of the layout gives %+v", got)
+			}
+		}
+	}
+}
+
 func TestHealthChecksByAddressHideNoHost(t *testing.T) {
 	for _, format := range []string{` "@" cache=HIT`, ` @ cache=HIT`, ` "-" "@" HIT`} {
 		s := newTrickle(t, Rules{})

@@ -137,7 +137,7 @@ var signs = map[sign]*regexp.Regexp{
 	ofNginx:     regexp.MustCompile(`^(?:upstream(?:cache|addr|status|response)|bodybytessent|remoteaddr$|sn$)`),
 	ofVarnish:   regexp.MustCompile(`^(?:varnish|handling$|hitmiss$)`),
 	ofCollector: regexp.MustCompile(`^(?:sourcetype|logfilepath|logoffset|agenttype|inputtype|@version)$`),
-	ofOther:     regexp.MustCompile(`forward|xff|agent|^ua$|refer|user|cookie|upstream|origin|proxy|backend|client|remote|file|tag$|type$|^kubernetes|^container`),
+	ofOther:     regexp.MustCompile(`forward|xff|agent|^ua$|^req(?:uest)?headers|refer|user|cookie|upstream|origin|proxy|backend|client|remote|file|tag$|type$|^kubernetes|^container`),
 }
 
 var (

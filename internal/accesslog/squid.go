@@ -55,7 +55,6 @@ func (p *Parser) readSquid(line string) error {
 	if err := read(line); err != nil {
 		return err
 	}
-	p.line.form = squidForm
 	p.checkSquidQuery()
 	return nil
 }

@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"cmp"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -35,8 +34,6 @@ func NginxFormats(log string) func() []string {
 				known = append(known, format)
 			}
 		}
-		// A format also fits the lines of one that adds fields to it.
-		slices.SortStableFunc(known, func(a, b string) int { return cmp.Compare(strings.Count(b, "$"), strings.Count(a, "$")) })
 		return known
 	}
 }
