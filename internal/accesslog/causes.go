@@ -24,6 +24,7 @@ var (
 	errBadStatus   = errors.New("a status is not an HTTP status code")
 	errBadNumber   = errors.New("a size or an increment is not a whole number up to 2^40")
 	errWhichHost   = errors.New("it is unclear which field is the host: label it host=, or give --log-format or --fields")
+	errLateLayout  = errors.New("up to 21 lines may have been in a new layout before that showed, and may have counted without their host")
 	errWhichURL    = errors.New("it is unclear which field is the URL: give --log-format or --fields")
 	errWhichTime   = errors.New("a line has two times that disagree: name the right one in --fields")
 	errDecodedPath = errors.New("a path may have a decoded question mark: log $request_uri, or name the url and any query in --fields")

@@ -173,6 +173,9 @@ func (p *Parser) readDeclared(m *fitting) error {
 	if m.leeway == odd && !isLikeHost(e.host) {
 		p.doubtField(hostRole, usual) // if most lines are so, they are of another format
 	}
+	if p.trait(owesCredit) != 0 {
+		e.whyOtherKey = errLateLayout // what passed for a visitor's doing may have been this layout
+	}
 	if m.steps == 0 {
 		m.differs = statusRole
 	}

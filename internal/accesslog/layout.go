@@ -129,39 +129,56 @@ type unsettled struct {
 
 // vote counts a line for or against its layout.
 func (p *Parser) vote(text string, r *Record) {
-	u, line := &p.unsettled, &p.line
-	if line.doubt.strength == none && r.Kind == Traffic {
-		p.lastClear = text
+	line := &p.line
+	switch {
+	case r.Kind == NoTraffic || p.entry.measured:
+	case line.doubt.strength == none:
+		if r.Kind == Traffic {
+			p.lastClear = text
+			p.voteFor()
+		}
+	case r.Kind == Unreadable && line.doubt.role == urlRole:
+		p.voteAgainst(noOutline, text)
+	case p.hasUsualShape() && p.trait(credits) >= leastCredit:
+		p.setTrait(credits, p.trait(credits)-1)
+		if line.doubt.strength == usual {
+			p.setTrait(owesCredit, 1)
+		}
+	default:
+		p.voteAgainst(line.outline, text)
 	}
-	if line.doubt.strength == none && (r.Kind != Traffic || line.abstains) || r.Kind == NoTraffic || p.entry.measured {
+}
+
+func (p *Parser) voteFor() {
+	u, line, credit := &p.unsettled, &p.line, min(p.trait(credits), mostCredit)
+	if line.abstains {
 		return
 	}
 	u.votes++
-	credit, isUsual := p.trait(credits), p.hasUsualShape()
-	outline := line.outline
-	if line.doubt.strength == none {
-		u.lastClear = u.votes
-		if b := u.backlogs[outline]; b != nil && (line.shape == b.shape || line.shape == b.usualShape) {
-			b.lines, b.contested = max(0, b.lines-1), true
-		}
-		if b := u.backlogs[noOutline]; b != nil && (b.lines <= mostMessages || line.shape == b.usualShape) {
-			b.lines = max(0, b.lines-1)
-		}
-		if isUsual {
-			p.setTrait(credits, min(credit+1, mostCredit))
-		} else if credit > 1 {
-			p.setTrait(credits, min(credit, mostCredit)-1)
-		} else {
-			p.Layout = uint64(uint32(p.Layout)) | uint64(line.shape)<<usualShape
-			p.setTrait(credits, 1)
-		}
-		return
-	} else if r.Kind == Unreadable && line.doubt.role == urlRole {
-		outline = noOutline
-	} else if isUsual && credit >= leastCredit {
-		p.setTrait(credits, credit-1)
-		return
+	u.lastClear = u.votes
+	if b := u.backlogs[line.outline]; b != nil && (line.shape == b.shape || line.shape == b.usualShape) {
+		b.lines, b.contested = max(0, b.lines-1), true
 	}
+	if b := u.backlogs[noOutline]; b != nil && (b.lines <= mostMessages || line.shape == b.usualShape) {
+		b.lines = max(0, b.lines-1)
+	}
+	if credit == mostCredit || !p.hasUsualShape() {
+		p.setTrait(owesCredit, 0)
+	}
+	switch {
+	case p.hasUsualShape():
+		p.setTrait(credits, min(credit+1, mostCredit))
+	case credit > 1:
+		p.setTrait(credits, credit-1)
+	default:
+		p.Layout = uint64(uint32(p.Layout)) | uint64(line.shape)<<usualShape
+		p.setTrait(credits, 1)
+	}
+}
+
+func (p *Parser) voteAgainst(outline uint32, text string) {
+	u, line := &p.unsettled, &p.line
+	u.votes++
 	if len(u.backlogs) >= mostOutlines && u.backlogs[outline] == nil {
 		outline = noOutline
 	}
@@ -240,7 +257,7 @@ func (p *Parser) learn(data []byte) {
 	}
 }
 
-// A trait is the offset of a bit in the first byte of Parser.Layout, or of a later byte. Shippers
+// A trait is the offset of a bit or a byte in Parser.Layout. Shippers
 // save the layout, so the numbers are fixed.
 type trait int
 
@@ -254,12 +271,14 @@ const (
 	hasLetters   trait = 7  // a line has had a bare letter that is no side
 	cachePlace   trait = 8  // the place of the unlabelled cache status
 	credits      trait = 16 // see mostCredit
+	// owesCredit means that lines have lately passed on credit with no mark.
+	owesCredit trait = 30
 	// usualShape has the last four bytes: the shape of most of the recent clear lines.
 	usualShape = 32
 )
 
 func (t trait) mask() uint64 {
-	if t < cachePlace {
+	if t < cachePlace || t == owesCredit {
 		return 1 << t
 	}
 	return 0xff << t

@@ -78,6 +78,18 @@ func TestTheLinesOfANewUnclearLayoutWaitFromTheFirst(t *testing.T) {
 	}
 }
 
+// Until they are many, such lines are just what a visitor's X-Forwarded-For would leave.
+func TestAHostThatTakesAHeadersPlaceIsNeverLostInSilence(t *testing.T) {
+	s := newTrickle(t, Rules{})
+	s.add(50, plainRequest+` "-" HIT`)
+	s.add(50, plainRequest+` "shop.example" HIT`)
+	s.rules.LogFormats = []string{combinedFormat + ` "$host" $upstream_cache_status`}
+	s.add(50, plainRequest+` "shop.example" HIT`)
+	if want := map[string]uint64{"/a": 71, "shop.example/a": 79}; !maps.Equal(s.keys, want) || s.marked != 1 {
+		t.Errorf("got %v, with %d marked", s.keys, s.marked)
+	}
+}
+
 // To label the host from now on says nothing of the lines that wait.
 func TestLinesInAnotherLayoutEndNoWait(t *testing.T) {
 	log := strings.Repeat(plainRequest+" shop.example HIT\n", 3) + strings.Repeat(plainRequest+" host=shop.example HIT\n", 300)

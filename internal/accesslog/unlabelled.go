@@ -94,7 +94,7 @@ func (p *Parser) findCache(c *combinedLine) (word string) {
 	}
 	bare, quoted, visitors, inPlace, words, hasDash := -1, -1, -1, -1, 0, false
 	for i, f := range c.fields {
-		if !c.isUnlabelled(i) {
+		if !c.isUnlabelled(i) || c.isVisitors(i) && len(f.text) > len("REVALIDATED") {
 			continue
 		}
 		isWord, isInPlace := isCacheWord(aroundOutcome.trim(f.text)), c.place(i) == p.trait(cachePlace)
