@@ -149,6 +149,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Missing = n.withFeedProblems(answer.Missing)
 	answer.Coverage = n.answerCoverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered, answer.Missing)
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
@@ -218,6 +219,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 		}
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
+	answer.Missing = n.withFeedProblems(answer.Missing)
 	answer.ByPath, answer.Coverage = q.Selection.Paths(), n.answerCoverage(q.Selection, everyCounter, covered, answer.Missing)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	answer.Removed = n.removedFrom(q)

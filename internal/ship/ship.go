@@ -63,8 +63,6 @@ type Config struct {
 	LastDrop func(log string) time.Time
 	// NginxFormats, if not nil, returns the function of that name for the parser of a followed log.
 	NginxFormats func(log string) func() []string
-	// TwinLogs, if not nil, returns the other logs that are known to have just the same requests as one.
-	TwinLogs func(log string) []string
 	// LogsSubrequests, if not nil, reports whether nginx writes those to a followed log.
 	LogsSubrequests func(log string) bool
 	// OddHosts is for the parser of a followed log. It may be nil.
@@ -127,7 +125,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		s.Logger.Info("stopped", "lines", total.Counted, "ignored_lines", total.Ignored, "bad_lines", total.Bad)
 	}()
 	if s.Once {
-		return s.once(ctx)
+		return s.concludeOnce(ctx, s.once(ctx))
 	}
 	stop := s.keepReporting(ctx)
 	defer func() { stop(err) }()
@@ -208,6 +206,11 @@ func (s *shipper) once(ctx context.Context) error {
 
 func (s *shipper) failed(err error) {
 	s.failures.Inc()
+	if isWait(err) {
+		s.feed.wait(err)
+		s.warn("lines wait for a flag, so the answers that they could change are incomplete", "why", err)
+		return
+	}
 	s.feed.hinder(err.Error())
 	s.warn("cannot ship everything; will keep trying", "error", err)
 }
