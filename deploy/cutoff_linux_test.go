@@ -57,49 +57,12 @@ func TestASquidThatCannotOpenItsSpoolIsAGap(t *testing.T) {
 	before := s.serve("before", 100)
 	s.stop("squid")
 	s.must(os.Chmod(s.spool, 0o600))
-	_, err := (&setup.Watch{Spool: s.spool}).Look()
-	s.must(err)
 	s.expectCounted(before)
 	s.start("squid")
 	s.serve("lost", 100)
-	eventually(t, func() error {
-		if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"cutoff"`) {
-			return errors.New("the keeper has noted no loss")
-		}
-		return nil
-	})
 	s.must(os.Chmod(s.spool, 0o666))
 	s.start("squid")
 	s.expectGap()
-}
-
-func TestASquidThatWasCutOffIsAGapUntilItReloads(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "squid")
-	if os.Getuid() != 0 {
-		t.Skip("only root gives Squid and the keeper two users")
-	}
-	s.open()
-	s.stop("treetop-spool@squid")
-	s.stop("squid")
-	s.must(os.Chmod(s.spool, 0o600))
-	watch := setup.Watch{Spool: s.spool}
-	_, err := watch.Look()
-	s.must(err)
-	s.start("squid")
-	s.serve("lost", 1) // until then it may still act as root
-	s.must(watch.Glance())
-	if _, err := watch.Look(); err == nil {
-		t.Fatal("the keeper finds Squid sound")
-	}
-	s.must(os.Chmod(s.spool, 0o666))
-	if found, err := watch.Look(); len(found) == 0 {
-		t.Errorf("the gap ends though Squid has not opened the spool (%v)", err)
-	}
-	s.start("squid")
-	if found, err := watch.Look(); len(found) > 0 || err != nil {
-		t.Errorf("after a restart the keeper finds %v (%v)", found, err)
-	}
 }
 
 func TestASecondSetUpFailsIfNginxRefusesItsReload(t *testing.T) {

@@ -9,12 +9,10 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/spool/setup"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
@@ -120,18 +118,6 @@ func TestALogThatNginxIsGivenLaterIsWrittenOnce(t *testing.T) {
 	expectBuiltInLog(t, (*shop).nameLog)
 }
 
-func TestASecondSetUpMendsALogThatNginxWritesTwice(t *testing.T) {
-	t.Parallel()
-	expectBuiltInLog(t, func(s *shop, log string) {
-		before := setup.NginxsDoubledLog(s.root + setup.NginxSettings)
-		s.nameLog(log)
-		if doubled := setup.NginxsDoubledLog(s.root + setup.NginxSettings); before != "" || doubled != log {
-			t.Errorf("the doctor would name %q, and then %q", before, doubled)
-		}
-		s.must(s.machine().Setup(t.Context(), "nginx"))
-	})
-}
-
 func expectBuiltInLog(t *testing.T, afterSetUp func(s *shop, log string)) {
 	s := newShop(t, "nginx")
 	s.start("hq", branch)
@@ -155,58 +141,4 @@ func expectBuiltInLog(t *testing.T, afterSetUp func(s *shop, log string)) {
 		}
 		return nil
 	})
-}
-
-func TestASiteInConfDCanTakeTheAdvice(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "nginx")
-	site := "server { listen " + s.host + ":7173; access_log /var/log/nginx/blog.log; "
-	s.write("/etc/nginx/conf.d/blog.conf", site+"}")
-	s.open()
-	bypasses := func() []setup.Bypass {
-		found, err := setup.Bypasses(s.root+setup.NginxSettings, s.spool)
-		s.must(err)
-		return found
-	}
-	found := bypasses()
-	if len(found) != 1 {
-		t.Fatalf("the bypasses are %v", found)
-	}
-	s.write("/etc/nginx/conf.d/blog.conf", site+setup.NginxInclude+" }")
-	if prefix := regexp.MustCompile(`put (\S+) before the file's name`).FindStringSubmatch(found[0].Advice()); prefix != nil {
-		s.must(os.Rename(found[0].File, s.root+"/etc/nginx/conf.d/"+prefix[1]+"blog.conf"))
-	}
-	s.must(s.machine().Setup(t.Context(), "nginx"))
-	if left := bypasses(); len(left) > 0 {
-		t.Errorf("after the advice, the bypasses are %v", left)
-	}
-	s.expectCounted(s.serve("after", 10))
-}
-
-func TestAMendedBypassThatReturnsIsAGap(t *testing.T) {
-	t.Parallel()
-	const site = "server { listen HOST:7173; access_log /var/log/nginx/video.log; "
-	for cache, c := range map[string]struct{ bypass, mended string }{
-		"nginx": {site + "}", site + "include treetop/*.conf; }"},
-		"squid": {"acl video urlpath_regex ^/video\naccess_log none video\n", ""},
-	} {
-		t.Run(cache, func(t *testing.T) {
-			t.Parallel()
-			s := newShop(t, cache)
-			deploy := func(text string) {
-				s.write("/etc/"+cache+"/conf.d/local.conf", strings.ReplaceAll(text, "HOST", s.host))
-			}
-			deploy(c.bypass)
-			s.open()
-			s.stop("treetop-spool@" + cache)
-			deploy(c.mended)
-			_, err := (&setup.Watch{Spool: s.spool}).Look()
-			s.must(err)
-			s.start("treetop-spool@" + cache)
-			s.expectCounted(s.serve("before", 10))
-			deploy(c.bypass)
-			s.start(cache)
-			s.expectGap()
-		})
-	}
 }

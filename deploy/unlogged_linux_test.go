@@ -21,7 +21,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/spool/setup"
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
@@ -266,79 +265,4 @@ func TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted(t *testing.T) {
 		case <-time.After(time.Second):
 		}
 	}
-}
-
-func TestABypassLastsUntilTheCacheIsReloaded(t *testing.T) {
-	t.Parallel()
-	for cache, bypass := range map[string]string{
-		"nginx": "server { listen HOST:7173; location / { access_log /var/log/nginx/video.log; proxy_pass http://HOST; } }",
-		"squid": "acl video urlpath_regex ^/video\naccess_log none video\nhttp_port HOST:7173\n",
-	} {
-		t.Run(cache, func(t *testing.T) {
-			t.Parallel()
-			s := newShop(t, cache)
-			s.open()
-			s.stop("treetop-spool@" + cache)
-			s.serve("before", 10)
-			watch := setup.Watch{Spool: s.spool}
-			expect := func(want bool) error {
-				if found, err := watch.Look(); err != nil || len(found) > 0 != want {
-					return fmt.Errorf("the keeper finds %v (%v)", found, err)
-				}
-				return nil
-			}
-			s.must(expect(false))
-			s.write("/etc/"+cache+"/conf.d/local.conf", strings.ReplaceAll(bypass, "HOST", s.host))
-			s.signal(cache, syscall.SIGHUP)
-			eventually(t, func() error {
-				reply, err := http.Get("http://" + s.host + ":7173/%00")
-				if err != nil {
-					return err
-				}
-				return reply.Body.Close()
-			})
-			s.must(expect(true))
-			s.write("/etc/"+cache+"/conf.d/local.conf", "")
-			s.must(expect(true))
-			watch = setup.Watch{Spool: s.spool}
-			s.must(expect(true))
-			s.signal(cache, syscall.SIGHUP)
-			eventually(t, func() error { return expect(false) })
-		})
-	}
-}
-
-func TestABypassIsAGapWhileTheKeeperIsDown(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "nginx")
-	s.open()
-	s.expectCounted(s.serve("before", 10))
-	s.stop("treetop-spool@nginx")
-	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
-	s.start("nginx")
-	s.expectGap()
-}
-
-func TestABypassThatIsInTheSettingsOnlyBetweenTwoLooksIsAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "nginx")
-	s.keeperEvery = time.Hour
-	s.open()
-	s.expectCounted(s.serve("before", 10))
-	eventually(t, func() error { // the first look has ended
-		_, err := syscall.Getxattr(s.spool, "user.treetop.cleared", nil)
-		return err
-	})
-	s.stop(s.shipper)
-	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
-	s.start("nginx")
-	eventually(t, func() error {
-		if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"bypass"`) {
-			return fmt.Errorf("the spool's header is %s", strings.TrimSpace(header))
-		}
-		return nil
-	})
-	s.write("/etc/nginx/conf.d/z.conf", "")
-	s.start(s.shipper)
-	s.expectGap()
 }

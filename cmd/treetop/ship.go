@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -19,7 +18,6 @@ import (
 	"github.com/fernway/treetop/internal/httpapi"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/spool/setup"
 )
 
@@ -96,9 +94,6 @@ followed log only if one of the two shippers names the other in --apart-from.
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
 			config.OddHosts, config.NginxFormats = setup.OddHosts(config.Log, config.Logger), setup.NginxFormats
-			if spool.Is(config.Log) && !config.Once {
-				go watchBypasses(cmd.Context(), setup.Watch{Spool: config.Log, StandIn: true}, 10*time.Second, config.Logger)
-			}
 			return runShipper(cmd.Context(), config, listen)
 		},
 	}

@@ -28,7 +28,7 @@ A spool is never rotated, so no line can slip past the shipper, and the cache ne
 'treetop join --ship CACHE' sets one up. The cache goes on writing its own log too.`,
 		Example: "  sudo treetop spool setup nginx",
 	}
-	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand(), newSpoolListCommand())
+	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
 	return cmd
 }
 
@@ -88,8 +88,7 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 			logger := daemonLog(cmd, slog.LevelInfo)
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
 			if every > 0 && spool.Is(keeper.Path) {
-				go watchBypasses(cmd.Context(), setup.Watch{Spool: keeper.Path}, every, logger)
-				go varnish.Witness(cmd.Context(), keeper.Path)
+				startWitnesses(cmd.Context(), keeper.Path, every, logger)
 			}
 			for said := ""; ; {
 				dropped, err := keeper.Keep()
@@ -115,30 +114,11 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 	return cmd
 }
 
-// watchBypasses runs beside the keeper, so that settings which are slow to read never delay the reserve.
-func watchBypasses(ctx context.Context, watch setup.Watch, every time.Duration, logger *slog.Logger) {
-	began := time.Now()
-	pause := func() {
-		if !watch.HasSettings() {
-			// The cache may be starting too, and its first settings are those that later ones are held to.
-			time.Sleep(min(every, 100*time.Millisecond+time.Since(began)/4))
-			return
-		}
-		const shortestRest, restPerWork = 200 * time.Millisecond, 20
-		for end := time.Now().Add(every); ctx.Err() == nil && time.Now().Before(end); {
-			start := time.Now()
-			_ = watch.Glance() // the next look meets a failure too
-			time.Sleep(min(time.Until(end), max(shortestRest, restPerWork*time.Since(start))))
-		}
-	}
-	for said := ""; ctx.Err() == nil; pause() {
-		found, err := watch.Look()
-		news := fmt.Sprint(found, err)
-		if news != said && (len(found) > 0 || err != nil) {
-			logger.Error("requests may bypass the spool: mend the cache's settings, or accept them with 'treetop spool setup'", "bypasses", found, "error", err)
-		}
-		said = news
-	}
+// startWitnesses runs each cache's own check that its requests reach the spool, until ctx ends.
+// They run beside the keeper, so that a slow cache never delays the reserve. Each leaves alone
+// a spool that is not its cache's.
+func startWitnesses(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
+	go varnish.Witness(ctx, path)
 }
 
 func newSpoolVarnishCommand() *cobra.Command {
@@ -194,16 +174,5 @@ func newSpoolTuneCommand() *cobra.Command {
 		Hidden:  true, // Varnish's unit runs it at each start
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return setup.Machine{}.TuneVarnish(cmd.Context()) },
-	}
-}
-
-func newSpoolListCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "list-settings CACHE",
-		Short:   "List the files of a cache's settings for its spool's keeper",
-		Example: "  treetop spool list-settings nginx",
-		Hidden:  true, // the keeper's unit runs it as root at each start
-		Args:    cobra.ExactArgs(1),
-		RunE:    func(_ *cobra.Command, args []string) error { return setup.Machine{}.ListSettings(args[0]) },
 	}
 }

@@ -2,7 +2,6 @@ package doctor
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/spool/setup"
@@ -46,16 +45,9 @@ func Nginx(settings, log string) (findings []Finding) {
 		if b.Block != "server" && !b.Fetches {
 			report = c.warn // such as a status page, or an icon
 		}
-		advice := b.Advice()
-		if !spool.Is(log) {
-			advice = "Add an access_log line for " + log + " to that block, take out any 'access_log off', and reload nginx."
-		}
-		findings = append(findings, report(b.Harm(), advice))
+		findings = append(findings, report(b.String()+" does not write to the log, so its requests are not counted",
+			"Add an access_log line for "+log+" to that block, take out any 'access_log off', and reload nginx."))
 	}
-	if err := setup.KeptFromSubrequests(settings); err != nil && spool.Is(log) {
-		findings = append(findings, c.fail(err.Error(), "That can change what nginx caches and serves. Run 'treetop spool setup nginx' first. If this stays, do so and reload."))
-	}
-	findings = slices.Concat(findings, checkDoubled(c, setup.NginxsDoubledLog(settings)), checkSight(c, log))
 	if len(findings) == 0 {
 		findings = append(findings, c.ok("every server block of %s writes to it", settings))
 	}
@@ -70,24 +62,10 @@ func Squid(settings, log string) (findings []Finding) {
 		return []Finding{c.warn(err.Error(), "Run 'squid -k parse', and the doctor as root.")}
 	}
 	for _, b := range bypasses {
-		findings = append(findings, c.warn(b.Harm(), b.Advice()))
+		findings = append(findings, c.warn(b.String()+" keeps requests out of the spool", setup.SquidsBypassAdvice))
 	}
-	return slices.Concat(findings, checkDoubled(c, setup.SquidsDoubledLog(settings)), checkSight(c, log))
-}
-
-func checkDoubled(cache check, own string) []Finding {
-	if own == "" {
-		return nil
+	if own := setup.SquidsDoubledLog(settings); own != "" {
+		findings = append(findings, c.warn(own+" gets each request twice", "Run 'treetop spool setup squid', which takes out Treetop's line for it."))
 	}
-	return []Finding{cache.warn(own+" gets each request twice", "Run 'treetop spool setup "+string(cache)+"', which takes out Treetop's line for it.")}
-}
-
-// checkSight checks that the package's keeper sees the settings that the doctor reads as root.
-func checkSight(cache check, log string) []Finding {
-	if log != "/var/spool/treetop/"+string(cache)+spool.Suffix {
-		return nil
-	} else if err := (setup.Machine{}).CheckKeepersSight(string(cache)); err != nil {
-		return []Finding{cache.fail(err.Error(), "Do so, since settings that are hidden from the keeper can be a gap.")}
-	}
-	return nil
+	return findings
 }

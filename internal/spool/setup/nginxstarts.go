@@ -94,17 +94,6 @@ func (n nginxStart) names(named, log string) bool {
 	})
 }
 
-// quotedVariable matches $name or ${name} in the result of regexp.QuoteMeta.
-var quotedVariable = regexp.MustCompile(`\\\$(\w+|\\\{\w+\\\})`)
-
-// mayName reports whether a path in the settings leads to a log for some values of its variables.
-func (n nginxStart) mayName(named, log string) bool {
-	return slices.ContainsFunc(append(slices.Clip(n.prefixes), ""), func(prefix string) bool {
-		pattern, err := regexp.Compile("^" + quotedVariable.ReplaceAllString(regexp.QuoteMeta(under(prefix, named)), ".*") + "$")
-		return err == nil && (pattern.MatchString(log) || pattern.MatchString(resolved(log)))
-	})
-}
-
 // readable returns the settings, less the files that cannot be read, such as one with a secret.
 func (n nginxStart) readable() (all crossplane.Directives) {
 	parsed, err := crossplane.Parse(n.settings, &crossplane.ParseOptions{

@@ -8,8 +8,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/spool"
 )
 
 // standIn starts a process with a program's name and command, which waits for input until the test ends.
@@ -147,99 +145,4 @@ func standInNginx(t *testing.T, settings string) (stop func() error) {
 	stop = func() error { return errors.Join(input.Close(), master.Wait()) }
 	t.Cleanup(func() { _ = stop() })
 	return stop
-}
-
-func TestSettingsThatNoWorkerLoadedAreNoLastingBypass(t *testing.T) {
-	for name, story := range map[string]func(m Machine, w *Watch) error{
-		"an edit that is undone": func(m Machine, w *Watch) error {
-			standInNginx(t, m.Root+NginxSettings)
-			clean := w.Glance()
-			writeServer(t, m, "access_log off;")
-			bad := w.Glance()
-			writeServer(t, m, "")
-			return errors.Join(clean, bad)
-		},
-		"a file that is left": func(m Machine, _ *Watch) error {
-			err := os.Rename(m.Root+NginxSettings, m.Root+"/next.conf")
-			writeServer(t, m, "access_log off;")
-			standInNginx(t, m.Root+"/next.conf")
-			return err
-		},
-	} {
-		m := Machine{Root: t.TempDir()}
-		w := watchOf(m)
-		writeServer(t, m, "")
-		_, first := w.Look()
-		err := story(m, w)
-		if found, second := w.Look(); len(found) > 0 || errors.Join(first, err, second) != nil {
-			t.Errorf("%s gives %v (%v)", name, found, errors.Join(first, err, second))
-		}
-	}
-}
-
-func TestAGlanceAtOtherSettingsClearsNoWorker(t *testing.T) {
-	m := Machine{Root: t.TempDir()}
-	w, next := watchOf(m), m.Root+"/next.conf"
-	writeServer(t, m, "")
-	_, kept := spool.Keep(w.Spool, 1<<20)
-	_, first := w.Look()
-	writeServer(t, m, "access_log /own.log;")
-	err := os.Rename(m.Root+NginxSettings, next)
-	writeServer(t, m, "")
-	standInNginx(t, next)
-	err = errors.Join(err, w.Glance())
-	_, second := w.Look()
-	err = errors.Join(err, os.Rename(m.Root+NginxSettings, next))
-	if found, third := w.Look(); len(found) == 0 || errors.Join(kept, first, err, second, third) != nil {
-		t.Errorf("with no reload, the look finds %v (%v)", found, errors.Join(kept, first, err, second, third))
-	}
-}
-
-func TestAWorkerDoesNotPassForAnNginxWithDebiansSettings(t *testing.T) {
-	c := watchedCaches[0]
-	c.name = fmt.Sprint("nginx", os.Getpid()) // the machine may run a real one
-	standIn(t, c.name, "nginx: master process nginx -c /next.conf")
-	standIn(t, c.name, "nginx: worker process")
-	standIn(t, c.name, "nginx: cache manager process")
-	if got := c.running(); len(got) != 1 || got[0] != "/next.conf" {
-		t.Errorf("the running settings are %q", got)
-	}
-}
-
-// The keeper has noted that nginx runs from other settings. The shipper sees no process.
-func TestAShipperThatSeesNoProcessDropsSettingsThatWereLeft(t *testing.T) {
-	m := Machine{Root: t.TempDir()}
-	w, next := watchOf(m), m.Root+"/next.conf"
-	w.StandIn = true
-	writeServer(t, m, "")
-	_, err := spool.Keep(w.Spool, 1<<20)
-	err = errors.Join(err, os.Rename(m.Root+NginxSettings, next), write(w.Spool+acceptedSuffix, ""), settingsNote.save(w.Spool, "nginx "+next+"\n"))
-	writeServer(t, m, "access_log /own.log;")
-	found, looked := w.Look()
-	if err := errors.Join(err, looked); err != nil {
-		t.Fatal(err)
-	} else if len(found) > 0 {
-		t.Errorf("it still finds %v", found)
-	}
-}
-
-func TestAShipperJudgesLeftSettingsOnceItsKeeperIsSilent(t *testing.T) {
-	m := Machine{Root: t.TempDir()}
-	keeper, next := watchOf(m), m.Root+"/next.conf"
-	writeServer(t, m, "")
-	_, err := spool.Keep(keeper.Spool, 1<<20)
-	err = errors.Join(err, os.Rename(m.Root+NginxSettings, next), write(keeper.Spool+acceptedSuffix, ""), settingsNote.save(keeper.Spool, "nginx "+next+"\n"))
-	writeServer(t, m, "access_log /own.log;")
-	if found, looked := keeper.Look(); len(found) > 0 || errors.Join(err, looked) != nil {
-		t.Fatalf("while nginx is down, the keeper finds %v (%v)", found, errors.Join(err, looked))
-	}
-	ago := time.Now().Add(-time.Minute)
-	for _, silent := range []bool{false, true} {
-		shipper := watchOf(m)
-		shipper.StandIn, shipper.began = true, ago
-		found, err := shipper.Look()
-		if err := errors.Join(err, leftNote.save(keeper.Spool, ago.Format(time.RFC3339))); err != nil || len(found) > 0 != silent {
-			t.Errorf("the keeper is silent: %t. The shipper finds %v (%v)", silent, found, err)
-		}
-	}
 }

@@ -98,7 +98,6 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
-		s.noteSettings()
 		err = spool.SetOff(s.spool(name), false)
 	}
 	if err == nil {
@@ -125,17 +124,6 @@ func (s site) lock(ctx context.Context) (unlock func(), _ error) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return func() { _ = errors.Join(durable.Unlock(file), file.Close()) }, nil
-}
-
-// noteSettings tells the spool's watchers which settings name it, since those may change before their first look.
-func (s site) noteSettings() {
-	for _, c := range watchedCaches {
-		if c.name != s.name {
-			continue
-		} else if err := settingsNote.save(s.spool(s.name), c.name+" "+s.Root+c.settings+"\n"); err != nil {
-			s.note("The spool's file system lacks something: %v.", err)
-		}
-	}
 }
 
 // takeUp reloads the cache, and makes sure that it has opened the spool. A reload reports no failure,
@@ -171,9 +159,8 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 
 // runs reports whether a process of the cache has Debian's settings, whoever started it.
 func (s site) runs() bool {
-	return slices.ContainsFunc(watchedCaches, func(c watchedCache) bool {
-		return c.name == s.name && len(startedFrom(c.name, s.Root+c.settings)) > 0
-	})
+	settings := map[string]string{"nginx": NginxSettings, "squid": SquidSettings}[s.name]
+	return settings != "" && len(startedFrom(s.name, s.Root+settings)) > 0
 }
 
 func (s site) noteOldWorkers(context.Context) error {

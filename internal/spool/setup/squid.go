@@ -58,19 +58,17 @@ func (s squid) install(ctx context.Context) error {
 			return err
 		}
 		parsed, err := s.run(ctx, "squid", "-k", "parse")
-		if err := errors.Join(err, s.CheckKeepersSight("squid"), s.ListSettings("squid")); err != nil {
+		if err != nil {
 			return err
 		}
 		logs := squidLogs.FindAllString(parsed, -1)
 		if n := strings.Count(strings.Join(logs, "\n"), s.spool("squid")); n != 1 {
 			return fmt.Errorf("squid.conf must include %s, and name the spool nowhere else: it would be written %d times", s.conf(), n)
 		}
-		err = write(s.conf(), withOwnLog[len(logs) == 1 || implicit && len(logs) == 2])
-		bypasses := squidsBypasses(lines, s.spool("squid"))
-		for _, b := range bypasses {
-			s.note("%s. %s", b.Harm(), b.Advice())
+		for _, b := range squidsBypasses(lines, s.spool("squid")) {
+			s.note("%s keeps requests out of the spool. %s", b, SquidsBypassAdvice)
 		}
-		return errors.Join(err, accept(s.spool("squid"), bypasses))
+		return write(s.conf(), withOwnLog[len(logs) == 1 || implicit && len(logs) == 2])
 	})
 }
 

@@ -2,9 +2,7 @@ package setup
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -29,9 +27,14 @@ func (m Machine) LogDaemons(log string) (daemons string, expected bool) {
 
 // squidsSettings adds to some files the packaged one, and those from which a running Squid has started.
 func (m Machine) squidsSettings(known []string) []string {
-	c := watchedCaches[slices.IndexFunc(watchedCaches, func(c watchedCache) bool { return c.name == "squid" })]
-	c.settings = m.Root + c.settings
-	return c.candidates(known)
+	files := append(slices.Clone(known), m.Root+SquidSettings)
+	for _, process := range processesOf("squid") {
+		if match := squidCommand.FindStringSubmatch(factOf(process, "cmdline")); match != nil {
+			files = append(files, match[1])
+		}
+	}
+	slices.Sort(files)
+	return slices.Compact(files)
 }
 
 // givesDaemon reports whether what parseSquid has returned has a log written by a daemon.
@@ -75,13 +78,12 @@ var squidsAliases = map[string]string{"cache_access_log": "access_log", "http_ac
 
 // parseSquid returns the directives that a file of settings has or includes, in Squid's order.
 func parseSquid(settings string) ([]squidLine, error) {
-	return readSquid(settings, 0, new([]string))
+	return readSquid(settings, 0)
 }
 
-// readSquid is parseSquid, and adds to sources each file that it tries and each glob that it follows.
-func readSquid(settings string, depth int, sources *[]string) (lines []squidLine, _ error) {
+// readSquid is parseSquid for a file that is included at some depth.
+func readSquid(settings string, depth int) (lines []squidLine, _ error) {
 	const deepest = 16 // as in Squid
-	*sources = append(*sources, settings)
 	if info, err := os.Stat(settings); err != nil || !info.Mode().IsRegular() {
 		return nil, err // to read a pipe would take its text from Squid
 	}
@@ -107,11 +109,9 @@ func readSquid(settings string, depth int, sources *[]string) (lines []squidLine
 		case depth < deepest:
 			for _, pattern := range words[1:] {
 				pattern = strings.Trim(pattern, `"`)
-				*sources = append(*sources, pattern)
-				err = errors.Join(err, unlisted(pattern))
 				paths, _ := glob(pattern) // Squid would refuse a bad one
 				for _, path := range paths {
-					included, failure := readSquid(path, depth+1, sources)
+					included, failure := readSquid(path, depth+1)
 					lines, err = append(lines, included...), errors.Join(err, failure)
 				}
 			}
@@ -143,37 +143,22 @@ func SquidsDoubledLog(settings string) string {
 	return ""
 }
 
+// SquidsBypassAdvice follows a Bypass of Squid's spool.
+const SquidsBypassAdvice = "Put that condition and your own log after the spool's line, as in conf.d/zz-local.conf, and reload Squid."
+
 // squidsBypasses goes through the logs in order. Squid stops at the first "none" that a request matches.
 func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
-	for i, l := range lines {
+	for _, l := range lines {
 		b := Bypass{Name: strings.Join(l.words, " "), File: l.file, Line: l.number, Fetches: true}
 		isACL := func(word string) bool { return !strings.Contains(word, "=") }
 		if l.logsTo("none") || l.logsTo(log) && len(l.words) > 3 && slices.ContainsFunc(l.words[3:], isACL) {
-			b.places = []string{b.Name + " " + definitionsOf(l.words[2:], lines)}
 			found = append(found, b)
 		}
 		if l.logsTo(log) {
-			b.Twice = slices.ContainsFunc(lines[i+1:], func(later squidLine) bool { return later.logsTo(log) })
-			if b.Twice {
-				found = append(found, b)
-			}
 			return found
 		}
 	}
 	return nil
-}
-
-// definitionsOf sums the lines that define some ACLs, and those that they are made of, which come earlier.
-func definitionsOf(acls []string, lines []squidLine) (text string) {
-	for _, l := range slices.Backward(lines) {
-		if l.words[0] == "acl" && (slices.Contains(acls, l.words[1]) || slices.Contains(acls, "!"+l.words[1])) {
-			text += strings.Join(l.words, " ") + " "
-			if len(l.words) > 3 && strings.HasSuffix(l.words[2], "-of") {
-				acls = slices.Concat(acls, l.words[3:])
-			}
-		}
-	}
-	return fmt.Sprintf("%x ", sha256.Sum256([]byte(text))) // they may hold a secret, and the list is public
 }
 
 // resolved follows the links in a log's path. The log itself may be absent, as during its rotation.

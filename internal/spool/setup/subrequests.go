@@ -155,3 +155,22 @@ func tellsRequests(top crossplane.Directives, condition string) bool {
 	all := strings.Join(texts, " ")
 	return strings.Contains(all, "treetop_is_request") || strings.Contains(all, "request_length")
 }
+
+// switches says which of the directives that make or log subrequests are in force.
+type switches map[string]bool
+
+var subrequestSwitch = regexp.MustCompile(`^(log_subrequest|slice|ssi|mirror|add_(before|after)_body|\w+_cache_background_update)$`)
+
+func (on switches) in(block *crossplane.Directive) switches {
+	on = maps.Clone(on)
+	for _, d := range block.Block {
+		if len(d.Args) == 0 || !subrequestSwitch.MatchString(d.Directive) {
+			continue
+		}
+		on[d.Directive] = true
+		if slices.Contains([]string{"off", "0", ""}, d.Args[0]) {
+			delete(on, d.Directive)
+		}
+	}
+	return on
+}

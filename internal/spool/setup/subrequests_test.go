@@ -3,6 +3,7 @@ package setup
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -79,5 +80,13 @@ func TestALogFromBesideAnEarlierSpoolHasSubrequests(t *testing.T) {
 		t.Fatal(err)
 	} else if !m.LogsSubrequests(log + ".1") {
 		t.Error("the log passes for clean")
+	}
+}
+
+func writeServer(t *testing.T, m Machine, server string) {
+	t.Helper()
+	text := strings.ReplaceAll("http { SPOOL server { "+server+" } }", "SPOOL", "access_log "+m.spool("nginx")+" format;")
+	if err := errors.Join(write(m.Root+NginxSettings, text), os.MkdirAll(filepath.Dir(m.spool("nginx")), 0o755)); err != nil {
+		t.Fatal(err)
 	}
 }

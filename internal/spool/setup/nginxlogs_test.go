@@ -22,8 +22,6 @@ func TestBypasses(t *testing.T) {
 		`server { access_log /own.log; location /a {} }`:                                              "site:1 server ",
 		`server { location /a { location /a/b { access_log off; } } }`:                                "site:1 location /a/b",
 		`server { location / { if ($bot) { access_log /bots.log; } } }`:                               "site:1 if $bot",
-		`include treetop/*.conf;`:                                                                     "nginx.conf:1 http ",
-		`server { include treetop/*.conf; include treetop/*.conf; }`:                                  "site:1 server ",
 		"server { location /a { log_by_lua_block { -- don't\n a(); } } }\nserver { access_log off; }": "site:3 server ",
 	} {
 		dir := t.TempDir()

@@ -1,5 +1,0 @@
-//go:build !linux
-
-package setup
-
-func asKeeper(func()) error { return nil }
