@@ -39,8 +39,6 @@ type file struct {
 	size int64
 	// formats are those in which an nginx on this machine writes its log.
 	formats []string
-	// hasSubrequests says that it writes those there too.
-	hasSubrequests bool
 	// first is the time of its first line that has one, and head a digest of its first chunk that is not all zeros.
 	first   int64
 	head    [sha256.Size]byte
@@ -119,7 +117,6 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
 		}
 		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
-		f.hasSubrequests = setup.Machine{}.LogsSubrequests(path)
 		if err := f.findStart(ctx, rules); err != nil {
 			return nil, err
 		} else if f.first == 0 {
@@ -294,7 +291,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		return nil
 	})
 	last := endGap(nil, f.written)
-	if f.hasSubrequests && err == nil {
+	if err == nil && (setup.Machine{}).LogsSubrequests(f.path, time.Unix(f.first, 0)) {
 		last = append(last, line{at: newest, cause: accesslog.ErrSubrequests, since: f.first, until: newest})
 	}
 	send(parsed{lines: last, err: err})

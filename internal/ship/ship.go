@@ -65,8 +65,8 @@ type Config struct {
 	NginxFormats func(log string) func() []string
 	// TwinLogs, if not nil, returns the other logs that are known to have just the same requests as one.
 	TwinLogs func(log string) []string
-	// LogsSubrequests, if not nil, reports whether nginx writes those to a followed log.
-	LogsSubrequests func(log string) bool
+	// LogsSubrequests, if not nil, reports whether nginx may have written those to a followed log after a time.
+	LogsSubrequests func(log string, since time.Time) bool
 	// OddHosts is for the parser of a followed log. It may be nil.
 	OddHosts func() []byte
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.

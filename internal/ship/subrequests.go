@@ -13,7 +13,7 @@ func (r *reader) doubtSubrequests(c *chunk, since time.Time) {
 		return
 	}
 	if time.Since(r.subrequestsRead) >= delayEvery {
-		r.hasSubrequests, r.subrequestsRead = r.LogsSubrequests(r.follower.path), time.Now()
+		r.hasSubrequests, r.subrequestsRead = r.LogsSubrequests(r.follower.path, since), time.Now()
 	}
 	if r.hasSubrequests {
 		c.gaps = append(c.gaps, gap{since, accesslog.ErrSubrequests.Error()})
