@@ -44,16 +44,6 @@ func Look(path string) (s State, _ error) {
 	return s, errors.Join(err, f.fd.Close())
 }
 
-// MayOverlap reports whether a log can have lines from a time when its cache wrote to a spool too.
-// It needs no right to read either.
-func MayOverlap(path, log string) bool {
-	if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || err == nil && info.Size() <= headerSize {
-		return false
-	}
-	info, err := os.Stat(log)
-	return err != nil || info.ModTime().UnixNano() >= birthOf(path)
-}
-
 // lastLines returns the newest whole lines, as a reader would get them. It looks back over any
 // run of zeros to find some.
 func (f *file) lastLines() (lines [][]byte, _ error) {

@@ -314,6 +314,9 @@ func (r *reading) checkWriter() (err error) {
 	if r.loggerIsAbsent() {
 		r.Stalled = "Varnish's logger is not running"
 	}
+	if r.nginxIsUnwitnessed() {
+		r.Stalled = nginxUnwitnessed
+	}
 	if r.header.Checks.Off {
 		r.Stalled = Removed.String() + ": run 'treetop spool setup', or stop the shipper and run 'treetop retire-feed'"
 	} else if r.end+slack > r.header.Reserved {
