@@ -89,6 +89,8 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
 			if every > 0 && spool.Is(keeper.Path) {
 				startWitnesses(cmd.Context(), keeper.Path, every, logger)
+			} else if err := setup.CheckNginxsWorkers(keeper.Path); err != nil {
+				logger.Error("requests may not reach the spool", "error", err)
 			}
 			for said := ""; ; {
 				dropped, err := keeper.Keep()
@@ -118,6 +120,7 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 // They run beside the keeper, so that a slow cache never delays the reserve. Each leaves alone
 // a spool that is not its cache's.
 func startWitnesses(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
+	go setup.WitnessNginx(ctx, path, logger)
 	go varnish.Witness(ctx, path)
 }
 

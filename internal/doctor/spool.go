@@ -33,9 +33,16 @@ func judgeSpool(path string, state spool.State) Finding {
 	return c.ok("%s", found)
 }
 
-// Nginx checks that each block of nginx's settings writes to a shipper's log.
+// Nginx checks that nginx's settings have the module write to a spool, or each block to any other log.
 func Nginx(settings, log string) (findings []Finding) {
 	const c = check("nginx")
+	if spool.Is(log) {
+		if err := setup.CheckNginxsSpool(settings, log); err != nil {
+			return []Finding{c.fail(err.Error(), "Install libnginx-mod-http-treetop, and run 'treetop spool setup nginx'. "+
+				"Give the doctor --nginx-conf if nginx starts from another file.")}
+		}
+		return []Finding{c.ok("%s has Treetop's module write to it", settings)}
+	}
 	bypasses, err := setup.Bypasses(settings, log)
 	if err != nil {
 		return []Finding{c.warn(err.Error(), "Run 'nginx -t', and give the doctor --nginx-conf if nginx starts from another file.")}

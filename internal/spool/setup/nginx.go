@@ -3,7 +3,6 @@ package setup
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"regexp"
 	"slices"
@@ -15,54 +14,35 @@ import (
 // NginxSettings is the file that Debian's nginx starts from.
 const NginxSettings = "/etc/nginx/nginx.conf"
 
-var (
-	accessLogLine = regexp.MustCompile(`(?m)^access_log .*\n`)
-	logFormat     = regexp.MustCompile(`(?ms)^(log_format \S+) .*?;$`)
-	// blocksHangUp matches the status of a process whose mask of signals has its lowest bit set.
-	blocksHangUp = regexp.MustCompile(`(?m)^SigBlk:\s*[0-9a-f]*[13579bdf]$`)
-	loggingLine  = regexp.MustCompile(`(?m)^(#|access_log |log_subrequest |proxy_no_cache ).*\n`)
-)
+// blocksHangUp matches the status of a process whose mask of signals has its lowest bit set.
+var blocksHangUp = regexp.MustCompile(`(?m)^SigBlk:\s*[0-9a-f]*[13579bdf]$`)
 
-type nginx struct{ Machine }
-
-func (n nginx) conf() string    { return n.Root + "/etc/nginx/conf.d/treetop-spool.conf" }
-func (n nginx) snippet() string { return n.Root + "/etc/nginx/treetop/spool.conf" }
-
-func (n nginx) check(ctx context.Context) error {
-	_, err := n.run(ctx, "nginx", "-t")
-	return err
-}
-
-func (n nginx) uninstall(ctx context.Context) error {
-	text, missing := os.ReadFile(n.conf())
-	if err := errors.Join(remove(n.snippet()), remove(n.conf())); err != nil || missing != nil || n.check(ctx) == nil {
-		return err
-	}
-	n.note("nginx's other settings may use names from %s, so those stay. Take out each line that has one, and then delete it.", n.conf())
-	names := logFormat.ReplaceAllString(loggingLine.ReplaceAllString(string(text), ""), "$1 '';")
-	return write(n.conf(), "# Delete this once no other file of nginx's uses these names.\n"+names)
+type nginx struct {
+	Machine
+	// followed is the log that the shipper follows, if any.
+	followed string
 }
 
 func (n nginx) reload(ctx context.Context) error {
 	return n.systemctl(ctx, "try-reload-or-restart", "nginx")
 }
 
-// hasOpened looks for the spool in two of nginx's processes. The master opens it even during a reload
-// that it then refuses, so only a worker is proof. Where workers are hidden, any writer must do.
+// hasOpened goes by the workers' locks. The master opens the spool even during a reload that it then refuses.
 func (n nginx) hasOpened() (bool, error) {
-	file, err := os.Stat(n.spool("nginx"))
+	locks, err := spool.OpenNginxLocks(n.spool("nginx"))
 	if err != nil {
 		return false, err
 	}
-	var holders int
-	for _, process := range processesOf("nginx") {
-		if holds, err := hasOpen(process, file); errors.Is(err, fs.ErrPermission) {
-			return spool.HasWriter(n.spool("nginx"))
-		} else if holds {
-			holders++
-		}
+	return locks.AreHeld(), locks.Close()
+}
+
+// settle follows the reload of a set-up, or of a removal.
+func (n nginx) settle(isSetUp bool) error {
+	settings := ""
+	if isSetUp {
+		settings = n.Root + NginxSettings
 	}
-	return holders > 1, nil
+	return errors.Join(noteNginx(n.spool("nginx"), settings), n.endSubrequests())
 }
 
 func (nginx) afterCut(string) error { return nil }
@@ -100,13 +80,5 @@ func (n nginx) writesOnly(log string) bool {
 
 // beginsReloadDuring need not look, since isReloading sees all of a reload.
 func (nginx) beginsReloadDuring(_ string, steps func() error) (bool, error) { return false, steps() }
-
-func (n nginx) install(ctx context.Context) error {
-	text, err := n.packaged("nginx")
-	if err != nil {
-		return err
-	}
-	return try(map[string]string{n.conf(): text, n.snippet(): accessLogLine.FindString(text)}, func() error { return n.check(ctx) })
-}
 
 func (nginx) beforeCut(string) error { return nil }

@@ -55,7 +55,7 @@ func (m Machine) site(name string) (site, error) {
 	s := site{Machine: m, name: name, user: "-"}
 	switch name {
 	case "nginx":
-		s.cache = nginx{m}
+		s.cache = nginx{m, s.followedLog()}
 	case "squid":
 		s.cache, s.user = squid{m, s.followedLog()}, "proxy"
 	case "varnish":
@@ -98,7 +98,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
-		err = spool.SetOff(s.spool(name), false)
+		err = s.setOn(true)
 	}
 	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")
@@ -107,6 +107,15 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		return err
 	}
 	return s.Start(ctx, s.units...)
+}
+
+// setOn notes in the spool whether it is in the cache's settings.
+func (s site) setOn(on bool) error {
+	err := spool.SetOff(s.spool(s.name), !on)
+	if n, ok := s.cache.(nginx); ok && err == nil {
+		return n.settle(on)
+	}
+	return err
 }
 
 // lock waits for any other set-up or removal of the cache's spool to end.
@@ -238,7 +247,7 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	if s.followedLog() != "" {
 		s.units = []string{"treetop-spool@" + name}
 	}
-	err = errors.Join(err, s.stop(ctx, s.units...), spool.SetOff(s.spool(name), true))
+	err = errors.Join(err, s.stop(ctx, s.units...), s.setOn(false))
 	if err != nil {
 		return err
 	}

@@ -6,30 +6,41 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
-
-	"github.com/fernway/treetop/internal/spool"
 )
 
-// LogsSubrequests reports whether nginx writes subrequests to a log, or to the log of a rotated file. Their
-// lines look like their request's. It leaves out blocks that write to a spool too if the log is from before
-// that had lines, since the spool's settings are what turns those on.
-func (m Machine) LogsSubrequests(log string) bool {
+// LogsSubrequests reports whether nginx may have written subrequests to a log, or to the log of a
+// rotated file, after some time. Their lines look like their request's.
+func (m Machine) LogsSubrequests(log string, since time.Time) bool {
 	log, _ = filepath.Abs(log) // whoever opens it reports such a failure
+	past := m.pastSubrequests()
+	if !past.Until.IsZero() && since.After(past.Until) {
+		past.Logs = nil
+	}
 	return slices.ContainsFunc(m.nginxes(), func(n nginxStart) bool {
 		top, _ := parseNginx(n.root + n.settings) // what can be read must do
-		getsSubrequests := func(d *crossplane.Directive) bool {
-			return (n.names(d.Args[0], log) || n.names(d.Args[0], rotatedSuffix.ReplaceAllString(log, ""))) &&
-				!slices.ContainsFunc(d.Args, func(arg string) bool { return strings.HasPrefix(arg, "if=") && tellsRequests(top, arg) })
-		}
-		isExcused := func(d *crossplane.Directive) bool {
-			return d.Args[0] == "off" || spool.Is(d.Args[0]) && !spool.MayOverlap(n.root+d.Args[0], log)
-		}
-		return slices.ContainsFunc(subrequestLogs(top), func(logs crossplane.Directives) bool {
-			return slices.ContainsFunc(logs, getsSubrequests) && !slices.ContainsFunc(logs, isExcused)
+		return slices.ContainsFunc(append(logsWithSubrequests(top), past.Logs...), func(named string) bool {
+			return n.names(named, log) || n.names(named, rotatedSuffix.ReplaceAllString(log, ""))
 		})
 	})
+}
+
+// logsWithSubrequests returns the paths of the logs to which some settings write subrequests.
+func logsWithSubrequests(top crossplane.Directives) (paths []string) {
+	isCondition := func(arg string) bool { return strings.HasPrefix(arg, "if=") && tellsRequests(top, arg) }
+	for _, logs := range subrequestLogs(top) {
+		if slices.ContainsFunc(logs, func(d *crossplane.Directive) bool { return d.Args[0] == "off" }) {
+			continue
+		}
+		for _, d := range logs {
+			if !slices.ContainsFunc(d.Args, isCondition) {
+				paths = append(paths, d.Args[0])
+			}
+		}
+	}
+	return paths
 }
 
 // subrequestLogs returns the access_log lines of each block that may log a subrequest. nginx goes by

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestWhichLogsGetSubrequests(t *testing.T) {
@@ -19,7 +17,7 @@ func TestWhichLogsGetSubrequests(t *testing.T) {
 		"server { LOG; slice 1m; }":                                                            false,
 		"ON server { LOG; } server { slice 1m; }":                                              false,
 		"ON server { LOG; slice 1m; log_subrequest off; }":                                     false,
-		"ON LOG; access_log /logs/nginx.spool; server { slice 1m; }":                           false,
+		"ON LOG; access_log /logs/nginx.spool; server { slice 1m; }":                           true,
 		"ON server { LOG x if=$treetop_is_request; slice 1m; }":                                false,
 		"ON map $status $ok { default $treetop_is_request; } server { LOG x if=$ok; ssi on; }": false,
 
@@ -44,42 +42,9 @@ func TestWhichLogsGetSubrequests(t *testing.T) {
 		if err := write(m.Root+NginxSettings, "http { "+text+" }"); err != nil {
 			t.Fatal(err)
 		}
-		if m.LogsSubrequests("/logs/a.log") != want || m.LogsSubrequests("/logs/a.log.2.gz") != want || m.LogsSubrequests("/logs/b.log") {
+		if m.LogsSubrequests("/logs/a.log", time.Time{}) != want || m.LogsSubrequests("/logs/a.log.2.gz", time.Time{}) != want || m.LogsSubrequests("/logs/b.log", time.Time{}) {
 			t.Errorf("%s: want %t", http, want)
 		}
-	}
-}
-
-func TestALogBesideASpoolHasSubrequestsOnceThatHasLines(t *testing.T) {
-	m := Machine{Root: t.TempDir()}
-	log, path, long := m.Root+"/a.log", m.spool("nginx"), time.Now().Add(-time.Hour)
-	writeServer(t, m, "log_subrequest on; slice 1m; SPOOL access_log "+log+";")
-	expect := func(log string, want bool, before ...error) {
-		t.Helper()
-		if err := errors.Join(before...); err != nil || m.LogsSubrequests(log) != want {
-			t.Errorf("%s: want %t (%v)", log, want, err)
-		}
-	}
-	header := strings.Repeat(" ", 4095) + "\n"
-	expect(log, false, write(path, header), write(log, "a line\n"))
-	expect(log, true, write(path, header+"a line\n"), write(log, "a line\n"))
-	expect(log+".before-spool", false, write(log+".before-spool", "a line\n"))
-	expect(log+".1", true, write(log+".1", "a line\n"))
-	expect(log+".1", false, os.Chtimes(log+".1", long, long))
-}
-
-func TestALogFromBesideAnEarlierSpoolHasSubrequests(t *testing.T) {
-	if knownbug.Open(t, 2440, "the log passes for clean") {
-		return
-	}
-	m := Machine{Root: t.TempDir()}
-	log, path := m.Root+"/a.log", m.spool("nginx")
-	writeServer(t, m, "log_subrequest on; slice 1m; SPOOL access_log "+log+";")
-	header := strings.Repeat(" ", 4095) + "\n"
-	if err := errors.Join(write(path, header+"a line\n"), write(log+".1", "a line\n"), os.Remove(path), write(path, header)); err != nil {
-		t.Fatal(err)
-	} else if !m.LogsSubrequests(log + ".1") {
-		t.Error("the log passes for clean")
 	}
 }
 

@@ -1,0 +1,201 @@
+package setup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	crossplane "github.com/nginxinc/nginx-go-crossplane"
+)
+
+// nginx does not start with a directive whose module is gone. So the module's directives are in a
+// folder that comes and goes with its package, and all else reaches them through a glob.
+
+const (
+	// NginxUncounted is the line that leaves a server or location out of the counts.
+	NginxUncounted = "include treetop-module/uncounted*.conf;"
+
+	// includeSpool is all that a set-up adds to most sites.
+	includeSpool = "# 'treetop spool setup nginx' wrote this. It is a glob, so that nginx starts without Treetop's module too.\n" +
+		"include treetop-module/spool*.conf;\n"
+
+	// earlierNames are what a site may use of the settings from before the module. They count nothing.
+	earlierNames = `# These are here because your other settings use them. Treetop does not.
+map $request_length $treetop_is_request { volatile; 0 $treetop_unread; default 1; }
+map $request_uri $treetop_unread { "" 1; default 0; }
+map "" $treetop_note_fetch { default ""; }
+`
+	// earlierFormat keeps the earlier set-up's second file harmless in the moment before it is deleted.
+	earlierFormat = "log_format treetop_spool '';\n"
+)
+
+// NoNginxModule says what to do about an nginx that lacks the module.
+const NoNginxModule = `nginx does not load Treetop's module, which writes the spool. Do one of these:
+  - Install the package libnginx-mod-http-treetop that was built for this nginx, and run this again.
+  - For an nginx that is not Debian's, build the module with /usr/share/treetop/nginx-module/build,
+    put 'load_module /path/to/ngx_http_treetop_module.so;' at the top of nginx.conf, and run this again.
+  - Do without a spool, and have 'treetop ship' follow a plain log, which counts like any other:
+      ` + NginxPlainFormat
+
+// NginxPlainFormat is the log for an nginx without the module.
+const NginxPlainFormat = `log_format treetop '$remote_addr - $remote_user [$time_local] "$request_method $scheme://$host$request_uri $server_protocol" ` +
+	`$status $body_bytes_sent "$http_referer" "$http_user_agent" cache=$upstream_cache_status';`
+
+var (
+	earlierName = regexp.MustCompile(`(?i)\$\{?treetop_(is_request|note_fetch)\b`)
+	logFormat   = regexp.MustCompile(`(?ms)^(log_format \S+) .*?;$`)
+	loggingLine = regexp.MustCompile(`(?m)^(#|include |access_log |log_subrequest |proxy_no_cache ).*\n`)
+)
+
+func (n nginx) conf() string { return n.Root + "/etc/nginx/conf.d/treetop-spool.conf" }
+
+// snippet is the file by which blocks with their own access_log reached the spool before the module.
+func (n nginx) snippet() string { return n.Root + "/etc/nginx/treetop/spool.conf" }
+
+func (n nginx) check(ctx context.Context) error {
+	_, err := n.run(ctx, "nginx", "-t")
+	return err
+}
+
+// install goes through no state in which nginx would not start, or would write a request twice or not at all.
+func (n nginx) install(ctx context.Context) error {
+	top, unread := parseNginx(n.Root + NginxSettings)
+	if err := n.checkFit(ctx, top); err != nil {
+		return errors.Join(err, unread)
+	}
+	// It may be the last chance to see workers that have served without the module.
+	if err := CheckNginxsWorkers(n.spool("nginx")); errors.Is(err, errNoModule) {
+		n.note("nginx has served without the module, so that time is a gap.")
+	}
+	if err := errors.Join(n.writeModulesSettings(), n.noteSubrequests(top)); err != nil {
+		return err
+	}
+	n.noteNewlyCounted(top)
+	text := includeSpool
+	if n.sitesOwn(top, func(d *crossplane.Directive) bool { return slices.ContainsFunc(d.Args, earlierName.MatchString) }) != nil {
+		text += earlierNames
+	}
+	first := text
+	if exists(n.snippet()) {
+		first += earlierFormat
+	}
+	err := try(map[string]string{n.conf(): first}, func() error {
+		top, _ := parseNginx(n.Root + NginxSettings) // nginx has the last word
+		if err := n.check(ctx); err != nil || namesSpool(top, n.spool("nginx")) {
+			return err
+		}
+		return fmt.Errorf("the http block of %s must include %s", n.Root+NginxSettings, n.conf())
+	})
+	if err != nil {
+		return err
+	}
+	if err := remove(n.snippet()); err != nil {
+		return err
+	}
+	return write(n.conf(), text)
+}
+
+// checkFit fails if nginx lacks the module, or if the site's own settings would write each request again.
+func (n nginx) checkFit(ctx context.Context, top crossplane.Directives) error {
+	built, err := n.run(ctx, "nginx", "-V")
+	if err != nil {
+		return err
+	}
+	isLoad := func(d *crossplane.Directive) bool {
+		return d.Directive == "load_module" && strings.Contains(strings.Join(d.Args, ""), "treetop")
+	}
+	if !slices.ContainsFunc(top, isLoad) && !strings.Contains(built, "treetop") {
+		return errors.New(NoNginxModule)
+	}
+	if d := n.sitesOwn(top, func(d *crossplane.Directive) bool { return logsToSpool(d, n.spool("nginx")) }); d != nil {
+		return fmt.Errorf("the access_log at %s:%d names the spool, so its requests would count twice: the module counts every block, "+
+			"so take that line out, and run this again before you reload", d.File, d.Line)
+	}
+	return nil
+}
+
+func logsToSpool(d *crossplane.Directive, path string) bool {
+	return d.Directive == "access_log" && len(d.Args) > 0 && resolved(d.Args[0]) == resolved(path)
+}
+
+func namesSpool(top crossplane.Directives, path string) bool {
+	return findDirective(top, func(d *crossplane.Directive) bool {
+		return d.Directive == "treetop_spool" && len(d.Args) > 0 && resolved(d.Args[0]) == resolved(path)
+	}) != nil
+}
+
+// sitesOwn returns a directive of some kind that is not in a file of a set-up's, or nil.
+func (n nginx) sitesOwn(top crossplane.Directives, is func(*crossplane.Directive) bool) *crossplane.Directive {
+	return findDirective(top, func(d *crossplane.Directive) bool {
+		return is(d) && resolved(d.File) != resolved(n.conf()) && resolved(d.File) != resolved(n.snippet())
+	})
+}
+
+// findDirective returns the first directive of some kind at any depth, or nil.
+func findDirective(block crossplane.Directives, is func(*crossplane.Directive) bool) *crossplane.Directive {
+	for _, d := range block {
+		if is(d) {
+			return d
+		} else if inner := findDirective(d.Block, is); inner != nil {
+			return inner
+		}
+	}
+	return nil
+}
+
+// writeModulesSettings stands in for the module's package, where the module was built by hand.
+func (n nginx) writeModulesSettings() error {
+	for name, packaged := range map[string]string{"spool": "nginx", "uncounted": "nginx-uncounted"} {
+		path := n.Root + "/etc/nginx/treetop-module/" + name + ".conf"
+		text, err := n.packaged(packaged)
+		if err == nil && !exists(path) {
+			err = write(path, text)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteNewlyCounted names the blocks that the shipper's log has lacked until now.
+func (n nginx) noteNewlyCounted(top crossplane.Directives) {
+	log := n.followed
+	if namesLog(top, n.spool("nginx")) {
+		log = n.spool("nginx")
+	} else if log == "" {
+		return
+	}
+	bypasses, _ := Bypasses(n.Root+NginxSettings, log) // nginx's own test reports a failure
+	for _, b := range bypasses {
+		n.note("From now on %s is counted too. To leave it out, add %q to it, and reload nginx.", b, NginxUncounted)
+	}
+}
+
+// uninstall also takes out the settings from before the module.
+func (n nginx) uninstall(ctx context.Context) error {
+	top, _ := parseNginx(n.Root + NginxSettings) // what can be read must do
+	text, missing := os.ReadFile(n.conf())
+	if err := errors.Join(n.noteSubrequests(top), remove(n.snippet()), remove(n.conf())); err != nil || missing != nil || n.check(ctx) == nil {
+		return err
+	}
+	n.note("nginx's other settings may use names from %s, so those stay. Take out each line that has one, and then delete it.", n.conf())
+	names := logFormat.ReplaceAllString(loggingLine.ReplaceAllString(string(text), ""), "$1 '';")
+	return write(n.conf(), "# Delete this once no other file of nginx's uses these names.\n"+names)
+}
+
+// CheckNginxsSpool says why an nginx that starts from some settings would not write each request
+// to a spool just once, or returns nil. It changes nothing.
+func CheckNginxsSpool(settings, path string) error {
+	top, err := parseNginx(settings)
+	if d := findDirective(top, func(d *crossplane.Directive) bool { return logsToSpool(d, path) }); d != nil {
+		return fmt.Errorf("the access_log at %s:%d writes to the spool, which is now the module's job", d.File, d.Line)
+	} else if err == nil && !namesSpool(top, path) {
+		return fmt.Errorf("%s does not give the spool to Treetop's module, so no request is counted", settings)
+	}
+	return err
+}
