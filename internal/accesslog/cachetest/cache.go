@@ -69,12 +69,13 @@ func (c *Cache) Start(site string) *Cache {
 }
 
 func (c *Cache) startNginx(site string) {
-	conf := `daemon off; pid DIR/pid; events {}
+	conf := `load_module ` + NginxModule(c.t) + `; daemon off; pid DIR/pid; events {}
 		http {
 			client_body_temp_path DIR/t; proxy_temp_path DIR/t; fastcgi_temp_path DIR/t;
 			uwsgi_temp_path DIR/t; scgi_temp_path DIR/t;
 			proxy_cache_path DIR/cache keys_zone=all:1m;
-			` + c.Deployed("nginx.conf") + site + `
+			treetop_spool DIR/nginx.spool;
+			` + site + `
 			server { listen ADDRESS; proxy_cache all; location / { proxy_pass http://ORIGIN/; } location /own/ { alias DIR/; } }
 		}`
 	if os.Getuid() == 0 {

@@ -1,0 +1,166 @@
+/* The module's directives, and its hooks into nginx. */
+
+#include "treetop.h"
+
+typedef struct {
+    ngx_open_file_t *spool;
+    ngx_open_file_t *lost;
+} main_conf_t;
+
+typedef struct {
+    ngx_flag_t count;
+} loc_conf_t;
+
+static ngx_http_output_header_filter_pt next_header_filter;
+
+/* Set in a worker whose settings name a spool. */
+static ngx_flag_t is_on;
+
+ngx_flag_t
+treetop_is_counted(ngx_http_request_t *r)
+{
+    const loc_conf_t *conf = ngx_http_get_module_loc_conf(r, ngx_http_treetop_module);
+
+    return conf->count;
+}
+
+/* Every reply passes here first, that of a subrequest too, whether or not it is ever finished. */
+static ngx_int_t
+header_filter(ngx_http_request_t *r)
+{
+    if (is_on) {
+        treetop_request_reply(r);
+    }
+    return next_header_filter(r);
+}
+
+static ngx_int_t
+log_handler(ngx_http_request_t *r)
+{
+    if (is_on && r == r->main) {
+        treetop_request_end(r);
+    }
+    return NGX_OK;
+}
+
+static ngx_int_t
+start_process(ngx_cycle_t *cycle)
+{
+    main_conf_t *conf = ngx_http_cycle_get_module_main_conf(cycle, ngx_http_treetop_module);
+
+    is_on = conf && conf->spool && ngx_process != NGX_PROCESS_HELPER;
+    if (is_on) {
+        treetop_spool_start(conf->spool, conf->lost, cycle->log);
+        treetop_requests_start(cycle->log);
+    }
+    return NGX_OK;
+}
+
+static void
+exit_process(ngx_cycle_t *cycle)
+{
+    if (is_on) {
+        treetop_requests_stop();
+        treetop_spool_stop();
+    }
+}
+
+static ngx_int_t
+install_hooks(ngx_conf_t *cf)
+{
+    ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
+    ngx_http_handler_pt *handler = ngx_array_push(&core->phases[NGX_HTTP_LOG_PHASE].handlers);
+
+    if (handler == NULL) {
+        return NGX_ERROR;
+    }
+    *handler = log_handler;
+    next_header_filter = ngx_http_top_header_filter;
+    ngx_http_top_header_filter = header_filter;
+    return NGX_OK;
+}
+
+/* The master opens both files as it does a log, and they are opened again with the logs. */
+static char *
+set_spool(ngx_conf_t *cf, ngx_command_t *cmd, void *data)
+{
+    main_conf_t *conf = data;
+    ngx_str_t *path = (ngx_str_t *) cf->args->elts + 1;
+    ngx_str_t lost;
+
+    if (conf->spool) {
+        return "is duplicate";
+    }
+    if (path->len == 0) {
+        return "needs a path";
+    }
+    lost.len = path->len + sizeof(".lost") - 1;
+    lost.data = ngx_pnalloc(cf->pool, lost.len + 1);
+    if (lost.data == NULL) {
+        return NGX_CONF_ERROR;
+    }
+    ngx_sprintf(lost.data, "%V.lost%Z", path);
+    conf->spool = ngx_conf_open_file(cf->cycle, path);
+    conf->lost = ngx_conf_open_file(cf->cycle, &lost);
+    return conf->spool && conf->lost ? NGX_CONF_OK : NGX_CONF_ERROR;
+}
+
+static void *
+create_main_conf(ngx_conf_t *cf)
+{
+    return ngx_pcalloc(cf->pool, sizeof(main_conf_t));
+}
+
+static void *
+create_loc_conf(ngx_conf_t *cf)
+{
+    loc_conf_t *conf = ngx_palloc(cf->pool, sizeof(loc_conf_t));
+
+    if (conf) {
+        conf->count = NGX_CONF_UNSET;
+    }
+    return conf;
+}
+
+static char *
+merge_loc_conf(ngx_conf_t *cf, void *parent, void *child)
+{
+    const loc_conf_t *outer = parent;
+    loc_conf_t *conf = child;
+
+    ngx_conf_merge_value(conf->count, outer->count, 1);
+    return NGX_CONF_OK;
+}
+
+static ngx_command_t commands[] = {
+    {
+        .name = ngx_string("treetop_spool"),
+        .type = NGX_HTTP_MAIN_CONF | NGX_CONF_TAKE1,
+        .set = set_spool,
+        .conf = NGX_HTTP_MAIN_CONF_OFFSET,
+    },
+    {
+        .name = ngx_string("treetop_count"),
+        .type = NGX_HTTP_SRV_CONF | NGX_HTTP_LOC_CONF | NGX_HTTP_LIF_CONF | NGX_CONF_FLAG,
+        .set = ngx_conf_set_flag_slot,
+        .conf = NGX_HTTP_LOC_CONF_OFFSET,
+        .offset = offsetof(loc_conf_t, count),
+    },
+    ngx_null_command,
+};
+
+static ngx_http_module_t context = {
+    .postconfiguration = install_hooks,
+    .create_main_conf = create_main_conf,
+    .create_loc_conf = create_loc_conf,
+    .merge_loc_conf = merge_loc_conf,
+};
+
+ngx_module_t ngx_http_treetop_module = {
+    NGX_MODULE_V1,
+    .ctx = &context,
+    .commands = commands,
+    .type = NGX_HTTP_MODULE,
+    .init_process = start_process,
+    .exit_process = exit_process,
+};

@@ -1,0 +1,270 @@
+/* Keeps what is known of each client's request, and writes its lines. */
+
+#include "treetop.h"
+
+/* How often the requests that are under way tell what they have fetched. */
+#define PROGRESS_MSEC 2000
+
+/* More than a line takes without the text of its quoted fields. */
+#define LINE_ROOM 512
+
+/* A client's request. It lives in that request's pool, as all its subrequests do. */
+typedef struct {
+    ngx_queue_t link;
+    ngx_http_request_t *r;
+    treetop_fetch_t *fetches;
+    off_t cached;   /* the size of the cached bodies that the reply is made of */
+    off_t reported; /* the fetched bytes that its lines have given so far */
+    unsigned hit : 1;
+    unsigned ended : 1;
+} request_t;
+
+static ngx_queue_t under_way;
+static ngx_event_t progress;
+
+static void
+forget(void *data)
+{
+    request_t *t = data;
+
+    ngx_queue_remove(&t->link);
+}
+
+/* An internal redirect clears a module's context, so the pool's cleanups have the record too. */
+static request_t *
+find(ngx_http_request_t *r)
+{
+    request_t *t = ngx_http_get_module_ctx(r->main, ngx_http_treetop_module);
+
+    for (ngx_pool_cleanup_t *c = r->main->pool->cleanup; t == NULL && c; c = c->next) {
+        if (c->handler == forget) {
+            t = c->data;
+            ngx_http_set_ctx(r->main, t, ngx_http_treetop_module);
+        }
+    }
+    return t;
+}
+
+static request_t *
+find_or_add(ngx_http_request_t *r)
+{
+    ngx_pool_cleanup_t *cleanup;
+    request_t *t = find(r);
+
+    if (t) {
+        return t;
+    }
+    cleanup = ngx_pool_cleanup_add(r->main->pool, sizeof(request_t));
+    if (cleanup == NULL) {
+        treetop_spool_lose();
+        return NULL;
+    }
+    cleanup->handler = forget;
+    t = cleanup->data;
+    *t = (request_t){.r = r->main};
+    ngx_queue_insert_tail(&under_way, &t->link);
+    ngx_http_set_ctx(r->main, t, ngx_http_treetop_module);
+    return t;
+}
+
+treetop_fetch_t *
+treetop_request_fetches(ngx_http_request_t *r)
+{
+    return find(r)->fetches;
+}
+
+/* Takes at most 3 + 4 * text->len bytes. */
+static u_char *
+quote(u_char *p, const ngx_str_t *text)
+{
+    *p++ = ' ';
+    *p++ = '"';
+    for (size_t i = 0; i < text->len; i++) {
+        u_char c = text->data[i];
+
+        if (c < ' ' || c > '~' || c == '"' || c == '\\') {
+            p = ngx_sprintf(p, "\\x%02Xd", (int) c);
+        } else {
+            *p++ = c;
+        }
+    }
+    *p++ = '"';
+    return p;
+}
+
+static ngx_msec_t
+fetch_msec(const ngx_http_request_t *r)
+{
+    ngx_msec_t total = 0;
+    const ngx_http_upstream_state_t *tries = r->upstream_states->elts;
+
+    for (ngx_uint_t i = 0; i < r->upstream_states->nelts; i++) {
+        if (tries[i].response_time != (ngx_msec_t) -1) {
+            total += tries[i].response_time;
+        } else if (r->upstream) {
+            total += ngx_current_msec - r->upstream->start_time;
+        }
+    }
+    return total;
+}
+
+/* Writes the fields that only a request's last line has. */
+static u_char *
+describe_reply(u_char *p, const request_t *t, ngx_uint_t status)
+{
+    const ngx_http_request_t *r = t->r;
+    const ngx_http_upstream_t *u = r->upstream;
+    off_t sent = r->connection->sent - (off_t) r->header_size;
+    ngx_flag_t asked = r->upstream_states && r->upstream_states->nelts;
+    const char *source = asked ? "miss" : "own";
+
+    p = ngx_sprintf(p, " %O %03ui %O %s %O", t->reported, status, ngx_max(sent, 0),
+                    t->hit ? "hit" : source, t->cached);
+    if (u && u->cache_status) {
+        p = ngx_sprintf(p, " cache=%V", &ngx_http_cache_status[u->cache_status - 1]);
+    }
+    if (asked) {
+        p = ngx_sprintf(p, " cacheable=%d fetch_ms=%M", u && u->cacheable && u->buffering,
+                        fetch_msec(r));
+    }
+    return p;
+}
+
+/* Writes a request's last line if it has ended, and otherwise what it has fetched since its latest. */
+static void
+write_line(request_t *t, ngx_uint_t status)
+{
+    u_char small[2048], *line = small, *p;
+    ngx_http_request_t *r = t->r;
+    const ngx_time_t *now = ngx_timeofday();
+    const ngx_http_core_srv_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_core_module);
+    const ngx_str_t *host = r->headers_in.server.len ? &r->headers_in.server : &server->server_name;
+    size_t size = LINE_ROOM + 4 * (r->method_name.len + host->len + r->unparsed_uri.len);
+    off_t fetched = ngx_max(treetop_fetched(t->fetches) - t->reported, 0);
+
+    if ((!t->ended && fetched == 0) || (t->reported == 0 && !treetop_is_counted(r))) {
+        return;
+    }
+    if (size > sizeof(small)) {
+        line = ngx_alloc(size, progress.log);
+        if (line == NULL) {
+            treetop_spool_lose();
+            return;
+        }
+    }
+    p = ngx_sprintf(line, "\ttreetop nginx2%s %T.%03M", t->ended ? "" : "part", now->sec, now->msec);
+    p = quote(p, &r->method_name);
+    p = quote(p, host);
+    p = quote(p, &r->unparsed_uri);
+    p = ngx_sprintf(p, " %O", fetched);
+    if (t->ended) {
+        p = describe_reply(p, t, status);
+    }
+    treetop_spool_append(line, p);
+    t->reported += fetched;
+    if (line != small) {
+        ngx_free(line);
+    }
+}
+
+static ngx_uint_t
+status_of(const ngx_http_request_t *r)
+{
+    return r->err_status ? r->err_status : r->headers_out.status;
+}
+
+/* A cache status outlives a redirect, as by error_page or X-Accel-Redirect, so it is not enough. */
+static ngx_flag_t
+is_from_cache(const ngx_http_request_t *r, const ngx_http_upstream_t *u)
+{
+    switch (u->cache_status) {
+    case NGX_HTTP_CACHE_HIT:
+    case NGX_HTTP_CACHE_STALE:
+    case NGX_HTTP_CACHE_UPDATING:
+    case NGX_HTTP_CACHE_REVALIDATED:
+        return r->cache && r->cache->buf && u->buffer.start == r->cache->buf->start
+               && (u->headers_in.x_accel_redirect == NULL
+                   || u->conf->ignore_headers & NGX_HTTP_UPSTREAM_IGN_XA_REDIRECT);
+    default:
+        return 0;
+    }
+}
+
+/* Notes where the reply comes from whose headers a request or a subrequest is about to send. */
+void
+treetop_request_reply(ngx_http_request_t *r)
+{
+    const ngx_http_upstream_t *u = r->upstream;
+    request_t *t = find_or_add(r);
+
+    if (t == NULL) {
+        return;
+    }
+    if (r->filter_finalize && r == r->main) { /* a filter has put an error in the reply's place */
+        t->hit = 0;
+        t->cached = 0;
+    }
+    if (u == NULL) {
+        return;
+    }
+    if (is_from_cache(r, u)) {
+        if (r->filter_finalize) {
+            return;
+        }
+        t->hit |= r == r->main;
+        if (!r->header_only && !r->background && !r->subrequest_in_memory) {
+            t->cached += r->cache->length - (off_t) r->cache->body_start;
+        }
+    } else if (u->cleanup && u->state && u->peer.connection && !u->header_sent
+               && treetop_fetch_watch(r, &t->fetches) != NGX_OK) {
+        treetop_spool_lose();
+    }
+}
+
+void
+treetop_request_end(ngx_http_request_t *r)
+{
+    request_t *t = find_or_add(r);
+
+    if (t && !t->ended) {
+        t->ended = 1;
+        write_line(t, status_of(r));
+    }
+}
+
+static void
+report_progress(ngx_event_t *ev)
+{
+    for (ngx_queue_t *q = ngx_queue_head(&under_way); q != &under_way; q = ngx_queue_next(q)) {
+        request_t *t = ngx_queue_data(q, request_t, link);
+
+        if (!t->ended) {
+            write_line(t, 0);
+        }
+    }
+    ngx_add_timer(ev, PROGRESS_MSEC);
+}
+
+void
+treetop_requests_start(ngx_log_t *log)
+{
+    ngx_queue_init(&under_way);
+    progress.handler = report_progress;
+    progress.log = log;
+    progress.cancelable = 1;
+    ngx_add_timer(&progress, PROGRESS_MSEC);
+}
+
+/* A worker that is told to stop runs no log phase for the requests that are under way. */
+void
+treetop_requests_stop(void)
+{
+    for (ngx_queue_t *q = ngx_queue_head(&under_way); q != &under_way; q = ngx_queue_next(q)) {
+        request_t *t = ngx_queue_data(q, request_t, link);
+
+        if (!t->ended) {
+            t->ended = 1;
+            write_line(t, t->r->connection->sent ? status_of(t->r) : 0);
+        }
+    }
+}

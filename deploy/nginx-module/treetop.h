@@ -1,0 +1,46 @@
+/*
+ * Treetop's module writes a line to the spool for each request, with all that the request and its
+ * subrequests sent and fetched. It reads no variable, changes no reply, and ignores access_log.
+ * It writes only facts. What they count for is decided in internal/accesslog/nginxmodule.go.
+ * README.md gives the directives and the lines.
+ */
+
+#ifndef TREETOP_H
+#define TREETOP_H
+
+#include <ngx_config.h>
+#include <ngx_core.h>
+#include <ngx_http.h>
+
+extern ngx_module_t ngx_http_treetop_module;
+
+/* module.c: the directives, and the hooks into nginx. */
+
+ngx_flag_t treetop_is_counted(ngx_http_request_t *r);
+
+/* request.c: what is known of each request, and its lines. */
+
+typedef struct treetop_fetch_s treetop_fetch_t;
+
+void treetop_requests_start(ngx_log_t *log);
+void treetop_requests_stop(void);
+void treetop_request_reply(ngx_http_request_t *r);
+void treetop_request_end(ngx_http_request_t *r);
+treetop_fetch_t *treetop_request_fetches(ngx_http_request_t *r);
+
+/* fetch.c: measures the bodies that come from upstream. */
+
+ngx_int_t treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list);
+off_t treetop_fetched(const treetop_fetch_t *list);
+
+/* spool.c: appends lines, reports those that are lost, and holds the worker's lock. */
+
+/* The room that treetop_spool_append needs after a line, for its checksum and its end. */
+#define TREETOP_LINE_END (sizeof(" 01234567 .\n") - 1)
+
+void treetop_spool_start(ngx_open_file_t *spool, ngx_open_file_t *lost, ngx_log_t *log);
+void treetop_spool_stop(void);
+void treetop_spool_append(u_char *line, u_char *end);
+void treetop_spool_lose(void);
+
+#endif

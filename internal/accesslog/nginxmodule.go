@@ -1,0 +1,51 @@
+package accesslog
+
+import (
+	"errors"
+	"slices"
+)
+
+var errLostLines = errors.New("the spool has refused some of nginx's lines, as a full disk does")
+
+var moduleOutcomes = map[string]outcome{"hit": hit, "miss": miss, "own": local}
+
+// readNginxModule reads a line of Treetop's module for nginx, from the name of its format on.
+// deploy/nginx-module/README.md gives the fields.
+func (p *Parser) readNginxModule(format, line string) error {
+	line, err := cutChecksum(line)
+	if err != nil {
+		return err
+	}
+	fields, _ := p.split(line)
+	if i := slices.IndexFunc(fields, func(f field) bool { return f.label != "" }); i >= 0 {
+		fields = fields[:i] // the labelled fields come last, and no counter needs them
+	}
+	e := &p.entry
+	if len(fields) > 1 {
+		e.ended = parseTime(fields[1].text)
+	}
+	switch {
+	case format == "nginx2lost":
+		return errLostLines
+	case format == "nginx2part" && len(fields) == 6:
+		e.part = true
+	case format != "nginx2" || len(fields) != 11:
+		return errUnfit
+	}
+	var ok bool
+	e.method, e.host, e.url, e.escaped = fields[2].text, fields[3].text, fields[4].text, true
+	if e.fetched, ok = number(fields[5].text); !ok {
+		return errBadNumber
+	} else if e.part {
+		return nil
+	}
+	e.status, e.size, e.outcome = some(fields[7].text), some(fields[8].text), moduleOutcomes[fields[9].text]
+	fetchedEarlier, ok1 := number(fields[6].text)
+	sent, ok2 := number(e.size.text)
+	cached, ok3 := number(fields[10].text)
+	if !ok1 || !ok2 || !ok3 {
+		return errBadNumber
+	}
+	e.saved = min(less(sent, fetchedEarlier+e.fetched), cached)
+	return nil
+}
