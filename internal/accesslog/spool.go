@@ -27,11 +27,13 @@ func endOfSpoolRecord(line []byte) int {
 func (p *Parser) readSpool(line string) error {
 	p.setTrait(isSpool, 1)
 	p.entry.measured = true
-	line, whole := strings.CutSuffix(line, spoolEnd)
-	format, line, _ := strings.Cut(line, " ")
+	all, whole := strings.CutSuffix(line, spoolEnd)
+	format, line, _ := strings.Cut(all, " ")
 	switch {
 	case !whole:
 		return ErrTorn
+	case strings.HasPrefix(format, "nginx2"):
+		return p.readNginxModule(format, all)
 	case format == "nginx1":
 		return p.readNginxSpool(line)
 	case format == "varnish1":
