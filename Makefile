@@ -49,6 +49,7 @@ generate:
 	go generate ./...
 
 # Static Linux binaries, Debian packages, the notices of the code that they contain, and checksums.
+# nginx's module is built only for this machine's nginx and architecture. The last lines name what is left out.
 # The commit is part of the version, and apt upgrades only to a higher one, so it is stamped whatever GOFLAGS says.
 dist:
 	go build -buildvcs=true -o bin/treetop ./cmd/treetop
@@ -61,7 +62,10 @@ dist:
 		ARCH=$$arch VERSION=$$(bin/treetop --version | cut -d' ' -f3) $(NFPM) package -f deploy/package/nfpm.yaml -p deb -t dist || exit 1; \
 	done
 	rm -r dist/changelog.gz dist/manual
-	cd dist && sha256sum treetop* NOTICES > SHA256SUMS
+	@for arch in $(ARCHES); do \
+		deploy/package/nginx-module $$arch $$(bin/treetop --version | cut -d' ' -f3) dist/nginx || [ $$? = 3 ] || exit 1; \
+	done
+	@cd dist && find * -type f ! -name SHA256SUMS | sort | xargs sha256sum > SHA256SUMS
 
 clean:
 	rm -rf bin dist

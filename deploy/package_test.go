@@ -46,6 +46,12 @@ func TestTheUnitsRestartWhateverTheStatus(t *testing.T) {
 	}
 }
 
+func TestTheKeeperMayReadSettingsInHomeFolders(t *testing.T) {
+	if text := read(t, "systemd/treetop-spool@.service.d/processes.conf"); !strings.Contains(text, "\nProtectHome=read-only\n") {
+		t.Errorf("its last drop-in is:\n%s", text)
+	}
+}
+
 func TestTheShippersReadTheTokenThatJoiningMakes(t *testing.T) {
 	if unit := read(t, "systemd/treetop-ship@.service"); !strings.Contains(unit, "\nEnvironmentFile=-/etc/treetop/ship.env\n") {
 		t.Errorf("the unit is:\n%s", unit)

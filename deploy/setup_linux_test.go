@@ -227,28 +227,27 @@ func (s *shop) awaitClosed(path string) {
 	})
 }
 
-func TestAMoveRefusesToLeaveAServerBehind(t *testing.T) {
+func TestAMoveLeavesNoBlockBehind(t *testing.T) {
 	t.Parallel()
 	s := following(t, "nginx", "")
-	server := "server { listen " + s.host + ":7173; server_name blog.example; access_log /var/log/nginx/access.log treetop; "
-	s.write("/etc/nginx/conf.d/z.conf", server+"}")
-	if err := s.machine().Setup(t.Context(), "nginx"); err == nil || !strings.Contains(err.Error(), "blog.example") {
-		t.Fatalf("the move ended with %v", err)
-	}
-	refused := s.serve("refused", 100)
-	s.expectCounted(refused)
-	s.write("/etc/nginx/conf.d/z.conf", server+"include treetop/*.conf; }")
+	s.addLocation("own", "access_log /var/log/nginx/access.log treetop;")
+	s.addLocation("some", "access_log /var/log/nginx/access.log treetop if=$uri;")
+	s.reloadNginx()
+	own, some := s.visitEachOnce("own"), s.visitEachOnce("some")
 	s.must(s.machine().Setup(t.Context(), "nginx"))
-	s.expectCounted(refused, s.serve("moved", 100))
+	after := s.serve("after", 500)
+	own.end()
+	some.end()
+	s.expectCounted(own, some, after)
 }
 
 func TestACacheOutlivesThePackage(t *testing.T) {
 	eachCache(t, func(t *testing.T, cache string) {
 		s := newShop(t, cache)
-		s.open()
-		s.expectCounted(s.serve("before", 100))
 		s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+
 			":7173; server_name blog.example; access_log /var/log/nginx/blog.log combined if=$treetop_is_request; include treetop/*.conf; }")
+		s.open()
+		s.expectCounted(s.serve("before", 100))
 		s.must(s.machine().Remove(t.Context(), cache))
 		s.awaitClosed(s.spool)
 		s.stop(branch)

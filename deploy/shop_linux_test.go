@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/spool/setup"
 )
@@ -102,6 +103,10 @@ func newShop(t *testing.T, cache string) *shop {
 	}
 	s.write("/usr/share/treetop/spool/"+cache+".conf", read(t, "caches/"+cache+".conf"))
 	s.writeDebiansSettings()
+	if cache == "nginx" {
+		s.write("/usr/share/treetop/spool/nginx-uncounted.conf", read(t, "caches/nginx-uncounted.conf"))
+		s.write(loadModuleFile, "load_module "+cachetest.NginxModule(t)+";")
+	}
 	s.write("/roster.csv", "name,kbps\nleeds,100000\n")
 	for _, line := range []string{"pki init --dir pki", "pki issue --dir pki leeds"} {
 		s.must(s.command(append([]string{s.binary}, strings.Fields(line)...)).Run())
@@ -112,7 +117,7 @@ func newShop(t *testing.T, cache string) *shop {
 func (s *shop) writeDebiansSettings() {
 	user := map[bool]string{true: "user root;"}[os.Getuid() == 0]
 	s.write("/etc/nginx/nginx.conf", user+`
-		daemon off; pid /run/nginx.pid; worker_processes 2; events {}
+		daemon off; pid /run/nginx.pid; worker_processes 2; include /etc/nginx/modules-enabled/*.conf; events {}
 		http {
 			client_body_temp_path /run/t; proxy_temp_path /run/t; fastcgi_temp_path /run/t;
 			uwsgi_temp_path /run/t; scgi_temp_path /run/t;
@@ -171,7 +176,7 @@ func (s *shop) commandOf(unit string) []string {
 	const workdir = " -n /var/lib/varnish/varnishd "
 	switch unit {
 	case "nginx":
-		return words("nginx -e stderr -c /etc/nginx/nginx.conf")
+		return words("nginx -e stderr -c /etc/nginx/nginx.conf -p", s.root+"/usr/lib/nginx")
 	case "squid":
 		return words("squid -N -d 0 -f /etc/squid/squid.conf -n", filepath.Base(s.root))
 	case "varnish":

@@ -24,18 +24,6 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-func TestABlockThatComesToBypassTheSpoolIsAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "nginx")
-	server := "server { listen " + s.host + ":7173; location /health { access_log off; } "
-	s.write("/etc/nginx/conf.d/z.conf", server+"}")
-	s.open()
-	s.expectCounted(s.serve("before", 100))
-	s.write("/etc/nginx/conf.d/z.conf", server+"location /video { access_log /var/log/nginx/video.log; } }")
-	s.start("nginx")
-	s.expectGap()
-}
-
 func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, "varnish")

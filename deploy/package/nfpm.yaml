@@ -12,7 +12,8 @@ description: |-
   shipping the counts over the caches' slow links. This package has the branch,
   the coordinator, the log shipper and the command line.
 depends: [systemd, procps] # procps has the kill that reloads a coordinator
-recommends: [acl, ca-certificates, logrotate]
+recommends: [ca-certificates, logrotate]
+suggests: [libnginx-mod-http-treetop]
 umask: 0o022
 contents:
   - {src: "dist/treetop-linux-${ARCH}", dst: /usr/bin/treetop, expand: true}
@@ -25,6 +26,8 @@ contents:
   - {src: deploy/package/varnishncsa, dst: /usr/lib/treetop/varnishncsa}
   - {src: deploy/caches/varnishncsa.conf, dst: /usr/lib/systemd/system/treetop-varnishncsa.service.d/command.conf}
   - {src: deploy/caches/nginx.conf, dst: /usr/share/treetop/spool/nginx.conf}
+  - {src: deploy/caches/nginx-uncounted.conf, dst: /usr/share/treetop/spool/nginx-uncounted.conf}
+  - {src: deploy/nginx-module, dst: /usr/share/treetop/nginx-module, type: tree}
   - {src: deploy/caches/squid.conf, dst: /usr/share/treetop/spool/squid.conf}
   - {src: deploy/caches/varnish.conf, dst: /usr/share/treetop/spool/varnish.conf}
   - {src: deploy/caches/treetop.vcl, dst: /usr/share/treetop/spool/treetop.vcl}
