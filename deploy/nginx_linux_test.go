@@ -292,7 +292,7 @@ func TestNginxsOrdinaryLifeIsNoGap(t *testing.T) {
 		s.start("treetop-spool@nginx") // so that it meets each worker anew
 		s.signal("nginx", syscall.SIGUSR1)
 		s.signal("nginx", syscall.SIGHUP)
-		s.serve("between", 100)
+		s.visit("between", 100).end()
 	}
 	v.end()
 	held := finish()
@@ -336,12 +336,12 @@ func TestAMoveToTheModuleCountsEachRequestOnce(t *testing.T) {
 				m.Run = func(ctx context.Context, command ...string) (string, error) {
 					if how != "at once" && command[0] == "nginx" {
 						s.signal("nginx", syscall.SIGHUP)
-						s.serve("between", 500)
+						s.visit("between", 500).end()
 					}
 					return s.run(ctx, command...)
 				}
 				s.must(m.Setup(t.Context(), "nginx"))
-				s.serve("between", 500)
+				s.visit("between", 500).end()
 				inherited.end()
 				included.end()
 				s.expectCounted(inherited, included, finish(), s.serve("health", 10))

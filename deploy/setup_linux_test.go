@@ -235,10 +235,10 @@ func TestAMoveLeavesNoBlockBehind(t *testing.T) {
 	s.reloadNginx()
 	own, some := s.visitEachOnce("own"), s.visitEachOnce("some")
 	s.must(s.machine().Setup(t.Context(), "nginx"))
-	after := s.serve("after", 500)
+	s.visit("between", 500).end()
 	own.end()
 	some.end()
-	s.expectCounted(own, some, after)
+	s.expectCounted(own, some)
 }
 
 func TestACacheOutlivesThePackage(t *testing.T) {

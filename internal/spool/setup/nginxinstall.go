@@ -101,14 +101,10 @@ func (n nginx) install(ctx context.Context) error {
 
 // checkFit fails if nginx lacks the module, or if the site's own settings would write each request again.
 func (n nginx) checkFit(ctx context.Context, top crossplane.Directives) error {
-	built, err := n.run(ctx, "nginx", "-V")
-	if err != nil {
-		return err
-	}
 	isLoad := func(d *crossplane.Directive) bool {
 		return d.Directive == "load_module" && strings.Contains(strings.Join(d.Args, ""), "treetop")
 	}
-	if !slices.ContainsFunc(top, isLoad) && !strings.Contains(built, "treetop") {
+	if !slices.ContainsFunc(top, isLoad) && !n.hasModuleBuiltIn(ctx) {
 		return errors.New(NoNginxModule)
 	}
 	if d := n.sitesOwn(top, func(d *crossplane.Directive) bool { return logsToSpool(d, n.spool("nginx")) }); d != nil {
@@ -116,6 +112,17 @@ func (n nginx) checkFit(ctx context.Context, top crossplane.Directives) error {
 			"so take that line out, and run this again before you reload", d.File, d.Line)
 	}
 	return nil
+}
+
+// hasModuleBuiltIn shows nginx a directive with no argument, which it refuses before it opens any file.
+func (n nginx) hasModuleBuiltIn(ctx context.Context) bool {
+	probe := n.Root + "/run/treetop-nginx-probe.conf"
+	if write(probe, "http { treetop_spool; }") != nil {
+		return false
+	}
+	defer os.Remove(probe)
+	said, _ := n.run(ctx, "nginx", "-t", "-c", probe)
+	return strings.Contains(said, "invalid number of arguments")
 }
 
 func logsToSpool(d *crossplane.Directive, path string) bool {
