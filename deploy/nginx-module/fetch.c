@@ -9,15 +9,14 @@
 
 #include "treetop.h"
 
-/* A reply whose headers nginx has accepted. It lives in the pool that a request and its subrequests share. */
+/* A reply from upstream. It lives in the pool that a request shares with its subrequests. */
 struct treetop_fetch_s {
     treetop_fetch_t *next;
     ngx_http_upstream_t *u;
-    off_t early;    /* the bytes that came with the headers */
-    off_t headers;  /* all else that had come by then */
-    off_t framing;  /* what the pipe's filter has stripped */
-    off_t streamed; /* what the filter of an unbuffered reply has passed */
-    ngx_flag_t began;
+    off_t early;   /* the bytes that came with the headers */
+    off_t headers; /* all else that had come by then */
+    off_t raw;     /* what the filter has been given */
+    off_t body;    /* what it has made of that */
 
     /* What the upstream module had installed. */
     ngx_int_t (*init)(void *data);
@@ -54,10 +53,11 @@ pipe_filter(ngx_event_pipe_t *p, ngx_buf_t *b)
 {
     treetop_fetch_t *f = fetch_of_pipe(p);
     ngx_chain_t **added = p->in ? p->last_in : &p->in;
-    off_t raw = b->last - b->pos;
-    ngx_int_t rc = f->pipe_filter(p, b);
+    ngx_int_t rc;
 
-    f->framing += raw - size_of_chain(*added);
+    f->raw += b->last - b->pos;
+    rc = f->pipe_filter(p, b);
+    f->body += size_of_chain(*added);
     return rc;
 }
 
@@ -69,7 +69,6 @@ pipe_init(void *data)
     treetop_fetch_t *f = fetch_of_pipe(p);
     ngx_int_t rc = f->init ? f->init(data) : NGX_OK;
 
-    f->began = 1;
     f->pipe_filter = p->input_filter;
     p->input_filter = pipe_filter;
     return rc;
@@ -82,7 +81,8 @@ stream_filter(void *data, ssize_t bytes)
     off_t before = size_of_chain(f->u->out_bufs);
     ngx_int_t rc = f->stream_filter(f->stream_data, bytes);
 
-    f->streamed += size_of_chain(f->u->out_bufs) - before;
+    f->raw += bytes;
+    f->body += size_of_chain(f->u->out_bufs) - before;
     return rc;
 }
 
@@ -94,14 +94,16 @@ stream_init(void *data)
 
     f->u->input_filter_ctx = f->stream_data;
     rc = f->init(f->stream_data);
-    f->began = 1;
     f->stream_filter = f->u->input_filter;
     f->u->input_filter = stream_filter;
     f->u->input_filter_ctx = f;
     return rc;
 }
 
-/* Adds the fetch whose headers r is about to send to a list, unless it is there already. */
+/*
+ * Adds the fetch whose headers r is about to send to a list, unless it is there already.
+ * The filter is wrapped only after its init has run, since that may choose another.
+ */
 ngx_int_t
 treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list)
 {
@@ -111,17 +113,9 @@ treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list)
     if (u->input_filter_init == pipe_init || u->input_filter_init == stream_init) {
         return NGX_OK;
     }
-    if (u->buffering && (u->pipe == NULL || u->pipe->input_ctx != r)) {
-        return NGX_ERROR; /* no module of nginx's own has such a pipe */
-    }
     f = ngx_pcalloc(r->pool, sizeof(treetop_fetch_t));
     if (f == NULL) {
         return NGX_ERROR;
-    }
-    if (!u->buffering && u->input_filter == NULL) {
-        u->input_filter_init = ngx_http_upstream_non_buffered_filter_init;
-        u->input_filter = ngx_http_upstream_non_buffered_filter;
-        u->input_filter_ctx = r;
     }
     f->u = u;
     f->early = u->buffer.last - u->buffer.pos;
@@ -129,9 +123,9 @@ treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list)
     f->init = u->input_filter_init;
     f->next = *list;
     *list = f;
-    if (u->buffering) {
+    if (u->buffering && u->pipe && u->pipe->input_ctx == r) {
         u->input_filter_init = pipe_init;
-    } else {
+    } else if (!u->buffering && u->input_filter) {
         f->stream_data = u->input_filter_ctx;
         u->input_filter_init = stream_init;
         u->input_filter_ctx = f;
@@ -139,16 +133,36 @@ treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list)
     return NGX_OK;
 }
 
+/* Chunks, FastCGI's records or HTTP/2's frames. Only modules of the last preserve their output. */
+static ngx_flag_t
+has_framing(const ngx_http_upstream_t *u)
+{
+    static const ngx_str_t fastcgi = ngx_string("fastcgi://");
+
+    return u->headers_in.chunked || u->conf->preserve_output
+           || (u->schema.len == fastcgi.len
+               && ngx_memcmp(u->schema.data, fastcgi.data, fastcgi.len) == 0);
+}
+
+/*
+ * nginx may hold up to one buffer that it has read and not filtered, and drops that if it hangs up.
+ * With no framing it is all body. Otherwise it is left out, like what is still in the socket.
+ */
 static off_t
 body_bytes(const treetop_fetch_t *f)
 {
-    if (f->u->upgrade) {
-        return f->u->state->bytes_received - f->headers;
+    const ngx_http_upstream_t *u = f->u;
+    off_t received = u->buffering && u->pipe ? u->pipe->read_length : u->state->response_length;
+    off_t promised = u->headers_in.content_length_n;
+    off_t body = f->body + ngx_max(received, f->early) - f->raw;
+
+    if (u->upgrade) {
+        return u->state->bytes_received - f->headers;
     }
-    if (!f->began) {
-        return f->early;
+    if (has_framing(u)) {
+        return f->body;
     }
-    return f->pipe_filter ? f->u->pipe->read_length - f->framing : f->streamed;
+    return promised >= 0 ? ngx_min(body, promised) : body;
 }
 
 off_t

@@ -56,11 +56,24 @@ start_process(ngx_cycle_t *cycle)
     return NGX_OK;
 }
 
+/* With 'master_process off' a reload starts no process, and frees the settings that this one has.
+ */
+static ngx_int_t
+take_new_settings(ngx_cycle_t *cycle)
+{
+    if (!is_on) {
+        return NGX_OK;
+    }
+    treetop_requests_stop();
+    treetop_spool_stop();
+    return start_process(cycle);
+}
+
 static void
 exit_process(ngx_cycle_t *cycle)
 {
     if (is_on) {
-        treetop_requests_stop();
+        treetop_requests_cut_off();
         treetop_spool_stop();
     }
 }
@@ -161,6 +174,7 @@ ngx_module_t ngx_http_treetop_module = {
     .ctx = &context,
     .commands = commands,
     .type = NGX_HTTP_MODULE,
+    .init_module = take_new_settings,
     .init_process = start_process,
     .exit_process = exit_process,
 };

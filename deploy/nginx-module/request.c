@@ -8,18 +8,27 @@
 /* More than a line takes without the text of its quoted fields. */
 #define LINE_ROOM 512
 
+/* The reply that a request or a subrequest has begun to send. */
+typedef struct {
+    const ngx_http_request_t *r;
+    const ngx_http_upstream_t *u;
+    const char *source;
+    off_t cached; /* the size of its body, if that comes from the cache */
+} reply_t;
+
 /* A client's request. It lives in that request's pool, as all its subrequests do. */
 typedef struct {
     ngx_queue_t link;
     ngx_http_request_t *r;
     treetop_fetch_t *fetches;
-    off_t cached;   /* the size of the cached bodies that the reply is made of */
+    reply_t reply;
+    reply_t part;   /* that of its latest subrequest */
+    off_t cached;   /* the size of the cached bodies that the whole reply is made of */
     off_t reported; /* the fetched bytes that its lines have given so far */
-    unsigned hit : 1;
-    unsigned ended : 1;
+    ngx_flag_t ended;
 } request_t;
 
-static ngx_queue_t under_way;
+static ngx_queue_t under_way = {&under_way, &under_way};
 static ngx_event_t progress;
 
 static void
@@ -56,7 +65,7 @@ find_or_add(ngx_http_request_t *r)
     }
     cleanup = ngx_pool_cleanup_add(r->main->pool, sizeof(request_t));
     if (cleanup == NULL) {
-        treetop_spool_lose();
+        treetop_spool_lose(NGX_ENOMEM);
         return NULL;
     }
     cleanup->handler = forget;
@@ -92,6 +101,19 @@ quote(u_char *p, const ngx_str_t *text)
     return p;
 }
 
+static ngx_flag_t
+has_asked_upstream(const ngx_http_request_t *r)
+{
+    return r->upstream_states && r->upstream_states->nelts;
+}
+
+/* Where a reply comes from that is not from the cache. */
+static const char *
+miss_or_own(const ngx_http_request_t *r)
+{
+    return has_asked_upstream(r) ? "miss" : "own";
+}
+
 static ngx_msec_t
 fetch_msec(const ngx_http_request_t *r)
 {
@@ -115,22 +137,22 @@ describe_reply(u_char *p, const request_t *t, ngx_uint_t status)
     const ngx_http_request_t *r = t->r;
     const ngx_http_upstream_t *u = r->upstream;
     off_t sent = r->connection->sent - (off_t) r->header_size;
-    ngx_flag_t asked = r->upstream_states && r->upstream_states->nelts;
-    const char *source = asked ? "miss" : "own";
+    const char *source = t->reply.source ? t->reply.source : miss_or_own(r);
 
-    p = ngx_sprintf(p, " %O %03ui %O %s %O", t->reported, status, ngx_max(sent, 0),
-                    t->hit ? "hit" : source, t->cached);
+    p = ngx_sprintf(p, " %O %03ui %O %s %O", t->reported, status, ngx_max(sent, 0), source,
+                    t->cached);
     if (u && u->cache_status) {
         p = ngx_sprintf(p, " cache=%V", &ngx_http_cache_status[u->cache_status - 1]);
     }
-    if (asked) {
+    if (has_asked_upstream(r)) {
         p = ngx_sprintf(p, " cacheable=%d fetch_ms=%M", u && u->cacheable && u->buffering,
                         fetch_msec(r));
     }
     return p;
 }
 
-/* Writes a request's last line if it has ended, and otherwise what it has fetched since its latest. */
+/* Writes a request's last line if it has ended, and otherwise what it has fetched since its latest.
+ */
 static void
 write_line(request_t *t, ngx_uint_t status)
 {
@@ -140,19 +162,21 @@ write_line(request_t *t, ngx_uint_t status)
     const ngx_http_core_srv_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_core_module);
     const ngx_str_t *host = r->headers_in.server.len ? &r->headers_in.server : &server->server_name;
     size_t size = LINE_ROOM + 4 * (r->method_name.len + host->len + r->unparsed_uri.len);
-    off_t fetched = ngx_max(treetop_fetched(t->fetches) - t->reported, 0);
+    off_t fetched = treetop_fetched(t->fetches) - t->reported;
 
+    fetched = ngx_max(fetched, 0);
     if ((!t->ended && fetched == 0) || (t->reported == 0 && !treetop_is_counted(r))) {
         return;
     }
     if (size > sizeof(small)) {
-        line = ngx_alloc(size, progress.log);
+        line = ngx_alloc(size, ngx_cycle->log);
         if (line == NULL) {
-            treetop_spool_lose();
+            treetop_spool_lose(NGX_ENOMEM);
             return;
         }
     }
-    p = ngx_sprintf(line, "\ttreetop nginx2%s %T.%03M", t->ended ? "" : "part", now->sec, now->msec);
+    p = ngx_sprintf(line, "\ttreetop nginx2%s %T.%03M", t->ended ? "" : "part", now->sec,
+                    now->msec);
     p = quote(p, &r->method_name);
     p = quote(p, host);
     p = quote(p, &r->unparsed_uri);
@@ -173,21 +197,30 @@ status_of(const ngx_http_request_t *r)
     return r->err_status ? r->err_status : r->headers_out.status;
 }
 
+static ngx_flag_t
+has_status_of_a_hit(const ngx_http_upstream_t *u)
+{
+    return u->cache_status == NGX_HTTP_CACHE_HIT || u->cache_status == NGX_HTTP_CACHE_STALE
+           || u->cache_status == NGX_HTTP_CACHE_UPDATING
+           || u->cache_status == NGX_HTTP_CACHE_REVALIDATED;
+}
+
 /* A cache status outlives a redirect, as by error_page or X-Accel-Redirect, so it is not enough. */
 static ngx_flag_t
 is_from_cache(const ngx_http_request_t *r, const ngx_http_upstream_t *u)
 {
-    switch (u->cache_status) {
-    case NGX_HTTP_CACHE_HIT:
-    case NGX_HTTP_CACHE_STALE:
-    case NGX_HTTP_CACHE_UPDATING:
-    case NGX_HTTP_CACHE_REVALIDATED:
-        return r->cache && r->cache->buf && u->buffer.start == r->cache->buf->start
-               && (u->headers_in.x_accel_redirect == NULL
-                   || u->conf->ignore_headers & NGX_HTTP_UPSTREAM_IGN_XA_REDIRECT);
-    default:
-        return 0;
-    }
+    return has_status_of_a_hit(u) && r->cache && r->cache->buf
+           && u->buffer.start == r->cache->buf->start
+           && (u->headers_in.x_accel_redirect == NULL
+               || u->conf->ignore_headers & NGX_HTTP_UPSTREAM_IGN_XA_REDIRECT);
+}
+
+/* An upstream that has failed, or whose reply was intercepted, is closed by now. */
+static ngx_flag_t
+is_from_upstream(const ngx_http_upstream_t *u)
+{
+    return !has_status_of_a_hit(u) && u->cleanup && u->state && u->peer.connection
+           && !u->header_sent;
 }
 
 /* Notes where the reply comes from whose headers a request or a subrequest is about to send. */
@@ -196,28 +229,26 @@ treetop_request_reply(ngx_http_request_t *r)
 {
     const ngx_http_upstream_t *u = r->upstream;
     request_t *t = find_or_add(r);
+    reply_t *reply;
 
     if (t == NULL) {
         return;
     }
-    if (r->filter_finalize && r == r->main) { /* a filter has put an error in the reply's place */
-        t->hit = 0;
-        t->cached = 0;
+    reply = r == r->main ? &t->reply : &t->part;
+    if (reply->r == r) { /* a filter has refused the earlier reply, and this is the error page */
+        t->cached -= reply->cached;
+        u = u == reply->u ? NULL : u;
     }
-    if (u == NULL) {
-        return;
-    }
-    if (is_from_cache(r, u)) {
-        if (r->filter_finalize) {
-            return;
-        }
-        t->hit |= r == r->main;
+    *reply = (reply_t){.r = r, .u = r->upstream, .source = miss_or_own(r)};
+
+    if (u && is_from_cache(r, u)) {
+        reply->source = "hit";
         if (!r->header_only && !r->background && !r->subrequest_in_memory) {
-            t->cached += r->cache->length - (off_t) r->cache->body_start;
+            reply->cached = r->cache->length - (off_t) r->cache->body_start;
+            t->cached += reply->cached;
         }
-    } else if (u->cleanup && u->state && u->peer.connection && !u->header_sent
-               && treetop_fetch_watch(r, &t->fetches) != NGX_OK) {
-        treetop_spool_lose();
+    } else if (u && is_from_upstream(u) && treetop_fetch_watch(r, &t->fetches) != NGX_OK) {
+        treetop_spool_lose(NGX_ENOMEM);
     }
 }
 
@@ -248,16 +279,23 @@ report_progress(ngx_event_t *ev)
 void
 treetop_requests_start(ngx_log_t *log)
 {
-    ngx_queue_init(&under_way);
     progress.handler = report_progress;
     progress.log = log;
     progress.cancelable = 1;
     ngx_add_timer(&progress, PROGRESS_MSEC);
 }
 
-/* A worker that is told to stop runs no log phase for the requests that are under way. */
 void
 treetop_requests_stop(void)
+{
+    if (progress.timer_set) {
+        ngx_del_timer(&progress);
+    }
+}
+
+/* A worker that is told to stop runs no log phase for the requests that are under way. */
+void
+treetop_requests_cut_off(void)
 {
     for (ngx_queue_t *q = ngx_queue_head(&under_way); q != &under_way; q = ngx_queue_next(q)) {
         request_t *t = ngx_queue_data(q, request_t, link);

@@ -13,11 +13,17 @@ static ngx_uint_t lost_lines; /* those that no line of the spool tells of yet */
 static ngx_event_t upkeep;
 
 /* One write, so that the lines of several workers cannot mix. */
-static ngx_flag_t
+static ngx_err_t
 write_line(u_char *line, u_char *end)
 {
+    ssize_t written;
+
     end = ngx_sprintf(end, " %08xD .\n", ngx_crc32_long(line, end - line));
-    return ngx_write_fd(spool->fd, line, end - line) == end - line;
+    written = ngx_write_fd(spool->fd, line, end - line);
+    if (written == -1) {
+        return ngx_errno;
+    }
+    return written < end - line ? NGX_ENOSPC : 0;
 }
 
 static void
@@ -32,7 +38,7 @@ report_lost_lines(void)
         return;
     }
     end = ngx_sprintf(line, "\ttreetop nginx2lost %T.%03M %ui", now->sec, now->msec, lost_lines);
-    if (write_line(line, end)) {
+    if (write_line(line, end) == 0) {
         lost_lines = 0;
     }
 }
@@ -42,10 +48,8 @@ report_lost_lines(void)
  * loss is also noted in the length and the time of SPOOL.lost, which take no room on a disk.
  */
 void
-treetop_spool_lose(void)
+treetop_spool_lose(ngx_err_t cause)
 {
-    ngx_err_t cause = ngx_errno;
-
     if (lost_lines++ == 0) {
         ngx_log_error(NGX_LOG_ALERT, upkeep.log, cause, "treetop: \"%V\" lacks a line",
                       &spool->name);
@@ -60,10 +64,10 @@ treetop_spool_lose(void)
 void
 treetop_spool_append(u_char *line, u_char *end)
 {
-    if (write_line(line, end)) {
-        report_lost_lines();
-    } else {
-        treetop_spool_lose();
+    ngx_err_t err = write_line(line, end);
+
+    if (err) {
+        treetop_spool_lose(err);
     }
 }
 
@@ -90,6 +94,9 @@ keep_up(ngx_event_t *ev)
 static void
 lock_again_soon(ngx_open_file_t *file, ngx_log_t *log)
 {
+    if (upkeep.timer_set) { /* nginx does not move a timer by less than 300 ms */
+        ngx_del_timer(&upkeep);
+    }
     ngx_add_timer(&upkeep, 0);
 }
 
@@ -109,4 +116,7 @@ void
 treetop_spool_stop(void)
 {
     report_lost_lines();
+    if (upkeep.timer_set) {
+        ngx_del_timer(&upkeep);
+    }
 }

@@ -24,6 +24,7 @@ typedef struct treetop_fetch_s treetop_fetch_t;
 
 void treetop_requests_start(ngx_log_t *log);
 void treetop_requests_stop(void);
+void treetop_requests_cut_off(void);
 void treetop_request_reply(ngx_http_request_t *r);
 void treetop_request_end(ngx_http_request_t *r);
 treetop_fetch_t *treetop_request_fetches(ngx_http_request_t *r);
@@ -41,6 +42,6 @@ off_t treetop_fetched(const treetop_fetch_t *list);
 void treetop_spool_start(ngx_open_file_t *spool, ngx_open_file_t *lost, ngx_log_t *log);
 void treetop_spool_stop(void);
 void treetop_spool_append(u_char *line, u_char *end);
-void treetop_spool_lose(void);
+void treetop_spool_lose(ngx_err_t cause);
 
 #endif
