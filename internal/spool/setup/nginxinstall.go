@@ -45,11 +45,7 @@ const NoNginxModule = `nginx does not load Treetop's module, which writes the sp
 const NginxPlainFormat = `log_format treetop '$remote_addr - $remote_user [$time_local] "$request_method $scheme://$host$request_uri $server_protocol" ` +
 	`$status $body_bytes_sent "$http_referer" "$http_user_agent" cache=$upstream_cache_status';`
 
-var (
-	earlierName = regexp.MustCompile(`(?i)\$\{?treetop_(is_request|note_fetch)\b`)
-	logFormat   = regexp.MustCompile(`(?ms)^(log_format \S+) .*?;$`)
-	loggingLine = regexp.MustCompile(`(?m)^(#|include |access_log |log_subrequest |proxy_no_cache ).*\n`)
-)
+var earlierName = regexp.MustCompile(`(?i)\$\{?treetop_(is_request|note_fetch)\b`)
 
 func (n nginx) conf() string { return n.Root + "/etc/nginx/conf.d/treetop-spool.conf" }
 
@@ -76,7 +72,7 @@ func (n nginx) install(ctx context.Context) error {
 	}
 	n.noteNewlyCounted(top)
 	text := includeSpool
-	if n.sitesOwn(top, func(d *crossplane.Directive) bool { return slices.ContainsFunc(d.Args, earlierName.MatchString) }) != nil {
+	if n.usesEarlierNames(top) {
 		text += earlierNames
 	}
 	first := text
@@ -183,16 +179,30 @@ func (n nginx) noteNewlyCounted(top crossplane.Directives) {
 	}
 }
 
-// uninstall also takes out the settings from before the module.
-func (n nginx) uninstall(ctx context.Context) error {
+// uninstall also takes out the settings from before the module. It leaves the names that the site uses.
+func (n nginx) uninstall(context.Context) error {
 	top, _ := parseNginx(n.Root + NginxSettings) // what can be read must do
-	text, missing := os.ReadFile(n.conf())
-	if err := errors.Join(n.noteSubrequests(top), remove(n.snippet()), remove(n.conf())); err != nil || missing != nil || n.check(ctx) == nil {
+	if err := errors.Join(n.noteSubrequests(top), remove(n.snippet())); err != nil || !exists(n.conf()) {
 		return err
 	}
-	n.note("nginx's other settings may use names from %s, so those stay. Take out each line that has one, and then delete it.", n.conf())
-	names := logFormat.ReplaceAllString(loggingLine.ReplaceAllString(string(text), ""), "$1 '';")
-	return write(n.conf(), "# Delete this once no other file of nginx's uses these names.\n"+names)
+	var names string
+	if n.usesEarlierNames(top) {
+		names = earlierNames
+	}
+	if n.sitesOwn(top, func(d *crossplane.Directive) bool { return slices.Index(d.Args, "treetop_spool") == 1 }) != nil {
+		names += earlierFormat
+	}
+	if names == "" {
+		return remove(n.conf())
+	}
+	n.note("nginx's other settings use names from %s, so those stay. Take out each line that has one, and then delete it.", n.conf())
+	return write(n.conf(), names)
+}
+
+func (n nginx) usesEarlierNames(top crossplane.Directives) bool {
+	return n.sitesOwn(top, func(d *crossplane.Directive) bool {
+		return earlierName.MatchString(d.Directive) || slices.ContainsFunc(d.Args, earlierName.MatchString)
+	}) != nil
 }
 
 // CheckNginxsSpool says why an nginx that starts from some settings would not write each request
