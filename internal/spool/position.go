@@ -21,6 +21,8 @@ type Position struct {
 	Tail uint32 `json:"tail"`
 	// Losses is how many of the header's losses have been reported.
 	Losses int64 `json:"losses,omitzero"`
+	// LostAt is the time, in Unix nanoseconds, of the last loss of nginx's that has been reported.
+	LostAt int64 `json:"lost_at,omitzero"`
 	// CaughtUp is a Unix time at which the spool had no whole line beyond Offset, or 0.
 	CaughtUp int64 `json:"caught_up,omitzero"`
 	// Unfed is the Unix time of the last Break, while the cache may still write to an earlier file.

@@ -116,6 +116,9 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 			r.Next.Strays++
 		}
 		r.checkEarlier(s.watched)
+		if err := r.checkLostFile(); err != nil {
+			return err
+		}
 		return r.checkWriter()
 	})
 	if err != nil {
