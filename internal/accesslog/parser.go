@@ -54,6 +54,8 @@ type Parser struct {
 	Layout uint64
 	// Excerpts says that one call's lines need not follow the last call's, so no time is taken from those.
 	Excerpts bool
+	// Upgraded, if not zero, is when a release that has the module for nginx first read this spool.
+	Upgraded time.Time
 	// ByVarnish says that a varnishncsa has been seen to write the log.
 	ByVarnish bool
 	// NginxFormats, if not nil, returns each log_format in which nginx is known to write the log.

@@ -101,6 +101,7 @@ func (p *Parser) readNginxSpool(line string) error {
 	} else if note == "EXPIRED" && cache == "STALE" {
 		e.saved, e.whyMoreSaved, e.whyMoreFetched = 0, errLeftUpdate, errLeftUpdate
 	}
+	p.doubtWithoutModule()
 	return nil
 }
 

@@ -342,7 +342,8 @@ func (r *reader) readSpool() (chunk, error) {
 	if r.at == (position{}) || r.at.LastLine == 0 && read.Next.Logged && !r.at.Spool.Logged {
 		r.at.Began = time.Now().Unix()
 	}
-	r.at.Spool = read.Next
+	r.at.Spool, r.at.Upgraded = read.Next, cmp.Or(r.at.Upgraded, time.Now().Unix())
+	r.parser.Upgraded = timeOf(r.at.Upgraded)
 	r.cut(c)
 	return c, nil
 }

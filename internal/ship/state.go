@@ -86,6 +86,8 @@ type position struct {
 	Followed *followed      `json:"followed,omitzero"`
 	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
 	Began int64 `json:"began,omitzero"`
+	// Upgraded is the parser's, as a Unix time.
+	Upgraded int64 `json:"upgraded,omitzero"`
 	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	Memory string `json:"memory,omitzero"`
