@@ -6,7 +6,7 @@ import "errors"
 var ErrTorn = errors.New("a line of the spool is torn, as by a full disk or a crash")
 
 // ErrSubrequests is for those who know from nginx's settings that a log has them.
-var ErrSubrequests = errors.New("nginx logs subrequests here, which count as requests: give the server 'log_subrequest off', or its access_log if=$treetop_is_request")
+var ErrSubrequests = errors.New("nginx logs subrequests here, which count as requests: give the server 'log_subrequest off'")
 
 // The causes for which a line is unreadable. They reach answers, so none quotes the line.
 var (
