@@ -12,6 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/accesslog/cachetest"
 	"github.com/fernway/treetop/internal/item"
 	"github.com/fernway/treetop/internal/ship"
 	"github.com/fernway/treetop/internal/spool"
@@ -44,7 +45,7 @@ func (s *twoLogShop) serve(at time.Time, path string, logs ...ship.Config) {
 	for _, config := range logs {
 		line := fmt.Sprintf("::1 - - [%s] \"GET http://shop%s HTTP/1.1\" 200 10 cache=HIT\n", at.Format("02/Jan/2006:15:04:05 -0700"), path)
 		if spool.Is(config.Log) {
-			line = fmt.Sprintf("\ttreetop nginx1 %d.000 1 \"GET\" \"shop\" %q 200 10 \"HIT\" \"-\" \"-\" \"\" \"\" .\n", at.Unix(), path)
+			line = cachetest.NginxHit(at.Truncate(time.Second), "shop", path, 10)
 		}
 		file := must(os.OpenFile(config.Log, os.O_WRONLY|os.O_APPEND, 0))(s)
 		must(file.WriteString(line))(s)

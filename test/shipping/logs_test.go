@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fernway/treetop/internal/accesslog/cachetest"
 )
 
 // Each log has keys of its own, and line n is a hit of n bytes. So an answer's requests say how many
@@ -52,8 +54,7 @@ func (l *accessLog) settled() bool { return int(l.counted.Load()) > l.disturbedA
 func (l *accessLog) line(key, size int, at time.Time) string {
 	host, path, _ := strings.Cut(keyOf(l.name, key), "/")
 	if l.isSpool() {
-		return fmt.Sprintf("\ttreetop nginx1 %d.%03d 1 \"GET\" %q \"/%s\" 200 %d \"HIT\" \"-\" \"-\" \"\" \"\" .\n",
-			at.Unix(), at.UnixMilli()%1000, host, path, size)
+		return cachetest.NginxHit(at, host, "/"+path, size)
 	}
 	return fmt.Sprintf("192.0.2.1 - - [%s] \"GET /%s HTTP/1.1\" 200 %d \"-\" \"curl\" host=%s cache=HIT\n",
 		at.Format("02/Jan/2006:15:04:05 -0700"), path, size, host)
