@@ -182,7 +182,8 @@ func (s *shop) reloadNginx() {
 	}
 	var old []string
 	eventually(s.T, func() error {
-		if old = workers(); len(old) != 2 {
+		old = workers()
+		if len(old) != 2 {
 			return fmt.Errorf("the workers are %v", old)
 		}
 		return nil

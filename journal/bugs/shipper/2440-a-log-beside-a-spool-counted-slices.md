@@ -12,4 +12,6 @@
 
 **Cost, and what is left.** The gap takes the whole file, even its lines from before the set-up. A spool that was deleted and made again still excuses the files from before that.
 
-**Still open.** `setup.TestALogFromBesideAnEarlierSpoolHasSubrequests` is expected to fail. Nothing else says when the settings were first loaded.
+**The rest is fixed by deleting the excuse.** No set-up turns `log_subrequest` on any more, so a move needs none. Since the settings then stop showing the past, the set-up or removal that takes the old line out first writes the logs that got subrequests to `nginx.subrequests`, and after its reload the time. Lines of such a log from before that time are a gap, whatever became of the spool. `deploy.TestALogFromBesideAnEarlierSpoolHasSubrequests` replaces both tests above.
+
+Nothing recorded when the old line was first loaded, so older files of that log are a gap too. A worker that outlasts the reload is taken to end within a day. If an earlier release, or a person, took the line out, nothing is known.

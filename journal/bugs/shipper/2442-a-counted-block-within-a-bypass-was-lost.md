@@ -12,4 +12,4 @@
 
 **Cost, and what is left.** The keeper's log names the block, and the doctor only the server. A block that is deleted is not noticed, and nor is one with an uncounted namesake in a server of the same name.
 
-**Still open.** `setup.TestACountedBlockThatIsDeletedFromABypassIsAGap` is expected to fail. A gap for each deleted block would hit sites that retire a path.
+**The rest is fixed by removing the cause.** The module counts every block, whatever its `access_log`, and the keeper's notes and their tests are deleted ([2620](../../decisions/shipper/2620-setting-up-nginxs-module.md)). `deploy.TestEveryBlockOfNginxCountsWhateverItsLog` demands the true counts.
