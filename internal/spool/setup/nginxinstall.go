@@ -70,8 +70,7 @@ func (n nginx) install(ctx context.Context) error {
 	if err := errors.Join(n.writeModulesSettings(), n.noteSubrequests(top)); err != nil {
 		return err
 	}
-	n.noteNewlyCounted(top)
-	text := includeSpool
+	uncounted, text := n.uncounted(top), includeSpool
 	if n.usesEarlierNames(top) {
 		text += earlierNames
 	}
@@ -88,6 +87,9 @@ func (n nginx) install(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	for _, b := range uncounted {
+		n.note("From now on %s is counted too. To leave it out, add %q to it, and reload nginx.", b, NginxUncounted)
 	}
 	if err := remove(n.snippet()); err != nil {
 		return err
@@ -165,18 +167,16 @@ func (n nginx) writeModulesSettings() error {
 	return nil
 }
 
-// noteNewlyCounted names the blocks that the shipper's log has lacked until now.
-func (n nginx) noteNewlyCounted(top crossplane.Directives) {
+// uncounted returns the blocks that the shipper's log has lacked until now.
+func (n nginx) uncounted(top crossplane.Directives) []Bypass {
 	log := n.followed
 	if namesLog(top, n.spool("nginx")) {
 		log = n.spool("nginx")
 	} else if log == "" {
-		return
+		return nil
 	}
 	bypasses, _ := Bypasses(n.Root+NginxSettings, log) // nginx's own test reports a failure
-	for _, b := range bypasses {
-		n.note("From now on %s is counted too. To leave it out, add %q to it, and reload nginx.", b, NginxUncounted)
-	}
+	return bypasses
 }
 
 // uninstall also takes out the settings from before the module. It leaves the names that the site uses.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"regexp"
 	"time"
 
@@ -68,13 +69,18 @@ func (w *nginxWitness) close() {
 	}
 }
 
-// open follows the spool to a new file. The keeper itself reports one that cannot be opened.
+// open follows the spool to a new file, and keeps one that may no longer be opened. The keeper itself reports a failure.
 func (w *nginxWitness) open() bool {
-	if w.locks == nil || w.locks.Displaced() {
-		if locks, err := spool.OpenNginxLocks(w.path); err == nil {
-			w.close()
-			w.locks, w.hasModule = &locks, nil
-		}
+	if w.locks != nil && !w.locks.Displaced() {
+		return true
+	}
+	locks, err := spool.OpenNginxLocks(w.path)
+	if !errors.Is(err, os.ErrPermission) {
+		w.close()
+		w.locks, w.hasModule = nil, nil
+	}
+	if err == nil {
+		w.locks = &locks
 	}
 	return w.locks != nil
 }
