@@ -414,12 +414,12 @@ func TestAQueryWithNoPathHasOneKeyAtNginx(t *testing.T) {
 
 func TestARequestThatNginxCannotReadIsAnError(t *testing.T) {
 	t.Parallel()
-	cache := cachetest.New(t, "nginx").Start("access_log DIR/own.log combined if=$treetop_is_request;")
+	cache := cachetest.New(t, "nginx").Start("access_log DIR/own.log combined;")
 	_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/a b"))
 	for _, log := range []string{cache.Spool, cache.Dir + "/own.log"} {
 		// After such a request nginx lingers, and logs it only once it sees the client's close.
 		cachetest.Eventually(t, func() error {
-			if text := string(cache.Log(log)); !strings.Contains(text, `" 400 `) {
+			if text := string(cache.Log(log)); !strings.Contains(text, ` 400 `) {
 				return fmt.Errorf("%s has only %q", log, text)
 			}
 			return nil

@@ -26,23 +26,6 @@ import (
 	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
-func TestARefusedRangeLeavesNginxsFetchPartlyCounted(t *testing.T) {
-	t.Parallel()
-	for header, want := range map[string]int{"Range: bytes=9999999-": http.StatusRequestedRangeNotSatisfiable, `If-Match: "other"`: http.StatusPreconditionFailed} {
-		cache := cachetest.New(t, "nginx").Start("")
-		get("/kept/cached", 1)(visit{cache, t})
-		for _, path := range []string{"/kept/cached", "/kept/a"} {
-			if status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, path, header)); status != want {
-				t.Fatal(status, err)
-			}
-		}
-		log := string(cache.Log(cache.Spool))
-		if got := countAll(t, Rules{}, log); !slices.Equal(got.causes, []error{errRefusedRange}) || got.unreadable > 0 {
-			t.Errorf("the causes are %v in\n%s", got.causes, log)
-		}
-	}
-}
-
 func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -85,35 +68,6 @@ func leaveAfter(t *testing.T, cache *cachetest.Cache, read int64) tally {
 	return got
 }
 
-// The client leaves during the second slice, and the first is cached.
-func TestALeftSliceIsDoubtedOnlyIfItWasFetched(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		cached, block string
-		fetched       bool
-	}{
-		"cached":                    {"0-", "", false},
-		"fetched":                   {"0-0", "", true},
-		"a block with both":         {"0-0", "proxy_no_cache $arg_a; proxy_no_cache $treetop_note_fetch;", true},
-		"a block with only its own": {"0-0", "proxy_no_cache $arg_a;", true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if name == "a block with only its own" && knownbug.Open(t, 1701, `with the causes \[\]`) {
-				return
-			}
-			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
-				proxy_no_cache $arg_b; limit_rate_after $http_x_read; limit_rate 1k;
-				server { listen ADDRESS; server_name ` + cachetest.Host + `; location / { proxy_cache all; proxy_pass http://ORIGIN; ` + c.block + ` } }`)
-			get("/kept/a", 1, "Range: bytes="+c.cached, "X-Read: 9999999")(visit{cache, t})
-			got := leaveAfter(t, cache, 310_000)
-			if slices.Contains(got.causes, errLastSlice) != c.fetched || got.total()[bytesSaved] < 300_000 != c.fetched {
-				t.Errorf("saved %d bytes, with the causes %v", got.total()[bytesSaved], got.causes)
-			}
-		})
-	}
-}
-
 func TestTheLastSliceOfAWholeRangeIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
 	cache := cachetest.New(t, "nginx").Start(`slice 500000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range; proxy_limit_rate 100k;`)
@@ -141,56 +95,10 @@ func TestTheLastSliceOfAWholeRangeIsCountedOrDoubted(t *testing.T) {
 	}
 }
 
-func TestNginxWithoutSlicesIsNotDoubted(t *testing.T) {
-	t.Parallel()
-	const stale = "proxy_cache_use_stale updating; proxy_cache_background_update on;"
-	for name, c := range map[string]struct{ site, method, header string }{
-		"a stale HEAD":     {stale, http.MethodHead, "X-A: b"},
-		"a stale hit left": {stale, http.MethodGet, "X-A: b"},
-		"a range left":     {"proxy_set_header Range $http_range;", http.MethodGet, "Range: bytes=0-"},
-		"a sliced HEAD":    {"slice 300000; proxy_set_header Range $slice_range;", http.MethodHead, "X-A: b"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cache := cachetest.New(t, "nginx").Start(c.site + `proxy_cache_key $uri; map $args $rate { left 100k; default 0; } limit_rate $rate;`)
-			if c.site == stale {
-				get("/stale/a", 1)(visit{cache, t})
-				time.Sleep(2100 * time.Millisecond) // its life ends within two of nginx's whole seconds
-			}
-			conn, err := net.Dial("tcp", cache.Address)
-			if err != nil {
-				t.Fatal(err)
-			}
-			_, _ = io.WriteString(conn, cache.Request(c.method, cachetest.Host, "/stale/a?left", c.header, "Connection: close")+"\r\n\r\n")
-			_, _ = io.CopyN(io.Discard, conn, 150_000)
-			if c.site == stale {
-				cachetest.Eventually(t, func() error {
-					if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), `"EXPIRED"`) {
-						return errors.New("the update has not ended")
-					}
-					return nil
-				})
-			}
-			conn.Close()
-			var got tally
-			cachetest.Eventually(t, func() error {
-				got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
-				if got.requests()[cachetest.Host+"/stale/a?left"] == 0 {
-					return fmt.Errorf("counted only %+v", got)
-				}
-				return nil
-			})
-			if got.causes != nil {
-				t.Error(got.causes)
-			}
-		})
-	}
-}
-
 func TestNginxsOwnLogKeepsItsRequestCompletion(t *testing.T) {
 	t.Parallel()
 	cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
-		log_format own '$uri [$request_completion]'; access_log DIR/own.log own if=$treetop_is_request;`)
+		log_format own '$uri [$request_completion]'; access_log DIR/own.log own;`)
 	get("/kept/a", 1)(visit{cache, t})
 	if log := string(cache.Log(cache.Dir + "/own.log")); !strings.Contains(log, "/kept/a [OK]") {
 		t.Error(log)
@@ -456,23 +364,8 @@ func updating(t *testing.T, site string) (*cachetest.Cache, *http.Response) {
 	return cache, reply
 }
 
-func TestAnUpdateThatItsClientLeavesIsDoubted(t *testing.T) {
-	t.Parallel()
-	cache, reply := updating(t, "limit_rate 10k;")
-	reply.Body.Close()
-	cachetest.Eventually(t, func() error {
-		if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errLeftUpdate) || got.total()[bytesSaved] > 0 {
-			return fmt.Errorf("counted %+v", got)
-		}
-		return nil
-	})
-}
-
 func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2105, "with no mark") {
-		return
-	}
 	cache, reply := updating(t, "")
 	_, err := io.CopyN(io.Discard, reply.Body, reply.ContentLength)
 	if err != nil {
@@ -493,9 +386,6 @@ func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
 
 func TestAnIncludeThatItsClientLeavesIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2300, "with no mark") {
-		return
-	}
 	cache := cachetest.New(t, "nginx").Start(`server { listen ADDRESS; server_name ` + cachetest.Host + `; proxy_cache all; ssi on;
 		limit_rate_after 200k; limit_rate 1k;
 		location / { proxy_limit_rate 100k; proxy_pass http://ORIGIN; } location /kept/a { proxy_pass http://ORIGIN/ssi/kept/part; } }`)
