@@ -5,7 +5,10 @@ import (
 	"slices"
 )
 
-var errLostLines = errors.New("the spool has refused some of nginx's lines, as a full disk does")
+var (
+	errLostLines = errors.New("nginx could not write some lines to the spool, as on a full disk: see its error log")
+	errNoModule  = errors.New("nginx does not count with Treetop's module yet: install libnginx-mod-http-treetop, and run 'treetop spool setup nginx'")
+)
 
 var moduleOutcomes = map[string]outcome{"hit": hit, "miss": miss, "own": local}
 
@@ -48,4 +51,14 @@ func (p *Parser) readNginxModule(format, line string) error {
 	}
 	e.saved = min(less(sent, fetchedEarlier+e.fetched), cached)
 	return nil
+}
+
+// doubtWithoutModule marks a line that nginx wrote with an earlier release's maps after the upgrade.
+// Those maps miss some fetches. A backlog from before the upgrade counts as it would have then.
+func (p *Parser) doubtWithoutModule() {
+	e := &p.entry
+	status, _ := statusCode(e.status.text)
+	if !p.Upgraded.IsZero() && e.ended.After(p.Upgraded) && (isSuccess(status) || e.fetched > 0) {
+		e.whyMoreFetched, e.whyMoreSaved = errNoModule, errNoModule
+	}
 }

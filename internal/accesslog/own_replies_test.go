@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 // beforeFastCGI starts an nginx that caches a FastCGI page of 1,000 bytes at each path, with that path's settings.
@@ -36,9 +35,6 @@ func beforeFastCGI(t *testing.T, filters map[string]string) *cachetest.Cache {
 
 func TestAFetchFromFastCGICountsOnlyItsBody(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2457, `1\d{3} bytes are missed`) {
-		return
-	}
 	cache := beforeFastCGI(t, map[string]string{"/plain": ""})
 	getTwice(t, cache, "/plain", "Accept-Encoding: identity")
 	if missed := countAll(t, Rules{}, string(cache.Log(cache.Spool))).keys[cachetest.Host+"/plain"][bytesMissed]; missed != 1000 {
@@ -68,9 +64,6 @@ func TestAHitOfFastCGICountsWhateverFiltersMakeOfIt(t *testing.T) {
 
 func TestAReplyThatNginxPutsInAHitsPlaceSavesNothing(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2451, "bytes are saved") {
-		return
-	}
 	cache := cachetest.New(t, "nginx")
 	cache.Write("app.html", strings.Repeat("x", 1000))
 	cache.Start(`gzip on; etag off; proxy_cache_valid 404 1h; proxy_intercept_errors on; error_page 404 =200 /own/app.html;`)

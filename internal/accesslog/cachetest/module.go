@@ -17,7 +17,8 @@ import (
 // nginxSource is where Debian's nginx-dev has nginx's headers.
 const nginxSource = "/usr/share/nginx/src"
 
-var building sync.Mutex
+// building has a mutex for each path of a build.
+var building sync.Map
 
 // NginxModule returns the path of Treetop's module for the installed nginx, built with some more
 // flags for the compiler. Any user may read it. Builds are kept by the hash of their inputs, so
@@ -44,8 +45,9 @@ func NginxModule(t testing.TB, cflags ...string) string {
 	}
 	path := filepath.Join(os.TempDir(), fmt.Sprintf("treetop-nginx-module-%.8x.so", hash.Sum(nil)))
 
-	building.Lock()
-	defer building.Unlock()
+	lock, _ := building.LoadOrStore(path, new(sync.Mutex))
+	lock.(*sync.Mutex).Lock()
+	defer lock.(*sync.Mutex).Unlock()
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
