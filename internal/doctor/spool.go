@@ -37,11 +37,13 @@ func judgeSpool(path string, state spool.State) Finding {
 func Nginx(settings, log string) (findings []Finding) {
 	const c = check("nginx")
 	if spool.Is(log) {
-		if err := setup.CheckNginxsSpool(settings, log); err != nil {
+		isPlainLog, err := setup.CheckNginxsSpool(settings, log)
+		if err != nil {
 			return []Finding{c.fail(err.Error(), "Install libnginx-mod-http-treetop, and run 'treetop spool setup nginx'. "+
 				"Give the doctor --nginx-conf if nginx starts from another file.")}
+		} else if !isPlainLog {
+			return []Finding{c.ok("%s has Treetop's module write to it", settings)}
 		}
-		return []Finding{c.ok("%s has Treetop's module write to it", settings)}
 	}
 	bypasses, err := setup.Bypasses(settings, log)
 	if err != nil {

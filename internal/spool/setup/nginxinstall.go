@@ -206,13 +206,15 @@ func (n nginx) usesEarlierNames(top crossplane.Directives) bool {
 }
 
 // CheckNginxsSpool says why an nginx that starts from some settings would not write each request
-// to a spool just once, or returns nil. It changes nothing.
-func CheckNginxsSpool(settings, path string) error {
+// to a spool just once. It says nothing of one that the site writes itself, like any other log.
+func CheckNginxsSpool(settings, path string) (isPlainLog bool, _ error) {
 	top, err := parseNginx(settings)
-	if d := findDirective(top, func(d *crossplane.Directive) bool { return logsToSpool(d, path) }); d != nil {
-		return fmt.Errorf("the access_log at %s:%d writes to the spool, which is now the module's job", d.File, d.Line)
-	} else if err == nil && !namesSpool(top, path) {
-		return fmt.Errorf("%s does not give the spool to Treetop's module, so no request is counted", settings)
+	log, byModule := findDirective(top, func(d *crossplane.Directive) bool { return logsToSpool(d, path) }), namesSpool(top, path)
+	switch {
+	case log != nil && (byModule || slices.Contains(log.Args, "treetop_spool")):
+		return false, fmt.Errorf("the access_log at %s:%d writes to the spool, which is now the module's job", log.File, log.Line)
+	case log == nil && !byModule && err == nil:
+		return false, fmt.Errorf("%s does not give the spool to Treetop's module, so no request is counted", settings)
 	}
-	return err
+	return !byModule, nil
 }
