@@ -115,7 +115,9 @@ func TestTheDoctor(t *testing.T) {
 	spooled := "--nginx-conf nginx.conf ship --data spooled --server http://" + shop + " nginx.spool"
 	sites := "http { access_log " + here + "/nginx.spool; server {}\nserver { server_name blog; %s } }"
 	write("nginx.conf", fmt.Sprintf(sites, "access_log /blog.log;"))
-	expectDoctor(t, spooled, exitFailure, `PROBLEM nginx the block "server blog" at .*nginx.conf:2 logs only to /blog.log`, "include treetop/")
+	expectDoctor(t, spooled, exitFailure, `PROBLEM nginx the block "server blog" at .*nginx.conf:2 does not write to the log`, "Add an access_log line")
+	write("nginx.conf", "http { server {} }")
+	expectDoctor(t, spooled, exitFailure, "PROBLEM nginx .* does not give the spool to Treetop's module", "spool setup nginx")
 	write("nginx.conf", fmt.Sprintf(sites, ""))
 	expectDoctor(t, spooled, 0, "ok nginx", "WARNING spool .* grows until a shipper frees it")
 
