@@ -37,7 +37,8 @@ func (p *Parser) readNginxModule(format, line string) error {
 	}
 	var ok bool
 	e.method, e.host, e.url, e.escaped = fields[2].text, fields[3].text, fields[4].text, true
-	if e.fetched, ok = number(fields[5].text); !ok {
+	e.fetched, ok = number(fields[5].text)
+	if !ok {
 		return errBadNumber
 	} else if e.part {
 		return nil

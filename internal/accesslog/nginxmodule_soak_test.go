@@ -157,7 +157,8 @@ func startSanitized(t *testing.T, cache *cachetest.Cache) (*exec.Cmd, *bytes.Buf
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		if _ = nginx.Wait(); t.Failed() {
+		_ = nginx.Wait()
+		if t.Failed() {
 			t.Logf("nginx said:\n%.9000s", said)
 		}
 	})

@@ -79,7 +79,8 @@ func TestTheSpoolsOfEarlierReleasesCountAsTheyDid(t *testing.T) {
 		for key, values := range counts.keys {
 			got = append(got, fmt.Sprintln(key, values))
 		}
-		if slices.Sort(got); strings.Join(got, "") != string(want) || counts.causes != nil {
+		slices.Sort(got)
+		if strings.Join(got, "") != string(want) || counts.causes != nil {
 			t.Errorf("%s's spool counts as\n%s%v", release, strings.Join(got, ""), counts.causes)
 		}
 	}

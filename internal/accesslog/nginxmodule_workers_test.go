@@ -175,7 +175,8 @@ func (v visit) expectLocks(want ...int) {
 			}
 		}
 		search(0, 1<<33)
-		if slices.Sort(want); !slices.Equal(got, want) {
+		slices.Sort(want)
+		if !slices.Equal(got, want) {
 			return fmt.Errorf("the locks are those of %v, want %v", got, want)
 		}
 		return nil
