@@ -36,13 +36,13 @@ size_of_chain(const ngx_chain_t *link)
     return size;
 }
 
-/* A pipe is wrapped only after its record is on the list, so there is one. */
+/* The newest fetch is first, so a request of many slices finds its own at once. */
 static treetop_fetch_t *
 fetch_of_pipe(const ngx_event_pipe_t *p)
 {
     treetop_fetch_t *f = treetop_request_fetches(p->output_ctx);
 
-    while (f->u->pipe != p) {
+    while (f && f->u->pipe != p) {
         f = f->next;
     }
     return f;
@@ -55,6 +55,9 @@ pipe_filter(ngx_event_pipe_t *p, ngx_buf_t *b)
     ngx_chain_t **added = p->in ? p->last_in : &p->in;
     ngx_int_t rc;
 
+    if (f == NULL) {
+        return NGX_ERROR;
+    }
     f->raw += b->last - b->pos;
     rc = f->pipe_filter(p, b);
     f->body += size_of_chain(*added);
@@ -67,8 +70,12 @@ pipe_init(void *data)
     ngx_http_request_t *r = data;
     ngx_event_pipe_t *p = r->upstream->pipe;
     treetop_fetch_t *f = fetch_of_pipe(p);
-    ngx_int_t rc = f->init ? f->init(data) : NGX_OK;
+    ngx_int_t rc;
 
+    if (f == NULL) {
+        return NGX_ERROR;
+    }
+    rc = f->init ? f->init(data) : NGX_OK;
     f->pipe_filter = p->input_filter;
     p->input_filter = pipe_filter;
     return rc;

@@ -79,7 +79,9 @@ find_or_add(ngx_http_request_t *r)
 treetop_fetch_t *
 treetop_request_fetches(ngx_http_request_t *r)
 {
-    return find(r)->fetches;
+    const request_t *t = find(r);
+
+    return t ? t->fetches : NULL;
 }
 
 /* Takes at most 3 + 4 * text->len bytes. */
