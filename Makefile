@@ -4,7 +4,7 @@ FUZZTIME ?= 30s
 ARCHES := amd64 arm64
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build demo test lint fuzz generate dist clean
+.PHONY: build demo test test-packages lint fuzz generate dist clean
 
 build:
 	go build -o bin/treetop ./cmd/treetop
@@ -18,11 +18,13 @@ demo: build
 # TREETOP_TEST_ALL=1 fails a test that would be skipped. It is off elsewhere, so that
 # `go test` needs only Go; set it wherever a skip must not pass unseen. There is no
 # gain to measure, and no journal entry covers it.
-test: lint bin/test/etcd
-	scripts/install-test-packages
+test: test-packages lint bin/test/etcd
 	go build -buildvcs=false -o bin/test/treetop ./cmd/treetop
 	PATH="$(CURDIR)/bin/test:$$PATH" TREETOP_TEST_ALL=1 TREETOP_TEST_BINARY="$(CURDIR)/bin/test/treetop" \
 		scripts/test-all $(TESTFLAGS)
+
+test-packages:
+	scripts/install-test-packages
 
 # The etcd server of the same release as our client. Debian's is older than that client supports.
 # It is built in a module of its own, to keep the server's dependencies out of go.mod.
@@ -31,11 +33,14 @@ bin/test/etcd: go.mod
 	version=$$(go list -m -f '{{.Version}}' go.etcd.io/etcd/client/v3) && cd $(@D) && go mod init etcd && \
 		go get go.etcd.io/etcd/server/v3@$$version && go build -o etcd go.etcd.io/etcd/server/v3
 
+# The C needs clang-format, gcc and nginx-dev, which `make test-packages` installs.
 lint:
 	@files=$$(gofmt -l client cmd deploy internal test) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
 	go vet ./...
 	go vet -tags e2e ./...
 	go tool staticcheck -tags e2e ./...
+	clang-format --dry-run --Werror deploy/nginx-module/*.[ch]
+	CC=gcc CFLAGS='-fanalyzer -Wshadow' deploy/nginx-module/build bin/lint/ngx_http_treetop_module.so
 
 # Each fuzz target in turn. `make test` runs only their seed inputs.
 # Go would otherwise spend up to a minute shrinking each new input, which leaves a slow target no time to search.
