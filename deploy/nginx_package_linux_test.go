@@ -64,6 +64,7 @@ func TestNginxStartsAtEachStepOfTheModulesPackage(t *testing.T) {
 	s := newShop(t, "nginx")
 	s.write("/var/lib/dpkg/status", "")
 	s.must(errors.Join(os.Remove(s.root+loadModuleFile), os.MkdirAll(s.root+"/var/lib/dpkg/updates", 0o755)))
+	s.must(errors.Join(os.MkdirAll(s.root+"/usr/share/nginx", 0o755), os.Symlink("../../lib/nginx/modules", s.root+"/usr/share/nginx/modules")))
 	s.must(s.dpkg("-i", s.emptyPackage("libc6", "1", "none"), s.emptyPackage("nginx", version, abi), first))
 	s.addLocation("health", "include treetop-module/uncounted*.conf;")
 	s.open()
@@ -85,6 +86,14 @@ func TestNginxStartsAtEachStepOfTheModulesPackage(t *testing.T) {
 			t.Fatalf("%s gave %v", other, err)
 		}
 	}
+
+	t.Log("Nor can the module go while the site's own settings need it.")
+	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; treetop_count off; }")
+	if err := s.dpkg("--remove", modulePackage); err == nil || !strings.Contains(err.Error(), "conf.d/z.conf") {
+		t.Fatalf("the removal gave %v", err)
+	}
+	s.start("nginx")
+	s.write("/etc/nginx/conf.d/z.conf", "# treetop_count off;")
 
 	t.Log("Without the module nginx starts, and that time is a gap. Its return needs no set-up.")
 	s.must(s.dpkg("--remove", modulePackage))

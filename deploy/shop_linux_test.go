@@ -176,7 +176,7 @@ func (s *shop) commandOf(unit string) []string {
 	const workdir = " -n /var/lib/varnish/varnishd "
 	switch unit {
 	case "nginx":
-		return words("nginx -e stderr -c /etc/nginx/nginx.conf -p", s.root+"/usr/lib/nginx")
+		return words("nginx -e stderr -c /etc/nginx/nginx.conf -p", s.root+"/usr/share/nginx")
 	case "squid":
 		return words("squid -N -d 0 -f /etc/squid/squid.conf -n", filepath.Base(s.root))
 	case "varnish":

@@ -9,7 +9,7 @@
 | Depend on `nginx-abi-*`, as Debian's modules do. | Not enough alone: dpkg does not check what depends on a package that it upgrades (read, not run). |
 | `prerm` deletes our files and marks the spool off. | Not built. Each change of ABI would be a gap and need a second set-up, and `treetop_count off` in a site's file would still stop nginx. |
 | `prerm` and `postinst` rename the files, as `dh_nginx` does. | Not built. nginx is configured, and restarts, before the module that depends on it, so it would serve a moment without it. |
-| **The package owns every line that needs the module, and the site reaches them by globs. It also has `Conflicts` with any other version of nginx.** | Chosen. It needs no script. The three files in `/etc/nginx` are no conffiles, which is against Debian's policy, and is the point: they come and go with the code. |
+| **The package owns every line that needs the module, and the site reaches them by globs. It also has `Conflicts` with any other version of nginx.** | Chosen. No script moves a file; `prerm` only refuses while a site's own file has a directive of the module's. The three files in `/etc/nginx` are no conffiles, which is against Debian's policy, and is the point: they come and go with the code. |
 
 Run under systemd on Debian 12, with apt: from `e805e1da`'s package and maps to the module during 600 requests; a restart, a reload and a rotation; nginx `deb12u9` to `u12`; both packages to a next ABI (the same binaries, with other versions). Each stayed exact. `dpkg -i` of the next nginx alone was refused. With apt it removed the module, nginx went on, and the answer was incomplete. nginx also started after a purge of `treetop`.
 
