@@ -247,6 +247,7 @@ var samples = map[string]string{
 	"squid":           `1799067602.123      4 192.0.2.1 TCP_MEM_HIT/200 512 GET http://example.com/a.png - HIER_NONE/- image/png`,
 	"json":            `{"time":"2027-01-04T13:00:02Z","request_uri":"/a.png?v=1","status":200,"body_bytes_sent":512,"upstream_cache_status":"HIT"}`,
 	"nginx spool":     nginxHit,
+	"nginx module":    moduleLine(`nginx2 1799067602.123 "GET" "shop" "/a.png" 0 0 200 512 hit 512 cache=HIT`),
 	"varnish spool":   varnishRequest(2, "req 1 rxreq", "-", "hit", 512),
 	"squid spool":     squidHit,
 }
