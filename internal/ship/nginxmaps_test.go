@@ -1,0 +1,27 @@
+package ship
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/internal/spool"
+)
+
+func TestOnlyLinesThatNginxsMapsWriteAfterTheUpgradeArePartlyCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.useSpool()
+		for _, want := range []string{"", "bytes_saved"} { // a backlog, and then a line from while the shipper was down
+			w.write(fmt.Sprintf(`%snginx1 %d.000 1 "GET" "shop" "/a" 200 512 "HIT" "-" "-" "" "" .`+"\n", spool.LineStart, time.Now().Unix()))
+			time.Sleep(time.Minute)
+			w.must(w.poll())
+			if batch := w.applied[len(w.applied)-1]; batch.partial != want || fmt.Sprint(batch.rows()[1:]) != "[[shop/a 1 512]]" {
+				t.Errorf("the batch %q has %q partly counted, want %q", batch.body, batch.partial, want)
+			}
+			w.kill()
+			time.Sleep(time.Minute)
+		}
+	})
+}
