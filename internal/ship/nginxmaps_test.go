@@ -11,6 +11,7 @@ import (
 
 func TestOnlyLinesThatNginxsMapsWriteAfterTheUpgradeArePartlyCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Unix(1_800_000_000, 0))) // a Unix time of the year 2000 is too short to be read
 		w := newWorld(t)
 		w.useSpool()
 		for _, want := range []string{"", "bytes_saved"} { // a backlog, and then a line from while the shipper was down
