@@ -1,4 +1,4 @@
-# Bug 1701: An abandoned slice is not logged (open)
+# Bug 1701: An abandoned slice is not logged
 
 **How it showed.** A client left nginx during the second slice of a miss. The origin had sent 600 kB, and `bytes_missed` was 300 kB with no mark.
 
@@ -17,6 +17,8 @@ A server or location with its own `proxy_no_cache` does not inherit ours. In `tr
 | `$request_completion` is empty. | Undone: it marked clients that had read everything. |
 | Any sliced reply ends early. | Not built: it would mark every seek in a cached video. |
 
-**Test.** `accesslog.TestTheSliceThatAClientLeavesIsCountedOrDoubted`, `TestTheLastSliceOfAWholeRangeIsCountedOrDoubted`, `TestSlicesThatSendMoreThanTheyFetchedAreDoubted` and `TestALeftSliceIsDoubtedOnlyIfItWasFetched`, whose case "a block with only its own" is expected to fail.
+**Mended since.** [nginx's module](../../decisions/shipper/2600-counting-inside-nginx.md) sees each subrequest's fetch as it begins, so the note and its doubts are gone from new lines.
 
-**Cost.** A site with slices will often have those marks. With 1310 and 1311, a line of nginx's spool takes 1.13 µs, from 1.01 (`BenchmarkRecords`). With the note, a trivial request takes nginx 5.05 to 5.7 µs, from 5.3 to 5.4, in three runs each on a busy machine.
+**Test.** `accesslog.TestALeftSliceCountsIfItWasFetched`, `TestASliceThatIsLeftHalfFetchedCounts` and `TestAnUpdateThatItsClientLeavesCounts`, which demand exact counts.
+
+**Cost of the maps.** A site with slices would often have those marks. With 1310 and 1311, a line of nginx's spool takes 1.13 µs, from 1.01 (`BenchmarkRecords`). With the note, a trivial request takes nginx 5.05 to 5.7 µs, from 5.3 to 5.4, in three runs each on a busy machine.

@@ -1,4 +1,4 @@
-# Bug 2300: an abandoned include is not logged (open)
+# Bug 2300: an abandoned include is not logged
 
 **How it showed.** A client left a cached page of nginx's while its SSI part was fetched. With an expired part, the origin sent 40 MB, 20 MB were missed and 4 MB counted as saved, with no mark. A background update was alike. With a new part, 33 bytes of 20 MB were missed.
 
@@ -8,4 +8,6 @@
 
 **Fix.** One was tried on a real nginx and not adopted. It noted `MISS` and `BYPASS` too, and read the note on any line. That marked all three forms. But an `auth_request` location with no log then left a note too, so ordinary traffic had both counters of bytes partly counted. The two must first be told apart.
 
-**Test.** `accesslog.TestAnIncludeThatItsClientLeavesIsCountedOrDoubted`, which has a new part, is expected to fail.
+**Mended since.** [nginx's module](../../decisions/shipper/2600-counting-inside-nginx.md) sees each subrequest's fetch as it begins.
+
+**Test.** `accesslog.TestAnIncludeThatItsClientLeavesIsCountedOrDoubted`, and `TestAnIncludeThatIsLeftHalfFetchedCounts` for the exact count.

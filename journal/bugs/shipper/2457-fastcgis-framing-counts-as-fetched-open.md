@@ -1,4 +1,4 @@
-# Bug 2457: FastCGI's framing counts as fetched (open)
+# Bug 2457: FastCGI's framing counts as fetched
 
 **How it showed.** A body of 10,000 bytes from FastCGI was an exact `bytes_missed` of 10,024. A request with one cached slice of 4,096 bytes and two fetched ones saved 4,048. uwsgi and SCGI gave the right counts. `4b159d91` has it too.
 
@@ -8,4 +8,6 @@
 
 **What was tried.** No fix was built. A line does not say how many records there were, and such replies often state no length.
 
-**Test.** `accesslog.TestAFetchFromFastCGICountsOnlyItsBody`, with a real nginx, which is expected to fail.
+**Mended since.** [nginx's module](../../decisions/shipper/2600-counting-inside-nginx.md) measures a body after the upstream's filter. That ends the framing of chunks too.
+
+**Test.** `accesslog.TestAFetchFromFastCGICountsOnlyItsBody`, `TestNoFramingCountsAsFetched` and `TestFramingThatComesWithTheHeadersDoesNotCount`.
