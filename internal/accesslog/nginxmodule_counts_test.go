@@ -179,14 +179,14 @@ func TestALeftSliceCountsIfItWasFetched(t *testing.T) {
 }
 
 func TestASliceThatIsLeftHalfFetchedCounts(t *testing.T) {
-	s := newModuleSite(t, sliced+"proxy_no_cache $args; limit_rate_after $http_x_read; limit_rate 9k; WEB;")
+	s := newModuleSite(t, sliced+"proxy_no_cache $args; limit_rate_after $http_x_read; limit_rate 3k; WEB;")
 	get("/a", 1, "Range: bytes=0-0", "X-Read: 9999")(s.visit)
 	s.stall("/a?left", 310_000, stalledBytes, "X-Read: 310000").Close()
 	s.expectCounts("/a?left", counted{requests: 1, hits: 1, missed: stalledBytes, savedRest: true})
 }
 
 func TestAnIncludeThatIsLeftHalfFetchedCounts(t *testing.T) {
-	s := newModuleSite(t, "ssi on; proxy_cache off; limit_rate 9k; WEB;")
+	s := newModuleSite(t, "ssi on; proxy_cache off; limit_rate 3k; WEB;")
 	const fetched = uint64(len(includeTag) + stalledBytes)
 	s.stall("/page", 100, fetched).Close()
 	s.expectCounts("/page", counted{requests: 1, missed: fetched})

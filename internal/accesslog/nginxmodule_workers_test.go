@@ -106,6 +106,7 @@ func TestAFailedWriteIsReportedWhateverBecomesOfTheWorker(t *testing.T) {
 			reader, err := spool.Open(v.Spool)
 			v.check(err)
 			defer reader.Close()
+			reader.Reserve = 4 << 20
 			var at spool.Position
 			read := func() (breaks []spool.Break) {
 				for {

@@ -1,6 +1,6 @@
 # Counting inside nginx
 
-**Problem.** nginx's log cannot say what a request fetched. It does not log a subrequest that is under way when the client leaves (1701, 2300), or anything at a stop (2105). Its cache status outlives a redirect (2451), and its length includes framing (2457). We rebuilt those facts with eleven maps and `log_subrequest`, which changed what sites served (2222), and depended on how `access_log` is inherited (2442, 2229). Each patch to the maps gave testers a new case.
+**Problem.** nginx's log cannot say what a request fetched. It does not log a subrequest that is under way when the client leaves (1701, 2300), or anything at a stop (2105). Its cache status outlives a redirect (2451), and its length includes framing (2457). We rebuilt those facts with twelve maps and `log_subrequest`, which changed what sites served (2222), and depended on how `access_log` is inherited (2442, 2229). Each patch to the maps gave testers a new case.
 
 ## Options
 
@@ -60,8 +60,8 @@ The shipper saves when this release first read its spool. Later lines of the map
 
 ## Under load
 
-`accesslog.TestTheModuleUnderLoadWithSanitizers` takes 12 s after a build of 15. One run had 78,536 answers, five reloads, five reopenings and a stop. The spool had 78,540 requests and nginx's own log 78,532. With too little room for a line, AddressSanitizer failed it. It cannot see an overrun within one of nginx's pools, so a line is built on the stack or the heap.
+`accesslog.TestTheModuleUnderLoadWithSanitizers` took 30 s with its build. One run had 78,536 answers, five reloads, five reopenings and a stop. The spool had 78,540 requests and nginx's own log 78,532. AddressSanitizer failed it when we left too little room for a line, and when we left a freed request on the list. It cannot see an overrun within one of nginx's pools, so a line is built on the stack or the heap.
 
-One request of the prototype's 355,551 had differed from nginx's own log. We did not reproduce that in 600 stops. We did find requests with two lines in both logs: nginx closes some connections with no reply after a 412, and Go's client sends the request again. The prototype's run had 81 requests unlike the client's view in the spool, and 80 in nginx's log. A second try that the stop cut off would give just that. The test now counts tries, and allows no more lines than those.
+One request of the prototype's 355,551 had differed from nginx's own log. We did not reproduce that in 600 stops. We did find requests with two lines in both logs: a first try with the status 000, and a second, since Go's client sends a request again if it gets no reply. The prototype's run had 81 requests unlike the client's view in the spool, and 80 in nginx's log. A second try that the stop cut off would give just that. The test now counts tries, and allows no more lines than those.
 
 The module's tests also passed on 1.28.0 and on 1.31.12 from nginx's repository. On 1.18.0 all passed but two cases, whose mock of SCGI and uwsgi does not hang up, as that version needs. HTTP/3, and HTTP/2 to an upstream by `proxy_pass`, were not tried.
