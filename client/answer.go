@@ -80,8 +80,7 @@ type Answer struct {
 	TrafficIsEstimate bool `json:"traffic_is_estimate,omitempty"`
 	// Sources has, for each label of Question.Sources, where that traffic is, with the most first.
 	Sources map[string][]Source `json:"sources,omitempty"`
-	// UncountedEstimate guesses what share of all traffic, from 0 to 1, the
-	// missing branches have counted since their snapshots. It is not a bound.
+	// UncountedEstimate repeats Answered.OthersShareEstimate, if some branch did not answer.
 	UncountedEstimate *float64 `json:"uncounted_share_estimate,omitempty"`
 	// WaitNeededSeconds is a wait that is enough for an exact answer, when a
 	// branch is missing as OverBudget, or was still sending a long list.
@@ -103,6 +102,7 @@ type Earlier struct {
 	PartlyCounted map[string]PartialCount `json:"partly_counted,omitempty"`
 	LateStart     *LateStart              `json:"late_start,omitempty"`
 	BytesServed   *BytesServed            `json:"bytes_served,omitempty"`
+	WrittenOff    []WriteOff              `json:"written_off,omitempty"`
 }
 
 // A Turnout tells of the branches that answered. One that is Missing.Answered counts with what it has.
@@ -117,7 +117,8 @@ type Turnout struct {
 	// NeededToChange is the least of the items' NeededToDisplace, or 0 if the list has room for another key.
 	NeededToChange Count `json:"needed_to_change"`
 	// OthersShareEstimate guesses what share of the counter, from 0 to 1, the other branches usually carry. It goes
-	// by all their keys when they were last heard from, and takes an unknown branch to be of the mean size. It is not a bound.
+	// by all their keys when they were last heard from, or by the selected keys if they had a larger share of those.
+	// It takes an unknown branch to be of the mean size, and is not a bound.
 	OthersShareEstimate float64 `json:"others_share_estimate"`
 }
 
@@ -164,6 +165,16 @@ type Coverage struct {
 	// BytesServed is set if the question has a counter of bytes, and some branches' logs say only
 	// what was served, and not what was fetched.
 	BytesServed *BytesServed `json:"bytes_served,omitempty"`
+	// WrittenOff names, in order, every branch with an accepted loss or gap that could have changed
+	// a figure of the answer, in either window of a comparison. The figures lack what was lost.
+	WrittenOff []WriteOff `json:"written_off,omitempty"`
+}
+
+// A WriteOff names a branch that has lost counts for good: batches that went with a disk, or lines
+// in a gap of a log. Its Loss spans all such losses of the branch that touch the answer.
+type WriteOff struct {
+	Branch string `json:"branch"`
+	Loss
 }
 
 // BytesServed tells of the branches whose logs do not say what their caches fetched. There,
@@ -186,13 +197,16 @@ type PartialCount struct {
 	Examples []string `json:"examples"`
 }
 
-// A LateStart tells of the branches that had taken no batch before an answer's window. Without a Since, those are
-// the ones that have taken none at all. They add 0 for the time before their first batch, whatever traffic they had.
+// A LateStart tells of the branches that have no batch from before an answer's window. Without a Since, those are
+// the ones that have none at all. They add 0 for the time before their first batch, whatever traffic they had.
 type LateStart struct {
 	Branches int `json:"branches"`
 	// Never is how many of them had taken none by the window's end either.
 	Never int `json:"never"`
-	// Examples names the first few.
+	// WrittenOff is how many of them may well have been counting, but have lost those batches.
+	// Coverage.WrittenOff names them.
+	WrittenOff int `json:"written_off,omitempty"`
+	// Examples names the first few of the others.
 	Examples []string `json:"examples"`
 	// NothingCounted means that this goes for every branch that the answer has a snapshot of, so its zeros say nothing.
 	NothingCounted bool `json:"nothing_counted,omitempty"`
@@ -397,6 +411,8 @@ type Round struct {
 type ItemAnswer struct {
 	Status Status `json:"status"`
 	Key    string `json:"key"`
+	// ByPath means that Key is a path, and that the counts are those of its keys with and without a query.
+	ByPath bool `json:"by_path,omitempty"`
 	// Lower sums each counter over the branches that answered. Totals repeats
 	// it in exact answers only.
 	Lower  map[string]Count `json:"lower"`

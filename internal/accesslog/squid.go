@@ -59,12 +59,19 @@ func (p *Parser) readSquid(line string) error {
 	return nil
 }
 
+// checkQueryIfSquids is for a line in a format of the operator's own, with the word of its cache status.
+func (p *Parser) checkQueryIfSquids(word string) {
+	if strings.HasPrefix(word, "TCP_") || p.rules.Format == "squid" {
+		p.checkSquidQuery()
+	}
+}
+
 // checkSquidQuery notices Squid's default, which is to log a query as a bare question mark. A client
 // may send that too, so it counts if the log has whole queries. Those of errors show nothing, since
 // Squid does not cut a URL that it could not parse.
 func (p *Parser) checkSquidQuery() {
 	_, query, has := strings.Cut(p.entry.url, "?")
-	if status, _ := statusCode(p.entry.status.text); !has || !isSuccess(status) {
+	if status, _ := statusCode(p.entry.status.text); !has || p.entry.status.given && !isSuccess(status) {
 		return
 	} else if query != "" {
 		p.setTrait(keepsQueries, 1)
@@ -85,7 +92,7 @@ func (p *Parser) readSquidNative(line string) error {
 		return errUnfit
 	}
 	e := &p.entry
-	e.ended, e.outcome, e.status = parseTime(words[0]), outcomeOf(cache), some(status)
+	e.ended, e.outcome, e.status = parseTime(words[0]), outcomeInLog(cache), some(status)
 	e.size, e.method, e.url = some(words[4]), words[5], words[6]
 	if rest == "" && len(line) >= squidRecordBytes {
 		p.noteCutURL()
@@ -122,11 +129,13 @@ func (p *Parser) readSquidHTTPD(line string) error {
 	rest := cutWords(request, words[:])
 	if !strings.HasSuffix(words[2], `"`) || !isDigits(words[3]) || !isDigits(words[4]) {
 		return errUnfit
+	} else if isPath(words[1]) {
+		return errUnfit // Squid's own formats have whole URLs, so another field may be the host
 	} else if strings.Contains(rest, `] "`) && laterRequest.MatchString(rest) {
 		return errJoined
 	}
 	e := &p.entry
-	e.ended, e.outcome = parseTime(front[strings.LastIndexByte(front, '[')+1:]), outcomeOf(cache)
+	e.ended, e.outcome = parseTime(front[strings.LastIndexByte(front, '[')+1:]), outcomeInLog(cache)
 	e.method, e.url, e.status, e.size = words[0], words[1], some(words[3]), some(words[4])
 	return nil
 }

@@ -28,9 +28,6 @@ func Verdict(a *client.Answer, now time.Time) string {
 		s = fmt.Sprintf("INCOMPLETE: Every branch answered, but the small rises at %s are too many to rule out.", grouped(len(a.Missing))) + unverifiedNote(a.Unverified, now)
 	}
 	s += " " + outlook(a) + lackNotes(a.Missing, now)
-	if a.UncountedEstimate != nil && *a.UncountedEstimate > 0 {
-		s += fmt.Sprintf(" An estimated %s of traffic is uncounted.", share(*a.UncountedEstimate, 1))
-	}
 	if a.AgeSeconds > 0 {
 		s += fmt.Sprintf(" That was %s ago.", age(a.AgeSeconds))
 	}
@@ -132,20 +129,13 @@ func flawNotes(missing []client.Missing, silent bool, ofGap, ofLoss string, now 
 	var losses []string
 	for _, m := range missing {
 		if m.Silent == silent && m.Lost != nil && len(losses) < namedMissing {
-			losses = append(losses, m.Branch+": "+whatWasLost(m.Lost, now))
+			losses = append(losses, m.Branch+": batches from "+whenLost(*m.Lost, now)+" were written off")
 		}
 	}
 	if len(losses) > 0 {
 		s += fmt.Sprintf(" A branch %s (%s).", ofLoss, strings.Join(losses, "; "))
 	}
 	return s
-}
-
-func whatWasLost(lost *client.Loss, now time.Time) string {
-	if lost.Since == nil {
-		return "batches from before " + moment(lost.Until, now) + " were written off"
-	}
-	return "batches from between " + moment(*lost.Since, now) + " and " + moment(lost.Until, now) + " were written off"
 }
 
 // absence says why one branch is missing. Only an unreachable one has a "since": the others are connected.

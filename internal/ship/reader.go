@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,8 @@ type chunk struct {
 	// cuts are the places in lines at which a piece of a line ends.
 	cuts []int
 	gaps []gap
+	// isHeld means that the lines are the first of those that the outbox holds (layout.go).
+	isHeld bool
 	// more means that the log may have further lines already.
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
@@ -60,9 +63,12 @@ type reader struct {
 	// at is where the lines of the committed batches and of those that are pending end.
 	at      position
 	pending []storedBatch
-	// waiting is a chunk before at that cannot be cut yet (rules.go), or nil.
-	waiting *chunk
-	total   Tally
+	// waiting is a chunk before at that cannot be cut yet, or nil. whyWaiting is then
+	// errRulesUnknown or a needsFlag.
+	waiting    *chunk
+	whyWaiting error
+	layoutWait
+	total Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
 	// delay is what LogDelay gave at the time delayRead.
@@ -179,7 +185,7 @@ func (r *reader) catchUp(ctx context.Context) error {
 func (r *reader) step() (c chunk, err error) {
 	// With Once, nothing is committed until some line has counted.
 	holdsBack := func() bool {
-		return r.Once && r.waiting == nil && r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0
+		return r.Once && r.waiting == nil && (r.total.Counted == 0 && r.total.Bad+r.total.Ignored > 0 || r.unclear != nil)
 	}
 	if c := r.waiting; c != nil {
 		r.cut(*c)
@@ -194,20 +200,26 @@ func (r *reader) step() (c chunk, err error) {
 	if err != nil {
 		return c, err
 	}
-	if r.follower != nil {
-		c, err = r.follow()
-	} else {
+	switch {
+	case r.follower == nil:
 		c, err = r.readSpool()
+	case r.at.Held.isEmpty():
+		c, err = r.follow()
+	default:
+		c, err = r.stepWithHeld()
 	}
 	if !holdsBack() {
 		err = cmp.Or(r.commit(), err)
+	}
+	if err == nil && r.unclear != nil && !c.more {
+		err = needsFlag{r.unclear}
 	}
 	return c, err
 }
 
 func (r *reader) commit() error {
 	if r.waiting != nil {
-		return errRulesUnknown
+		return r.whyWaiting
 	}
 	// A look that has found nothing is worth a commit only if it is the last.
 	saved := r.outbox.current().Position
@@ -222,6 +234,9 @@ func (r *reader) commit() error {
 		return err
 	}
 	r.pending = nil
+	if !saved.Held.isEmpty() && r.at.Held.isEmpty() {
+		_ = os.Remove(r.heldPath()) // if it stays, the next lines that wait overwrite it
+	}
 	if r.spool != nil {
 		return r.spool.Free(r.at.Spool)
 	}
@@ -242,6 +257,9 @@ func (r *reader) open() (err error) {
 	case known != nil:
 		r.follower, err = newMovedFollower(r.Config, known)
 		rules = known.Rules
+		if len(r.Rules.LogFormats)+len(r.Rules.Fields) > 0 && rules.Pattern == "" { // its last lines may have waited for these
+			rules.LogFormats, rules.Fields = r.Rules.LogFormats, r.Rules.Fields
+		}
 	}
 	if err != nil {
 		return err
@@ -261,6 +279,7 @@ func (r *reader) open() (err error) {
 		r.parser.NginxFormats = r.NginxFormats(r.follower.Log)
 	}
 	r.parser.Recall(r.at.Memory)
+	r.checkHeld()
 	if r.at != (position{}) || !r.FromEnd || r.follower == nil {
 		return nil
 	}
@@ -286,7 +305,7 @@ func (r *reader) follow() (chunk, error) {
 	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
 	r.cut(c)
-	if err == nil && r.waiting == nil && !c.more && spool.Is(r.Log) {
+	if err == nil && r.waiting == nil && r.at.Held.isEmpty() && !c.more && spool.Is(r.Log) {
 		if state, _ := spool.Look(r.Log); f.live() == nil || state.Overlaps { // the next step meets any failure
 			r.at.Skip = r.at.LastLine            // the cache may have written to both
 			if moved := f.live(); moved != nil { // its last line need not be its latest, nor give its request's end
@@ -354,9 +373,13 @@ func (r *reader) cut(c chunk) {
 	if r.follower != nil {
 		rules = r.follower.Rules
 	}
+	if !r.at.Held.isEmpty() && !c.isHeld && len(c.lines) > 0 {
+		r.hold(c)
+		return
+	}
 	heard, counters := r.outbox.current(), rules.Counters
 	if !heard.suffice(c.lines, rules) {
-		r.waiting = &c
+		r.waiting, r.whyWaiting = &c, errRulesUnknown
 		return
 	}
 	r.waiting = nil
@@ -368,6 +391,9 @@ func (r *reader) cut(c chunk) {
 	}
 	lines.dates, lines.present = dates{max(r.latest, heard.Latest), r.at.Skipped}, time.Now().Unix()
 	lines.addAround(r.parser, c.lines, c.cuts)
+	if !r.settleLayout(c) {
+		return
+	}
 	lines.seal()
 	r.newest, r.latest, r.at.Skipped = lines.newest, lines.dates.latest, lines.dates.skipped
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {

@@ -46,8 +46,11 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case isFinal(err), err == nil && finished:
+		case isFinal(err), isWait(err) && s.Once, err == nil && finished:
 			return err
+		case isWait(err): // the flag may be given to another shipper
+			s.failed(err)
+			added, pause = nil, heartbeatEvery
 		case err != nil:
 			s.failed(err)
 			added, pause = nil, retryEvery
@@ -176,6 +179,7 @@ func (s *sender) batch(st state, number uint64) (storedBatch, error) {
 		}
 	}
 	b.Batch = b.Only(counters...)
+	b.SetID(b.Tag)
 	if b.Tag == 0 && !b.HasGap() { // it is from an old outbox, and may not know its times
 		b.MarkDatedLater(time.Unix(b.Earliest, 0), cmp.Or(timeOf(b.Latest), time.Now()))
 	}

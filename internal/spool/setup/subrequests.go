@@ -185,3 +185,12 @@ func (on switches) in(block *crossplane.Directive) switches {
 	}
 	return on
 }
+
+func blocksIn(directives crossplane.Directives) (blocks crossplane.Directives) {
+	for _, d := range directives {
+		if d.IsBlock() {
+			blocks = append(append(blocks, d), blocksIn(d.Block)...)
+		}
+	}
+	return blocks
+}
