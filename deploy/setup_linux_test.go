@@ -128,12 +128,15 @@ func TestAFollowerOfACachesOwnLogYieldsToItsSpool(t *testing.T) {
 		api, err := client.New(client.Config{Servers: []string{"http://" + s.host + ":7171"}})
 		s.must(errors.Join(err, os.Remove(s.root+s.followFile())))
 		ctx, stop := context.WithCancel(t.Context())
+		said, err := os.Create(s.root + "/follower.out")
+		s.must(err)
+		defer said.Close()
 		var own errgroup.Group
 		own.Go(func() error {
 			defer api.Close()
 			return ship.Run(ctx, ship.Config{
 				Log: words[len(words)-1], Dir: s.root + "/own", Name: cache, Client: api,
-				Rules: accesslog.Rules{Counters: item.DefaultCounters()}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+				Rules: accesslog.Rules{Counters: item.DefaultCounters()}, Logger: slog.New(slog.NewTextHandler(said, nil)),
 			})
 		})
 		t.Cleanup(func() { _ = own.Wait() })
@@ -149,7 +152,6 @@ func TestAFollowerOfACachesOwnLogYieldsToItsSpool(t *testing.T) {
 		eventually(t, func() error { return s.compare(before, client.Incomplete) })
 		time.Sleep(time.Until(counted.Add(time.Second))) // the follower's last second is in the gap
 		after := s.serve("after", 100)
-		defer time.AfterFunc(30*time.Second, stop).Stop()
 		eventually(t, func() error {
 			text, err := os.ReadFile(words[len(words)-1])
 			if n := strings.Count(string(text), strings.TrimPrefix(after.prefix, "shop.example")); n != 100 {
@@ -157,10 +159,16 @@ func TestAFollowerOfACachesOwnLogYieldsToItsSpool(t *testing.T) {
 			}
 			return nil
 		})
-		if err := own.Wait(); err == nil || !strings.Contains(err.Error(), "would count twice") {
-			t.Fatalf("the follower ended with %v", err)
-		}
-		eventually(t, func() error { return s.compare(after, client.Incomplete) })
+		eventually(t, func() error {
+			if !strings.Contains(read(t, said.Name()), "would count twice") {
+				return errors.New("the follower has not been held up")
+			}
+			return s.compare(after, client.Incomplete)
+		})
+		time.Sleep(3 * time.Second) // it tries again meanwhile
+		stop()
+		s.must(own.Wait())
+		s.must(s.compare(after, client.Incomplete))
 	})
 }
 

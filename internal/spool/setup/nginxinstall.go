@@ -42,8 +42,8 @@ const NoNginxModule = `nginx does not load Treetop's module, which writes the sp
       ` + NginxPlainFormat
 
 // NginxPlainFormat is the log for an nginx without the module.
-const NginxPlainFormat = `log_format treetop '$remote_addr - $remote_user [$time_local] "$request_method $scheme://$host$request_uri $server_protocol" ` +
-	`$status $body_bytes_sent "$http_referer" "$http_user_agent" cache=$upstream_cache_status';`
+const NginxPlainFormat = `log_format treetop '$remote_addr - $remote_user [$time_local] "$request" ` +
+	`$status $body_bytes_sent "$http_referer" "$http_user_agent" host=$host cache=$upstream_cache_status';`
 
 var earlierName = regexp.MustCompile(`(?i)\$\{?treetop_(is_request|note_fetch)\b`)
 

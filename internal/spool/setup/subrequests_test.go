@@ -1,9 +1,6 @@
 package setup
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -45,13 +42,5 @@ func TestWhichLogsGetSubrequests(t *testing.T) {
 		if m.LogsSubrequests("/logs/a.log", time.Time{}) != want || m.LogsSubrequests("/logs/a.log.2.gz", time.Time{}) != want || m.LogsSubrequests("/logs/b.log", time.Time{}) {
 			t.Errorf("%s: want %t", http, want)
 		}
-	}
-}
-
-func writeServer(t *testing.T, m Machine, server string) {
-	t.Helper()
-	text := strings.ReplaceAll("http { SPOOL server { "+server+" } }", "SPOOL", "access_log "+m.spool("nginx")+" format;")
-	if err := errors.Join(write(m.Root+NginxSettings, text), os.MkdirAll(filepath.Dir(m.spool("nginx")), 0o755)); err != nil {
-		t.Fatal(err)
 	}
 }
