@@ -80,6 +80,7 @@ func (e *entry) surelySent(size uint64) uint64 {
 // count turns p.entry into a key and its increments.
 func (p *Parser) count(r *Record) error {
 	e := &p.entry
+	e.asTunnel()
 	served := !e.part && e.asksForObject()
 	if e.status.given && !e.part {
 		var ok bool
@@ -191,7 +192,7 @@ func (p *Parser) count(r *Record) error {
 	return nil
 }
 
-// asksForObject is false for a tunnel, and for the methods by which sites empty their caches.
+// asksForObject is false for a CONNECT that is no tunnel, and for the methods by which sites empty their caches.
 // Those have many variants, as SOFTPURGE and BANALL, but beside a key a method may be any word.
 func (e *entry) asksForObject() bool {
 	method := strings.ToUpper(e.method)

@@ -171,7 +171,7 @@ func TestFormats(t *testing.T) {
 		{"nginx", strings.Replace(combined, " 200 ", " 404 ", 1), "ignored"},
 		{"nginx", strings.Replace(combined, " 200 ", " 009 ", 1), "ignored"},
 		{"nginx", `::1 - - [04/Jan/2027:13:00:02 +0000] "OPTIONS * HTTP/1.1" 200 0 "-" "-" -`, "ignored"},
-		{"squid", `1799067602.123 9 192.0.2.1 TCP_TUNNEL/200 512 CONNECT shop.example:443 - HIER_DIRECT/192.0.2.2 -`, "ignored"},
+		{"squid", `1799067602.123 9 192.0.2.1 TCP_TUNNEL/200 512 CONNECT shop.example:443 - HIER_DIRECT/192.0.2.2 -`, "shop.example/ (tunnel) [1 0 512]"},
 		{"squid", `1799067602.123 0 192.0.2.1 NONE_NONE/000 0 - error:transaction-end-before-headers - HIER_NONE/- -`, "ignored"},
 		{"squid", `1799067602.123 0 192.0.2.1 TCP_MISS/200 512 GET cache_object://localhost/info - HIER_NONE/- -`, "ignored"},
 	} {

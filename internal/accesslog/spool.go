@@ -2,7 +2,6 @@ package accesslog
 
 import (
 	"bytes"
-	"strconv"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -13,7 +12,7 @@ import (
 const spoolMark, spoolEnd = "\ttreetop ", " ."
 
 // These lengths are set in deploy/caches. A field that has its full length was cut.
-const nginxPartsBytes, squidURLBytes, varnishURLBytes = 2000, 7900, 8191
+const nginxPartsBytes, squidURLBytes, varnishURLBytes = 2000, 7600, 8191
 
 // endOfSpoolRecord returns where a second record starts in a line, or else the line's length.
 func endOfSpoolRecord(line []byte) int {
@@ -39,7 +38,9 @@ func (p *Parser) readSpool(line string) error {
 	case format == "varnish1":
 		return p.readVarnishSpool(line)
 	case format == "squid1":
-		return p.readSquidSpool(line)
+		return p.readSquidSpool(line, squid1URLBytes)
+	case format == "squid2":
+		return p.readSquidSpool(line, squidURLBytes)
 	}
 	return errUnfit
 }
@@ -153,43 +154,3 @@ func sum(list string) (total uint64, ok bool) {
 
 // less returns a - b, or 0 if b is larger.
 func less(a, b uint64) uint64 { return a - min(a, b) }
-
-// readSquidSpool reads a line of Squid. Its URL comes last, since Squid escapes nothing in it.
-func (p *Parser) readSquidSpool(line string) error {
-	e := &p.entry
-	var w [9]string // by their places alone, since an origin chooses the last
-	url, whole := strings.CutPrefix(cutWords(line, w[:]), " url=")
-	if !whole || url == "" {
-		return ErrTorn
-	}
-	ended, status, originStatus, cache, total, headers, body, contentRange := w[0], w[2], w[3], w[4], w[5], w[6], w[7], w[8]
-	e.method, e.url = w[1], url
-	e.ended, e.status, e.outcome = parseTime(ended), some(status), outcomeOf(cache)
-	sentInAll, ok1 := number(total)
-	sentHeaders, ok2 := number(headers)
-	fetched, ok3 := number(body)
-	if !ok1 || !ok2 || !ok3 {
-		return errBadNumber
-	} else if e.method == "CONNECT" {
-		return errNoTraffic
-	}
-	// With range_offset_limit Squid fetches a whole object for a range, and logs the request as
-	// soon as the range is sent. No log has the rest of the fetch, or shows whether there was any.
-	if size, _ := number(contentRange[strings.LastIndexByte(contentRange, '/')+1:]); status == "206" && originStatus == "200" && (size == 0 || fetched < size) {
-		e.whyMoreFetched = errRestOfRange
-	}
-	sent := less(sentInAll, sentHeaders)
-	e.size, e.fetched = some(strconv.FormatUint(sent, 10)), fetched
-	if strings.HasPrefix(cache, "TCP_CF_") && isEmpty(originStatus) {
-		e.outcome = hit // it was collapsed into another request's fetch, which other caches call a hit
-	}
-	if e.outcome == hit {
-		e.saved = less(sent, fetched)
-	} else if isEmpty(originStatus) && !strings.Contains(cache, "MISS") {
-		e.outcome = local
-	}
-	if len(e.url) >= squidURLBytes {
-		p.noteCutURL()
-	}
-	return nil
-}

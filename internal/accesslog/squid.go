@@ -55,6 +55,9 @@ func (p *Parser) readSquid(line string) error {
 	if err := read(line); err != nil {
 		return err
 	}
+	if strings.Contains(line, "HIER_NONE") && p.entry.isForSquidsManager() {
+		return errNoTraffic
+	}
 	p.checkSquidQuery()
 	return nil
 }

@@ -1,0 +1,58 @@
+package accesslog
+
+import (
+	"strconv"
+	"strings"
+)
+
+// squid1URLBytes is how much of a URL the format squid1 keeps.
+const squid1URLBytes = 7900
+
+// readSquidSpool reads a line of Squid. Its URL comes last, since Squid escapes nothing in it.
+// Any labelled fields before that are passed over.
+func (p *Parser) readSquidSpool(line string, urlBytes int) error {
+	e := &p.entry
+	var w [9]string // by their places alone, since an origin chooses the last
+	_, url, whole := strings.Cut(cutWords(line, w[:]), " url=")
+	if !whole || url == "" {
+		return ErrTorn
+	}
+	ended, status, originStatus, cache, total, headers, body, contentRange := w[0], w[2], w[3], w[4], w[5], w[6], w[7], w[8]
+	e.method, e.url = w[1], url
+	e.ended, e.status, e.outcome = parseTime(ended), some(status), outcomeOf(cache)
+	sentInAll, ok1 := number(total)
+	sentHeaders, ok2 := number(headers)
+	fetched, ok3 := number(body)
+	if !ok1 || !ok2 || !ok3 {
+		return errBadNumber
+	} else if isEmpty(originStatus) && e.isForSquidsManager() {
+		return errNoTraffic
+	}
+	// With range_offset_limit Squid fetches a whole object for a range, and logs the request as
+	// soon as the range is sent. No log has the rest of the fetch, or shows whether there was any.
+	if size, _ := number(contentRange[strings.LastIndexByte(contentRange, '/')+1:]); status == "206" && originStatus == "200" && (size == 0 || fetched < size) {
+		e.whyMoreFetched = errRestOfRange
+	}
+	sent := less(sentInAll, sentHeaders)
+	e.size, e.fetched = some(strconv.FormatUint(sent, 10)), fetched
+	if strings.HasPrefix(cache, "TCP_CF_") && isEmpty(originStatus) {
+		e.outcome = hit // it was collapsed into another request's fetch, which other caches call a hit
+	}
+	if e.outcome == hit {
+		e.saved = less(sent, fetched)
+	} else if isEmpty(originStatus) && !strings.Contains(cache, "MISS") {
+		e.outcome = local
+	}
+	if len(e.url) >= urlBytes {
+		p.noteCutURL()
+	}
+	return nil
+}
+
+// isForSquidsManager reports whether a request that Squid did not pass on is for a page of its manager,
+// as the keeper's questions are.
+func (e *entry) isForSquidsManager() bool {
+	_, hostAndPath, _ := strings.Cut(e.url, "://")
+	_, path, _ := strings.Cut(hostAndPath, "/")
+	return e.outcome != hit && strings.HasPrefix(path, "squid-internal-mgr/")
+}
