@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 )
 
 // A State is what a spool is like now. Sizes are in bytes.
@@ -20,6 +21,8 @@ type State struct {
 	HasReader bool
 	// HasLogger says that a Logger has begun to write it, and LoggerAbsent that it is not running.
 	HasLogger, LoggerAbsent bool
+	// Vouched is the time up to which a running Logger or Witness has accounted for each request, or zero.
+	Vouched time.Time
 	// Last has the newest whole lines, with their newlines.
 	Last [][]byte
 }
@@ -37,6 +40,7 @@ func Look(path string) (s State, _ error) {
 		s.Held, s.Reserve = f.end-f.header.Freed, max(f.header.Reserved-f.end, 0)
 		s.Taken, s.HasReader = f.header.Taken, isLocked(f.fd, readerLock)
 		s.HasLogger, s.LoggerAbsent = f.header.Logger != nil, f.loggerIsAbsent()
+		s.Vouched = f.loggerReached()
 		s.Overlaps = f.header.Cause == MoveOverlapped
 		s.Last, err = f.lastLines()
 		return err

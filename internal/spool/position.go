@@ -71,7 +71,10 @@ const (
 	Bypassed        Cause = "bypass"
 	CutOff          Cause = "cutoff"
 	OldWorkers      Cause = "workers"
-	DiskFilled      Cause = "filled"
+	DiskFilled      Cause = "filled" // only earlier releases record this
+	Unlogged        Cause = "fewer"
+	Doubled         Cause = "twice"
+	EndedUnseen     Cause = "unasked"
 )
 
 func (c Cause) String() string {
@@ -80,6 +83,12 @@ func (c Cause) String() string {
 		return "the spool's reserve was used up, so a full disk may have refused lines"
 	case DiskFilled:
 		return "the spool's disk may have filled and emptied unseen, and its file system then refuses lines"
+	case Unlogged:
+		return "Squid has served more requests than its spool has lines: see its cache.log, and run 'treetop spool setup squid'"
+	case Doubled:
+		return "Squid writes each request to its spool twice: name the spool only once in its settings"
+	case EndedUnseen:
+		return "Squid stopped or started while no keeper was comparing the spool with its count of requests"
 	case OldWorkers:
 		return oldWorker
 	case Damaged:
@@ -118,8 +127,8 @@ type Chunk struct {
 	// Stalled, if not empty, says why new lines may not be reaching the spool. They will arrive
 	// later, or be reported as a Break.
 	Stalled string
-	// Copied is the time up to which a Logger has put all requests in the spool. It is zero if no
-	// running Logger has shown one.
+	// Copied is the time up to which a Logger has put all requests in the spool, or a Witness has
+	// found them there. It is zero if no running one has shown such a time.
 	Copied time.Time
 }
 

@@ -75,7 +75,7 @@ func (s *Spool) Read(at Position, limit int) (Chunk, error) {
 // Position has left the path. The cache's lines may then reach no spool, which is a Break.
 func Unopened(path string, at Position, why error) (Chunk, error) {
 	r := reading{Chunk: Chunk{Next: at}, now: time.Now()}
-	info, err := os.Stat(path)
+	info, err := os.Lstat(Locate(path))
 	if gone := errors.Is(err, fs.ErrNotExist) || err == nil && inodeOf(info) != at.Inode; !gone || at.ID == "" {
 		return r.Chunk, why
 	}
@@ -314,6 +314,9 @@ func (r *reading) checkWriter() (err error) {
 		r.Next.Losses = r.header.Losses
 	}
 	r.Copied = r.loggerReached()
+	if err := r.checkWitness(); err != nil {
+		return err
+	}
 	if r.loggerIsAbsent() {
 		r.Stalled = "Varnish's logger is not running"
 	}
@@ -342,6 +345,9 @@ func (r *reading) checkWriter() (err error) {
 	r.start.Losses, r.start.Unfed = r.Next.Losses, r.Next.Unfed
 	if r.Unread == 0 && r.Stalled == "" && (len(r.Lines) > 0 || r.Next.CaughtUp == 0) {
 		r.Next.CaughtUp = r.now.Unix()
+		if c := r.header.Checks.Squid; c.Expected {
+			r.Next.CaughtUp = min(r.Next.CaughtUp, c.Proven)
+		}
 	}
 	return err
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/durable"
 )
 
-// goneEvery is short, since Squid dies if it rotates its logs while it cannot open the spool.
+// goneEvery is short, since a cache that makes its spool itself makes one that the shipper may not open.
 const goneEvery = 100 * time.Millisecond
 
 // Pause waits between two looks. It ends early if the spool is deleted, after making an empty one
@@ -21,11 +21,11 @@ func (k *Keeper) Pause(ctx context.Context, d time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
 	for {
-		info, err := os.Lstat(k.Path)
+		info, err := os.Lstat(Locate(k.Path))
 		was := k.seen
 		k.seen = info
 		if was != nil && errors.Is(err, fs.ErrNotExist) {
-			_ = makeLike(k.Path, was) // the next look reports a spool that is missing
+			_ = makeLike(Locate(k.Path), was) // the next look reports a spool that is missing
 			return
 		}
 		select {

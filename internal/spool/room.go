@@ -57,6 +57,9 @@ func (s *Spool) Free(upTo Position) error {
 // free punches a hole from the header to an offset. The header says so first, or else the hole
 // could pass for the zeros of a power cut.
 func (f *file) free(to int64) error {
+	if err := f.countBeforeFreeing(to); err != nil {
+		return err
+	}
 	f.header.Freed = to
 	if err := f.save(); err != nil {
 		return err
@@ -95,9 +98,6 @@ func (f *file) renewReserve(reserve int64) error {
 	if err != nil {
 		return err
 	}
-	if err := f.checkRoomSince(free); err != nil {
-		return err
-	}
 	was := f.header.Reserved
 	held := max(was-f.end, 0)
 	if free < copyRoom && !holdsReserve(f.fd) {
@@ -129,25 +129,6 @@ func (f *file) renewReserve(reserve int64) error {
 	return nil
 }
 
-// checkRoomSince records a loss if a disk whose reserve does not hold has room now, but may have been
-// full since the last look. So it may if the machine has written as much as was free then.
-func (f *file) checkRoomSince(free int64) error {
-	if holdsReserve(f.fd) || free < copyRoom {
-		return nil
-	}
-	c, written, room := &f.header.Checks, machineWrites(), free-copyRoom
-	left := c.RoomUntil - written
-	if room/2 <= left && left <= room {
-		return nil // so an idle disk costs no writes
-	}
-	mayHaveFilled := c.RoomUntil != 0 && left < 0
-	c.RoomUntil = written + room/4*3
-	if mayHaveFilled {
-		return f.recordLoss(DiskFilled)
-	}
-	return f.save()
-}
-
 // recordLoss notes a loss in the header, where it needs no room on the disk.
 func (f *file) recordLoss(cause Cause) error {
 	if f.header.Cause == MoveOverlapped && !f.header.Taken { // the reader has yet to act on that
@@ -170,7 +151,7 @@ func SetOff(path string, off bool) error {
 		if f.header.Checks.Off == off {
 			return nil
 		}
-		f.header.Checks.Off = off
+		f.header.Checks.Off, f.header.Checks.Squid = off, counter{}
 		return f.recordLoss(Removed)
 	})
 }

@@ -4,10 +4,9 @@ package spool
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestFreeKeepsTheFileSmall(t *testing.T) {
@@ -70,40 +69,6 @@ func TestAFullDiskIsABreakWhereTheReserveDoesNotHold(t *testing.T) {
 	s.expect(s.write(lines("later", 3)))
 }
 
-// onCopyingDisk returns a shop whose reserve does not hold, and whose disk has 1 GiB free at each look.
-func onCopyingDisk(t *testing.T) (_ *shop, written *int64) {
-	holds, room, writes := holdsReserve, diskRoom, machineWrites
-	t.Cleanup(func() { holdsReserve, diskRoom, machineWrites = holds, room, writes })
-	written = new(int64)
-	holdsReserve, machineWrites = func(*os.File) bool { return false }, func() int64 { return *written }
-	diskRoom = func(*os.File) (int64, int64, error) { return 1 << 30, 1 << 32, nil }
-	return newShop(t, t.TempDir()), written
-}
-
-func TestADiskThatMayHaveFilledBetweenTwoLooksIsABreak(t *testing.T) {
-	s, written := onCopyingDisk(t)
-	for range 10 {
-		*written += 400 << 20
-		_, err := Keep(s.path, testReserve)
-		s.check(err)
-	}
-	s.start()
-	s.expect(s.write(lines("kept", 3)))
-	*written += 1 << 30
-	s.start()
-	s.expect(s.write(lines("after", 3)), "filled and emptied")
-	s.expect(s.write(lines("later", 3)))
-}
-
-func TestADiskThatFillsWithNoWritesBetweenTwoLooksIsABreak(t *testing.T) {
-	if knownbug.Open(t, 1253, "the breaks are") {
-		return
-	}
-	s, _ := onCopyingDisk(t)
-	// Here fallocate takes all the room, the cache's lines are refused, and that file is deleted.
-	s.expect(s.write(lines("after", 3)), "filled and emptied")
-}
-
 func TestASpoolThatWasOffIsABreakAtBothEnds(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, t.TempDir())
@@ -118,16 +83,19 @@ func TestASpoolThatWasOffIsABreakAtBothEnds(t *testing.T) {
 	s.expect("")
 }
 
-func TestAChangeToALineThatNoKeeperHasSeenIsABreak(t *testing.T) {
-	if knownbug.Open(t, 1269, "the changed line") {
-		return
-	}
-	s := newShop(t, t.TempDir())
-	s.write(lines("a", 1))
-	_, err := s.spool.file.fd.WriteAt([]byte("b"), int64(headerSize+len(LineStart+"/")))
-	s.check(err)
-	s.drain()
-	if len(s.breaks) == 0 {
-		t.Errorf("the changed line %q is no break", &s.got)
+// Squid can put no checksum in a line. One that the disk changes before anybody has read it is the
+// twin of a request for another URL, and Squid's count fits both.
+func TestALineOfSquidsThatChangesUnreadIsTheTwinOfAnother(t *testing.T) {
+	t.Parallel()
+	changed, honest := newSquid(t), newSquid(t)
+	line := changed.serve(1)
+	digit := strings.Index(line, "shop/") + len("shop/")
+	_, err := changed.spool.file.fd.WriteAt([]byte("7"), int64(headerSize+digit))
+	changed.check(err)
+	honest.requests++
+	other := honest.write(line[:digit] + "7" + line[digit+1:])
+	for _, s := range []*squid{changed, honest} {
+		s.ask()
+		s.expect(other)
 	}
 }

@@ -88,13 +88,14 @@ func openFile(path string) (*file, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the spool is missing ('treetop spool setup' makes it): %w", err)
 	}
-	if err := durable.Sync(filepath.Dir(path)); err != nil {
+	if err := errors.Join(f.giveToFoldersOwner(), durable.Sync(filepath.Dir(f.path))); err != nil {
 		return nil, errors.Join(err, f.fd.Close())
 	}
 	return f, nil
 }
 
 func openExisting(path string, flags int) (*file, error) {
+	path = Locate(path)
 	fd, err := os.OpenFile(path, flags|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0o660)
 	if err != nil {
 		return nil, err
@@ -102,6 +103,8 @@ func openExisting(path string, flags int) (*file, error) {
 	info, err := fd.Stat()
 	if err == nil && !info.Mode().IsRegular() {
 		err = fmt.Errorf("%s is not a regular file", path)
+	} else if err == nil {
+		err = checkNotPlanted(path, info)
 	}
 	if err != nil {
 		return nil, errors.Join(err, fd.Close())
@@ -136,7 +139,7 @@ func inodeOf(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino 
 
 // displaced reports whether the spool's path no longer names this file.
 func (f *file) displaced() bool {
-	info, err := os.Stat(f.path)
+	info, err := os.Lstat(Locate(f.path))
 	return err != nil || inodeOf(info) != f.inode
 }
 

@@ -17,7 +17,7 @@ const (
 	// stretchBytes is the length of a stretch until there are over mostSums.
 	stretchBytes = 64 << 10
 	// mostSums fit between the header's first sector and its last tailSize bytes.
-	mostSums = 78
+	mostSums = 72
 )
 
 // checks is the part of a header that follows its first sector. A power cut can tear it, and an
@@ -32,8 +32,8 @@ type checks struct {
 	Excused int64 `json:"excused"`
 	// Off says that the spool is out of the cache's settings.
 	Off bool `json:"off,omitzero"`
-	// RoomUntil is the count of machineWrites in that boot up to which the disk has room, or 0.
-	RoomUntil int64 `json:"room_until,omitzero"`
+	// Squid is how far the lines have been compared with Squid's count of requests (counter.go).
+	Squid counter `json:"squid,omitzero"`
 	// Earlier is a file to which old workers of the cache may still write (workers.go).
 	Earlier earlierFile `json:"earlier,omitzero"`
 	// Sums are in the order of their offsets, each of which ends a line.

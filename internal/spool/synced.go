@@ -73,7 +73,10 @@ func (f *file) noteBoot() error {
 	if c.Boot == boot {
 		return nil
 	}
-	c.Boot, c.Excused, c.RoomUntil = boot, f.end, 0
+	c.Boot, c.Excused = boot, f.end
+	if f.endRunAtBoot() {
+		return f.recordLoss(EndedUnseen)
+	}
 	return f.save()
 }
 
@@ -95,5 +98,6 @@ func (f *file) checkLength() error {
 	}
 	h := &f.header
 	h.Synced, h.Torn, h.Checks.Sums, h.Checks.Excused = 0, [2]int64{}, nil, min(h.Checks.Excused, f.end)
+	h.Checks.Squid = counter{Expected: h.Checks.Squid.Expected}
 	return f.recordLoss(Shortened)
 }

@@ -185,7 +185,8 @@ func TestTheMostSumsFitTheHeader(t *testing.T) {
 	c := checks{Holds: 1 << 55, Boot: strings.Repeat("b", 40), Excused: 1 << 55, Off: true, Sums: slices.Repeat([]sum{{1 << 55, 1<<32 - 1}}, mostSums)}
 	for _, e := range []earlierFile{{Master: 1 << 22, Started: 1 << 36}, {Born: 1 << 62}} {
 		e.Inode, e.Reloaded = 1<<63, 1<<32
-		c.RoomUntil, c.Earlier = 1<<55, e
+		c.Earlier = e
+		c.Squid = counter{true, true, true, 1 << 32, 1<<32 - 1, 1 << 32, 1 << 50, -1 << 20, 1 << 32, 1 << 32, 1 << 30, true, true}
 		if n := len(c.encode()); n >= headerSize-sector-tailSize {
 			t.Errorf("they take %d bytes", n)
 		}

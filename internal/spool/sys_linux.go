@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -87,7 +85,11 @@ func unlockAll(f *os.File) error {
 // HasWriter reports whether any process has a file open for writing. Only root, or the file's
 // owner, may ask.
 func HasWriter(path string) (bool, error) {
-	f, err := os.Open(path)
+	flags := os.O_RDONLY
+	if Is(path) {
+		path, flags = Locate(path), flags|unix.O_NOFOLLOW|unix.O_NONBLOCK
+	}
+	f, err := os.OpenFile(path, flags, 0)
 	if err != nil {
 		return false, err
 	}
@@ -119,20 +121,6 @@ var holdsReserve = func(f *os.File) bool {
 		return disk.Files != 0 && disk.Bsize <= headerSize
 	}
 	return disk.Type == unix.EXT4_SUPER_MAGIC || disk.Type == unix.XFS_SUPER_MAGIC || disk.Type == unix.TMPFS_MAGIC
-}
-
-// machineWrites returns at least how many bytes the machine has written to its disks since it started:
-// those that have entered the page cache, and those that have left for a disk. It is a variable for tests.
-var machineWrites = func() (bytes int64) {
-	text, _ := os.ReadFile("/proc/vmstat") // without it, only a look at a full disk shows a loss
-	units := map[string]int64{"nr_dirtied": int64(os.Getpagesize()), "pgpgout": 1 << 10}
-	for line := range strings.Lines(string(text)) {
-		if name, count, _ := strings.Cut(line, " "); units[name] != 0 {
-			n, _ := strconv.ParseInt(strings.TrimSpace(count), 10, 64)
-			bytes += n * units[name]
-		}
-	}
-	return bytes
 }
 
 // A writeWatch notices writes to files without holding them open, so a deleted one takes no room.

@@ -27,7 +27,6 @@ func HasWriter(string) (bool, error) { return false, errNotLinux }
 
 func holdsReserve(*os.File) bool { return false }
 func birthOf(string) int64       { return 0 }
-func machineWrites() int64       { return 0 }
 
 type writeWatch struct{}
 

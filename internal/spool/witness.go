@@ -1,0 +1,108 @@
+package spool
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// whereAttribute is the extended attribute that says how to find a spool's Squid.
+const whereAttribute = "user.treetop.squid"
+
+// ErrOvertaken says that a comparison was dropped, since another process has counted lines meanwhile.
+var ErrOvertaken = errors.New("another process counted the spool's lines meanwhile")
+
+// A Witness compares a spool's lines with Squid's own count of its requests (counter.go). It keeps
+// the file open, so it goes on even if the folder is closed to it later.
+type Witness struct {
+	Path string
+
+	file *file
+}
+
+// Open opens the file that the path names now. It makes no spool.
+func (w *Witness) Open() error {
+	if w.file != nil {
+		if _, err := os.Lstat(w.file.path); errors.Is(err, fs.ErrPermission) || !w.file.displaced() {
+			return nil
+		}
+		w.Close()
+	}
+	var err error
+	w.file, err = openExisting(w.Path, os.O_RDWR)
+	return err
+}
+
+// Close ends the Witness's vouching.
+func (w *Witness) Close() {
+	if w.file != nil {
+		_ = w.file.release() // a loss is synced as it is recorded
+		w.file = nil
+	}
+}
+
+// Where says how to find a Squid. Either part may be empty.
+type Where struct {
+	// Address is the host and port at which its manager answers.
+	Address string
+	// Settings is the file that it starts from.
+	Settings string
+}
+
+// Where returns what SetWhere last noted.
+func (w *Witness) Where() Where {
+	text := make([]byte, unix.PathMax)
+	n, _ := unix.Fgetxattr(int(w.file.fd.Fd()), whereAttribute, text) // there may be none
+	address, settings, _ := strings.Cut(string(text[:max(n, 0)]), " ")
+	return Where{address, settings}
+}
+
+// SetWhere notes how to find Squid, for a keeper that may not read its settings.
+func (w *Witness) SetWhere(where Where) error {
+	err := unix.Fsetxattr(int(w.file.fd.Fd()), whereAttribute, []byte(where.Address+" "+where.Settings), 0)
+	return errors.Join(os.NewSyscallError("fsetxattr", err), w.file.fd.Sync())
+}
+
+// A Comparison is what one question to Squid has shown.
+type Comparison struct {
+	// Lost says that a loss was recorded.
+	Lost bool
+	// Vouched says that each request which ended before the question is a line, or a recorded loss.
+	Vouched bool
+	// Outdated says that Squid has an earlier release's settings, and so logs each question.
+	Outdated bool
+}
+
+// Compare calls ask, with the spool unlocked, and compares its answer with the lines.
+func (w *Witness) Compare(ask func() Answer) (c Comparison, _ error) {
+	f := w.file
+	var before counter
+	var end int64
+	err := f.locked(func() error {
+		err := f.expectWitness()
+		before, end = f.header.Checks.Squid, f.end
+		return err
+	})
+	if err != nil || f.header.Checks.Off {
+		return c, err
+	}
+	id, asked := f.header.ID, time.Now()
+	answer := ask()
+	err = f.locked(func() (err error) {
+		now := f.header.Checks.Squid
+		before.Silent = now.Silent
+		if now != before || f.header.ID != id || f.end < end {
+			return ErrOvertaken
+		}
+		c, err = f.compare(answer, asked, end)
+		return err
+	})
+	return c, err
+}
+
+// Vouch lets the reader be caught up to a time, while the Witness is open.
+func (w *Witness) Vouch(t time.Time) error { return w.file.reach(t) }
