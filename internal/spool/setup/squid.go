@@ -18,6 +18,9 @@ const squidsOwnLog = `# Squid writes its usual log only while no other is named,
 access_log daemon:/var/log/squid/access.log squid
 `
 
+// squidsPollRule is the packaged line that keeps the keeper's questions out of every log.
+const squidsPollRule = "access_log none treetop_poll"
+
 var squidLogs = regexp.MustCompile(`Processing: (?:cache_)?access_log\s.*`)
 
 // squidPorts matches the end of the packaged settings, which closes Treetop's ports.
@@ -31,7 +34,11 @@ type squid struct {
 	followed string
 }
 
-func (s squid) conf() string { return s.Root + "/etc/squid/conf.d/treetop-spool.conf" }
+// conf sorts before the site's own files, so that no "access_log none" in those bypasses the spool.
+func (s squid) conf() string { return s.Root + "/etc/squid/conf.d/00-treetop-spool.conf" }
+
+// ownLogConf has squidsOwnLog, if that is needed. Earlier releases put the spool's lines there.
+func (s squid) ownLogConf() string { return s.Root + "/etc/squid/conf.d/treetop-spool.conf" }
 
 // portsConf sorts before the site's own files.
 func (s squid) portsConf() string { return s.Root + "/etc/squid/conf.d/00-treetop-ports.conf" }
@@ -46,30 +53,44 @@ func (s squid) install(ctx context.Context) error {
 	ports := squidPorts.FindString(text)
 	text = strings.TrimSuffix(text, ports)
 	// The first write must already keep that log, since this may be killed. Squid has the last word below.
-	withOwnLog := map[bool]string{false: text, true: text + strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1)}
+	ownLog := map[bool]string{true: strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1)}
 	before, _ := parseSquid(s.Root + SquidSettings) // the next reading reports a failure
-	implicit := !slices.ContainsFunc(before, func(l squidLine) bool { return l.words[0] == "access_log" && l.file != s.conf() })
-	return try(map[string]string{s.conf(): withOwnLog[implicit], s.portsConf(): ports}, func() error {
-		lines, err := parseSquid(s.Root + SquidSettings)
-		if err == nil {
-			err = s.closePorts(ports, lines)
-		}
-		if err != nil {
-			return err
-		}
-		parsed, err := s.run(ctx, "squid", "-k", "parse")
-		if err != nil {
-			return err
-		}
-		logs := squidLogs.FindAllString(parsed, -1)
-		if n := strings.Count(strings.Join(logs, "\n"), s.spool("squid")); n != 1 {
-			return fmt.Errorf("squid.conf must include %s, and name the spool nowhere else: it would be written %d times", s.conf(), n)
-		}
-		for _, b := range squidsBypasses(lines, s.spool("squid")) {
-			s.note("%s keeps requests out of the spool. %s", b, SquidsBypassAdvice)
-		}
-		return write(s.conf(), withOwnLog[len(logs) == 1 || implicit && len(logs) == 2])
+	implicit := !slices.ContainsFunc(before, func(l squidLine) bool {
+		return l.words[0] == "access_log" && l.file != s.conf() && l.file != s.ownLogConf()
 	})
+	// This file goes first, so that an earlier release's line never names the spool beside the new one.
+	return try(map[string]string{s.ownLogConf(): ownLog[implicit]}, func() error {
+		return try(map[string]string{s.conf(): text, s.portsConf(): ports}, func() error {
+			others, err := s.check(ctx, ports)
+			if err != nil {
+				return err
+			}
+			return write(s.ownLogConf(), ownLog[others == 0 || implicit && others == 1])
+		})
+	})
+}
+
+// check has Squid test the new settings, and returns how many logs they name beside the spool.
+func (s squid) check(ctx context.Context, ports string) (otherLogs int, _ error) {
+	lines, err := parseSquid(s.Root + SquidSettings)
+	if err == nil {
+		err = s.closePorts(ports, lines)
+	}
+	if err != nil {
+		return 0, err
+	}
+	parsed, err := s.run(ctx, "squid", "-k", "parse")
+	if err != nil {
+		return 0, err
+	}
+	logs := slices.DeleteFunc(squidLogs.FindAllString(parsed, -1), func(l string) bool { return strings.HasSuffix(l, squidsPollRule) })
+	if n := strings.Count(strings.Join(logs, "\n"), s.spool("squid")); n != 1 {
+		return 0, fmt.Errorf("squid.conf must include %s, and name the spool nowhere else: it would be written %d times", s.conf(), n)
+	}
+	for _, b := range squidsBypasses(lines, s.spool("squid")) {
+		s.note("%s keeps requests out of the spool. %s", b, SquidsBypassAdvice)
+	}
+	return len(logs) - 1, nil
 }
 
 // closePorts puts the rule for Treetop's ports in an access list that it is the first line of. After
@@ -87,7 +108,7 @@ func (s squid) closePorts(rule string, lines []squidLine) error {
 
 // uninstall leaves empty files. Squid lists conf.d before it reads each file, and exits if one has gone.
 func (s squid) uninstall(context.Context) (err error) {
-	for _, path := range []string{s.conf(), s.portsConf()} {
+	for _, path := range []string{s.conf(), s.ownLogConf(), s.portsConf()} {
 		if exists(path) {
 			err = errors.Join(err, write(path, ""))
 		}

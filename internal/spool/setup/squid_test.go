@@ -12,7 +12,7 @@ func TestSquidKeepsItsImplicitLogAtEveryStepOfASetUp(t *testing.T) {
 	t.Parallel()
 	s := squid{Machine: Machine{Root: t.TempDir()}}
 	s.Run = func(context.Context, ...string) (string, error) {
-		if text, _ := os.ReadFile(s.conf()); !strings.Contains(string(text), "daemon:") {
+		if text, _ := os.ReadFile(s.ownLogConf()); !strings.Contains(string(text), "daemon:") {
 			t.Errorf("a kill now would leave %q", text)
 		}
 		return "", context.Canceled

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fernway/treetop/internal/spool"
 )
 
 // SquidSettings is the file that Debian's Squid starts from.
@@ -121,7 +123,12 @@ func readSquid(settings string, depth int) (lines []squidLine, _ error) {
 }
 
 func (l squidLine) logsTo(log string) bool {
-	return l.words[0] == "access_log" && filepath.Clean(l.words[1][strings.IndexByte(l.words[1], ':')+1:]) == log
+	return l.words[0] == "access_log" && l.log() == log
+}
+
+// log returns the path in an access_log line.
+func (l squidLine) log() string {
+	return filepath.Clean(l.words[1][strings.IndexByte(l.words[1], ':')+1:])
 }
 
 // SquidsBypasses reads Squid's settings, and returns the lines that keep requests out of a log.
@@ -136,7 +143,7 @@ func SquidsDoubledLog(settings string) string {
 	for _, ours := range lines {
 		log, isOwnLog := strings.CutPrefix(ours.words[1], "daemon:")
 		isAgain := func(l squidLine) bool { return l.file != ours.file && l.logsTo(log) }
-		if isOwnLog && strings.HasSuffix(ours.file, squid{}.conf()) && slices.ContainsFunc(lines, isAgain) {
+		if isOwnLog && strings.HasSuffix(ours.file, squid{}.ownLogConf()) && slices.ContainsFunc(lines, isAgain) {
 			return log
 		}
 	}
@@ -144,17 +151,18 @@ func SquidsDoubledLog(settings string) string {
 }
 
 // SquidsBypassAdvice follows a Bypass of Squid's spool.
-const SquidsBypassAdvice = "Put that condition and your own log after the spool's line, as in conf.d/zz-local.conf, and reload Squid."
+const SquidsBypassAdvice = "Each such request is a gap. Move that line to a file such as conf.d/local.conf, and reload Squid."
 
 // squidsBypasses goes through the logs in order. Squid stops at the first "none" that a request matches.
 func squidsBypasses(lines []squidLine, log string) (found []Bypass) {
 	for _, l := range lines {
 		b := Bypass{Name: strings.Join(l.words, " "), File: l.file, Line: l.number, Fetches: true}
 		isACL := func(word string) bool { return !strings.Contains(word, "=") }
-		if l.logsTo("none") || l.logsTo(log) && len(l.words) > 3 && slices.ContainsFunc(l.words[3:], isACL) {
+		isSpool := l.logsTo(log) || l.logsTo(spool.Locate(log))
+		if l.logsTo("none") && b.Name != squidsPollRule || isSpool && len(l.words) > 3 && slices.ContainsFunc(l.words[3:], isACL) {
 			found = append(found, b)
 		}
-		if l.logsTo(log) {
+		if isSpool {
 			return found
 		}
 	}
