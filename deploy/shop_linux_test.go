@@ -24,6 +24,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/spool/setup"
 )
 
@@ -40,6 +41,8 @@ type shop struct {
 	ownFormat string
 	// varnishFlags are added to varnishd's.
 	varnishFlags string
+	// squidsMode, if not empty, replaces the flag -N, with which Squid is one process.
+	squidsMode string
 	// shipperFlags are added to the shipper's.
 	shipperFlags []string
 	// keeperEvery, if not 0, replaces the second between the keeper's looks.
@@ -178,7 +181,7 @@ func (s *shop) commandOf(unit string) []string {
 	case "nginx":
 		return words("nginx -e stderr -c /etc/nginx/nginx.conf -p", s.root+"/usr/share/nginx")
 	case "squid":
-		return words("squid -N -d 0 -f /etc/squid/squid.conf -n", filepath.Base(s.root))
+		return words("squid "+cmp.Or(s.squidsMode, "-N")+" -d 1 -f /etc/squid/squid.conf -n", filepath.Base(s.root))
 	case "varnish":
 		parameters := regexp.MustCompile(` -p \S+`).FindAllString(read(s.T, "caches/varnish.conf"), -1)
 		return words("varnishd -F -j none -T 127.0.0.1:0 -f /etc/varnish/default.vcl -s malloc,64m -a " + s.address() +
@@ -304,7 +307,7 @@ func (s *shop) machine() setup.Machine {
 func (s *shop) run(_ context.Context, command ...string) (string, error) {
 	switch command[0] {
 	case "systemd-tmpfiles":
-		file, err := os.OpenFile(s.spool, os.O_CREATE, 0)
+		file, err := os.OpenFile(spool.Locate(s.spool), os.O_CREATE, 0)
 		return "", errors.Join(err, file.Chmod(0o666), file.Close())
 	case "systemctl":
 		return s.systemctl(command[1], command[2:])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -28,7 +29,7 @@ A spool is never rotated, so no line can slip past the shipper, and the cache ne
 'treetop join --ship CACHE' sets one up. The cache goes on writing its own log too.`,
 		Example: "  sudo treetop spool setup nginx",
 	}
-	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
+	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand(), newAskSquidCommand())
 	return cmd
 }
 
@@ -87,6 +88,10 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 		RunE: func(cmd *cobra.Command, args []string) error {
 			logger := daemonLog(cmd, slog.LevelInfo)
 			keeper := spool.Keeper{Path: args[0], Reserve: spool.DefaultReserve}
+			// The package's keeper may not, and leaves this to the set-up.
+			if err := spool.MakeSquidsFolder(keeper.Path); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, fs.ErrNotExist) {
+				logger.Warn("cannot give Squid's spool a folder of its own", "error", err)
+			}
 			if every > 0 && spool.Is(keeper.Path) {
 				startWitnesses(cmd.Context(), keeper.Path, every, logger)
 			} else if err := setup.CheckNginxsWorkers(keeper.Path); err != nil {
@@ -97,8 +102,9 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 				if dropped > 0 {
 					logger.Error("dropped unread lines, as the disk is nearly full: start the shipper", "bytes", dropped)
 				}
-				_, absent := os.Lstat(keeper.Path)
-				if every <= 0 || !spool.Is(keeper.Path) || exitIfGone && absent != nil {
+				_, absent := os.Lstat(spool.Locate(keeper.Path))
+				// A spool that the cache has made again is closed to the keeper until its unit mends that.
+				if every <= 0 || !spool.Is(keeper.Path) || exitIfGone && (absent != nil || errors.Is(err, fs.ErrPermission)) {
 					return err
 				} else if err != nil && err.Error() != said {
 					logger.Error("cannot look after the spool, and will keep trying", "error", err)
@@ -122,6 +128,7 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 func startWitnesses(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
 	go setup.WitnessNginx(ctx, path, logger)
 	go varnish.Witness(ctx, path)
+	go setup.WitnessSquid(ctx, path, every, logger)
 }
 
 func newSpoolVarnishCommand() *cobra.Command {

@@ -144,7 +144,7 @@ func (c *Cache) Deployed(name string) string {
 	text, err := os.ReadFile(filepath.Join(filepath.Dir(self), "../../../deploy/caches", name))
 	c.must(err)
 	text = regexp.MustCompile(`(?m)^#.*`).ReplaceAll(text, nil)
-	return strings.NewReplacer("/var/spool/treetop", c.Dir, "\\\n", " ").Replace(string(text))
+	return strings.NewReplacer("/var/spool/treetop/squid.spool.d", c.Dir, "/var/spool/treetop", c.Dir, "\\\n", " ").Replace(string(text))
 }
 
 // Write saves settings with DIR, ADDRESS and ORIGIN filled in, and returns their path.

@@ -221,7 +221,7 @@ func isEmpty(path string) bool {
 // undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
 // been reloaded since, and the shipper counts the same requests from the log.
 func (s site) undoEarlierTry(ctx context.Context) error {
-	path := s.spool(s.name)
+	path := spool.Locate(s.spool(s.name))
 	if !exists(path) {
 		return nil
 	}

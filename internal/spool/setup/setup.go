@@ -106,7 +106,10 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return s.Start(ctx, s.units...)
+	if squid, ok := s.cache.(squid); ok {
+		err = squid.beginComparing(ctx)
+	}
+	return errors.Join(s.Start(ctx, s.units...), err)
 }
 
 // setOn notes in the spool whether it is in the cache's settings.
@@ -215,7 +218,11 @@ func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
 
 func (s site) makeSpool(ctx context.Context) error {
 	path := s.spool(s.name)
-	err := write(s.tmpfile(), fmt.Sprintf("f %s 0660 %s treetop-spool\n", path, s.user))
+	err := spool.MakeSquidsFolder(path)
+	path = spool.Locate(path)
+	if err == nil {
+		err = write(s.tmpfile(), fmt.Sprintf("f %s 0660 %s treetop-spool\n", path, s.user))
+	}
 	if err == nil {
 		_, err = s.run(ctx, "systemd-tmpfiles", "--create", s.tmpfile())
 	}
