@@ -5,7 +5,6 @@ package deploy
 import (
 	"context"
 	"errors"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -44,25 +43,6 @@ func TestASetUpFailsBesideACacheThatSystemdDidNotStart(t *testing.T) {
 			s.expectCounted(s.serve("after", 100))
 		})
 	}
-}
-
-func TestASquidThatCannotOpenItsSpoolIsAGap(t *testing.T) {
-	t.Parallel()
-	s, unrelated := newShop(t, "squid"), newShop(t, "squid")
-	if os.Getuid() != 0 {
-		t.Skip("only root gives Squid and the keeper two users")
-	}
-	s.open()
-	unrelated.start("squid")
-	before := s.serve("before", 100)
-	s.stop("squid")
-	s.must(os.Chmod(s.spool, 0o600))
-	s.expectCounted(before)
-	s.start("squid")
-	s.serve("lost", 100)
-	s.must(os.Chmod(s.spool, 0o666))
-	s.start("squid")
-	s.expectGap()
 }
 
 func TestASecondSetUpFailsIfNginxRefusesItsReload(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,7 +20,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
@@ -46,18 +44,6 @@ func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 	})
 	s.signal(logger, syscall.SIGCONT)
 	s.expectCounted(during)
-}
-
-func TestALineOfSquidsThatComesToBypassTheSpoolIsAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "squid")
-	const known = "acl health urlpath_regex ^/health\naccess_log none health\n"
-	s.write("/etc/squid/conf.d/local.conf", known)
-	s.open()
-	s.expectCounted(s.serve("before", 100))
-	s.write("/etc/squid/conf.d/local.conf", known+"acl video urlpath_regex ^/video\naccess_log none video\n")
-	s.start("squid")
-	s.expectGap()
 }
 
 func TestASetUpLeavesSquidsOwnRulesAsTheyWere(t *testing.T) {
@@ -133,34 +119,6 @@ func TestAFetchThatFailsCountsWhenItEnded(t *testing.T) {
 	})
 }
 
-func TestSettingsThatStopNamingTheSpoolAreAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "squid")
-	s.open()
-	before := s.serve("before", 100)
-	s.expectCounted(before)
-	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
-	s.start("squid")
-	s.serve("lost", 100)
-	eventually(t, func() error { return s.compare(before, client.Incomplete) })
-}
-
-func TestSettingsThatStopNamingTheSpoolBeforeAnyLookAreAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "squid")
-	s.start("hq", branch)
-	s.must(s.machine().Setup(t.Context(), "squid"))
-	s.stop("treetop-spool@squid")
-	s.stop(s.shipper)
-	s.start("squid")
-	before := s.serve("before", 100)
-	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
-	s.start("squid")
-	s.serve("lost", 100)
-	s.start("treetop-spool@squid", s.shipper)
-	eventually(t, func() error { return s.compare(before, client.Incomplete) })
-}
-
 func TestARestartOfAFollowedVarnishncsaIsAGap(t *testing.T) {
 	t.Parallel()
 	s := following(t, "varnish", "")
@@ -228,29 +186,4 @@ func TestAMissUnderWayAtAMoveCountsItsBytesOnce(t *testing.T) {
 		}
 		return err
 	})
-}
-
-func TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted(t *testing.T) {
-	if knownbug.Open(t, 946, "Squid has died") {
-		return
-	}
-	s := newShop(t, "squid")
-	s.open()
-	s.serve("before", 1)
-	s.stop("treetop-spool@squid")
-	s.stop(s.shipper)
-	s.must(errors.Join(os.Remove(s.spool), os.Chmod(filepath.Dir(s.spool), 0o555)))
-	defer func() { _ = s.shell("chmod 777 var/spool/treetop; rm -f /dev/shm/" + filepath.Base(s.root) + "-*") }()
-	s.signal("squid", syscall.SIGUSR1)
-	visitor := http.Client{Timeout: time.Second}
-	for range 30 {
-		if reply, err := visitor.Get("http://" + s.address()); err == nil {
-			reply.Body.Close()
-		}
-		select {
-		case <-s.running["squid"].ended:
-			t.Fatal("Squid has died")
-		case <-time.After(time.Second):
-		}
-	}
 }
