@@ -28,3 +28,6 @@ We then looked for a witness on a real btrfs, in the spool's times and in every 
 **Test.** `deploy.TestANewSpoolOnBtrfsTakesLinesWhileNobodySeesItsDiskFull`. For the rest, `spool.TestADiskThatFillsWithNoWritesBetweenTwoLooksIsABreak` is expected to fail.
 
 **Cost, and what is left.** btrfs keeps no checksums of a marked file, and does not compress it. A disk that may have been full is still a gap. The bug stays for a spool of an earlier release or in a snapshot. Its disk must fill and empty within a second beside a shipper, or ten beside only a keeper.
+
+**Mended since,** by no longer guessing. Each writer tells of its own failed writes: nginx's module, Varnish's logger, and [Squid's count of requests](../../decisions/shipper/2640-squids-count-of-requests-is-its-witness.md). `room_until` and the count of the machine's writes are deleted, with the two tests that demanded a gap from the disk's figures alone.
+Squid's test is `deploy.TestWritesOfSquidsThatFailAreAGap`, in which a limit on the file's size refuses writes and leaves the disk with room.

@@ -20,3 +20,5 @@ Two more were not built. The three caches' log formats could give each field twi
 **Test.** `spool.TestAChangeToALineThatNoKeeperHasSeenIsABreak`, which is expected to fail. `TestARunOfVarnishThatNobodySawLeavesNoTrace` asserts the miss of a run beside neither logger nor keeper. `varnish.TestAKeeperRecordsOnlyTheRunsThatNoLoggerMet` has what is fixed.
 
 **Cost, and what is left.** A running shipper reads each line within a second, and a running keeper within ten.
+
+**Squid's part** is a limit: its lines can carry no checksum, so one that changes before anybody has read it is the twin of another request. The marked test gave way to `spool.TestALineOfSquidsThatChangesUnreadIsTheTwinOfAnother`.

@@ -9,3 +9,6 @@
 **Fix.** None was built. A keeper that stayed would lose the unit's mending of a closed `/var/spool/treetop`, which is the likelier mistake.
 
 **Test.** `setup.TestALossOutlastsAKeeperThatIsShutOutFromItsStart`, which is marked. It is 2452's first test, unchanged.
+
+**Mended since** by [Squid's own count](../../decisions/shipper/2640-squids-count-of-requests-is-its-witness.md). The shipper is caught up only as far as a keeper vouches, so one that is shut out leaves the branch not fed. When it gets in, the count shows the 30 missing requests. If that run has ended meanwhile, its unasked end is a gap.
+The tests are `deploy.TestALossOutlastsAKeeperThatIsShutOutFromItsStart`, now with a real Squid, and `spool.TestARunOfSquidThatEndsUnaskedIsABreak`.

@@ -18,3 +18,5 @@ Squid opens the path again at each rotation, so it lives only if somebody may ma
 **Test.** `main.TestAKeeperCanExitOnceItsSpoolIsGone` and `spool.TestAKeeperMakesADeletedSpoolAgainAtOnce`. Under systemd on Debian 13, Squid outlived a rotation straight after `rm`, and one 0.5 s after it.
 
 **Cost, and what is left.** A rotation by hand before the file is back still kills Squid, and so does any beside a keeper that has neither root's rights nor the package's unit, as in that case's script. A second link for Squid to write to was not built: once the two names parted, Squid would write to a file that nobody reads. `deploy.TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted` is expected to fail.
+
+**Mended since** by [a folder of Squid's own](../../decisions/shipper/2641-squids-spool-has-its-own-folder.md). `deploy.TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted` passes with no keeper, and `spool.TestNoLinkInSquidsFolderIsFollowed` covers the link that was feared. A rotation still kills a Squid to which the folder or the file has been closed.
