@@ -59,6 +59,7 @@ type Cause string
 const (
 	ReserveUsedUp   Cause = "reserve"
 	LoggerAbsent    Cause = "absent"
+	RunUnlogged     Cause = "run"
 	LoggerOverrun   Cause = "overrun"
 	LoggerLostPlace Cause = "place"
 	Damaged         Cause = "damage"
@@ -84,6 +85,8 @@ func (c Cause) String() string {
 		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:
 		return "Varnish was restarted while its logger was not reading"
+	case RunUnlogged:
+		return "Varnish has run unseen by its logger, which must run with the same -n and mounts: see the log of treetop-varnishncsa"
 	case LoggerOverrun:
 		return "Varnish overwrote its log before its logger had read it"
 	case LoggerLostPlace:
