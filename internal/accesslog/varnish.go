@@ -74,10 +74,19 @@ func parseRelation(text string) relation {
 	id, _ := strconv.ParseUint(words[1], 10, 64)
 	_, first, _ := strings.Cut(text, " restart ")
 	firstTry, _ := strconv.ParseUint(cmp.Or(first, "0"), 10, 64)
-	return relation{words[0], words[2], id, firstTry}
+	return relation{words[0], strings.ToLower(words[2]), id, firstTry} // the logger writes ESI for Varnish 6.0
 }
 
 var usualMethods = []string{"GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "TRACE"}
+
+// readCheckedVarnish reads a line to which Treetop's logger has added a checksum, from its format's name on.
+func (p *Parser) readCheckedVarnish(line string) error {
+	line, err := cutChecksum(line)
+	if err != nil {
+		return err
+	}
+	return p.readVarnishSpool(strings.TrimPrefix(line, "varnish2 "))
+}
 
 func (p *Parser) readVarnishSpool(line string) error {
 	e := &p.entry

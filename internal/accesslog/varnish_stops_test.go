@@ -3,6 +3,7 @@
 package accesslog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,20 +14,29 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/spool/varnish"
 )
 
 // varnishHolding returns a Varnish that was pinged after it got a request, whose connection stays open
-// and silent. It never sends a /download. Over HTTP/2 it logs a request only at the client's next frame.
+// and silent. It never sends a /download. Over HTTP/2, 7.1 logs a request only at the client's next frame.
 func varnishHolding(t *testing.T, path string) *cachetest.Cache {
 	t.Helper()
+	cache := varnishAsked(t, path, "ping_interval=1")
+	cache.AwaitPing()
+	return cache
+}
+
+func varnishAsked(t *testing.T, path, pings string) *cachetest.Cache {
+	t.Helper()
 	cache := cachetest.New(t, "varnish")
-	cache.VarnishArgs = []string{"-p", "ping_interval=1", "-p", "timeout_idle=3600", "-p", "between_bytes_timeout=3600", "-P", cache.Dir + "/pid"}
+	cache.VarnishArgs = []string{"-p", pings, "-p", "timeout_idle=3600", "-p", "between_bytes_timeout=3600", "-P", cache.Dir + "/pid"}
 	cache.Start(`import vtc;
 		sub vcl_recv { if (req.url ~ "restarted" && req.restarts == 0) { return (restart); } }
 		sub vcl_backend_fetch { if (bereq.url ~ "retried" && bereq.retries == 0) { set bereq.url = "/absent" + bereq.url; } }
@@ -48,8 +58,23 @@ func varnishHolding(t *testing.T, path string) *cachetest.Cache {
 		}
 		return nil
 	})
-	cache.AwaitPing()
 	return cache
+}
+
+// linesOfEndedRun returns the spool's lines, once the logger has copied all of a run.
+func linesOfEndedRun(t *testing.T, cache *cachetest.Cache) (lines string) {
+	t.Helper()
+	cachetest.Eventually(t, func() error {
+		log, _ := os.ReadFile(cache.Spool)
+		header, _, _ := strings.Cut(string(log), "\n")
+		if !strings.Contains(header, `"ended":true`) || strings.Contains(header, `"losses"`) {
+			return fmt.Errorf("the logger has not reached the run's end with no loss: %.500s", header)
+		}
+		return nil
+	})
+	log, _ := os.ReadFile(cache.Spool)
+	_, lines, _ = strings.Cut(string(log), "\n")
+	return lines
 }
 
 func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
@@ -58,7 +83,7 @@ func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
 		requests uint64
 		want     []error
 	}{
-		"/download": {0, []error{errCutOff}}, "/download-restarted": {0, []error{errCutOff}}, "/idle-http2": {0, []error{errCutOff}},
+		"/download": {0, []error{errCutOff}}, "/download-restarted": {0, []error{errCutOff}},
 		"/fetch.endless": {1, []error{errCutOff}}, "/retried.endless": {1, []error{errCutOff}},
 		"/idle": {1, nil}, "/idle-restarted-retried": {1, nil},
 	} {
@@ -75,14 +100,7 @@ func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
 				return nil
 			})
 			terminate(t, cache)
-			cachetest.Eventually(t, func() error {
-				if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), `"ended":true`) {
-					return errors.New("the logger has not reached the run's end")
-				}
-				return nil
-			})
-			log, _ := os.ReadFile(cache.Spool)
-			_, lines, _ := strings.Cut(string(log), "\n")
+			lines := linesOfEndedRun(t, cache)
 			if got := countAll(t, Rules{}, lines); !slices.Equal(got.causes, want) || got.unreadable > 0 || got.total()[requests] != c.requests {
 				t.Errorf("counted %+v", got)
 			}
@@ -99,9 +117,6 @@ func TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted(t *testing.T) {
 
 func TestAKilledVarnishsDownloadIsDoubtedBeforeItsNextStart(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2301, "the logger still holds back") {
-		return
-	}
 	cache := varnishHolding(t, "/download")
 	master := masterOf(t, cache)
 	doomed := []int{master}
@@ -115,8 +130,122 @@ func TestAKilledVarnishsDownloadIsDoubtedBeforeItsNextStart(t *testing.T) {
 	for _, pid := range doomed {
 		_ = syscall.Kill(pid, syscall.SIGKILL)
 	}
-	time.Sleep(5 * time.Second)
-	if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), "cut_off") {
-		t.Error("the logger still holds back its line")
+	cachetest.Eventually(t, func() error {
+		if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), "cut_off") {
+			return errors.New("the logger still holds back its line")
+		}
+		return nil
+	})
+}
+
+func TestAStopWithNoStepMarksEvenARequestThatHasJustBegun(t *testing.T) {
+	t.Parallel()
+	cache := varnishAsked(t, "/download", "ping_interval=3600")
+	terminate(t, cache)
+	if got := countAll(t, Rules{}, linesOfEndedRun(t, cache)); !slices.Equal(got.causes, []error{errCutOff}) {
+		t.Errorf("counted %+v", got)
+	}
+}
+
+// Only some releases have logged such a request by then.
+func TestAStopWithNoStepCountsOrMarksAnIdleRequestOfHTTP2(t *testing.T) {
+	t.Parallel()
+	cache := varnishHolding(t, "/idle-http2")
+	terminate(t, cache)
+	got := countAll(t, Rules{}, linesOfEndedRun(t, cache))
+	if want := map[uint64][]error{0: {errCutOff}}[got.total()[requests]]; got.total()[requests] > 1 || !slices.Equal(got.causes, want) {
+		t.Errorf("counted %+v", got)
+	}
+}
+
+// stopStep stops Varnish as its unit does, with some patience.
+func stopStep(t *testing.T, cache *cachetest.Cache, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	return varnish.Stop(ctx, masterOf(t, cache), cache.Spool)
+}
+
+func TestTheStopStepHasVarnishLogWhatIsUnderWay(t *testing.T) {
+	t.Parallel()
+	for path, missed := range map[string]uint64{"/fetch.endless": page, "/retried.endless": page, "/idle-http2": object, "/idle": object} {
+		t.Run(path[1:], func(t *testing.T) {
+			t.Parallel()
+			cache := varnishHolding(t, path)
+			if err := stopStep(t, cache, time.Minute); err != nil {
+				t.Fatal(err)
+			}
+			got := countAll(t, Rules{}, linesOfEndedRun(t, cache))
+			if sum := got.total(); got.causes != nil || sum[requests] != 1 || sum[bytesMissed] != missed {
+				t.Errorf("counted %+v", got)
+			}
+		})
+	}
+}
+
+func TestAStopStepThatCannotEndARequestStopsVarnishAndLeavesAMark(t *testing.T) {
+	t.Parallel()
+	cache := varnishAsked(t, "/download", "ping_interval=3600")
+	if err := stopStep(t, cache, time.Second); err == nil {
+		t.Error("it reported no failure")
+	}
+	if got := countAll(t, Rules{}, linesOfEndedRun(t, cache)); !slices.Equal(got.causes, []error{errCutOff}) {
+		t.Errorf("counted %+v", got)
+	}
+}
+
+func TestTheStopStepLosesNoReplyUnderLoadAndSparesAnotherVarnish(t *testing.T) {
+	t.Parallel()
+	cache, other := cachetest.New(t, "varnish"), varnishAsked(t, "/fetch.endless", "ping_interval=3")
+	cache.VarnishArgs = []string{"-P", cache.Dir + "/pid", "-a", cache.Dir + "/socket", "-p", "vsl_space=80m"}
+	cache.Start("")
+	var asked, answered atomic.Uint64
+	var clients sync.WaitGroup
+	for i := range 8 {
+		network, address := "tcp", cache.Address
+		if i%2 == 1 {
+			network, address = "unix", cache.Dir+"/socket"
+		}
+		dial := func(context.Context, string, string) (net.Conn, error) { return net.Dial(network, address) }
+		transport := &http.Transport{DialContext: dial, DisableKeepAlives: i < 4}
+		clients.Go(func() {
+			defer transport.CloseIdleConnections()
+			for {
+				asked.Add(1)
+				reply, err := (&http.Client{Transport: transport}).Head("http://" + cachetest.Host + "/a")
+				if err != nil {
+					return
+				}
+				reply.Body.Close()
+				answered.Add(1)
+				time.Sleep(time.Millisecond) // or a starved logger is overrun
+			}
+		})
+	}
+	cachetest.Eventually(t, func() error {
+		if answered.Load() < 1000 {
+			return errors.New("the load has yet to build up")
+		}
+		return nil
+	})
+	if err := stopStep(t, cache, time.Minute); err != nil {
+		t.Error(err)
+	}
+	clients.Wait()
+	got := countAll(t, Rules{}, linesOfEndedRun(t, cache))
+	if n := got.total()[requests]; got.causes != nil || n < answered.Load() || n > asked.Load() {
+		t.Errorf("counted %+v, of %d replies", got, answered.Load())
+	}
+	if status, _, err := other.Send(other.Request(http.MethodHead, cachetest.Host, "/a")); status != http.StatusOK {
+		t.Errorf("the other Varnish gives %d (%v)", status, err)
+	}
+	if log, _ := os.ReadFile(other.Spool); countAll(t, Rules{}, string(log)).keys[cachetest.Host+"/fetch.endless"][bytesMissed] > 0 {
+		t.Error("the other Varnish's fetch was cut off")
+	}
+}
+
+func TestTheStopStepLeavesAloneAProcessThatIsNoVarnish(t *testing.T) {
+	t.Parallel()
+	if err := varnish.Stop(t.Context(), os.Getpid(), ""); err == nil || !strings.Contains(err.Error(), "no varnishd") {
+		t.Error(err)
 	}
 }

@@ -97,11 +97,12 @@ func (v varnishd) install(ctx context.Context) error {
 		return err
 	}
 	stock := v.stockCommand(ours)
+	environment, _ := v.run(ctx, "systemctl", "show", "--property=Environment", "varnish") // the logger reports one that this misses
 	switch {
 	case theirs == "":
 		return errors.New("systemd has no service named varnish")
-	case strings.Contains(theirs, " -n"):
-		return errors.New("varnishd has an -n, so its logger must be set up by hand: see docs/spool.md")
+	case strings.Contains(theirs, " -n") || strings.Contains(environment, "VARNISH_DEFAULT_N="):
+		return errors.New("varnishd has an -n or a VARNISH_DEFAULT_N, so its logger must be set up by hand: see docs/spool.md")
 	case isStock(theirs, ours) || isStock(theirs, stock):
 		start, _, _ := strings.Cut(text, "ExecStart=/")
 		err = write(v.dropIn(), start+"ExecStart="+stock+"\n"+tuneAtStart)
@@ -117,13 +118,23 @@ func (v varnishd) install(ctx context.Context) error {
 
 // TuneVarnish gives the running Varnish those of the packaged parameters that its command leaves open.
 func (m Machine) TuneVarnish(ctx context.Context) error {
-	_, ours, theirs, err := varnishd{m}.commands(ctx)
+	v := varnishd{m}
+	_, ours, theirs, err := v.commands(ctx)
+	if err != nil {
+		return err
+	} else if strings.Contains(theirs, "vsl_reclen=") {
+		return v.setParameters(ctx, ours, theirs)
+	}
+	return v.logger().RaiseReclen(func() error { return v.setParameters(ctx, ours, theirs) })
+}
+
+func (v varnishd) setParameters(ctx context.Context, ours, theirs string) (err error) {
 	// The log's buffer comes out of the workspaces, so those grow first.
 	for _, workspaces := range []bool{true, false} {
 		for _, p := range parameter.FindAllStringSubmatch(ours, -1) {
 			own := p[2][0] != '+' && strings.Contains(theirs, p[1]+"=") && !strings.Contains(theirs, p[0])
 			if strings.HasPrefix(p[1], "workspace") == workspaces && !own && err == nil {
-				_, err = m.run(ctx, "varnishadm", "param.set", p[1], p[2])
+				_, err = v.run(ctx, "varnishadm", "param.set", p[1], p[2])
 			}
 		}
 	}

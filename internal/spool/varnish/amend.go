@@ -4,22 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 )
 
 // varnishncsa makes a line from one transaction's records, which do not always tell the truth about
 // it. This file amends them first, with what the rest of the ring shows. It uses nothing but the
-// ring and its run's parameters, since a logger that was cut short must make the same lines again.
+// ring, since a logger that was cut short must make the same lines again.
 
 const (
 	// failedWrite starts the Debug record of a write to a client that has hung up or timed out.
 	failedWrite = "Write error, "
 	// onlyQueued ends the Begin record of a request whose write may have failed with no such record.
 	onlyQueued = " queued"
-	// cutURL is added to the Begin record of a request whose URL Varnish has cut.
-	cutURL = " cut"
 	// afterFetches, and the ids of its earlier attempts' fetches, are added to a restart's Begin record.
 	afterFetches = " after"
 	// ownLog starts the records in which treetop.vcl gives the host and URL that were asked for.
@@ -50,7 +47,7 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		records = d.named(records, earlier.Logs, "")
 	}
 	whole, amended := records, make([]byte, 0, len(records))
-	var begin, start []byte
+	var begin, start, ttl []byte
 	var hasEnd bool
 	for len(records) > 0 {
 		tag, size := d.firstRecord(records)
@@ -61,9 +58,6 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		case d.tagBegin:
 			begin = text
 			added := earlier.Fetches
-			if bytes.HasSuffix(text, []byte(" rxreq")) && d.hasCutURL(whole) && !c.ring.params.logWholeURLs() {
-				added += cutURL
-			}
 			if !c.Debugs && d.countsQueued && bytes.HasPrefix(text, []byte("req ")) {
 				added += onlyQueued
 			}
@@ -97,7 +91,10 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 			case "Resp", "PipeSess", "BerespBody", "Error":
 				hasEnd = true
 			}
+		case d.tagTTL:
+			ttl, record = record, nil // varnishncsa takes the first, and the last has VCL's decision
 		case d.tagEnd:
+			amended = append(amended, ttl...)
 			// A fetch that fails in its body, or that VCL abandons, has no time at its end.
 			if began, _ := strconv.ParseInt(string(start), 10, 64); !hasEnd && began < c.Pinged {
 				amended = append(amended, d.record(record, d.tagTime, "Error: "+c.sincePing())...)
@@ -106,44 +103,6 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 		amended = append(amended, record...)
 	}
 	return amended
-}
-
-// hasCutURL reports whether a request's URL was cut at vsl_reclen, which the ring does not give. It was if
-// no header's record is longer, and the request's account has more bytes than those records show. Spaces
-// that Varnish has trimmed go missing too, so a few bytes count only at a limit that somebody would choose.
-func (d dialect) hasCutURL(records []byte) bool {
-	const stockLimit, mostSpaces = 255, 64
-	limit := len(d.text(records, d.tagURL, "")) + 1 // with its zero
-	if limit < stockLimit {
-		return false
-	}
-	// The method is just before the URL, and the protocol and the headers just after it.
-	var tags []uint32
-	var texts []string
-	for rest := records; len(rest) > 0; {
-		tag, size := d.firstRecord(rest)
-		tags, texts, rest = append(tags, tag), append(texts, d.text(rest[:size], tag, "")), rest[size:]
-	}
-	url := slices.Index(tags, d.tagURL)
-	end := min(url+2, len(tags))
-	for end < len(tags) && tags[end] == d.tagHeader {
-		end++
-	}
-	sent := texts[max(url-1, 0):end]
-	// Varnish's own headers start with this one. If the client sent it too, a record that unsets that comes first.
-	isForwarded := func(text string) bool { return strings.HasPrefix(text, "X-Forwarded-For: ") }
-	if i := slices.IndexFunc(sent, isForwarded); i >= 0 && (end == len(texts) || !isForwarded(texts[end])) {
-		sent = sent[:i]
-	}
-	var missing int
-	_, _ = fmt.Sscan(d.text(records, d.tagAccounts, ""), &missing) // with no account, nothing is missing
-	for _, text := range sent {
-		if len(text) >= limit {
-			return false
-		}
-		missing -= len(text) + len("\r\n") // the first three have two spaces, a line's end and the empty line
-	}
-	return missing > mostSpaces || missing > 0 && (limit == stockLimit || limit%256 == 0 || limit%500 == 0)
 }
 
 // deduct takes the bytes that were never sent from the body in a ReqAcct record. Over HTTP/1,

@@ -2,6 +2,7 @@ package varnish
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"maps"
@@ -20,6 +21,8 @@ type cursor struct {
 	holds int64
 	// cut is zero unless there was a move during this run.
 	cut cut
+	// stockUntil is the time, in Unix microseconds, until which vsl_reclen may have had its default.
+	stockUntil int64
 	memory
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
 	lost   bool
@@ -54,6 +57,11 @@ type memory struct {
 	Debugs bool
 	// Watched is a session that has begun since the last such record, or 0.
 	Watched uint64
+	// Reclen is vsl_reclen as it was last read, or 0. FormerReclens has when each earlier one was found changed.
+	Reclen        int
+	FormerReclens map[int]int64
+	// Stopped says that the worker has been told to exit.
+	Stopped bool
 }
 
 // A savedMemory outlasts the logger, since a download can outlast its first records in the ring.
@@ -68,6 +76,7 @@ func newCursor(r *ring, from int64) *cursor {
 	c := &cursor{ring: r, from: from, memory: memory{
 		Open: map[uint64][]byte{}, Begun: map[uint64]int64{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{},
 		Fetched: map[uint64][][]byte{}, Askers: map[uint64]asker{}, Waiting: map[uint64][][]byte{}, Parts: map[uint64]parts{},
+		Reclen: r.params.reclen(), FormerReclens: map[int]int64{},
 	}}
 	c.restart()
 	return c
@@ -88,7 +97,9 @@ func (c *cursor) recall(path string) {
 	var saved savedMemory
 	if gob.NewDecoder(bytes.NewReader(text)).Decode(&saved) == nil && saved.Source == c.ring.name && c.place <= saved.Place && saved.Place <= c.from {
 		c.place, c.Pinged, c.Since = saved.Place, saved.Memory.Pinged, saved.Memory.Since
-		c.Debugs, c.Watched = saved.Memory.Debugs, saved.Memory.Watched
+		c.Debugs, c.Watched, c.Stopped = saved.Memory.Debugs, saved.Memory.Watched, saved.Memory.Stopped
+		c.Reclen = cmp.Or(saved.Memory.Reclen, c.Reclen)
+		maps.Copy(c.FormerReclens, saved.Memory.FormerReclens)
 		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Parts, saved.Memory.Parts)
 		maps.Copy(c.Waiting, saved.Memory.Waiting)
@@ -132,6 +143,7 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 			c.notePing(batch[c.ring.headSize:])
 			c.noteSession(batch)
 			c.noteRequest(batch)
+			c.Stopped = c.Stopped || bytes.HasPrefix(batch[c.ring.headSize:], []byte(workerStops))
 			continue
 		}
 		id, begins, ends, err := c.ring.describe(batch)

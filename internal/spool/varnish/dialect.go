@@ -19,7 +19,7 @@ type dialect struct {
 	// These are the tags of a transaction's first and last record.
 	tagBegin, tagEnd uint32
 	// These are the tags of the records that amend reads.
-	tagDebug, tagAccounts, tagLink, tagLog, tagTime, tagPiped, tagURL, tagHeader uint32
+	tagDebug, tagAccounts, tagLink, tagLog, tagTime, tagPiped, tagURL, tagHeader, tagTTL uint32
 	// countsQueued says that a request's account has what was queued for the client, and not what was sent.
 	countsQueued bool
 	// debugsSessions says that each session has Debug records, unless those are masked.
@@ -54,7 +54,7 @@ func (d *dialect) learnTags() error {
 	for name, tag := range map[string]*uint32{
 		"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts,
 		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime, "PipeAcct": &d.tagPiped,
-		"ReqURL": &d.tagURL, "ReqHeader": &d.tagHeader,
+		"ReqURL": &d.tagURL, "ReqHeader": &d.tagHeader, "TTL": &d.tagTTL,
 	} {
 		shown, err := runTool(toolPatience, file, "varnishlog", "-r", "-", "-g", "raw", "-i", name)
 		if err == nil {

@@ -61,12 +61,18 @@ func (c *cursor) noteFetchOf(records []byte, by asker) {
 	}
 }
 
-// nameOf returns the host and URL that a request asked for, as treetop.vcl would log them.
-func (d dialect) nameOf(records []byte) []string {
-	host, url := d.text(records, d.tagLog, ownLog+"host:"), d.text(records, d.tagLog, ownLog+"url:")
+// hostAndURL returns those that a request asked for, even if it has been restarted.
+func (d dialect) hostAndURL(records []byte) (host, url string) {
+	host, url = d.text(records, d.tagLog, ownLog+"host:"), d.text(records, d.tagLog, ownLog+"url:")
 	if url == "" {
 		host, url = strings.TrimSpace(d.text(records, d.tagHeader, "host:")), d.text(records, d.tagURL, "")
 	}
+	return host, url
+}
+
+// nameOf returns them as treetop.vcl would log them.
+func (d dialect) nameOf(records []byte) []string {
+	host, url := d.hostAndURL(records)
 	return []string{ownLog + "host:" + host, ownLog + "url:" + url}
 }
 

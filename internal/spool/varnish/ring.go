@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 )
 
@@ -44,6 +43,8 @@ type ring struct {
 	segmentSize int64
 	params      params
 }
+
+var errUnknownLayout = errors.New("this build does not know the layout of this Varnish's log")
 
 // openRing returns the ring in a working folder, or nil if there is none yet.
 func openRing(dir string) (*ring, error) {
@@ -82,7 +83,7 @@ func mapRing(path, name string) (*ring, error) {
 	}
 	r.dialect, r.segmentSize = dialects[string(r.memory[:8])], int64(r.load(segmentSizeAt))
 	if r.headSize == 0 || r.segmentSize == 0 || wordsAt+4*r.size() > info.Size() {
-		return nil, errors.Join(fmt.Errorf("%s is the log of a Varnish that this build does not know", path), r.close())
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, errUnknownLayout), r.close())
 	}
 	r.learnRelease()
 	if err := r.learnTags(); err != nil {
@@ -107,20 +108,7 @@ func (r *ring) deleted() bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// worker returns when the run began, and whether it may still be going on.
-func (r *ring) worker() (began time.Time, alive bool) { return workerIn(r.workdir()) }
-
 func (r *ring) workdir() string { return filepath.Dir(filepath.Dir(r.path)) }
-
-func workerIn(workdir string) (began time.Time, alive bool) {
-	index, _ := os.ReadFile(filepath.Join(workdir, ringFolder, "_.index"))
-	var pid int
-	var at int64
-	if _, err := fmt.Sscanf(string(index), "# %d %d", &pid, &at); err != nil {
-		return time.Time{}, true
-	}
-	return time.Unix(at, 0), !errors.Is(syscall.Kill(pid, 0), syscall.ESRCH)
-}
 
 // newestSegment counts the segments that Varnish has filled.
 func (r *ring) newestSegment() int64 {
@@ -134,8 +122,10 @@ func (r *ring) newestSegment() int64 {
 func (r *ring) has(place int64) bool { return r.newestSegment()-place/r.segmentSize <= safeLag }
 
 // oldest returns the first place that the ring has.
-func (r *ring) oldest() int64 {
-	segment := max(r.newestSegment()-safeLag, 0)
+func (r *ring) oldest() int64 { return r.startOf(max(r.newestSegment()-safeLag, 0)) }
+
+// startOf returns the place of a segment's first record.
+func (r *ring) startOf(segment int64) int64 {
 	return segment/segments*r.size() + int64(r.load(firstWordsAt+8*(segment%segments)))
 }
 

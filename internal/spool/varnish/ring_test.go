@@ -1,7 +1,11 @@
 package varnish
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
+	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,5 +30,18 @@ func TestAStartAtTheRingsEndParsesNothingBeforeIt(t *testing.T) {
 	c := copier{ring: r, out: out}
 	if err := c.moveAfter(0); err != nil || c.note.Place != end {
 		t.Errorf("it starts at %d of %d (%v)", c.note.Place, end, err)
+	}
+}
+
+func TestARingOfAnUnknownLayoutIsALoss(t *testing.T) {
+	c := copier{Config: Config{Spool: filepath.Join(t.TempDir(), "varnish.spool"), Name: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+	folder := filepath.Join(c.Name, ringFolder)
+	nameOwner(t, folder, os.Getpid())
+	if err := os.WriteFile(filepath.Join(folder, ringPrefix+"1"), append([]byte("VSLHEAD9"), make([]byte, 4096)...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err := c.run(t.Context())
+	if header, _ := os.ReadFile(c.Spool); !errors.Is(err, errUnknownLayout) || !bytes.Contains(header, []byte(`"cause":"run"`)) {
+		t.Errorf("it left %.200s (%v)", header, err)
 	}
 }

@@ -87,8 +87,10 @@ func (c *runCounter) looked(opened bool) {
 	c.unopened = min(max(c.unopened, 0), starting)
 }
 
-func hasRingFolder(workdir string) bool {
-	_, err := os.Stat(filepath.Join(workdir, ringFolder))
+func hasRingFolder(workdir string) bool { return exists(filepath.Join(workdir, ringFolder)) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
 	return err == nil
 }
 
@@ -101,7 +103,7 @@ func hadEarlierRun(workdir string) bool {
 		return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)), err == nil
 	}
 	first, _ := born(workdir)
-	latest, runs := born(filepath.Join(workdir, "_.vsm_mgt"))
+	latest, runs := born(filepath.Join(workdir, managerFolder))
 	if !runs {
 		latest = time.Now()
 	}

@@ -1,17 +1,21 @@
 package varnish
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// A Varnish that stops logs nothing of the downloads that it cuts off. But a session's lone Link record
+// Unless Stop has ended them, a Varnish that exits logs nothing of the requests under way. But a session's lone Link record
 // shows each request's start, so the logger can tell that one never ended. A transaction's own Link
 // records show what goes on after its end: a restart, a retry, or a fetch.
 
 // cutOff is the Begin record of a made-up transaction, whose line leaves the built-in counters partly counted.
 const cutOff = "req 0 cut_off"
+
+// workerStops starts the last record of a worker that exits in good order.
+const workerStops = "EOF on CLI connection"
 
 // noteRequest notes the start of a request, if a lone record shows one.
 func (c *cursor) noteRequest(record []byte) {
@@ -38,13 +42,15 @@ func (c *cursor) fetchGoesOn(id uint64, records []byte) bool {
 	return c.Fetched[id] == nil && c.Since != 0 && c.ring.micros(records, "Start") >= c.Since
 }
 
-// unfinished returns the made-up transaction, if a run has ended with one from before its last ping.
+// unfinished returns the made-up transaction, once, if a run has ended with one under way. A kill or a
+// crash, like a power cut, may take those since the last ping with no mark.
 func (c *cursor) unfinished() []byte {
+	defer clear(c.Begun)
 	d := &c.ring.dialect
 	for _, pinged := range c.Begun {
-		if pinged < c.Pinged {
+		if pinged < c.Pinged || c.Stopped {
 			head := d.requestHead()
-			return slices.Concat(d.record(head, d.tagBegin, cutOff), d.record(head, d.tagTime, "Start: "+c.sincePing()),
+			return slices.Concat(d.record(head, d.tagBegin, cutOff), d.record(head, d.tagTime, "Start: "+cmp.Or(c.sincePing(), c.ring.text(c.last, d.tagTime, "Start: "))),
 				d.record(head, d.tagURL, "/"), d.record(head, d.tagEnd, ""))
 		}
 	}

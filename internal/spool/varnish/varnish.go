@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -70,6 +69,15 @@ type copier struct {
 	leftEnd int64
 	// scanned is when moveAfter reached its place.
 	scanned time.Time
+	// worker watches that of ring. hasNewRing says that no noted start has been matched with that ring yet.
+	worker     workerWatch
+	hasNewRing bool
+	// finished says that the worker is dead, and that its last lines are in the spool.
+	finished bool
+	// awaited is the time since which a started Varnish has been out of sight with no loss recorded, or zero.
+	awaited time.Time
+	// disguisesParts says that the parts of ESI pages are wanted, and that varnishncsa has no flag for them.
+	disguisesParts bool
 
 	out    *spool.Logger
 	note   spool.Note
@@ -86,8 +94,12 @@ func Run(ctx context.Context, config Config) error {
 		c.Logger.Warn("cannot watch Varnish's folder, so a restart of it can be a gap: raise fs.inotify.max_user_instances", "error", err)
 	}
 	defer c.runs.close()
-	// Before Varnish 6.4, varnishncsa cannot log the parts of ESI pages.
+	if !slices.ContainsFunc(c.workdirs(), exists) {
+		c.Logger.Warn("Varnish has not run here yet: if it is running, give this logger the same -n", "folder", c.workdir())
+	}
+	// Before Varnish 6.4, varnishncsa has no -E.
 	if flags, err := runTool(toolPatience, nil, "varnishncsa", "--optstring"); err == nil && !bytes.ContainsRune(flags, 'E') {
+		c.disguisesParts = slices.Contains(c.Format, "-E")
 		c.Format = slices.DeleteFunc(slices.Clone(c.Format), func(arg string) bool { return arg == "-E" })
 	}
 	for said := ""; ; time.Sleep(retryEvery) {
@@ -113,7 +125,7 @@ func (c *copier) dropRing() {
 	if c.ring != nil {
 		_ = c.ring.close() // it fails only for memory that is not mapped
 	}
-	c.ring, c.cursor = nil, nil
+	c.ring, c.cursor, c.worker, c.finished = nil, nil, workerWatch{}, false
 }
 
 func (c *copier) run(ctx context.Context) (err error) {
@@ -122,6 +134,13 @@ func (c *copier) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer c.out.Close()
+	// After any other failure the logger goes on from its place, and finds out what it has missed.
+	defer func() {
+		if err != nil && (errors.Is(err, errUnknownLayout) || c.note == spool.Note{}) {
+			c.awaited = cmp.Or(c.awaited, time.Now().Add(-startPatience))
+			err = errors.Join(err, c.await(true))
+		}
+	}()
 	c.noteWorkdirs()
 	if err := c.loadNote(); err != nil {
 		return err
@@ -132,7 +151,10 @@ func (c *copier) run(ctx context.Context) (err error) {
 		if err := c.step(ctx); err != nil {
 			return err
 		}
-		if err := c.out.Reach(began); err != nil {
+		if err := c.settleStarts(); err != nil {
+			return err
+		}
+		if err := c.out.Reach(c.reached(began)); err != nil {
 			return err
 		}
 		if last && grace > 0 && c.cursor != nil && c.cursor.holdsLines() {
@@ -147,8 +169,19 @@ func (c *copier) run(ctx context.Context) (err error) {
 	if c.ring != nil {
 		_, alive := c.ring.worker()
 		c.note.Absent = alive || c.ring.endFrom(c.cursor.place) != c.cursor.place // it may have ended during the last step
+		c.note.Ended = c.finished && !c.note.Absent
 	}
 	return c.out.Save(c.note)
+}
+
+// reached returns the time up to which all is copied or reported, after a step that began at a time.
+func (c *copier) reached(began time.Time) time.Time {
+	if !c.awaited.IsZero() {
+		return c.awaited.Add(-pollEvery)
+	} else if !c.finished && !c.worker.missedAt.IsZero() {
+		return c.worker.missedAt.Add(-pollEvery) // if it is dead, its last lines are still to come
+	}
+	return began
 }
 
 // loadNote starts a new spool at the ring's end, since an earlier spool may have had the rest.
@@ -232,7 +265,9 @@ func (c *copier) step(ctx context.Context) error {
 		if !ended {
 			c.watched = now
 		}
-		if err := c.copy(ctx, ended); err != nil || !ended {
+		isOver := ended || c.worker.isDead(c.ring)
+		err := c.copy(ctx, isOver)
+		if c.finished = isOver && err == nil; err != nil || !ended {
 			return err
 		}
 		if err := c.save(spool.Note{Source: c.note.Source, Ended: true}); err != nil {
@@ -271,7 +306,7 @@ func (c *copier) attach() error {
 		}
 		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Holds: next.Holds, Ended: true}, now
 		if c.ring != nil {
-			next = spool.Note{Source: c.ring.name}
+			next, c.hasNewRing = spool.Note{Source: c.ring.name}, true
 		}
 	}
 	next.Boot, next.Absent = c.boot, false
@@ -331,6 +366,7 @@ func (c *copier) copy(ctx context.Context, runEnded bool) error {
 			}
 			chunk, more = append(chunk, records...), records != nil
 		}
+		c.cursor.noteReclen()
 		flushes := len(c.Flush) > 0
 		if runEnded && !more || c.cursor.lost || flushes {
 			chunk = append(chunk, c.cursor.releaseFetches()...)
@@ -338,8 +374,13 @@ func (c *copier) copy(ctx context.Context, runEnded bool) error {
 		if flushes {
 			chunk = append(chunk, c.cursor.releaseParts()...)
 		}
+		// A run's last lines take the place just beyond its ring's end, so no later logger writes them again.
+		place := max(c.cursor.place, c.note.Place)
 		if runEnded && !more {
-			chunk = append(chunk, c.cursor.unfinished()...)
+			chunk, place = append(chunk, c.cursor.unfinished()...), c.cursor.place+1
+		}
+		if c.cursor.place < c.note.Place {
+			chunk = nil
 		}
 		if c.cursor.lost {
 			if err := c.lose(spool.LoggerOverrun); err != nil {
@@ -348,32 +389,22 @@ func (c *copier) copy(ctx context.Context, runEnded bool) error {
 		} else if len(chunk) == 0 && c.cursor.place-c.note.Place < c.ring.segmentSize {
 			return nil // an idle Varnish fills the ring too, but slowly
 		}
+		c.cursor.stockUntil = c.stockUntil()
+		if chunk = c.cursor.markCuts(chunk); c.disguisesParts {
+			c.ring.disguiseParts(chunk)
+		}
 		lines, err := c.ring.format(chunk, c.Format)
 		if err == nil {
-			err = c.out.Append(lines, c.cursor.place)
+			err = c.out.Append(withChecksums(lines), place)
 		}
 		if err != nil {
 			return err
 		}
-		c.cursor.lost, c.note.Place = false, c.cursor.place
+		c.cursor.lost, c.note.Place = false, place
 		_ = c.cursor.remember(c.memoryFile()) // a failure costs at most a gap at the next restart
 		more = more && (runEnded || ctx.Err() == nil || c.cursor.place < past)
 	}
 	return nil
-}
-
-// format runs varnishncsa once for each chunk, as it flushes lines from a file only at the end.
-func (d dialect) format(chunk []byte, flags []string) ([]byte, error) {
-	if len(chunk) == 0 {
-		return nil, nil
-	}
-	// On a signal it would stop short, and yet exit with 0.
-	args := append([]string{"--block-signal", "varnishncsa", "-r", "-"}, flags...)
-	lines, err := runTool(toolPatience, append([]byte(d.fileStart), chunk...), "env", args...)
-	if err != nil {
-		return nil, fmt.Errorf("varnishncsa: %w", err)
-	}
-	return lines, nil
 }
 
 // StartNow has a spool's logger, which must not be running, start with the next request.

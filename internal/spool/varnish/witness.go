@@ -2,7 +2,6 @@ package varnish
 
 import (
 	"context"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -21,26 +20,15 @@ func (c Config) noteWorkdirs() {
 
 // notedWorkdirs returns those of a spool's logger, or nil.
 func notedWorkdirs(path string) []string {
-	note := make([]byte, 2*unix.PathMax)
-	n, err := unix.Lgetxattr(path, workdirsNote, note)
-	if err != nil {
-		return nil
+	if note := attribute(path, workdirsNote); note != "" {
+		return strings.Split(note, "\n")
 	}
-	return strings.Split(string(note[:n]), "\n")
-}
-
-// MayBeRead is false if the spool's logger is known to read another folder than that of this Name.
-func (c Config) MayBeRead() bool {
-	noted, own := notedWorkdirs(c.Spool), c.workdirs()
-	folder, _ := os.Stat(own[0]) // one that is hidden goes by its name
-	return noted == nil || slices.ContainsFunc(noted, func(dir string) bool {
-		read, _ := os.Stat(dir)
-		return slices.Contains(own, dir) || os.SameFile(read, folder)
-	})
+	return nil
 }
 
 // Witness is for a spool's keeper. Until ctx ends, it records a loss for each run of Varnish that
-// begins and ends with no logger. Such a run leaves nothing for the next logger to find.
+// begins and ends with no logger. That covers the runs that no unit notes (starts.go): those of a
+// Varnish that is started by hand, and a worker's restarts.
 func Witness(ctx context.Context, path string) {
 	w := witness{spool: path}
 	defer func() { w.runs.close() }()

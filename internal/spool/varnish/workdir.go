@@ -1,7 +1,6 @@
 package varnish
 
 import (
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,31 +13,27 @@ import (
 // stateDir has the working folders of Debian's Varnish.
 var stateDir = "/var/lib/varnish"
 
-// workdirs returns where Varnish's working folder may be.
-func (c Config) workdirs() []string {
-	if filepath.IsAbs(c.Name) {
-		return []string{filepath.Clean(c.Name)}
+// workdirs returns where Varnish's working folder may be. Without an -n that depends on its release.
+func (c Config) workdirs() (dirs []string) {
+	names := []string{c.Name}
+	if c.Name == "" {
+		host, _ := os.Hostname() // the default before Varnish 7
+		names = []string{os.Getenv("VARNISH_DEFAULT_N"), "varnishd", host}
 	}
-	dirs := []string{filepath.Join(stateDir, cmp.Or(c.Name, "varnishd"))}
-	if host, err := os.Hostname(); err == nil && c.Name == "" {
-		dirs = append(dirs, filepath.Join(stateDir, host)) // the default before Varnish 7
+	for _, name := range names {
+		if filepath.IsAbs(name) {
+			dirs = append(dirs, filepath.Clean(name))
+		} else if name != "" {
+			dirs = append(dirs, filepath.Join(stateDir, name))
+		}
 	}
 	return dirs
 }
 
-// Folders returns where Varnish's working folder may be, less those that are absent if one is there.
-func (c Config) Folders() []string {
-	isAbsent := func(dir string) bool { _, err := os.Stat(dir); return err != nil }
-	if made := slices.DeleteFunc(c.workdirs(), isAbsent); len(made) > 0 {
-		return made
-	}
-	return c.workdirs()
-}
-
-// workdir returns the one that is in use. The other may hold a killed run's ring for ever.
+// workdir returns the one that is in use. Another may hold a killed run's ring for ever.
 func (c Config) workdir() string {
 	dirs := c.workdirs()
-	if began, alive := workerIn(dirs[0]); alive && !began.IsZero() {
+	if _, alive := processIn(dirs[0], ringFolder); alive {
 		return dirs[0]
 	}
 	changed := func(dir string) (at time.Time) {

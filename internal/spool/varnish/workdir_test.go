@@ -22,3 +22,13 @@ func TestAnOldFoldersRingYieldsToANewerFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEnvironmentNamesTheFolderUnlessAFlagDoes(t *testing.T) {
+	defer func(dir string) { stateDir = dir }(stateDir)
+	stateDir = t.TempDir()
+	t.Setenv("VARNISH_DEFAULT_N", "shop")
+	nameOwner(t, filepath.Join(stateDir, "shop", ringFolder), os.Getpid())
+	if byDefault, named := (Config{}).workdir(), (Config{Name: "/other"}).workdir(); byDefault != stateDir+"/shop" || named != "/other" {
+		t.Errorf("the folders are %s and %s", byDefault, named)
+	}
+}
