@@ -29,6 +29,7 @@ A spool is never rotated, so no line can slip past the shipper, and the cache ne
 		Example: "  sudo treetop spool setup nginx",
 	}
 	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
+	cmd.AddCommand(newVarnishStepCommand())
 	return cmd
 }
 

@@ -27,6 +27,7 @@ contents:
   - {src: deploy/caches/nginx.conf, dst: /usr/share/treetop/spool/nginx.conf}
   - {src: deploy/caches/squid.conf, dst: /usr/share/treetop/spool/squid.conf}
   - {src: deploy/caches/varnish.conf, dst: /usr/share/treetop/spool/varnish.conf}
+  - {src: deploy/caches/varnish-steps.conf, dst: /usr/share/treetop/spool/varnish-steps.conf}
   - {src: deploy/caches/treetop.vcl, dst: /usr/share/treetop/spool/treetop.vcl}
   - {src: deploy/alerts.yml, dst: /usr/share/treetop/alerts.yml}
   - {src: deploy/grafana.json, dst: /usr/share/treetop/grafana.json}

@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -36,6 +37,8 @@ func (p *Parser) readSpool(line string) error {
 		return p.readNginxModule(format, all)
 	case format == "nginx1":
 		return p.readNginxSpool(line)
+	case format == "varnish2":
+		return p.readCheckedVarnish(all)
 	case format == "varnish1":
 		return p.readVarnishSpool(line)
 	case format == "squid1":
@@ -44,13 +47,14 @@ func (p *Parser) readSpool(line string) error {
 	return errUnfit
 }
 
-// scan stores the fields of a line, and reports whether it has just so many.
+// scan stores the fields of a line, and reports whether it has just so many. It skips any
+// labelled ones after them, which a later release may add.
 func (p *Parser) scan(line string, into ...*string) bool {
 	fields, closed := p.split(line)
-	if !closed || len(fields) != len(into) {
+	if !closed || len(fields) < len(into) || slices.ContainsFunc(fields[len(into):], func(f field) bool { return f.label == "" }) {
 		return false
 	}
-	for i, f := range fields {
+	for i, f := range fields[:len(into)] {
 		*into[i] = f.text
 	}
 	return true
