@@ -134,12 +134,18 @@ func (c *cursor) notePing(text []byte) {
 	}
 }
 
-// noteSession learns from a lone record whether vsl_mask lets Debug records through. If it does,
-// each session has some, about its socket, between its Begin and its first request.
+// noteSession learns from a lone record which sessions are open, and whether vsl_mask lets Debug
+// records through. If it does, each session has some, about its socket, between its Begin and its first request.
 func (c *cursor) noteSession(record []byte) {
 	d := &c.ring.dialect
 	tag, _ := d.firstRecord(record)
-	switch id := d.idOf(record); {
+	id := d.idOf(record)
+	if tag == d.tagEnd {
+		delete(c.Sessions, id)
+	} else if !d.debugsSessions && (tag == d.tagBegin || tag == d.tagLink) {
+		c.Sessions[id] = true
+	}
+	switch {
 	case tag == d.tagDebug:
 		c.Debugs, c.Watched = true, 0
 	case tag == d.tagBegin && d.debugsSessions:

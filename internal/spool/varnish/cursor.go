@@ -57,6 +57,8 @@ type memory struct {
 	Debugs bool
 	// Watched is a session that has begun since the last such record, or 0.
 	Watched uint64
+	// Sessions has those that are open, before Varnish 7.1. There one of HTTP/2 ends as a request does.
+	Sessions map[uint64]bool
 	// Reclen is vsl_reclen as it was last read, or 0. FormerReclens has when each earlier one was found changed.
 	Reclen        int
 	FormerReclens map[int]int64
@@ -76,7 +78,7 @@ func newCursor(r *ring, from int64) *cursor {
 	c := &cursor{ring: r, from: from, memory: memory{
 		Open: map[uint64][]byte{}, Begun: map[uint64]int64{}, Attempts: map[uint64]attempt{}, Counted: map[uint64]bool{},
 		Fetched: map[uint64][][]byte{}, Askers: map[uint64]asker{}, Waiting: map[uint64][][]byte{}, Parts: map[uint64]parts{},
-		Reclen: r.params.reclen(), FormerReclens: map[int]int64{},
+		Reclen: r.params.reclen(), FormerReclens: map[int]int64{}, Sessions: map[uint64]bool{},
 	}}
 	c.restart()
 	return c
@@ -100,6 +102,7 @@ func (c *cursor) recall(path string) {
 		c.Debugs, c.Watched, c.Stopped = saved.Memory.Debugs, saved.Memory.Watched, saved.Memory.Stopped
 		c.Reclen = cmp.Or(saved.Memory.Reclen, c.Reclen)
 		maps.Copy(c.FormerReclens, saved.Memory.FormerReclens)
+		maps.Copy(c.Sessions, saved.Memory.Sessions)
 		maps.Copy(c.Counted, saved.Memory.Counted)
 		maps.Copy(c.Parts, saved.Memory.Parts)
 		maps.Copy(c.Waiting, saved.Memory.Waiting)
@@ -118,6 +121,7 @@ func (c *cursor) restart() {
 	if c.place == 0 {
 		c.Since = 1 // the ring has the whole run
 	}
+	clear(c.Sessions)
 	clear(c.Open)
 	clear(c.Begun)
 	clear(c.Attempts)
@@ -161,7 +165,7 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 		delete(c.Open, id)
 		if records == nil {
 			delete(c.Begun, id)
-			c.lost = c.lost || after > c.from
+			c.lost = c.lost || after > c.from && !c.Sessions[id]
 			continue
 		}
 		c.last = records
