@@ -181,8 +181,8 @@ func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {
 	}
 }
 
-// Each run of Varnish erases the log of the run before. If the logger is stopped throughout, one
-// that served leaves the same as one that was idle, which must be no gap.
+// Each run of Varnish erases the log of the run before. Without the steps of Varnish's unit, and with
+// the logger and the keeper stopped throughout, one that served leaves the same as one that was idle.
 func TestARunOfVarnishThatNobodySawLeavesNoTrace(t *testing.T) {
 	t.Parallel()
 	for _, requests := range []int64{0, 100} {

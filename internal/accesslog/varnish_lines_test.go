@@ -4,6 +4,7 @@ package accesslog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
+	"github.com/fernway/treetop/internal/spool"
 )
 
 func TestAnyChangedByteOfVarnishsLineMakesItUnreadable(t *testing.T) {
@@ -106,5 +108,39 @@ func TestAnOddHostLeavesTheSameBytesInVarnishsOwnLogAsAnHonestRequest(t *testing
 	}
 	if logs[0] != logs[1] || !strings.Contains(logs[0], "GET http://shop.example/img/b.bin ") {
 		t.Errorf("the logs differ: %q", logs)
+	}
+}
+
+// Each fixture was written by that release's logger and keeper, for a miss and two hits of 1,000 bytes.
+func TestTheLoggerGoesOnWithAnEarlierReleasesSpool(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"4b159d91", "e805e1da"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			cache := cachetest.New(t, "varnish")
+			old, err := os.ReadFile("testdata/varnish-" + release + ".spool")
+			if err := errors.Join(err, os.WriteFile(cache.Spool, old, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			get("/kept/new", 2)(visit{cache.Start(""), t})
+			cache.Log(cache.Spool)
+			reader, err := spool.Open(cache.Spool)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer reader.Close()
+			var lines []byte
+			for at, more := (spool.Position{}), true; more; {
+				c, err := reader.Read(at, 1<<20)
+				if err != nil || c.Breaks != nil {
+					t.Fatal(c.Breaks, err)
+				}
+				lines, at, more = append(lines, c.Lines...), c.Next, c.Unread > 0
+			}
+			got := countAll(t, Rules{}, string(lines))
+			if got.causes != nil || got.keys["shop.example/old"] != [...]uint64{3, 2, 1, 3000, 2000, 1000} || got.requests()["shop.example/kept/new"] != 2 {
+				t.Errorf("counted %+v", got)
+			}
+		})
 	}
 }
