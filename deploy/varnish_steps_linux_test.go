@@ -125,6 +125,15 @@ func TestARunOfVarnishsUnitIsLoggedOrAGap(t *testing.T) {
 			s.serve("seen", 10)
 			r.expect(10, unseen)
 		},
+		"left by its logger for another folder": func(s *shop, r *reader) {
+			s.startUnit()
+			s.serve("a", 100)
+			r.expect(100, "")
+			s.stop(logger)
+			s.must(os.Rename(s.root+"/var/lib/varnish/varnishd", s.root+"/var/lib/varnish/other"))
+			s.start(logger)
+			r.expect(100, unseen)
+		},
 		"running in another folder": func(s *shop, r *reader) {
 			s.varnishFlags += " -n " + s.root + "/var/lib/varnish/other"
 			s.startUnit()
@@ -211,7 +220,8 @@ func TestVarnishsLoggerRepeatsRefusedWritesOrSaysSo(t *testing.T) {
 				return
 			}
 			eventually(t, func() error {
-				if r.drain(); len(r.breaks) == 0 || r.requests >= 100+requests {
+				r.drain()
+				if len(r.breaks) == 0 || r.requests >= 100+requests {
 					return fmt.Errorf("the spool has %d requests, with the breaks %v", r.requests, r.breaks)
 				}
 				return nil

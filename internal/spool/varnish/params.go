@@ -105,7 +105,8 @@ func (c *cursor) markCuts(chunk []byte) []byte {
 		host, url := d.hostAndURL(records)
 		if began := d.micros(records, "Start"); c.mayBeCut(len(url), began) || c.mayBeCut(len("Host: ")+len(host), began) {
 			begin, isQueued := strings.CutSuffix(d.text(records, d.tagBegin, ""), onlyQueued)
-			if begin += cutURL; isQueued {
+			begin += cutURL
+			if isQueued {
 				begin += onlyQueued // the reader takes that off first
 			}
 			_, size := d.firstRecord(records)

@@ -44,7 +44,8 @@ func TestALimitThatWasRaisedBeforeTheLoggerLookedStillCuts(t *testing.T) {
 	if err := errors.Join(os.WriteFile(config.Spool, nil, 0o600), config.RaiseReclen(func() error { return nil })); err != nil {
 		t.Fatal(err)
 	}
-	if c.stockUntil = config.stockUntil(); !c.mayBeCut(254, before-1) || c.mayBeCut(254, time.Now().UnixMicro()+1) {
+	c.stockUntil = config.stockUntil()
+	if !c.mayBeCut(254, before-1) || c.mayBeCut(254, time.Now().UnixMicro()+1) {
 		t.Errorf("the default held until %d", c.stockUntil)
 	}
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // A run of Varnish leaves no trace if no logger reads it: the logger may be stopped, or look in
-// another folder. So Varnish's unit notes each start on the spool, and the logger takes the note
-// away once it has that run's ring. A note that it cannot take away is a loss.
+// another folder. So Varnish's unit notes each start on the spool, and then its end. It is a loss
+// if a noted run ends unread, and for as long as one goes on where the logger does not find it.
 //
 // Each note is an extended attribute of its own. Those need no lock, so no paused process of ours
 // can hold up Varnish's start.
@@ -25,6 +25,8 @@ const (
 	startPrefix = "user.treetop.start."
 	// These are the values of a note.
 	running, ended = "running", "ended"
+	// readNote names the last start whose ring the logger has opened, and the machine's boot.
+	readNote = "user.treetop.read"
 	// startPatience is how long a started Varnish may take to make its working folder's first files.
 	startPatience = 15 * time.Second
 )
@@ -106,41 +108,52 @@ func attribute(path, name string) string {
 	return string(value[:n])
 }
 
-// settleStarts takes away each note whose run the logger reads, and reports those that it has missed.
-// The notes are read first: a worker that is alive after that is of no earlier run than theirs.
+// lastRead returns the two parts of readNote.
+func lastRead(path string) (start, boot string) {
+	start, boot, _ = strings.Cut(attribute(path, readNote), " ")
+	return start, boot
+}
+
+// settleStarts notes which run the logger reads, takes away the notes of those that have ended, and
+// reports any that it has missed.
 func (c *copier) settleStarts() error {
+	// The notes are read first: a worker that is alive after that is of no earlier run than theirs.
 	starts, err := notedStarts(c.Spool)
 	if err != nil {
 		return err
 	}
+	read, boot := lastRead(c.Spool)
 	hasRing := c.cursor != nil && !c.ring.deleted()
-	isAlive := hasRing && c.worker.isAlive(c.ring)
-	// A killed run leaves its ring, so a new one stands for one start even if that has ended.
-	standsForEnded := hasRing && !isAlive && c.hasNewRing
-	// A worker that stays without a ring keeps its log in some way that this build does not know.
-	_, awaits := processIn(c.workdir(), ringFolder)
-	awaits = awaits && c.cursor == nil && c.leftEnd == 0
+	isAlive, current := hasRing && c.worker.isAlive(c.ring), ""
 	for name, isRunning := range starts {
 		switch {
-		case isRunning && isAlive:
-			c.hasNewRing = false
-		case isRunning:
-			_, isHere := processIn(c.workdir(), managerFolder) // it may be compiling its VCL
-			awaits = awaits || !isHere
+		case isRunning && (name != read || boot == c.boot): // a power cut notes no end
+			current = name
 			continue
-		case standsForEnded:
-			standsForEnded, c.hasNewRing = false, false
+		case name == read:
+		case hasRing && !isAlive && c.hasNewRing: // a killed run leaves its ring
+			c.hasNewRing = false
 		default:
-			err = c.lose(spool.RunUnlogged)
+			if err := c.lose(spool.RunUnlogged); err != nil {
+				return err
+			}
 		}
-		if err != nil {
+		if err := forgetStart(c.Spool, name); err != nil {
 			return err
-		} else if err := forgetStart(c.Spool, name); err != nil {
+		}
+	}
+	if isAlive && current != "" && current != read {
+		err := unix.Lsetxattr(c.Spool, readNote, []byte(current+" "+c.boot), 0)
+		if err := errors.Join(os.NewSyscallError("setxattr", err), durable.Sync(c.Spool)); err != nil {
 			return err
 		}
 	}
 	c.hasNewRing = c.hasNewRing && !isAlive
-	return c.await(awaits)
+	// A manager with no worker may be compiling its VCL. A worker that stays without a ring keeps its
+	// log in some way that this build does not know.
+	_, hasManager := processIn(c.workdir(), managerFolder)
+	_, hasWorker := processIn(c.workdir(), ringFolder)
+	return c.await(current != "" && !isAlive && !hasManager || hasWorker && c.cursor == nil && c.leftEnd == 0)
 }
 
 // await records a loss every startPatience, while a Varnish runs whose log the logger has not found.

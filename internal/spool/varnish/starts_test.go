@@ -10,12 +10,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/fernway/treetop/internal/spool"
 )
 
 func TestOnlyAStartThatMayHaveServedUnseenIsALoss(t *testing.T) {
 	// A "look" is the logger's, and finds no ring. At "compile" the manager appears in its
-	// folder, and at "serve" a worker whose log has an unknown name.
+	// folder, and at "serve" a worker whose log has an unknown name. At "read" it has had the ring.
 	for story, want := range map[string]int{
 		"start look":                           0,
 		"start look wait look":                 1,
@@ -23,6 +25,10 @@ func TestOnlyAStartThatMayHaveServedUnseenIsALoss(t *testing.T) {
 		"start compile look wait look":         0,
 		"serve look wait look":                 1,
 		"start compile serve look wait look":   1,
+		"start read stop look":                 0,
+		"start read look wait look":            1,
+		"start read boot look wait look":       0,
+		"start read start stop look":           1,
 		"start fail look wait look":            0,
 		"start stop look look":                 1,
 		"start start compile look wait look":   1,
@@ -42,6 +48,13 @@ func TestOnlyAStartThatMayHaveServedUnseenIsALoss(t *testing.T) {
 						nameOwner(t, filepath.Join(c.Name, managerFolder), os.Getpid())
 					case "serve":
 						nameOwner(t, filepath.Join(c.Name, ringFolder), os.Getpid())
+					case "read":
+						starts, _ := notedStarts(c.Spool)
+						for name := range starts {
+							err = errors.Join(err, unix.Lsetxattr(c.Spool, readNote, []byte(name+" "+c.boot), 0))
+						}
+					case "boot":
+						c.boot = "later"
 					case "wait":
 						time.Sleep(startPatience + time.Second)
 					case "look":

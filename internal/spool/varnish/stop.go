@@ -93,7 +93,9 @@ func finishLog(ctx context.Context, manager int, spool string) error {
 			}
 			if err != nil {
 				return err
-			} else if times++; !idle || len(c.Begun) > 0 {
+			}
+			times++
+			if !idle || len(c.Begun) > 0 {
 				times = 0
 			}
 		}
@@ -117,8 +119,9 @@ func finishLog(ctx context.Context, manager int, spool string) error {
 // awaitsLogger reports whether the logger has yet to open the ring of this run, which a stop deletes.
 func awaitsLogger(spool string) bool {
 	starts, _ := notedStarts(spool) // without a spool there is nobody to wait for
-	for _, isRunning := range starts {
-		if isRunning {
+	read, _ := lastRead(spool)
+	for name, isRunning := range starts {
+		if isRunning && name != read {
 			return true
 		}
 	}

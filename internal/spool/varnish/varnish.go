@@ -267,7 +267,8 @@ func (c *copier) step(ctx context.Context) error {
 		}
 		isOver := ended || c.worker.isDead(c.ring)
 		err := c.copy(ctx, isOver)
-		if c.finished = isOver && err == nil; err != nil || !ended {
+		c.finished = isOver && err == nil
+		if err != nil || !ended {
 			return err
 		}
 		if err := c.save(spool.Note{Source: c.note.Source, Ended: true}); err != nil {
@@ -390,7 +391,8 @@ func (c *copier) copy(ctx context.Context, runEnded bool) error {
 			return nil // an idle Varnish fills the ring too, but slowly
 		}
 		c.cursor.stockUntil = c.stockUntil()
-		if chunk = c.cursor.markCuts(chunk); c.disguisesParts {
+		chunk = c.cursor.markCuts(chunk)
+		if c.disguisesParts {
 			c.ring.disguiseParts(chunk)
 		}
 		lines, err := c.ring.format(chunk, c.Format)
