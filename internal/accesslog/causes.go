@@ -6,24 +6,29 @@ import "errors"
 var ErrTorn = errors.New("a line of the spool is torn, as by a full disk or a crash")
 
 // ErrSubrequests is for those who know from nginx's settings that a log has them.
-var ErrSubrequests = errors.New("nginx logs subrequests here, which count as requests: give the server 'log_subrequest off', or its access_log if=$treetop_is_request")
+var ErrSubrequests = errors.New("nginx logs subrequests here, which count as requests: give the server 'log_subrequest off'")
 
 // The causes for which a line is unreadable. They reach answers, so none quotes the line.
 var (
-	errUnfit       = errors.New("a line fits no known --format (combined, native Squid or JSON, plain or through syslog): show its URL and size with --pattern")
+	errUnfit       = errors.New("a line fits no known format: declare it with --log-format or --pattern")
+	errLineEnds    = errors.New("a line has a carriage return within it: end each line with a newline")
+	errPiece       = errors.New("a container runtime has split a line, and the rest of it had not been written")
 	errUnmatched   = errors.New("a line does not match --pattern")
 	errNotText     = errors.New("a line is not text: the log is damaged, is compressed in an unknown way, or is in UTF-16 or another encoding than UTF-8")
 	errJoined      = errors.New("a line is torn, and a second record starts within it")
 	errSuppressed  = errors.New("syslog or journald has left out lines: turn off its rate limit and its reduction of repeats")
 	errBadJSON     = errors.New("a line is not valid JSON: give nginx's log_format escape=json, and quote each value")
-	errNoURL       = errors.New("a line of JSON has no URL: name that field url, request_uri or key")
+	errNoURL       = errors.New("a line has no URL: call that field url, request_uri or key, or name it in --fields")
 	errNoScheme    = errors.New("a URL does not start with a slash, http:// or https://: log $request_uri, and the host in a field of its own")
 	errBadKey      = errors.New("a key is empty, is not UTF-8, or has a control character")
 	errBadStatus   = errors.New("a status is not an HTTP status code")
-	errStatusName  = errors.New("a line of JSON may have its HTTP status under an unknown name: name that field status")
 	errBadNumber   = errors.New("a size or an increment is not a whole number up to 2^40")
-	errWhichHost   = errors.New("it is unclear which field is the host: label it host=, or give --host or --pattern")
-	errWhichStatus = errors.New("it is unclear which numbers are the status and the size: give --pattern")
+	errWhichHost   = errors.New("it is unclear which field is the host: label it host=, or give --log-format or --fields")
+	errLateLayout  = errors.New("up to 21 lines may have been in a new layout before that showed, and may have counted without their host")
+	errWhichURL    = errors.New("it is unclear which field is the URL: give --log-format or --fields")
+	errWhichTime   = errors.New("a line has two times that disagree: name the right one in --fields")
+	errDecodedPath = errors.New("a path may have a decoded question mark: log $request_uri, or name the url and any query in --fields")
+	errWhichStatus = errors.New("it is unclear which numbers are the status and the size: give --log-format or --fields")
 	errCutQuery    = errors.New("a URL has lost its query: give Squid 'strip_query_terms off'")
 	errCutURL      = errors.New("the cache has cut a URL, as Squid does near 8 KB, and Varnish at 254 bytes unless vsl_reclen is raised")
 	errChangedHost = errors.New("a URL does not show where its host ends: give varnishncsa the settings that come with Treetop")
@@ -32,11 +37,11 @@ var (
 
 // The causes for which a line that is counted says nothing of some counters.
 var (
-	errNoCache      = errors.New("a line has no known cache status: add one labelled cache=, or give --pattern")
-	errWhichCache   = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --pattern")
-	errNoSize       = errors.New("a line has no size: add one labelled bytes=, or give --pattern")
-	errWhichSize    = errors.New("it is unclear which number is the size: label it bytes=, or give --pattern")
-	errNoStatus     = errors.New("a line has no HTTP status: add one named status, or give --pattern")
+	errNoCache      = errors.New("a line has no known cache status: add one labelled cache=, or give --log-format or --fields")
+	errWhichCache   = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --log-format or --fields")
+	errNoSize       = errors.New("a line has no size: add one labelled bytes=, or give --log-format or --fields")
+	errWhichSize    = errors.New("it is unclear which number is the size: label it bytes=, or give --log-format or --fields")
+	errNoStatus     = errors.New("a line has no HTTP status: add one named status, or give --log-format or --fields")
 	errRestOfRange  = errors.New("with range_offset_limit, or an origin that ignores ranges, Squid does not log what it fetches after a range")
 	errRefusedRange = errors.New("nginx does not log what it had begun to fetch when it answers a miss with 416 or 412")
 	errLastSlice    = errors.New("nginx does not log the slice that it is fetching or sending when a client leaves")

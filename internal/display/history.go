@@ -33,7 +33,7 @@ func HistoryCounters(h *client.History) []string {
 // History writes a line for each period, with a bar for the counter by.
 func (p Page) History(where []string, by string, h *client.History) string {
 	counters := HistoryCounters(h)
-	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, Where: where}, nil, nil)), good
+	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, ByPath: h.ByPath, Where: where}, nil, nil)), good
 	if h.Status != client.Exact {
 		title, style = "INCOMPLETE: "+title, warning
 	}
@@ -61,7 +61,7 @@ func (p Page) History(where []string, by string, h *client.History) string {
 	header := strings.Split(strings.ToUpper("from\t"+strings.Join(counters, "\t")+"\t"), "\t")
 	s := p.paragraph(bold, title) + "\n" + p.table("l"+strings.Repeat("r", len(counters)), header, rows) + "\n"
 	if !seen && h.Key != "" {
-		s += p.paragraph(plain, noSuchKey)
+		s += p.paragraph(plain, noSuchKey(h.ByPath))
 	}
 	return s + p.paragraph(style, HistoryVerdict(h, p.Now))
 }
@@ -71,14 +71,15 @@ func HistoryVerdict(h *client.History, now time.Time) string {
 	var incomplete, late int
 	partly := map[string]bool{}
 	var unverified *client.Unverified
-	var lasting client.Coverage
+	all := HistoryCoverage(h)
+	lasting := client.Coverage{WrittenOff: all.WrittenOff, Removed: all.Removed}
 	for _, point := range h.Points {
 		unverified = cmp.Or(unverified, point.Unverified)
 		lasting.NotFed, lasting.BytesServed = point.NotFed, cmp.Or(point.BytesServed, lasting.BytesServed)
 		if len(point.Missing) > 0 {
 			incomplete++
 		}
-		if point.LateStart != nil {
+		if lateStarters(point.Coverage) > 0 {
 			late++
 		}
 		for counter := range point.PartlyCounted {
@@ -117,5 +118,5 @@ func HistoryRows(h *client.History) [][]string {
 		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))},
 			coverageCells(point.Coverage), caveatCells(point.Unverified, point.Missing, point.Coverage)))
 	}
-	return withLateStart(rows, func(i int) client.Coverage { return h.Points[i].Coverage })
+	return withLastColumns(rows, func(i int) client.Coverage { return h.Points[i].Coverage })
 }

@@ -30,6 +30,8 @@ type state struct {
 	Version   int    `json:"version"`
 	// Sender tells this log's reports from those of another that is given the same name.
 	Sender string `json:"sender"`
+	// NeedsApart is for the branch: see client.LogSource. Only an earlier release's outbox lacks it.
+	NeedsApart bool `json:"needs_apart,omitzero"`
 	sending
 	// Last is the newest batch. Segment names its segment, of which SegmentBytes are committed.
 	Last         uint64 `json:"last"`
@@ -86,9 +88,13 @@ type position struct {
 	Followed *followed      `json:"followed,omitzero"`
 	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
 	Began int64 `json:"began,omitzero"`
+	// Upgraded is the parser's, as a Unix time.
+	Upgraded int64 `json:"upgraded,omitzero"`
 	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	Memory string `json:"memory,omitzero"`
+	// Held locates the lines that were read, and wait for their layout to be declared.
+	Held heldLines `json:"held,omitzero"`
 	// SkipsImport is the end of the imports whose lines the follower has left out, or 0.
 	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.

@@ -116,6 +116,9 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 			r.Next.Strays++
 		}
 		r.checkEarlier(s.watched)
+		if err := r.checkLostFile(); err != nil {
+			return err
+		}
 		return r.checkWriter()
 	})
 	if err != nil {
@@ -313,6 +316,9 @@ func (r *reading) checkWriter() (err error) {
 	r.Copied = r.loggerReached()
 	if r.loggerIsAbsent() {
 		r.Stalled = "Varnish's logger is not running"
+	}
+	if r.nginxIsUnwitnessed() {
+		r.Stalled = nginxUnwitnessed
 	}
 	if r.header.Checks.Off {
 		r.Stalled = Removed.String() + ": run 'treetop spool setup', or stop the shipper and run 'treetop retire-feed'"

@@ -48,12 +48,13 @@ type manifest struct {
 
 	leaping
 	descent
-	showing
+	clockRecords
 	counting
 	placing
 	logRecords
 	manifest1
 	manifest5
+	manifest9
 }
 
 // progress is a producer's last batch.
@@ -82,6 +83,8 @@ type progress struct {
 	Origins series[uint32] `json:"origins,omitempty"`
 	// Arrivals has the Unix times of the newest of those batches.
 	Arrivals series[uint32] `json:"arrivals,omitempty"`
+	// IDs has the id of each of the newest batches, from the first that had one (origins.go).
+	IDs series[uint32] `json:"ids,omitempty"`
 	// Bookmark is that of the last batch (bookmark.go).
 	Bookmark string `json:"bookmark,omitempty"`
 }
@@ -109,9 +112,10 @@ type event struct {
 	// Damaged has those of Retire's baselines that are dropped for damage.
 	Damaged []lostEdge `json:"lost_edges,omitempty"`
 
-	Texts   map[string]Text `json:"texts,omitempty"`
-	Flaws   *Flaws          `json:"flaws,omitempty"`
-	Unshown uint64          `json:"unshown,omitempty"`
+	Texts map[string]Text `json:"texts,omitempty"`
+	Flaws *Flaws          `json:"flaws,omitempty"`
+
+	Coordinator *clockReport `json:"coordinator,omitempty"`
 
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
@@ -183,8 +187,8 @@ func (l *manifest) addEvent(e *event) {
 		l.setNaming(e.Naming)
 	case e.Bookmark != nil:
 		l.setBookmark(e.Bookmark)
-	case e.Unshown != 0:
-		l.Unshown = e.Unshown
+	case e.Coordinator != nil:
+		l.addClockReport(e.Coordinator)
 	case e.Believe != nil:
 		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:
