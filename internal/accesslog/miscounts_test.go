@@ -22,7 +22,6 @@ import (
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
 	"github.com/fernway/treetop/internal/spool/setup"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
 
 func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
