@@ -28,3 +28,5 @@ We then looked for a witness on a real btrfs, in the spool's times and in every 
 **Test.** `deploy.TestANewSpoolOnBtrfsTakesLinesWhileNobodySeesItsDiskFull`. For the rest, `spool.TestADiskThatFillsWithNoWritesBetweenTwoLooksIsABreak` is expected to fail.
 
 **Cost, and what is left.** btrfs keeps no checksums of a marked file, and does not compress it. A disk that may have been full is still a gap. The bug stays for a spool of an earlier release or in a snapshot. Its disk must fill and empty within a second beside a shipper, or ten beside only a keeper.
+
+**Varnish** needed no change. Its logger's place moves only after a whole append, so a refused write is made again, or is a gap once the ring has lost it. `deploy.TestVarnishsLoggerRepeatsRefusedWritesOrSaysSo` shows both.

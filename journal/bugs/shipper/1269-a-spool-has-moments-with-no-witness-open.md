@@ -20,3 +20,6 @@ Two more were not built. The three caches' log formats could give each field twi
 **Test.** `spool.TestAChangeToALineThatNoKeeperHasSeenIsABreak`, which is expected to fail. `TestARunOfVarnishThatNobodySawLeavesNoTrace` asserts the miss of a run beside neither logger nor keeper. `varnish.TestAKeeperRecordsOnlyTheRunsThatNoLoggerMet` has what is fixed.
 
 **Cost, and what is left.** A running shipper reads each line within a second, and a running keeper within ten.
+
+**Fixed for Varnish.** Its logger ends each line with a CRC, and its unit [notes each start](../../decisions/shipper/2661-varnish-notes-its-starts.md).
+The tests are `accesslog.TestAnyChangedByteOfVarnishsLineMakesItUnreadable` and `deploy.TestARunOfVarnishsUnitIsLoggedOrAGap`.

@@ -30,3 +30,6 @@ Browsers open such connections in advance. So a busy shop's reboot could often l
 **Test.** `accesslog.TestOnlyAStopOfVarnishThatCutsOffADownloadIsDoubted`. What is left has `accesslog.TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted`, which is expected to fail.
 
 **Cost.** The logger keeps an entry for each open request and session, which was not timed. A restart of a busy Varnish will often mark `requests` too.
+
+**Fixed for Varnish.** Its unit [hangs up before the stop](../../decisions/shipper/2660-varnish-finishes-its-log.md), so the worker logs all that was under way. A stop in good order that still cuts off a request is now marked at any age.
+The tests are `accesslog.TestTheStopStepHasVarnishLogWhatIsUnderWay`, `TestTheStopStepLosesNoReplyUnderLoadAndSparesAnotherVarnish` and `TestAStopWithNoStepMarksEvenARequestThatHasJustBegun`.

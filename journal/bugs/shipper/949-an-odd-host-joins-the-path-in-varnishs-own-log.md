@@ -15,3 +15,6 @@ At first a shipper read the ring of another Varnish, whose logger had the same r
 **Test.** `accesslog.TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog`. What is left has `TestAnOddHostCountsForNoOtherObjectWithoutVarnishsRing`, which is expected to fail.
 
 **Cost, and what is left.** That shipper maps the ring, of 80 MB by default. Twins within one second may swap their sizes. Where the ring is gone, overwritten or out of sight, as for an import, only the twin line survives. A shipper that may not read it warns.
+
+**Closed as a limit.** `accesslog.TestAnOddHostLeavesTheSameBytesInVarnishsOwnLogAsAnHonestRequest` runs both histories on two real Varnishes, and stops them. The rings are gone, and the logs are equal but for their times. It replaces the test that was expected to fail.
+No record of ours could tell them apart: an imported log was written before Treetop ran, and a followed one's ring is read wherever it can be. A spool has the header in a field of its own.
