@@ -29,7 +29,8 @@ A spool is never rotated, so no line can slip past the shipper, and the cache ne
 'treetop join --ship CACHE' sets one up. The cache goes on writing its own log too.`,
 		Example: "  sudo treetop spool setup nginx",
 	}
-	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand(), newAskSquidCommand())
+	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
+	cmd.AddCommand(newAskSquidCommand(), newVarnishStepCommand())
 	return cmd
 }
 

@@ -30,6 +30,7 @@ contents:
   - {src: deploy/nginx-module, dst: /usr/share/treetop/nginx-module, type: tree}
   - {src: deploy/caches/squid.conf, dst: /usr/share/treetop/spool/squid.conf}
   - {src: deploy/caches/varnish.conf, dst: /usr/share/treetop/spool/varnish.conf}
+  - {src: deploy/caches/varnish-steps.conf, dst: /usr/share/treetop/spool/varnish-steps.conf}
   - {src: deploy/caches/treetop.vcl, dst: /usr/share/treetop/spool/treetop.vcl}
   - {src: deploy/alerts.yml, dst: /usr/share/treetop/alerts.yml}
   - {src: deploy/grafana.json, dst: /usr/share/treetop/grafana.json}

@@ -22,3 +22,6 @@ Two more were not built. The three caches' log formats could give each field twi
 **Cost, and what is left.** A running shipper reads each line within a second, and a running keeper within ten.
 
 **Squid's part** is a limit: its lines can carry no checksum, so one that changes before anybody has read it is the twin of another request. The marked test gave way to `spool.TestALineOfSquidsThatChangesUnreadIsTheTwinOfAnother`.
+
+**Fixed for Varnish.** Its logger ends each line with a CRC, and its unit [notes each start](../../decisions/shipper/2661-varnish-notes-its-starts.md).
+The tests are `accesslog.TestAnyChangedByteOfVarnishsLineMakesItUnreadable` and `deploy.TestARunOfVarnishsUnitIsLoggedOrAGap`.
