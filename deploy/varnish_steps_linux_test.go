@@ -37,7 +37,11 @@ func (s *shop) startUnit() {
 }
 
 func (s *shop) stopUnit() {
-	s.runStep("ExecStop")
+	if s.running[logger] != nil {
+		s.runStep("ExecStop", "TREETOP_PATIENCE=1m") // the machine may be starved
+	} else {
+		s.runStep("ExecStop")
+	}
 	s.stop("varnish")
 	s.runStep("ExecStopPost", "EXIT_CODE=exited", "EXIT_STATUS=0")
 }

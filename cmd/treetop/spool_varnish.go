@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ func newVarnishStepCommand() *cobra.Command {
 		Example: "  treetop spool varnish-step starting /var/spool/treetop/varnish.spool",
 		Hidden:  true,
 	}
+	var patience time.Duration
 	cmd.AddCommand(&cobra.Command{
 		Use:     "starting SPOOL",
 		Short:   "Note that Varnish is about to start, so that a run that nobody logs is a gap",
@@ -37,7 +39,7 @@ func newVarnishStepCommand() *cobra.Command {
 			if err != nil {
 				return usagef("%q is not the process id of varnishd", args[1])
 			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), varnish.StopPatience)
+			ctx, cancel := context.WithTimeout(cmd.Context(), patience)
 			defer cancel()
 			return varnish.Stop(ctx, manager, args[0])
 		},
@@ -50,5 +52,6 @@ func newVarnishStepCommand() *cobra.Command {
 			return varnish.NoteEnd(args[0], varnish.MayHaveServed(os.Getenv))
 		},
 	})
+	cmd.PersistentFlags().DurationVar(&patience, "patience", 3*time.Second, "how long a stop waits for Varnish to finish its log")
 	return cmd
 }

@@ -16,8 +16,6 @@ import (
 // threads then end their requests and fetches, and log what they have sent and received.
 
 const (
-	// StopPatience is how long Varnish's unit gives Stop.
-	StopPatience = 3 * time.Second
 	// replyGrace is how long replies that are under way may go on.
 	replyGrace = 500 * time.Millisecond
 	// exitPatience is how long Stop then waits for Varnish to exit.

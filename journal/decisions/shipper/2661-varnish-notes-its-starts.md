@@ -26,4 +26,5 @@ A line grows by about 60 bytes. The checksum and the search for cut URLs take 4 
 | 6.0.16 | The end of an HTTP/2 session passed for an overrun. | The logger remembers which ids are sessions. |
 | 6.0.16 | A reply's size includes the framing of its chunks, so `TestAnUnpackedPageSavesNothingOfItsFetchedPart` fails by 0.03%. | It is documented. |
 | 7.7.3 | The logger ignored `VARNISH_DEFAULT_N`. | It heeds it, and the set-up refuses it as it does `-n`. |
+| 8.0.0 | Its worker waits a minute to exit if only the manager is signalled. | The tests pass there with `debug=+vclrel` and `cli_timeout=5`. |
 | unknown | A ring with another marker left a new spool exact and empty. One with another name would too. | Both are gaps. |
