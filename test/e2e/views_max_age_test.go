@@ -43,15 +43,15 @@ func TestAWindowFromBeforeTheFirstBatchSaysSo(t *testing.T) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
-	want(c.want("", "exact /a=3").Coverage, "&{Branches:1 Never:1 Examples:[idle] NothingCounted:false}")
+	want(c.want("", "exact /a=3").Coverage, "&{Branches:1 Never:1 WrittenOff:0 Examples:[idle] NothingCounted:false}")
 	want(c.want("where=region=a&where=region=b", "exact /a=3").Coverage, "<nil>")
-	want(c.want("where=region=a&last=7d", "exact /a=1").Coverage, "&{Branches:1 Never:0 Examples:[a1] NothingCounted:false}")
+	want(c.want("where=region=a&last=7d", "exact /a=1").Coverage, "&{Branches:1 Never:0 WrittenOff:0 Examples:[a1] NothingCounted:false}")
 
 	points := c.wantHistory(client.HistoryQuestion{Points: 4}, "exact 04T11=0 04T12=1 04T13=2 04T14=0").Points
-	want(points[0].Coverage, "&{Branches:3 Never:3 Examples:[a1 b1 idle] NothingCounted:true}")
-	want(points[1].Coverage, "&{Branches:3 Never:2 Examples:[a1 b1 idle] NothingCounted:false}")
-	want(points[2].Coverage, "&{Branches:2 Never:1 Examples:[b1 idle] NothingCounted:false}")
-	want(points[3].Coverage, "&{Branches:1 Never:1 Examples:[idle] NothingCounted:false}")
+	want(points[0].Coverage, "&{Branches:3 Never:3 WrittenOff:0 Examples:[a1 b1 idle] NothingCounted:true}")
+	want(points[1].Coverage, "&{Branches:3 Never:2 WrittenOff:0 Examples:[a1 b1 idle] NothingCounted:false}")
+	want(points[2].Coverage, "&{Branches:2 Never:1 WrittenOff:0 Examples:[b1 idle] NothingCounted:false}")
+	want(points[3].Coverage, "&{Branches:1 Never:1 WrittenOff:0 Examples:[idle] NothingCounted:false}")
 }
 
 // In a large fleet some branch is always away, and nothing bounds it in a window that has moved since.
