@@ -30,6 +30,8 @@ type state struct {
 	Version   int    `json:"version"`
 	// Sender tells this log's reports from those of another that is given the same name.
 	Sender string `json:"sender"`
+	// NeedsApart is for the branch: see client.LogSource. Only an earlier release's outbox lacks it.
+	NeedsApart bool `json:"needs_apart,omitzero"`
 	sending
 	// Last is the newest batch. Segment names its segment, of which SegmentBytes are committed.
 	Last         uint64 `json:"last"`
@@ -89,6 +91,8 @@ type position struct {
 	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	Memory string `json:"memory,omitzero"`
+	// Held locates the lines that were read, and wait for their layout to be declared.
+	Held heldLines `json:"held,omitzero"`
 	// SkipsImport is the end of the imports whose lines the follower has left out, or 0.
 	SkipsImport int64 `json:"skips_import,omitzero"`
 	// LastLine is the Unix time of the last line that had one.

@@ -11,7 +11,7 @@ const renewMillis = 60_000;
 
 // historySection returns a section that fetches the history of a key or a prefix, for whichever period the reader picks.
 // Without a first one it asks the branches nothing until then.
-export function historySection(subject, { by, where, wait }, signal, { first, renews } = {}) {
+export function historySection(subject, { by, where = [], wait = "" }, signal, { first = "", renews = false } = {}) {
   const body = el("div.history", el("p.note", "Pick a period to see how this has changed."));
   const late = (error) => fill(body, banner("problem", "No answer yet", error.message));
   const buttons = Object.entries(periods).map(([period, text]) => set(el("button.quiet", text), { value: period, onclick: () => show(period) }));
@@ -66,7 +66,7 @@ function chart({ points, period, branches }, by) {
     period === "day" && "Days start at midnight UTC.",
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or do not have it all, or the answer is unverified, so there may be more.",
-    ...coverageNotes({ written_off: allLosses(points) }, branches),
+    ...coverageNotes({ written_off: allLosses(points), removed: points[0].removed }, branches),
   ];
   return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", asOf(new Date()))), el("p.note", notes.filter(Boolean).join(" "))];
 }
