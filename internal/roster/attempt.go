@@ -1,10 +1,6 @@
 package roster
 
-import (
-	"maps"
-
-	"github.com/fernway/treetop/internal/fleetstate"
-)
+import "maps"
 
 // An attempt is a write of marks that another coordinator's came before.
 type attempt struct {
@@ -27,19 +23,13 @@ func (m *marks) lastAttempt(changes uint64) *attempt {
 // isIn reports whether the write would add nothing to a store's records. A damaged record holds no mark.
 func (a *attempt) isIn(stored records) bool {
 	lacking := maps.Clone(a.marks)
-	meet := func(found []packedMark, _ error) {
+	for n, large := range largeKeysOf(stored) {
+		found, _ := storedIn(n, stored, large)
 		for _, has := range found {
 			if !has.mark.Merge(lacking[has.branch]).addsTo(has.mark) {
 				delete(lacking, has.branch)
 			}
 		}
-	}
-	for n := range fleetstate.Shards {
-		still, moving := shardKeys(n)
-		meet(unpackShard(moving, stored[still], stored[moving]))
-	}
-	for key, value := range fleetstate.Under(stored, largeKey) {
-		meet(unpackLarge(key, value))
 	}
 	return len(lacking) == 0
 }

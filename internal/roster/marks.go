@@ -228,11 +228,7 @@ func (m *marks) retract(revoked func(serial string) bool, retracting func()) {
 // than the store, as after that has gone back, those shards are written again.
 func (m *marks) absorb(old, found records) error {
 	var changed [fleetstate.Shards]bool
-	var large [fleetstate.Shards][]string
-	for key, value := range fleetstate.Under(found, largeKey) {
-		n := fleetstate.Shard(key[len(largeKey):])
-		large[n], changed[n] = append(large[n], key), changed[n] || !bytes.Equal(value, old[key])
-	}
+	large := largeKeysOf(found)
 	for key := range fleetstate.Under(old, largeKey) {
 		if found[key] == nil {
 			changed[fleetstate.Shard(key[len(largeKey):])] = true
@@ -240,15 +236,27 @@ func (m *marks) absorb(old, found records) error {
 	}
 	// A question waits for this whenever another coordinator has just answered.
 	var merging errgroup.Group
+	differs := func(key string) bool { return !bytes.Equal(old[key], found[key]) }
 	for n := range m.shards {
-		if still, moving := shardKeys(n); changed[n] || !bytes.Equal(old[still], found[still]) || !bytes.Equal(old[moving], found[moving]) {
+		still, moving := shardKeys(n)
+		if changed[n] || slices.ContainsFunc(append([]string{still, moving, writtenOffKey(n)}, large[n]...), differs) {
 			merging.Go(func() error { return m.absorbShard(n, found, large[n]) })
 		}
 	}
 	return merging.Wait()
 }
 
-func (m *marks) absorbShard(n int, found records, largeKeys []string) error {
+// largeKeysOf returns, by shard, the keys of the marks that have records to themselves.
+func largeKeysOf(found records) (large [fleetstate.Shards][]string) {
+	for key := range fleetstate.Under(found, largeKey) {
+		n := fleetstate.Shard(key[len(largeKey):])
+		large[n] = append(large[n], key)
+	}
+	return large
+}
+
+// storedIn returns all the marks of a shard that a store's records have.
+func storedIn(n int, found records, largeKeys []string) ([]packedMark, error) {
 	still, moving := shardKeys(n)
 	stored, err := unpackShard(moving, found[still], found[moving])
 	for i := 0; i < len(largeKeys) && err == nil; i++ {
@@ -256,6 +264,14 @@ func (m *marks) absorbShard(n int, found records, largeKeys []string) error {
 		one, err = unpackLarge(largeKeys[i], found[largeKeys[i]])
 		stored = append(stored, one...)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return stored, addWrittenOff(stored, n, found)
+}
+
+func (m *marks) absorbShard(n int, found records, largeKeys []string) error {
+	stored, err := storedIn(n, found, largeKeys)
 	if err != nil {
 		return err
 	}
@@ -323,26 +339,27 @@ func (m *marks) pack(since uint64, onlyStored bool) (packed records, count int) 
 	packed = m.packWhere(func(s *markShard) bool {
 		s.inFlight = s.changed > since
 		return s.inFlight
-	}, func(p *packer, held *heldMark, large records) {
+	}, func(held *heldMark) (*packer, *Mark) {
 		one := &held.packed
 		held.sent.mark = held.mark
 		if onlyStored && len(held.by) > 0 {
 			one, held.sent.mark = &packer{}, held.before
 			one.mark(&held.branch, &held.before)
 		}
-		p.add(held.branch, one, large)
-		held.sent.hash = hashParts(one.still.bytes, one.moving.bytes)
+		held.sent.hash = hashParts(one.still.bytes, one.moving.bytes) ^ hashWrittenOff(held.sent.mark.WrittenOff)
 		count++
+		return one, &held.sent.mark
 	})
 	return packed, count
 }
 
 // packAll returns the records of all shards.
 func (m *marks) packAll() records {
-	return m.packWhere(func(*markShard) bool { return true }, func(p *packer, held *heldMark, large records) { p.add(held.branch, &held.packed, large) })
+	return m.packWhere(func(*markShard) bool { return true }, func(held *heldMark) (*packer, *Mark) { return &held.packed, &held.mark })
 }
 
-func (m *marks) packWhere(wanted func(*markShard) bool, add func(*packer, *heldMark, records)) records {
+// packWhere returns the records of the wanted shards. Choose gives the mark to store for a branch, and its packed form.
+func (m *marks) packWhere(wanted func(*markShard) bool, choose func(*heldMark) (*packer, *Mark)) records {
 	packed := make(records, 2*len(m.shards))
 	var p packer
 	for n := range m.shards {
@@ -354,8 +371,16 @@ func (m *marks) packWhere(wanted func(*markShard) bool, add func(*packer, *heldM
 			for _, held := range s.sorted {
 				held.packed.prefetch()
 			}
+			var lost packer
 			for _, held := range s.sorted {
-				add(&p, held, packed)
+				one, mark := choose(held)
+				p.add(held.branch, one, packed)
+				if len(mark.WrittenOff) > 0 {
+					lost.writtenOff(&held.branch, &mark.WrittenOff)
+				}
+			}
+			if lost.still.bytes != nil {
+				packed[writtenOffKey(n)] = lost.still.bytes
 			}
 			still, moving := shardKeys(n)
 			packed[still], packed[moving] = append([]byte(nil), p.still.bytes...), append([]byte(nil), p.moving.bytes...)
@@ -401,8 +426,9 @@ func writeOrder(packed, has records) (groups [][]string) {
 	for n := range repacked {
 		still, moving := shardKeys(n)
 		_, repacked[n] = packed[still]
-		if repacked[n] && (differs(still) || differs(moving)) {
-			groups = append(groups, slices.DeleteFunc([]string{still, moving}, func(key string) bool { return !differs(key) }))
+		group := slices.DeleteFunc([]string{still, moving, writtenOffKey(n)}, func(key string) bool { return !differs(key) })
+		if repacked[n] && len(group) > 0 {
+			groups = append(groups, group)
 		}
 	}
 	for key := range fleetstate.Under(has, largeKey) {

@@ -158,33 +158,15 @@ func (p *packer) mark(branch *string, m *Mark) {
 		number(still, &m.Epochs[i].Version)
 	}
 	number(moving, &m.Seen)
-	optional := 0
-	if m.Coverage != nil {
-		optional |= hasCoverage
-	}
-	if len(m.WrittenOff) > 0 {
-		optional |= hasWrittenOff
-	}
-	number(still, &optional)
-	if optional&hasCoverage != 0 {
+	covered := m.Coverage != nil
+	still.flag(&covered)
+	if covered {
 		if still.unpacking {
 			m.Coverage = &item.Coverage{}
 		}
 		p.coverage(m.Coverage)
 	}
-	if optional&hasWrittenOff != 0 {
-		for i := range list(p, &m.WrittenOff) {
-			number(still, &m.WrittenOff[i][0])
-			number(still, &m.WrittenOff[i][1])
-		}
-	}
 }
-
-// These bits say which optional fields end a packed mark.
-const (
-	hasCoverage = 1 << iota
-	hasWrittenOff
-)
 
 func (p *packer) forgiven(m *map[uint64]uint64) {
 	var pairs [][2]uint64

@@ -20,6 +20,9 @@ The mark joins periods beyond 8, which alone would name sound hours between gaps
 **`late_start` still counts a dead disk.** We first meant to leave it out. But the field promises to own to every branch with no batch before the window, and both judges hold it to that.
 So `late_start.written_off` says how many of them are such, `examples` leaves them out, and no output says that they had not begun. Bounds in JSON are unchanged too, since they speak of the snapshots. Tables show `≥`.
 
-**Costs.** A branch whose first disk comes back whole after an acceptance stays named. A packed mark with such periods cannot be read by `e805e1da`.
+**Costs.** A branch whose first disk comes back whole after an acceptance stays named.
+
+**A record of their own.** The periods were first an optional field of the packed mark. A coordinator of `e805e1da` on the same etcd cannot unpack that, so a rolling upgrade could have stopped it.
+They are now in one more record for each shard, which it neither reads nor deletes.
 
 **Tests.** `test/e2e/disks_written_off_test.go`.
