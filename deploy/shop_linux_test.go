@@ -22,7 +22,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/accesslog/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/spool"
 	"github.com/fernway/treetop/internal/spool/setup"
 )
 
@@ -39,6 +41,8 @@ type shop struct {
 	ownFormat string
 	// varnishFlags are added to varnishd's.
 	varnishFlags string
+	// squidsMode, if not empty, replaces the flag -N, with which Squid is one process.
+	squidsMode string
 	// shipperFlags are added to the shipper's.
 	shipperFlags []string
 	// keeperEvery, if not 0, replaces the second between the keeper's looks.
@@ -102,6 +106,10 @@ func newShop(t *testing.T, cache string) *shop {
 	}
 	s.write("/usr/share/treetop/spool/"+cache+".conf", read(t, "caches/"+cache+".conf"))
 	s.writeDebiansSettings()
+	if cache == "nginx" {
+		s.write("/usr/share/treetop/spool/nginx-uncounted.conf", read(t, "caches/nginx-uncounted.conf"))
+		s.write(loadModuleFile, "load_module "+cachetest.NginxModule(t)+";")
+	}
 	s.write("/roster.csv", "name,kbps\nleeds,100000\n")
 	for _, line := range []string{"pki init --dir pki", "pki issue --dir pki leeds"} {
 		s.must(s.command(append([]string{s.binary}, strings.Fields(line)...)).Run())
@@ -112,7 +120,7 @@ func newShop(t *testing.T, cache string) *shop {
 func (s *shop) writeDebiansSettings() {
 	user := map[bool]string{true: "user root;"}[os.Getuid() == 0]
 	s.write("/etc/nginx/nginx.conf", user+`
-		daemon off; pid /run/nginx.pid; worker_processes 2; events {}
+		daemon off; pid /run/nginx.pid; worker_processes 2; include /etc/nginx/modules-enabled/*.conf; events {}
 		http {
 			client_body_temp_path /run/t; proxy_temp_path /run/t; fastcgi_temp_path /run/t;
 			uwsgi_temp_path /run/t; scgi_temp_path /run/t;
@@ -171,9 +179,9 @@ func (s *shop) commandOf(unit string) []string {
 	const workdir = " -n /var/lib/varnish/varnishd "
 	switch unit {
 	case "nginx":
-		return words("nginx -e stderr -c /etc/nginx/nginx.conf")
+		return words("nginx -e stderr -c /etc/nginx/nginx.conf -p", s.root+"/usr/share/nginx")
 	case "squid":
-		return words("squid -N -d 0 -f /etc/squid/squid.conf -n", filepath.Base(s.root))
+		return words("squid "+cmp.Or(s.squidsMode, "-N")+" -d 1 -f /etc/squid/squid.conf -n", filepath.Base(s.root))
 	case "varnish":
 		parameters := regexp.MustCompile(` -p \S+`).FindAllString(read(s.T, "caches/varnish.conf"), -1)
 		return words("varnishd -F -j none -T 127.0.0.1:0 -f /etc/varnish/default.vcl -s malloc,64m -a " + s.address() +
@@ -299,7 +307,7 @@ func (s *shop) machine() setup.Machine {
 func (s *shop) run(_ context.Context, command ...string) (string, error) {
 	switch command[0] {
 	case "systemd-tmpfiles":
-		file, err := os.OpenFile(s.spool, os.O_CREATE, 0)
+		file, err := os.OpenFile(spool.Locate(s.spool), os.O_CREATE, 0)
 		return "", errors.Join(err, file.Chmod(0o666), file.Close())
 	case "systemctl":
 		return s.systemctl(command[1], command[2:])

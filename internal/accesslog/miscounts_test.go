@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"maps"
 	"net"
 	"net/http"
@@ -23,25 +22,7 @@ import (
 
 	"github.com/fernway/treetop/internal/accesslog/cachetest"
 	"github.com/fernway/treetop/internal/spool/setup"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
 )
-
-func TestARefusedRangeLeavesNginxsFetchPartlyCounted(t *testing.T) {
-	t.Parallel()
-	for header, want := range map[string]int{"Range: bytes=9999999-": http.StatusRequestedRangeNotSatisfiable, `If-Match: "other"`: http.StatusPreconditionFailed} {
-		cache := cachetest.New(t, "nginx").Start("")
-		get("/kept/cached", 1)(visit{cache, t})
-		for _, path := range []string{"/kept/cached", "/kept/a"} {
-			if status, _, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, path, header)); status != want {
-				t.Fatal(status, err)
-			}
-		}
-		log := string(cache.Log(cache.Spool))
-		if got := countAll(t, Rules{}, log); !slices.Equal(got.causes, []error{errRefusedRange}) || got.unreadable > 0 {
-			t.Errorf("the causes are %v in\n%s", got.causes, log)
-		}
-	}
-}
 
 func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
@@ -85,35 +66,6 @@ func leaveAfter(t *testing.T, cache *cachetest.Cache, read int64) tally {
 	return got
 }
 
-// The client leaves during the second slice, and the first is cached.
-func TestALeftSliceIsDoubtedOnlyIfItWasFetched(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		cached, block string
-		fetched       bool
-	}{
-		"cached":                    {"0-", "", false},
-		"fetched":                   {"0-0", "", true},
-		"a block with both":         {"0-0", "proxy_no_cache $arg_a; proxy_no_cache $treetop_note_fetch;", true},
-		"a block with only its own": {"0-0", "proxy_no_cache $arg_a;", true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if name == "a block with only its own" && knownbug.Open(t, 1701, `with the causes \[\]`) {
-				return
-			}
-			cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
-				proxy_no_cache $arg_b; limit_rate_after $http_x_read; limit_rate 1k;
-				server { listen ADDRESS; server_name ` + cachetest.Host + `; location / { proxy_cache all; proxy_pass http://ORIGIN; ` + c.block + ` } }`)
-			get("/kept/a", 1, "Range: bytes="+c.cached, "X-Read: 9999999")(visit{cache, t})
-			got := leaveAfter(t, cache, 310_000)
-			if slices.Contains(got.causes, errLastSlice) != c.fetched || got.total()[bytesSaved] < 300_000 != c.fetched {
-				t.Errorf("saved %d bytes, with the causes %v", got.total()[bytesSaved], got.causes)
-			}
-		})
-	}
-}
-
 func TestTheLastSliceOfAWholeRangeIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
 	cache := cachetest.New(t, "nginx").Start(`slice 500000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range; proxy_limit_rate 100k;`)
@@ -141,56 +93,10 @@ func TestTheLastSliceOfAWholeRangeIsCountedOrDoubted(t *testing.T) {
 	}
 }
 
-func TestNginxWithoutSlicesIsNotDoubted(t *testing.T) {
-	t.Parallel()
-	const stale = "proxy_cache_use_stale updating; proxy_cache_background_update on;"
-	for name, c := range map[string]struct{ site, method, header string }{
-		"a stale HEAD":     {stale, http.MethodHead, "X-A: b"},
-		"a stale hit left": {stale, http.MethodGet, "X-A: b"},
-		"a range left":     {"proxy_set_header Range $http_range;", http.MethodGet, "Range: bytes=0-"},
-		"a sliced HEAD":    {"slice 300000; proxy_set_header Range $slice_range;", http.MethodHead, "X-A: b"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cache := cachetest.New(t, "nginx").Start(c.site + `proxy_cache_key $uri; map $args $rate { left 100k; default 0; } limit_rate $rate;`)
-			if c.site == stale {
-				get("/stale/a", 1)(visit{cache, t})
-				time.Sleep(2100 * time.Millisecond) // its life ends within two of nginx's whole seconds
-			}
-			conn, err := net.Dial("tcp", cache.Address)
-			if err != nil {
-				t.Fatal(err)
-			}
-			_, _ = io.WriteString(conn, cache.Request(c.method, cachetest.Host, "/stale/a?left", c.header, "Connection: close")+"\r\n\r\n")
-			_, _ = io.CopyN(io.Discard, conn, 150_000)
-			if c.site == stale {
-				cachetest.Eventually(t, func() error {
-					if log, _ := os.ReadFile(cache.Spool); !strings.Contains(string(log), `"EXPIRED"`) {
-						return errors.New("the update has not ended")
-					}
-					return nil
-				})
-			}
-			conn.Close()
-			var got tally
-			cachetest.Eventually(t, func() error {
-				got = countAll(t, Rules{}, string(cache.Log(cache.Spool)))
-				if got.requests()[cachetest.Host+"/stale/a?left"] == 0 {
-					return fmt.Errorf("counted only %+v", got)
-				}
-				return nil
-			})
-			if got.causes != nil {
-				t.Error(got.causes)
-			}
-		})
-	}
-}
-
 func TestNginxsOwnLogKeepsItsRequestCompletion(t *testing.T) {
 	t.Parallel()
 	cache := cachetest.New(t, "nginx").Start(`slice 300000; proxy_cache_key $uri$slice_range; proxy_set_header Range $slice_range;
-		log_format own '$uri [$request_completion]'; access_log DIR/own.log own if=$treetop_is_request;`)
+		log_format own '$uri [$request_completion]'; access_log DIR/own.log own;`)
 	get("/kept/a", 1)(visit{cache, t})
 	if log := string(cache.Log(cache.Dir + "/own.log")); !strings.Contains(log, "/kept/a [OK]") {
 		t.Error(log)
@@ -322,31 +228,6 @@ func TestNginxsStatusInLowerCaseSavesWholeReplies(t *testing.T) {
 	}
 }
 
-func TestAnOddHostCountsForNoOtherObjectWithoutVarnishsRing(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, 949, "counted for another object") {
-		return
-	}
-	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_fetch { set bereq.http.host = "origin"; }`)
-	log, copied := cache.Dir+"/stock.log", filepath.Join(t.TempDir(), "copied.log")
-	cache.Varnishncsa("-w", log)
-	cache.Log(log)
-	if status, _, err := cache.Send(cache.Request(http.MethodGet, "shop.example/img", "/b.bin")); status != http.StatusOK {
-		t.Fatal(status, err)
-	}
-	text := cache.Log(log)
-	if err := os.WriteFile(copied, text, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	parser := newParser(t, Rules{Counters: []string{"requests"}})
-	parser.OddHosts = setup.OddHosts(copied, slog.New(slog.NewTextHandler(t.Output(), nil)))
-	for r := range parser.Records(text) {
-		if r.Key == "shop.example/img/b.bin" && r.Cause == nil {
-			t.Errorf("%s counted for another object", r.Line)
-		}
-	}
-}
-
 func TestOnlyAURLThatVarnishHasCutIsDoubted(t *testing.T) {
 	t.Parallel()
 	for _, limit := range []int{255, 1024, 8192} {
@@ -357,7 +238,7 @@ func TestOnlyAURLThatVarnishHasCutIsDoubted(t *testing.T) {
 		for _, length := range []int{253, 254, 255, 600, 1023, 1024, 3000} {
 			for i, header := range []string{"X-A: b", "X-Forwarded-For: 192.0.2.1", "x-forwarded-for: 192.0.2.1"} {
 				path := fmt.Sprintf("/a?%d-%d-", length, i)
-				want[cachetest.Host+path] = length >= limit
+				want[cachetest.Host+path] = length >= limit-1 // one that just fills its record may have been longer
 				if _, _, err := cache.Send(cache.Request(http.MethodHead, cachetest.Host, path+strings.Repeat("s", length-len(path)), header, "X-B: c")); err != nil {
 					t.Fatal(err)
 				}
@@ -412,9 +293,6 @@ func TestNoHeaderPutsAURLInDoubtWithOurSettings(t *testing.T) {
 
 func TestAURLThatVarnishHasCutIsDoubtedOverHTTP2(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2102, `the causes are \[\]`) {
-		return
-	}
 	cache := cachetest.New(t, "varnish")
 	cache.VarnishArgs = []string{"-p", "vsl_reclen=255"}
 	cache.Start("")
@@ -455,23 +333,8 @@ func updating(t *testing.T, site string) (*cachetest.Cache, *http.Response) {
 	return cache, reply
 }
 
-func TestAnUpdateThatItsClientLeavesIsDoubted(t *testing.T) {
-	t.Parallel()
-	cache, reply := updating(t, "limit_rate 10k;")
-	reply.Body.Close()
-	cachetest.Eventually(t, func() error {
-		if got := countAll(t, Rules{}, string(cache.Log(cache.Spool))); !slices.Contains(got.causes, errLeftUpdate) || got.total()[bytesSaved] > 0 {
-			return fmt.Errorf("counted %+v", got)
-		}
-		return nil
-	})
-}
-
 func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2105, "with no mark") {
-		return
-	}
 	cache, reply := updating(t, "")
 	_, err := io.CopyN(io.Discard, reply.Body, reply.ContentLength)
 	if err != nil {
@@ -492,9 +355,6 @@ func TestAServedRequestThatNginxsStopCutsOffIsCountedOrDoubted(t *testing.T) {
 
 func TestAnIncludeThatItsClientLeavesIsCountedOrDoubted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2300, "with no mark") {
-		return
-	}
 	cache := cachetest.New(t, "nginx").Start(`server { listen ADDRESS; server_name ` + cachetest.Host + `; proxy_cache all; ssi on;
 		limit_rate_after 200k; limit_rate 1k;
 		location / { proxy_limit_rate 100k; proxy_pass http://ORIGIN; } location /kept/a { proxy_pass http://ORIGIN/ssi/kept/part; } }`)

@@ -63,8 +63,8 @@ type Config struct {
 	LastDrop func(log string) time.Time
 	// NginxFormats, if not nil, returns the function of that name for the parser of a followed log.
 	NginxFormats func(log string) func() []string
-	// LogsSubrequests, if not nil, reports whether nginx writes those to a followed log.
-	LogsSubrequests func(log string) bool
+	// LogsSubrequests, if not nil, reports whether nginx may have written those to a followed log after a time.
+	LogsSubrequests func(log string, since time.Time) bool
 	// OddHosts is for the parser of a followed log. It may be nil.
 	OddHosts func() []byte
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.

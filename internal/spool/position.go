@@ -21,6 +21,8 @@ type Position struct {
 	Tail uint32 `json:"tail"`
 	// Losses is how many of the header's losses have been reported.
 	Losses int64 `json:"losses,omitzero"`
+	// LostAt is the time, in Unix nanoseconds, of the last loss of nginx's that has been reported.
+	LostAt int64 `json:"lost_at,omitzero"`
 	// CaughtUp is a Unix time at which the spool had no whole line beyond Offset, or 0.
 	CaughtUp int64 `json:"caught_up,omitzero"`
 	// Unfed is the Unix time of the last Break, while the cache may still write to an earlier file.
@@ -59,6 +61,7 @@ type Cause string
 const (
 	ReserveUsedUp   Cause = "reserve"
 	LoggerAbsent    Cause = "absent"
+	RunUnlogged     Cause = "run"
 	LoggerOverrun   Cause = "overrun"
 	LoggerLostPlace Cause = "place"
 	Damaged         Cause = "damage"
@@ -69,7 +72,10 @@ const (
 	Bypassed        Cause = "bypass"
 	CutOff          Cause = "cutoff"
 	OldWorkers      Cause = "workers"
-	DiskFilled      Cause = "filled"
+	DiskFilled      Cause = "filled" // only earlier releases record this
+	Unlogged        Cause = "fewer"
+	Doubled         Cause = "twice"
+	EndedUnseen     Cause = "unasked"
 )
 
 func (c Cause) String() string {
@@ -78,12 +84,20 @@ func (c Cause) String() string {
 		return "the spool's reserve was used up, so a full disk may have refused lines"
 	case DiskFilled:
 		return "the spool's disk may have filled and emptied unseen, and its file system then refuses lines"
+	case Unlogged:
+		return "Squid has served more requests than its spool has lines: see its cache.log, and run 'treetop spool setup squid'"
+	case Doubled:
+		return "Squid writes each request to its spool twice: name the spool only once in its settings"
+	case EndedUnseen:
+		return "Squid stopped or started while no keeper was comparing the spool with its count of requests"
 	case OldWorkers:
 		return oldWorker
 	case Damaged:
 		return "lines of the spool were damaged after they had been synced"
 	case LoggerAbsent:
 		return "Varnish was restarted while its logger was not reading"
+	case RunUnlogged:
+		return "Varnish has run unseen by its logger, which must run with the same -n and mounts: see the log of treetop-varnishncsa"
 	case LoggerOverrun:
 		return "Varnish overwrote its log before its logger had read it"
 	case LoggerLostPlace:
@@ -116,8 +130,8 @@ type Chunk struct {
 	// Stalled, if not empty, says why new lines may not be reaching the spool. They will arrive
 	// later, or be reported as a Break.
 	Stalled string
-	// Copied is the time up to which a Logger has put all requests in the spool. It is zero if no
-	// running Logger has shown one.
+	// Copied is the time up to which a Logger has put all requests in the spool, or a Witness has
+	// found them there. It is zero if no running one has shown such a time.
 	Copied time.Time
 }
 

@@ -55,7 +55,7 @@ func (m Machine) site(name string) (site, error) {
 	s := site{Machine: m, name: name, user: "-"}
 	switch name {
 	case "nginx":
-		s.cache = nginx{m}
+		s.cache = nginx{m, s.followedLog()}
 	case "squid":
 		s.cache, s.user = squid{m, s.followedLog()}, "proxy"
 	case "varnish":
@@ -98,8 +98,7 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
-		s.noteSettings()
-		err = spool.SetOff(s.spool(name), false)
+		err = s.setOn(true)
 	}
 	if err == nil {
 		err = s.systemctl(ctx, "daemon-reload")
@@ -107,7 +106,19 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return s.Start(ctx, s.units...)
+	if squid, ok := s.cache.(squid); ok {
+		err = squid.beginComparing(ctx)
+	}
+	return errors.Join(s.Start(ctx, s.units...), err)
+}
+
+// setOn notes in the spool whether it is in the cache's settings.
+func (s site) setOn(on bool) error {
+	err := spool.SetOff(s.spool(s.name), !on)
+	if n, ok := s.cache.(nginx); ok && err == nil {
+		return n.settle(on)
+	}
+	return err
 }
 
 // lock waits for any other set-up or removal of the cache's spool to end.
@@ -125,17 +136,6 @@ func (s site) lock(ctx context.Context) (unlock func(), _ error) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return func() { _ = errors.Join(durable.Unlock(file), file.Close()) }, nil
-}
-
-// noteSettings tells the spool's watchers which settings name it, since those may change before their first look.
-func (s site) noteSettings() {
-	for _, c := range watchedCaches {
-		if c.name != s.name {
-			continue
-		} else if err := settingsNote.save(s.spool(s.name), c.name+" "+s.Root+c.settings+"\n"); err != nil {
-			s.note("The spool's file system lacks something: %v.", err)
-		}
-	}
 }
 
 // takeUp reloads the cache, and makes sure that it has opened the spool. A reload reports no failure,
@@ -171,9 +171,8 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 
 // runs reports whether a process of the cache has Debian's settings, whoever started it.
 func (s site) runs() bool {
-	return slices.ContainsFunc(watchedCaches, func(c watchedCache) bool {
-		return c.name == s.name && len(startedFrom(c.name, s.Root+c.settings)) > 0
-	})
+	settings := map[string]string{"nginx": NginxSettings, "squid": SquidSettings}[s.name]
+	return settings != "" && len(startedFrom(s.name, s.Root+settings)) > 0
 }
 
 func (s site) noteOldWorkers(context.Context) error {
@@ -219,7 +218,11 @@ func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
 
 func (s site) makeSpool(ctx context.Context) error {
 	path := s.spool(s.name)
-	err := write(s.tmpfile(), fmt.Sprintf("f %s 0660 %s treetop-spool\n", path, s.user))
+	err := spool.MakeSquidsFolder(path)
+	path = spool.Locate(path)
+	if err == nil {
+		err = write(s.tmpfile(), fmt.Sprintf("f %s 0660 %s treetop-spool\n", path, s.user))
+	}
 	if err == nil {
 		_, err = s.run(ctx, "systemd-tmpfiles", "--create", s.tmpfile())
 	}
@@ -251,7 +254,7 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	if s.followedLog() != "" {
 		s.units = []string{"treetop-spool@" + name}
 	}
-	err = errors.Join(err, s.stop(ctx, s.units...), spool.SetOff(s.spool(name), true))
+	err = errors.Join(err, s.stop(ctx, s.units...), s.setOn(false))
 	if err != nil {
 		return err
 	}
