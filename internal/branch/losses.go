@@ -154,16 +154,21 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 		}
 		tips = append(tips, t.Lineage())
 	}
+	accepted := l.accepted.Merge(roster.Mark{Generation: debt.GetGeneration(), Forgiven: debt.GetForgiven()})
 	var err error
-	if debt.GetVouches() {
+	switch {
+	case debt.GetVouches():
 		err = l.store.Vouch(progress, tips...)
-	} else if len(progress) > 0 || len(tips) > 0 {
+	case len(progress)+len(tips) == 0:
+	case maps.Equal(accepted.Forgiven, l.accepted.Forgiven):
 		err = l.store.Owe(progress, tips...)
+	default:
+		err = l.store.OweAfterAcceptance(progress, tips...)
 	}
 	if err != nil {
 		return err
 	}
-	return l.save(l.accepted.Merge(roster.Mark{Generation: debt.GetGeneration(), Forgiven: debt.GetForgiven()}))
+	return l.save(accepted)
 }
 
 // acceptLoss writes off every debt. After a crash halfway the branch is still behind.

@@ -39,6 +39,16 @@ func Start(d Disk) *Process {
 // The batches applied so far then count as those of an earlier process.
 func (p *Process) Wake(d Disk) { p.started = maps.Collect(d.Batches()) }
 
+// HasAppliedAny reports whether the process has applied some of these batches of the disk since it started or woke.
+func (p *Process) HasAppliedAny(batches map[string]uint64) bool {
+	for producer, number := range batches {
+		if number > p.started[producer] {
+			return true
+		}
+	}
+	return false
+}
+
 // Revert says that the machine has been reverted with its memory.
 func (p *Process) Revert(d Disk) {
 	p.Wake(d)

@@ -73,8 +73,10 @@ func (n *noting) ancestryOf(l *manifest, own lineage.Tip) *lineage.Tip {
 // An adoption is the event that adds an adopted.
 type adoption struct {
 	adopted
-	// Within means that the tip is part of one that was adopted before, and so shows no new loss.
+	// Within means that the tip is part of one that was adopted before, or of the last loss, and so shows no new loss.
 	Within bool `json:"within,omitempty"`
+	// Late means that it tells of nothing after the end of the last loss (latetips.go).
+	Late bool `json:"late,omitempty"`
 	// Preceding is how many of the store's batches are older than all of that lineage's.
 	Preceding uint64 `json:"preceding,omitempty"`
 	// Unlisted means that nothing says which times its batches told of, and Listed that a note has given the very times.
@@ -106,6 +108,8 @@ func (g *group) adopt(t lineage.Tip, progress map[string]uint64) {
 		Claims: cloneMap(t.Claims), Run: t.Run, Shared: a.Shared, Own: own(t.Point) || slices.ContainsFunc(t.Past, own),
 	})}
 	e.Moved = l.movedFrom(t, shared)
+	a.Late = !reverted && len(e.Owe) == 0 && g.isLate(t)
+	a.Within = a.Late && !e.ShowsLoss() && l.lastLossCovers(max(a.Shared, a.Preceding))
 	// Coordinators will drop the tip for this store's, so no copy of the disk from before now may
 	// hold that. A store that only lacks batches gets a new tip with the first of them, and until
 	// then is no evidence against a better disk.
@@ -183,8 +187,12 @@ func lostAfter(t lineage.Tip, shared uint64) uint64 {
 
 func (l *manifest) addAdoption(a *adoption) {
 	l.Adopted = append(slices.Clip(l.Adopted[max(len(l.Adopted)+1-maxAdopted, 0):]), a.adopted)
-	if !a.Within {
-		l.findLoss(max(a.Shared, a.Preceding))
+	switch from := max(a.Shared, a.Preceding); {
+	case a.Within:
+	case a.Late:
+		l.findLateLoss(from)
+	default:
+		l.findLoss(from)
 	}
 }
 

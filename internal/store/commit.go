@@ -376,6 +376,8 @@ type group struct {
 	// Once they are logged, the process is told of the numbered batches, and of what an acceptance wrote off.
 	offers   []repair.Offer
 	accepted map[string]uint64
+	// afterAcceptance is set by OweAfterAcceptance.
+	afterAcceptance bool
 
 	usedBefore int // of the key limit
 	bound      boundKeys

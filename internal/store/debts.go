@@ -33,6 +33,16 @@ func (s *Store) Owe(progress map[string]uint64, tips ...lineage.Tip) error {
 	})
 }
 
+// OweAfterAcceptance is Owe for a mark that knows of a loss which was accepted on another disk.
+// No tip claims the batches that were written off, so they may be from any time until now.
+func (s *Store) OweAfterAcceptance(progress map[string]uint64, tips ...lineage.Tip) error {
+	return s.alone(func(g *group) {
+		g.afterAcceptance = true
+		g.recallNotes(tips)
+		g.owe(progress, tips, 0)
+	})
+}
+
 // Vouch is Owe for all that the store lacks of a mark from before its restore.
 // It then waits for no other mark.
 func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
@@ -244,6 +254,7 @@ func (l *manifest) addRepair(e *event) {
 	if lost := l.lastLoss(); lost.Ongoing {
 		lost.Moved, lost.LinesFrom = lost.Moved.Join(e.Moved), earlierOf(lost.LinesFrom, e.LinesFrom)
 		lost.Replayed = lost.Replayed && !e.Accept && len(e.WrittenOff) == 0
+		lost.Late = lost.Late && lost.Replayed && !e.Restored && (e.Adopt != nil || !e.ShowsLoss())
 		if e.Accept {
 			l.passOnWriteOff()
 		}

@@ -24,6 +24,9 @@ type loss struct {
 	// To is the latest that it can have ended, unless it is Ongoing.
 	To      moment `json:"to"`
 	Ongoing bool   `json:"ongoing,omitempty"`
+	// Late means that only late tips have made it Ongoing. To is then that of the loss before it,
+	// and stands unless something else turns out to be missing (latetips.go).
+	Late bool `json:"late,omitempty"`
 	// Replayed means that it was not written off, so only a replay can have ended it.
 	Replayed bool `json:"replayed,omitempty"`
 	// LinesFrom is the earliest second that a lost line or gap of a log can be from, or 0 if no log lost a batch.
@@ -40,7 +43,7 @@ type loss struct {
 // there are too many losses, it merges the oldest two.
 func (l *manifest) lose(fromSeq uint64) {
 	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing {
-		l.Losses[n-1].FromSeq = min(l.Losses[n-1].FromSeq, fromSeq)
+		l.Losses[n-1].FromSeq, l.Losses[n-1].Late = min(l.Losses[n-1].FromSeq, fromSeq), false
 		return
 	}
 	l.dropBareLoss() // the new one covers it, and may yet be written off
@@ -59,10 +62,11 @@ func (l *manifest) lose(fromSeq uint64) {
 // settle ends the ongoing loss once nothing is missing.
 func (l *manifest) settle(at int64) {
 	if n := len(l.Losses); n > 0 && l.Losses[n-1].Ongoing && !l.behind() {
-		l.Losses[n-1].To, l.Losses[n-1].Ongoing, l.Losses[n-1].LinesOf = l.stamp(at), false, nil
+		l.Losses[n-1].Ongoing, l.Losses[n-1].LinesOf = false, nil
 		if l.Losses[n-1].Replayed { // the lines are back, with their records
 			l.Losses[n-1].LinesFrom = 0
 		}
+		l.endLoss(at)
 	}
 }
 

@@ -25,6 +25,8 @@ type manifest struct {
 	// Losses are in order of their ends. The last is ongoing iff behind().
 	Losses    []loss `json:"lost,omitempty"`
 	LossCount uint64 `json:"loss_count,omitempty"`
+	// Repaired is empty if no loss has ended since format 9 (latetips.go).
+	Repaired repaired `json:"repaired,omitzero"`
 	// EarlierLosses has the times of those that other disks wrote off (flaws.go). It is replaced and never changed.
 	EarlierLosses []window.Period `json:"earlier_losses,omitempty"`
 	// Unlisted is as in Flaws. It is replaced and never changed.
@@ -157,6 +159,7 @@ func (l *manifest) addBatch(h batchHeader) {
 	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
 	l.countLastBatch()
 	l.noteMoved(h)
+	l.noteRepeat(h)
 	next := l.addDigest(h)
 	next.Hindsight = hindsight
 	l.Producers[h.producer] = next
@@ -176,7 +179,7 @@ func (l *manifest) addEvent(e *event) {
 	l.addRepair(e)
 	switch {
 	case e.Replay && len(l.Losses) > 0:
-		l.Losses[len(l.Losses)-1].Ongoing = true // so that it ends now
+		l.lastLoss().Ongoing, l.lastLoss().Late = true, false // so that it ends now
 	case e.Excused != nil:
 		l.Excused[e.Excused.Producer] = *e.Excused
 	case e.Judged != nil:
