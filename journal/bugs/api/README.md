@@ -50,3 +50,5 @@
 | [2762](2762-a-label-that-only-looked-the-same.md) | A label that only looked the same left a branch out |
 | [2763](2763-prewarm-listed-a-forms-target.md) | `prewarm` listed a form's target |
 | [2764](2764-a-removed-shop-lowered-past-totals.md) | A removed shop lowered past totals with no word |
+| [2741](2741-two-estimates-of-what-is-missing.md) | Two estimates of what is missing |
+| [2743](2743-the-console-showed-old-state-as-present.md) | The console showed old state as present, and lost its reader's place |

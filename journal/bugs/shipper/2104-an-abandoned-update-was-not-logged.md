@@ -4,7 +4,7 @@
 
 **Found by** a model testing the clients and connectors.
 
-**Cause.** nginx ends that subrequest without logging it, as it does [a slice's](1701-an-abandoned-slice-is-not-logged-open.md).
+**Cause.** nginx ends that subrequest without logging it, as it does [a slice's](1701-an-abandoned-slice-is-not-logged.md).
 
 **Fix.** An update leaves the same note as a slice. A stale hit whose line has one saves nothing, and both counters of bytes are partly counted. A block with its own `proxy_no_cache` is left to that bug.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The places of the host and of headers are kept without what lists add. No list moves the host off a domain name.
 
-**Test.** `accesslog.TestALogThatStartsWithRetriesKeepsItsHosts`. Of 240,000 random lines with many retries, 9,457 are read better than before both fixes, and 186 worse (1,617 before this one). With only domain names and spaces, none is worse. See [2132](2132-retries-move-the-host-in-a-format-with-commas-open.md) for the rest.
+**Test.** `accesslog.TestALogThatStartsWithRetriesKeepsItsHosts`. Of 240,000 random lines with many retries, 9,457 are read better than before both fixes, and 186 worse (1,617 before this one). With only domain names and spaces, none is worse. See [2132](2132-retries-move-the-host-in-a-format-with-commas.md) for the rest.
 
 **Cost.** A pass over the fields after the size for each place that is noted, which was not timed.

@@ -2,7 +2,7 @@
 
 **How it showed.** At a Varnish with our settings, any visitor could have `requests` marked as partly counted, with a long URL and such headers as `x-forwarded-for` in two spellings (`varnish-whole-url-doubted`).
 
-**Found by** a model testing the fix of [2102](2102-a-low-vsl-reclen-merges-urls-open.md).
+**Found by** a model testing the fix of [2102](2102-a-low-vsl-reclen-merges-urls.md).
 
 **Cause.** Bytes that the records do not show were taken for a cut. A visitor can send any number of those, so records alone cannot tell.
 

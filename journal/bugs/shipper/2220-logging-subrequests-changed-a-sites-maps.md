@@ -10,4 +10,4 @@
 
 **Test.** `deploy.TestASetUpChangesNoMapOfNginxs`, with a real nginx, and `setup.TestSubrequestsAreLoggedOnlyIfNeededAndHarmless`.
 
-**Cost.** A site that gains slices needs another set-up. The refusal does not ask which blocks a subrequest can reach, so it may be needless. Without the line, no body that `auth_request` fetches counts as missed, and nor does one that a script added since the set-up fetches. [2222](2222-a-later-map-gets-a-subrequests-value-open.md) is left.
+**Cost.** A site that gains slices needs another set-up. The refusal does not ask which blocks a subrequest can reach, so it may be needless. Without the line, no body that `auth_request` fetches counts as missed, and nor does one that a script added since the set-up fetches. [2222](2222-a-later-map-gets-a-subrequests-value.md) is left.

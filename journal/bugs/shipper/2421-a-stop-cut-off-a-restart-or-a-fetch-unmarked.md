@@ -4,7 +4,7 @@
 
 **Found by** a model testing the access logs.
 
-**Cause.** [The mark for a stop](2105-a-stop-drops-what-is-under-way-open.md) knew only the transactions that a session had started, and forgot each at its end.
+**Cause.** [The mark for a stop](2105-a-stop-drops-what-is-under-way.md) knew only the transactions that a session had started, and forgot each at its end.
 
 **Fix.** A transaction that ends hands its place on to its restart, its retry, or a fetch that has not ended. That last needs the logger to have read all since the request began, or a fetch that the ring had overwritten would mark the next stop.
 An idle stop after each kind of traffic in `TestRealCachesCountWhatTheyFetch` left no mark.

@@ -4,7 +4,7 @@
 
 **Found by** a model testing the latest fixes.
 
-**Cause.** The fix of [2451](2451-nginxs-own-reply-counted-as-saved-open.md) took a hit of those modules for a reply of nginx's own if its length or ETag was not the cached one. Filters change both.
+**Cause.** The fix of [2451](2451-nginxs-own-reply-counted-as-saved.md) took a hit of those modules for a reply of nginx's own if its length or ETag was not the cached one. Filters change both.
 
 **Fix.** That fix is undone. An exception for slices would leave `add_header` and any filter that states another length. Without the rule for ETags, the label would miss each compressed page, which is what browsers ask for.
 

@@ -12,4 +12,4 @@ To have the import add a gap was considered. That would be false where a shipper
 
 **Test.** `ship.TestAnImportsGapHasTheTimeOfLinesThatWereStillInABuffer` and `setup.TestLongestDelayIsOfAnyLogOfTheSameNginx`.
 
-**Cost.** One more reading of nginx's settings. The gap is too wide if the buffered log was not imported. A buffer that the shipper cannot see in the settings is missed, as in [1257](1257-a-cache-out-of-the-shippers-sight-open.md).
+**Cost.** One more reading of nginx's settings. The gap is too wide if the buffered log was not imported. A buffer that the shipper cannot see in the settings is missed, as in [1257](1257-a-cache-out-of-the-shippers-sight.md).

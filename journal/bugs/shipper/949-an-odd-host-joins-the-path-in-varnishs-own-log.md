@@ -1,4 +1,4 @@
-# Bug 949: an odd Host joins the path in Varnish's own log (open)
+# Bug 949: an odd Host joins the path in Varnish's own log
 
 **How it showed.** 50 requests for `/b.bin` with `Host: shop.example/img` counted for `/img/b.bin`, exact (`varnish-host-joins-path`).
 

@@ -106,10 +106,10 @@
 | [943](943-the-parser-guessed-hosts-and-requests.md) | The parser guessed hosts and requests |
 | [944](944-times-were-passed-over-in-silence.md) | Times were passed over in silence |
 | [945](945-a-first-run-counted-a-short-copy-twice.md) | A first run counted a short copy twice |
-| [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool (open) |
+| [946](946-squid-died-of-a-deleted-spool.md) | Squid died of a deleted spool |
 | [947](947-a-move-of-varnish-lost-bytes-or-requests.md) | A move of Varnish lost bytes or requests |
 | [948](948-a-followed-logs-writer-dropped-lines-unseen.md) | A followed log's writer dropped lines unseen |
-| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log.md) | An odd Host joins the path in Varnish's own log (open) |
+| [949](949-an-odd-host-joins-the-path-in-varnishs-own-log.md) | An odd Host joins the path in Varnish's own log |
 | [950](950-other-fields-passed-for-hosts-and-sides-and-times.md) | Other fields passed for hosts and sides and times |
 | [951](951-harmless-settings-passed-for-new-bypasses.md) | Harmless settings passed for new bypasses |
 | [981](981-a-second-upgrade.md) | An upgrade stopped a shipper, or misread what a rollback had left |
@@ -119,11 +119,11 @@
 | [1250](1250-a-disk-filled-and-emptied-between-two-looks.md) | A disk filled and emptied between two looks |
 | [1251](1251-an-old-worker-wrote-to-a-deleted-spool-unwatched.md) | An old worker wrote to a deleted spool unwatched |
 | [1252](1252-a-line-was-cut-while-no-shipper-ran.md) | A line was cut while no shipper ran |
-| [1253](1253-a-disk-fills-with-no-writes-between-two-looks-open.md) | A disk fills with no writes between two looks (open) |
+| [1253](1253-a-disk-fills-with-no-writes-between-two-looks.md) | A disk fills with no writes between two looks |
 | [1254](1254-a-buffer-in-nginxs-settings-was-overlooked.md) | A buffer in nginx's settings was overlooked |
 | [1255](1255-squids-warnings-were-sought-only-through-debians-settings.md) | Squid's warnings were sought only through Debian's settings |
 | [1256](1256-a-paused-log-daemon-passed-for-an-idle-cache.md) | A paused log daemon passed for an idle cache |
-| [1257](1257-a-cache-out-of-the-shippers-sight-open.md) | A cache out of the shipper's sight (open) |
+| [1257](1257-a-cache-out-of-the-shippers-sight.md) | A cache out of the shipper's sight |
 | [1258](1258-a-time-in-the-future-hid-a-backlogs-next-file.md) | A time in the future hid a backlog's next file |
 | [1259](1259-a-move-told-the-spools-reader-nothing.md) | A move told the spool's reader nothing |
 | [1260](1260-histories-with-imports-moves-and-boots-lost-lines-unmarked.md) | Histories with imports, moves and boots lost lines unmarked |
@@ -135,8 +135,8 @@
 | [1265](1265-a-dropped-parameter-was-kept-in-another-spelling.md) | A dropped parameter was kept in another spelling |
 | [1266](1266-a-cut-xz-file-passed-for-whole.md) | A cut xz file passed for whole |
 | [1267](1267-a-boot-beside-a-paused-logger-was-no-gap.md) | A boot beside a paused logger was no gap |
-| [1268](1268-two-followed-logs-with-the-same-requests-open.md) | Two followed logs with the same requests (open) |
-| [1269](1269-a-spool-has-moments-with-no-witness-open.md) | A spool has moments with no witness (open) |
+| [1268](1268-two-followed-logs-with-the-same-requests.md) | Two followed logs with the same requests |
+| [1269](1269-a-spool-has-moments-with-no-witness.md) | A spool has moments with no witness |
 | [1271](1271-a-second-move-counted-the-first-ones-file-again.md) | A second move counted the first one's file again |
 | [1272](1272-three-holes-in-the-mends-of-logs.md) | Three holes in the mends of logs |
 | [1273](1273-a-move-overlooked-a-relative-access-log.md) | A move overlooked a relative `access_log` |
@@ -169,12 +169,12 @@
 | [1309](1309-a-brace-hid-a-file-of-nginxs-settings.md) | A brace hid a file of nginx's settings |
 | [1310](1310-a-refused-range-fetches-unseen.md) | A refused range fetches unseen |
 | [1311](1311-a-request-of-many-steps-saves-nothing.md) | A request of many steps saves nothing |
-| [1312](1312-an-unlabelled-name-is-misread-open.md) | An unlabelled name is misread (open) |
+| [1312](1312-an-unlabelled-name-is-misread.md) | An unlabelled name is misread |
 | [1313](1313-a-first-line-with-no-host-merges-sites.md) | A first line with no host merges sites |
 | [1314](1314-nginxs-status-in-lower-case-passes-for-varnishs.md) | nginx's status in lower case passes for Varnish's |
 | [1320](1320-a-fetch-that-waits-is-miscounted.md) | A fetch that waits is miscounted |
 | [1700](1700-a-retried-fetch-saved-nothing.md) | A retried fetch saved nothing |
-| [1701](1701-an-abandoned-slice-is-not-logged-open.md) | An abandoned slice is not logged (open) |
+| [1701](1701-an-abandoned-slice-is-not-logged.md) | An abandoned slice is not logged |
 | [1702](1702-a-purge-by-the-sites-own-method-was-a-request.md) | A purge by the site's own method was a request |
 | [1703](1703-a-logger-with-no-inotify-missed-a-run.md) | A logger with no inotify missed a run |
 | [1704](1704-a-bypass-of-a-squid-with-workers-ended-early.md) | A bypass of a Squid with workers ended early |
@@ -196,29 +196,29 @@
 | [1903](1903-a-ring-came-round-unseen.md) | A ring of files came round unseen |
 | [2100](2100-a-second-upstream-hid-a-host-with-no-dot.md) | A second upstream hid a host with no dot |
 | [2101](2101-subrequests-counted-as-requests.md) | Subrequests counted as requests |
-| [2102](2102-a-low-vsl-reclen-merges-urls-open.md) | A low `vsl_reclen` merges URLs (open) |
+| [2102](2102-a-low-vsl-reclen-merges-urls.md) | A low `vsl_reclen` merges URLs |
 | [2103](2103-an-import-could-not-go-on-after-its-live-file-grew.md) | An import could not go on after its live file grew |
 | [2104](2104-an-abandoned-update-was-not-logged.md) | An abandoned update was not logged |
-| [2105](2105-a-stop-drops-what-is-under-way-open.md) | A cache's stop drops what is under way (open) |
+| [2105](2105-a-stop-drops-what-is-under-way.md) | A cache's stop drops what is under way |
 | [2106](2106-an-imports-gap-ended-before-the-logger-began.md) | An import's gap ended before the logger began |
-| [2120](2120-a-resumed-import-and-late-lines-open.md) | A resumed import cannot take late lines (open) |
+| [2120](2120-a-resumed-import-and-late-lines.md) | A resumed import cannot take late lines |
 | [2121](2121-a-finished-import-overtook-its-shipper.md) | A finished import overtook its shipper |
-| [2122](2122-a-copy-within-one-second-open.md) | A copy within one second passes for traffic (open) |
+| [2122](2122-a-copy-within-one-second.md) | A copy within one second passes for traffic |
 | [2123](2123-subrequests-were-judged-in-the-wrong-block.md) | Subrequests were judged in the wrong block |
 | [2130](2130-retries-at-a-logs-start-moved-the-host.md) | Retries at a log's start moved the host |
 | [2131](2131-a-whole-url-was-doubted.md) | A whole URL was doubted |
-| [2132](2132-retries-move-the-host-in-a-format-with-commas-open.md) | Retries move the host in a format with commas (open) |
+| [2132](2132-retries-move-the-host-in-a-format-with-commas.md) | Retries move the host in a format with commas |
 | [2163](2163-squids-ipv6-hosts-were-cut.md) | Squid's IPv6 hosts were cut |
 | [2220](2220-logging-subrequests-changed-a-sites-maps.md) | Logging subrequests changed a site's maps |
 | [2221](2221-a-set-up-ended-nginxs-built-in-log.md) | A set-up ended nginx's built-in log |
-| [2222](2222-a-later-map-gets-a-subrequests-value-open.md) | A later map gets a subrequest's value (open) |
+| [2222](2222-a-later-map-gets-a-subrequests-value.md) | A later map gets a subrequest's value |
 | [2223](2223-a-mended-bypass-stayed-accepted.md) | A mended bypass stayed accepted |
 | [2224](2224-settings-in-a-hidden-folder-changed-unseen.md) | Settings in a hidden folder changed unseen |
 | [2225](2225-slices-within-a-bypass-passed-for-saved.md) | Slices within a bypass passed for saved |
 | [2226](2226-a-file-behind-a-secret-one-changed-unseen.md) | A file behind a secret one changed unseen |
 | [2227](2227-a-new-file-behind-a-secret-one-went-unseen.md) | A new file behind a secret one went unseen |
 | [2228](2228-what-a-mirror-fetched-was-not-counted.md) | What a mirror fetched was not counted |
-| [2229](2229-nginxs-own-log-is-written-twice-open.md) | nginx's own log is written twice (open) |
+| [2229](2229-nginxs-own-log-is-written-twice.md) | nginx's own log is written twice |
 | [2230](2230-a-maintenance-page-ended-an-acceptance.md) | A maintenance page ended an acceptance |
 | [2231](2231-advice-on-nginxs-settings-misled.md) | Advice on nginx's settings misled |
 | [2240](2240-a-set-up-missed-a-running-cache.md) | A set-up missed a cache that systemd had not started |
@@ -228,16 +228,16 @@
 | [2244](2244-our-drop-in-overruled-a-sites-whole-unit.md) | Our drop-in overruled a site's whole unit for Varnish |
 | [2260](2260-a-renamed-machine-replayed-another-shop.md) | A renamed machine replayed another shop's counts |
 | [2261](2261-a-trials-rules-outlived-its-fleet.md) | A trial's rules outlived its fleet |
-| [2263](2263-an-outbox-with-no-name-open.md) | An outbox with no name yet replays into another branch (open) |
-| [2300](2300-an-abandoned-include-is-not-logged-open.md) | An abandoned include is not logged (open) |
-| [2301](2301-a-killed-varnishs-last-lines-come-late-open.md) | A killed Varnish's last lines come late (open) |
+| [2263](2263-an-outbox-with-no-name.md) | An outbox with no name yet replays into another branch |
+| [2300](2300-an-abandoned-include-is-not-logged.md) | An abandoned include is not logged |
+| [2301](2301-a-killed-varnishs-last-lines-come-late.md) | A killed Varnish's last lines come late |
 | [2302](2302-an-empty-outbox-refuses-a-new-name-open.md) | An empty outbox refuses a new name (open) |
 | [2421](2421-a-stop-cut-off-a-restart-or-a-fetch-unmarked.md) | Varnish's stop cut off a restarted request, or a lone fetch, with no mark |
 | [2422](2422-a-closed-logger-kept-its-lock.md) | A logger that had closed its spool kept its lock for a moment |
 | [2423](2423-a-starved-set-up-chased-varnishs-ring.md) | A starved set-up chased the end of Varnish's ring |
-| [2440](2440-a-log-beside-a-spool-counted-slices.md) | A log beside a spool counted slices as requests (open) |
+| [2440](2440-a-log-beside-a-spool-counted-slices.md) | A log beside a spool counted slices as requests |
 | [2441](2441-a-redirected-subrequest-counted-as-a-request.md) | A redirected subrequest counted as a request |
-| [2442](2442-a-counted-block-within-a-bypass-was-lost.md) | A counted block within a bypass was lost unseen (open) |
+| [2442](2442-a-counted-block-within-a-bypass-was-lost.md) | A counted block within a bypass was lost unseen |
 | [2443](2443-a-second-set-up-missed-a-failed-reload.md) | A second set-up missed a failed reload |
 | [2444](2444-an-old-file-excused-a-new-bypass.md) | An old file excused a new bypass |
 | [2445](2445-a-cut-off-squids-gap-ended-too-soon.md) | A cut-off Squid's gap ended too soon |
@@ -245,22 +245,24 @@
 | [2447](2447-an-accepted-server-took-a-counted-name.md) | An accepted server took a counted name |
 | [2448](2448-a-closed-folder-cut-squid-off-unseen.md) | A closed folder cut Squid off unseen |
 | [2449](2449-a-removal-broke-a-link-to-our-vcl.md) | A removal broke a link to our VCL |
-| [2451](2451-nginxs-own-reply-counted-as-saved-open.md) | nginx's own reply counts as saved (open) |
+| [2451](2451-nginxs-own-reply-counted-as-saved.md) | nginx's own reply counts as saved |
 | [2455](2455-a-sliced-gateway-hit-was-no-hit.md) | A sliced hit of FastCGI, uwsgi or SCGI was no hit |
 | [2456](2456-the-advised-include-broke-a-site-in-conf-d.md) | The advised include broke a site in conf.d |
-| [2457](2457-fastcgis-framing-counts-as-fetched-open.md) | FastCGI's framing counts as fetched (open) |
+| [2457](2457-fastcgis-framing-counts-as-fetched.md) | FastCGI's framing counts as fetched |
 | [2450](2450-a-private-working-folder-hides-varnish.md) | A private working folder hides Varnish |
 | [2464](2464-a-dead-group-of-upstreams-moved-the-host.md) | A dead group of upstreams moved the host |
 | [2465](2465-a-stray-shipper-left-a-feed.md) | A stray shipper left a feed that never ended |
 | [2466](2466-a-refused-visit-renamed-an-empty-outbox.md) | A refused visit renamed an empty outbox |
 | [2467](2467-a-renamed-outbox-claimed-a-loss.md) | A renamed outbox made its new branch claim a loss |
 | [2452](2452-a-keeper-that-is-shut-out-records-no-loss.md) | A keeper that is shut out records no loss |
-| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew-open.md) | An import cannot go on after its empty live file gains a line (open) |
-| [2481](2481-a-lost-import-and-a-grown-live-file-open.md) | A lost import is not taken again once its live file has grown (open) |
+| [2480](2480-an-import-could-not-go-on-after-its-empty-file-grew.md) | An import cannot go on after its empty live file gains a line |
+| [2481](2481-a-lost-import-and-a-grown-live-file.md) | A lost import is not taken again once its live file has grown |
 | [2482](2482-other-limits-of-varnish-hid-a-cut-url.md) | Other limits of Varnish hid a cut URL |
 | [2424](2424-a-lagging-logger-did-not-stop.md) | A logger that was slower than Varnish did not stop |
 | [2485](2485-an-import-missed-buffered-lines.md) | An import missed buffered lines, with no mark |
 | [2486](2486-the-outbox-to-move-was-only-a-link.md) | The outbox to move away was only a link |
 | [2487](2487-lost-imports-counted-twice-in-two-groupings.md) | Lost imports counted twice in two groupings |
 | [2502](2502-a-busy-logger-paused-with-records-unread.md) | A busy logger paused with records unread |
-| [2503](2503-a-keeper-that-starts-shut-out-records-no-loss-open.md) | A keeper that starts shut out records no loss (open) |
+| [2503](2503-a-keeper-that-starts-shut-out-records-no-loss.md) | A keeper that starts shut out records no loss |
+| [2601](2601-a-long-download-passed-for-no-traffic.md) | A long download passed for no traffic |
+| [2702](2702-a-copy-with-no-times.md) | A copy of a log with no times counted twice |

@@ -16,4 +16,4 @@
 **Cost.** `BenchmarkNewBatches` took 57, 56 and 54 µs before, and 68, 61 and 57 after, in turns on a busy machine. A new batch logs 6 bytes more, and a claim has about 15 more. Its 4 bytes of memory broke the limit of `TestWholeLives`, so trails now grow by an eighth at a time. A write-off under a log's claim of `4b159d91` spoils all earlier windows.
 A mark has room for the origins of about 2,000 producers, or 1,600 with eight counters. With more, a replay without the note needs `accept-loss`. So does a note that goes back by itself into such an unseen stretch.
 
-**What is left.** If the last four new batches reach the old disk with no header, it takes them for a replay: see `docs/disks.md`. If it meets only a coordinator that lacks the mark, and takes 16,384 batches more, the lost tip passes for an old one, though its numbers are still owed: see [bug 1607](1607-an-old-digest-is-not-kept-open.md). A slow coordinator and a slow branch are two clocks that agree.
+**What is left.** If the last four new batches reach the old disk with no header, it takes them for a replay: see `docs/disks.md`. If it meets only a coordinator that lacks the mark, and takes 16,384 batches more, the lost tip passes for an old one, though its numbers are still owed: see [bug 1607](1607-an-old-digest-is-not-kept.md). A slow coordinator and a slow branch are two clocks that agree.

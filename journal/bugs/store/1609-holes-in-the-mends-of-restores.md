@@ -10,4 +10,4 @@
 | An hour was exact without 99 lines that an empty folder had taken after `accept-loss` (`empty-folders-late-lines-forgotten`). | The fix of [1606](1606-an-empty-start-spoiled-every-window.md) assumed that the folder had its producer's earlier lines. | It does not apply after a write-off, or to reused numbers. An acceptance before a folder's first run now counts as one. | `TestAnEmptyFolderThatWroteOffItsPastMayHaveLinesOfAnyTime` |
 | With 1,900 producers and eight counters, a true replay beside the note needed `accept-loss` (`many-producers-replay-refused`). | The mark had no room for the origins of 1208, so its claim failed. | The note's claim decides. | `TestAMarkWithNoRoomForOriginsDoubtsNoReplayThatTheNoteBearsOut` |
 
-**What is left.** The first widens [bug 1607](1607-an-old-digest-is-not-kept-open.md) to a lost tip that lies so near the end of a run.
+**What is left.** The first widens [bug 1607](1607-an-old-digest-is-not-kept.md) to a lost tip that lies so near the end of a run.

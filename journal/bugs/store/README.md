@@ -131,10 +131,11 @@
 | [1807](1807-the-oldest-hour-went-under-a-question.md) | The oldest hour went while a question was under way |
 | [1605](1605-an-empty-folders-feeds-replaced-a-backups.md) | An empty folder's feeds replaced a backup's |
 | [1606](1606-an-empty-start-spoiled-every-window.md) | One start on an empty disk spoiled every window |
-| [1607](1607-an-old-digest-is-not-kept-open.md) | A mark from over 16,384 batches ago is not compared (open) |
+| [1607](1607-an-old-digest-is-not-kept.md) | A mark from over 16,384 batches ago is not compared |
 | [1904](1904-a-new-batch-pays-for-a-retried-one.md) | A new batch pays for a lost one that came in a retry |
 | [1609](1609-holes-in-the-mends-of-restores.md) | Holes in the mends of restores |
 | [2052](2052-a-second-start-in-a-repair-spoiled-old-windows.md) | A second start in a repair spoiled old windows |
 | [2262](2262-a-restore-brings-back-an-accepted-gap-open.md) | A restore brings back an accepted gap (open) |
 | [2061](2061-a-slow-clock-disowns-a-retry-open.md) | A slow clock makes a true retry pass for another batch (open) |
-| [2063](2063-two-arrivals-with-no-order-open.md) | A new batch still pays for a retried one, if the clock cannot order them (open) |
+| [2063](2063-two-arrivals-with-no-order.md) | A new batch still pays for a retried one, if the clock cannot order them |
+| [2800](2800-a-late-tip-prolonged-a-loss.md) | A late tip made a replayed loss last until it came |

@@ -10,4 +10,4 @@
 
 **Test.** `TestABootMakesNoWrongTimeFinal`.
 
-**Cost, and what is left.** Such a boot costs the edges since the step back. A wrong step forward that is undone while the machine is off leaves the readings of a pause and a shorter night, so those windows stay shifted ([1608](1608-a-fast-fleet-is-mended-while-off-open.md)). So do those of an error that lasts over a day.
+**Cost, and what is left.** Such a boot costs the edges since the step back. A wrong step forward that is undone while the machine is off leaves the readings of a pause and a shorter night, so those windows stay shifted ([1608](1608-a-fast-fleet-is-mended-while-off.md)). So do those of an error that lasts over a day.

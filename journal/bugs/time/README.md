@@ -13,7 +13,7 @@
 | [1502](1502-a-wrong-clock-leaves-a-branch-unbounded.md) | A late request or a wrong clock left a branch unbounded |
 | [1503](1503-a-local-midnight-cuts-a-window-short-open.md) | A local midnight cuts a window short (open) |
 | [1603](1603-a-boot-made-wrong-times-final.md) | A boot made wrong times final |
-| [1608](1608-a-fast-fleet-is-mended-while-off-open.md) | A wrong step forward outlasts its end (open) |
+| [1608](1608-a-fast-fleet-is-mended-while-off.md) | A wrong step forward outlasts its end |
 | [1852](1852-a-held-question-invented-a-rise.md) | A held question invented a rise |
 | [1806](1806-an-edge-that-no-clock-placed-open.md) | An edge that no clock has placed leaves a branch unbounded (open) |
 | [1858](1858-a-step-ends-on-the-way.md) | A step ends on the way |

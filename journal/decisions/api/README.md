@@ -18,3 +18,5 @@
 | [502](502-series-that-name-the-shop.md) | Series by branch, a file that may change, and tokens in labels. | |
 | [680](680-ranking-by-path.md) | Ranking by path, as the sum of two tables. | |
 | [681](681-comparing-and-rises.md) | An earlier window as another counter, and what can be proven of rises. | |
+| [2740](2740-a-lookup-by-path.md) | A lookup by path | |
+| [2742](2742-the-window-of-a-link.md) | The window of a link | |

@@ -1,6 +1,6 @@
 # 2660. Varnish finishes its log before it stops
 
-**Problem.** Varnish logs a request at its end, and a worker that exits ends none ([bug 2105](../../bugs/shipper/2105-a-stop-drops-what-is-under-way-open.md)). So a restart lost each download, or left every counter partly counted.
+**Problem.** Varnish logs a request at its end, and a worker that exits ends none ([bug 2105](../../bugs/shipper/2105-a-stop-drops-what-is-under-way.md)). So a restart lost each download, or left every counter partly counted.
 
 | Option | Verdict |
 | --- | --- |

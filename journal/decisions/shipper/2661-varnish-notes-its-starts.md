@@ -1,6 +1,6 @@
 # 2661. Varnish notes its starts, and its logger checks its lines
 
-**Problem.** A run beside no logger left no trace, and a changed byte counted under another key ([bug 1269](../../bugs/shipper/1269-a-spool-has-moments-with-no-witness-open.md)). The keeper compared command lines and mounts to find a Varnish in another folder, and missed `VARNISH_DEFAULT_N`.
+**Problem.** A run beside no logger left no trace, and a changed byte counted under another key ([bug 1269](../../bugs/shipper/1269-a-spool-has-moments-with-no-witness.md)). The keeper compared command lines and mounts to find a Varnish in another folder, and missed `VARNISH_DEFAULT_N`.
 
 **Rule.** Varnish's unit notes each start and end. A noted run that the logger does not read is a gap, whatever the reason. [841](841-a-short-run-of-varnish.md) refused this, since it misses a worker's restarts, so inotify stays beside it.
 

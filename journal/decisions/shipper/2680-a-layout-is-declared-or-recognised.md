@@ -1,6 +1,6 @@
 # A layout is declared, or recognised whole
 
-An unlabelled field was the host if it looked like a domain name, and votes, rivals and rules for lists chose its place. Each patch left a case: bugs [1312](../../bugs/shipper/1312-an-unlabelled-name-is-misread-open.md) and [2132](../../bugs/shipper/2132-retries-move-the-host-in-a-format-with-commas-open.md).
+An unlabelled field was the host if it looked like a domain name, and votes, rivals and rules for lists chose its place. Each patch left a case: bugs [1312](../../bugs/shipper/1312-an-unlabelled-name-is-misread.md) and [2132](../../bugs/shipper/2132-retries-move-the-host-in-a-format-with-commas.md).
 Ten more kinds of input gave exact, false answers: a label's number taken for the status, a collector's or a backend's name taken for the host, two times, a server's message, a split line, and others.
 
 Now a format from `--log-format` or from nginx's settings reads the whole line. Without one, a role comes from a label or from a stock format's place. A line that leaves a role open has a doubt, and `Parser.Settle` says whether the lines wait.

@@ -1,6 +1,6 @@
 # 2700: a shipper that waits for a flag
 
-**Problem.** Some facts only a person has, such as whether two logs are of one cache ([bug 1268](../../bugs/shipper/1268-two-followed-logs-with-the-same-requests-open.md)). Guesses gave wrong answers. So did refusals: a shipper that stopped left its branch `not_fed`, but a question without a window was still exact, with 9 requests of 18.
+**Problem.** Some facts only a person has, such as whether two logs are of one cache ([bug 1268](../../bugs/shipper/1268-two-followed-logs-with-the-same-requests.md)). Guesses gave wrong answers. So did refusals: a shipper that stopped left its branch `not_fed`, but a question without a window was still exact, with 9 requests of 18.
 
 | Option | Why not, or why |
 | --- | --- |

@@ -1,6 +1,6 @@
 # 2701: the plan of an import
 
-**Problem.** An import has no outbox. It goes on, or mends a branch, by making the same batches again. Live files grow, which changed the last batch ([bug 2481](../../bugs/shipper/2481-a-lost-import-and-a-grown-live-file-open.md)), an earlier one (2120), or the import's name (2480).
+**Problem.** An import has no outbox. It goes on, or mends a branch, by making the same batches again. Live files grow, which changed the last batch ([bug 2481](../../bugs/shipper/2481-a-lost-import-and-a-grown-live-file.md)), an earlier one (2120), or the import's name (2480).
 
 **Where to keep the lengths.**
 

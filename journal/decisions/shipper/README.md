@@ -24,3 +24,13 @@
 | [452](452-faster-than-goaccess.md) | Where a backlog's time went, beside GoAccess. | |
 | [840](840-damage-or-a-power-cut.md) | Telling damage to a spool's unread lines from what a power cut leaves. | |
 | [841](841-a-short-run-of-varnish.md) | Noticing a run of Varnish between two looks of its logger. | |
+| [2600](2600-counting-inside-nginx.md) | Counting inside nginx | |
+| [2620](2620-setting-up-nginxs-module.md) | Setting up nginx's module, and deleting the watchers of settings | |
+| [2640](2640-squids-count-of-requests-is-its-witness.md) | Squid's count of requests is its witness | |
+| [2641](2641-squids-spool-has-its-own-folder.md) | Squid's spool has its own folder | |
+| [2642](2642-a-tunnel-counts-under-its-host.md) | A tunnel counts under its host | |
+| [2660](2660-varnish-finishes-its-log.md) | Varnish finishes its log before it stops | |
+| [2661](2661-varnish-notes-its-starts.md) | Varnish notes its starts, and its logger checks its lines | |
+| [2680](2680-a-layout-is-declared-or-recognised.md) | A layout is declared, or recognised whole | |
+| [2700](2700-a-shipper-that-waits-for-a-flag.md) | A shipper that waits for a flag | |
+| [2701](2701-the-plan-of-an-import.md) | The plan of an import | |

@@ -8,7 +8,7 @@
 
 **Tried.** The import left out every line after that second. The first case passed, since its lines are seconds apart. With a new line in the same second, as any busy log has, the branch stayed behind, and after `accept-loss` it was exact with 9 requests for 8. A spool's shipper does not have that second, and its case still failed. So that was undone.
 
-To stop before that second was considered. It takes the lost batch's number with other contents, so the whole batch could never be put back. A fix needs the import's offsets in something that outlives the disk, which changes the note's format. [Bug 2120](2120-a-resumed-import-and-late-lines-open.md) lacks a like record: how long each file was at each run.
+To stop before that second was considered. It takes the lost batch's number with other contents, so the whole batch could never be put back. A fix needs the import's offsets in something that outlives the disk, which changes the note's format. [Bug 2120](2120-a-resumed-import-and-late-lines.md) lacks a like record: how long each file was at each run.
 
 **Fix.** [Decision 2701](../../decisions/shipper/2701-the-plan-of-an-import.md): the branch keeps each file's length beside its identity, and a later run makes its batches from just those bytes.
 

@@ -1,4 +1,4 @@
-# Bug 2503: a keeper that starts shut out records no loss (open)
+# Bug 2503: a keeper that starts shut out records no loss
 
 **How it showed.** After `chmod 750 /var/spool`, Squid restarted 15 s later. An exact answer had 5 requests for 35, even after the mode was mended.
 

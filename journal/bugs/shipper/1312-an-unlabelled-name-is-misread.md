@@ -1,4 +1,4 @@
-# Bug 1312: an unlabelled name is misread (open)
+# Bug 1312: an unlabelled name is misread
 
 **How it showed.** With the machine's name after the agent, two sites counted as `gate7.fernway.example/a`. With `$host` there, `localhost` and `intranet` both counted as `/a`. Neither had a mark.
 

@@ -1,4 +1,4 @@
-# Bug 1269: a spool has moments with no witness (open)
+# Bug 1269: a spool has moments with no witness
 
 **How it showed.** A byte of a line changes before any keeper has seen it, and the line counts under another key. Or Varnish starts and ends within 20 s beside no logger, and its requests are lost. Neither is a gap.
 

@@ -1,4 +1,4 @@
-# Bug 2105: a cache's stop drops what is under way (open)
+# Bug 2105: a cache's stop drops what is under way
 
 **How it showed.** `systemctl restart` cut a download after 20 MB, at nginx and at Varnish, and it counted nothing (`restart-drops-downloads`). Ten clients of nginx had whole stale replies whose updates still ran, and the answer was an exact 10 for 20 requests (`restart-drops-served-requests`).
 
@@ -8,7 +8,7 @@
 
 **Fix.** For Varnish only. A session's own record shows each request's start. If a run ends with one from before its last ping, which comes every 3 s, the logger adds a line that leaves every built-in counter partly counted. That also marks the last request of an idle connection of HTTP/2, which Varnish had not logged 3 s later. A younger request is still missed. At first only the bytes were marked, and a model testing that fix got an exact 10 for 11 requests.
 A younger request may even have been served whole, since Varnish replies before it logs. A model testing the access logs lost four so, with no mark, at clean restarts on a starved machine.
-We tried a build that marks a request of any age. In 20 restarts under 37,000 small hits it lost none and marked none, so that run showed nothing. It was not adopted: a busy shop nearly always has some request under way, so most of its restarts would be marked, and more of its kills would meet [bug 2301](2301-a-killed-varnishs-last-lines-come-late-open.md). That is reasoned, and was not measured.
+We tried a build that marks a request of any age. In 20 restarts under 37,000 small hits it lost none and marked none, so that run showed nothing. It was not adopted: a busy shop nearly always has some request under way, so most of its restarts would be marked, and more of its kills would meet [bug 2301](2301-a-killed-varnishs-last-lines-come-late.md). That is reasoned, and was not measured.
 
 Two ways were tried on a real nginx with a slow download, and neither was adopted.
 

@@ -1,4 +1,4 @@
-# Bug 2102: a low `vsl_reclen` merges URLs (open)
+# Bug 2102: a low `vsl_reclen` merges URLs
 
 **How it showed.** With a `vsl_reclen` of 255 or 1,024, a spool counted 20 long URLs as one key, which led with no mark (`varnish-spool-cut-urls`).
 

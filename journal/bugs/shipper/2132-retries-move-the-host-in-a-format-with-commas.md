@@ -1,4 +1,4 @@
-# Bug 2132: retries move the host in a format with commas (open)
+# Bug 2132: retries move the host in a format with commas
 
 **How it showed.** A format ends `$upstream_status, $host`, and the log starts with 50 retried requests. The next 50 count under `--host`, with no mark. This was shown on the parser alone.
 

@@ -1,4 +1,4 @@
-# Bug 1253: a disk fills with no writes between two looks (open)
+# Bug 1253: a disk fills with no writes between two looks
 
 **How it showed.** The shipper and the keeper of a spool on btrfs were paused. `fallocate` took the disk's room, nginx served 2,000 requests, and the file was deleted. The answer was exact without them.
 
