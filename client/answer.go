@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strconv"
 	"time"
+
+	"github.com/fernway/treetop/internal/core/missing"
 )
 
 // A Count is a counter's value. In JSON it is a decimal string, since totals pass 2^53.
@@ -29,7 +31,7 @@ const (
 )
 
 // Reason says why a branch is missing from an answer.
-type Reason string
+type Reason = missing.Reason
 
 // The reasons for which a branch can be missing.
 const (
@@ -300,7 +302,7 @@ type Batches struct {
 }
 
 // A Violation names the kind of check that a branch's message failed. Later versions may add more.
-type Violation string
+type Violation = missing.Violation
 
 // The ways to break the protocol.
 const (
@@ -342,11 +344,8 @@ type Missing struct {
 }
 
 // A Loss says when the batches that a branch has lost may have arrived. It spans all such losses in a window.
-type Loss struct {
-	// Since is nil if they may be from any earlier time, as when the branch began again with an empty disk.
-	Since *time.Time `json:"since,omitempty"`
-	Until time.Time  `json:"until"`
-}
+// Its fields are Since, a *time.Time, and Until, a time.Time. Since is nil if they may be from any earlier time.
+type Loss = missing.Loss
 
 // Answered reports whether the branch did answer, and counts with what it has.
 func (m Missing) Answered() bool {

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // maxBatchBytes is the largest body that a branch takes.

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // storedVersion is the first byte of a stored batch. A storedHead follows, as a line of JSON.

@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/sys/adminsocket"
 )
 
 // DefaultPatience is the Patience of a Config that sets none.

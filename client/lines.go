@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // LinesHeader is on a batch that was made from a log. It is a JSON object with the times of the lines, and any gaps.

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 func TestALogBatchEndsWhereAWindowCanStart(t *testing.T) {

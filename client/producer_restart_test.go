@@ -9,7 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // A branch's disk stalls. A program gives up on its Flush and is started again, with the number that it saved.

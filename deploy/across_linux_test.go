@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // expectBytes waits until the paths with a prefix have exactly some amounts of a counter.

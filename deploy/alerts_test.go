@@ -16,10 +16,10 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 func read(t *testing.T, path string) string {

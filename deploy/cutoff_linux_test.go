@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/doctor"
-	"github.com/fernway/treetop/internal/spool/setup"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/cli/doctor"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
+	"github.com/fernway/treetop/internal/ship/setup"
 )
 
 func TestASetUpFailsBesideACacheThatSystemdDidNotStart(t *testing.T) {

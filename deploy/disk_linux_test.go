@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // withOwnMounts runs a test again in a process whose mounts nobody else sees, and which end with

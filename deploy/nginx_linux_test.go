@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/doctor"
+	"github.com/fernway/treetop/internal/cli/doctor"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/ship/setup"
 )
 
 // loadModuleFile is the file of the module's package that loads it.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 func TestAnUpgradeNamesTheOutboxesBeforeItRestartsTheirShippers(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"testing/fstest"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A new dependency with no licence fails here, and not on the day of a release.

@@ -22,10 +22,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog/cachetest"
+	"github.com/fernway/treetop/internal/lab/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // A shop is a packaged branch with a real cache, and its coordinator. All its files are under one

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 var (

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 func TestVarnishsLoggerCopiesAllOrSaysSo(t *testing.T) {

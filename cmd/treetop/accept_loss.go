@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/anonymous"
-	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/core/anonymous"
 )
 
 // acceptAtOnce is how many branches are told at a time. Each takes two round trips of its own link.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 func newAcceptRosterCommand() *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 func newAskSquidCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/cli/display"
 )
 
 // askingFlags are what the commands that ask a coordinator share.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A backupSite is a fleet of one branch that has counted two batches, in the working folder.

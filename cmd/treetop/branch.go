@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 // branchProcs is how many cores a branch uses at once unless GOMAXPROCS is set.

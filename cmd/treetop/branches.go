@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/coordinator/answer"
 )
 
 var branchStates = []string{string(client.StateUp), string(client.StateDown), string(client.StateBehind)}

@@ -17,15 +17,15 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/cores"
-	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/sys/adminsocket"
+	"github.com/fernway/treetop/internal/sys/cores"
+	"github.com/fernway/treetop/internal/transport/link"
+	"github.com/fernway/treetop/internal/transport/link/protocol"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 func newCoordinatorCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 func newCoordinatorBackupCommand() *cobra.Command {

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/display"
-	"github.com/fernway/treetop/internal/doctor"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/cli/doctor"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/setup"
 )
 
 // A checkup is what the doctor found of one service or command line.

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // expectDoctor repeats the doctor until it exits with code and has a line that matches each of wants. It returns that output.

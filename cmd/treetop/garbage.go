@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/fernway/treetop/internal/offheap"
+	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
 // Most of a coordinator's heap is numbers, which cost nothing to scan, so it collects sooner than usual.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/oldlogs"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/oldlogs"
 )
 
 func newImportCommand() *cobra.Command {

@@ -22,11 +22,11 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/durable"
-	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/sys/durable"
+	"github.com/fernway/treetop/internal/transport/enrol"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // packagedBranch is where the package's units look for things.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/transport/enrol"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A branch forgets by any retention that it shares with a coordinator.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/enrol"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/transport/enrol"
 )
 
 // A request without a token is just what any relay would pass on for a stranger.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/logqueue"
+	"github.com/fernway/treetop/internal/sys/logqueue"
 )
 
 // daemonLog returns the log of a command that runs until it is stopped. It may be used under any lock.

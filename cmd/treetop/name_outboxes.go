@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/pki"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 func newNameOutboxesCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/enrol"
+	"github.com/fernway/treetop/internal/transport/enrol"
 )
 
 func TestAJoinUnderAnotherNameFirstNamesTheOutboxes(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // TestAFleetFromTheCommandLine does what an operator would, from an empty folder.

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/coordinator/answer"
 )
 
 // listsAtOnce are asked for together. They use different links, but one coordinator.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/display"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 func newRevokeCommand() *cobra.Command {

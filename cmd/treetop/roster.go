@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/display"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 func newRosterCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/textfile"
+	"github.com/fernway/treetop/internal/sys/textfile"
 )
 
 // defaultCoordinator and defaultBranch are where commands look for a node when --server is left out.

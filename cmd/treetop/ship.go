@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // shipName leaves room in a producer's name for what the shipper adds to it.

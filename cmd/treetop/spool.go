@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/spool/setup"
-	"github.com/fernway/treetop/internal/spool/varnish"
+	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/spool"
+	"github.com/fernway/treetop/internal/ship/varnish"
 )
 
 func newSpoolCommand() *cobra.Command {

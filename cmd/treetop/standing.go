@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/display"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 func newStandingCommand() *cobra.Command {

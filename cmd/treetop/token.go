@@ -11,7 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 func newTokenCommand() *cobra.Command {

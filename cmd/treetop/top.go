@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/display"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 const (

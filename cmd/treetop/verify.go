@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/display"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/cli/display"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // windowFlags are --since, --until, --last and --widen, as the operator wrote them.

@@ -1,7 +1,7 @@
 /*
  * Treetop's module writes a line to the spool for each request, with all that the request and its
  * subrequests sent and fetched. It reads no variable, changes no reply, and ignores access_log.
- * It writes only facts. What they count for is decided in internal/accesslog/nginxmodule.go.
+ * It writes only facts. What they count for is decided in internal/ship/accesslog/nginxmodule.go.
  * README.md gives the directives and the lines.
  */
 

@@ -8,8 +8,8 @@ import (
 	"os"
 	"syscall"
 
-	"github.com/fernway/treetop/internal/durable"
-	"github.com/fernway/treetop/internal/lineage"
+	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // ancestrySuffix is added to the note's path for the file of its Ancestry: a checksum as the note's, and JSON.

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 func TestAMarkFromAnyNumberOfRestartsAgoIsNoNewLoss(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // newTree returns a machine whose folder, and note if it has one, are under one root. p has sent a batch.

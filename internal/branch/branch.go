@@ -19,16 +19,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/uptime"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/datafolder"
+	"github.com/fernway/treetop/internal/sys/uptime"
+	"github.com/fernway/treetop/internal/transport/enrol"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/link"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // Config sets up a branch. Only Dir, Identity and HTTP.Addr are required.
@@ -99,7 +99,7 @@ func Open(config Config) (_ *Node, err error) {
 	if config.Identity.IsCoordinator() {
 		return nil, errors.New("--identity is a coordinator's: give the branch its own, from 'treetop pki issue'")
 	}
-	if _, err := os.Stat(filepath.Join(config.Dir, roster.FileName)); err == nil {
+	if datafolder.OfCoordinator(config.Dir) {
 		return nil, fmt.Errorf("%s belongs to a coordinator: give this branch its own --data", config.Dir)
 	}
 	if len(config.Counters) == 0 {

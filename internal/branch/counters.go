@@ -6,8 +6,8 @@ package branch
 import (
 	"slices"
 
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // countersFor returns the first of a branch's counters, which it shows to a coordinator.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/uptime"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/uptime"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A request that has not seen a batch may have been in flight during a pause that came before that batch.

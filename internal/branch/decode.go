@@ -12,7 +12,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // A decoder streams the updates of one body to add, which must not keep its

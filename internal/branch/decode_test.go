@@ -11,7 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // decoded returns a body's updates as "key[values]", or its error.

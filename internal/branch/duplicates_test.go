@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 type transport func(*http.Request) (*http.Response, error)

@@ -19,11 +19,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/repair"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/uptime"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/sys/uptime"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

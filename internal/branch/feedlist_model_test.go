@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // The model has the names that have reported and are not retired, each with two senders, and each producer's

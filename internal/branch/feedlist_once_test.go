@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 func TestAShipperThatStopsAtTheEndLeavesAListOfFeeds(t *testing.T) {

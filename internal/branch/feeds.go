@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/uptime"
-	"github.com/fernway/treetop/internal/window"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/uptime"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // feeds records when each of the branch's feeds last reported and was last caught up. See client.Feed.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 func TestANewSenderReplacesOnlyOneThatStoppedBeforeIt(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // readMarks reads those headers of a batch that are true or false, in the spellings that a query may have.

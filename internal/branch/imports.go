@@ -18,7 +18,7 @@ import (
 	"sync"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

@@ -14,14 +14,14 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/repair"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/textfile"
-	"github.com/fernway/treetop/internal/uptime"
-	"github.com/fernway/treetop/internal/window"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/textfile"
+	"github.com/fernway/treetop/internal/sys/uptime"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

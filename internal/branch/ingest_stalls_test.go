@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 func TestStalledSendersKeepNobodyOut(t *testing.T) {

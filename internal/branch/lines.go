@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // readLines returns what a batch says of the log that it was made from, or nil if it is of none.

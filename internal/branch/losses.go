@@ -14,13 +14,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/anonymous"
-	"github.com/fernway/treetop/internal/durable"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/lineage"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/anonymous"
+	"github.com/fernway/treetop/internal/core/branchmark"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // generationFile is one line of words: a tag that holds the format's version, the generation, EPOCH:GENERATION
@@ -45,17 +45,17 @@ type losses struct {
 	// mu makes a snapshot and its debts agree with the rest, which change only under both locks.
 	mu sync.RWMutex
 	// accepted has only a generation and the forgiven epochs.
-	accepted roster.Mark
+	accepted branchmark.Mark
 	// owedIn is, while a loss is being accepted, the generation to which the store's debts belong.
-	owedIn *roster.Mark
+	owedIn *branchmark.Mark
 }
 
 // A snapshot is the store's, with the losses that had been accepted when it was pinned.
 type snapshot struct {
 	*store.Snapshot
-	accepted roster.Mark
+	accepted branchmark.Mark
 	// debts is nil unless it is behind.
-	debts roster.Progress
+	debts branchmark.Progress
 }
 
 func openLosses(dir string, st *store.Store, log *slog.Logger) (*losses, error) {
@@ -74,8 +74,8 @@ func openLosses(dir string, st *store.Store, log *slog.Logger) (*losses, error) 
 }
 
 // parseGeneration skips what it cannot read. To check the text, format the result again.
-func parseGeneration(text string) roster.Mark {
-	accepted := roster.Mark{Forgiven: map[uint64]uint64{}}
+func parseGeneration(text string) branchmark.Mark {
+	accepted := branchmark.Mark{Forgiven: map[uint64]uint64{}}
 	_, _ = fmt.Sscanf(text, generationTag+" %d", &accepted.Generation)
 	for word := range strings.FieldsSeq(text) {
 		var epoch, generation uint64
@@ -86,7 +86,7 @@ func parseGeneration(text string) roster.Mark {
 	return accepted
 }
 
-func formatGeneration(accepted roster.Mark) string {
+func formatGeneration(accepted branchmark.Mark) string {
 	line := fmt.Sprintf("%s %d ", generationTag, accepted.Generation)
 	for _, epoch := range slices.Sorted(maps.Keys(accepted.Forgiven)) {
 		line += fmt.Sprintf("%016x:%d ", epoch, accepted.Forgiven[epoch])
@@ -154,7 +154,7 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 		}
 		tips = append(tips, t.Lineage())
 	}
-	accepted := l.accepted.Merge(roster.Mark{Generation: debt.GetGeneration(), Forgiven: debt.GetForgiven()})
+	accepted := l.accepted.Merge(branchmark.Mark{Generation: debt.GetGeneration(), Forgiven: debt.GetForgiven()})
 	var err error
 	switch {
 	case debt.GetVouches():
@@ -196,7 +196,7 @@ func (l *losses) acceptLoss(debt *wire.Debt) error {
 }
 
 // save puts accepted on the disk, and only then into force.
-func (l *losses) save(accepted roster.Mark) error {
+func (l *losses) save(accepted branchmark.Mark) error {
 	if accepted.Generation == l.accepted.Generation {
 		return nil
 	}

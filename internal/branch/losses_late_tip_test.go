@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // The machine loses its folder and its note, and hears of that from its producer alone.

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // newConfig sets up the branch b1 of a new fleet, with no coordinator.

@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/branchmark"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // A debtTeller gives one connection each of the branch's debts until the coordinator confirms it.
@@ -21,9 +21,9 @@ type debtTeller struct {
 	mu sync.Mutex
 	// confirmed is in the coordinator's mark, unless an acceptance after generation has taken it out.
 	generation uint64
-	confirmed  roster.Progress
+	confirmed  branchmark.Progress
 	// offered is the last that was told, under the id offers.
-	offered roster.Progress
+	offered branchmark.Progress
 	offers  uint64
 }
 
@@ -40,13 +40,13 @@ func (t *debtTeller) tell(snap snapshot, known uint64) *wire.Owed {
 	if t.confirmed.Covers(snap.debts) {
 		return nil
 	}
-	untold, page, bytes := t.confirmed.Lacks(snap.debts), roster.Progress{}, 0
+	untold, page, bytes := t.confirmed.Lacks(snap.debts), branchmark.Progress{}, 0
 	for _, producer := range slices.Sorted(maps.Keys(untold)) {
 		// A thief may have told the branch of a debt that no coordinator would believe.
-		if !roster.IsBatch(producer, untold[producer]) {
+		if !branchmark.IsBatch(producer, untold[producer]) {
 			continue
 		}
-		bytes += roster.Progress{producer: 0}.Bytes()
+		bytes += branchmark.Progress{producer: 0}.Bytes()
 		if bytes > wire.MaxOwedBytes {
 			break
 		}

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/testkit/tier"
-	"github.com/fernway/treetop/internal/uptime"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/branchmark"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 func TestABranchKnocksForALossOrANewProducer(t *testing.T) {
@@ -48,16 +48,16 @@ func TestEachDebtIsToldUntilItIsConfirmed(t *testing.T) {
 	n := start(t)
 	s := n.newSession()
 	defer s.Close()
-	debts := roster.Progress{}
+	debts := branchmark.Progress{}
 	for i := range uint64(1000) {
 		debts[fmt.Sprint("producer-", i)] = 1 + i
 	}
 	check(t, n.store.Owe(debts))
 	check(t, n.store.Owe(map[string]uint64{"from a thief": 1 << 63}))
-	heard, request := roster.Progress{}, &wire.Request{}
+	heard, request := branchmark.Progress{}, &wire.Request{}
 	for range 10 {
 		lost, owed := ask(t, s, request).Standing.Owed, ask(t, s, request).Standing.Owed
-		if page := roster.Progress(owed.GetProgress()); page.Bytes() > wire.MaxOwedBytes || !maps.Equal(page, lost.GetProgress()) {
+		if page := branchmark.Progress(owed.GetProgress()); page.Bytes() > wire.MaxOwedBytes || !maps.Equal(page, lost.GetProgress()) {
 			t.Fatalf("after %v came %v", lost, owed)
 		}
 		heard, request.KnownOwed = heard.Join(owed.GetProgress()), owed.GetId()
@@ -94,7 +94,7 @@ func TestABranchShowsItsDebtsBeforeItStops(t *testing.T) {
 	s := n.newSession().(*session)
 	defer s.Close()
 	want(t, post(t, n, "?producer=p&batch=3", oneUpdate), "409", "")
-	heard, request := roster.Progress{}, &wire.Request{}
+	heard, request := branchmark.Progress{}, &wire.Request{}
 	s.SetKnock(func() {
 		if owed := ask(t, s, request).Standing.Owed; owed != nil {
 			heard, request.KnownOwed = heard.Join(owed.Progress), owed.Id

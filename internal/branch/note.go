@@ -21,10 +21,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fernway/treetop/internal/anonymous"
-	"github.com/fernway/treetop/internal/durable"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/anonymous"
+	"github.com/fernway/treetop/internal/sys/durable"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // ProgressSuffix is added to an identity's path for Config.ProgressFile.

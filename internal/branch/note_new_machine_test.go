@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 // restoreOnNewMachine runs the branch once from a backup, with no note, and a person's word that no producer is new.

@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fernway/treetop/internal/lineage"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/lineage"
 )
 
 // inNewFolder sends batches under a new path, and returns the tip that a coordinator would see.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A machine has a branch whose folder has batches 1 to 3 of p, and one of q. The folder old has only the first of p, and no birthmark.

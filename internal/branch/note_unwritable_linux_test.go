@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // wantRefusals has a branch refuse every kind of update, and name its note.

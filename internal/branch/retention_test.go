@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/link"
 )
 
 func TestARetentionIsDisputedOnceTheLastCoordinatorThatHasItLeaves(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 func TestAHungWriteHoldsUpOnlyTheRepliesOfOneSecond(t *testing.T) {

@@ -12,15 +12,15 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/lineage"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/outline"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/window"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/core/outline"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/link"
 )
 
 var roundLabels = []string{"1", "2", "3", "more"}

@@ -15,12 +15,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/testkit/tier"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/transport/link"
 )
 
 // ask serves a request, calls meanwhile as each page is sent, and returns the first.

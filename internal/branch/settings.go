@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 // settingsFile names the settings in the store, and a copy, which is read only if the store has none.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 func TestOnlyAShippersBatchEndsTheWaitForIt(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"net/http"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // noteSource tells a shipper's batch which log it is from, so that the store counts no cache twice.

@@ -7,9 +7,9 @@ import (
 	"strconv"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/repair"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // noteReportedLoss records the loss that an empty batch stands in for, before that batch can hide it. The producer

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/proof"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // tables are those that one read needs.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/fernway/treetop/internal/durable"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // sumSuffix names the checksums of a small file: those of its old and of its new contents, since a crash may leave either.

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/fernway/treetop/internal/durable"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // acceptedFile holds acceptances. The marks know of accepted losses too, but fleet.db may be put

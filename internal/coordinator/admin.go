@@ -12,11 +12,11 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/anonymous"
-	"github.com/fernway/treetop/internal/fleet"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/core/anonymous"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // maxAdminBody bounds the JSON of an administrator's request.

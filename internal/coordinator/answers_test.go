@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/coordinator/answer"
 )
 
 func TestAnUnverifiedAnswerHasNoCertainRowOfEitherKind(t *testing.T) {

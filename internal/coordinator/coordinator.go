@@ -19,16 +19,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/fleet"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/uptime"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/coordinator/desk"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/datafolder"
+	"github.com/fernway/treetop/internal/sys/uptime"
+	"github.com/fernway/treetop/internal/transport/enrol"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // Config sets up a coordinator. Dir, Identity and the two addresses are required.
@@ -86,7 +87,7 @@ type Node struct {
 	fleet         *fleet.Fleet
 	engine        *engine.Engine
 	standing      atomic.Pointer[standingFile]
-	desk          *enrol.Desk
+	desk          *desk.Desk
 	suspensions   suspensions
 	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new.
 	doubted bool
@@ -165,7 +166,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.loadStanding(); err != nil {
 		return nil, err
 	}
-	n.desk = &enrol.Desk{
+	n.desk = &desk.Desk{
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
 		AwaitWitnesses: n.awaitWitnessesOfJoins,
 		Lifetime:       cmp.Or(config.CertificateLifetime, pki.RenewedLifetime),
@@ -200,7 +201,7 @@ func Open(config Config) (_ *Node, err error) {
 }
 
 func (n *Node) openLedger() (err error) {
-	if store.Exists(n.config.Dir) {
+	if datafolder.OfBranch(n.config.Dir) {
 		return fmt.Errorf("%s belongs to a branch: give this coordinator its own --data", n.config.Dir)
 	}
 	if err := os.MkdirAll(n.config.Dir, 0o700); err != nil {

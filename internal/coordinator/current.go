@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/proof"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/proof"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 // clearDoubtsEvery is how soon the folder says that the witnesses have had their time.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/coordinator/answer"
 )
 
 // withFeedProblems returns a copy of an answer's missing branches, in which those that await lines

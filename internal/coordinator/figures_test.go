@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/display"
-	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/fleet"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 func TestAWindowLastsUntilItsSnapshots(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // periods gives, for each period: its length in the fleet's hours or 0 for a step, the default number of points, and how many such

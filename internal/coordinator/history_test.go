@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 )
 
 func TestAHistoryNeedsOnlyOnePinAtATime(t *testing.T) {

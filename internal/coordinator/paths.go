@@ -4,8 +4,8 @@ package coordinator
 // read it here, so that a row by path and the lookup of that row are about the same keys.
 
 import (
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // readByPath reports whether a question has group=path.

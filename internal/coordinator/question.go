@@ -10,14 +10,14 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/engine/replybudget"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/plan"
-	"github.com/fernway/treetop/internal/proof"
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/engine/replybudget"
+	"github.com/fernway/treetop/internal/coordinator/plan"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

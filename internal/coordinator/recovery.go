@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {

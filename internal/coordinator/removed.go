@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/textfile"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/sys/textfile"
 )
 
 // removedLasts is how long a list of removed branches serves. Another coordinator's last marks of one may come late.

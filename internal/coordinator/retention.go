@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/durable"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // retentionFile has the retention that a machine gets when it joins.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/durable"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // matchFileEvery is how soon a new version of the roster is compared with the file.

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/console"
-	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/fleet"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/coordinator/console"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // A coordinator that has just started holds questions for a while, until its branches have connected. /readyz says

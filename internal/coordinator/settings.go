@@ -12,9 +12,9 @@ import (
 	"strconv"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/fleetstate"
-	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (
@@ -63,7 +63,7 @@ func checkSettings(settings client.Settings) error {
 			return fmt.Errorf("the coordinator %s is named twice", addr)
 		}
 	}
-	return accesslog.Rules{DropParams: settings.DropParams, KeepParams: settings.KeepParams}.CheckParams()
+	return item.CheckParams(false, settings.DropParams, settings.KeepParams)
 }
 
 func isDialable(addr string) bool {

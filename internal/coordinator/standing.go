@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

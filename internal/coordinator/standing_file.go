@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fernway/treetop/internal/crew"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/textfile"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/sys/crew"
+	"github.com/fernway/treetop/internal/sys/textfile"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

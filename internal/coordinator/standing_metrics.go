@@ -14,9 +14,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/engine"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 func standingDesc(name, help string, labels ...string) *prometheus.Desc {

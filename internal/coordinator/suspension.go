@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // shortestSuspension is the most by which an age may be too low.

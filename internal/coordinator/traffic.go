@@ -12,9 +12,9 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (

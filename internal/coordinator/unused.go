@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // readNeeded reads the counter that an answer with every counter must have, though it be unused.

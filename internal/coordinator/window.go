@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // latestUntil is the last second that an answer can name, in the year 9999.

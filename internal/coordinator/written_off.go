@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/answer"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // answerCoverage is coverage for a whole answer, which also names what was written off.

@@ -14,7 +14,7 @@ import (
 	"sync"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // A modelBranch takes numbered batches as a branch does, and can be put back to any earlier state.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 func TestABufferedLogIsCaughtUpOnlyToItsLastFlush(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 const sampleBytes = 300

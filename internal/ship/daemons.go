@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // Squid can write its log through a daemon. At each reload or exit it kills that, and the lines on

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // dates says which Unix times some lines may have: any up to latest, but none that is skipped.

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // An identity tells a file from others, whatever its name. It has no device, whose number can

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 func TestAFirstRunKnowsACopyOfTwoSeconds(t *testing.T) {

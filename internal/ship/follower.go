@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/spool"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // A follower reads a log that somebody else writes and rotates. It has one rule:

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/oldlogs"
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/ship/oldlogs"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 var histories = flag.Uint64("histories", 600, "how many random histories to play")

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // hostileTexts are what a web client might put in a field of its line, again and again.

@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // 'treetop import' may have counted some of the shipper's lines already. The branch says how far it

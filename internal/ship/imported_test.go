@@ -8,8 +8,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 func TestTheTimeBetweenAnImportAndASpoolIsOneGap(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // Lines whose layout is unclear wait for a flag. That may take days, in which the log is rotated

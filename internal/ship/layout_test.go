@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 const unlabelledFormat = `$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent "$http_referer" "$http_user_agent" $host cache=$upstream_cache_status`

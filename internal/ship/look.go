@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // A Look reads this much of a file, and parses this many of its lines.

@@ -19,9 +19,9 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // An outbox of versions 1 to 4 is one bbolt file that says which bytes of the log each

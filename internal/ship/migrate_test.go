@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // oldWorld has what the release that wrote a version of the outbox left: the outbox, the log's

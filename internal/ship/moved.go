@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // startAfterMove returns the place from which a spool goes on from the moved log that has just been finished.

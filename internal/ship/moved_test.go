@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // newFollowedWorld has shipped a few lines of a followed log.

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 func TestOnlyLinesThatNginxsMapsWriteAfterTheUpgradeArePartlyCounted(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/durable"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 const (

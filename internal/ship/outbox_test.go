@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // The outbox has an acknowledged batch, and one that waits for the branch.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/fernway/treetop/internal/durable"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // branchFile has a branch's name, a space, and the HOST:PORT at which it listens.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // A person who copies, cuts and joins logs can leave a file that starts with lines of another. At a

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // A key is stored for good, with any secret token in its query. So no line with a query becomes a

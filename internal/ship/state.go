@@ -11,7 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 const outboxVersion = 5

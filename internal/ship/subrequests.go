@@ -3,7 +3,7 @@ package ship
 import (
 	"time"
 
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // doubtSubrequests adds a gap to a chunk whose lines may be subrequests', which would count as requests.

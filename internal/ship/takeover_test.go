@@ -2,7 +2,7 @@ package ship
 
 import (
 	"fmt"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"os"
 	"slices"
 	"strings"

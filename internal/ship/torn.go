@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/fernway/treetop/internal/accesslog"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // A full disk cuts a write short, and the cache's next line then follows the piece. If the cut came

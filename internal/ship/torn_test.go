@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/spool"
 
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 func TestAPieceOfALineIsAGapOnlyIfAWholeLineFollowsIt(t *testing.T) {

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 func init() { syncData = func(*os.File) error { return nil } }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func befores(a *client.Answer) string {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // wantPartly checks the counters that were partly counted against "misses at [a1 b1], never at 1, dated".

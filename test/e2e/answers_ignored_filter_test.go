@@ -12,9 +12,9 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/link"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A misreader passes a coordinator's requests on to a real branch, with each read changed. So the

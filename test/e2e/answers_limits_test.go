@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/proof"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // More fingerprints are near the cut than a sum lists as peaks, and none of them survives.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // suspendable gives a coordinator an uptime that gains what slept holds, while Go's monotonic clock does not.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // A history has each batch of a branch, as the requests and the bytes saved of each key.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/cli/display"
 )
 
 // SHARE is of all the traffic that the question covers. A row's bounds include a missing

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 func TestSourcesGoByTheRosterThatChoseTheBranches(t *testing.T) {

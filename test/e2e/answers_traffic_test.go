@@ -12,7 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 const trafficHeader = "key\trequests\tmisses\tbytes_saved\tbytes_missed\n"

@@ -8,8 +8,8 @@ import (
 
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 func TestABranchIsBoundedInAWindowInWhichItWasHeard(t *testing.T) { boundsOutlastABranch(t, 0) }

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/fernway/treetop/internal/testkit/knownbug"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func TestNoEarlierReportHidesAGap(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/outline"
+	"github.com/fernway/treetop/internal/core/outline"
 )
 
 // No question has had a window or a depth before b goes away.

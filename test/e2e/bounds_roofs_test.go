@@ -13,7 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // stopAsIfKilled leaves coordinator 0 with the views that it had on disk just before it stopped.

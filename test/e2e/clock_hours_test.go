@@ -12,7 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // A wallClock is off the rig's by so many seconds.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // A virtual machine is shut down between two polls, just after a batch. It must have that batch dated before it goes.

@@ -13,7 +13,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // Every clock is set two hours fast, and is put right while the branch's machine is off.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // For one hour the fleet's time server is a year fast, and in that hour a branch boots. What it acknowledged

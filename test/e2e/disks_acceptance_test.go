@@ -9,9 +9,9 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/rogue"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A loss of p's batch 2 is accepted on one disk, and the coordinator does not keep the news. The right disk

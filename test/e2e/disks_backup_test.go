@@ -9,7 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 // A disk loses a batch that no coordinator has seen, of a producer that calls once a week. The branch is connected

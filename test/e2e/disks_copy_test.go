@@ -8,7 +8,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // No coordinator saw the lost batch, and no producer has called since. Only the file system shows that the folder is a copy.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 // loseHourOne has the coordinator see a batch in hour 0 and one in hour 1. The branch is then stopped, on its disk from hour 0.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/anonymous"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/core/anonymous"
 )
 
 func (n node) knowsItIsBehind() error {

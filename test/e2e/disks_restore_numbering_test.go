@@ -12,7 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/store"
+	"github.com/fernway/treetop/internal/branch/store"
 )
 
 // A restored branch waits for each producer to say how far it had got. One that is started with 0, as in

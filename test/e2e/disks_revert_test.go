@@ -8,8 +8,8 @@ import (
 	"testing/cryptotest"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // runningImage returns b1 as a virtual machine's snapshot has it, memory and all: running, with one batch

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/anonymous"
+	"github.com/fernway/treetop/internal/core/anonymous"
 )
 
 // The branch and the coordinator both forget an accepted loss, and go on. A disk that remembers it then comes back.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/fleetstate"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // The coordinator's machine is stolen, so its disk is lost and every stamp is under a stolen authority.

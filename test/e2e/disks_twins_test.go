@@ -11,7 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // A branch is moved to a new machine by copying its folder, but the old machine runs on and still gets the batches.

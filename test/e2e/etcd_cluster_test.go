@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/roster/etcdtest"
+	"github.com/fernway/treetop/internal/lab/etcdtest"
 )
 
 // Both coordinators are asked all the while. No question may fail, and an exact answer must have

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/fleetstate"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 // One coordinator goes on running, as the guide advises. The other restarts.

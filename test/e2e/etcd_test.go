@@ -10,7 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/roster/etcdtest"
+	"github.com/fernway/treetop/internal/lab/etcdtest"
 )
 
 func (r *rig) useEtcd() *etcdtest.Server {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // There are more questions than a branch has pins, and etcd stalls. After waiting for that, it would be too late for a 429.

@@ -18,12 +18,12 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/oldlogs"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/oldlogs"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // beforePosts is a transport that calls a function before each batch.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/oldlogs"
+	"github.com/fernway/treetop/internal/ship/oldlogs"
 )
 
 // An importingShop has a branch with a note beside its identity.

@@ -15,11 +15,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/oldlogs"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/oldlogs"
 )
 
 // daysAgo is the midnight so many days before pastNoon.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/enrol"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // The first identity is issued by hand before any join, and the second after one. The coordinator restarts once each has gone.

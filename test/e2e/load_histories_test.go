@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // Ten histories with a long wait reach a coordinator that has just started, and one branch's disk hangs.

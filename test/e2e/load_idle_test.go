@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func TestAnIdleBranchIsSentAbout30BytesASecond(t *testing.T) {

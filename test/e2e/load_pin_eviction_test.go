@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // Many operators wait for one slow branch, and meanwhile some short questions come and go.

@@ -18,8 +18,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/testkit/tier"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A branch whose reads hang, say on a dying disk, goes on saying that it is working.
@@ -170,7 +170,7 @@ func engineBytes() int {
 	n, _ := runtime.MemProfile(nil, false)
 	records := make([]runtime.MemProfileRecord, 2*n+100)
 	n, _ = runtime.MemProfile(records, false)
-	isEngine := regexp.MustCompile(`treetop/internal/(engine|schedule|plan)\.`)
+	isEngine := regexp.MustCompile(`treetop/internal/coordinator/(engine|schedule|plan)\.`)
 	var sum float64
 	for _, r := range records[:n] {
 		for frames, more := runtime.CallersFrames(r.Stack()), r.InUseObjects() > 0; more; {

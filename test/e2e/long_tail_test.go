@@ -11,7 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/display"
+	"github.com/fernway/treetop/internal/cli/display"
 )
 
 func TestAnswersAreExactWhenTheWinnersAreOnDisk(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 )
 
 // The peak itself shows only in a process of its own, under a load that depends on the machine.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // Each of these addresses is a caller of its own. Their requests have long headers, and bodies that never come. The test measures the heap, so it runs alone.

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // splinteredHello returns the first packets of a QUIC handshake (RFC 9001, section 5). They need no

@@ -16,8 +16,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // liveHeapNow is what the garbage collector cannot give back, however hard it is pressed.

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // The list of branches is as long as the roster. JSON spells each of these labels' characters with six, so that it

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/schedule"
 )
 
 var tiedRows = flag.Int("tied-rows", 0, "measure a coordinator's memory under questions for so many `rows` of equal counts, such as 150")

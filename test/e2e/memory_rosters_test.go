@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // Each roster lacks its last byte. The test measures the heap, so it runs alone.

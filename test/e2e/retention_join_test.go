@@ -9,7 +9,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/enrol"
+	"github.com/fernway/treetop/internal/transport/enrol"
 )
 
 func TestAJoinGetsAShorterRetentionOnlyOnceABranchHasIt(t *testing.T) {

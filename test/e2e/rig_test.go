@@ -24,13 +24,13 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/testlog"
-	"github.com/fernway/treetop/internal/uptime"
+	"github.com/fernway/treetop/internal/lab/testkit/testlog"
+	"github.com/fernway/treetop/internal/sys/adminsocket"
+	"github.com/fernway/treetop/internal/sys/uptime"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A rig is a small fleet of real nodes in this process, on loopback.

@@ -13,8 +13,8 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 func (n node) awaitRoster(names ...string) {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/fleetstate"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // startOnDamagedFleetDB changes a stopped coordinator's file, and starts it. It returns false if the coordinator refuses the file.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // wantUntouched checks that a step changes no file in some folders.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 // "A restart, or a new coordinator with a stale file, never undoes a change."

@@ -18,11 +18,11 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/branch/store"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/store"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // firstVerdict waits until a coordinator is outdated, or has heard the named branch. It returns "outdated", or an answer's summary.

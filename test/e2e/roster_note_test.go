@@ -9,7 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // notedFleet starts a coordinator whose first roster has only b1, and waits for its note.

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/transport/enrol"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 func (r *rig) serialOf(name string) string {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // The questions wait for b2 while etcd is lost and accepted. Their rounds were spent under a roster that may have been wrong.

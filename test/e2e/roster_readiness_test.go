@@ -14,7 +14,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 // wipedAfterChanges starts a lone coordinator that has lost a revocation and b2. The witness b1 dials a moment later.

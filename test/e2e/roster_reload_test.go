@@ -13,7 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 
-	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/sys/adminsocket"
 )
 
 // A heldContext stops the first caller of Done until it is released. A reload makes that call as it waits for the branches.

@@ -6,8 +6,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/fernway/treetop/internal/fleetstate"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 // The machine is set up again with its first roster file, and the newest fleet.db.

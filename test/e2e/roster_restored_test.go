@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/enrol"
+	"github.com/fernway/treetop/internal/transport/enrol"
 )
 
 func (n node) joinAs(name, identity string) {

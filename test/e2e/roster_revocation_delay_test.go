@@ -13,7 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // wantNoPoison fails if an answer rests on the batch in which a thief has added 1000 to /poison.

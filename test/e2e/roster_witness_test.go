@@ -16,8 +16,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/enrol"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/enrol"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // loseAnEdit has b1 and b2 witness the addition of b2, and then empties the only coordinator's disk. Its file has only b1.

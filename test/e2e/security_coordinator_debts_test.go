@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // A branch repeats its debts, its history and its stamp to every coordinator, so it must take none that the border refuses.

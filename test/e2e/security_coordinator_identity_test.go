@@ -13,10 +13,10 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
+	"github.com/fernway/treetop/internal/transport/link"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // docs/security.md says what a stolen coordinator.pem is worth: reading a branch that dials the thief, and marking it

@@ -17,10 +17,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/branchmark"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/rogue"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/testkit/tier"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 var (
@@ -152,12 +152,12 @@ func TestSeededRoguesSpoilOnlyTheirOwnCounts(t *testing.T) {
 	c.stop()
 	c = r.coordinator(0)
 	c.awaitRoster(slices.Concat(honestNames, rogueNames)...)
-	var marks map[string]roster.Mark
+	var marks map[string]branchmark.Mark
 	_, text := c.do("GET", "/debug/marks", "")
 	r.check(json.Unmarshal([]byte(text), &marks))
 	for _, s := range all {
 		mark := marks[s.name]
-		if mark.Progress.Bytes() > roster.MaxProgressBytes || s.name[0] == 'h' && (mark.Generation != 0 || !maps.Equal(mark.Progress, roster.Progress{"p": uint64(s.batches)})) {
+		if mark.Progress.Bytes() > branchmark.MaxProgressBytes || s.name[0] == 'h' && (mark.Generation != 0 || !maps.Equal(mark.Progress, branchmark.Progress{"p": uint64(s.batches)})) {
 			t.Errorf("after %d batches the mark of %s is %.300s", s.batches, s.name, fmt.Sprint(mark))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // Each reply owes batches of new producers, and is of a new stretch that holds none of the earlier ones.

@@ -25,11 +25,11 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/engine"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/rogue"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/tier"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // Each test here has a branch that breaks the protocol in one way. security_rogue_seeded_test.go looks for other ways.

@@ -18,8 +18,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A beatlessCoordinator speaks the packets of docs/link.md to one branch. It makes calls, and never sends a beat.

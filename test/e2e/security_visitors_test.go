@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog/cachetest"
-	"github.com/fernway/treetop/internal/adminsocket"
-	"github.com/fernway/treetop/internal/httpapi"
+	"github.com/fernway/treetop/internal/lab/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/sys/adminsocket"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // These caches pass everything on to the node, and add no header that would give them away.

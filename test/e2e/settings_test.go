@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/branch"
-	"github.com/fernway/treetop/internal/oldlogs"
-	"github.com/fernway/treetop/internal/roster/etcdtest"
+	"github.com/fernway/treetop/internal/lab/etcdtest"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/oldlogs"
 )
 
 func (r *rig) changeSettings(c node, change func(*client.Settings)) {

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // shipOneLineAs writes a log with one request for key, and follows it. It returns once the branch has heard that the shipper is there.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog/cachetest"
+	"github.com/fernway/treetop/internal/lab/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )

@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // A watchedShop is a branch with a log, and the coordinator from which headquarters watches it.

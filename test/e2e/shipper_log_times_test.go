@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/ship"
+	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
 // pastNoon is so many minutes after a noon that the real clock has passed, since a producer goes by that.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship"
 )
 

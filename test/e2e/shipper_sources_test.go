@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/accesslog/cachetest"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/cachetest"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/spool"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // A twoLogShop has a spool and an ordinary log, at paths that say nothing of whose they are.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // The branch "upgraded" has errors_4xx where the coordinator has sales. It must count just as "older" does, which has neither.

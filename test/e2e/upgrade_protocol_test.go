@@ -10,7 +10,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // During an upgrade every branch of an older protocol dials like this. The advice for

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/roster"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
 // Hints only say which views to keep warm: "losing it costs rounds, never the answer". In etcd the same record would stop every coordinator.

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/fernway/treetop/internal/accesslog/cachetest"
+	"github.com/fernway/treetop/internal/lab/cachetest"
 )
 
 // Each log has keys of its own, and line n is a hit of n bytes. So an answer's requests say how many

@@ -13,12 +13,12 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/window"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A Setup is a fleet and its traffic. All hosts of one fleet have the same

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // hubOfOne returns a hub whose only host is ready, and that host's bulletin.

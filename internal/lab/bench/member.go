@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A Place is one host's place in a fleet that spans many. Setup.Fleet.Run says which nodes it runs.

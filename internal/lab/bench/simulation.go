@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
@@ -23,7 +24,6 @@ import (
 	"github.com/fernway/treetop/internal/lab/oracle"
 	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/schedule"
 )
 
 // A Simulation has the settings that only a simulated fleet takes. They are those of sim.Config.

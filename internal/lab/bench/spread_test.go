@@ -19,8 +19,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // testHosts is a fleet on four hosts in this process. Host 0 has the coordinator, and each of the others two branches.

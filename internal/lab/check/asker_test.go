@@ -10,7 +10,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // TestTrialsCountEveryWaitAsRounds times stand-ins for a coordinator, which all own to two rounds.

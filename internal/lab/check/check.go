@@ -28,8 +28,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/adminsocket"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/sys/adminsocket"
 )
 
 // patience is how long anything may take that no fault is holding up. It is

@@ -13,7 +13,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 var seed = flag.Uint64("seed", rand.Uint64N(1e9), "the seed of the traffic and the faults")

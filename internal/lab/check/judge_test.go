@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A story is a small, honest record written by hand. Time moves in seconds from an hour's edge.

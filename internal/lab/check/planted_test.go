@@ -18,7 +18,7 @@ var planted = flag.Bool("planted", false, "build the nodes with one bug after an
 type edit struct{ file, old, new string }
 
 // greeting gives a member a way to spend one round trip.
-var greeting = edit{"fleet/member.go", "// Resume asks", "func (m *Member) Greet() {\nm.branch.mu.Lock()\nv := m.branch.judge()\nm.branch.mu.Unlock()\nif v.usable {\n_, _ = v.session.poll(context.Background(), link.Background)\n}\n}\n\n// Resume asks"}
+var greeting = edit{"coordinator/fleet/member.go", "// Resume asks", "func (m *Member) Greet() {\nm.branch.mu.Lock()\nv := m.branch.judge()\nm.branch.mu.Unlock()\nif v.usable {\n_, _ = v.session.poll(context.Background(), link.Background)\n}\n}\n\n// Resume asks"}
 
 // plantedBugs are mistakes that someone could really make. The faults of each run
 // are narrowed only to make it short.
@@ -29,115 +29,115 @@ var plantedBugs = []struct {
 	edits  []edit
 }{
 	{"recovers without the last entry of the log", Durable, []Kind{kill}, []edit{
-		{"store/log.go", "max(one, two)", "min(one, two)"},
-		{"store/recover.go", "current.replay(current.synced, current.size,", "current.replay(current.synced, current.synced,"},
+		{"branch/store/log.go", "max(one, two)", "min(one, two)"},
+		{"branch/store/recover.go", "current.replay(current.synced, current.size,", "current.replay(current.synced, current.synced,"},
 	}},
 	{"applies a resent batch again", Once, []Kind{kill}, []edit{
-		{"repair/offer.go", "case o.Number <= last:", "case o.Number < last:"},
+		{"branch/repair/offer.go", "case o.Number <= last:", "case o.Number < last:"},
 	}},
 	{"names an old epoch after a restart", OneSnapshot, []Kind{kill}, []edit{
-		{"fleet/member.go", "\troom.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]\n", "\troom.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]\ns.branch.mu.Lock()\nif len(s.branch.sessions) > 0 {\ns = s.branch.sessions[0]\n}\ns.branch.mu.Unlock()\n"},
+		{"coordinator/fleet/member.go", "\troom.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]\n", "\troom.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]\ns.branch.mu.Lock()\nif len(s.branch.sessions) > 0 {\ns = s.branch.sessions[0]\n}\ns.branch.mu.Unlock()\n"},
 	}},
 	{"reads rows that changed after the pin", Exact, []Kind{slow}, []edit{
-		{"store/snapshot.go", "&generationMask < generations", "&generationMask < 0"},
+		{"branch/store/snapshot.go", "&generationMask < generations", "&generationMask < 0"},
 	}},
 	{"breaks ties the wrong way", Exact, []Kind{pause}, []edit{
-		{"proof/verdict.go", "strings.Compare(a.Key, b.Key)", "strings.Compare(b.Key, a.Key)"},
+		{"core/proof/verdict.go", "strings.Compare(a.Key, b.Key)", "strings.Compare(b.Key, a.Key)"},
 	}},
 	{"takes an unknown branch for an empty one", Bounds, []Kind{kill}, []edit{
-		{"proof/verdict.go", "return p.Source == nil })", "return false })"},
+		{"core/proof/verdict.go", "return p.Source == nil })", "return false })"},
 	}},
 	{"calls every bounded row certain", Certain, []Kind{kill, pause, cutBoth}, []edit{
-		{"proof/verdict.go", "(row.beats(v.rival) ||", "(true ||"},
+		{"core/proof/verdict.go", "(row.beats(v.rival) ||", "(true ||"},
 	}},
 	{"bounds another counter without the missing branches", Also, []Kind{kill, cutBoth}, []edit{
-		{"answer/compare.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
+		{"coordinator/answer/compare.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
 	}},
 	{"gives a ratio of a counter that was left out", Also, []Kind{kill}, []edit{
 		{"coordinator/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
 	}},
 	{"adds a missing branch to the totals of those that answered", Also, []Kind{kill, cutBoth}, []edit{
-		{"answer/answer.go", "\t\ta.Items = append(a.Items, it)\n", "if it.Answered != nil {\nit.Answered.Values[a.By] = it.Lower\n}\na.Items = append(a.Items, it)\n"},
+		{"coordinator/answer/answer.go", "\t\ta.Items = append(a.Items, it)\n", "if it.Answered != nil {\nit.Answered.Values[a.By] = it.Lower\n}\na.Items = append(a.Items, it)\n"},
 	}},
 	{"counts a missing branch in the top of those that answered", Answered, []Kind{kill, cutBoth}, []edit{
-		{"proof/answered.go", "s.Without(places).bound(", "s.bound("},
+		{"core/proof/answered.go", "s.Without(places).bound(", "s.bound("},
 	}},
 	{"takes a branch to have been counting before its first batch", Counted, []Kind{wipe}, []edit{
 		{"coordinator/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
 	}},
 	{"takes a counter that a batch leaves out for 0", Counted, []Kind{kill}, []edit{
-		{"store/counters.go", "b.unnamed = ^named", "b.unnamed = 0"},
+		{"branch/store/counters.go", "b.unnamed = ^named", "b.unnamed = 0"},
 	}},
 	{"takes an added counter to have been counted all along", Counted, []Kind{kill, addCounters}, []edit{
-		{"store/counters.go", "s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}", ""},
+		{"branch/store/counters.go", "s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}", ""},
 	}},
 	{"dates a counter by the first branch to count it", Counted, []Kind{kill, addCounters}, []edit{
 		{"coordinator/coverage.go", "\ts.Branches++\n", "s.Branches++\nif s.since != 0 && gap.Since != 0 {\ns.since = min(s.since, gap.Since)\ngap.Since = s.since\n}\n"},
 	}},
 	{"bounds a branch by its neighbour's report", OneSnapshot, []Kind{kill, cutBoth}, []edit{
-		{"proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
-		{"schedule/views.go", "&j.selection, b.Number)", "&j.selection, b.Number^1)"},
+		{"core/proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
+		{"coordinator/schedule/views.go", "&j.selection, b.Number)", "&j.selection, b.Number^1)"},
 	}},
 	{"keeps a branch's first report", NewestReport, []Kind{cutBoth}, []edit{
-		{"schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
+		{"coordinator/schedule/views.go", "old.Report == nil || newer", "old.Report == nil || newer && false"},
 	}},
 	{"bounds a branch by a report from before its loss was accepted", AcceptedLoss, []Kind{wipe, cutBoth}, []edit{
-		{"proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
+		{"core/proof/question.go", "bounds.Generation < q.Generations[b]", "false"},
 	}},
 	{"forgets its views when it restarts", StaysBounded, []Kind{pause, blindStart}, []edit{
-		{"engine/files.go", "err = e.scheduler.Load(now, filepath.Base(path), body)", ""},
+		{"coordinator/engine/files.go", "err = e.scheduler.Load(now, filepath.Base(path), body)", ""},
 	}},
 	{"bounds a missing branch in no window but a report's own", WindowBounded, []Kind{kill, cutBoth}, []edit{
-		{"outline/bound.go", "\tif !known {\n", "if !known || q.Selection.Windowed() {\n"},
+		{"core/outline/bound.go", "\tif !known {\n", "if !known || q.Selection.Windowed() {\n"},
 	}},
 	{"leaves late branches off the list", MissingListed, []Kind{pause, slow}, []edit{
-		{"answer/answer.go", "\t\tcase p.Missing &&", "case p.Missing && o.Reasons[names[b]].Reason == client.Late:\ncontinue\ncase p.Missing &&"},
+		{"coordinator/answer/answer.go", "\t\tcase p.Missing &&", "case p.Missing && o.Reasons[names[b]].Reason == client.Late:\ncontinue\ncase p.Missing &&"},
 	}},
 	{"calls a branch behind that is only out of reach", MissingListed, []Kind{kill, cutBoth}, []edit{
-		{"answer/answer.go", "\t\t\tm = o.Reasons[names[b]]\n", "if m = o.Reasons[names[b]]; m.Reason == client.Unreachable {\nm.Reason = client.Behind\n}\n"},
+		{"coordinator/answer/answer.go", "\t\t\tm = o.Reasons[names[b]]\n", "if m = o.Reasons[names[b]]; m.Reason == client.Unreachable {\nm.Reason = client.Behind\n}\n"},
 	}},
 	{"dates a snapshot from its answer", OneSnapshot, []Kind{kill, cutBoth}, []edit{
-		{"engine/answer.go", ", s.TakenAtMillis)", ", time.Now().UnixMilli())"},
+		{"coordinator/engine/answer.go", ", s.TakenAtMillis)", ", time.Now().UnixMilli())"},
 	}},
 	{"applies its roster file at every start", Rosters, []Kind{kill, relabel}, []edit{
 		{"coordinator/rosterfile.go", "file.Asked, file.AskedAt = asked, askedAt", "file.Asked, file.AskedAt = true, askedAt"},
 	}},
 	{"leaves a question in its queue for 71 s", Deadline, []Kind{cutBoth}, []edit{
-		{"engine/engine.go", "\tanswered := make", "if q.K == 5 && time.Now().UnixMicro()%20 == 0 {\ntime.Sleep(71 * time.Second)\n}\nanswered := make"},
+		{"coordinator/engine/engine.go", "\tanswered := make", "if q.K == 5 && time.Now().UnixMicro()%20 == 0 {\ntime.Sleep(71 * time.Second)\n}\nanswered := make"},
 	}},
 	{"lets a recent answer serve without max_age", Fresh, []Kind{pause}, []edit{
-		{"schedule/answer.go", "q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge", "q.arrived.Sub(o.Start) <= q.MaxAge+300*time.Millisecond"},
-		{"answer/answer.go", "q.Arrived.Add(-q.MaxAge))", "q.Arrived.Add(-q.MaxAge-300*time.Millisecond))"},
+		{"coordinator/schedule/answer.go", "q.MaxAge > 0 && q.arrived.Sub(o.Start) <= q.MaxAge", "q.arrived.Sub(o.Start) <= q.MaxAge+300*time.Millisecond"},
+		{"coordinator/answer/answer.go", "q.Arrived.Add(-q.MaxAge))", "q.Arrived.Add(-q.MaxAge-300*time.Millisecond))"},
 	}},
 	{"keeps marks by seq alone", Behind, []Kind{rollBack}, []edit{
 		// Either of these would hide it: tips, and an old disk's wait for its other producers.
-		{"fleet/tips.go", "if got.Run == 0 || ", "if true || "},
-		{"repair/process.go", "case !heard || number > max(last, call.newest):", "case !heard && last < 0:"},
-		{"roster/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
-		{"roster/mark.go", "		m.Progress = m.Progress.Join(other.Progress)\n", "		if other.Progress.seq() > m.Progress.seq() {\nm.Progress = other.Progress\n}\n"},
-		{"roster/progress.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
+		{"coordinator/fleet/tips.go", "if got.Run == 0 || ", "if true || "},
+		{"branch/repair/process.go", "case !heard || number > max(last, call.newest):", "case !heard && last < 0:"},
+		{"core/branchmark/mark.go", "m.Progress.Covers(other.Progress)", "m.Progress.seq() >= other.Progress.seq()"},
+		{"core/branchmark/mark.go", "		m.Progress = m.Progress.Join(other.Progress)\n", "		if other.Progress.seq() > m.Progress.seq() {\nm.Progress = other.Progress\n}\n"},
+		{"core/branchmark/progress.go", "// Join returns", "func (p Progress) seq() (n uint64) {\n	for _, batch := range p {\n		n += batch\n	}\n	return n\n}\n\n// Join returns"},
 	}},
 	{"lets an old acceptance excuse a newer loss", Behind, []Kind{amnesia}, []edit{
-		{"roster/mark.go", "m.Forgiven[e.ID] <= other.Generation", "false"},
+		{"core/branchmark/mark.go", "m.Forgiven[e.ID] <= other.Generation", "false"},
 	}},
 	{"lets any mark vouch for a restore", Behind, []Kind{blindRestore}, []edit{
-		{"roster/mark.go", "m.Coverage != nil && m.Coverage.Seq > 0 && ", ""},
+		{"core/branchmark/mark.go", "m.Coverage != nil && m.Coverage.Seq > 0 && ", ""},
 	}},
 	{"lets no mark vouch for a restore", Recovers, []Kind{restore}, []edit{
-		{"roster/mark.go", "m.Coverage.Seq > 0 && ", "false && "},
+		{"core/branchmark/mark.go", "m.Coverage.Seq > 0 && ", "false && "},
 	}},
 	{"forgets that a gap shows a loss", Behind, []Kind{rollBack, wipe, restore}, []edit{
-		{"repair/state.go", "return len(s.Owed) > 0 || len(s.Unheard) > 0", "return len(s.Owed) > 0"},
-		{"repair/offer.go", "return p.judgeSkip(s, d, o)", "_, c := p.judgeSkip(s, d, o)\nreturn KnownSkip, Change{Heard: c.Heard}"},
+		{"branch/repair/state.go", "return len(s.Owed) > 0 || len(s.Unheard) > 0", "return len(s.Owed) > 0"},
+		{"branch/repair/offer.go", "return p.judgeSkip(s, d, o)", "_, c := p.judgeSkip(s, d, o)\nreturn KnownSkip, Change{Heard: c.Heard}"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
-		{"store/losses.go", "			return item.Loss{}, ErrWindowLost\n", ""},
+		{"branch/store/losses.go", "			return item.Loss{}, ErrWindowLost\n", ""},
 	}},
 	{"begins each hour late", Windows, []Kind{kill}, []edit{
-		{"store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
+		{"branch/store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
 	}},
 	{"takes a step for the hour that it is in", Windows, []Kind{kill}, []edit{
-		{"store/window.go", "\tif t%step == 0 {\n", "t -= t % p.store.hourSeconds()\nif t%step == 0 {\n"},
+		{"branch/store/window.go", "\tif t%step == 0 {\n", "t -= t % p.store.hourSeconds()\nif t%step == 0 {\n"},
 	}},
 	{"rounds the start of last up", Last, []Kind{kill}, []edit{
 		{"coordinator/window.go", "max(grid.Floor(from), 0)", "min(grid.Ceil(from), now.Unix())"},
@@ -146,22 +146,22 @@ var plantedBugs = []struct {
 		{"coordinator/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
 	}},
 	{"wants any one of contains", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.finder.in(key) != 0)"},
-		{"item/sifter.go", "kept &= s.having[i]", "if s.wanted>>i > 1 { s.having[i+1] |= s.having[i] } else { kept &= s.having[i] }"},
+		{"core/item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.finder.in(key) != 0)"},
+		{"core/item/sifter.go", "kept &= s.having[i]", "if s.wanted>>i > 1 { s.having[i+1] |= s.having[i] } else { kept &= s.having[i] }"},
 	}},
 	{"looks for exclude only after the prefix", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&m.wanted|m.finder.in(key[len(m.prefix):]) == m.wanted"},
-		{"item/sifter.go", "kept &^= s.having[i]", "for n := range k.n { if key := k.Key(n); bytes.Contains(key[min(len(s.prefix), len(key)):], []byte(text)) { kept &^= 1 << n } }"},
+		{"core/item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&m.wanted|m.finder.in(key[len(m.prefix):]) == m.wanted"},
+		{"core/item/sifter.go", "kept &^= s.having[i]", "for n := range k.n { if key := k.Key(n); bytes.Contains(key[min(len(s.prefix), len(key)):], []byte(text)) { kept &^= 1 << n } }"},
 	}},
 	{"finds a suffix anywhere", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "string(key[len(key)-len(text):]) == text", "strings.Contains(string(key), text)"},
-		{"item/filter.go", "return m.endings[0][last[2]] & m.endings[1][last[1]] & m.endings[2][last[0]]", "return 1<<len(m.suffix) - 1"},
+		{"core/item/filter.go", "string(key[len(key)-len(text):]) == text", "strings.Contains(string(key), text)"},
+		{"core/item/filter.go", "return m.endings[0][last[2]] & m.endings[1][last[1]] & m.endings[2][last[0]]", "return 1<<len(m.suffix) - 1"},
 	}},
 	{"counts the depth from the start of the key", Exact, []Kind{pause}, []edit{
-		{"item/filter.go", "end, left := len(m.prefix),", "end, left := 0,"},
+		{"core/item/filter.go", "end, left := len(m.prefix),", "end, left := 0,"},
 	}},
 	{"bounds a missing branch's groups by its keys", Bounds, []Kind{kill, cutBoth}, []edit{
-		{"item/includes.go", "if s.Depth != 0 || other.Depth != 0 {", "other.Depth *= min(s.Depth, 1)\nif s.Depth != 0 {"},
+		{"core/item/includes.go", "if s.Depth != 0 || other.Depth != 0 {", "other.Depth *= min(s.Depth, 1)\nif s.Depth != 0 {"},
 	}},
 	{"widens the end of a window inwards", Last, []Kind{kill}, []edit{
 		{"coordinator/window.go", "until = grid.Ceil(to)", "until = grid.Floor(to)"},
@@ -185,60 +185,60 @@ var plantedBugs = []struct {
 		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Priority: c.Priority}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
+		{"coordinator/engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Priority: c.Priority}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
 	}},
 	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
 		greeting,
-		{"engine/call.go", "\te.starts.push(c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
+		{"coordinator/engine/call.go", "\te.starts.push(c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
 	}},
 	{"greets a branch before a job, but only beside other questions", ThreeRounds, []Kind{pause}, []edit{
 		greeting,
-		{"engine/engine.go", "// ask waits for", "var underWay = make(chan bool, 1<<16)\n\n// ask waits for"},
-		{"engine/engine.go", "\tanswered := make", "underWay <- true\ndefer func() { <-underWay }()\nif len(underWay) > 1 {\ne.config.Fleet.Members().All[0].Greet()\n}\nanswered := make"},
+		{"coordinator/engine/engine.go", "// ask waits for", "var underWay = make(chan bool, 1<<16)\n\n// ask waits for"},
+		{"coordinator/engine/engine.go", "\tanswered := make", "underWay <- true\ndefer func() { <-underWay }()\nif len(underWay) > 1 {\ne.config.Fleet.Members().All[0].Greet()\n}\nanswered := make"},
 	}},
 	{"fails a question that loses a branch", Available, []Kind{kill, pause}, []edit{
-		{"schedule/answer.go", "\t\texplain.OwnSeconds -= r.Seconds\n", "if r.Answered < r.Asked {\nreturn nil, answer.ErrDefect\n}\n"},
+		{"coordinator/schedule/answer.go", "\t\texplain.OwnSeconds -= r.Seconds\n", "if r.Answered < r.Asked {\nreturn nil, answer.ErrDefect\n}\n"},
 	}},
 	{"refuses a question after two seconds", RefusesSoon, []Kind{cutBoth, slow}, []edit{
-		{"engine/engine.go", "\t\te.metrics.failed(err)\n", "e.metrics.failed(err)\ntime.Sleep(2 * time.Second)\n"},
+		{"coordinator/engine/engine.go", "\t\te.metrics.failed(err)\n", "e.metrics.failed(err)\ntime.Sleep(2 * time.Second)\n"},
 	}},
 	{"drops a key that finds no room, in a full fleet", Exact, []Kind{kill}, []edit{
-		{"store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.id {\ncontinue\n}\n"},
+		{"branch/store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.id {\ncontinue\n}\n"},
 	}},
 	{"leaves what is unnamed out of the bounds, in a full fleet", Bounds, []Kind{kill}, []edit{
-		{"answer/answer.go", "\tverdict = verdict.WithUnnamed()\n", ""},
+		{"coordinator/answer/answer.go", "\tverdict = verdict.WithUnnamed()\n", ""},
 	}},
 	{"takes a batch that overflowed for whole, in a full fleet", Counted, []Kind{kill}, []edit{
-		{"store/counters.go", "next.LeftOut |= next.Named", ""},
+		{"branch/store/counters.go", "next.LeftOut |= next.Named", ""},
 	}},
 	{"takes every batch to overflow, in a full fleet", Counted, []Kind{kill}, []edit{
-		{"store/full.go", "g.hasNewKey(b)\n\t}", "true, nil\n\t}"},
+		{"branch/store/full.go", "g.hasNewKey(b)\n\t}", "true, nil\n\t}"},
 	}},
 	{"takes no notice of a witness", Rosters, []Kind{lostChange}, []edit{
-		{"roster/witness.go", "return ok && l.witness(e, by)", "return ok || l.witness(e, by)"},
+		{"coordinator/roster/witness.go", "return ok && l.witness(e, by)", "return ok || l.witness(e, by)"},
 	}},
 	{"takes any roster file that has changed for an edit", Rosters, []Kind{oldRosterFile}, []edit{
-		{"roster/edit.go", "return ErrMayUndo", "return nil"},
+		{"coordinator/roster/edit.go", "return ErrMayUndo", "return nil"},
 	}},
 	{"answers before its marks are saved", Behind, []Kind{lostMark}, []edit{
-		{"roster/save.go", "Save(ctx context.Context) error {\n", "Save(ctx context.Context) error {\nif true {\nreturn nil\n}\n"},
+		{"coordinator/roster/save.go", "Save(ctx context.Context) error {\n", "Save(ctx context.Context) error {\nif true {\nreturn nil\n}\n"},
 	}},
 	{"takes a copy of its folder for its own", Behind, []Kind{copyBack}, []edit{
 		{"branch/birthmark.go", "born != written", "false"},
 	}},
 	{"never clears a debt", Recovers, []Kind{rollBack}, []edit{
-		{"repair/state.go", "delete(s.Owed, producer)", ""},
+		{"branch/repair/state.go", "delete(s.Owed, producer)", ""},
 	}},
 	{"takes other contents for a duplicate", Durable, []Kind{kill}, []edit{
-		{"repair/offer.go", "return Differs, p.judgeOther", "return Duplicate, p.judgeOther"},
+		{"branch/repair/offer.go", "return Differs, p.judgeOther", "return Duplicate, p.judgeOther"},
 	}},
 	{"notes no batches beside its identity", Behind, []Kind{lostFolder}, []edit{
 		{"branch/branch.go", "(_ *Node, err error) {", "(_ *Node, err error) {\nconfig.ProgressFile = \"\""},
 	}},
 	{"asks its branches before it has read the store, with etcd", Rosters, []Kind{missedChange}, []edit{
-		{"roster/barrier.go", "f.unread = l.readAfresh(ctx)", ""},
-		{"roster/barrier.go", "len(l.shownSoFar()) > 0", "false"},
-		{"roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, 5*time.Second)"},
+		{"coordinator/roster/barrier.go", "f.unread = l.readAfresh(ctx)", ""},
+		{"coordinator/roster/barrier.go", "len(l.shownSoFar()) > 0", "false"},
+		{"coordinator/roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, 5*time.Second)"},
 	}},
 	{"keeps its rows certain while it is unverified, with etcd", Unverified, []Kind{withoutEtcd}, []edit{
 		{"coordinator/current.go", "a.Items[i].Total, a.Items[i].Certain, a.Items[i].CertainAmongAnswered = nil, false, false", "a.Items[i].Total, a.Items[i].CertainAmongAnswered = nil, false"},

@@ -17,8 +17,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/operators"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // This tests the comparison against the real thing. It is off because 'make test' does not install ClickHouse. Turn it on after a change to

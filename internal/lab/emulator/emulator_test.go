@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 func listen(t testing.TB, addr string) *net.UDPConn {

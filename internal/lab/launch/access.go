@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/operators"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // Access holds the TLS authority and the token with which a coordinator's

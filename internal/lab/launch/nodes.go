@@ -16,7 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // A Branch is a branch that runs on this host.

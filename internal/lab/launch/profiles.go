@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fernway/treetop/internal/adminsocket"
+	"github.com/fernway/treetop/internal/sys/adminsocket"
 )
 
 // A coordinator's profile is as long as a rush. A branch does less, so it takes longer to gather samples.

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/pki"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // Regions is how many values the label region has.

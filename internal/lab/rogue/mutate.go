@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/link"
 )
 
 // A Mutator changes one field of a message at random. It finds the fields by

@@ -15,9 +15,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/link"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // loopbackKbps is the nominal rate between the real branch and the relay.

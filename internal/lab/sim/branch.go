@@ -6,16 +6,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/outline"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/report/reporttest"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/outline"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/report/reporttest"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
 // A branch keeps the counts of the windows that it has read most recently, and replays any other.

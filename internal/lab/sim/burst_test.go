@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/schedule"
 )
 
 // burst asks some questions that find nothing, one after another. Then it asks 200 dear ones at once, spread over the coordinators.

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
 // A call carries one of the scheduler's to its branch, and the reply back.

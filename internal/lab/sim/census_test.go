@@ -8,8 +8,8 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // slowFleet has just enough branches for a census, on links so slow that a few thousand keys are dear.

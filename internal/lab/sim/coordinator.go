@@ -9,12 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/answer"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/plan"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/plan"
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/transport/link"
+	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
 // The periods are those of package engine.

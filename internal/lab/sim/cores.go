@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/schedule"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/report"
 )
 
 // This file is the model of a coordinator's processors. All that it does is

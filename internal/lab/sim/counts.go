@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/proof"
 )
 
 // plainSums adds up a selection in the obvious way.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/schedule"
 )
 
 var estimateTrials = flag.Uint64("estimate-trials", 3, "how many fleets to run with wrong estimates")

@@ -12,12 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/coordinator/plan"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/plan"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/wire"
 )
 
 // BenchmarkPolls measures what a familiar question costs the coordinator for each branch, with reports of

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/testkit/tier"
 )
 
 // Every other branch lacks one of its largest keys. The oracle still judges by all the traffic, through outages, evictions and kills.

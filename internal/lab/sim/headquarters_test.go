@@ -19,10 +19,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/fleetstate"
-	"github.com/fernway/treetop/internal/lineage"
-	"github.com/fernway/treetop/internal/roster"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/core/branchmark"
+	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A disk holds the records of etcd or of a folder. They are replaced, never changed.
@@ -157,7 +158,7 @@ func (h *headquarters) meetBranch(l *roster.Ledger) (stamped bool) {
 	return stamped
 }
 
-func factsOf(l *roster.Ledger, mark roster.Mark) map[string]bool {
+func factsOf(l *roster.Ledger, mark branchmark.Mark) map[string]bool {
 	has := map[string]bool{}
 	for _, entry := range l.Roster().Entries {
 		has["+"+entry.Name] = true
@@ -181,7 +182,7 @@ func (h *headquarters) ask(ctx context.Context, l *roster.Ledger) {
 	}
 	time.Sleep(h.upTo(300 * time.Millisecond))
 	h.meetBranch(l)
-	l.RaiseBy("b", "honest", roster.Mark{Progress: roster.Progress{fmt.Sprint(n): 1}, Tips: []lineage.Tip{tip}})
+	l.RaiseBy("b", "honest", branchmark.Mark{Progress: branchmark.Progress{fmt.Sprint(n): 1}, Tips: []lineage.Tip{tip}})
 	doubt, err := footing.Verify(ctx)
 	h.note(func() {
 		if doubt != nil {
@@ -199,7 +200,7 @@ func (h *headquarters) lie(l *roster.Ledger) {
 		for _, f := range slices.Backward(h.facts) {
 			if serial, ok := strings.CutPrefix(f.text, "!"); ok {
 				if !l.Revoked(serial) {
-					l.RaiseBy("stolen", serial, roster.Mark{Progress: roster.Progress{serial: 1}})
+					l.RaiseBy("stolen", serial, branchmark.Mark{Progress: branchmark.Progress{serial: 1}})
 				}
 				return
 			}
@@ -354,7 +355,7 @@ func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 		h.judge(t, seed, func(f fact, a exactAnswer) bool {
 			return f.text[0] == '#' || slices.ContainsFunc(h.writeOffs, func(w fact) bool { return w.confirmed.After(f.sent) && w.sent.Before(a.left) })
 		})
-		left := factsOf(h.stored(t), roster.Mark{})
+		left := factsOf(h.stored(t), branchmark.Mark{})
 		for _, f := range h.facts {
 			if !kills && f.text[0] == '!' && !left[f.text] {
 				t.Errorf("seed %d: %s is lost, though its coordinator ran throughout", seed, f.text)

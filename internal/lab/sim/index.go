@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/fernway/treetop/internal/link/protocol"
+	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
 // A Ledger says what the bytes on one way of some links were for. Its keys are kinds,

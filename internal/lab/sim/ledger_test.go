@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/wire"
 )
 
 // settledFleet returns three branches on one kind of slow link, which have been surveyed.

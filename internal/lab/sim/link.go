@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/netmodel"
-	"github.com/fernway/treetop/internal/link/protocol"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
 // This file stands in for package link. Both ends of a connection run the real protocol, and every

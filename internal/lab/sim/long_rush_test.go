@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/schedule"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // longestRefusal has so many askers put one large question each, and again a second after each refusal.

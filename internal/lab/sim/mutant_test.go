@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/mutation"
+	"github.com/fernway/treetop/internal/lab/testkit/mutation"
 )
 
 func TestNoMutantGivesAWrongAnswer(t *testing.T) {
-	mutation.CheckRandom(t, "TestAsAMutant", "plan", "schedule")
+	mutation.CheckRandom(t, "TestAsAMutant", "coordinator/plan", "coordinator/schedule")
 }
 
 // With tiny limits a proof may be a list of every key, for which the worst links have no time and the least memory has no room.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // The branch takes its way up, of 32 Kb/s, for one of 128. It fills the router's queue, where its acknowledgements wait for 5 s.

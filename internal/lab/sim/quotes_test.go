@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fernway/treetop/internal/plan"
-	"github.com/fernway/treetop/internal/report"
+	"github.com/fernway/treetop/internal/coordinator/plan"
+	"github.com/fernway/treetop/internal/core/report"
 )
 
 // BenchmarkQuotes asks questions that may have no cheap proof, with the usual budget. Of each

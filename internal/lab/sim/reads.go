@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/window"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // This file is the model of the time that a branch's store takes. A first read must make some things, which the

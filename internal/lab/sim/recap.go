@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/lineage"
-	"github.com/fernway/treetop/internal/window"
 )
 
 // A gauge is a branch's meter, which has had its batches up to seq. It belongs to the branch's work in the pool.

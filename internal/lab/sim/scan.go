@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 

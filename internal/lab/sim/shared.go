@@ -10,9 +10,9 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fernway/treetop/internal/item"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // This file is how the stand-ins of one model share their work.

@@ -12,16 +12,16 @@ import (
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/core/outline"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/workload"
-	"github.com/fernway/treetop/internal/lineage"
-	"github.com/fernway/treetop/internal/link"
-	"github.com/fernway/treetop/internal/outline"
-	"github.com/fernway/treetop/internal/pki"
-	"github.com/fernway/treetop/internal/report"
-	"github.com/fernway/treetop/internal/window"
-	"github.com/fernway/treetop/internal/wire"
+	"github.com/fernway/treetop/internal/transport/link"
+	"github.com/fernway/treetop/internal/transport/pki"
 )
 
 // StandIns are simulated branches on the real clock, which answer real coordinators over the real link.

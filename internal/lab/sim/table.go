@@ -7,7 +7,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // A table is a report.Table, but for its groups, which type grouped adds.

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // On hard traffic every view reads most of its items, and a head for each would take many times the memory of

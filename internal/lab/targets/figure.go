@@ -7,7 +7,7 @@ import (
 
 	"github.com/fernway/treetop/internal/lab/bench"
 	"github.com/fernway/treetop/internal/lab/operators"
-	"github.com/fernway/treetop/internal/link"
+	"github.com/fernway/treetop/internal/transport/link"
 )
 
 // leastExact is the percentage of questions that must get an exact answer while all branches are up.

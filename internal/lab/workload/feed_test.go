@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A fickleBranch numbers batches as a branch does, but fails every third

@@ -76,7 +76,7 @@ and will need bitmaps; a scan already takes its members as one. If most of a fil
 ## One core
 
 Go looks at the network when it has nothing to run, or else every 10 ms. We expected `runtime.Gosched` to do, but a goroutine that yields is itself something to run.
-A sleep takes a millisecond on an idle core. Threads of low priority would hold locks while they starve. So each 250 µs, long work [writes to a pipe and waits to read it](../../../internal/store/pace.go),
+A sleep takes a millisecond on an idle core. Threads of low priority would hold locks while they starve. So each 250 µs, long work [writes to a pipe and waits to read it](../../../internal/branch/store/pace.go),
 which takes it through the poller, behind whatever has arrived. A read counts as long after 32,768 rows. A checkpoint also rests while a long read runs.
 
 Some work had no steps to pause between. Keys are now sorted 4,096 at a time and merged, and leaders are selected without sorting them.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/lab/launch"
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // Start starts a fleet that lasts until the test ends, and fails the test if

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fernway/treetop/internal/testkit/tier"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // BinaryAt builds treetop as it was at a commit. If the checkout lacks that commit it skips the

@@ -1,0 +1,244 @@
+package store
+
+// Reading a backup without restoring it: whether it is sound, and whether it has all that another has.
+
+import (
+	"archive/tar"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/core/anonymous"
+	"github.com/fernway/treetop/internal/core/coding"
+	"github.com/fernway/treetop/internal/core/lineage"
+)
+
+// sumRecord is the field of the state's tar header that has the checksum of the files before it.
+// A block file can only be checked from its end, which a reader of a stream cannot do.
+const sumRecord = "comment"
+
+// lacksRecord is the field of that header which says what the backup lacks. A whole backup has none.
+const lacksRecord = "TREETOP.lacks"
+
+// ErrPartial says that a backup can be restored, but lacks something that its branch once had.
+var ErrPartial = errors.New("the backup is partial")
+
+// shortfall says what a backup with this manifest lacks, or returns "".
+func (l *manifest) shortfall() string {
+	switch {
+	case l.behind():
+		return "the branch is behind, so it may lack batches that it has acknowledged"
+	case len(l.lostEdges()) > 0:
+		return "the branch has lost the edges of some windows to damage"
+	}
+	return ""
+}
+
+// Shortfall says what the backup lacks besides what its fields report, or returns "".
+func (a *Archive) Shortfall() string { return a.manifest.shortfall() }
+
+func formatSum(sum hash.Hash32) string { return fmt.Sprintf("crc32c %08x", sum.Sum32()) }
+
+var errCutShort = errors.New("the backup is cut short")
+
+// ErrNoBackup says that a file does not even start as a backup does.
+var ErrNoBackup = errors.New("it is not a backup")
+
+// CheckBackup reads a backup to its end, and says if it is not whole, or not what the branch sent.
+// It returns ErrPartial only for one that is otherwise sound.
+func CheckBackup(backup io.Reader) error {
+	archive, sum := tar.NewReader(backup), crc32.New(castagnoli)
+	for {
+		header, err := archive.Next()
+		if err != nil {
+			return fmt.Errorf("%w: %w", errCutShort, err)
+		}
+		if header.Name != stateName {
+			if _, err := io.Copy(sum, archive); err != nil {
+				return fmt.Errorf("%w: %w", errCutShort, err)
+			}
+			continue
+		}
+		if sent, found := header.PAXRecords[sumRecord]; found && sent != formatSum(sum) {
+			return errors.New("the backup was damaged on its way")
+		}
+		if _, err := stateFrom(archive); err != nil {
+			return err
+		}
+		if _, err := archive.Next(); err != io.EOF {
+			return errors.Join(errCutShort, err)
+		}
+		if lacks := header.PAXRecords[lacksRecord]; lacks != "" {
+			return fmt.Errorf("%w: %s", ErrPartial, lacks)
+		}
+		return nil
+	}
+}
+
+// An Archive is what a backup holds.
+type Archive struct {
+	owner    owner
+	manifest *manifest
+	// These three are as in a Report.
+	KeysWithoutText int
+	LacksBaseline   bool
+	LacksCounts     bool
+	fillers         []filler
+}
+
+// ReadArchive checks every block of a backup. If it finds damage, it returns with the error as much
+// as it could learn of the batches, or nil if that is nothing.
+func ReadArchive(backup *io.SectionReader) (*Archive, error) {
+	files, err := listArchive(backup)
+	if err != nil {
+		return nil, err
+	}
+	f := folder{files, ""}
+	st, err := f.readState()
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{owner: st.owner, manifest: st.Manifest.clone()}
+	_, _, err = f.replay(st.Segment, false, a.follow)
+	if err != nil && !isDamage(err) { // it may have many more batches
+		return nil, err
+	}
+	var failures []error
+	a.fillers, failures = f.verifyFiles(st)
+	a.KeysWithoutText, a.LacksBaseline, a.LacksCounts = keysOf(a.fillers), lacksBaseline(a.fillers), lacksCounts(a.fillers)
+	return a, cmp.Or(err, cmp.Or(failures...))
+}
+
+// follow applies an entry of the log to the manifest alone.
+func (a *Archive) follow(entry []byte) error {
+	if len(entry) == 0 {
+		return errMalformed
+	}
+	d := coding.Decoder{Rest: entry[1:]}
+	if entry[0] != eventEntry {
+		h, err := readBatchHeader(&d, entry[0])
+		if err == nil {
+			a.manifest.addBatch(h)
+		}
+		return err
+	}
+	var e event
+	if err := json.Unmarshal(d.Rest, &e); err != nil {
+		return err
+	}
+	e.upgrade(a.manifest, len(a.owner.Counters))
+	a.manifest.addEvent(&e)
+	return nil
+}
+
+const stillMendable = "which a restore of that file may still mend, unless you give them up with 'treetop accept-loss'"
+
+// Lacks says why the backup is no substitute for an older one, or returns nil if it goes on from that one.
+func (a *Archive) Lacks(older *Archive) error {
+	has, had := a.manifest, older.manifest
+	if had.Seq == 0 {
+		return nil
+	}
+	if a.owner.Branch != older.owner.Branch || a.owner.SecretCheck != older.owner.SecretCheck {
+		return fmt.Errorf("it is the backup of another branch, %q", older.owner.Branch)
+	}
+	tip := lineage.Tip{Point: lineage.Point{Run: cmp.Or(had.Runs.last(), lineage.Root), Seq: had.Seq}, Digest: had.Digests.last()}
+	if has.Seq >= had.Seq+uint64(len(has.Digests)) {
+		tip.Digest = 0 // an Archive does not read its files of digests
+	}
+	holds := has.leadsThrough(tip)
+	// All folders of older formats have the same run, and no digests.
+	for producer, last := range had.Producers {
+		now := has.Producers[producer]
+		holds = holds && (anonymous.Is(producer) || now.Batch > last.Batch || now.Batch == last.Batch && now.Seq == last.Seq)
+	}
+	if !holds {
+		return fmt.Errorf("it has %d batches, and the branch's %d do not go on from those, as after the loss of a disk", had.Seq, has.Seq)
+	}
+	// A restore can replay only the numbers that are free in its backup.
+	for _, producer := range slices.Sorted(maps.Keys(has.Owed)) {
+		if _, reported := repair.Reporter(producer); reported && had.Owed[producer] == 0 {
+			return fmt.Errorf("the branch has empty batches in place of lost ones (%s), %s", producer, stillMendable)
+		}
+	}
+	if has.Unheard[repair.Reused] && !had.Unheard[repair.Reused] {
+		return errors.New("the branch has other batches in place of lost ones, " + stillMendable)
+	}
+	for _, edge := range has.lostEdges() {
+		if _, hadBaseline := had.baselineAt(edge.Seq); hadBaseline {
+			return errors.New("it has a baseline that the branch has lost to damage")
+		}
+	}
+	for _, f := range a.fillers {
+		kind, seq, _ := parseName(f.file)
+		_, hadBaseline := had.baselineAt(seq)
+		switch {
+		case slices.Contains(older.fillers, f):
+		case kind == keysKind:
+			return fmt.Errorf("it may have the text of keys that the branch has lost to damage, which are up to %d", a.KeysWithoutText)
+		case isTailKind(kind):
+			return errors.New("it may have counts that the branch has lost to damage")
+		case hadBaseline:
+			return errors.New("it may have a baseline that the branch has lost to damage")
+		}
+	}
+	return nil
+}
+
+// An archiveFS lets the files of a backup be read in place. It can do nothing else.
+type archiveFS struct {
+	vfs.FS
+	files map[string]archiveFile
+}
+
+type archiveFile struct {
+	vfs.File
+	header   *tar.Header
+	contents *io.SectionReader
+}
+
+func listArchive(backup *io.SectionReader) (archiveFS, error) {
+	a := archiveFS{vfs.NewMem(), map[string]archiveFile{}}
+	for archive := tar.NewReader(backup); ; {
+		header, err := archive.Next()
+		if errors.As(err, new(*fs.PathError)) {
+			return a, err
+		}
+		if len(a.files) == 0 && (err != nil || !isStoreFile(header.Name)) {
+			return a, ErrNoBackup
+		}
+		if err != nil {
+			return a, nil // whoever needs the rest will find it missing
+		}
+		at, _ := backup.Seek(0, io.SeekCurrent) // that cannot fail
+		a.files[header.Name] = archiveFile{header: header, contents: io.NewSectionReader(backup, at, header.Size)}
+	}
+}
+
+func (a archiveFS) List(string) ([]string, error) { return slices.Collect(maps.Keys(a.files)), nil }
+
+func (a archiveFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	file, found := a.files[name]
+	if !found {
+		return nil, fs.ErrNotExist
+	}
+	return file, nil
+}
+
+func (f archiveFile) ReadAt(b []byte, at int64) (int, error) { return f.contents.ReadAt(b, at) }
+func (f archiveFile) Stat() (vfs.FileInfo, error)            { return archiveInfo{f.header.FileInfo()}, nil }
+func (archiveFile) Close() error                             { return nil }
+
+type archiveInfo struct{ fs.FileInfo }
+
+func (archiveInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }

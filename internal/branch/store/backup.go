@@ -1,0 +1,355 @@
+package store
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/core/anonymous"
+)
+
+// Backup writes a tar archive of the store, with every batch acknowledged before the call. Updates and checkpoints
+// go on meanwhile. It fails if it meets a damaged block, and then mends what it can for the next.
+// The state file comes last, so an archive that is cut short cannot be restored.
+func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
+	// A repair may end, or a loss be found, while the files are being opened.
+	lacks := s.shortfall()
+	members, err := s.openMembers()
+	lacks = cmp.Or(lacks, s.shortfall())
+	defer func() {
+		for _, m := range members {
+			m.file.Close()
+		}
+		if isUnreadable(err) {
+			s.noteDamage(err)
+			s.findBadKeys()
+			s.findBadRuns()
+			s.mend()
+		}
+	}()
+	var fillers fillerFinder
+	// The first pass finds damage while the caller can still be told of it.
+	for i := 0; i < len(members) && err == nil; i++ {
+		err = cmp.Or(ctx.Err(), members[i].copyTo(&fillers))
+	}
+	if err != nil {
+		return err
+	}
+	if fillers.found {
+		lacks = cmp.Or(lacks, "the branch has lost part of a file to damage")
+	}
+	out, sum := bufio.NewWriterSize(w, 64<<10), crc32.New(castagnoli)
+	archive := tar.NewWriter(out)
+	for _, m := range members {
+		header, to := &tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}, io.MultiWriter(archive, sum)
+		if m.name == stateName {
+			header.PAXRecords = map[string]string{sumRecord: formatSum(sum)}
+			if lacks != "" {
+				header.PAXRecords[lacksRecord] = lacks
+			}
+		}
+		if err := archive.WriteHeader(header); err != nil {
+			return err
+		}
+		if err := m.copyTo(to); err != nil {
+			return fmt.Errorf("copying %s: %w", m.name, err)
+		}
+	}
+	return cmp.Or(archive.Close(), out.Flush())
+}
+
+// shortfall says what a backup would lack now, or returns "".
+func (s *Store) shortfall() string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.shortfall()
+}
+
+// A member is one file of a backup. It is held open, so it can still be read if a checkpoint deletes it.
+type member struct {
+	name string
+	size int64
+	file io.Closer
+	// copyTo checks the very bytes that it writes, since a failing disk need not give the same ones twice.
+	copyTo func(io.Writer) error
+}
+
+func (s *Store) openMembers() (members []member, _ error) {
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	s.mu.RLock()
+	end, closed := s.logEnd, s.closed
+	s.mu.RUnlock()
+	if closed {
+		return nil, ErrClosed
+	}
+	salvageable := s.salvageable()
+	open := func(f folder, name string) (member, error) {
+		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.name == name }); i >= 0 {
+			return s.keyFiles[i].member()
+		}
+		if file := s.editions.now.Load().fileOf(name); file != nil {
+			return file.member()
+		}
+		if slices.Contains(salvageable, name) {
+			return s.salvageBaseline(name)
+		}
+		if kind, _, _ := parseName(name); kind == digestsKind {
+			from, err := s.digestsOrBlank(name)
+			if err != nil {
+				return member{}, err
+			}
+			f = from
+		}
+		b, err := f.openBlocks(name)
+		if err != nil {
+			return member{}, err
+		}
+		return member{name, b.size, b.file, b.copyTo}, nil
+	}
+	add := func(f folder, name string) error {
+		m, err := open(f, name)
+		if err == nil {
+			members = append(members, m)
+		}
+		return err
+	}
+	for _, name := range s.saved.files() {
+		if err := add(s.folder, name); err != nil {
+			return members, err
+		}
+	}
+	// A checkpoint may have started a segment since the last batch.
+	if end.segment < s.saved.Segment {
+		end = logEnd{s.saved.Segment, 0}
+	}
+	for ; end.segment >= s.saved.Segment; end.segment-- {
+		seg, err := s.folder.openSegment(end.segment)
+		if err != nil {
+			return members, err
+		}
+		seg.synced = end.length
+		members = append(members, member{seg.name, logHeadBytes + seg.synced, seg.file, seg.copyTo})
+		end.length = seg.previous
+	}
+	// The state file on disk may already be that of the next checkpoint.
+	inMemory := folder{vfs.NewMem(), ""}
+	err := inMemory.writeState(s.saved)
+	if err == nil {
+		err = add(inMemory, stateName)
+	}
+	return members, err
+}
+
+// A Report describes a data folder in which nothing is damaged.
+type Report struct {
+	Branch    string    `json:"branch"`
+	Counters  []string  `json:"counters"`
+	Seq       uint64    `json:"seq"`
+	LastBatch time.Time `json:"last_batch,omitzero"`
+	Keys      int       `json:"keys"`
+	Baselines int       `json:"baselines"`
+	Behind    bool      `json:"behind"`
+	// KeysWithoutText is at most how many keys had lost their text to damage when a backup was made.
+	KeysWithoutText int `json:"keys_without_text,omitempty"`
+	// LacksBaseline is set if damage had taken part of a baseline that could not be dropped when a backup was made.
+	LacksBaseline bool `json:"lacks_baseline,omitempty"`
+	// LacksCounts is set if damage had taken the counts or the text of some keys that were not in memory.
+	LacksCounts bool `json:"lacks_counts,omitempty"`
+	// NextBatch is each producer's first batch that the folder lacks.
+	NextBatch map[string]uint64 `json:"next_batch"`
+}
+
+// Verify reads all of a stopped branch's data folder, and changes nothing. It
+// returns a *DamageError for each damaged file, joined.
+func Verify(fs vfs.FS, dir string) (*Report, error) {
+	f, lock, err := folder{fs, dir}.hold(syscall.LOCK_SH)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	st, err := f.readState()
+	if err != nil {
+		return nil, err
+	}
+	return f.verify(st)
+}
+
+func (f folder) verify(st *state) (*Report, error) {
+	opts := Options{Dir: f.dir, FS: f.fs, Counters: st.Counters}
+	if err := opts.complete(); err != nil {
+		return nil, err
+	}
+	fillers, failures := f.verifyFiles(st)
+	s := newStore(opts)
+	s.saved = st
+	defer s.release()
+	_, err := s.recover()
+	if err != nil && !slices.ContainsFunc(failures, func(known error) bool { return known.Error() == err.Error() }) {
+		failures = append(failures, err)
+	}
+	if len(failures) > 0 {
+		return nil, errors.Join(failures...)
+	}
+	l := s.manifest
+	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.distinctKeys(), Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: keysOf(fillers), NextBatch: map[string]uint64{}}
+	report.LacksBaseline, report.LacksCounts = lacksBaseline(fillers), lacksCounts(fillers)
+	if l.Seq > 0 {
+		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
+	}
+	for producer, last := range l.Producers {
+		if !anonymous.Is(producer) {
+			report.NextBatch[producer] = last.Batch + 1
+		}
+	}
+	return report, nil
+}
+
+// verifyFiles reads every block of a checkpoint. It returns the fillers, and an error for each bad file.
+func (f folder) verifyFiles(st *state) (fillers []filler, failures []error) {
+	for _, name := range st.files() {
+		keys := 0
+		if i := slices.IndexFunc(st.KeyFiles, func(k keyFileInfo) bool { return fileName(keysKind, k.Number) == name }); i >= 0 {
+			keys = st.KeyFiles[i].Keys
+		}
+		lost, err := f.findFillers(name, keys)
+		fillers = append(fillers, lost...)
+		if err != nil {
+			failures = append(failures, err)
+		}
+	}
+	return fillers, failures
+}
+
+func (f folder) verifyBlocks(name string) error {
+	file, err := f.openBlocks(name)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	return file.copyTo(io.Discard)
+}
+
+// Restore unpacks a backup into a folder that holds no store, and verifies it. Beside its note, the
+// store then owes just what came after the backup. Otherwise it is behind until a mark has vouched
+// for it and each producer has shown how far it had got, so no producer may have begun since the backup.
+func Restore(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
+	return restore(fs, dir, backup, event{Change: repair.Change{Restored: true}})
+}
+
+// RestoreUnconfirmed is Restore without that knowledge. A producer may have begun that neither the backup
+// nor any mark knows of, so without its note the store is behind until the loss is accepted.
+func RestoreUnconfirmed(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
+	return restore(fs, dir, backup, event{Change: repair.Change{Restored: true, Doubt: []string{repair.Unconfirmed}}})
+}
+
+func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report, err error) {
+	f := folder{fs, dir}
+	if err := f.make(); err != nil {
+		return nil, err
+	}
+	f, lock, err := f.hold(syscall.LOCK_EX)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if names, err := f.storeFiles(); err != nil || len(names) > 0 {
+		return nil, errors.Join(err, fmt.Errorf("%s is not empty; move it aside, or restore into another folder", dir))
+	}
+	defer func() {
+		if err != nil {
+			names, _ := f.storeFiles()
+			for _, name := range names {
+				_ = f.fs.Remove(f.path(name)) // without a state file, what is left cannot be opened
+			}
+		}
+	}()
+
+	st, err := f.unpack(tar.NewReader(backup))
+	if err != nil {
+		return nil, fmt.Errorf("reading the backup: %w", err)
+	}
+	newest, err := f.lastSegment(st.Segment)
+	if err != nil {
+		return nil, err
+	}
+	last, err := f.openSegment(newest)
+	if err != nil {
+		return nil, err
+	}
+	last.file.Close()
+	// Root may be restoring into another user's folder, so it only ever writes to files that it has just created.
+	log := &logWriter{folder: f, end: logEnd{newest, last.synced}, watermark: last.synced, stranded: [][]byte{restored.encode()}}
+	if err := log.moveStranded(); err != nil {
+		return nil, err
+	}
+	report, err := f.verify(st)
+	if err != nil {
+		return nil, err
+	}
+	return report, f.writeState(st)
+}
+
+func (f folder) storeFiles() ([]string, error) {
+	names, err := f.fs.List(f.dir)
+	return slices.DeleteFunc(names, func(name string) bool { return !isStoreFile(name) }), err
+}
+
+// unpack writes all of an archive but its state file, which it returns.
+func (f folder) unpack(archive *tar.Reader) (*state, error) {
+	for {
+		header, err := archive.Next()
+		if err == io.EOF {
+			return nil, errCutShort
+		} else if err != nil {
+			return nil, err
+		}
+		if header.Name == stateName {
+			return stateFrom(archive)
+		}
+		kind, _, ours := parseName(header.Name)
+		if !ours {
+			return nil, fmt.Errorf("%q is not a file of a data folder", header.Name)
+		}
+		var contents io.Reader = archive
+		if kind == logKind { // the restore adds a segment after all of them
+			head := make([]byte, logHeadBytes)
+			if _, err := io.ReadFull(archive, head); err != nil {
+				return nil, err
+			}
+			copy(head[followedAt:], sealLength(header.Name, followedAt, 1))
+			contents = io.MultiReader(bytes.NewReader(head), archive)
+		}
+		if err := f.copyIn(header.Name, contents); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (f folder) copyIn(name string, contents io.Reader) error {
+	return f.publish(name, func(file vfs.File) error {
+		_, err := io.Copy(struct{ io.Writer }{file}, contents)
+		return err
+	})
+}
+
+// stateFrom checks and decodes the contents of a state file.
+func stateFrom(contents io.Reader) (*state, error) {
+	inMemory := folder{vfs.NewMem(), ""}
+	if err := inMemory.copyIn(stateName, contents); err != nil {
+		return nil, err
+	}
+	return inMemory.readState()
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/fernway/treetop/internal/core/coding"
+)
+
+// A column is one counter of one chunk of slots.
+type column [chunkSlots]uint64
+
+// In a file a column is packed: each run of packSlots values takes as many bits each as the
+// largest of them needs. Unlike varints, that is read from any slot, and without a branch that
+// depends on the values. A sparse run has a mask of the values that are not 0, and only those.
+const (
+	packSlots = 16
+	// packRoom is how far beyond its start the packing or unpacking of a run may reach.
+	packRoom = 128 + 8
+	// Two values of up to pairBits fit one word, at whatever bit of a byte they start.
+	pairBits = 28
+	// sparseRun is added to the width in the first byte of a sparse run.
+	sparseRun = 0x80
+	chunkRuns = chunkSlots / packSlots
+)
+
+type run = [packSlots]uint64
+
+func packedBytes(values int, width uint) int { return int((uint(values)*width + 7) / 8) }
+
+func widthOf(v *run) uint {
+	all := v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7] | v[8] | v[9] | v[10] | v[11] | v[12] | v[13] | v[14] | v[15]
+	return uint(bits.Len64(all & valueMask))
+}
+
+// pack writes a run at the start of b, and may overwrite the rest of packRoom.
+func pack(b []byte, values *run, width uint) {
+	out := (*[packRoom]byte)(b)
+	var word uint64
+	var at, used uint
+	put := func(v uint64, width uint) {
+		word |= v << (used & 63)
+		binary.LittleEndian.PutUint64(out[at&127:], word)
+		used += width
+		at, word, used = at+used/8, word>>(used&56), used%8
+	}
+	if width > pairBits {
+		for _, v := range values {
+			put(v, width)
+		}
+		return
+	}
+	for i := 0; i < packSlots; i += 2 {
+		put(values[i]|values[i+1]<<width, 2*width)
+	}
+}
+
+// unpack adds the run at the start of b to values.
+func unpack(b []byte, values *run, width uint) {
+	in, mask := (*[packRoom]byte)(b), uint64(1)<<(width&63)-1
+	get := func(bit uint) uint64 { return binary.LittleEndian.Uint64(in[bit/8&127:]) >> (bit % 8) }
+	if width > pairBits {
+		for i := range values {
+			values[i] += get(uint(i)*width) & mask
+		}
+		return
+	}
+	pair := func(v *[2]uint64, word uint64) { v[0], v[1] = v[0]+word&mask, v[1]+word>>width&mask }
+	pair((*[2]uint64)(values[0:]), get(0))
+	pair((*[2]uint64)(values[2:]), get(2*width))
+	pair((*[2]uint64)(values[4:]), get(4*width))
+	pair((*[2]uint64)(values[6:]), get(6*width))
+	pair((*[2]uint64)(values[8:]), get(8*width))
+	pair((*[2]uint64)(values[10:]), get(10*width))
+	pair((*[2]uint64)(values[12:]), get(12*width))
+	pair((*[2]uint64)(values[14:]), get(14*width))
+}
+
+func (c *column) run(i int) *run { return (*run)(c[i*packSlots:]) }
+
+func (c *column) subtract(other *column) {
+	for i := range c {
+		c[i] -= other[i]
+	}
+}
+
+// append encodes the column as a block of a file: each run in the shorter of its two forms, up to the last that is not all zeros.
+func (c *column) append(b []byte) []byte {
+	end := len(b)
+	for i := range chunkRuns {
+		b = roomFor(b, 3+packRoom)
+		values, width := c.run(i), widthOf(c.run(i))
+		if width == 0 {
+			b = append(b, 0)
+			continue
+		}
+		var nonzero run
+		var mask uint16
+		n := 0
+		for j, v := range values {
+			bit := (v | -v) >> 63
+			nonzero[n%packSlots], mask, n = v, mask|uint16(bit)<<j, n+int(bit)
+		}
+		if 2+packedBytes(n, width) < packedBytes(packSlots, width) {
+			b, values = binary.LittleEndian.AppendUint16(append(b, byte(width)|sparseRun), mask), &nonzero
+		} else {
+			b, n = append(b, byte(width)), packSlots
+		}
+		pack(b[len(b):cap(b)], values, width)
+		b = b[:len(b)+packedBytes(n, width)]
+		end = len(b)
+	}
+	return b[:end]
+}
+
+// A packedColumn is a block of a file, with the place of each run in it.
+type packedColumn struct {
+	data []byte // has packRoom beyond the block
+	runs [chunkRuns]packedRun
+}
+
+type packedRun struct {
+	at    uint32 // where its values start in data
+	mask  uint16 // which values it has
+	width uint8
+}
+
+// parse finds the runs of a block, which must have packRoom of capacity after it.
+func (c *packedColumn) parse(b []byte) (ok bool) {
+	c.data = b[:cap(b)]
+	at, i := 0, 0
+	for ; at < len(b) && i < chunkRuns; i++ {
+		width := b[at] &^ sparseRun
+		if width > valueBits {
+			return false
+		}
+		// Each run starts where the last ends, so a pass over a baseline takes as long as these additions do.
+		if b[at] == width {
+			c.runs[i] = packedRun{uint32(at + 1), math.MaxUint16, width}
+			at += 1 + packSlots/8*int(b[at])
+		} else {
+			mask := binary.LittleEndian.Uint16(c.data[at+1:])
+			c.runs[i] = packedRun{uint32(at + 3), mask, width}
+			at += 3 + packedBytes(bits.OnesCount16(mask), uint(width))
+		}
+	}
+	clear(c.runs[i:])
+	return at == len(b)
+}
+
+// at returns the value at a place in the chunk.
+func (c *packedColumn) at(i uint32) uint64 {
+	r, bit := c.runs[i/packSlots], uint16(1)<<(i%packSlots)
+	if r.mask&bit == 0 {
+		return 0
+	}
+	return readBits(c.data[r.at:], uint32(bits.OnesCount16(r.mask&(bit-1)))*uint32(r.width), uint32(r.width))
+}
+
+func (c *packedColumn) addTo(values *column) {
+	for i, r := range &c.runs {
+		data, out, width := c.data[r.at:], values.run(i), uint32(r.width)
+		switch {
+		case width == 0:
+		case r.mask == math.MaxUint16:
+			unpack(data, out, uint(width))
+		default:
+			for mask, bit := r.mask, uint32(0); mask != 0; mask, bit = mask&(mask-1), bit+width {
+				out[bits.TrailingZeros16(mask)%packSlots] += readBits(data, bit, width)
+			}
+		}
+	}
+}
+
+// read parses a block of a packed format.
+func (c *packedColumn) read(f *blockBuffer, block int) error {
+	b, err := f.get(block)
+	if err == nil && !c.parse(b) {
+		return f.malformed(block)
+	}
+	return err
+}
+
+// add adds the column in a block of a file to c.
+func (c *column) add(f *blockBuffer, block int) error {
+	if f.format >= packedFormat {
+		var packed packedColumn
+		err := packed.read(f, block)
+		if err == nil {
+			packed.addTo(c)
+		}
+		return err
+	}
+	b, err := f.get(block)
+	if err == nil && !c.addVarints(b) {
+		return f.malformed(block)
+	}
+	return err
+}
+
+func readBits(b []byte, bit, width uint32) uint64 {
+	return binary.LittleEndian.Uint64(b[bit/8:bit/8+8]) >> (bit % 8) & (1<<(width&63) - 1)
+}
+
+// addVarints reads a column of formats 1 and 2, in which a 0 is followed by the number of further zeros.
+func (c *column) addVarints(b []byte) (ok bool) {
+	d, i := coding.Decoder{Rest: b}, uint64(0)
+	for ; i < chunkSlots && len(d.Rest) > 0; i++ {
+		v := d.Uvarint()
+		c[i] += v
+		if v == 0 {
+			i += min(d.Uvarint(), chunkSlots)
+		}
+	}
+	return i == chunkSlots && len(d.Rest) == 0 && !d.Bad
+}

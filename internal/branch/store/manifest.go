@@ -1,0 +1,228 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/core/anonymous"
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
+)
+
+// A manifest is all that a store knows besides its rows. A published manifest never
+// changes, so a snapshot just points to one.
+type manifest struct {
+	Seq uint64 `json:"seq"`
+	// LastBatch is the latest that batch Seq can have arrived.
+	LastBatch moment              `json:"clock"`
+	Timeline  timeline            `json:"timeline,omitzero"`
+	Producers map[string]progress `json:"producers"`
+
+	repair.State
+	// Excused has the skips that have passed for their producers' mistakes, until the time shows whether they were (reverts.go).
+	Excused map[string]excusedSkip `json:"excused,omitempty"`
+	// Losses are in order of their ends. The last is ongoing iff behind().
+	Losses    []loss `json:"lost,omitempty"`
+	LossCount uint64 `json:"loss_count,omitempty"`
+	// Repaired is empty if no loss has ended since format 9 (latetips.go).
+	Repaired repaired `json:"repaired,omitzero"`
+	// EarlierLosses has the times of those that other disks wrote off (flaws.go). It is replaced and never changed.
+	EarlierLosses []window.Period `json:"earlier_losses,omitempty"`
+	// Unlisted is as in Flaws. It is replaced and never changed.
+	Unlisted map[string]hindsight `json:"unlisted,omitempty"`
+
+	// Baselines are in order of Seq.
+	Baselines []baseline `json:"baselines,omitempty"`
+	// Damaged has the baselines that were dropped for damage. It is replaced and never changed.
+	Damaged []lostEdge `json:"lost_edges,omitempty"`
+	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
+	// that have not changed since then may have been forgotten.
+	Horizon uint64 `json:"horizon,omitempty"`
+	// Policy is the one by which the folder forgets (ageing.go).
+	Policy policy `json:"policy,omitzero"`
+	// Disputed means that a coordinator has since been seen to keep more.
+	Disputed bool `json:"disputed,omitempty"`
+	// FirstPolicy is the one that the folder was made with, unless that was before format 6.
+	FirstPolicy policy `json:"first_policy,omitzero"`
+	// Texts is replaced and never changed (texts.go).
+	Texts map[string]Text `json:"texts,omitempty"`
+
+	leaping
+	descent
+	clockRecords
+	counting
+	placing
+	logRecords
+	manifest1
+	manifest5
+	manifest9
+}
+
+// progress is a producer's last batch.
+type progress struct {
+	Batch uint64 `json:"batch"`
+	Seq   uint64 `json:"seq"`
+	// Sums has the digest of the batches from After+1 to each of the newest.
+	After uint64 `json:"after,omitempty"`
+	Sums  trail  `json:"sums,omitempty"`
+	// Start keeps the sum at which a lost disk was upgraded, and so its claims begin. A replay can be longer than Sums.
+	Start struct {
+		Batch uint64 `json:"batch"`
+		Sum   uint64 `json:"sum"`
+	} `json:"start,omitzero"`
+	// Rest is the last batch's digest of the counters that Sums may leave out.
+	Rest uint64 `json:"rest,omitempty"`
+	// Later is by counter, from the first after the leading ones. It is replaced and never changed.
+	Later []laterSums `json:"later,omitempty"`
+	// LastLine is the second that a log's producer had reached, or 1 if it has sent no line. It is 0 for any other producer.
+	LastLine int64 `json:"last_line,omitempty"`
+	// Plain means that it sends counts that are of no log. No shipper has done so since format 8.
+	Plain bool `json:"plain,omitempty"`
+	// Hindsight is that of its batches with gaps or misplaced lines (flaws.go).
+	Hindsight hindsight `json:"hindsight,omitzero"`
+	// Origins has that of each of the newest batches, from the first that had one (origins.go).
+	Origins series[uint32] `json:"origins,omitempty"`
+	// Arrivals has the Unix times of the newest of those batches.
+	Arrivals series[uint32] `json:"arrivals,omitempty"`
+	// IDs has the id of each of the newest batches, from the first that had one (origins.go).
+	IDs series[uint32] `json:"ids,omitempty"`
+	// Bookmark is that of the last batch (bookmark.go).
+	Bookmark string `json:"bookmark,omitempty"`
+}
+
+// An event is any entry of the log but a batch. It has At and at most one other field,
+// besides Run and those of a repair.
+type event struct {
+	At       int64        `json:"at"`
+	Adopt    *adoption    `json:"adopt,omitempty"`
+	Replay   bool         `json:"replay,omitempty"`
+	Excused  *excusedSkip `json:"excused,omitempty"`
+	Judged   []string     `json:"judged,omitempty"`
+	Run      uint64       `json:"run,omitempty"`
+	Clock    *clockChange `json:"clock,omitempty"`
+	Baseline *baseline    `json:"baseline,omitempty"`
+	Retire   *retirement  `json:"retire,omitempty"`
+	Forget   []uint32     `json:"forget,omitempty"`
+	Believe  []leap       `json:"believe,omitempty"`
+	Outrun   bool         `json:"outrun,omitempty"`
+	Policy   *policy      `json:"policy,omitempty"`
+	Disputed *bool        `json:"disputed,omitempty"`
+	Naming   *naming      `json:"naming,omitempty"`
+	Bookmark *bookmark    `json:"bookmark,omitempty"`
+
+	// Damaged has those of Retire's baselines that are dropped for damage.
+	Damaged []lostEdge `json:"lost_edges,omitempty"`
+
+	Texts map[string]Text `json:"texts,omitempty"`
+	Flaws *Flaws          `json:"flaws,omitempty"`
+
+	Coordinator *clockReport `json:"coordinator,omitempty"`
+
+	AcceptGaps bool `json:"accept_gaps,omitempty"`
+
+	repair.Change
+	// LostAfter is a seq after which batches were lost that cannot be owed.
+	LostAfter *uint64 `json:"lost_after,omitempty"`
+	// OweAfter is a seq that the batches of Owe are known to have come after.
+	OweAfter uint64 `json:"owe_after,omitempty"`
+	// Moved is added to that of the loss.
+	Moved item.Span `json:"moved,omitzero"`
+	// LinesFrom is that of the logs whose producers had not shown how far they had got when a loss was accepted.
+	LinesFrom int64 `json:"lines_from,omitempty"`
+	// Whole says that the note knows of nothing after the backup from which the folder was restored.
+	Whole bool `json:"whole,omitempty"`
+
+	// Only format 3 has this one.
+	Unpairing *item.CounterSet `json:"unpairing,omitempty"`
+	event1
+	event5
+}
+
+func (l *manifest) clone() *manifest {
+	c := *l
+	c.Producers, c.Excused, c.State = cloneMap(l.Producers), cloneMap(l.Excused), l.Clone()
+	c.Losses, c.Baselines = slices.Clone(l.Losses), slices.Clone(l.Baselines)
+	return &c
+}
+
+func cloneMap[V any](m map[string]V) map[string]V {
+	if m == nil {
+		return map[string]V{}
+	}
+	return maps.Clone(m)
+}
+
+func (l *manifest) addBatch(h batchHeader) {
+	hindsight := l.hindsightAfter(h)
+	l.placeBatch(h)
+	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
+	l.countLastBatch()
+	l.noteMoved(h)
+	l.noteRepeat(h)
+	next := l.addDigest(h)
+	next.Hindsight = hindsight
+	l.Producers[h.producer] = next
+	if h.number == 1 && anonymous.Is(h.producer) {
+		anonymous.DropExpired(l.Producers)
+	}
+	l.addBatch5(h)
+	l.keepStarts(h.producer)
+	l.inheritOrigins(h.producer)
+	l.Pay(l, h.producer)
+	l.regainLines(h.producer)
+	l.settle(h.at)
+}
+
+func (l *manifest) addEvent(e *event) {
+	l.addEvent5(e)
+	l.addRepair(e)
+	switch {
+	case e.Replay && len(l.Losses) > 0:
+		l.lastLoss().Ongoing, l.lastLoss().Late = true, false // so that it ends now
+	case e.Excused != nil:
+		l.Excused[e.Excused.Producer] = *e.Excused
+	case e.Judged != nil:
+		for _, producer := range e.Judged {
+			delete(l.Excused, producer)
+		}
+	case e.Naming != nil:
+		l.setNaming(e.Naming)
+	case e.Bookmark != nil:
+		l.setBookmark(e.Bookmark)
+	case e.Coordinator != nil:
+		l.addClockReport(e.Coordinator)
+	case e.Believe != nil:
+		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
+	case e.Outrun:
+		l.Timeline.Outrun = true
+	case e.Policy != nil:
+		l.Policy = *e.Policy
+	case e.Disputed != nil:
+		l.Disputed = *e.Disputed
+	case e.Unpairing != nil:
+		l.Unpairing = *e.Unpairing
+	case e.Clock != nil:
+		l.changeClockUnderPlaces(e.Clock, e.At)
+	case e.Texts != nil:
+		l.Texts = e.Texts
+	case e.Flaws != nil:
+		l.addFlaws(e.Flaws)
+	case e.AcceptGaps:
+		l.acceptGaps()
+	}
+	if e.Run != 0 {
+		l.startRun(e.Run)
+	}
+	if e.Damaged != nil {
+		l.Damaged = slices.Concat(l.lostEdges(), e.Damaged)
+	}
+	if e.Baseline != nil {
+		l.Baselines = append(l.Baselines, *e.Baseline)
+	}
+	if r := e.Retire; r != nil {
+		l.Baselines = slices.DeleteFunc(l.Baselines, func(b baseline) bool { return slices.Contains(r.Drop, b.Seq) })
+		l.Horizon = r.Horizon
+	}
+	l.settle(e.At)
+}

@@ -1,0 +1,278 @@
+package store
+
+// A pass gives the keys under a prefix to the readers that need their text: sieves (sieve.go) and reaches (tree.go).
+// Fetching the keys is over half of its work, so at each file it takes along every sieve of that prefix for which some
+// table waits. One that has joined late finishes with a pass of its own over the files that it has missed.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+// A reading is how far a keyReader has got. It is guarded by Store.mu.
+type reading struct {
+	// begun is set once it has had the keys in memory. It hears of those that are bound later in some other way.
+	begun bool
+	// files has the numbers of those that it has had since. Keys move only to new files, so it is ready when it has had all that there are.
+	files []uint64
+	ready bool
+	// queued has the failure of each table that waits for its turn to read for it.
+	queued []*func() error
+}
+
+// abandoned counts the tables that wait for their turn only to give up. A pass that took their sieves along would do the work that nobody wants.
+func (r *reading) abandoned() (n int) {
+	for _, failure := range r.queued {
+		if (*failure)() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *reading) progress() *reading { return r }
+
+// A keyReader learns something about the keys that have a prefix, in steps. It may meet a key more than once.
+type keyReader interface {
+	progress() *reading
+	// begin is called first, under Store.mu.
+	begin(*rows)
+	// look is called with some of a step's keys and their slots, perhaps without a lock. Those that have the prefix have their bits set in which.
+	look(slots []uint32, keys *item.Keys, which uint64)
+	// learn ends a step, under Store.mu. Only the slots that are still at this home have the keys that look was given.
+	learn(r *rows, home uint8) error
+}
+
+// keyReaders share one pass over the keys.
+type keyReaders []keyReader
+
+func (all keyReaders) look(slots []uint32, keys *item.Keys, which uint64) {
+	for _, reader := range all {
+		reader.look(slots, keys, which)
+	}
+}
+
+func (all keyReaders) learn(r *rows, home uint8) (err error) {
+	for _, reader := range all {
+		err = cmp.Or(err, reader.learn(r, home))
+	}
+	return err
+}
+
+// those returns the readers of whose progress something is true. The caller holds Store.mu.
+func (all keyReaders) those(test func(*reading) bool) keyReaders {
+	return slices.DeleteFunc(slices.Clone(all), func(reader keyReader) bool { return !test(reader.progress()) })
+}
+
+func isUnready(r *reading) bool { return !r.ready }
+
+type pass struct {
+	*Snapshot
+	prefix string
+	// readers are those of the table that runs the pass, and then those that have joined. The pass ends when the first so many are ready.
+	readers keyReaders
+	own     int
+
+	keys  item.Keys
+	slots []uint32
+}
+
+// readKeysOnce gives the keys that have a prefix to those of some readers that are not ready.
+func (p *Snapshot) readKeysOnce(prefix string, readers keyReaders, failure func() error) error {
+	s := p.store
+	check := func() { readers = readers.those(isUnready) }
+	if err := p.read(check); err != nil || len(readers) == 0 {
+		return err
+	}
+	s.awaitKeysTurn(readers, &failure)
+	// The tables that hold the room may need a turn before they can give it back.
+	for waits := 0; waits < treeWaits && failure() == nil && s.lacksTreeRoom(readers); waits++ {
+		s.keysTurn.Unlock()
+		s.rest(s.opts.limits.retry / 20)
+		s.awaitKeysTurn(readers, &failure)
+	}
+	defer s.keysTurn.Unlock()
+	// The table may have been abandoned while it waited for its turn.
+	if err := cmp.Or(failure(), p.read(check)); err != nil || len(readers) == 0 {
+		return err
+	}
+	s.evict()
+	ps := &pass{Snapshot: p, prefix: prefix, readers: readers, own: len(readers)}
+	for {
+		if err := ps.gather(); err != nil {
+			return err
+		}
+		file, wanting, err := ps.nextFile()
+		if file == nil || err != nil {
+			return err
+		}
+		if err := ps.readFile(file, wanting); err != nil {
+			return err
+		}
+	}
+}
+
+// treeWaits make half a minute. A table that is open for longer sends a long list, which must not stop other questions.
+const treeWaits = 600
+
+// lacksTreeRoom reports whether some readers would grow a flat tree while others that are in use fill the trees' limit.
+func (s *Store) lacksTreeRoom(readers keyReaders) bool {
+	d, deepens := readers[len(readers)-1].(*deepening)
+	if !deepens || !d.flat() {
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	size, counted := 0, map[*tree]bool{nil: true, d.tree: true}
+	for _, t := range s.tallies.all {
+		if t.holders > 0 && !counted[t.tree] && t.tree.flat() && t.reach.ready {
+			size, counted[t.tree] = size+t.tree.bytes(), true
+		}
+	}
+	return size > s.opts.limits.treeBytes && !d.ready
+}
+
+// awaitKeysTurn locks keysTurn for a table, which is meanwhile queued at its readers.
+func (s *Store) awaitKeysTurn(readers keyReaders, failure *func() error) {
+	change := func(edit func([]*func() error) []*func() error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, reader := range readers {
+			r := reader.progress()
+			r.queued = edit(r.queued)
+		}
+	}
+	change(func(queued []*func() error) []*func() error { return append(queued, failure) })
+	s.keysTurn.Lock()
+	change(func(queued []*func() error) []*func() error {
+		return slices.DeleteFunc(queued, func(other *func() error) bool { return other == failure })
+	})
+}
+
+// gather takes along the sieves that are waited for, and gives the keys in memory to the readers that have not begun.
+// It leaves other reaches alone: two that filled a tree between them would both move to the next, and fill that too.
+func (ps *pass) gather() error {
+	s := ps.store
+	var joining keyReaders
+	err := ps.write(func() {
+		for _, t := range s.tallies.all {
+			if t.sieve != nil && t.holders > t.sieve.abandoned() && !t.sieve.ready && t.keys.prefix == ps.prefix &&
+				!slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &t.sieve.reading }) {
+				ps.readers = append(ps.readers, &sifting{sieve: t.sieve})
+			}
+		}
+		joining = ps.readers.those(func(r *reading) bool { return !r.begun })
+		for _, reader := range joining {
+			reader.begin(s.rows)
+		}
+	})
+	if err != nil || len(joining) == 0 {
+		return err
+	}
+	var refusal error
+	err = s.eachKeyInMemory(ps.write, func(fresh *freshKeys, first, end int) {
+		for ; first < end; first += item.MaxKeys {
+			last := min(first+item.MaxKeys, end) - 1
+			start := int(fresh.ends[first]) - len(fresh.key(first))
+			ps.keys.Reset(fresh.text[start:fresh.ends[last]])
+			var which uint64
+			for i := first; i <= last; i++ {
+				key, keyEnd := fresh.key(i), int(fresh.ends[i])-start
+				ps.keys.Add(0, keyEnd-len(key), keyEnd)
+				if hasPrefix(key, ps.prefix) {
+					which |= 1 << (i - first)
+				}
+			}
+			if which != 0 {
+				joining.look(fresh.slots[first:last+1], &ps.keys, which)
+			}
+		}
+		refusal = cmp.Or(refusal, joining.learn(s.rows, fresh.home))
+	}, s.pace.read)
+	if err != nil || refusal != nil {
+		return cmp.Or(err, refusal)
+	}
+	return ps.write(func() {
+		for _, reader := range joining {
+			reader.progress().begun = true
+		}
+	})
+}
+
+// nextFile returns a file that one of the pass's own readers has not had, and all the readers that have not.
+// It marks as ready the readers that have had every file.
+func (ps *pass) nextFile() (next *keyFile, wanting keyReaders, err error) {
+	s := ps.store
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	err = ps.write(func() {
+		for n, reader := range ps.readers {
+			r := reader.progress()
+			i := slices.IndexFunc(s.keyFiles, func(file *keyFile) bool { return !slices.Contains(r.files, file.Number) })
+			if r.ready || i < 0 {
+				r.ready, r.files = true, nil
+			} else if n < ps.own {
+				next = s.keyFiles[i]
+			}
+		}
+		wanting = ps.readers.those(func(r *reading) bool { return next != nil && !r.ready && !slices.Contains(r.files, next.Number) })
+	})
+	return next, wanting, err
+}
+
+// readFile gives some readers a file's keys with the prefix, unless the file is retired meanwhile.
+func (ps *pass) readFile(file *keyFile, readers keyReaders) error {
+	if err := ps.store.stepThrough(file, ps.steps(file, readers), ps.store.pace.read); err != nil {
+		return err
+	}
+	return ps.write(func() {
+		for _, reader := range readers {
+			reader.progress().files = append(reader.progress().files, file.Number)
+		}
+	})
+}
+
+// steps returns a function that gives some readers a file's keys with the prefix: at each call, those of one block of slots.
+func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err error) {
+	blocks, ends := blockBuffer{blockFile: file.blockFile, ahead: true}, keyCursor{file: file}
+	var rank, end int // of the keys that are left; end is 0 before the first step
+	var buf []byte
+	return func() (more bool, err error) {
+		if end == 0 {
+			rank, end, err = file.ranksWithPrefix(ps.prefix)
+		}
+		if err != nil || rank == end {
+			return false, err
+		}
+		ps.slots, err = file.slotsAround(rank, ps.slots, &buf)
+		if err != nil {
+			return false, err
+		}
+		stepEnd := min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
+		// Sorted keys that lie between two of one group are in it too, and need not be read.
+		if d, alone := readers[0].(*deepening); alone && len(readers) == 1 {
+			group, err := d.groupOfRanks(&ends, rank, stepEnd-1)
+			if err != nil {
+				return false, err
+			}
+			if group != nil {
+				d.addGroup(group)
+				d.slots, rank = append(d.slots, ps.slots[rank%slotsPerBlock:][:stepEnd-rank]...), stepEnd
+			}
+		}
+		for rank < stepEnd {
+			first := rank - rank%keysPerBlock
+			if err := file.readKeys(&blocks, first/keysPerBlock, &ps.keys); err != nil {
+				return false, err
+			}
+			next := min(stepEnd, first+keysPerBlock)
+			readers.look(ps.slots[first%slotsPerBlock:], &ps.keys, 1<<(next-first)-1<<(rank-first))
+			rank = next
+		}
+		var refusal error
+		err = ps.write(func() { refusal = readers.learn(ps.store.rows, file.Home) })
+		return rank < end, cmp.Or(err, refusal)
+	}
+}

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/item"
+	reports "github.com/fernway/treetop/internal/core/report"
+)
+
+// signed gives two keys in five a query, and one of so many paths.
+func signed(apply sink, paths uint64) sink {
+	return func(fill func(adder)) error {
+		return apply(func(add adder) {
+			fill(func(key []byte, values []uint64) error {
+				if id := testSecret.ID(key); id.Hi%5 < 2 {
+					key = fmt.Appendf(nil, "/video/%x/segment.ts?token=%x", scramble(id.Lo%paths), id.Hi)
+				}
+				return add(key, values)
+			})
+		})
+	}
+}
+
+// BenchmarkPaths times the branch's half of questions by path.
+func BenchmarkPaths(b *testing.B) {
+	for _, paths := range []uint64{15_000, 1_200_000} {
+		b.Run(fmt.Sprint(paths), func(b *testing.B) {
+			t, c := traffic{*benchKeys}, newClock()
+			a := asker{openSubject(b.TempDir(), c), reports.NewReporter(testSecret, reports.PageBytes)}
+			defer a.Close()
+			apply := signed(a.apply, paths)
+			t.pass(b, apply, 24, 1)
+			for range 3 {
+				c.Add(step)
+				t.pass(b, apply, 1.0/12, 0)
+				settle(a.Store)
+			}
+			defer repeating(100*time.Millisecond, func() { must(0, apply(t.requests(updatesPerSecond/10))) })()
+			for i, sel := range []item.Selection{
+				{},
+				{Depth: item.ByPath},
+				{Depth: item.ByPath, Since: c.Load()/step*step - 2*step},
+				{Depth: item.ByPath, Filter: item.Filter{Suffix: ".ts"}},
+			} {
+				sel.Counter = 1
+				v := a.newView(1+i, sel, 300, 500)
+				first := a.ask(v)
+				time.Sleep(time.Second)
+				again := a.ask(v)
+				report(fmt.Sprint(sel), "%.0f ms, and %.1f a second later", millis(first), millis(again))
+			}
+		})
+	}
+}

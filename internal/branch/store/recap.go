@@ -1,0 +1,99 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/lineage"
+	"github.com/fernway/treetop/internal/core/window"
+)
+
+// recapper makes the roofs of a recap. Every increment passes through its meter, which Store.mu guards.
+type recapper struct {
+	meter *item.Meter
+
+	mu sync.Mutex
+	// before bounds the batches from before the meter began. It is nil until they have been read, which was last tried in the step tried.
+	before *item.Roof
+	tried  int64
+}
+
+// Recap returns what a coordinator needs, beside outlines, to bound the snapshot in any window. Only the first call of a process reads any rows.
+func (p *Snapshot) Recap() item.Recap {
+	l, step := p.manifest, p.store.stepSeconds()
+	r := item.Recap{Step: p.takenAt.Unix() / step * step, Roofs: slices.Clone(p.roofs), Losses: l.LossCount}
+	hopeful := &Snapshot{store: p.store, manifest: l, takenAt: p.takenAt, known: p.known, confirmed: p.known, shipped: p.shipped, passed: p.passed, logsHeld: p.logsHeld}
+	add := func(time int64, sel item.Selection) {
+		if since, sound := p.startOf(sel); sound {
+			r.Edges = append(r.Edges, item.Edge{Time: time, Seq: since})
+		} else if p.confirmed != hopeful.confirmed {
+			if since, sound := hopeful.startOf(sel); sound {
+				r.Doubted = append(r.Doubted, item.Edge{Time: time, Seq: since})
+			}
+		}
+	}
+	add(item.NoWindow, item.Selection{})
+	add(item.NoStart, item.Selection{Until: r.Step + step})
+	for _, time := range window.Edges(r.Step, p.store.hourSeconds()) {
+		if time > item.NoStart {
+			add(time, item.Selection{Since: time})
+		}
+	}
+	if r.Roofs[0].SinceSeq > 0 {
+		if before := p.roofOfAll(r.Step); before != nil {
+			r.Roofs[0] = r.Roofs[0].After(*before)
+		}
+	}
+	for i, roof := range r.Roofs {
+		overflowed := func(c counted) bool { return c.LeftOut.Overlaps(roof.SinceSeq, l.Seq) }
+		r.Roofs[i].Full = l.OverflowAllowed && slices.ContainsFunc(l.Counted[:len(p.store.opts.Counters)], overflowed)
+	}
+	return r
+}
+
+// startOf returns how many batches come before a selection's window, and whether nothing is amiss in it. It reads no rows.
+func (p *Snapshot) startOf(sel item.Selection) (since uint64, sound bool) {
+	since, until, lost, err := p.window(sel)
+	return since, err == nil && !lost.Any() && p.logFault(sel, since, until) == 0 && !p.manifest.LackedKeys.Overlaps(since, until)
+}
+
+// roofOfAll returns a roof of all that was kept at some snapshot of this process, or nil if that cannot be read.
+func (p *Snapshot) roofOfAll(step int64) *item.Roof {
+	r := &p.store.recapper
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.before != nil || r.tried == step {
+		return r.before
+	}
+	r.tried = step
+	var roof item.Roof
+	for c := range p.store.opts.Counters {
+		t, err := p.table(item.Selection{Counter: c})
+		if err != nil {
+			return nil
+		}
+		const rounding = 1.001
+		roof.Most[c], roof.Sum[c] = t.Histogram().Leaving(0, 0), item.LevelAbove(uint64(min(t.Total()*rounding, item.MaxValue+1)))
+		roof.SinceSeq, err = t.SinceSeq(), t.Err()
+		t.Close()
+		if err != nil {
+			return nil
+		}
+	}
+	r.before = &roof
+	return r.before
+}
+
+// End returns the point and the digest at which the snapshot's lineage ends.
+func (p *Snapshot) End() lineage.Tip {
+	l := p.manifest
+	end := lineage.Tip{Point: lineage.Point{Run: lineage.Root, Seq: l.Seq}, Digest: l.Digests.last()}
+	if l.RunCount > 0 {
+		end.Run = l.Runs.last()
+	}
+	return end
+}
+
+// LeadsThrough reports whether the snapshot has the very batches of an End, under the same numbers.
+func (p *Snapshot) LeadsThrough(end lineage.Tip) bool { return p.manifest.leadsThrough(end) }

@@ -1,0 +1,102 @@
+package store
+
+// Selections with contains, exclude or suffix. Unlike prefixes, these are no range of the sorted keys and do not
+// nest. So the first read goes through every key that has the prefix, and notes a bit for each slot.
+// New keys are added as they are bound. All counters, windows and depths share the result.
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+type sieveKey struct {
+	prefix string
+	filter item.Filter
+}
+
+// A sieve knows which slots a prefix and a filter keep. It is guarded by Store.mu.
+type sieve struct {
+	sieveKey
+	matcher *item.Matcher
+	users   int // tallies
+	reading
+	// kept has a bit for each slot. It is nil until loading begins.
+	kept []uint64
+}
+
+func (sv *sieve) bytes() int { return sv.matcher.Bytes() + 8*cap(sv.kept) }
+
+// has reports whether a slot is kept by the sieve, which may be nil. A free slot may be either.
+func (sv *sieve) has(slot uint32) bool { return sv == nil || sv.kept[slot/64]>>(slot%64)&1 == 1 }
+
+// word returns a bit for each of the 64 slots from a multiple of 64, as has would.
+func (sv *sieve) word(first uint32) uint64 {
+	if sv == nil {
+		return math.MaxUint64
+	}
+	return sv.kept[first/64]
+}
+
+// usual returns a word of the bits that slots have until their keys are read, which need note only the exceptions.
+// Texts to exclude usually keep most keys, and the others few.
+func (sv *sieve) usual() uint64 {
+	if sv.sieveKey == (sieveKey{filter: item.Filter{Exclude: sv.filter.Exclude}}) {
+		return math.MaxUint64
+	}
+	return 0
+}
+
+// cover makes room for a slot and all before it.
+func (sv *sieve) cover(slot uint32) {
+	if more := int(slot/64) + 1 - len(sv.kept); more > 0 {
+		sv.kept = append(sv.kept, slices.Repeat([]uint64{sv.usual()}, more)...)
+	}
+}
+
+func (sv *sieve) set(slot uint32, kept bool) {
+	sv.kept[slot/64] &^= 1 << (slot % 64)
+	if kept {
+		sv.kept[slot/64] |= 1 << (slot % 64)
+	}
+}
+
+// admit notes that a slot has been bound to a key.
+func (sv *sieve) admit(slot uint32, key []byte) {
+	if sv.kept != nil {
+		sv.cover(slot)
+		sv.set(slot, sv.matcher.Keeps(key))
+	}
+}
+
+// A sifting is the keyReader of a sieve.
+type sifting struct {
+	*sieve
+	sifter     *item.Sifter // made when it is first needed
+	exceptions []uint32
+}
+
+func (f *sifting) begin(r *rows) { f.cover(r.slots()) }
+
+func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
+	if f.sifter == nil {
+		f.sifter = f.matcher.Sifter()
+	}
+	for word := (f.sifter.KeepsEach(keys) ^ f.usual()) & which; word != 0; word &= word - 1 {
+		f.exceptions = append(f.exceptions, slots[bits.TrailingZeros64(word)])
+	}
+}
+
+func (f *sifting) learn(r *rows, home uint8) error {
+	f.cover(r.slots()) // a sieve that has been dropped since it joined the pass hears of no new slots
+	kept := f.usual() == 0
+	for _, slot := range f.exceptions {
+		if r.isAt(slot, home) {
+			f.set(slot, kept)
+		}
+	}
+	f.exceptions = f.exceptions[:0]
+	return nil
+}

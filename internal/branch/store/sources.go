@@ -1,0 +1,175 @@
+package store
+
+// Sources. A cache can write each request to several logs, such as a spool and a log of its own.
+// Neither the lines nor their paths prove that two logs are of different caches, so only a person
+// can say that. Unless one has,
+//
+//	no second is counted both from one shipper's followed log and from another shipper's log.
+//
+// Each batch claims some seconds for its shipper, in its own entry of the log. A batch with counts is refused
+// if a rival has claimed any of them. The spool wins, because its empty batches claim the present too:
+// the follower can then add nothing more, and the spool soon has only lines that are later than the follower's.
+// Of two followed logs the first wins: while its shipper is expected, the second can claim nothing
+// after its lines. Two that were both followed before that rule are apart.
+//
+// An import is the rival of every shipper that has not left out its lines, whichever of the two comes first.
+//
+// Shippers of one name are no rivals. They have their own rule (ship/takeover.go), and a move to the spool has a cut.
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/fernway/treetop/internal/core/window"
+)
+
+// A source has what the shippers of one name have claimed, in Unix seconds by the wall clock, which dates a log's lines too.
+type source struct {
+	Name      string        `json:"name"`
+	ApartFrom []string      `json:"apart_from,omitempty"`
+	Spooled   window.Period `json:"spooled,omitzero"`
+	Followed  window.Period `json:"followed,omitzero"`
+	// NeedsApart is that of the batch that first claimed Followed, so a lost outbox does not change it.
+	NeedsApart bool `json:"needs_apart,omitempty"`
+	// LastLine is the time of the newest line that was counted.
+	LastLine int64 `json:"last_line,omitempty"`
+	// Counted spans the lines of those batches that gave a SkipsImport, which is that of the last.
+	Counted     window.Period `json:"counted,omitzero"`
+	SkipsImport int64         `json:"skips_import,omitempty"`
+}
+
+// A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
+type RivalError struct{ Rival string }
+
+func (e *RivalError) Error() string {
+	return fmt.Sprintf("the shipper %q has counted the same time from another log, so requests could count twice", e.Rival)
+}
+
+// From says which log the batch was made from. feeds names the shippers that the branch still expects.
+func (b *Batch) From(source window.Source, feeds []string) { b.source, b.feeds = &source, feeds }
+
+func (s source) isRival(other source) bool {
+	return s.Name != other.Name && !slices.Contains(s.ApartFrom, other.Name) && !slices.Contains(other.ApartFrom, s.Name)
+}
+
+func (s *source) claimed(ofSpool bool) *window.Period {
+	if ofSpool {
+		return &s.Spooled
+	}
+	return &s.Followed
+}
+
+// claim returns the seconds in which the batch's requests may have ended. They reach the present if its shipper is live.
+func (b *Batch) claim(now int64) (seconds window.Period) {
+	if b.Len() > 0 {
+		seconds = b.lines.Ended.Join(b.lines.Strays)
+		if seconds.IsZero() {
+			seconds = window.Period{1, now}
+		} else if !b.source.Spool { // its times need not be the spool's to the second
+			seconds = window.Period{max(seconds[0]-window.Grace, 1), max(seconds[1], min(seconds[1]+window.Grace, now))}
+		}
+		if seconds[1] > now+window.Grace { // a wrong time must not claim the future
+			seconds = window.Period{min(seconds[0], now-window.Grace), now}
+		}
+	}
+	if b.source.Live && (b.source.Spool || b.Len() > 0) {
+		seconds = seconds.Join(window.Period{now, now})
+	}
+	return seconds
+}
+
+// admit returns a batch's source as the batch leaves it, and the gaps of the followers that it stops.
+// It returns nil for a batch that names no source.
+func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
+	if b.lines == nil {
+		return nil, nil, nil
+	} else if err := g.checkImports(b); err != nil || b.source == nil {
+		return nil, nil, err
+	}
+	now, sources := g.opts.Now().Unix(), g.manifest.Sources
+	own, seconds := source{Name: b.source.Name}, b.claim(now)
+	if i := slices.IndexFunc(sources, func(s source) bool { return s.Name == own.Name }); i >= 0 {
+		own = sources[i]
+	} else if b.number > 1 { // an earlier build took its batches, and kept no claims
+		seconds = seconds.Join(window.Period{1, now})
+	}
+	own.ApartFrom = b.source.ApartFrom
+	startsSpool := b.source.Spool && own.Spooled.IsZero() && !seconds.IsZero()
+	for _, other := range sources {
+		theirs := *other.claimed(!b.source.Spool)
+		switch {
+		case theirs.IsZero() || !own.isRival(other):
+		case b.Len() > 0 && theirs.Touches(seconds[0], seconds[1]+1):
+			return nil, nil, &RivalError{other.Name}
+		case startsSpool && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name):
+			// Its unsent lines will be refused, and may be older than the spool.
+			gaps = append(gaps, window.Gap{Since: other.LastLine, Reason: window.Reason("a spool has taken the place of the followed log " + other.Name)})
+		}
+	}
+	if !b.source.Spool {
+		if own.Followed.IsZero() {
+			own.NeedsApart = b.source.NeedsApart
+		}
+		if rival := own.followedRival(b, seconds, sources, now); rival != "" {
+			return nil, nil, &RivalError{rival}
+		}
+	}
+	claimed := own.claimed(b.source.Spool)
+	*claimed, own.LastLine = claimed.Join(seconds), max(own.LastLine, min(b.lines.Ended[1], now))
+	if skips := b.source.SkipsImport; skips != nil && b.Len() > 0 {
+		own.Counted, own.SkipsImport = own.Counted.Join(b.lines.Ended), *skips
+	}
+	return &own, gaps, nil
+}
+
+// followedRival returns the name of another followed log that may have the requests of a batch, or "".
+func (s source) followedRival(b *Batch, seconds window.Period, sources []source, now int64) string {
+	for _, other := range sources {
+		theirs := other.Followed
+		if b.Len() == 0 || theirs.IsZero() || !s.isRival(other) || !s.NeedsApart && !other.NeedsApart {
+			continue
+		}
+		if s.Followed.IsZero() && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name) {
+			theirs = theirs.Join(window.Period{now, now}) // its next lines must not be the ones to wait
+		}
+		if theirs.Touches(seconds[0], seconds[1]+1) {
+			return other.Name
+		}
+	}
+	return ""
+}
+
+// checkImports refuses a batch with which an import and a shipper would both have counted some second.
+func (g *group) checkImports(b *Batch) error {
+	ended := b.lines.Ended
+	if b.Len() == 0 || ended.IsZero() {
+		return nil
+	}
+	clash := func(imported, shipped window.Period, skips int64) bool {
+		return skips < imported[1] && shipped.Touches(imported[0], imported[1]+1)
+	}
+	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport) {
+		return &RivalError{window.ImportRival}
+	}
+	for _, s := range g.manifest.Sources {
+		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport) {
+			return &RivalError{s.Name}
+		}
+	}
+	return nil
+}
+
+// withSource returns a copy of a list, in which s takes the place of any that has its name.
+func withSource(list []source, s source) []source {
+	return append(slices.DeleteFunc(slices.Clone(list), func(old source) bool { return old.Name == s.Name }), s)
+}
+
+// LastLineOf returns the Unix time of the newest line that was counted from a shipper, or 0.
+func (s *Store) LastLineOf(shipper string) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if i := slices.IndexFunc(s.manifest.Sources, func(one source) bool { return one.Name == shipper }); i >= 0 {
+		return s.manifest.Sources[i].LastLine
+	}
+	return 0
+}

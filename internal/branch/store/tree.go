@@ -1,0 +1,493 @@
+package store
+
+// Selections with a depth. A key's group is one of its directories: its text up to and including some slash.
+// A directory's level is how many slashes it has, so a selection's groups are all of one level.
+//
+// One tree serves all such selections. It has the directories that have been asked about and those above
+// them, and for each slot the deepest of them that its key is in. A slot's group is that directory or one above it.
+// The first question about a level under a prefix reads the keys with that prefix, and so makes the tree deeper there.
+// Nothing is ever taken out of a tree. Once it is overgrown it is dropped, and the next question starts another.
+//
+// The groups of keys with a query (paths.go) do not nest, so each level of those has a flat tree of its own. So has
+// a level whose groups fit a tree only without the directories above them.
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math/bits"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+const (
+	// mostReaches bounds the work that a tree has with each new key.
+	mostReaches = 256
+	// overgrownFor leaves time for the later rounds of the question that made a tree overgrown.
+	overgrownFor = 30 * time.Second
+	// pathsFor is how long the tree of whole paths outlasts its last question, if it is overgrown. There is only one.
+	pathsFor = time.Hour
+)
+
+// errTreeFull means that other selections have left a tree no room for this one.
+var errTreeFull = errors.New("the tree of directories is full")
+
+// errTooNested means that a selection has filled a tree with the directories above its groups.
+var errTooNested = errors.New("the groups need a flat tree")
+
+// A tree is guarded by Store.mu. Its arrays are outside the heap.
+type tree struct {
+	kind    treeKind
+	secret  item.Secret
+	limits  *limits
+	users   int // tallies
+	reaches []*reach
+	// keptUntil is when the tree is dropped if it is overgrown.
+	usedAt, keptUntil time.Duration
+
+	// These are by a directory's number, and are only ever appended to. Number 0 is the empty text, at level 0.
+	ids         []item.ID
+	directories []directory
+	// index is a table like rows.index, with numbers in place of slots. It is at most half full.
+	index []uint32
+
+	// low and high have the two parts of each slot's directory. High costs nothing until a number needs it.
+	low  []uint16
+	high []uint8
+	// lastSlot is the highest that they have been written for.
+	lastSlot uint32
+
+	// Directories are mostly added in order, and so have the parent of the one before.
+	lastParent     uint32
+	lastParentText []byte
+
+	prefetched uint64
+}
+
+type directory struct {
+	parent uint32
+	// member is a slot that was in it. Readers replace one that no longer is, atomically.
+	member uint32
+	level  uint16
+}
+
+// A reach says that the tree goes down to a level under a prefix: for new keys at once, and for all once it is ready.
+type reach struct {
+	prefix  string
+	level   int
+	matcher *item.Matcher
+	reading
+	// added is how many directories the reading of its keys has added, and addedGroups how many of those are at its level.
+	added, addedGroups int
+}
+
+// A treeKind says what a tree holds. The zero treeKind is the tree of nested directories, and all others are flat.
+type treeKind struct {
+	// level is where a flat tree cuts its keys, or 0 if only at their queries.
+	level int
+	paths bool
+}
+
+var wholePaths = treeKind{paths: true}
+
+func (tr *tree) flat() bool { return tr.kind != treeKind{} }
+
+// kindFor returns the kind of tree that serves a selection. Directories get a flat one if they need it, or have needed it.
+func (ts *tallies) kindFor(sel item.Selection, needsFlat bool) treeKind {
+	if sel.Slashes() == 0 {
+		return wholePaths
+	}
+	flat := treeKind{strings.Count(sel.Prefix, "/") + sel.Slashes(), sel.Paths()}
+	serves := func(tr *tree) bool {
+		return tr.kind == flat && slices.ContainsFunc(tr.reaches, func(r *reach) bool { return r.prefix == sel.Prefix })
+	}
+	if flat.paths || needsFlat || slices.ContainsFunc(ts.trees, serves) {
+		return flat
+	}
+	return treeKind{}
+}
+
+// treeOf returns the tree of a kind that serves new tables, and notes its use.
+func (ts *tallies) treeOf(kind treeKind, opts *Options, now time.Duration) *tree {
+	i := slices.IndexFunc(ts.trees, func(tr *tree) bool { return tr.kind == kind && !tr.full() })
+	if i < 0 {
+		i, ts.trees = len(ts.trees), append(ts.trees, newTree(opts, kind))
+	}
+	tr := ts.trees[i]
+	tr.usedAt = now
+	if kind == wholePaths && len(tr.reaches) <= mostReaches {
+		tr.keptUntil = now + pathsFor
+	} else if !tr.overgrown() {
+		tr.keptUntil = now + overgrownFor
+	} else {
+		tr.keptUntil = min(tr.keptUntil, now+overgrownFor)
+	}
+	return tr
+}
+
+func newTree(opts *Options, kind treeKind) *tree {
+	most := opts.limits.groups + item.MaxKeyBytes // the key that fills a tree may bring a directory with each byte
+	tr := &tree{
+		kind: kind, secret: opts.Secret, limits: &opts.limits, ids: allocate[item.ID](most)[:1], directories: allocate[directory](most)[:1],
+		index: allocate[uint32](4), low: allocate[uint16](maxSlots), high: allocate[uint8](maxSlots),
+	}
+	useHugePages(tr.ids)
+	useHugePages(tr.directories)
+	return tr
+}
+
+func (tr *tree) free() {
+	free(&tr.ids)
+	free(&tr.directories)
+	free(&tr.index)
+	free(&tr.low)
+	free(&tr.high)
+}
+
+// bytes returns the memory that the tree has touched.
+func (tr *tree) bytes() int {
+	perSlot := 2
+	if len(tr.ids) > 1<<16 {
+		perSlot++
+	}
+	return len(tr.ids)*(sizeOf[item.ID]()+sizeOf[directory]()) + 4*len(tr.index) + perSlot*int(tr.lastSlot)
+}
+
+// evictTrees drops the trees that have been unused for longest, while all together are over their limit. It spares
+// those that tables hold, and the one that was used last, whose question may have more rounds to come.
+func (ts *tallies) evictTrees(mostBytes int) {
+	size := 0
+	for _, tr := range ts.trees {
+		size += tr.bytes()
+	}
+	if size <= mostBytes {
+		return
+	}
+	users := map[*tree][]*tally{}
+	for _, t := range ts.all {
+		users[t.tree] = append(users[t.tree], t)
+	}
+	byAge := slices.SortedStableFunc(slices.Values(ts.trees), func(a, b *tree) int { return cmp.Compare(a.usedAt, b.usedAt) })
+	for _, tr := range byAge[:len(byAge)-1] {
+		if size <= mostBytes || slices.ContainsFunc(users[tr], func(t *tally) bool { return t.holders > 0 }) {
+			continue
+		}
+		size -= tr.bytes()
+		for _, t := range users[tr] {
+			ts.drop(t)
+		}
+	}
+}
+
+func (tr *tree) overgrown() bool {
+	return len(tr.ids) > tr.limits.keptDirectories || len(tr.reaches) > mostReaches
+}
+
+// full reports whether the tree serves no new question.
+func (tr *tree) full() bool { return len(tr.ids) > tr.limits.groups }
+
+// expired reports whether to drop the tree's tallies.
+func (tr *tree) expired(now time.Duration) bool {
+	return tr.full() || tr.overgrown() && now > tr.keptUntil
+}
+
+// reachFor returns a reach that serves a selection.
+func (tr *tree) reachFor(prefix string, depth int) *reach {
+	level := strings.Count(prefix, "/") + depth
+	if tr.flat() {
+		level = 1
+	}
+	i := slices.IndexFunc(tr.reaches, func(r *reach) bool {
+		return r.level == level && (r.prefix == prefix || r.ready && strings.HasPrefix(prefix, r.prefix))
+	})
+	if i >= 0 {
+		return tr.reaches[i]
+	}
+	r := &reach{prefix: prefix, level: level, matcher: item.Selection{Prefix: prefix, Depth: depth}.Matcher()}
+	tr.reaches = append(tr.reaches, r)
+	return r
+}
+
+func (tr *tree) directoryOf(slot uint32) uint32 {
+	return uint32(tr.low[slot]) | uint32(tr.high[slot])<<16
+}
+
+func (tr *tree) put(slot, number uint32) {
+	tr.low[slot], tr.lastSlot = uint16(number), max(tr.lastSlot, slot)
+	if high := uint8(number >> 16); tr.high[slot] != high {
+		tr.high[slot] = high
+	}
+}
+
+// groupOf returns the number of a slot's directory at a level, or 0 if its key has fewer slashes.
+func (tr *tree) groupOf(slot uint32, level int) uint32 {
+	if tr.low == nil { // upkeep is still at work on a tally that has been dropped
+		return 0
+	}
+	number := tr.directoryOf(slot)
+	for int(tr.directories[number].level) > level {
+		number = tr.directories[number].parent
+	}
+	if int(tr.directories[number].level) < level {
+		return 0
+	}
+	return number
+}
+
+// A grouping is groupOf for a scan. It has the answer for each directory, so a slot costs two loads and no branch.
+type grouping struct {
+	*tree
+	level  int
+	groups []uint32 // outside the heap
+}
+
+func (tr *tree) grouping(level int) *grouping {
+	return &grouping{tr, level, allocate[uint32](tr.limits.groups + item.MaxKeyBytes)[:0]}
+}
+
+// appendGroups appends the groups of some slots. The caller holds Store.mu.
+func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
+	if g.low == nil {
+		return groups
+	}
+	for len(g.groups) < len(g.directories) { // each comes after its parent
+		d := &g.directories[len(g.groups)] // no copy, since other readers may set its member
+		var group uint32
+		if int(d.level) == g.level {
+			group = uint32(len(g.groups))
+		} else if int(d.level) > g.level {
+			group = g.groups[d.parent]
+		}
+		g.groups = append(g.groups, group)
+	}
+	n := len(groups)
+	groups = slices.Grow(groups, len(slots))[:n+len(slots)]
+	added, low, high, byNumber := groups[n:][:len(slots)], g.low, g.high, g.groups
+	for i, slot := range slots {
+		added[i] = byNumber[uint32(low[slot])|uint32(high[slot])<<16]
+	}
+	return groups
+}
+
+// find returns the number of the directory with an id, or 0.
+func (tr *tree) find(id item.ID) uint32 {
+	n, tag := len(tr.index), cellTag(id.Hi)
+	for i := firstCell(id.Hi, n); tr.index[i] != 0; i = nextCell(i, n) {
+		if cell := tr.index[i]; cell&^slotMask == tag && tr.ids[cell&slotMask-1] == id {
+			return cell&slotMask - 1
+		}
+	}
+	return 0
+}
+
+// eachUnder calls f with the number of each directory that has a fingerprint.
+func (tr *tree) eachUnder(fp item.Fingerprint, bits int, f func(number uint32)) {
+	n, start := len(tr.index), uint64(fp)<<(64-bits)
+	i := firstCell(start, n)
+	more := firstCell(start|^uint64(0)>>bits, n) - i
+	for seen := 0; seen < n && (seen <= more || tr.index[i] != 0); seen, i = seen+1, nextCell(i, n) {
+		if cell := tr.index[i]; cell != 0 && tr.ids[cell&slotMask-1].Fingerprint(bits) == fp {
+			f(cell&slotMask - 1)
+		}
+	}
+}
+
+// number returns the number of a directory that a slot is in, and adds it and those above it if need be.
+func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
+	number := tr.find(id)
+	if number > 0 || len(text) == 0 {
+		return number
+	}
+	above := text[:bytes.LastIndexByte(text[:len(text)-1], '/')+1]
+	if !tr.flat() && !bytes.Equal(above, tr.lastParentText) {
+		tr.lastParent = tr.number(tr.secret.ID(above), above, slot)
+		tr.lastParentText = append(tr.lastParentText[:0], above...)
+	}
+	parent := tr.lastParent
+	if 2*len(tr.ids) >= len(tr.index) {
+		free(&tr.index)
+		tr.index = allocate[uint32](4 * len(tr.ids))
+		useHugePages(tr.index)
+		for i, id := range tr.ids[1:] {
+			insert(tr.index, id, uint32(1+i))
+		}
+	}
+	number = uint32(len(tr.ids))
+	insert(tr.index, id, number)
+	tr.ids = append(tr.ids, id)
+	tr.directories = append(tr.directories, directory{parent, slot, tr.directories[parent].level + 1})
+	return number
+}
+
+// isAbove reports whether a slot has yet to be put in a directory of some level. A full tree is left as it is. Only
+// snapshots from before it was full can have tables in it, and to those the keys that it then misses are 0.
+func (tr *tree) isAbove(slot uint32, level int) bool {
+	return int(tr.directories[tr.directoryOf(slot)].level) < level && !tr.full()
+}
+
+// admit notes that a slot has been bound to a key.
+func (tr *tree) admit(slot uint32, key []byte) {
+	tr.put(slot, 0)
+	for _, r := range tr.reaches {
+		if !hasPrefix(key, r.prefix) {
+			continue
+		}
+		if text := r.matcher.Group(key); text != nil && tr.isAbove(slot, r.level) {
+			tr.put(slot, tr.number(tr.secret.ID(text), text, slot))
+		}
+	}
+}
+
+// memberOf returns a slot whose key is in a directory. There is one while the directory has a value at an open snapshot.
+// The caller holds Store.mu, if only for reading.
+func (tr *tree) memberOf(r *rows, number uint32) (slot uint32, found bool) {
+	d := &tr.directories[number]
+	isMember := func(slot uint32) bool { return tr.groupOf(slot, int(d.level)) == number && r.home[slot] != 0 }
+	if !isMember(atomic.LoadUint32(&d.member)) {
+		tr.findMembers(r)
+	}
+	slot = atomic.LoadUint32(&d.member)
+	return slot, isMember(slot)
+}
+
+// findMembers gives a member to every directory that has one, since keys are forgotten many at a time.
+func (tr *tree) findMembers(r *rows) {
+	found := make([]bool, len(tr.directories))
+	for slot, home := range r.home {
+		for n := tr.directoryOf(uint32(slot)); home != 0 && !found[n]; n = tr.directories[n].parent {
+			found[n] = true
+			atomic.StoreUint32(&tr.directories[n].member, uint32(slot))
+		}
+	}
+}
+
+// A deepening is the keyReader of a reach.
+type deepening struct {
+	*tree
+	*reach
+	// Of the step in hand: the slots that are in groups, and those groups, whose keys are adjacent.
+	slots  []uint32
+	groups []foundGroup
+	texts  []byte
+}
+
+type foundGroup struct {
+	id    item.ID
+	text  []byte
+	first int // of its slots
+}
+
+func (d *deepening) begin(*rows) {}
+
+// addGroup starts a run of slots that are in one group.
+func (d *deepening) addGroup(text []byte) {
+	d.texts = append(d.texts, text...)
+	d.groups = append(d.groups, foundGroup{d.secret.ID(text), d.texts[len(d.texts)-len(text):], len(d.slots)})
+}
+
+func (d *deepening) look(slots []uint32, keys *item.Keys, which uint64) {
+	for which != 0 {
+		i := bits.TrailingZeros64(which)
+		text := d.matcher.Group(keys.Key(i))
+		if text == nil {
+			which &= which - 1
+			continue
+		}
+		if n := len(d.groups); n == 0 || !bytes.Equal(text, d.groups[n-1].text) {
+			d.addGroup(text)
+		}
+		members := keys.Sharing(i, len(stemOf(keys.Key(i), text))) & which // which are adjacent
+		d.slots = append(d.slots, slots[i:bits.Len64(members)]...)
+		which &^= members
+	}
+}
+
+// stemOf returns a start of a key that puts any other key in the same group. That of a path ends in the question mark.
+func stemOf(key, group []byte) []byte {
+	if len(key) > len(group) && key[len(group)] == '?' {
+		return key[:len(group)+1]
+	}
+	return group
+}
+
+// groupOfRanks returns the group of the keys at two ranks, or nil if they are not in one.
+func (d *deepening) groupOfRanks(keys *keyCursor, first, last int) ([]byte, error) {
+	key, err := keys.at(first)
+	if err != nil {
+		return nil, err
+	}
+	group := bytes.Clone(d.matcher.Group(key))
+	stem := bytes.Clone(stemOf(key, group))
+	key, err = keys.at(last)
+	if err != nil || !bytes.HasPrefix(key, stem) {
+		return nil, err
+	}
+	return group, nil
+}
+
+func (d *deepening) learn(r *rows, home uint8) error {
+	had := len(d.ids)
+	d.prefetchSlots(r)
+	for i, group := range slices.Backward(d.groups) {
+		if (len(d.groups)-1-i)%prefetchUpdates == 0 {
+			d.prefetch(d.groups[max(i+1-prefetchUpdates, 0) : i+1])
+		}
+		var number uint32
+		for _, slot := range d.slots[group.first:] {
+			if r.isAt(slot, home) && d.isAbove(slot, d.level) {
+				if number == 0 {
+					known := len(d.ids)
+					number = d.number(group.id, group.text, slot)
+					d.addedGroups += min(len(d.ids)-known, 1)
+				}
+				d.put(slot, number)
+			}
+		}
+		d.slots = d.slots[:group.first]
+	}
+	d.groups, d.texts = d.groups[:0], d.texts[:0]
+	d.added += len(d.ids) - had
+	switch {
+	case !d.full():
+		return nil
+	case d.added < d.limits.groups-d.limits.keptDirectories:
+		return errTreeFull
+	case d.addedGroups < d.limits.groups-d.limits.keptDirectories:
+		return errTooNested
+	}
+	return ErrTooManyGroups
+}
+
+// prefetchSlots reads what is known of the step's slots, in a loop that waits for many cache lines at once.
+func (d *deepening) prefetchSlots(r *rows) {
+	var sum uint64
+	homes, low := r.home, d.low
+	for _, slot := range d.slots {
+		if int(slot) < len(homes) {
+			sum += uint64(homes[slot]) + uint64(low[slot])
+		}
+	}
+	d.prefetched = sum
+}
+
+// prefetch reads what finding some groups will need, in loops that wait for many cache lines at once.
+func (d *deepening) prefetch(groups []foundGroup) {
+	var sum uint64
+	for _, group := range groups {
+		sum += uint64(d.index[firstCell(group.id.Hi, len(d.index))])
+	}
+	for _, group := range groups {
+		// A group that is not in its first cell is nearly always in the next.
+		i := firstCell(group.id.Hi, len(d.index))
+		cell, next := d.index[i], d.index[nextCell(i, len(d.index))]
+		if cell&^slotMask != cellTag(group.id.Hi) {
+			cell = next
+		}
+		sum += d.ids[max(cell&slotMask, 1)-1].Hi
+	}
+	d.prefetched = sum // only to keep the reads
+}

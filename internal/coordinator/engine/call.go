@@ -1,0 +1,182 @@
+package engine
+
+import (
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/transport/link"
+)
+
+// Calls are started, and replies of up to smallReply bytes read, so many at a time.
+// Larger replies have a queue of their own, so that small ones do not wait for them.
+const callBatch, smallReply = 64, 4 << 10
+
+// A call carries out one of the scheduler's. It has no goroutine: it passes through
+// the queue of starts, and each page of its reply through a queue of replies.
+type call struct {
+	*schedule.Call
+	member *fleet.Member
+
+	mu        sync.Mutex // comes after the engine's
+	sent      *fleet.Call
+	cancelled bool
+}
+
+type reply struct {
+	call *call
+	fleet.Reply
+}
+
+type callQueues struct {
+	starts                     *queue[*call]
+	smallReplies, largeReplies *queue[reply]
+}
+
+func newCallQueues() callQueues {
+	return callQueues{newQueue[*call](callBatch), newQueue[reply](callBatch), newQueue[reply](1)}
+}
+
+// serveCalls carries out calls until ctx ends.
+func (e *Engine) serveCalls(ctx context.Context) {
+	e.starts.serve(ctx, &e.workers, e.start)
+	for _, q := range []*queue[reply]{e.smallReplies, e.largeReplies} {
+		q.serve(ctx, &e.workers, func(replies []reply) { e.read(ctx, replies) })
+	}
+}
+
+// backlog returns how long a call and its reply now wait in this process and its host.
+func (e *Engine) backlog() time.Duration {
+	waits := e.starts.wait() + e.smallReplies.wait()
+	if e.config.Fleet != nil {
+		waits += e.config.Fleet.Backlog()
+	}
+	return waits
+}
+
+// send is called under the engine's lock.
+func (e *Engine) send(scheduled *schedule.Call) {
+	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
+	e.calls[scheduled] = c
+	e.starts.push(c)
+}
+
+func (e *Engine) start(calls []*call) {
+	for _, c := range calls {
+		c.mu.Lock()
+		if !c.cancelled {
+			request := link.Request{Priority: c.Priority, Paged: c.Paged, MoreReply: c.MostBytes}
+			c.sent = c.member.Call(c.Reads, request, func(r fleet.Reply) {
+				if r.Len() <= smallReply {
+					e.smallReplies.push(reply{c, r})
+				} else {
+					e.largeReplies.push(reply{c, r})
+				}
+			})
+		}
+		c.mu.Unlock()
+	}
+}
+
+func (c *call) ifSent(f func(*fleet.Call)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sent != nil {
+		f(c.sent)
+	}
+}
+
+// cancel is called under the engine's lock.
+func (e *Engine) cancel(c *call) {
+	delete(e.calls, c.Call)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cancelled = true
+	if c.sent != nil {
+		c.sent.Cancel()
+	}
+}
+
+// A desk has what one batch of replies is read with. The parts of the i-th are from ends[i] to ends[i+1].
+type desk struct {
+	room  fleet.Room
+	parts []schedule.Part
+	ends  []int
+}
+
+var desks = sync.Pool{New: func() any { return new(desk) }}
+
+// decode adds a reply's parts.
+func (d *desk) decode(r reply, log *slog.Logger) {
+	told, absence := r.Parts(&d.room)
+	if absence != nil {
+		d.parts = append(d.parts, r.call.Failed(absence)...)
+	}
+	for i := range told {
+		part := schedule.Part{Absence: told[i].Absence}
+		if part.Absence == nil {
+			part = r.call.readPart(i, told[i].Page, r.Len()/len(told), log)
+		}
+		d.parts = append(d.parts, part)
+	}
+	d.ends = append(d.ends, len(d.parts))
+}
+
+// readPart reads one part of a reply. That changes nothing that questions share, so a panic need cost no more than its job.
+func (c *call) readPart(i int, page report.Page, bytes int, log *slog.Logger) (part schedule.Part) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			log.Error("the reader of a reply has a defect, so its questions have failed", "panic", cause, "stack", string(debug.Stack()))
+			part = schedule.Part{Defect: true}
+		}
+	}()
+	return c.Read(i, page, bytes)
+}
+
+// read decodes replies, and then tells the scheduler of them all at once.
+func (e *Engine) read(ctx context.Context, replies []reply) {
+	d := desks.Get().(*desk)
+	defer func() {
+		clear(d.parts)
+		desks.Put(d)
+	}()
+	d.parts, d.ends = d.parts[:0], append(d.ends[:0], 0)
+	for _, r := range replies {
+		d.decode(r, e.config.Logger)
+	}
+	e.locked(func(now time.Time) {
+		// Shutting down says nothing about the branch.
+		if ctx.Err() != nil {
+			return
+		}
+		for i, r := range replies {
+			if e.calls[r.call.Call] == nil {
+				continue
+			}
+			parts := d.parts[d.ends[i]:d.ends[i+1]]
+			first := parts[0].Reply
+			more := first != nil && first.More
+			e.scheduler.Replied(now, r.call.Call, parts)
+			if !r.call.Paged && !more {
+				delete(e.calls, r.call.Call)
+			} else if !more {
+				e.cancel(r.call) // in case the branch has more to send even so
+			}
+		}
+		// Waking Run would cost more than a batch of small replies.
+		e.advance(time.Now())
+	})
+}
+
+// progress is called under the engine's lock. A call that has not started, or whose reply is being read, waits for this end alone.
+func (e *Engine) progress(scheduled *schedule.Call) (p schedule.Progress) {
+	if c := e.calls[scheduled]; c != nil {
+		c.ifSent(func(sent *fleet.Call) { p = sent.Progress() })
+	}
+	return p
+}

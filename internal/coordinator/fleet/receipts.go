@@ -1,0 +1,146 @@
+package fleet
+
+// Besides its stamp, each branch keeps receipts: sealed copies of the revocations and settings. The hello
+// names ours, and its reply has any others, which go to the ledger. Only then do polls replace them.
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/core/wire"
+)
+
+const (
+	// receiptsPerPoll keeps a poll under a second of the slowest link's share.
+	receiptsPerPoll = 2
+	// The version of settings is a time. One that is further ahead than this was made up, and could use up the versions.
+	mostVersionAhead = 100 * 365 * 24 * time.Hour
+)
+
+// receiptText is the JSON of a receipt. Thefts has each sealed anew after one, since the old seal then counts for nothing.
+type receiptText struct {
+	fleetstate.Receipt
+	Thefts int `json:"thefts,omitempty"`
+}
+
+// sealedPart is what is sealed of a receipt's text. It is too short to pass for a stamp.
+func sealedPart(text []byte) []byte {
+	sum := sha256.Sum224(text)
+	return sum[:]
+}
+
+type ownReceipt struct {
+	name   string
+	id     uint64
+	sealed *wire.Receipt
+}
+
+// ownReceipts has those of the ledger, as of some rules.
+type ownReceipts struct {
+	mu    sync.Mutex
+	rules roster.Rules
+	all   []ownReceipt
+}
+
+func (f *Fleet) ownReceipts() []ownReceipt {
+	own, identity := &f.receipts, f.config.Identity
+	own.mu.Lock()
+	defer own.mu.Unlock()
+	if rules := f.ledger.Rules(identity.Authority()); rules != own.rules {
+		own.rules, own.all = rules, nil
+		for name, receipt := range f.ledger.Receipts() {
+			text, _ := json.Marshal(receiptText{receipt, len(identity.StolenAuthorities())}) // strings cannot fail
+			own.all = append(own.all, ownReceipt{name, wire.ReceiptID(text), &wire.Receipt{Text: text, Seal: identity.Seal(sealedPart(text))}})
+		}
+		for former, next := range identity.Successors() {
+			own.all = append(own.all, ownReceipt{wire.SuccessorReceipt(former), wire.ReceiptID(next), &wire.Receipt{Text: next}})
+		}
+	}
+	return own.all
+}
+
+// nameReceipts returns the part of a hello that names ours.
+func (f *Fleet) nameReceipts() *wire.Receipts {
+	named := &wire.Receipts{}
+	for _, r := range f.ownReceipts() {
+		named.Ids = append(named.Ids, r.id)
+	}
+	return named
+}
+
+// showReceipts gives the ledger those that a coordinator has sealed, and no thief can have.
+func (f *Fleet) showReceipts(shown *wire.Receipts) {
+	for _, r := range shown.GetWhole() {
+		var text receiptText
+		part, by, ok := f.config.Identity.Unseal(r.GetSeal())
+		if ok && !by.Stolen && slices.Equal(part, sealedPart(r.Text)) && json.Unmarshal(r.Text, &text) == nil &&
+			text.Settings.Version < time.Now().Add(mostVersionAhead).UnixMilli() {
+			f.ledger.ShowReceipt(text.Receipt)
+		}
+	}
+}
+
+// heldReceipts is what a session knows of its branch's.
+type heldReceipts struct {
+	// kept means that the branch's release keeps any.
+	kept bool
+	ids  []uint64
+	// unseen means that it has got a stamp from another coordinator, and so perhaps receipts too.
+	unseen bool
+	// failing means that it saved none of the last that it was given.
+	failing bool
+}
+
+// mayReplaceReceipts reports whether the ledger knows the branch's stamp, and is in force. The caller holds the branch's mu, as below.
+func (s *session) mayReplaceReceipts() bool {
+	ours, current := s.branch.fleet.ledger.Stamp()
+	return current && s.stamp.is(ours) && !s.branch.fleet.AwaitsWitnesses() || s.dueStamp() != nil
+}
+
+// dueReceipts returns what the next poll should say of receipts, or nil.
+func (s *session) dueReceipts() (due *wire.Receipts) {
+	if !s.receipts.kept {
+		return nil
+	} else if s.receipts.unseen {
+		return s.branch.fleet.nameReceipts()
+	}
+	for _, r := range s.branch.fleet.ownReceipts() {
+		if len(due.GetWhole()) < receiptsPerPoll && !slices.Contains(s.receipts.ids, r.id) {
+			if due == nil {
+				due = &wire.Receipts{Whole: map[string]*wire.Receipt{}}
+			}
+			due.Whole[r.name] = r.sealed
+		}
+	}
+	if due == nil || !s.mayReplaceReceipts() {
+		return nil
+	}
+	return due
+}
+
+// hearReceipts takes the reply to a request that had receipts, after its stamp has been heard. It asks for a poll if more are due.
+func (s *session) hearReceipts(sent, told *wire.Receipts) {
+	s.branch.fleet.showReceipts(told)
+	isNew := func(id uint64) bool { return !slices.Contains(s.receipts.ids, id) }
+	gave, replaces := len(sent.Whole) > 0, s.mayReplaceReceipts()
+	s.receipts = heldReceipts{
+		kept: told != nil, ids: told.GetIds(),
+		unseen:  s.receipts.unseen && (gave || !replaces),
+		failing: gave && !slices.ContainsFunc(told.GetIds(), isNew),
+	}
+	if replaces && !s.receipts.failing && s.dueReceipts() != nil {
+		signal(s.wake)
+	}
+}
+
+// lacksReceipts reports whether a poll is needed for them, since questions carry none. It takes the branch's mu.
+func (s *session) lacksReceipts() bool {
+	s.branch.mu.Lock()
+	defer s.branch.mu.Unlock()
+	return s.dueReceipts() != nil
+}

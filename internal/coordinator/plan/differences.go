@@ -1,0 +1,127 @@
+package plan
+
+import (
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/prefetch"
+)
+
+const (
+	// Another view's base must cut a read to borrowedFraction of its bytes. The branch may have forgotten it, which costs a round.
+	borrowedFraction = 0.6
+	// changedFraction of a base's values are expected to have changed, and a quarter as many of its ceilings.
+	changedFraction = 0.25
+	// Any branch may have chanceCeilings more than were expected.
+	chanceCeilings = 32
+)
+
+// reportReads makes the reads of a first round, which asks for reports as the guess says.
+type reportReads struct {
+	*Query
+	renamer *report.Renamer
+	forms   func(items float64) report.Form
+	// spare has the bytes that each branch may spend on more ceilings than the guess expects.
+	// A branch that lags (see isLagging) may spend up to seconds on the expected ones.
+	spare   []float64
+	seconds float64
+	// byCount means that the guess is from the counts of all time, or of a window that has since lost its oldest part. The winners
+	// mostly stay, but its thresholds are too high. So each branch is asked for as many ceilings as they gave, whatever threshold that takes.
+	byCount bool
+}
+
+func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
+	return reportReads{
+		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
+		byCount: q.Guess.since != q.Selection.Since,
+	}
+}
+
+// isLagging reports whether branch b has no base, or one with a far higher threshold than the guess gives it.
+func (r reportReads) isLagging(b int) bool {
+	m := &r.members[b]
+	return !m.Last.IsBaseFor(m.Epoch) || r.Guess.forBranch(m.Number).level+1 < item.LevelOf(m.Last.Told().Threshold)
+}
+
+// needsHistogram reports whether branch b's report alone may say too little for the next split.
+func (r reportReads) needsHistogram(b int) bool { return r.isLagging(b) || r.Guess.lift > 0 }
+
+// read asks branch b for a difference from its own last report, or else from the lender's, or else from nothing.
+func (r reportReads) read(b int) *Read {
+	m := &r.members[b]
+	if b+4 < len(r.members) {
+		prefetch.Of(r.members[b+4].Last)
+		if next := r.members[b+1].Last; next != nil {
+			prefetch.Slice(next.Also)
+		}
+	}
+	items, known := m.Last.Items()
+	if !known {
+		items = max(sizeDoubt*r.Guess.items/float64(len(r.members)), report.Unlisted)
+	}
+	// renaming keeps a base's form for as long as that serves.
+	renaming := func(base *report.Report) *report.Renaming {
+		if base != nil {
+			if kept := r.renamer.From(base); kept.Form().Suits(r.names.Len(), items) {
+				return kept
+			}
+		}
+		return r.renamer.Whole(r.forms(items))
+	}
+	if m.Last.IsBaseFor(m.Epoch) {
+		return r.readFrom(b, m.Last, renaming(m.Last))
+	}
+	read := r.readFrom(b, nil, renaming(nil))
+	if base := r.borrowed(b); base != nil {
+		if borrowing := r.readFrom(b, base, renaming(base)); borrowing.Down+borrowing.Up < borrowedFraction*(read.Down+read.Up) {
+			return borrowing
+		}
+	}
+	return read
+}
+
+// readFrom takes a base, which may be nil.
+func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming) *Read {
+	m := &r.members[b]
+	planned, wider := r.Guess.forBranch(m.Number), base != nil && base.Selection.Prefix != r.Selection.Prefix
+	wider = wider || m.startsLift(base, r.Guess.lift)
+	// The branch holds some ceilings already, and if it lags it is to send more.
+	var held, wanted float64
+	if base != nil && !wider {
+		held = float64(base.Told().Ceilings.Len())
+	}
+	if wider || r.isLagging(b) {
+		wanted = min(float64(planned.ceilings), held+r.ceilingsIn(r.seconds*m.Link.Up))
+	}
+	// The branch may send enough ceilings that it need not raise its threshold until its counts have grown by a whole level.
+	// Low levels are furthest apart, so they allow the most growth.
+	threshold := float64(planned.level.Ceiling() + 1)
+	step := (threshold + 1) / threshold
+	growth := max(1.125, step*step)
+	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.ceilingsIn(r.spare[b]) + chanceCeilings
+	if r.Guess.lift > 0 {
+		most += liftDoubt * float64(planned.ceilings)
+	}
+	if r.byCount && planned.level > 0 {
+		planned.level, planned.cap, wanted = 0, 0, float64(planned.ceilings)+chanceCeilings
+		most = wanted
+	}
+	values := float64(r.names.Len())
+	if base != nil && base.Selection.Since == r.Selection.Since {
+		values = float64(renaming.Added()) + changedFraction*(values-float64(renaming.Added()))
+	}
+	up := values*valueBytes + ceilingBytes(changedFraction*held/4, r.bits())
+	// Without a histogram the ceilings were counted by a rule that knows no end to the items.
+	if r.Guess.items > 0 {
+		wanted = min(wanted, r.Guess.items/float64(len(r.members)))
+	}
+	// The two are always used together, so they share an allocation.
+	both := &struct {
+		wire.Ask
+		report wire.ReportAsk
+	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
+	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
+	read.AskForReport(&both.report, base, renaming)
+	m.addLift(read, r.Guess.lift)
+	return read
+}

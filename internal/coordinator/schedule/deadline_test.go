@@ -1,0 +1,74 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/plan"
+)
+
+// The old process's connection outlives it, and the call on that stays open and silent. The new process has connected before that call is given up.
+func TestACallToAKilledProcessIsNoEvidenceAgainstTheNext(t *testing.T) {
+	t.Parallel()
+	w := rogueWorld(Config{NoUpkeep: true}, 100)
+	w.await(t, &Question{K: 3})
+	var lost *Call
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			if c.Place == 0 && lost == nil {
+				lost = c
+			}
+		}
+	}
+	w.config.Progress = func(c *Call) Progress {
+		if c == lost {
+			return Progress{Silence: w.now.Sub(c.sent)}
+		}
+		return w.progress(c)
+	}
+	killed := w.sites[0]
+	killed.delay = time.Hour
+	w.put(Question{K: 3})
+	w.run(time.Second)
+	killed.Epoch, killed.working, killed.delay = killed.Epoch+1, true, 1300*time.Millisecond
+	w.observe()
+	w.run(5 * time.Second)
+	all, q := w.record(), w.put(Question{K: 3})
+	w.run(10 * time.Second)
+	if !all[q].exact() {
+		t.Error(all[q])
+	}
+}
+
+// One branch is down, so no answer can be exact. Another has many of our reads to work off, and falls behind all the rest.
+func TestAnIncompleteAnswerWaitsForABranchThatWorksOffOurQueue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	for range 2 * stragglers {
+		w.add(200*time.Millisecond, 512, "west", 20)
+	}
+	w.sites[1].Absence = &Absence{Reason: client.Unreachable}
+	w.observe()
+	w.planned = func(round *plan.Round) { round.Reads[0].Up = 0.4 * w.sites[0].Link.Up }
+	var busyUntil time.Time
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			if c.Place == 0 {
+				busyUntil = later(busyUntil, w.now).Add(400 * time.Millisecond)
+				w.sites[0].queued, w.sites[0].delay = true, busyUntil.Sub(w.now)
+			}
+		}
+	}
+	all := w.record()
+	for i := range 10 {
+		w.put(Question{K: 3, Selection: under("/", i, "/")})
+		w.run(50 * time.Millisecond)
+	}
+	w.run(time.Minute)
+	for _, g := range all {
+		if g.Answer == nil || len(g.Missing) != 1 {
+			t.Error(g)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package schedule
+
+import (
+	"maps"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/wire"
+)
+
+// All links meet at the coordinator's port. A round that left at once would overflow
+// the port's queue. So calls leave one after another, in the queue's order, and each is followed by a pause
+// for as long as it and its reply take the port. The farthest branches are asked first, so their replies would still
+// overlap. Each therefore books the slot in which it is due, and a read whose slot is full lets the round's others pass.
+const (
+	replySlot = 10 * time.Millisecond
+	// portBurst is how far the calls that leave together may run ahead of the port.
+	portBurst = 5 * time.Millisecond
+	// packetBytes is the size of a full packet's part of a message, and headerBytes is the rest of it.
+	packetBytes, headerBytes = 1200, 80
+	// A message is charged for at most mostCharged bytes. The rest of a longer one follows slowly, at its link's share.
+	mostCharged = 256 << 10
+)
+
+// A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
+type Port struct{ Packets, Bytes float64 }
+
+// seconds estimates the time that a call takes of the port's busier way. A small message goes with a copy.
+func (p Port) seconds(down, up float64) float64 {
+	if p == (Port{}) {
+		return 0
+	}
+	longer := min(max(down, up), mostCharged)
+	packets := 2 + longer/packetBytes
+	spare := min(longer, packetBytes/2)
+	return max(packets/p.Packets, (longer+spare+(packets+1)*headerBytes)/p.Bytes)
+}
+
+// sendCalls sends as many of the reads that have not left as the port has room for.
+func (s *Scheduler) sendCalls(now time.Time) {
+	var pins *wire.Reads
+	for _, j := range s.jobs {
+		r := j.round
+		if r == nil {
+			continue
+		}
+		var passed []int
+		for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
+			member := r.unsent[0]
+			p := part{r, member, r.reads[member]}
+			if leaves := r.start.Add(r.holds[member]); p.isUnsent() && leaves.After(now) && !now.Before(r.start) {
+				s.wakeBy(leaves)
+				break
+			}
+			r.unsent = r.unsent[1:]
+			switch {
+			case !p.isUnsent():
+			case s.repliesDue[s.slotOf(now, j.members[member])] >= replySlot.Seconds():
+				passed = append(passed, member)
+			default:
+				if pins == nil {
+					pins = s.openPins()
+					s.measureStretch(now)
+				}
+				s.sendCall(now, s.board(now, p), pins)
+			}
+		}
+		if passed != nil {
+			r.unsent = append(passed, r.unsent...)
+		}
+		// Later jobs wait too, or their far branches would take every slot before this one's near ones could.
+		if passed != nil || len(r.unsent) > 0 && s.portFree.Sub(now) > portBurst {
+			s.wakeBy(later(s.portFree.Add(-portBurst/2), now.Add(portBurst/2)))
+			return
+		}
+	}
+}
+
+// slotOf returns when the reply to a call that leaves now would begin to come.
+func (s *Scheduler) slotOf(now time.Time, b *branch) int64 {
+	return now.Add(seconds(s.usualLink(b).RTT)).UnixNano() / int64(replySlot)
+}
+
+// forgetSlots drops those that have passed, and those from before the clock was set back.
+func (s *Scheduler) forgetSlots(now time.Time) {
+	maps.DeleteFunc(s.repliesDue, func(slot int64, _ float64) bool {
+		ahead := time.Duration(slot+1)*replySlot - time.Duration(now.UnixNano())
+		return ahead < 0 || ahead > time.Minute
+	})
+}
+
+// isUnsent reports whether the read is wanted, and has not left.
+func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
+
+// chargePort pauses after a call, and divides that time among its reads. The stretch is no cost of theirs: the longer it is, the more reads share a call.
+func (s *Scheduler) chargePort(now time.Time, c *Call) {
+	var down, up float64
+	for _, p := range c.parts {
+		down, up = down+p.read.Down, up+p.read.Up
+	}
+	pause := s.Port.seconds(down, up)
+	for _, p := range c.parts {
+		p.round.port += pause / float64(len(c.parts))
+	}
+	// Busy cores wake the scheduler late. That time counts towards the pauses, up to a burst that the port can take.
+	since := now.Add(-seconds(portBurst.Seconds() * (s.stretch - 1)))
+	s.portFree = later(s.portFree, since).Add(seconds(pause * s.stretch))
+	s.repliesDue[s.slotOf(now, c.branch)] += pause
+}

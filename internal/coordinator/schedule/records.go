@@ -1,0 +1,275 @@
+package schedule
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/outline"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
+)
+
+// Each branch has a record (package outline), which can bound it at the newest snapshot that was heard of, whatever is asked.
+// So a view may drop any report. It only notes how new that was, and no older report then stands in for the branch.
+//
+// The records' heads are saved before each answer leaves, with how new the reports were. The next process
+// takes it that it has forgotten all of those, and uses a saved report only if that is as new.
+
+// HeadsFile is the one from UnsavedHeads. If it is lost, the others may be known to be out of date.
+const HeadsFile, recordsFile = "heads", "records"
+
+// recorded is a branch's part of that.
+type recorded struct {
+	record *outline.Record
+	// unconfirmed means that a recap has come, which the branch will send again until it is told so.
+	unconfirmed bool
+	// unvouched means that a kept answer may count it in a window whose edges the record lacks.
+	unvouched bool
+	// had and forgotten have the newest snapshots of the reports that views have had and have let go, by kindOf.
+	had, forgotten [4 * item.MaxCounters]outline.Point
+}
+
+type records struct {
+	// headsDue means that an answer rests on more than the heads had when they were saved. The records were saved at recordsSaved, and may have changed since.
+	headsDue, recordsChanged bool
+	recordsSaved             time.Time
+	// headsSaves counts those times.
+	headsSaves int
+	encoded    encodedHeads
+}
+
+// encodedHeads has the heads as they were last written, by the branch's number. Most are the same the next time.
+type encodedHeads struct {
+	mu      sync.Mutex
+	records []*outline.Record
+	heads   [][]byte
+}
+
+func (e *encodedHeads) write(w io.Writer, records []*outline.Record) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for number, r := range records {
+		if number == len(e.records) {
+			e.records, e.heads = append(e.records, nil), append(e.heads, nil)
+		}
+		if r == nil {
+			continue
+		}
+		if r != e.records[number] {
+			e.records[number], e.heads[number] = r, r.AppendHead(e.heads[number][:0])
+		}
+		if _, err := w.Write(e.heads[number]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// kindOf numbers the selections that share what is forgotten. None includes a selection of another kind.
+func kindOf(s item.Selection) int {
+	kind := 4*s.Counter + 2*min(s.Depth, 1)
+	if s.Windowed() {
+		kind++
+	}
+	return kind
+}
+
+// askForRecap adds what the record needs to the first read of a call that pins a snapshot.
+func (b *branch) askForRecap(ask *wire.Ask) {
+	ask.Recap, b.unconfirmed = b.record.Ask(b.Epoch, b.unconfirmed, ask.Outline.GetKept() != 0), false
+}
+
+// hear takes a reply to a read that has pinned a snapshot, whether or not its job still wants it.
+func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err error) {
+	earlier := b.record
+	b.record, err = earlier.Hear(reply, ask.Recap, s.hour())
+	flawed := b.record.LastFlaw() != earlier.LastFlaw()
+	// A loss leaves earlier reports and answers true.
+	withdrawn := reply.Recap != nil && b.record.Withdraws(earlier, s.hour()) && b.record.Voids == earlier.Voids
+	if withdrawn && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
+		// No new batch is the cause, so earlier reports now serve only as pieces.
+		head := b.record.Head.Snapshot
+		for kind := range b.had {
+			b.had[kind] = outline.Point{Epoch: head.Epoch, Seq: head.Seq}
+		}
+		b.forgotten, s.headsDue = b.had, true
+	}
+	// A cause that lasts makes a flaw of every batch. So kept answers go only if one may rest on what this flaw touches.
+	if withdrawn || flawed && b.unvouched {
+		b.unvouched = false
+		s.Outdate()
+	}
+	s.headsDue = s.headsDue || flawed
+	_, whole := reply.Unnamed.Most(reply.Selection.Counter)
+	b.unvouched = b.unvouched || whole && !b.record.Vouches(reply.Selection)
+	b.unconfirmed, s.recordsChanged = b.unconfirmed || reply.Recap != nil, s.recordsChanged || reply.Recap != nil
+	return err
+}
+
+// remembered returns the branch's record, and what is forgotten of some kind. Nothing bounds a branch that has told of a gap since it was last read.
+func (b *branch) remembered(kind int) (*outline.Record, outline.Point) {
+	if b.record != nil && b.record.Head.Snapshot.Seq < max(b.LastGap, b.record.LastFlaw()) {
+		return nil, outline.Point{Seq: math.MaxUint64}
+	}
+	return b.record, b.forgotten[kind]
+}
+
+// keepReport gives a job's view a report that has just come.
+func (s *Scheduler) keepReport(j *job, b *branch, r *report.Report) {
+	had := &b.had[kindOf(r.Selection)]
+	*had = b.record.Later(*had, r.Snapshot)
+	s.letGo(b.number, j.view.keep(b.number, r, j.pin))
+}
+
+// letGo notes that a view no longer has a report of a branch, which may be nil.
+func (s *Scheduler) letGo(number int, r *report.Report) {
+	if b := s.branches[number]; r != nil {
+		forgotten := &b.forgotten[kindOf(r.Selection)]
+		*forgotten = b.record.Later(*forgotten, r.Snapshot)
+	}
+}
+
+// UnsavedHeads returns the file that is to be synced before any answer so far is passed on, if that is due or is wanted again.
+// It has the length of all the branches' points, those points, and then their heads in the same order.
+func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
+	if !s.headsDue && !again {
+		return File{}, false
+	}
+	s.headsDue, s.headsSaves = false, s.headsSaves+1
+	return s.headsFile(s.allRecords(), s.encoded.write), true
+}
+
+// HeadsInParts returns the heads as n files, which Load takes in any order. A branch is always in the same one. They need no records' file to bound any window.
+func (s *Scheduler) HeadsInParts(n int) (files []File) {
+	for part := range uint32(n) {
+		records := s.allRecords()
+		for number, r := range records {
+			if r != nil && crc32.ChecksumIEEE([]byte(r.Head.Branch))%uint32(n) != part {
+				records[number] = nil
+			}
+		}
+		files = append(files, s.headsFile(records, func(w io.Writer, records []*outline.Record) error {
+			var heads []byte
+			for _, r := range records {
+				if r != nil {
+					heads = r.WithFullBase(s.hour()).AppendHead(heads)
+				}
+			}
+			_, err := w.Write(heads)
+			return err
+		}))
+	}
+	return files
+}
+
+// headsFile takes records by their branches' numbers, and leaves out those that are nil.
+func (s *Scheduler) headsFile(records []*outline.Record, writeHeads func(io.Writer, []*outline.Record) error) File {
+	const usualPoints = 32
+	points := make([]byte, 4, 4+usualPoints*len(s.branches))
+	for number, b := range s.branches {
+		if records[number] != nil {
+			points = appendPoints(points, b.had[:4*len(s.counters)])
+		}
+	}
+	binary.LittleEndian.PutUint32(points, uint32(len(points)-4))
+	return File{HeadsFile, func(w io.Writer) error {
+		if _, err := w.Write(points); err != nil {
+			return err
+		}
+		return writeHeads(w, records)
+	}}
+}
+
+// appendPoints appends those that are not zero, each after its kind plus one, and then a zero. Each epoch is XORed with the one before.
+func appendPoints(b []byte, points []outline.Point) []byte {
+	var epoch uint64
+	for kind, p := range points {
+		if p != (outline.Point{}) {
+			b = binary.AppendUvarint(binary.AppendUvarint(append(b, byte(kind+1)), p.Seq), p.Epoch^epoch)
+			epoch = p.Epoch
+		}
+	}
+	return append(b, 0)
+}
+
+// readPoints is the inverse of appendPoints.
+func readPoints(from io.ByteReader, points []outline.Point) error {
+	for epoch := uint64(0); ; {
+		kind, err := from.ReadByte()
+		if kind == 0 {
+			return err
+		}
+		seq, badSeq := binary.ReadUvarint(from)
+		other, badEpoch := binary.ReadUvarint(from)
+		if badSeq != nil || badEpoch != nil || int(kind) > len(points) {
+			return errHeads
+		}
+		epoch ^= other
+		points[kind-1] = outline.Point{Epoch: epoch, Seq: seq}
+	}
+}
+
+var errHeads = errors.New("its parts do not fit together")
+
+func (s *Scheduler) allRecords() []*outline.Record {
+	all := make([]*outline.Record, len(s.branches))
+	for number, b := range s.branches {
+		all[number] = b.record.WithGap(b.LastGap)
+	}
+	return all
+}
+
+// UnsavedRecords returns their file as often as that of the view of all keys, and twice in a step at least.
+func (s *Scheduler) UnsavedRecords(now time.Time, stopping bool) []File {
+	if !s.recordsChanged || !stopping && now.Sub(s.recordsSaved) < min(saveEvery+savePerBranch*time.Duration(len(s.branches)), s.stepTime()/2) {
+		return nil
+	}
+	s.recordsChanged, s.recordsSaved = false, now
+	return []File{{recordsFile, s.shelf.Write(s.allRecords())}}
+}
+
+func (s *Scheduler) loadHeads(data []byte) error {
+	if len(data) < 4 || int64(binary.LittleEndian.Uint32(data)) > int64(len(data)-4) {
+		return errHeads
+	}
+	end := 4 + binary.LittleEndian.Uint32(data)
+	for points, heads := bytes.NewReader(data[4:end]), data[end:]; len(heads) > 0 || points.Len() > 0; {
+		h, rest, whole := outline.CutHead(heads)
+		if !whole {
+			return errHeads
+		}
+		heads = rest
+		b := s.branchNamed(h.Source.Branch)
+		if err := readPoints(points, b.had[:]); err != nil {
+			return err
+		}
+		record, err := h.Restore(b.record, s.hour())
+		if err != nil {
+			return err
+		}
+		b.record, b.forgotten = record, b.had
+	}
+	return nil
+}
+
+func (s *Scheduler) loadRecords(from io.Reader) error {
+	all, err := s.shelf.Read(from)
+	for _, r := range all {
+		b := s.branchNamed(r.Head.Branch)
+		if b.record != nil {
+			r, err = b.record.SavedHead().Restore(r, s.hour())
+		}
+		if err != nil {
+			return err
+		}
+		b.record = r
+	}
+	return err
+}

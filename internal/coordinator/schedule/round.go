@@ -1,0 +1,279 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/plan"
+	"github.com/fernway/treetop/internal/core/wire"
+)
+
+// A round is a read for each of some of a job's members.
+type round struct {
+	job   *job
+	paged bool
+	// planned is the plan's round, and trial says whether that is a Trial.
+	planned *plan.Round
+	trial   bool
+	// selection is the job's, as all the reads carry it.
+	selection *wire.Selection
+	// reads, awaited and calls are by member. A member is awaited until it has answered
+	// in full or been given up. Its call is nil until the read has left. Both are nil once it is not awaited.
+	reads   []*plan.Read
+	awaited []bool
+	calls   []*Call
+	// asked counts the members that were awaited at the start, and open those that still are.
+	asked, open int
+	// unsent has the members whose reads are to leave, in order. holds has, by member, how long after the start that may be.
+	unsent []int
+	holds  []time.Duration
+	// paused has the paged calls whose next page is not wanted yet.
+	paused []*Call
+
+	// If all goes well, its last replies come at due.
+	start, due, deadline time.Time
+	// heard is when the last reply came, not counting those of the last few branches.
+	// reviewed is when the open calls were last looked at.
+	heard, reviewed time.Time
+	// trails means that it is overdue only for its last few branches, and its job is within its budget.
+	trails bool
+	// waitedFor is the last branch to have answered, or to have been worth waiting for.
+	waitedFor *branch
+	// merging is when its lists last went on without a lagging one, or else its start.
+	merging time.Time
+
+	// links has the seconds that each member's read takes of its link: as planned, until its reply is whole.
+	// port has those that the calls have taken of the port.
+	links []float64
+	port  float64
+	// drains means that its reads count in their branches' drains, and services has what they have shown.
+	drains   bool
+	services []service
+}
+
+func (r *round) describe() *client.Round { return &r.job.rounds[len(r.job.rounds)-1] }
+
+// startRounds starts each round that has been planned, if the links and the memory have room for it.
+func (s *Scheduler) startRounds(now time.Time) {
+	for _, j := range s.jobs {
+		if j.planned != nil && s.hasLinks(now, j) && s.hasMemory(now, j) {
+			s.startRound(now, j)
+		}
+	}
+}
+
+// priceRound raises a job's cost to what its planned round will take of the links.
+func (s *Scheduler) priceRound(j *job) {
+	links := make([]float64, len(j.members))
+	for member, read := range j.planned.Reads {
+		if read != nil {
+			links[member] = s.linkCost(j.members[member], read.Down, read.Up)
+		}
+	}
+	j.plannedLinks = slowest(links)
+	j.cost = j.cost.atLeast(cost{links: j.plannedLinks})
+}
+
+// hasLinks reports whether a planned round may go on the links. A job starts on a guess at its cost. If its first round
+// proves long, it waits rather than book the links beyond a budget, since rounds that share them would all end late.
+func (s *Scheduler) hasLinks(now time.Time, j *job) bool {
+	if len(j.rounds) > 0 || j.plannedLinks < startBacklog || j.priority > Ordinary || j.isUpkeep() || j.haste() > 0 || !now.Before(j.lastStart()) {
+		return true
+	}
+	var underWay backlog
+	for _, other := range s.jobs {
+		if other.round != nil {
+			underWay.add(other)
+		}
+	}
+	s.wakeBy(j.lastStart())
+	return underWay.of(j) < startBacklog || underWay.of(j)+j.plannedLinks <= defaultBudget.Seconds()
+}
+
+func (s *Scheduler) startRound(now time.Time, j *job) {
+	planned, n := j.planned, len(j.members)
+	r := &round{
+		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
+		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
+		start: now, heard: now, merging: now,
+	}
+	r.planned, r.trial = planned, planned.Trial
+	r.drains = j.priority == Ordinary && !j.isUpkeep() && !r.paged
+	j.planned, j.round = nil, r
+	r.deadline = j.roundDeadline(now)
+	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
+
+	expected, takes := cost{}, make([]float64, n)
+	for member, read := range r.reads {
+		if read == nil {
+			continue
+		}
+		b := j.members[member]
+		if bytes := j.growth(b, read, r.paged); !s.hold(j, member, bytes) {
+			planned.Overran(member)
+			j.lose(member, s.refuse(j, member, bytes))
+			continue
+		}
+		l := s.usualLink(b)
+		r.awaited[member] = true
+		if r.drains {
+			b.drain.open++
+		}
+		r.unsent = append(r.unsent, member)
+		takes[member] = l.Seconds(read.Down, read.Up)
+		r.links[member] = s.linkCost(b, read.Down, read.Up)
+		expected.port += s.Port.seconds(read.Down, read.Up)
+		if p := (part{r, member, read}); p.mayShare() {
+			b.sharing = append(b.sharing, p)
+		}
+	}
+	longest := slowest(slices.Clone(takes))
+	r.holds, r.due = make([]time.Duration, n), now.Add(seconds(longest+s.headway()))
+	for _, member := range r.unsent {
+		r.holds[member] = s.holdFor(now, part{r, member, r.reads[member]}, longest-takes[member])
+	}
+	// The reads that take longest leave first, since they have no time to spare.
+	slices.SortFunc(r.unsent, func(a, b int) int {
+		return cmp.Or(cmp.Compare(r.holds[a], r.holds[b]), cmp.Compare(takes[b], takes[a]), a-b)
+	})
+	r.asked = len(r.unsent)
+	r.open = len(r.unsent)
+	r.describe().Asked = len(r.unsent)
+	if r.open == 0 {
+		s.endRound(now, r)
+		return
+	}
+
+	expected.links = slowest(slices.Clone(r.links))
+	j.cost = j.cost.atLeast(expected)
+	// Questions of one kind differ a hundredfold in their bytes. After a first round the plan knows better than the price.
+	if len(j.rounds) > 1 {
+		j.cost.links = max(expected.links, j.searching(simpleRead).links)
+	}
+	// A transfer that only a long wait allows would hold up every other question for as long.
+	if j.priority <= Ordinary && j.isLasting() && expected.seconds() > defaultBudget.Seconds() {
+		j.priority = Background
+	}
+	s.reordered = true
+}
+
+// accept gives a page of a member's reply to the job, unless it is no longer wanted.
+func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
+	r, j := p.round, p.round.job
+	// A reply may be larger than the plan expected. Pages are merged as they come, and take no more.
+	if more := max(0, unpacked*(got.Bytes-int(p.read.Up))); r.calls[p.member] == c && !r.paged && !s.hold(j, p.member, more) {
+		got = Part{Absence: s.refuse(j, p.member, more), Bytes: got.Bytes}
+	}
+	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
+		s.keepReport(j, c.branch, got.Reply.Report)
+	}
+	if r.calls[p.member] != c {
+		return
+	}
+	if got.Defect {
+		s.fail(now, j)
+		return
+	}
+	r.describe().BytesReceived += int64(got.Bytes)
+	if r.open > r.asked/stragglers {
+		r.heard = now
+	}
+	if got.Reply != nil {
+		j.pinned[p.member] = true
+		got.invalid = j.plan.Accept(p.member, got.Reply)
+	}
+	if got.invalid != nil {
+		got.Absence = &Absence{Reason: client.Unreachable, Violation: client.ViolationBody, Detail: "it broke the protocol: " + got.invalid.Error()}
+		if c.branch.Absence != offRoster {
+			s.out.Reject = append(s.out.Reject, Rejection{c.branch.place, got.invalid})
+		}
+	}
+	if got.Absence == nil && got.Reply.Unlike() {
+		got.Absence = answer.Unlike(&got.Reply.Source)
+	}
+	if got.Absence == nil && got.Reply.More {
+		if listed := got.Reply.Listed; len(listed) > 0 {
+			c.listed = float64(listed[len(listed)-1].ID.Hi) / math.MaxUint64
+		}
+		r.paused = append(r.paused, c)
+		c.paused = true
+		c.paged += got.Bytes
+		s.resume(r)
+		return
+	}
+	if got.Absence == nil {
+		// Reads that share a call share its headers.
+		n := float64(len(c.parts))
+		r.links[p.member] = s.linkCost(c.branch, n*p.read.Down, n*float64(c.paged+got.Bytes)) / n
+	}
+	s.settle(now, r, p.member, got.Absence)
+}
+
+// settle ends a member's part in a round: it has answered in full, or it is absent.
+func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence) {
+	j := r.job
+	if r.drains {
+		s.noteService(now, r, member, absence == nil)
+	}
+	r.paused = without(r.paused, r.calls[member])
+	r.awaited[member] = false
+	r.reads[member] = nil
+	r.calls[member] = nil
+	r.open--
+	if absence != tooLate && absence != fellSilent || r.waitedFor == nil || !j.waitUntil.IsZero() {
+		r.waitedFor = j.members[member]
+	}
+	if absence != nil {
+		j.lose(member, absence)
+	} else {
+		r.describe().Answered++
+		j.members[member].pace.noteAnswer(j.isUpkeep())
+	}
+	s.resume(r)
+	if r.open == 0 {
+		r.describe().WaitedFor = r.waitedFor.Name
+		s.endRound(now, r)
+	}
+}
+
+func (s *Scheduler) endRound(now time.Time, r *round) {
+	j := r.job
+	used := cost{links: slowest(r.links), port: r.port}
+	r.describe().Seconds = now.Sub(r.start).Seconds()
+	j.round = nil
+	// A call that lingers keeps the round alive.
+	r.reads, r.planned = nil, nil
+	r.unsent, r.holds = nil, nil
+	r.links = nil
+	s.spend(now, j, used)
+	// A first-time question mostly takes two rounds.
+	r.learnDrains(now, used.atLeast(j.searching(usualRead/2)).seconds())
+	// Warming and refreshing are charged to upkeep. Reading ahead, whose view is under no key, is not.
+	if j.asker == &s.upkeeper && j.view != nil && s.all[j.view.key] == j.view {
+		s.upkeepSeconds -= used.links * j.cost.breadth * s.share
+		s.upkeepRounds++
+	}
+}
+
+// resume asks for the next page of the lists that are no longer ahead of the others.
+func (s *Scheduler) resume(r *round) {
+	// Only the list that has just paused needs checking, unless all have paused.
+	from := max(0, len(r.paused)-1)
+	if len(r.paused) == r.open {
+		from = 0
+	}
+	kept := r.paused[:from]
+	for _, c := range r.paused[from:] {
+		c.paused = r.job.plan.Paused(c.parts[0].member)
+		if c.paused {
+			kept = append(kept, c)
+		} else {
+			s.out.Resume = append(s.out.Resume, c)
+		}
+	}
+	r.paused = kept
+}

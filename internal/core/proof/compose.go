@@ -1,0 +1,276 @@
+package proof
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+// A missing branch has seldom reported on just the window that is asked about. But no count is negative, so whatever
+// bounds some batches bounds any part of them, and bounds on batches that follow one another add up. A piece is such a
+// bound: a report, an outline or a roof. Pieces may overlap, or begin early. They must leave no gap, and
+// be of one lineage. Only numbers of batches decide that, and never times: a finished step can still gain a batch.
+
+// A History is what a branch has said of its own past, as of the newest snapshot that was heard of. It never changes.
+type History struct {
+	// Head is that snapshot, with no selection.
+	Head Source
+	// Step is the start of the step in which it was taken.
+	Step  int64
+	Edges item.Edges
+	// Doubted has edges that rest on the branch's clock alone, since no request has confirmed it after them.
+	Doubted item.Edges
+	// Earlier has, by the epochs of some earlier processes, how many batches the branch has shown that it shares with each.
+	Earlier map[uint64]uint64
+}
+
+// Window returns the batches that the head has in a selection's window: since+1 to end. They
+// are known only if the branch has answered for those very edges, so not if it left before the window began.
+func (h *History) Window(s item.Selection) (since, end uint64, known bool) {
+	return h.windowBy(h.Edges, s)
+}
+
+func (h *History) windowBy(edges item.Edges, s item.Selection) (since, end uint64, known bool) {
+	start := s.Since
+	if s.Since == 0 && s.Until != 0 {
+		start = item.NoStart
+	}
+	since, known = edges.At(start)
+	end = h.Head.Snapshot.Seq
+	if known && s.Until != 0 && s.Until <= max(h.Step, h.Head.Snapshot.TakenAtMillis/1000) {
+		end, known = edges.At(s.Until)
+	}
+	return min(since, end), end, known
+}
+
+// An Extent has a window's batches: Since+1 to End by the branch's clock, and surely none outside From+1 to To.
+type Extent struct{ From, Since, End, To uint64 }
+
+// Extent is Window with the doubted edges too. Wherever such an edge really is,
+// the window starts no sooner than any confirmed edge before it, and ends no later than the head.
+func (h *History) Extent(s item.Selection) (x Extent, known bool) {
+	if since, end, known := h.Window(s); known || len(h.Doubted) == 0 {
+		return Extent{since, since, end, end}, known
+	}
+	x.Since, x.End, known = h.windowBy(slices.Concat(h.Edges, h.Doubted), s)
+	if !known {
+		return x, false
+	}
+	x.To = h.Head.Snapshot.Seq
+	for _, e := range h.Edges {
+		if item.NoWindow < e.Time && e.Time <= s.Since {
+			x.From = max(x.From, min(e.Seq, x.Since))
+		}
+	}
+	return x, true
+}
+
+// Shares returns how many of a snapshot's batches are known to be the head's too.
+func (h *History) Shares(s Snapshot) uint64 {
+	if s.Epoch == h.Head.Snapshot.Epoch {
+		return min(s.Seq, h.Head.Snapshot.Seq)
+	}
+	return min(s.Seq, h.Earlier[s.Epoch])
+}
+
+// RoofPiece returns what a roof, which came from a source, says of the question's items, or nil. Only the sum bounds a group.
+func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
+	p := &Bounds{Source: source, Names: NoNames, Bits: q.Bits}
+	p.Selection, p.Snapshot.SinceSeq, p.Unnamed = q.Selection, roof.SinceSeq, item.Unnamed{}
+	if !roof.Open {
+		p.Snapshot.Seq = roof.Seq
+	}
+	level := roof.Most[q.Selection.Counter]
+	if q.Selection.Depth != 0 {
+		level = roof.Sum[q.Selection.Counter]
+		p.Residual = level.Ceiling()
+	} else if roof.Full {
+		p.Unnamed[q.Selection.Counter] = level
+	}
+	if level >= item.Levels {
+		return nil
+	}
+	p.Threshold = level.Ceiling()
+	return p
+}
+
+// IsPiece reports whether some bounds, which may be nil, hold for the question's items in their own batches.
+func (q *Question) IsPiece(b int, p *Bounds) bool {
+	if p == nil || p.Unnamed[q.Selection.Counter] >= item.Levels {
+		return false
+	}
+	moved := *p
+	moved.Selection.Since, moved.Selection.Until = q.Selection.Since, q.Selection.Until
+	return q.Admits(b, &moved)
+}
+
+// Compose bounds the branch with place b at a snapshot of its lineage, by the tightest of some pieces.
+// It returns nil unless they cover the batches that the snapshot has in the question's window. Any piece may be nil.
+//
+// The bounds have no names, so they add nothing to a lower bound. They were never asked for, so the branch is missing.
+func (q *Question) Compose(b int, h *History, at Snapshot, pieces []*Bounds) *Bounds {
+	x, known := h.Extent(q.Selection)
+	if !known || h.Shares(at) < at.Seq || at.Seq < x.Since {
+		return nil
+	}
+	pieces = slices.DeleteFunc(slices.Clone(pieces), func(p *Bounds) bool { return !q.IsPiece(b, p) })
+	chain, covered := h.cheapest(pieces, x.From, min(at.Seq, x.To))
+	if !covered {
+		return nil
+	}
+	at.SinceSeq, at.Seq = x.Since, min(at.Seq, x.End)
+	whole := addPieces(chain, q.Selection)
+	if whole == nil {
+		return nil
+	}
+	whole.Branch, whole.Sender, whole.Generation, whole.Coverage = h.Head.Branch, h.Head.Sender, h.Head.Generation, h.Head.Coverage
+	whole.Selection, whole.Snapshot, whole.Bits, whole.Sharers = q.Selection, at, q.Bits, max(1, whole.Sharers)
+	if !q.Admits(b, whole) {
+		return nil
+	}
+	return whole
+}
+
+// cheapest returns the pieces that cover the batches since+1 to end and are the least loose.
+func (h *History) cheapest(pieces []*Bounds, since, end uint64) (chain []*Bounds, covered bool) {
+	// A way covers the batches from since+1 to reach.
+	type way struct {
+		reach, cost uint64
+		last        *Bounds
+		before      *way
+	}
+	ways := []*way{{reach: since}}
+	cheapestTo := func(seq uint64) (best *way) {
+		for _, w := range ways {
+			if w.reach >= seq && (best == nil || w.cost < best.cost) {
+				best = w
+			}
+		}
+		return best
+	}
+	slices.SortStableFunc(pieces, func(a, b *Bounds) int { return cmp.Compare(a.Snapshot.SinceSeq, b.Snapshot.SinceSeq) })
+	for _, p := range pieces {
+		if before := cheapestTo(p.Snapshot.SinceSeq); before != nil {
+			ways = append(ways, &way{h.Shares(p.Snapshot), saturate(before.cost, p.looseness(since, end)), p, before})
+		}
+	}
+	w := cheapestTo(end)
+	for covered = w != nil; covered && w.last != nil; w = w.before {
+		chain = append(chain, w.last)
+	}
+	return chain, covered
+}
+
+// looseness only chooses among pieces. It is mostly the threshold. But what a piece's large items
+// have had outside the batches since+1 to end makes rivals too, which a hundred rows or so share.
+func (b *Bounds) looseness(since, end uint64) uint64 {
+	s := b.Snapshot
+	outside := since - min(since, s.SinceSeq) + s.Seq - min(s.Seq, end)
+	var large float64
+	if outside > 0 {
+		for _, c := range b.Beyond(NewMatch(b.Names, NoNames)).Ceilings.Unpack() {
+			large += float64(c.Level().Ceiling())
+		}
+	}
+	return 1 + b.Threshold + uint64(min(item.MaxValue, large/100*float64(outside)/float64(1+s.Seq-s.SinceSeq)))
+}
+
+// addPieces returns bounds on the sum of some pieces' values, without a source but for what is unnamed. It returns nil if a group may be beyond the scale.
+func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
+	whole := &Bounds{Names: NoNames}
+	var parts []excessPart
+	// The whole has the cells of the first piece that has any. A later one's count as a threshold.
+	var celled Cover
+	for _, p := range pieces {
+		match := NewMatch(p.Names, NoNames)
+		if p.Cells.Shift > 0 && celled.Cells.Shift > 0 {
+			p = p.withoutCells()
+		}
+		cover, singles := p.Beyond(match), Cover{Threshold: p.Threshold, Ceilings: p.singlesBeyond(match)}
+		if cover.Cells.Shift > 0 {
+			celled = cover
+		}
+		walk, cells := singles.Walk(), cover.Walk()
+		for _, c := range cover.Ceilings.Unpack() {
+			fp := c.Fingerprint()
+			parts = append(parts, excessPart{fp, walk.Excess(c.Fingerprint()) > 0, cells.Excess(fp) - cells.spill(fp)})
+		}
+		whole.Threshold, whole.Sharers = saturate(whole.Threshold, p.Threshold), whole.Sharers+max(p.Sharers, min(singles.Ceilings.Len(), 1))
+		// A piece that has no residual keeps its threshold when the others' are weighed.
+		if p.Residual > 0 {
+			whole.Residual, whole.Unweighed = saturate(whole.Residual, saturate(p.Residual, p.smallNames())), saturate(whole.Unweighed, p.Unweighed)
+		} else {
+			whole.Unweighed = saturate(whole.Unweighed, p.Threshold)
+		}
+		whole.Unnamed[s.Counter] = whole.Unnamed[s.Counter].Plus(p.Unnamed[s.Counter])
+	}
+	if whole.Residual == math.MaxUint64 {
+		whole.Residual = 0
+	}
+	if !whole.setCeilings(parts, celled) {
+		if s.Depth != 0 {
+			return nil
+		}
+		// No key has more at one branch.
+		*whole = Bounds{Source: whole.Source, Names: NoNames, Cover: Cover{Threshold: item.MaxValue}}
+	}
+	return whole
+}
+
+// smallNames returns the sum of the named values that are not above the threshold.
+func (b *Bounds) smallNames() (sum uint64) {
+	for _, value := range b.Values.Unpack() {
+		if value <= b.Threshold {
+			sum = saturate(sum, value)
+		}
+	}
+	return sum
+}
+
+// An excessPart is by how much one ceiling of one piece is above its threshold.
+type excessPart struct {
+	fingerprint item.Fingerprint
+	single      bool
+	excess      uint64
+}
+
+// setCeilings gives each fingerprint the sum of its parts above the threshold, and of what one piece's cells spill onto it. It reports whether all are on the scale.
+func (b *Bounds) setCeilings(parts []excessPart, celled Cover) bool {
+	cells := celled.Walk()
+	if celled.Cells.Shift > 0 {
+		most := saturate(b.Threshold, celled.spillOf(NewCeiling(0, celled.Cells.Cap)))
+		b.Cells = Cells{celled.Cells.Shift, item.LevelOf(min(most, item.MaxValue))}
+	}
+	slices.SortFunc(parts, func(a, b excessPart) int { return cmp.Compare(a.fingerprint, b.fingerprint) })
+	var all, singles []Ceiling
+	for i := 0; i < len(parts); {
+		spill := cells.spill(parts[i].fingerprint)
+		fp, most, single := parts[i].fingerprint, saturate(b.Threshold, spill), spill == 0
+		for ; i < len(parts) && parts[i].fingerprint == fp; i++ {
+			most, single = saturate(most, parts[i].excess), single && parts[i].single
+		}
+		if most > item.MaxValue {
+			return false
+		}
+		all = append(all, NewCeiling(fp, item.LevelOf(most)))
+		if single {
+			singles = append(singles, all[len(all)-1])
+		}
+	}
+	b.Ceilings, b.Singles = PackCeilings(all), PackCeilings(singles)
+	return b.Threshold <= item.MaxValue
+}
+
+// Naming returns composed bounds with the exact values of a report on the same batches, or b if the report is on others.
+func (b *Bounds) Naming(report *Bounds) *Bounds {
+	at, own := report.Snapshot, b.Snapshot
+	if at.Epoch != own.Epoch || at.SinceSeq != own.SinceSeq || at.Seq != own.Seq || report.Branch != b.Branch || !report.Selection.Includes(b.Selection) {
+		return b
+	}
+	named := *b
+	named.Source, named.Names, named.Values, named.Also = report.Source, report.Names, report.Values, report.Also
+	named.Selection, named.Asked = b.Selection, b.Asked
+	return &named
+}

@@ -1,0 +1,74 @@
+package oldlogs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/ship/accesslog"
+)
+
+func TestFilesThatShareLinesAreRefused(t *testing.T) {
+	log := func(from, to, perSecond, keys int) (text string) {
+		for i := from; i < to; i++ {
+			at := time.Unix(1.7e9+int64(i/perSecond), 0).UTC().Format("02/Jan/2006:15:04:05 -0700")
+			text += fmt.Sprintf("192.0.2.1 - - [%s] \"GET /%d HTTP/1.1\" 200 10\n", at, i%keys)
+		}
+		return text
+	}
+	for name, c := range map[string]struct {
+		a, b    string
+		refused bool
+	}{
+		"a tail":                       {log(0, 2000, 1, 9), log(500, 2000, 1, 9), true},
+		"a tail from the first second": {log(0, 2000, 5000, 999), log(500, 2000, 5000, 999), true},
+		"a tail with a cut start":      {log(0, 200, 1, 9), log(50, 200, 1, 9)[1:], true},
+		"a log that starts late":       {log(5, 6, 1, 9) + log(0, 200, 1, 9), log(1, 200, 1, 9), true},
+		"an overlap with a blank end":  {log(0, 200, 1, 9) + "\n", log(195, 400, 1, 9), true},
+		"a middle":                     {log(0, 200, 1, 9), log(50, 60, 1, 9), true},
+		"an overlap":                   {log(0, 200, 1, 9), log(195, 400, 1, 9), true},
+		"an overlap with a cut end":    {log(0, 200, 1, 9) + "192.0", log(195, 400, 1, 9), true},
+		"a rotation among equal lines": {log(0, 150, 100, 1), log(150, 400, 100, 1), false},
+		"a rotation in a cycle":        {log(0, 150, 100, 5), log(150, 160, 100, 5), false},
+		"another site":                 {log(0, 200, 1, 9), log(63, 200, 1, 7), false},
+	} {
+		paths := []string{filepath.Join(t.TempDir(), "a"), filepath.Join(t.TempDir(), "b")}
+		for i, text := range []string{c.a, c.b} {
+			if err := os.WriteFile(paths[i], []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		_, err := survey(t.Context(), paths, accesslog.Rules{Counters: []string{"requests"}})
+		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "count twice") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAQuietSiteIsTheTwinOfAnExtract(t *testing.T) {
+	var busy, quiet, extract string
+	for second := range 60 {
+		line := fmt.Sprintf("192.0.2.1 - - [14/Nov/2023:22:13:%02d +0000] \"GET /health HTTP/1.1\" 200 2\n", second)
+		busy, quiet = busy+strings.Replace(line, "health", "a", 1)+line, quiet+line
+	}
+	for line := range strings.Lines(busy) {
+		if strings.Contains(line, "health") {
+			extract += line
+		}
+	}
+	dir := t.TempDir()
+	for name, text := range map[string]string{"/busy": busy, "/quiet": quiet, "/joined": busy + quiet} {
+		if err := os.WriteFile(dir+name, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	rules := accesslog.Rules{Counters: []string{"requests"}}
+	_, apart := survey(t.Context(), []string{dir + "/busy", dir + "/quiet"}, rules)
+	_, joined := survey(t.Context(), []string{dir + "/joined"}, rules)
+	if quiet != extract || !strings.Contains(fmt.Sprint(apart), "join the two") || joined != nil {
+		t.Errorf("apart they give %v, and joined %v", apart, joined)
+	}
+}

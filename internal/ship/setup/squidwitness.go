@@ -1,0 +1,229 @@
+package setup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fernway/treetop/internal/ship/spool"
+)
+
+// askSquidEvery bounds the end of a run that no comparison covers, unless Squid's unit asks at its stop.
+const askSquidEvery = time.Second
+
+// leakySlowdown times the keeper's pace is how seldom a Squid is asked that leaks memory for it. At the
+// package's pace that is every four minutes, or 2 MB a day for each worker.
+const leakySlowdown = 24
+
+var errLeaky = errors.New("it is Squid 5 with several workers, which leaks memory at each question and so is asked seldom: give it one worker, or upgrade it")
+
+// errNoSquid says that no Squid is known to write the spool, which may well be another cache's.
+var errNoSquid = errors.New("no Squid in sight has settings that name the spool")
+
+// A squidWitness finds the Squid of a spool, and has its count of requests compared with the lines.
+// Settings only show where to ask. Whether lines are missing is for the count to say.
+type squidWitness struct {
+	Machine
+	spool.Witness
+	where spool.Where
+	// namedNow and last are given to each answer.
+	namedNow, last bool
+	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
+	leakedAt time.Time
+	rest     time.Duration
+}
+
+// WitnessSquid compares a spool with its Squid's count of requests until ctx ends, and vouches for it
+// to the shipper. It leaves the spool of any other cache alone. every is the keeper's slowest pace.
+func WitnessSquid(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
+	w := squidWitness{Witness: spool.Witness{Path: path}, rest: leakySlowdown * every}
+	defer w.Close()
+	began, lastLoss, lastVouched := time.Now(), time.Time{}, time.Now()
+	for said := ""; ctx.Err() == nil; {
+		asked, pause := time.Now(), min(every, askSquidEvery)
+		c, err := w.compare(ctx)
+		if err == nil && c.Vouched {
+			err, said, lastVouched = w.Vouch(asked), "", asked
+		}
+		if c.Lost && time.Since(lastLoss) > time.Minute {
+			lastLoss = asked
+			logger.Error("the spool does not match Squid's count of requests, which is a gap: see Squid's cache.log and 'treetop doctor', and reload Squid")
+		}
+		switch {
+		case err != nil && w.where == spool.Where{}:
+			pause = min(every, 100*time.Millisecond+time.Since(began)/4) // Squid may be starting too
+		case c.Outdated, errors.Is(err, errManagerRefuses):
+			pause = every // each question may be a line in Squid's own log
+		}
+		// Squid does not listen while it reloads, or for the last 30 s of its run.
+		isLasting := errors.Is(err, errManagerRefuses) || time.Since(lastVouched) > time.Minute
+		if err != nil && isLasting && w.where != (spool.Where{}) && err.Error() != said {
+			said = err.Error()
+			logger.Error("cannot compare the spool with Squid's count of requests, so the branch is not fed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// AskSquid makes one comparison, and notes for the keeper where Squid answers. address may be "".
+// last says that Squid is about to be stopped. With no spool it does nothing.
+func AskSquid(ctx context.Context, path, address string, last bool) error {
+	w := squidWitness{Witness: spool.Witness{Path: path}, last: last}
+	defer w.Close()
+	if err := w.Open(); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if address != "" {
+		if err := w.SetWhere(spool.Where{Address: address, Settings: w.Where().Settings}); err != nil {
+			return err
+		}
+	}
+	_, err := w.compare(ctx)
+	for tries := 1; errors.Is(err, spool.ErrOvertaken) && tries < 5; tries++ {
+		_, err = w.compare(ctx)
+	}
+	return err
+}
+
+// beginComparing ends a set-up. It fails unless Squid is stopped, or tells its count.
+func (s squid) beginComparing(ctx context.Context) error {
+	w := squidWitness{Machine: s.Machine, Witness: spool.Witness{Path: s.spool("squid")}, namedNow: true}
+	defer w.Close()
+	if err := w.Open(); err != nil {
+		return err
+	} else if err := w.SetWhere(spool.Where{Settings: s.Root + SquidSettings}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	for {
+		_, err := w.compare(ctx) // Squid may still be reloading, with no port open
+		if err == nil {
+			return nil
+		} else if ctx.Err() != nil || errors.Is(err, errManagerRefuses) {
+			return fmt.Errorf("the spool is set up, but the branch is not fed until its keeper can ask Squid for its count of requests: %w", err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (w *squidWitness) compare(ctx context.Context) (spool.Comparison, error) {
+	if err := w.Open(); err != nil {
+		return spool.Comparison{}, err
+	}
+	// Root may have noted a port from settings that the keeper cannot read. A new spool has no note.
+	noted := w.Where()
+	w.where = cmp.Or(noted, w.where)
+	if w.where == (spool.Where{}) && !w.findSettings() {
+		return spool.Comparison{}, errNoSquid
+	}
+	var unanswered error
+	c, err := w.Compare(func() spool.Answer {
+		if time.Since(w.leakedAt) < w.rest {
+			unanswered = errLeaky
+			return spool.Answer{State: spool.Busy}
+		}
+		var a managersAnswer
+		a, unanswered = w.ask(ctx)
+		if a.leaks {
+			w.leakedAt = time.Now()
+		}
+		a.NamedNow, a.Last = w.namedNow, w.last
+		return a.Answer
+	})
+	if err == nil && w.where != noted {
+		_ = w.SetWhere(w.where) // the next comparison tries again, and this process needs no note
+	}
+	return c, cmp.Or(err, unanswered)
+}
+
+// findSettings looks for settings that name the spool, and that Debian's or a running Squid starts from.
+func (w *squidWitness) findSettings() bool {
+	for _, settings := range w.squidsSettings(nil) {
+		if lines, _ := parseSquid(settings); w.isNamedIn(lines) { // others may be secret
+			w.where.Settings = settings
+			return true
+		}
+	}
+	return false
+}
+
+func (w *squidWitness) isNamedIn(lines []squidLine) bool {
+	path, _ := filepath.Abs(spool.Locate(w.Path)) // no line names ""
+	return slices.ContainsFunc(lines, func(l squidLine) bool {
+		return l.words[0] == "access_log" && resolved(spool.Locate(l.log())) == resolved(path)
+	})
+}
+
+// ask tries the address that answered last. Failing that, Squid may have been given other ports.
+func (w *squidWitness) ask(ctx context.Context) (managersAnswer, error) {
+	var addresses []string
+	if w.where.Address != "" {
+		a, err := askManager(ctx, w.where.Address)
+		if err == nil || errors.Is(err, context.DeadlineExceeded) {
+			return a, err
+		}
+		addresses = append(addresses, w.where.Address)
+	}
+	runs := w.runs()
+	if !runs && w.findSettings() { // it may have moved to other settings
+		runs = w.runs()
+	}
+	lines, _ := parseSquid(w.where.Settings) // they may be secret
+	addresses = append(managerAddresses(lines), addresses...)
+	answer, failure := managersAnswer{Answer: spool.Answer{State: spool.Refusing}}, fmt.Errorf("no port of Squid's is known: %w", errManagerRefuses)
+	closed := true
+	for _, address := range addresses {
+		if !runs && address != w.where.Address {
+			continue // whatever listens there is not this spool's Squid
+		}
+		a, err := askManager(ctx, address)
+		if err == nil {
+			w.where.Address = address
+			a.NamedFromStart = w.isNamedIn(lines) && !changedSince(lines, time.Now().Add(-a.Up))
+			return a, nil
+		}
+		if closed { // the first port that is open says most
+			answer, failure = a, err
+		}
+		closed = closed && errors.Is(err, syscall.ECONNREFUSED)
+	}
+	if !runs && closed {
+		return managersAnswer{Answer: spool.Answer{State: spool.Down}}, nil
+	}
+	return answer, failure
+}
+
+// runs reports whether the spool's Squid may be running.
+func (w *squidWitness) runs() bool {
+	// The first process is hidden together with those of other users.
+	if w.where.Settings == "" || factOf("/proc/1", "comm") == "" {
+		return true
+	}
+	return slices.ContainsFunc(localProcessesOf("squid"), func(process string) bool {
+		// Debian's service is the package's Squid, whichever settings it has been given.
+		isService := strings.Contains(factOf(process, "cgroup"), "/system.slice/squid.service\n")
+		return words(squidCommand, factOf(process, "cmdline")) == w.where.Settings || isService && w.where.Settings == SquidSettings
+	}) || len(startedFrom("squid", w.where.Settings)) > 0
+}
+
+func changedSince(lines []squidLine, t time.Time) bool {
+	return slices.ContainsFunc(lines, func(l squidLine) bool {
+		info, err := os.Stat(l.file)
+		return err != nil || info.ModTime().After(t)
+	})
+}

@@ -1,0 +1,66 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+)
+
+// Both hosts stand still for a moment, as on a busy machine, and the policer's bucket fills meanwhile.
+func TestTheShareHoldsAfterAStallDuringTheTest(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	for _, calm := range []time.Duration{0, 8 * time.Second} {
+		most, rated := 0.0, 0.0
+		for at := 300 * time.Millisecond; at < 900*time.Millisecond; at += 8 * time.Millisecond {
+			r := newRig(t, netmodel.Shape{Kbps: 294, UpKbps: 128, RTT: 540 * time.Millisecond, Bucket: 11795, Policed: true}, 294, 1)
+			r.run(at)
+			r.now += 160 * time.Millisecond
+			r.run(calm)
+			rated = max(rated, r.site.up.usual/BytesPerKbit)
+			for range 20 {
+				r.call(r.callers[0], Urgent, 80, 10_000)
+			}
+			r.fetch(Urgent, 80, 200_000)
+			most = max(most, r.busiest())
+		}
+		if most > 0.5 {
+			t.Errorf("with calls %v after the stall, %.1f%% of the link was used, and its 128 Kb/s were rated at up to %.0f", calm, 100*most, rated)
+		}
+	}
+}
+
+// Either host, or both, stands still again and again until the test is over.
+func TestNoStallMakesATestShowTooMuch(t *testing.T) {
+	t.Parallel()
+	for _, most := range []struct{ stall, calm time.Duration }{{100, 10}, {100, 100}, {400, 10}, {1000, 100}} {
+		for _, rate := range []struct{ real, roster int }{{128, 294}, {200, 512}, {256, 512}} {
+			for _, bucket := range []int{-11795, -32 << 10, -64 << 10, 64 << 10} {
+				for seed := range uint64(40) {
+					random := rand.New(rand.NewPCG(seed, uint64(bucket+rate.real)))
+					upTo := func(ms time.Duration) time.Duration {
+						return 1 + time.Duration(random.Int64N(int64(ms*time.Millisecond)))
+					}
+					shape := netmodel.Shape{Kbps: rate.roster, UpKbps: rate.real, RTT: 540 * time.Millisecond, Bucket: max(bucket, -bucket), Policed: bucket < 0}
+					r := newRig(t, shape, rate.roster, 1)
+					for !r.site.up.tested && r.now < time.Minute {
+						r.run(upTo(most.calm))
+						stall := upTo(most.stall)
+						if host := random.IntN(3); host == 2 {
+							r.now += stall
+						} else {
+							r.stalled, r.wakesAt = r.ends[host], r.now+stall
+							r.run(stall + 2)
+						}
+					}
+					if rated := r.site.up.usual / BytesPerKbit; !r.site.up.tested || rated > 1.05*float64(rate.real) {
+						t.Errorf("%s, stalls of up to %d ms, seed %d: after %v the link is rated at %.0f Kb/s", shape.Describe(), most.stall, seed, r.now, rated)
+					}
+				}
+			}
+		}
+	}
+}
