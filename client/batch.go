@@ -135,7 +135,7 @@ func (b *Batch) Only(counters ...string) *Batch {
 // Their increments count, and answers treat them as they do counters that a batch leaves out.
 func (b *Batch) MarkPartial(counters ...string) {
 	for _, counter := range counters {
-		if slices.Contains(b.counters, counter) {
+		if slices.Contains(b.counters, counter) && !slices.Contains(b.partial, counter) {
 			b.partial = append(b.partial, counter)
 		}
 	}

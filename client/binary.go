@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -54,7 +55,13 @@ func (b *Batch) UnmarshalBinary(data []byte) error {
 		return errNotBatch
 	}
 	read := NewBatch(head.Counters...)
-	read.partial, read.mayOverflow, read.lacksKeys, read.id = head.Partial, head.MayOverflow, head.LacksKeys, head.ID
+	read.mayOverflow, read.lacksKeys, read.id = head.MayOverflow, head.LacksKeys, head.ID
+	// Earlier releases stored a name once for each line, which can be more than a header holds.
+	for _, counter := range head.Partial {
+		if !slices.Contains(read.partial, counter) {
+			read.partial = append(read.partial, counter)
+		}
+	}
 	if head.Lines != nil {
 		read.ofLog, read.lines = true, *head.Lines
 	}
