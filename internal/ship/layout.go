@@ -20,7 +20,7 @@ import (
 
 const (
 	heldFile = "waiting.log"
-	// judgedBytes is how much of the held lines is read to judge their layout.
+	// judgedBytes is how much of the held lines is read at once.
 	judgedBytes = 3 * chunkBytes
 	// Held lines of over cheapBytes are judged again only every judgeEvery.
 	cheapBytes, judgeEvery = 256 << 10, 10 * time.Second
@@ -40,6 +40,10 @@ type layoutWait struct {
 	// unclear is why the first held lines could not be counted when they were last judged, or nil.
 	unclear error
 	judged  time.Time
+	// judge reads the held lines beyond the first judgedBytes, and has come to judgedTo. It has found
+	// that those before clearTo stand.
+	judge             func([]byte) int
+	judgedTo, clearTo int64
 	// described is the layout that was last logged.
 	described   string
 	describedAt time.Time
@@ -47,12 +51,23 @@ type layoutWait struct {
 
 func (r *reader) heldPath() string { return filepath.Join(r.Dir, heldFile) }
 
+// removeSpentHeld deletes the file unless a saved state needs it. It may have secrets in its URLs.
+func (r *reader) removeSpentHeld() {
+	if r.outbox.current().Position.Held.isEmpty() {
+		_ = os.Remove(r.heldPath()) // the next commit tries again
+	}
+}
+
 // settleLayout reports whether the lines of a chunk, which have just been parsed, may count.
 // Otherwise it has them wait.
 func (r *reader) settleLayout(c chunk) bool {
 	if r.follower == nil || len(c.lines) == 0 {
 		return true // a spool's lines name their own format
 	}
+	if c.isHeld && r.at.Held.From < r.clearTo {
+		r.parser.Accept()
+	}
+	wasUnclear := r.unclear != nil
 	r.unclear, r.judged = r.parser.Settle(), time.Now()
 	if r.unclear != nil {
 		if !c.isHeld {
@@ -61,9 +76,12 @@ func (r *reader) settleLayout(c chunk) bool {
 		return false
 	}
 	if c.isHeld {
-		r.at.Held.From += int64(len(c.lines))
+		if wasUnclear && !r.checkHeld() {
+			return false
+		}
+		r.at.Held.From, r.judge = r.at.Held.From+int64(len(c.lines)), nil
 		if r.at.Held.isEmpty() {
-			r.at.Held = heldLines{}
+			r.at.Held, r.clearTo = heldLines{}, 0
 		}
 	}
 	// Two servers may write to one log in turn.
@@ -109,14 +127,23 @@ func (r *reader) stepWithHeld() (c chunk, err error) {
 		room = judgedBytes // it commits none of them
 	}
 	if r.unclear != nil {
-		if held.To < room {
+		if held.To-held.From < room {
 			c, err = r.follow()
 		}
 		if err != nil || c.more || r.waiting != nil || !r.Once && held.To-held.From > cheapBytes && time.Since(r.judged) < judgeEvery {
 			return c, err
 		}
 	}
-	lines, err := r.firstHeld()
+	if r.unclear != nil && held.To-held.From > judgedBytes {
+		if err := r.judgeOn(); err != nil {
+			return c, err
+		}
+	}
+	end := held.To
+	if held.From < r.clearTo {
+		end = r.clearTo
+	}
+	lines, err := r.readHeld(held.From, end)
 	if err != nil {
 		return c, err
 	}
@@ -127,25 +154,44 @@ func (r *reader) stepWithHeld() (c chunk, err error) {
 	return c, nil
 }
 
-// firstHeld returns the whole lines among the first judgedBytes.
-func (r *reader) firstHeld() ([]byte, error) {
+// judgeOn looks for the end of a visitor's run that is longer than judgedBytes. It reads each line once.
+func (r *reader) judgeOn() error {
+	held := r.at.Held
+	if r.judge == nil {
+		r.judge, r.judgedTo = r.parser.Judge(), held.From
+	}
+	for began := time.Now(); r.judgedTo < held.To && time.Since(began) < judgeEvery/4; {
+		lines, err := r.readHeld(r.judgedTo, held.To)
+		if err != nil {
+			return err
+		}
+		// The first piece is judged whole, so that lines which only look clear wait with the rest.
+		if end := r.judge(lines); end > 0 && r.judgedTo > held.From {
+			r.clearTo = r.judgedTo + int64(end)
+		}
+		r.judgedTo += int64(len(lines))
+	}
+	return nil
+}
+
+// readHeld returns the whole lines among the first judgedBytes between two offsets.
+func (r *reader) readHeld(from, to int64) ([]byte, error) {
 	f, err := os.Open(r.heldPath())
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	held := r.at.Held
-	lines := make([]byte, min(held.To-held.From, judgedBytes))
-	if _, err := f.ReadAt(lines, held.From); err != nil || len(lines) < judgedBytes {
+	lines := make([]byte, min(to-from, judgedBytes))
+	if _, err := f.ReadAt(lines, from); err != nil || len(lines) < judgedBytes {
 		return lines, err
 	}
 	return lines[:cmp.Or(len(accesslog.WithoutOpenPieces(lines[:bytes.LastIndexByte(lines, '\n')+1])), len(lines))], nil
 }
 
-// checkHeld gives up held lines that are damaged or gone, for a gap.
-func (r *reader) checkHeld() {
+// checkHeld reports whether the held lines are whole. Otherwise it gives them up, for a gap.
+func (r *reader) checkHeld() bool {
 	if r.at.Held.isEmpty() || r.follower == nil {
-		return
+		return true
 	}
 	sum := crc32.NewIEEE()
 	f, err := os.Open(r.heldPath())
@@ -153,8 +199,10 @@ func (r *reader) checkHeld() {
 		_, err = io.CopyN(sum, f, r.at.Held.To)
 		f.Close()
 	}
-	if err != nil || sum.Sum32() != r.at.Held.Sum {
-		r.at.Held = heldLines{}
-		r.cut(chunk{gaps: []gap{{timeOf(r.at.LastLine), "the outbox has lost lines that waited for their layout to be declared"}}})
+	if err == nil && sum.Sum32() == r.at.Held.Sum {
+		return true
 	}
+	r.at.Held, r.layoutWait = heldLines{}, layoutWait{}
+	r.cut(chunk{gaps: []gap{{timeOf(r.at.LastLine), "the outbox has lost lines that waited for their layout to be declared"}}})
+	return false
 }

@@ -5,7 +5,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
@@ -114,14 +116,11 @@ func TestAWaitEndsWhenNginxsSettingsComeIntoSight(t *testing.T) {
 func TestAVisitorsFirstLineHoldsUpNoOthers(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	forwarded := func(text string, n int) {
-		w.write(strings.ReplaceAll(w.lines("/a", n), " cache=", ` "`+text+`" cache=`))
-	}
-	forwarded("evil.example", 1)
+	w.serveForwarded("evil.example", 1)
 	w.expectError(w.poll(), "--log-format")
-	forwarded("-", 10)
+	w.serveForwarded("-", 10)
 	w.expectExact()
-	forwarded("evil.example", 1)
+	w.serveForwarded("evil.example", 1)
 	w.expectExact()
 }
 
@@ -136,4 +135,62 @@ func TestASplitLineWaitsForItsLastPiece(t *testing.T) {
 	w.kill()
 	w.write(stamp + "F " + line[50:])
 	w.expectExact()
+}
+
+// serveForwarded writes lines with a text for X-Forwarded-For.
+func (w *world) serveForwarded(text string, n int) {
+	w.write(strings.ReplaceAll(w.lines("/a", n), " cache=", ` "`+text+`" cache=`))
+}
+
+func TestAVisitorsRunEndsThoughItIsMoreThanIsReadAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.tick = 0
+	w.serveForwarded("-", 30)
+	w.expectExact()
+	const length = 8000
+	w.serveForwarded("evil.example, "+strings.Repeat("x", length), 2*judgedBytes/length)
+	w.expectError(w.poll(), "--log-format")
+	w.kill()
+	w.serveForwarded("-", 1)
+	w.expectError(w.poll(), "--log-format")
+	w.ship.reader.judged = time.Time{} // as after judgeEvery
+	w.expectExact()
+}
+
+func TestLinesThatAreDamagedDuringAWaitAreAGap(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serveForwarded("evil.example", 1)
+	w.expectError(w.poll(), "--log-format")
+	w.must(writeAt(filepath.Join(w.config.Dir, heldFile), []byte("9"), 0))
+	w.serveForwarded("-", 10)
+	w.expectGap("lines that waited")
+}
+
+func TestARunWithOnceLeavesNoCopyOfTheLines(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serveUnlabelled("/a", 5)
+	w.expectError(w.once(), accesslog.ErrUnclear.Error())
+	if _, err := os.Stat(filepath.Join(w.config.Dir, heldFile)); err == nil {
+		t.Error("the outbox has the lines")
+	}
+}
+
+func TestWaitingLinesKeepNoDroppedParameterLongerThanTheLog(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, 2826, "the outbox has the token") {
+		return
+	}
+	w := newWorld(t)
+	w.config.Rules.DropParams = []string{"token"}
+	w.serveUnlabelled("/a?token=secret", 5)
+	w.expectWait(0)
+	w.rotate(".1")
+	w.remove(".1")
+	w.expectWait(0)
+	if text, _ := os.ReadFile(filepath.Join(w.config.Dir, heldFile)); strings.Contains(string(text), "secret") {
+		t.Error("the log is deleted, but the outbox has the token")
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"reflect"
 	"sync"
 	"sync/atomic"
@@ -89,6 +88,7 @@ const mostBadInARow = 100
 func newReader(s *shipper) *reader { return &reader{shipper: s, at: s.outbox.current().Position} }
 
 func (r *reader) close() {
+	r.removeSpentHeld()
 	if r.follower != nil {
 		r.follower.close()
 	}
@@ -234,9 +234,7 @@ func (r *reader) commit() error {
 		return err
 	}
 	r.pending = nil
-	if !saved.Held.isEmpty() && r.at.Held.isEmpty() {
-		_ = os.Remove(r.heldPath()) // if it stays, the next lines that wait overwrite it
-	}
+	r.removeSpentHeld()
 	if r.spool != nil {
 		return r.spool.Free(r.at.Spool)
 	}

@@ -51,7 +51,7 @@ func (l *labelledLine) asFields() string {
 }
 
 var roleWords = map[role]string{
-	hostRole: "host", urlRole: "URL", statusRole: "HTTP status", sizeRole: "size", cacheRole: "cache status", endRole: "time",
+	hostRole: "host", urlRole: "URL", queryRole: "query", statusRole: "HTTP status", sizeRole: "size", cacheRole: "cache status", endRole: "time",
 }
 
 // advice says which flag declares the layout of the line that was last read. Answers show only its

@@ -80,6 +80,14 @@ func (p *Parser) readCombined(c *combinedLine) error {
 		return errNoTraffic
 	}
 	e.method, e.url = splitRequest(fields[c.request].text)
+	if url := p.labelled.found[urlRole]; url.isDeclared() && isTarget(url.text) {
+		e.url = url.text
+	} else if sent := p.labelled.found[targetRole]; sent.isCalled("requesturi") && isPath(e.url) && isPath(sent.text) && sent.text != e.url {
+		p.doubtName(urlRole, marked, sent.meaning, nil)
+	}
+	if query := p.labelled.found[queryRole]; query.isDeclared() && e.url != "" && !strings.Contains(e.url, "?") {
+		e.url = withQuery(e.url, strings.TrimPrefix(query.text, "?"))
+	}
 	p.line.shape, p.line.outline = c.shapes(isPath(e.url))
 	err := p.findSize(c)
 	status, _ := statusCode(e.status.text)
@@ -87,6 +95,7 @@ func (p *Parser) readCombined(c *combinedLine) error {
 		return err // the request of an error may be anything, as a port scan's is
 	}
 	if isSuccess(status) {
+		p.noteHeaders(c)
 		return p.readExtras(c)
 	}
 	// Anyone can cause an error with any text. That must neither make a gap nor change how other lines are read.

@@ -100,3 +100,10 @@ func TestAnOddProtocolLeavesEveryCounterWhole(t *testing.T) {
 		}
 	}
 }
+
+// Apache's %b is a dash for an empty body, and its %D may follow.
+func TestANumberAfterADashIsNotTakenForTheSize(t *testing.T) {
+	if got := countAll(t, Rules{}, `192.0.2.1 - - `+recordTime+` "GET /a HTTP/1.1" 304 - 1234 cache=HIT`+"\n"); got.waits == nil {
+		t.Errorf("got %+v", got)
+	}
+}

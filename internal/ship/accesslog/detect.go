@@ -25,8 +25,10 @@ var (
 		`\d{10}\.\d{6} \S+ ` + syslogTag,
 		`(?:<\d+>)?` + bsdStamp + `\s+[\w.-]+\s+`,
 	}, "|") + `)`)
-	repeated   = regexp.MustCompile(`^message repeated (\d+) times: \[ ?(.*)\]$`)
-	suppressed = regexp.MustCompile(`^[^"]*(?:message repeated \d+ times|Suppressed \d+ messages|due to rate-limiting)`)
+	// fluentdPrefix has a time and a tag, which looks like a domain name.
+	fluentdPrefix = regexp.MustCompile(`^` + isoStamp + `\t[\w.-]+\t\{$`)
+	repeated      = regexp.MustCompile(`^message repeated (\d+) times: \[ ?(.*)\]$`)
+	suppressed    = regexp.MustCompile(`^[^"]*(?:message repeated \d+ times|Suppressed \d+ messages|due to rate-limiting)`)
 	// serverMessage starts a remark, or a message of nginx, Squid, Varnish or a container's script.
 	serverMessage = regexp.MustCompile(`^(?:#|-- |\d{4}/\d\d/\d\d \d\d:\d\d:\d\d(?: \[[a-z]+\] |[.\d]*(?: kid\d+)?\| )|(?:nginx|Debug|Info|Warning|Error|[\w./-]+\.(?:env)?sh): )`)
 	laterSquid    = regexp.MustCompile(`^[^"]*?[\s:](\d{9,10}\.\d+\s+-?\d+\s+\S+\s+\w+/\d+\s)`)
@@ -75,7 +77,6 @@ func (p *Parser) recognise(line string) error {
 		return errNoTraffic // nginx's messages quote requests
 	}
 	if err := p.readSquid(line); err != errUnfit {
-		p.line = reading{form: squidForm, shape: uint32(squidForm)}
 		return err
 	}
 	if tab := strings.IndexByte(line, '\t'); tab > 0 && strings.Contains(line[:tab], ":") {
@@ -89,11 +90,14 @@ func (p *Parser) recognise(line string) error {
 	}
 	if quote := strings.IndexByte(line, '"'); quote > 0 {
 		if before := strings.TrimRight(line[:quote], blanks); strings.HasSuffix(before, "{") {
+			if !fluentdPrefix.MatchString(before) {
+				defer p.doubtHostIn(before)
+			}
 			return p.readJSON(line[len(before)-1:])
 		}
 	}
 	if at := laterSquid.FindStringSubmatchIndex(line); at != nil && !startsWithSeconds(line) {
-		p.line = reading{form: squidForm, shape: uint32(squidForm)}
+		defer p.doubtHostIn(line[:at[2]])
 		return p.readSquid(line[at[2]:])
 	}
 	err = unfit(line, err)

@@ -29,12 +29,27 @@ func domainWithin(text string) string {
 	if strings.IndexByte(text, '.') < 0 {
 		return ""
 	}
-	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(" /|()<>[]',;=:", r) }) {
+	for word := range strings.FieldsFuncSeq(text, func(r rune) bool { return strings.ContainsRune(" \t\"/|()<>[]',;=:", r) }) {
 		if isDomain(word) {
 			return word
 		}
 	}
 	return ""
+}
+
+// doubtHostIn is for a part of the line that its reader passes over.
+func (p *Parser) doubtHostIn(text string) {
+	if name := domainWithin(text); name != "" && !p.isGivenHost(name) {
+		p.doubtMissingHost()
+	}
+}
+
+// doubtMissingHost doubts the host of a request that was served, if the line has given none.
+func (p *Parser) doubtMissingHost() {
+	e := &p.entry
+	if status, _ := statusCode(e.status.text); isPath(e.url) && isEmpty(e.host) && !p.absent[hostRole] && (isSuccess(status) || !e.status.given) {
+		p.doubtField(hostRole, marked)
+	}
 }
 
 // isPath reports whether a request's target has no host of its own.

@@ -47,7 +47,9 @@ func (p *Parser) offer(m *meaning, text string) {
 		p.entry.own[m.counter-1] = some(text)
 		return
 	} else if m.role == noRole {
-		l.noteUnknown(m, text)
+		if p.rules.Host == "" || !isDomain(text) || !p.isGivenHost(text) {
+			l.noteUnknown(m, text)
+		}
 		return
 	}
 	place := m.tier
@@ -149,6 +151,9 @@ func (l *labelledLine) noteHalfOfTime(m *meaning, text string) {
 func (l *labelledLine) noteUnknown(m *meaning, text string) {
 	r := noRole
 	switch {
+	case m.signs&ofVisitor != 0:
+	case m.signs&ofOther == 0 && looksLikeQuery(m, text):
+		r = queryRole
 	case len(text) < len("200") || len(text) > longestHost:
 	case isStatus(text) && isKnownStatus(text):
 		r = statusRole
@@ -163,6 +168,17 @@ func (l *labelledLine) noteUnknown(m *meaning, text string) {
 	if r != noRole && l.suspects[r] == nil {
 		l.suspects[r] = m
 	}
+}
+
+// looksLikeQuery reports whether a field may be a query, or a parameter in an object of them.
+func looksLikeQuery(m *meaning, text string) bool {
+	if m.signs&ofReply != 0 {
+		return false
+	} else if m.signs&mayBeQuery == 0 {
+		return strings.HasPrefix(text, "?") && strings.Contains(text, "=")
+	}
+	dot := strings.LastIndexByte(m.name, '.')
+	return strings.Contains(text, "=") || dot > 0 && usualMeaning(m.name[:dot]).role == queryRole
 }
 
 // readLabelled fills p.entry from a line all of whose fields have names.
@@ -180,7 +196,9 @@ func (p *Parser) readLabelled() error {
 	}
 	p.takeRequest()
 	// Beside a wrapped line, a path is that of the file which a collector took it from.
-	wrapped := found[messageRole].given && !found[statusRole].given && e.url == found[pathRole].text
+	message := found[messageRole]
+	wrapped := message.given && e.url == found[pathRole].text &&
+		(!found[statusRole].given || l.signs&ofCollector != 0 && strings.Contains(message.text, " HTTP/") && !strings.Contains(message.text, e.url))
 	if e.key == "" && (e.url == "" || wrapped) {
 		return p.readWithoutURL()
 	} else if e.key == "" && l.isMessage() {
@@ -311,6 +329,9 @@ func (p *Parser) takeRequest() {
 	case !hasOwn:
 		_, other, _ := strings.Cut(cmp.Or(requested, text(urlRole)), "?")
 		e.url = withQuery(e.url, cmp.Or(other, query))
+		if m := p.labelled.suspects[queryRole]; m != nil && other == "" && !found[queryRole].given && !p.absent[queryRole] {
+			p.doubtName(queryRole, marked, m, nil)
+		}
 	case found[queryRole].given && own != query && e.url[0] == '/' && !found[from].isDeclared():
 		// Either nginx has decoded a %3F in the path, or the query's field is from a rewrite.
 		e.whyOtherKey = errDecodedPath
@@ -406,7 +427,7 @@ func (p *Parser) doubtSuspects(all ...role) {
 		switch {
 		case l.suspects[r] == nil || l.found[r].given || p.absent[r]:
 		case r == cacheRole && e.outcome != unknown:
-		case r == hostRole && (e.host != "" || p.rules.Host != "" || !isPath(e.url)):
+		case r == hostRole && (e.host != "" || !isPath(e.url)):
 		default:
 			p.doubtName(r, usual, l.suspects[r], nil)
 		}
@@ -518,8 +539,8 @@ func (p *Parser) readLogfmt(line string, fields []field) error {
 	}
 	p.line.form, p.entry.escaped = logfmtForm, true
 	err := p.readLabelled()
-	if e := &p.entry; unlabelled != "" && !found[hostRole].given && !p.absent[hostRole] && p.rules.Host == "" && isPath(e.url) {
-		p.doubtName(hostRole, marked, nil, nil)
+	if !found[hostRole].given {
+		p.doubtHostIn(unlabelled)
 	}
 	return err
 }

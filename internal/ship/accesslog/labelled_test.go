@@ -122,3 +122,71 @@ func TestAGivenHostGivesWayToNoMachineOrBackend(t *testing.T) {
 		}
 	}
 }
+
+func TestAFieldThatMayBeTheQueryIsNotPassedOver(t *testing.T) {
+	for name, field := range map[string]string{
+		"search": `"search":"v=1"`, "url_params": `"url_params":"v=1"`, "x": `"x":"?v=1"`, "query.v": `"query":{"v":"1"}`,
+	} {
+		log := strings.Repeat(`{"path":"/a","status":200,`+field+"}\n", 3)
+		if got := countAll(t, Rules{}, log); got.waits == nil || !strings.Contains(got.waits.Error(), "--fields query="+name+",") {
+			t.Errorf("%s gives %+v", field, got)
+		}
+		if got := countAll(t, Rules{Fields: []string{"query="}}, log); got.waits != nil || got.requests()["/a"] != 3 {
+			t.Errorf("with no query, %s gives %+v", field, got)
+		}
+	}
+	for _, field := range []string{`"query_time":0.1`, `"search":""`, `"x":"?0"`, `"upstream_args":"v=1"`, `"resp_headers":{"No-Vary-Search":["params=a"]}`} {
+		if got := countAll(t, Rules{}, `{"path":"/a","status":200,`+field+"}\n"); got.waits != nil {
+			t.Errorf("%s gives %+v", field, got)
+		}
+	}
+}
+
+func TestFieldsNameTheURLAndTheQueryAfterACombinedLine(t *testing.T) {
+	for fields, end := range map[string]string{"query=q": ` q="v=1"`, "url=asked": ` asked="/a?v=1"`} {
+		if got := countAll(t, Rules{Fields: []string{fields}}, plainRequest+end); got.requests()["/a?v=1"] != 1 {
+			t.Errorf("%s gives %+v", fields, got)
+		}
+	}
+}
+
+func TestACollectorsFileIsNoURL(t *testing.T) {
+	line := `{"@version":"1","path":"/var/log/access.log","response":"200","message":"` + strings.ReplaceAll(plainRequest, `"`, `\"`) + `"}`
+	if got := countAll(t, Rules{}, line); !maps.Equal(got.requests(), map[string]uint64{"/a": 1}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// Each line comes alone, so that no later one helps to read it.
+func TestAFieldThatOnlyLooksLikeASideOrAClientIsNone(t *testing.T) {
+	ncsa := strings.Replace(plainRequest, " /a", " http://shop.example/a", 1)
+	for want, logs := range map[string][][]string{
+		"shop.example/a": {
+			{ncsa + " b"}, {ncsa + " c hit", ncsa + " b hit"}, {ncsa + " a", ncsa + " c", ncsa + " b"},
+			{`{"side":"b","url":"http://shop.example/a","handling":"hit"}`},
+		},
+		"10.0.0.5/a": {{`{"src":"192.0.2.1","host":"10.0.0.5","path":"/a"}`}},
+	} {
+		for _, log := range logs {
+			p, got := newParser(t, Rules{}), tally{}
+			for _, line := range log {
+				got = countWith(p, line)
+			}
+			if got.requests()[want] != 1 || got.waits != nil {
+				t.Errorf("%s gives %+v, want %s", log[len(log)-1], got, want)
+			}
+		}
+	}
+}
+
+func TestASecondHostOrURLIsNotPassedOver(t *testing.T) {
+	for line, waits := range map[string]bool{
+		plainRequest + " h=blog.example": true, plainRequest + " h=shop.example": false, `blog.example url=/a status=200`: true,
+		`{"url":"/a","status":200,"vh":"blog.example"}`: true,
+		plainRequest + ` request_uri="/a?v=1"`:          true, plainRequest + ` request_uri="/a"`: false,
+	} {
+		if got := countAll(t, Rules{Host: "shop.example"}, line); (got.waits != nil) != waits {
+			t.Errorf("%s gives %+v", line, got)
+		}
+	}
+}

@@ -58,6 +58,10 @@ type reading struct {
 	abstains bool
 	// quotedCache is the place of a quoted cache status that was not taken, or 0.
 	quotedCache int8
+	// shown has the places that the line shows to be headers', and doubted those that it has a doubt
+	// about. isOwnDoubt means that it has some other doubt, which no header explains.
+	shown, doubted headerSet
+	isOwnDoubt     bool
 }
 
 // hashText adds text to a hash, as FNV does.
@@ -72,6 +76,7 @@ func (p *Parser) doubtField(r role, s strength) { p.doubtName(r, s, nil, nil) }
 
 // doubtName notes a doubt, and takes from the entry what depends on it.
 func (p *Parser) doubtName(r role, s strength, field, rival *meaning) {
+	p.line.isOwnDoubt = true
 	if s > p.line.doubt.strength {
 		p.line.doubt = doubt{r, s, [2]*meaning{field, rival}}
 	}
@@ -113,7 +118,11 @@ type backlog struct {
 	shape, usualShape uint32
 	// contested means that such lines have come.
 	contested bool
-	sample    string
+	// doubted has the headers that they are doubted for, unless one hasOwnDoubt. followsClear means
+	// that the log had settled before them. One line that shows those headers then clears them all.
+	doubted                   headerSet
+	hasOwnDoubt, followsClear bool
+	sample                    string
 }
 
 // unsettled is what the records since the last call of Settle have shown.
@@ -125,6 +134,8 @@ type unsettled struct {
 
 	backlogs         map[uint32]*backlog
 	votes, lastClear int
+	// settledAt is for SettledAt.
+	settledAt int
 }
 
 // vote counts a line for or against its layout.
@@ -136,6 +147,9 @@ func (p *Parser) vote(text string, r *Record) {
 		if r.Kind == Traffic {
 			p.lastClear = text
 			p.voteFor()
+			if !line.abstains && p.unsettled.first() == nil {
+				p.unsettled.settledAt = r.End
+			}
 		}
 	case r.Kind == Unreadable && line.doubt.role == urlRole:
 		p.voteAgainst(noOutline, text)
@@ -156,8 +170,12 @@ func (p *Parser) voteFor() {
 	}
 	u.votes++
 	u.lastClear = u.votes
-	if b := u.backlogs[line.outline]; b != nil && (line.shape == b.shape || line.shape == b.usualShape) {
-		b.lines, b.contested = max(0, b.lines-1), true
+	switch b := u.backlogs[line.outline]; {
+	case b == nil || b.lines == 0:
+	case !b.hasOwnDoubt && b.followsClear && b.doubted&^line.shown == 0:
+		b.lines, credit = 0, mostCredit
+	case !b.hasOwnDoubt || line.shape == b.shape || line.shape == b.usualShape:
+		b.lines, b.contested = b.lines-1, true
 	}
 	if b := u.backlogs[noOutline]; b != nil && (b.lines <= mostMessages || line.shape == b.usualShape) {
 		b.lines = max(0, b.lines-1)
@@ -168,6 +186,9 @@ func (p *Parser) voteFor() {
 	switch {
 	case p.hasUsualShape():
 		p.setTrait(credits, min(credit+1, mostCredit))
+		if credit+1 >= leastCredit {
+			p.setTrait(hasSettled, 1)
+		}
 	case credit > 1:
 		p.setTrait(credits, credit-1)
 	default:
@@ -185,12 +206,14 @@ func (p *Parser) voteAgainst(outline uint32, text string) {
 	b := u.backlogs[outline]
 	if b == nil || b.lines == 0 {
 		b = &backlog{order: u.votes, sample: text, contested: b != nil, shape: line.shape, usualShape: uint32(p.Layout >> usualShape)}
+		b.followsClear = p.trait(hasSettled) != 0
 		if u.backlogs == nil {
 			u.backlogs = map[uint32]*backlog{}
 		}
 		u.backlogs[outline] = b
 	}
 	b.lines, b.last = b.lines+1, u.votes
+	b.doubted, b.hasOwnDoubt = b.doubted|line.doubted, b.hasOwnDoubt || line.isOwnDoubt || line.doubted == 0
 }
 
 func (p *Parser) hasUsualShape() bool { return uint32(p.Layout>>usualShape) == p.line.shape }
@@ -201,13 +224,7 @@ func (p *Parser) hasUsualShape() bool { return uint32(p.Layout>>usualShape) == p
 func (p *Parser) Settle() error {
 	u := p.unsettled
 	p.unsettled = unsettled{}
-	var first *backlog
-	for _, b := range u.backlogs {
-		isStray := b.lines <= mostStrays && !b.contested && b.last < u.lastClear
-		if b.lines > 0 && !isStray && (first == nil || b.order < first.order) {
-			first = b
-		}
-	}
+	first := u.first()
 	if first == nil {
 		return nil
 	}
@@ -215,6 +232,33 @@ func (p *Parser) Settle() error {
 	p.Layout, p.varnish.latest = u.layout, u.latest
 	return err
 }
+
+// first returns the oldest backlog that lines must wait for, or nil.
+func (u *unsettled) first() (first *backlog) {
+	for _, b := range u.backlogs {
+		isStray := b.lines <= mostStrays && !b.contested && b.last < u.lastClear
+		if b.lines > 0 && !isStray && (first == nil || b.order < first.order) {
+			first = b
+		}
+	}
+	return first
+}
+
+// Judge returns a function for more lines than can be settled at once. Give it the lines that this
+// parser would read next, a piece at a time. It returns the last offset in the piece at which all so
+// far would stand, or 0. Call Accept in place of Settle for the lines before that.
+func (p *Parser) Judge() func(piece []byte) int {
+	judge := p.scout()
+	return func(piece []byte) int {
+		judge.unsettled.settledAt = 0
+		for range judge.Records(piece) {
+		}
+		return judge.unsettled.settledAt
+	}
+}
+
+// Accept lets the records since the last Settle stand.
+func (p *Parser) Accept() { p.unsettled = unsettled{} }
 
 // reread returns a parser that has just read a line, as this one would.
 func (p *Parser) reread(text string) *Parser {
@@ -241,7 +285,7 @@ func (p *Parser) learn(data []byte) {
 			quoted[scout.line.quotedCache]++
 		}
 	}
-	p.Layout |= scout.Layout & (1<<cachePlace - 1) &^ quotesCache.mask()
+	p.Layout |= scout.Layout & (1<<cachePlace - 1 | hasReferrer.mask() | hasAgent.mask()) &^ quotesCache.mask()
 	if p.hasUsualShape() && p.trait(cachePlace) == 0 {
 		alike += int(p.trait(credits)) // earlier lines had no status there
 	}
@@ -265,12 +309,15 @@ const (
 	isSpool      trait = 0  // a line of a spool has been seen
 	keepsQueries trait = 1  // Squid has logged a query
 	logsPaths    trait = 3  // a request has had a bare path, so the format adds no host to it
-	hasForwarded trait = 4  // the field after the agent has had a dash or a list, which $host never has
+	hasForwarded trait = 4  // the field after the agent is a header (headers.go)
 	quotesCache  trait = 5  // the field in cachePlace is quoted
 	hasSideC     trait = 6  // a line has had a bare c, as for Varnish's client side
 	hasLetters   trait = 7  // a line has had a bare letter that is no side
 	cachePlace   trait = 8  // the place of the unlabelled cache status
 	credits      trait = 16 // see mostCredit
+	hasSettled   trait = 24 // there have been leastCredit credits
+	hasReferrer  trait = 29 // the referrer's place is a header's
+	hasAgent     trait = 31 // and so is the agent's
 	// owesCredit means that lines have lately passed on credit with no mark.
 	owesCredit trait = 30
 	// usualShape has the last four bytes: the shape of most of the recent clear lines.
@@ -278,10 +325,10 @@ const (
 )
 
 func (t trait) mask() uint64 {
-	if t < cachePlace || t == owesCredit {
-		return 1 << t
+	if t == cachePlace || t == credits {
+		return 0xff << t
 	}
-	return 0xff << t
+	return 1 << t
 }
 
 func (p *Parser) trait(t trait) int8 { return int8(p.Layout & t.mask() >> t) }

@@ -130,14 +130,21 @@ const (
 	ofCollector
 	// ofOther marks a value that is about the visitor, the origin or the log, and not the request.
 	ofOther
+	// ofVisitor marks a name that a visitor has chosen.
+	ofVisitor
+	// ofReply marks a header of the reply, and mayBeQuery a name that hints at the query.
+	ofReply
+	mayBeQuery
 )
 
 var signs = map[sign]*regexp.Regexp{
 	ofClient:    regexp.MustCompile(`^(?:remote(?:addr.*|host)?$|client|src|peer)|ip$`),
 	ofNginx:     regexp.MustCompile(`^(?:upstream(?:cache|addr|status|response)|bodybytessent|remoteaddr$|sn$)`),
 	ofVarnish:   regexp.MustCompile(`^(?:varnish|handling$|hitmiss$)`),
-	ofCollector: regexp.MustCompile(`^(?:sourcetype|logfilepath|logoffset|agenttype|inputtype|@version)$`),
-	ofOther:     regexp.MustCompile(`forward|xff|agent|^ua$|^req(?:uest)?headers|refer|user|cookie|upstream|origin|proxy|backend|client|remote|file|tag$|type$|^kubernetes|^container`),
+	ofCollector: regexp.MustCompile(`^(?:sourcetype|logfilepath|logoffset|agenttype|inputtype|@version|shortmessage|pri|facility|procid)$`),
+	ofReply:     regexp.MustCompile(`^(?:res(?:p|ponse)?headers|downstream|senthttp)`),
+	mayBeQuery:  regexp.MustCompile(`q(?:ue)?ry|args|params|parameters|search`),
+	ofOther:     regexp.MustCompile(`forward|xff|agent|^ua$|refer|user|cookie|upstream|origin|proxy|backend|client|remote|file|tag$|type$|^kubernetes|^container`),
 }
 
 var (
@@ -151,14 +158,20 @@ var (
 		`access(?:ed)?|req(?:uest(?:ed)?)?|resp(?:onse)?|visit|hit|log(?:ged)?|line|entry|event|record(?:ed)?|msg|message|meta|` +
 		`created?|generated|received?|recv|served?|sent|occurred|start(?:ed)?|begin|end(?:ed)?|finish(?:ed)?|completed?|` +
 		`server|edge|proxy|nginx|varnish|squid|of|[^a-z])+$`)
+	// headerName matches the names under which Caddy, Traefik and others log every header of a request.
+	headerName   = regexp.MustCompile(`^request_(?:[^a-zA-Z]|[A-Z][^A-Z])|(?i:^(?:(?:http\.)?req(?:uest)?[._])?headers\.)`)
+	hostHeader   = regexp.MustCompile(`^request_Host$|(?i:^[a-z._]*headers\.host$)`)
 	durationName = regexp.MustCompile(`(?:request|response)time(?:[mnu]s)?$`)
 )
 
 // usualMeaning returns what a name means if the operator says nothing of it.
 func usualMeaning(name string) meaning {
-	folded := fold(envelope.ReplaceAllString(name, ""))
+	inner := envelope.ReplaceAllString(name, "")
+	folded := fold(inner)
 	m, known := meanings[folded]
 	switch {
+	case headerName.MatchString(inner) && !hostHeader.MatchString(inner):
+		return meaning{name: name, signs: ofOther | ofVisitor}
 	case m.role == targetRole && strings.HasSuffix(strings.ToLower(name), "request.uri"):
 		m.tier++ // it is spelled like $request_uri, but may be $uri
 	case !known && statusName.MatchString(folded):

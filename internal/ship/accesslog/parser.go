@@ -127,13 +127,13 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 			if lacksItsEnd(line) {
 				r, p.line = Record{Kind: Unreadable, Ended: r.Ended, Cause: errPiece}, reading{}
 			}
+			r.Line, r.End = line, end
 			// What is left of a torn line shows nothing of a layout that other lines have shown.
 			if isWhole := data[end-1] == '\n' && (end < 2 || data[end-2] != 0); isWhole || p.trait(credits) == 0 {
 				p.vote(text, &r)
 			}
 			start = end
 			p.oddHosts.endLine()
-			r.Line, r.End = line, end
 			if !yield(r) {
 				return
 			}

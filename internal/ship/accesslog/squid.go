@@ -3,6 +3,7 @@ package accesslog
 import (
 	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -52,7 +53,11 @@ func (p *Parser) readSquid(line string) error {
 	if seconds, millis, _ := strings.Cut(first[0], "."); isDigits(seconds) && isDigits(millis) {
 		read = p.readSquidNative
 	}
+	p.line = reading{form: squidForm, shape: uint32(squidForm)}
 	if err := read(line); err != nil {
+		if err == errUnfit {
+			p.line = reading{}
+		}
 		return err
 	}
 	if strings.Contains(line, "HIER_NONE") && p.entry.isForSquidsManager() {
@@ -99,6 +104,15 @@ func (p *Parser) readSquidNative(line string) error {
 	e.size, e.method, e.url = some(words[4]), words[5], words[6]
 	if rest == "" && len(line) >= squidRecordBytes {
 		p.noteCutURL()
+	}
+	// The native format has whole URLs. With a path it is the operator's, and may have a host.
+	if isPath(e.url) {
+		var last [3]string // the user, the peer, the type
+		added := cutWords(rest, last[:])
+		p.doubtHostIn(words[2] + " " + last[0] + " " + last[2] + added)
+		if slices.ContainsFunc(strings.Fields(strings.ReplaceAll(added, `"`, "")), mayBeHost) {
+			p.doubtMissingHost()
+		}
 	}
 	return nil
 }

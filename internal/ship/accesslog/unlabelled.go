@@ -48,7 +48,7 @@ func (p *Parser) findSize(c *combinedLine) error {
 	case labelled.isDeclared() || labelled.given && numbers != 1:
 		c.size = -1
 		p.takeSize()
-	case numbers > 1:
+	case numbers > 1, numbers == 1 && 0 <= dash && dash < c.size: // Apache's size is a dash if it is 0
 		p.doubtField(sizeRole, marked)
 	case c.size >= 0:
 		e.size = some(c.fields[c.size].text)
@@ -147,7 +147,7 @@ func (p *Parser) findCache(c *combinedLine) (word string) {
 		if c.cache < 0 {
 			c.cache = quoted
 		}
-		p.doubtField(cacheRole, usual)
+		p.doubtPlace(c, quoted, cacheRole, usual)
 	}
 	return word
 }
@@ -171,15 +171,13 @@ func (p *Parser) findHost(c *combinedLine) {
 		if !c.isUnlabelled(i) {
 			continue
 		}
-		if c.isForwarded(i) && (f.text == "-" || strings.Contains(f.text, ", ")) {
-			p.setTrait(hasForwarded, 1)
+		s := p.doubtAsHost(c, i)
+		if s != none {
+			p.doubtPlace(c, i, hostRole, s)
 		}
-		if s := p.doubtAsHost(c, i); s > strongest || s == strongest && s != none && isDomain(hostIn(f)) && !isDomain(hostIn(c.fields[c.host])) {
+		if s > strongest || s == strongest && s != none && isDomain(hostIn(f)) && !isDomain(hostIn(c.fields[c.host])) {
 			strongest, c.host = s, i
 		}
-	}
-	if strongest != none {
-		p.doubtField(hostRole, strongest)
 	}
 	p.doubtSuspects(hostRole)
 }
@@ -204,7 +202,7 @@ func (p *Parser) doubtAsHost(c *combinedLine, i int) strength {
 	case isAddress(name) && (i < c.request || c.isForwarded(i) || c.continuesList(i) || strings.HasSuffix(c.fields[i].text, ",")):
 		return none
 	}
-	if c.isVisitors(i) || c.isForwarded(i) && p.shows(hasForwarded) {
+	if p.isHeader(c, i) {
 		return usual
 	}
 	return marked

@@ -266,3 +266,8 @@
 | [2503](2503-a-keeper-that-starts-shut-out-records-no-loss.md) | A keeper that starts shut out records no loss |
 | [2601](2601-a-long-download-passed-for-no-traffic.md) | A long download passed for no traffic |
 | [2702](2702-a-copy-with-no-times.md) | A copy of a log with no times counted twice |
+| [2821](2821-a-busy-log-with-no-cache-status-was-refused.md) | A busy log with no cache status was refused for good |
+| [2822](2822-a-visitor-stopped-a-shipper.md) | A visitor stopped a shipper of a stock log |
+| [2823](2823-a-visitor-named-a-field-in-json.md) | A visitor named a field in JSON |
+| [2824](2824-fields-were-passed-over-with-no-doubt.md) | Fields were passed over with no doubt |
+| [2825](2825-waiting-lines-were-checked-only-at-a-start.md) | Waiting lines were checked only at a start |

@@ -55,4 +55,6 @@ Each has a harmless twin with the same bytes. Declaring the layout ends all but 
 - A query under an unknown name, beside a path, is not seen.
 - A line from before a change of the format is read by the new one, if it fits.
 
+Bugs [2822](../../bugs/shipper/2822-a-visitor-stopped-a-shipper.md) and [2824](../../bugs/shipper/2824-fields-were-passed-over-with-no-doubt.md) have since narrowed the first and the third.
+
 Lines whose doubts are outnumbered are partly counted, and a later flag does not count them again.
