@@ -43,7 +43,7 @@ var defects = []defect{
 	{"an empty folder's mark vouches for a restore", "core/branchmark/mark.go", " && m.Coverage.Seq > 0", ""},
 	{"a forgiven mark vouches for a restore", "core/branchmark/mark.go", " && !other.Forgives(m)", ""},
 	{"a restored branch that lacks nothing is not vouched for", "coordinator/fleet/session.go", " || vouches {", " {"},
-	{"any debt vouches for a restore", "branch/losses.go", "if debt.GetVouches() {", "if debt.GetVouches() || len(progress) > 0 {"},
+	{"any debt vouches for a restore", "branch/losses.go", "case debt.GetVouches():", "case debt.GetVouches() || len(progress) > 0:"},
 	{"a snapshot is not of its epoch", "core/branchmark/mark.go", "Succeed(m.Epochs, epoch)", "m.Epochs"},
 	{"a snapshot is from before what the mark has forgiven", "core/branchmark/mark.go", "= merged.Generation, merged.Forgiven, Succeed", "= min(merged.Generation, snapshot.Generation), snapshot.Forgiven, Succeed"},
 	{"no epoch ends", "core/branchmark/mark.go", "Ended: true, Version: version", "Version: version"},
@@ -173,7 +173,7 @@ func TestEachMutationIsCaught(t *testing.T) {
 		}
 		// Its own package's tests are the quickest, and those of the nodes together the slowest.
 		own := filepath.Dir(m.File)
-		others := slices.DeleteFunc([]string{"../roster", ".", "../../../test/e2e"}, func(pkg string) bool { return pkg == own })
+		others := slices.DeleteFunc([]string{"../../coordinator/roster", "../../coordinator/fleet", "../../../test/e2e"}, func(pkg string) bool { return pkg == own })
 		m.Check(t, *mutateSkip, append([]string{own}, others...)...)
 	}
 }
