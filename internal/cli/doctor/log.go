@@ -52,6 +52,7 @@ func checkLog(config ship.Config) (findings []Finding) {
 		return append(findings, format.warn("the log has no lines to check", "Send a request through the cache. If none is logged, the cache writes elsewhere, or its logger is not running."))
 	case sample.Unclear != nil:
 		found, advice, _ := strings.Cut(sample.Unclear.Error(), "\n")
+		advice = strings.ReplaceAll(advice, "\n", "  ") // a newline would be shown escaped, as part of the flag
 		return append(findings, format.fail(found, strings.TrimSpace("Its lines wait until the shipper has that flag. "+advice)))
 	// Port scans leave a few bad lines in any log.
 	case 2*sample.Bad > lines:

@@ -8,19 +8,19 @@ import (
 	"testing"
 )
 
-// visit returns a line of nginx's stock format with X-Forwarded-For, after some replacements.
-func visit(oldAndNew ...string) string {
+// stockLine returns a line of nginx's stock format with X-Forwarded-For, after some replacements.
+func stockLine(oldAndNew ...string) string {
 	return strings.NewReplacer(oldAndNew...).Replace(plainRequest + ` "-"`)
 }
 
 var oddVisits = []string{
-	visit(`- - [`, `- evil.example [`), visit(`10 "-"`, `10 "evil.example"`), visit(`"curl"`, `"evil.example"`),
-	visit(`"curl" "-"`, `"curl" "evil.example"`), visit(`"curl"`, `"HIT"`), visit(`"curl" "-"`, `"curl" "HIT"`),
+	stockLine(`- - [`, `- evil.example [`), stockLine(`10 "-"`, `10 "evil.example"`), stockLine(`"curl"`, `"evil.example"`),
+	stockLine(`"curl" "-"`, `"curl" "evil.example"`), stockLine(`"curl"`, `"HIT"`), stockLine(`"curl" "-"`, `"curl" "HIT"`),
 }
 
 func TestOneOrdinaryLineEndsAnyRunOfOddHeaders(t *testing.T) {
 	for _, odd := range oddVisits {
-		s, ordinary := newTrickle(t, Rules{Counters: []string{"requests"}}), visit("curl", "curl/8")
+		s, ordinary := newTrickle(t, Rules{Counters: []string{"requests"}}), stockLine("curl", "curl/8")
 		s.add(30, ordinary)
 		for range 3 {
 			s.add(60, odd)
@@ -37,10 +37,10 @@ func TestOneOrdinaryLineEndsAnyRunOfOddHeaders(t *testing.T) {
 
 // A visitor can give its lines another shape, by asking for whole URLs.
 func TestAVisitorsShapeDoesNotOutlastIt(t *testing.T) {
-	s, ordinary := newTrickle(t, Rules{Counters: []string{"requests"}}), visit("curl", "curl/8")
+	s, ordinary := newTrickle(t, Rules{Counters: []string{"requests"}}), stockLine("curl", "curl/8")
 	s.add(30, ordinary)
-	s.add(26, visit("curl", "curl/8", " /a", " http://shop.example/a"))
-	s.add(3, visit("curl", "HIT", " /a", " http://shop.example/a"))
+	s.add(26, stockLine("curl", "curl/8", " /a", " http://shop.example/a"))
+	s.add(3, stockLine("curl", "HIT", " /a", " http://shop.example/a"))
 	s.add(1, ordinary)
 	if !maps.Equal(s.keys, map[string]uint64{"/a": 31, "shop.example/a": 29}) || s.marked > 0 {
 		t.Errorf("got %v, with %d marked", s.keys, s.marked)
