@@ -34,10 +34,11 @@ func (c *combinedLine) header(i int) headerSet {
 }
 
 // noteHeaders notes the places that the line of a served request shows to be headers'. A dash is
-// no proof in HTTP/1.0, in which health checks come with no host.
+// no proof in HTTP/1.0, in which health checks come with no host, nor in HTTP/3, in which nginx
+// may leave $http_host empty.
 func (p *Parser) noteHeaders(c *combinedLine) {
 	request := c.fields[c.request].text
-	needsHost := strings.Contains(request, " HTTP/") && !strings.Contains(request, " HTTP/1.0") && !strings.Contains(request, " HTTP/0.9")
+	needsHost := strings.HasSuffix(request, " HTTP/1.1") || strings.HasSuffix(request, " HTTP/2.0")
 	p.line.shown = userHeader
 	for i := c.agent - 1; c.agent > 0 && i <= c.agent+1; i++ {
 		if h := c.header(i); h != 0 {

@@ -49,7 +49,9 @@ func TestAVisitorsShapeDoesNotOutlastIt(t *testing.T) {
 
 func TestHealthChecksShowNoPlaceToBeAHeaders(t *testing.T) {
 	for _, end := range []string{`"-" "curl/8" "@"`, `"@" "-" "curl/8"`, `"-" "@" "curl/8"`} {
-		for _, check := range []*strings.Replacer{strings.NewReplacer("@", "-", "1.1", "1.0"), strings.NewReplacer("@", "10.0.0.7")} {
+		for _, check := range []*strings.Replacer{
+			strings.NewReplacer("@", "-", "1.1", "1.0"), strings.NewReplacer("@", "-", "1.1", "3.0"), strings.NewReplacer("@", "10.0.0.7"),
+		} {
 			s, line := newTrickle(t, Rules{}), strings.Replace(plainRequest, `"-" "curl"`, end, 1)+" cache=HIT"
 			for range 3 {
 				s.add(40, check.Replace(line))

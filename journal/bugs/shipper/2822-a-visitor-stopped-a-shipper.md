@@ -7,7 +7,7 @@ The other way round, `"$http_host"` in a header's place was dropped with no mark
 
 **Cause.** Lines were outvoted, and nothing asked what they prove. Only lines of the visitor's own shape could outvote its lines. A shipper judged only the first 12 MB that waited.
 
-**Fix.** A served line shows that a place is a header's if it has a space or a slash there, or a dash in a protocol that needs a host. One such line clears a whole run of names in that place, in a log that had settled. Until one has come, a name there is marked. Beyond 12 MB, a second parser reads on until the run ends.
+**Fix.** A served line shows that a place is a header's if it has a space or a slash there, or a dash in HTTP/1.1 or 2, which need a host. One such line clears a whole run of names in that place, in a log that had settled. Until one has come, a name there is marked. Beyond 12 MB, a second parser reads on until the run ends.
 
 | Not chosen | Why |
 | --- | --- |
