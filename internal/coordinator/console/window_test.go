@@ -69,6 +69,28 @@ func TestALinkADrawerAndADirectoryKeepBothEndsOfAWindow(t *testing.T) {
 	b.see("#ranking", "dir/key 25")
 	b.open(link.String())
 	b.see("#ranking", "key 38")
+
+	// By this browser's clock the window has yet to end.
+	b.prepare(`Date.now = () => 0`)
+	b.open(link.String())
+	b.see("#ranking", "key 38")
+}
+
+func TestAWindowThatHasNotEndedKeepsTheLastReportOfABranchThatIsAway(t *testing.T) {
+	t.Parallel()
+	b, fleet := openTab(t), launchtest.Start(t, launch.Spec{Branches: 2, Links: launch.NoLinks})
+	hour := time.Now().UTC().Truncate(time.Hour)
+	post(t, fleet.Branches[0].URL, "key\trequests\ndir/key\t300\n")
+	post(t, fleet.Branches[1].URL, "key\trequests\ndir/key\t121\n")
+	open := fleet.CoordinatorURLs[0] + "?by=requests&depth=1&since=" + hour.Format(time.RFC3339)
+	b.open(open + "&wait=1m")
+	b.see("#ranking", "dir/ 421")
+
+	fleet.Branches[1].Kill()
+	b.open(open + "&until=" + hour.Add(2*time.Hour).Format(time.RFC3339))
+	b.see("#verdict", "the ranking is proven")
+	b.see("#ranking", "421 421 certain")
+	b.see("#ranking-scope", " so far")
 }
 
 // Branches keep steps for two hours, so the earlier window of "the last hour, against the one before" loses its start at the next step.

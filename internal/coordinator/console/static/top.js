@@ -99,6 +99,18 @@ form.elements.sort.onchange = () => {
 };
 byId("more-fields").onclick = ({ currentTarget: button }) => (button.ariaExpanded = String(button.ariaExpanded !== "true"));
 
+// getSoFar asks about a window that has yet to end as about an open one, which has the same counts.
+// The coordinator is likelier to have reports on that, and those bound the branches that are away.
+async function getSoFar(values, signal) {
+  const end = Date.parse(values.until);
+  if (values.since && end > Date.now()) {
+    const answer = await get("top", { ...values, until: "" }, signal);
+    // The window may have ended meanwhile, or this browser's clock may be slow.
+    if (Object.values(answer.snapshots ?? {}).every((s) => Date.parse(s.taken_at) < end)) return { ...answer, until: values.until };
+  }
+  return get("top", values, signal);
+}
+
 // getTop asks a question. A rise needs the same times in both windows, and branches keep ever fewer of the
 // earlier one's. So a list or a link that has grown too old for its own times gets the narrowest that will do.
 async function getTop(values, signal) {
@@ -106,7 +118,7 @@ async function getTop(values, signal) {
   let refusal;
   for (const times of [{}, ...wider]) {
     try {
-      return await get("top", { ...values, ...times }, signal);
+      return await getSoFar({ ...values, ...times }, signal);
     } catch (error) {
       if (!(error instanceof Refused)) throw error;
       refusal ??= error;
