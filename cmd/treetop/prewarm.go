@@ -28,6 +28,8 @@ const listsAtOnce = 4
 // savedCounter shows that a key can be cached. Loading any other URL is useless, and may place an order.
 const savedCounter = "bytes_saved"
 
+const uncachedAdvice = "give --uncached and a --prefix that is safe to load"
+
 type prewarmCommand struct {
 	askingFlags
 	window                  windowFlags
@@ -91,6 +93,13 @@ func (p *prewarmCommand) run(cmd *cobra.Command) error {
 	defer c.Close()
 	if err := p.window.apply(cmd.Context(), c, &p.question, time.Now()); err != nil {
 		return err
+	}
+	if !p.uncached {
+		if fleet, err := c.Fleet(cmd.Context()); err != nil {
+			return err
+		} else if !slices.Contains(fleet.Counters, savedCounter) {
+			return usagef("this fleet does not count %s, so nothing says what a cache stores: %s", savedCounter, uncachedAdvice)
+		}
 	}
 	scopes, err := p.scopes(cmd.Context(), c)
 	if err != nil {
@@ -184,7 +193,7 @@ func (p *prewarmCommand) list(ctx context.Context, c *client.Client, where []str
 		}
 		list := p.urlsIn(a)
 		if len(list.urls) == 0 && list.uncached > 0 && a.PartlyCounted[savedCounter].Never > 0 {
-			return list, errors.New("the logs do not say what was served from a cache: log the cache's status, or give --uncached and a --prefix that is safe to load")
+			return list, errors.New("the logs do not say what was served from a cache: log the cache's status, or " + uncachedAdvice)
 		}
 		if len(list.urls) == p.question.K || len(a.Items) < q.K || q.K == largestK {
 			return list, nil
@@ -227,6 +236,9 @@ func (p *prewarmCommand) write(cmd *cobra.Command, value string, found urlList) 
 	}
 	if found.uncached > 0 {
 		cmd.PrintErrf("%s: left out %s that no cache has served from its store\n", display.Safe(value), counted(found.uncached, "URL", "URLs"))
+	}
+	for _, note := range display.CoverageNotes(a.Coverage, a.Branches, time.Now()) {
+		cmd.PrintErrln(display.Safe(value + ": " + note))
 	}
 	if a.Status != client.Exact {
 		cmd.PrintErrln(display.Safe(value + ": " + display.Verdict(a, time.Now())))

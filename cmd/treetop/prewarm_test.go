@@ -16,7 +16,7 @@ import (
 func TestPrewarmListsEachRegionsURLs(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/v1/top" {
-			fmt.Fprint(w, `{"branches": [{"name": "a", "labels": {"Region": "north"}}, {"name": "b", "labels": {"Region": "north"}}, {"name": "c", "labels": {"Region": "../south"}}]}`)
+			fmt.Fprint(w, `{"counters": ["bytes_saved"], "branches": [{"name": "a", "labels": {"Region": "north"}}, {"name": "b", "labels": {"Region": "north"}}, {"name": "c", "labels": {"Region": "../south"}}]}`)
 			return
 		}
 		// The first key shows which branches were asked for.
@@ -51,5 +51,38 @@ func TestPrewarmListsEachRegionsURLs(t *testing.T) {
 	runAsking(t.Context(), "prewarm", "--dir", dir)
 	if list, err := os.ReadFile(filepath.Join(dir, "..%2Fsouth.txt")); string(list) != "https://shop.example/?Region=../south\n" {
 		t.Errorf("the file has %q: %v", list, err)
+	}
+}
+
+func TestPrewarmSaysWhatItsCountsLack(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, map[string]string{
+			"/v1/branches": `{"branches": [{"name": "truro", "labels": {"region": "west"}}]}`,
+			"/v1/fleet":    `{"counters": ["requests", "bytes_saved"]}`,
+			"/v1/top": `{"status": "exact", "branches": 1, "removed": [{"branch": "ryde"}],
+				"written_off": [{"branch": "truro", "until": "2027-01-04T09:00:00Z"}]}`,
+		}[r.URL.Path])
+	}))
+	defer server.Close()
+	code, out, errs := runAsking(t.Context(), "prewarm", "--server", server.URL)
+	if code != 0 || out != "" || !strings.Contains(errs, "west: Counts were lost and written off at 1 of 1 branch (truro") || !strings.Contains(errs, "(ryde)") {
+		t.Errorf("it gave %d, %q and %q", code, out, errs)
+	}
+}
+
+func TestPrewarmNamesItsFlagInAFleetThatDoesNotCountSavedBytes(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, map[string]string{
+			"/v1/branches": `{"branches": [{"name": "truro", "labels": {"region": "west"}}]}`,
+			"/v1/fleet":    `{"counters": ["requests", "views"]}`,
+			"/v1/top":      `{"status": "exact", "branches": 1, "items": [{"key": "shop.example/a"}]}`,
+		}[r.URL.Path])
+	}))
+	defer server.Close()
+	if code, _, errs := runAsking(t.Context(), "prewarm", "--server", server.URL); code != 2 || !strings.Contains(errs, "give --uncached") {
+		t.Errorf("it gave %d and %q", code, errs)
+	}
+	if code, out, errs := runAsking(t.Context(), "prewarm", "--uncached", "--server", server.URL); code != 0 || out != "west\thttps://shop.example/a\n" {
+		t.Errorf("with --uncached it gave %d, %q and %q", code, out, errs)
 	}
 }

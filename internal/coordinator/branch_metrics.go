@@ -45,7 +45,7 @@ func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error 
 		// These series have no age beside them, so an old answer must not pass for the present.
 		stale := state.failure != nil && n.ageSeconds(state) > staleAfter*n.config.StandingEvery.Seconds()
 		if t := state.traffic; t != nil && !stale && n.ledger.Outdated() == nil {
-			series, answers[s.name] = series+len(t.Groups)*(5+len(n.config.Counters)), t
+			series, answers[s.name] = series+len(t.Groups)*(6+len(n.config.Counters)), t
 		}
 	}
 	return scrape(w, r, series, func(gauge gauger) {

@@ -77,9 +77,13 @@ const namedSources = 100
 
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
-	const ofQuestion, ofKey = 17 + namedMissing, 6
-	counters := q.Also.With(q.Selection.Counter).Len()
-	return ofQuestion + 2*namedSources*len(q.sources) + counters + cmp.Or(q.Rises, q.K)*(ofKey+2*counters)
+	const ofQuestion, ofComparison, ofKey = 19 + namedMissing, 5, 6
+	columns := q.Also.With(q.Selection.Counter)
+	series := ofQuestion + 2*namedSources*len(q.sources) + columns.Counters().Len()
+	if columns.Has(item.Before) {
+		series += ofComparison
+	}
+	return series + cmp.Or(q.Rises, q.K)*(ofKey+2*columns.Len())
 }
 
 // A gauger adds a gauge to a scrape.

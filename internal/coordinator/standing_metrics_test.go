@@ -3,11 +3,15 @@ package coordinator
 import (
 	"math/big"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -49,6 +53,35 @@ func TestTokensStayOutOfLabels(t *testing.T) {
 		seen[label] = true
 		if label != key && maskTokens(item.Secret{}, label) == label {
 			t.Errorf("a visitor can ask for %s, and so make two series alike", label)
+		}
+	}
+}
+
+func TestMostSeriesIsEnoughForAnAnswerWithEverything(t *testing.T) {
+	one, half := client.Count(1), 0.5
+	bounds := client.Bounds{Lower: one, Upper: &one}
+	for _, before := range []*client.Earlier{nil, {}} {
+		q := &question{}
+		q.K, q.Also = 1, q.Also.With(1)
+		if before != nil {
+			q.Also = q.Also.With(item.Before)
+		}
+		a := &client.Answer{
+			By: "requests", Branches: 100, Answered: &client.Turnout{}, Missing: make([]client.Missing, 100),
+			TrafficIsEstimate: true, Since: &time.Time{}, Before: before,
+			Items: []client.Item{{
+				Also:     map[string]client.Bounds{"misses": bounds},
+				Answered: &client.Answered{HitRatio: &half, ByteHitRatio: &half}, AmongAnswered: &bounds,
+			}},
+		}
+		if before != nil {
+			a.Items[0].Before = &bounds
+		}
+		a.PartlyCounted = map[string]client.PartialCount{"requests": {}, "misses": {}}
+		series := 2 // up and age_seconds
+		collectAnswer(&engine.Answer{Answer: a}, func(*prometheus.Desc, float64, ...string) { series++ }, strings.Clone)
+		if most := mostSeries(q); series != most {
+			t.Errorf("with the earlier window %v there are %d series, and room for %d", before, series, most)
 		}
 	}
 }

@@ -104,9 +104,9 @@ func withComparison(rows [][]string, a *client.Answer) [][]string {
 		return rows
 	}
 	rows[0] = append(rows[0], "now_lower", "now_upper", "before_lower", "before_upper", "before_since", "before_until",
-		"before_partly_counted", "before_late_start", "before_bytes_served", "before_written_off")
+		"before_partly_counted", "before_late_start", "before_bytes_served")
 	earlier := earlierCoverage(a.Before)
-	common := []string{stamp(&a.Before.Since), stamp(&a.Before.Until), coverageCells(earlier)[0], lateCell(earlier), servedCell(earlier), writtenOffCell(earlier)}
+	common := []string{stamp(&a.Before.Since), stamp(&a.Before.Until), coverageCells(earlier)[0], lateCell(earlier), servedCell(earlier)}
 	for i := 1; i < len(rows); i++ {
 		own := make([]string, 4)
 		if i <= len(a.Items) {
@@ -114,6 +114,18 @@ func withComparison(rows [][]string, a *client.Answer) [][]string {
 			own = []string{decimal(&now.Lower), decimal(now.Upper), decimal(&before.Lower), decimal(before.Upper)}
 		}
 		rows[i] = slices.Concat(rows[i], own, common)
+	}
+	return rows
+}
+
+// withEarlierLosses ends the rows of a comparison with the branches that have a loss in its earlier window.
+func withEarlierLosses(rows [][]string, before *client.Earlier) [][]string {
+	if before == nil {
+		return rows
+	}
+	rows[0] = append(rows[0], "before_written_off")
+	for i := 1; i < len(rows); i++ {
+		rows[i] = append(rows[i], writtenOffCell(earlierCoverage(before)))
 	}
 	return rows
 }

@@ -162,5 +162,6 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 		rows = append(rows, append(make([]string, 6), common...))
 	}
 	rows = withCaveats(withAlso(rows, a, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
-	return withLastColumns(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
+	rows = withLastColumns(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
+	return withEarlierLosses(rows, a.Before)
 }

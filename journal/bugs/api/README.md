@@ -52,3 +52,5 @@
 | [2764](2764-a-removed-shop-lowered-past-totals.md) | A removed shop lowered past totals with no word |
 | [2741](2741-two-estimates-of-what-is-missing.md) | Two estimates of what is missing |
 | [2743](2743-the-console-showed-old-state-as-present.md) | The console showed old state as present, and lost its reader's place |
+| [2840](2840-a-link-lost-the-report-of-a-missing-branch.md) | A link lost the last report of a branch that was away |
+| [2841](2841-outputs-that-the-new-notes-missed-or-moved.md) | Outputs that the new notes missed or moved |
