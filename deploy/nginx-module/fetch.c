@@ -107,8 +107,20 @@ stream_init(void *data)
     return rc;
 }
 
+/* Only a closed upstream is looked for, so a request of many slices does not search at each. */
+static ngx_flag_t
+is_watched(const ngx_http_upstream_t *u, const treetop_fetch_t *list)
+{
+    for (; u->cleanup == NULL && list; list = list->next) {
+        if (list->u == u) {
+            return 1;
+        }
+    }
+    return u->input_filter_init == pipe_init || u->input_filter_init == stream_init;
+}
+
 /*
- * Adds the fetch whose headers r is about to send to a list, unless it is there already.
+ * Adds the fetch whose headers r has just read to a list, unless it is there already.
  * The filter is wrapped only after its init has run, since that may choose another.
  */
 ngx_int_t
@@ -117,7 +129,7 @@ treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list)
     ngx_http_upstream_t *u = r->upstream;
     treetop_fetch_t *f;
 
-    if (u->input_filter_init == pipe_init || u->input_filter_init == stream_init) {
+    if (is_watched(u, *list)) {
         return NGX_OK;
     }
     f = ngx_pcalloc(r->pool, sizeof(treetop_fetch_t));

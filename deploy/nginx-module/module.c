@@ -24,14 +24,34 @@ treetop_is_counted(ngx_http_request_t *r)
     return conf->count;
 }
 
+/*
+ * Some modules, such as nchan, make requests of their own, with no socket. Such a one may be a copy
+ * of a client's request, which shares its modules' contexts and ends before or after it.
+ */
+static ngx_flag_t
+has_client(const ngx_http_request_t *r)
+{
+    return r->connection->fd != (ngx_socket_t) -1;
+}
+
 /* Every reply passes here first, that of a subrequest too, whether or not it is ever finished. */
 static ngx_int_t
 header_filter(ngx_http_request_t *r)
 {
-    if (is_on) {
+    if (has_client(r)) {
         treetop_request_reply(r);
     }
     return next_header_filter(r);
+}
+
+/* After a redirect, this comes before another upstream can take the earlier one's place. */
+static ngx_int_t
+preaccess_handler(ngx_http_request_t *r)
+{
+    if (is_on && has_client(r)) {
+        treetop_request_note_dropped_reply(r);
+    }
+    return NGX_DECLINED;
 }
 
 static ngx_int_t
@@ -43,6 +63,10 @@ log_handler(ngx_http_request_t *r)
     return NGX_OK;
 }
 
+/*
+ * The filter goes in here, and not as the master reads its settings. A refused reload leaves the
+ * master with the filters of the refused settings, whose code it has unloaded.
+ */
 static ngx_int_t
 start_process(ngx_cycle_t *cycle)
 {
@@ -50,6 +74,8 @@ start_process(ngx_cycle_t *cycle)
 
     is_on = conf && conf->spool && ngx_process != NGX_PROCESS_HELPER;
     if (is_on) {
+        next_header_filter = ngx_http_top_header_filter;
+        ngx_http_top_header_filter = header_filter;
         treetop_spool_start(conf->spool, conf->lost, cycle->log);
         treetop_requests_start(cycle->log);
     }
@@ -79,17 +105,17 @@ exit_process(ngx_cycle_t *cycle)
 }
 
 static ngx_int_t
-install_hooks(ngx_conf_t *cf)
+add_handlers(ngx_conf_t *cf)
 {
     ngx_http_core_main_conf_t *core = ngx_http_conf_get_module_main_conf(cf, ngx_http_core_module);
-    ngx_http_handler_pt *handler = ngx_array_push(&core->phases[NGX_HTTP_LOG_PHASE].handlers);
+    ngx_http_handler_pt *first = ngx_array_push(&core->phases[NGX_HTTP_PREACCESS_PHASE].handlers);
+    ngx_http_handler_pt *last = ngx_array_push(&core->phases[NGX_HTTP_LOG_PHASE].handlers);
 
-    if (handler == NULL) {
+    if (first == NULL || last == NULL) {
         return NGX_ERROR;
     }
-    *handler = log_handler;
-    next_header_filter = ngx_http_top_header_filter;
-    ngx_http_top_header_filter = header_filter;
+    *first = preaccess_handler;
+    *last = log_handler;
     return NGX_OK;
 }
 
@@ -163,7 +189,7 @@ static ngx_command_t commands[] = {
 };
 
 static ngx_http_module_t context = {
-    .postconfiguration = install_hooks,
+    .postconfiguration = add_handlers,
     .create_main_conf = create_main_conf,
     .create_loc_conf = create_loc_conf,
     .merge_loc_conf = merge_loc_conf,

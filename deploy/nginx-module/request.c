@@ -14,6 +14,8 @@ typedef struct {
     const ngx_http_upstream_t *u;
     const char *source;
     off_t cached; /* the size of its body, if that comes from the cache */
+    ngx_uint_t status;
+    ngx_flag_t counted; /* whether the block that gave it is */
 } reply_t;
 
 /* A client's request. It lives in that request's pool, as all its subrequests do. */
@@ -164,10 +166,11 @@ write_line(request_t *t, ngx_uint_t status)
     const ngx_http_core_srv_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_core_module);
     const ngx_str_t *host = r->headers_in.server.len ? &r->headers_in.server : &server->server_name;
     size_t size = LINE_ROOM + 4 * (r->method_name.len + host->len + r->unparsed_uri.len);
+    ngx_flag_t counted = t->reply.r ? t->reply.counted : treetop_is_counted(r);
     off_t fetched = treetop_fetched(t->fetches) - t->reported;
 
     fetched = ngx_max(fetched, 0);
-    if ((!t->ended && fetched == 0) || (t->reported == 0 && !treetop_is_counted(r))) {
+    if ((!t->ended && fetched == 0) || (t->reported == 0 && !counted)) {
         return;
     }
     if (size > sizeof(small)) {
@@ -199,6 +202,13 @@ status_of(const ngx_http_request_t *r)
     return r->err_status ? r->err_status : r->headers_out.status;
 }
 
+/* A post_action takes the request over after its reply, and sets a status that is never sent. */
+static ngx_uint_t
+last_status(const request_t *t)
+{
+    return t->r->post_action ? t->reply.status : status_of(t->r);
+}
+
 static ngx_flag_t
 has_status_of_a_hit(const ngx_http_upstream_t *u)
 {
@@ -225,6 +235,25 @@ is_from_upstream(const ngx_http_upstream_t *u)
            && !u->header_sent;
 }
 
+/* nginx has read a reply's headers, and dropped it for an error_page or an X-Accel-Redirect. */
+static ngx_flag_t
+has_dropped_reply(const ngx_http_upstream_t *u)
+{
+    return !has_status_of_a_hit(u) && u->cleanup == NULL && u->state
+           && u->state->header_time != (ngx_msec_t) -1 && !u->header_sent;
+}
+
+/* Counts the part of such a reply's body that came with its headers. */
+void
+treetop_request_note_dropped_reply(ngx_http_request_t *r)
+{
+    request_t *t = r->upstream && has_dropped_reply(r->upstream) ? find_or_add(r) : NULL;
+
+    if (t && treetop_fetch_watch(r, &t->fetches) != NGX_OK) {
+        treetop_spool_lose(NGX_ENOMEM);
+    }
+}
+
 /* Notes where the reply comes from whose headers a request or a subrequest is about to send. */
 void
 treetop_request_reply(ngx_http_request_t *r)
@@ -236,12 +265,19 @@ treetop_request_reply(ngx_http_request_t *r)
     if (t == NULL) {
         return;
     }
+    treetop_request_note_dropped_reply(r);
     reply = r == r->main ? &t->reply : &t->part;
     if (reply->r == r) { /* a filter has refused the earlier reply, and this is the error page */
         t->cached -= reply->cached;
         u = u == reply->u ? NULL : u;
     }
-    *reply = (reply_t){.r = r, .u = r->upstream, .source = miss_or_own(r)};
+    *reply = (reply_t){
+        .r = r,
+        .u = r->upstream,
+        .source = miss_or_own(r),
+        .status = status_of(r),
+        .counted = treetop_is_counted(r),
+    };
 
     if (u && is_from_cache(r, u)) {
         reply->source = "hit";
@@ -261,7 +297,7 @@ treetop_request_end(ngx_http_request_t *r)
 
     if (t && !t->ended) {
         t->ended = 1;
-        write_line(t, status_of(r));
+        write_line(t, last_status(t));
     }
 }
 
@@ -304,7 +340,7 @@ treetop_requests_cut_off(void)
 
         if (!t->ended) {
             t->ended = 1;
-            write_line(t, t->r->connection->sent ? status_of(t->r) : 0);
+            write_line(t, t->r->connection->sent ? last_status(t) : 0);
         }
     }
 }

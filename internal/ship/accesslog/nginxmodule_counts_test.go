@@ -406,3 +406,38 @@ func TestTheModuleSaysWhyAReplyWasFetched(t *testing.T) {
 		}
 	}
 }
+
+func TestAPostActionLeavesItsRequestAsItWas(t *testing.T) {
+	t.Parallel()
+	for name, action := range map[string]string{
+		"it fails":       "proxy_pass http://" + replyAtOnce(t, "HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n\r\n") + ";",
+		"it is left out": "treetop_count off; return 204;",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newModuleSite(t, "location = /after { "+action+" } location = /a { post_action /after; WEB; }")
+			get("/a", 2)(s.visit)
+			s.expectCounts("/a", counted{requests: 2, hits: 1, missed: object, saved: object})
+		})
+	}
+}
+
+func TestAReplyThatNginxReplacesCountsWhatWasRead(t *testing.T) {
+	t.Parallel()
+	const intercept = "proxy_intercept_errors on; error_page 404 =200 "
+	for name, c := range map[string]struct {
+		status, location string
+		missed           uint64
+	}{
+		"by its own page":     {"404 Not Found", intercept + "/own/nginx.conf;", 777},
+		"by a named block":    {"404 Not Found", intercept + "@own;", 777},
+		"by another fetch":    {"404 Not Found", intercept + "/b;", 777 + object},
+		"by X-Accel-Redirect": {"200 OK\r\nX-Accel-Redirect: /b", "", 777 + object},
+	} {
+		t.Run(name, func(t *testing.T) {
+			origin := replyAtOnce(t, "HTTP/1.1 "+c.status+"\r\nContent-Length: 777\r\n\r\n"+strings.Repeat("x", 777))
+			s := newModuleSite(t, "location = /b { WEB; } location /own/ { alias DIR/; } "+c.location+"proxy_pass http://"+origin+";")
+			get("/a", 1)(s.visit)
+			s.expectCounts("/a", counted{requests: 1, missed: c.missed})
+		})
+	}
+}

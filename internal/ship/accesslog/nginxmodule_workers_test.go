@@ -251,3 +251,26 @@ func (v visit) awaitFile(name string, there bool) {
 		return nil
 	})
 }
+
+// nginx refuses a log that it cannot open only after it has loaded the new settings' modules.
+func TestAWorkerThatStartsAfterARefusedReloadCounts(t *testing.T) {
+	t.Parallel()
+	for name, load := range map[string]string{"an upgrade of the module": "load_module DIR/new.so;", "its removal": ""} {
+		t.Run(name, func(t *testing.T) {
+			s := newModuleSite(t, "WEB;")
+			module, err := os.ReadFile(cachetest.NginxModule(t))
+			s.check(errors.Join(err, os.WriteFile(s.Dir+"/new.so", module, 0o644)))
+			old := s.worker(0)
+			s.Write("nginx.conf", load+"daemon off; pid DIR/pid; error_log DIR/opened; events {} http { access_log DIR/absent/log; }")
+			s.signal(syscall.SIGHUP)
+			cachetest.Eventually(t, func() error {
+				_, err := os.Stat(s.Dir + "/opened")
+				return err
+			})
+			s.check(syscall.Kill(old, syscall.SIGKILL))
+			s.worker(old)
+			get("/a", 2)(s.visit)
+			s.expectCounts("/a", counted{requests: 2, hits: 1, missed: object, saved: object})
+		})
+	}
+}
