@@ -408,3 +408,26 @@ func TestALossThatAWatcherRecordedIsAGapAfterTheUpgrade(t *testing.T) {
 	s.must(s.machine().Setup(t.Context(), "nginx"))
 	eventually(t, func() error { return s.compare(before, client.Incomplete) })
 }
+
+func TestASecondSetUpIsAGapThoughThatOfTheRemovalWasAccepted(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "nginx")
+	s.open()
+	before := s.serve("before", 20)
+	s.expectCounted(before)
+	s.must(s.machine().Remove(t.Context(), "nginx"))
+	s.awaitClosed(s.spool)
+	s.start(s.shipper)
+	eventually(t, func() error { return s.compare(before, client.Incomplete) })
+	s.stop(s.shipper)
+	eventually(t, func() error {
+		said, err := s.command([]string{s.binary, "accept-loss", "--gaps", "--reason", "removed", "--server", "http://" + s.host + ":7170"}).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, said)
+		}
+		return s.compare(before, client.Exact)
+	})
+	s.serve("lost", 50)
+	s.must(s.machine().Setup(t.Context(), "nginx"))
+	s.expectGap()
+}

@@ -107,6 +107,13 @@ func TestADeletedSpoolIsMadeAgainBeforeARotation(t *testing.T) {
 	}
 }
 
+// nginx does not start without that folder.
+func TestTheKeeperCanStartToMakeADeletedFolderAgain(t *testing.T) {
+	if !strings.Contains(read(t, "systemd/treetop-spool@.service"), "\nReadWritePaths=-/var/spool/treetop\n") {
+		t.Error("the keeper's unit needs the folder that it is to make")
+	}
+}
+
 func TestAnUpgradeLetsEachFollowerSeeProcesses(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

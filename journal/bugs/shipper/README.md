@@ -266,3 +266,8 @@
 | [2503](2503-a-keeper-that-starts-shut-out-records-no-loss.md) | A keeper that starts shut out records no loss |
 | [2601](2601-a-long-download-passed-for-no-traffic.md) | A long download passed for no traffic |
 | [2702](2702-a-copy-with-no-times.md) | A copy of a log with no times counted twice |
+| [2860](2860-the-module-took-nchans-copy-for-the-request.md) | nginx's module took nchan's copy for the request |
+| [2861](2861-a-refused-reload-broke-later-workers.md) | A refused reload broke later workers |
+| [2862](2862-a-post-action-hid-its-request.md) | A `post_action` hid its request |
+| [2863](2863-a-replaced-reply-fetched-nothing.md) | A reply that nginx replaced fetched nothing |
+| [2864](2864-a-deleted-folder-kept-nginx-from-starting.md) | A deleted folder kept nginx from starting |
