@@ -5,12 +5,12 @@ A model that had written none of it read the module beside nginx 1.22.1, and dro
 | What | How much | Result |
 | --- | --- | --- |
 | The same requests to an nginx with the module and one without, held against what the origin sent and the client got | 3,972 requests before the mends and 3,603 after, in about 60 blocks: slices, includes, filters, redirects, updates, threads, Lua, njs, echo, srcache, nchan | 2860, 2862 and 2863. No reply was changed by the module. |
-| An nginx built with AddressSanitizer and `NGX_DEBUG_PALLOC`, so that it sees within pools, with clients that leave, pipelining, HTTP/2, reloads and reopenings | 33,000 requests with the mends | No report, and no line missing or twice, in the requests of HTTP/1. Those of HTTP/2 were not counted. nchan was left out, since nginx's charset filter also reads its freed copies. |
+| An nginx built with AddressSanitizer and `NGX_DEBUG_PALLOC`, so that it sees within pools, with clients that leave, pipelining, HTTP/2, reloads and reopenings | 27,757 requests with the mends | No report, and no line missing or twice, in the requests of HTTP/1. Those of HTTP/2 were not counted. nchan was left out, since nginx's charset filter also reads its freed copies. |
 | A worker's memory and files | 300,000 requests | Neither grew. |
 | A reload that nginx refuses, and then a killed worker | 3 kinds | 2861 |
 | A full ext4 under the spool and the outbox, with restarts | 125,000 requests, and then 46,000 that use up the reserve | Exact, and then a gap |
-| systemd and apt, at about 450 requests a second: the upgrade from `e805e1da`, reloads, rotations, restarts, `USR2`, nginx and the module up and down, pauses, kills, reboots | 16 steps | Each exact, with the client's count |
-| The same: each package removed or purged, and a deleted spool or folder | 7 steps | nginx started after each but 2864. Each loss became a gap. |
+| systemd and apt, at about 450 requests a second: the upgrade from `e805e1da`, reloads, rotations, restarts, `USR2`, nginx and the module up and down, pauses, kills, reboots | 17 steps | Each exact, with the client's count |
+| The same: each package removed or purged, and a deleted spool or folder | 8 steps | nginx started after each but 2864. Each loss became a gap. |
 
 ## What stays as nginx has it
 
