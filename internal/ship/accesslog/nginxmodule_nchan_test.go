@@ -44,7 +44,9 @@ func TestARequestThatNchanCopiesHasItsOwnLine(t *testing.T) {
 		reply, err := http.Post("http://"+cache.Address+"/publish", "text/plain", strings.NewReader(message))
 		if err != nil {
 			return err
-		} else if reply.Body.Close(); reply.StatusCode != http.StatusCreated {
+		}
+		defer reply.Body.Close()
+		if reply.StatusCode != http.StatusCreated {
 			return fmt.Errorf("nobody has subscribed: %s", reply.Status)
 		}
 		return nil
