@@ -104,3 +104,4 @@
 | [2510](2510-testing-the-last-mends.md) | Seven models found 39 bugs, of which mends had caused 7. The last check of the promises saw no loss or wrong answer. | |
 | [2820](2820-testing-layouts-and-waits.md) | A model tested how logs are read, with seven real servers. Six bugs, of which one stays open. | |
 | [2842](2842-answers-and-headquarters.md) | Answers, the console and the coordinator: no false exact answer, and five lesser faults, all mended. | |
+| [2865](2865-breaking-nginxs-module.md) | A model tried to break nginx's module and its packages, and found five bugs. | |

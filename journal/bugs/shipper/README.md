@@ -271,3 +271,8 @@
 | [2823](2823-a-visitor-named-a-field-in-json.md) | A visitor named a field in JSON |
 | [2824](2824-fields-were-passed-over-with-no-doubt.md) | Fields were passed over with no doubt |
 | [2825](2825-waiting-lines-were-checked-only-at-a-start.md) | Waiting lines were checked only at a start |
+| [2860](2860-the-module-took-nchans-copy-for-the-request.md) | nginx's module took nchan's copy for the request |
+| [2861](2861-a-refused-reload-broke-later-workers.md) | A refused reload broke later workers |
+| [2862](2862-a-post-action-hid-its-request.md) | A `post_action` hid its request |
+| [2863](2863-a-replaced-reply-fetched-nothing.md) | A reply that nginx replaced fetched nothing |
+| [2864](2864-a-deleted-folder-kept-nginx-from-starting.md) | A deleted folder kept nginx from starting |
