@@ -193,11 +193,16 @@ func (f *feeds) remove(name string) error {
 	return nil
 }
 
-// retireWaiting takes away a feed if it waits. A run with --once is a feed only for that time.
+// retireWaiting ends a feed's wait. A run with --once is a feed only for that time, so the feed goes
+// too, unless it may have caught up before: that was a shipper which is still expected.
 func (f *feeds) retireWaiting(id feedID) error {
 	f.mu.Lock()
-	if f.byID[id].waits {
-		delete(f.byID, id)
+	if one := f.byID[id]; one.waits {
+		one.waits, one.problem = false, ""
+		f.byID[id] = one
+		if one.passed == 0 && one.restored == 0 {
+			delete(f.byID, id)
+		}
 		f.changes++
 	}
 	f.mu.Unlock()

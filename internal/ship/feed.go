@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -99,23 +98,36 @@ func (s *shipper) report(ctx context.Context) {
 	}
 }
 
-// concludeOnce makes a run with Once a feed if it has ended for lack of a flag, and takes that feed
-// away when a later run has got through. It returns the run's error.
-func (s *shipper) concludeOnce(ctx context.Context, err error) error {
-	sender := s.outbox.current().Sender
-	if isWait(err) {
-		if failure := s.Client.ReportWaitingFeed(ctx, s.Name, sender, firstLine(err)); failure != nil {
-			return errors.Join(err, failure)
-		}
-		return fmt.Errorf("%w. Answers list the branch until this log is shipped, or you run 'treetop retire-feed %s'", err, s.Name)
-	} else if err == nil && slices.Contains(s.told.Load().Waiting, sender) {
-		return s.Client.RetireWaitingFeed(ctx, s.Name, sender)
+// reportRefusal has the branch await the log of a shipper that is ending for what only a person can
+// mend, as it does while one waits for a flag. It returns the shipper's error.
+func reportRefusal(ctx context.Context, config Config, sender string, err error) error {
+	if !isFinal(err) && !isWait(err) || errors.As(err, new(stray)) {
+		return err
 	}
-	return err
+	ctx, cancel := context.WithTimeout(ctx, client.FeedEvery)
+	defer cancel()
+	if config.Client.ReportWaitingFeed(ctx, config.Name, sender, firstLine(err)) != nil {
+		return err // the next start tries again
+	}
+	return fmt.Errorf("%w. Answers list the branch until this log is shipped, or you run 'treetop retire-feed %s'", err, config.Name)
 }
 
-// keepReporting reports until stop is called. If the shipper is stopping for an error, stop reports that.
-func (s *shipper) keepReporting(ctx context.Context) (stop func(error)) {
+// dropFormerNames ends the waits that refusals have left under them. Call it when the shipper has caught up.
+func (s *shipper) dropFormerNames(ctx context.Context) error {
+	st := s.outbox.current()
+	if len(st.FormerNames) == 0 {
+		return nil
+	}
+	for _, name := range st.FormerNames {
+		if err := s.Client.RetireWaitingFeed(ctx, name, st.Sender); err != nil {
+			return err
+		}
+	}
+	return s.outbox.update(func(next *sending) { next.FormerNames = nil })
+}
+
+// keepReporting reports until stop is called.
+func (s *shipper) keepReporting(ctx context.Context) (stop func()) {
 	running, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -129,12 +141,8 @@ func (s *shipper) keepReporting(ctx context.Context) (stop func(error)) {
 			s.report(running)
 		}
 	})
-	return func(why error) {
+	return func() {
 		cancel()
 		group.Wait()
-		if why != nil {
-			s.feed.hinder(why.Error())
-			s.report(ctx)
-		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -61,9 +62,10 @@ func openOutbox(config Config) (*outbox, error) {
 		return nil, err
 	}
 	o := &outbox{codec: newCodec(), dir: config.Dir, limit: cmp.Or(config.OutboxBytes, DefaultOutboxBytes), folder: folder, added: make(chan struct{}, 1)}
-	err = o.lock()
-	if err == nil {
+	if err = o.lock(); err == nil {
 		err = o.load(config)
+	} else if !isClaimed(config.Log) { // or else this is a second start, and the first has the lines
+		err = refusal{err}
 	}
 	if err != nil {
 		o.close()
@@ -92,11 +94,16 @@ func (o *outbox) close() {
 
 func newProducer(name string) string { return name + "." + strings.ToLower(rand.Text()[:8]) }
 
+// senderOf returns the Sender of a new outbox.
+func senderOf(log string) string {
+	path, _ := filepath.Abs(log)
+	return fmt.Sprintf("%08x", uint32(xxh3.HashString(path)))
+}
+
 // newState has only a producer's first batch, which holds no lines and is not stored.
 func newState(config Config) state {
-	path, _ := filepath.Abs(config.Log)
 	return state{
-		Version: outboxVersion, Sender: fmt.Sprintf("%08x", uint32(xxh3.HashString(path))), NeedsApart: true,
+		Version: outboxVersion, Sender: senderOf(config.Log), NeedsApart: true,
 		sending: sending{Producer: newProducer(config.Name), Offered: 1}, Last: 1,
 	}
 }
@@ -124,8 +131,8 @@ func (o *outbox) load(config Config) (err error) {
 	} else if err != nil {
 		return err
 	}
-	if name := nameOf(o.state.Producer); name != config.Name {
-		return fmt.Errorf("it is of the log named %q, not %q: give each log a folder of its own", name, config.Name)
+	if err := o.keepToLog(config, old != ""); err != nil {
+		return err
 	}
 	if err := o.dropUncommitted(); err != nil {
 		return err
@@ -142,6 +149,24 @@ func (o *outbox) load(config Config) (err error) {
 		_ = errors.Join(syncData(parent), parent.Close()) // it need not be ours to sync
 	}
 	return errors.Join(os.RemoveAll(filepath.Join(o.dir, oldFile)), os.RemoveAll(filepath.Join(o.dir, branchFile)))
+}
+
+// keepToLog refuses another name than the outbox's. But one that has sent nothing takes a new name
+// for the same log, as after a clash of names: a spool no longer has the lines that it has read.
+func (o *outbox) keepToLog(config Config, isOld bool) error {
+	st, name := &o.state, nameOf(o.state.Producer)
+	if name == config.Name {
+		return nil
+	}
+	err := fmt.Errorf("it is of the log named %q, not %q: give each log a folder of its own", name, config.Name)
+	if st.Sender != senderOf(config.Log) {
+		return refusal{err}
+	} else if isOld || st.Others != nil || st.Offered > 1 || st.TookOver != 0 {
+		return err // the branch knows this log by the outbox's name
+	}
+	st.FormerNames = slices.DeleteFunc(append(st.FormerNames, name), func(former string) bool { return former == config.Name })
+	st.Producer = newProducer(config.Name)
+	return nil
 }
 
 // dropUncommitted lists the segments, and cuts off what the state does not name.

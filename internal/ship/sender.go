@@ -42,6 +42,9 @@ func (s *sender) run(ctx context.Context, read <-chan struct{}) error {
 	for finished := false; ; {
 		reachedEnd := s.reader.reachedEnd.Load()
 		err := s.flush(ctx)
+		if err == nil && reachedEnd != nil {
+			err = s.dropFormerNames(ctx)
+		}
 		added, pause := s.outbox.added, pollEvery
 		switch {
 		case ctx.Err() != nil:
@@ -138,7 +141,7 @@ func (s *sender) ask(ctx context.Context) (client.Namesakes, error) {
 	if err != nil {
 		return branch, err
 	}
-	if err := s.keepToBranch(branch.Branch); err != nil {
+	if err := s.keepToBranch(branch); err != nil {
 		return branch, err
 	}
 	if unknown := lacking(branch.Counters, s.Rules.Counters); len(unknown) == len(s.Rules.Counters) || len(unknown) > 0 && !s.Optional {

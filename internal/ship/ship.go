@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,9 +90,15 @@ type Config struct {
 }
 
 // A refusal is an error that stops the shipper, because only a person can mend it.
+// Its branch then awaits the log: see reportRefusal.
 type refusal struct{ error }
 
-func isFinal(err error) bool { return client.Permanent(err) || errors.As(err, new(refusal)) }
+// A stray stops a shipper that was sent to a branch with a shipper of its own. That branch must not await it.
+type stray struct{ error }
+
+func isFinal(err error) bool {
+	return client.Permanent(err) || errors.As(err, new(refusal)) || errors.As(err, new(stray))
+}
 
 // A shipper is what the reader and the sender share.
 type shipper struct {
@@ -109,12 +116,16 @@ type shipper struct {
 
 // Run ships the log until ctx ends. It waits out a branch that is down, a log that cannot be read
 // and a full disk, and fails only for what needs a person.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
 	s, err := newShipper(config)
 	if err != nil {
-		return err
+		return reportRefusal(ctx, config, senderOf(config.Log), err)
 	}
 	defer s.close()
+	return reportRefusal(ctx, config, s.outbox.current().Sender, s.shipAll(ctx))
+}
+
+func (s *shipper) shipAll(ctx context.Context) error {
 	s.reader.running = true
 	if err := s.greet(ctx); err != nil {
 		return err
@@ -125,14 +136,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		s.Logger.Info("stopped", "lines", total.Counted, "ignored_lines", total.Ignored, "bad_lines", total.Bad)
 	}()
 	if s.Once {
-		return s.concludeOnce(ctx, s.once(ctx))
+		return s.once(ctx)
 	}
-	stop := s.keepReporting(ctx)
-	defer func() { stop(err) }()
+	defer s.keepReporting(ctx)()
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.reader.run(running) })
 	group.Go(func() error { return s.sender.run(running, nil) })
-	err = group.Wait()
+	err := group.Wait()
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -173,17 +183,11 @@ func (s *shipper) greet(ctx context.Context) error {
 	}
 	brief, cancel := context.WithTimeout(ctx, greetingPatience)
 	defer cancel()
-	branch, err := s.sender.ask(brief)
+	_, err := s.sender.ask(brief)
 	if err == nil && s.outbox.current().isBlank() {
 		// No import begins after this report, and the second reply has any that began before.
 		s.report(brief)
 		_, err = s.sender.ask(brief)
-	}
-	// That branch would otherwise never learn that it has a shipper, and is not fed.
-	// But one that is fed under this name has its own, and would wait for this one for good.
-	if r, ok := errors.AsType[refusal](err); ok && errors.Is(r.error, errOtherBranch) && !s.outbox.current().hasRival(branch) {
-		s.feed.hinder(err.Error())
-		s.report(ctx)
 	}
 	if isFinal(err) {
 		return err
@@ -200,6 +204,10 @@ func (s *shipper) once(ctx context.Context) error {
 	close(read)
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	// Such a run is a feed only from a refusal until a later one has got through.
+	if sender := s.outbox.current().Sender; err == nil && slices.Contains(s.told.Load().Waiting, sender) {
+		return s.Client.RetireWaitingFeed(ctx, s.Name, sender)
 	}
 	return err
 }

@@ -51,6 +51,8 @@ type sending struct {
 	Branch   string `json:"branch,omitzero"`
 	Producer string `json:"producer"`
 	Base     uint64 `json:"base"`
+	// FormerNames are those that the outbox had before it sent anything. The branch may await its log under them.
+	FormerNames []string `json:"former_names,omitzero"`
 	// Offered is the newest batch that may have been sent. All before it have been acknowledged.
 	Offered uint64 `json:"offered"`
 	// Others has the last batch of each other producer of this name, as the branch had them when

@@ -133,23 +133,25 @@ func (s *sender) check(ctx context.Context) error {
 	return nil
 }
 
-var errOtherBranch = errors.New("the outbox is another branch's")
-
 // keepToBranch has the outbox remember the first branch that it meets, and refuses one of another name.
 // That would pass for a lost disk, and be sent the first one's counts. Nor can the outbox go on from
 // what it has sent, since nothing says which of the two served the lines after that.
 // The same name in another fleet is the same shop, and is sent everything.
-func (s *sender) keepToBranch(name string) error {
-	switch st := s.outbox.current(); {
+func (s *sender) keepToBranch(branch client.Namesakes) error {
+	switch st, name := s.outbox.current(), branch.Branch; {
 	case name == "" || name == st.Branch:
 		return nil
 	case st.Branch == "" || st.isBlank():
 		return s.outbox.update(func(next *sending) { next.Branch = name })
 	default:
 		folder, _ := filepath.EvalSymlinks(s.Dir) // systemd would only make its link again
-		return refusal{fmt.Errorf("%w: %s has the requests of the branch %q, and this branch is %q: check --server. "+
+		err := fmt.Errorf("the outbox is another branch's: %s has the requests of the branch %q, and this branch is %q: check --server. "+
 			"If the machine has changed its name, move that folder away, and also %s and its rotated files, and have the cache open a new log",
-			errOtherBranch, cmp.Or(folder, s.Dir), st.Branch, name, s.Log)}
+			cmp.Or(folder, s.Dir), st.Branch, name, s.Log)
+		if st.hasRival(branch) {
+			return stray{err}
+		}
+		return refusal{err}
 	}
 }
 
@@ -233,7 +235,8 @@ func (s *sender) takeOver(ctx context.Context) error {
 		}
 		*next = sending{
 			Branch: next.Branch, Producer: newProducer(s.Name), Base: dropped - 1, Offered: dropped, fleetRules: next.fleetRules, Shunned: next.Shunned,
-			Others: others, OthersLatest: theirs.latest, OthersSkipped: theirs.skipped, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
+			FormerNames: next.FormerNames,
+			Others:      others, OthersLatest: theirs.latest, OthersSkipped: theirs.skipped, TookOver: time.Now().Unix(), GapSince: wholeUntil(&branch),
 		}
 	})
 	if err != nil {
@@ -260,8 +263,8 @@ func (s *sender) mayTakeOver(branch client.Namesakes) error {
 	case s.epoch != "" && own > 0 && !st.allowsFor(othersThan(st.Producer, branch), branch):
 		return refusal{fmt.Errorf("another shipper has taken over as %q: stop one of the two, or give it another --name", s.Name)}
 	case s.Once && !s.FromEnd && st.Others == nil && st.TookOver == 0:
-		return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. If this is another log, give it another --name "+
-			"and --data. If the outbox was lost, give --from-end to go on without counting those lines twice", s.Name, s.Dir)}
+		return refusal{fmt.Errorf("the branch has counted lines of %q that the outbox in %s does not know of. If this is another log, give it another --name. "+
+			"If the outbox was lost, give --from-end to go on without counting those lines twice", s.Name, s.Dir)}
 	}
 	return nil
 }

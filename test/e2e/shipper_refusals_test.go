@@ -1,0 +1,91 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/fernway/treetop/internal/ship"
+)
+
+// awaitComplaint waits for an answer without a window that lists the branch, with its shipper's words.
+func (s *twoLogShop) awaitComplaint(words string) {
+	s.Helper()
+	s.eventually(func() error {
+		answer := s.hq.top("by=requests")
+		if len(answer.Missing) != 1 || !strings.Contains(answer.Missing[0].Detail, words) {
+			return fmt.Errorf("the answer is %q, with %+v", summary(answer), answer.Missing)
+		}
+		return nil
+	})
+}
+
+func (s *twoLogShop) wantFailure(config ship.Config, words string) {
+	s.Helper()
+	if err := <-s.start(config); err == nil || !strings.Contains(err.Error(), words) {
+		s.Fatalf("the shipper ended with %v, and should say %q", err, words)
+	}
+}
+
+func TestARefusedShippersLogIsAwaitedUntilItIsShipped(t *testing.T) {
+	for words, mistake := range map[string]func(second *ship.Config, first ship.Config){
+		"another --name": func(second *ship.Config, first ship.Config) { second.Name = first.Name },
+		"has no counter": func(second *ship.Config, _ ship.Config) {
+			second.Rules.Counters = []string{"requests", "other"}
+		},
+		"in use by another shipper": func(second *ship.Config, first ship.Config) { second.Dir = first.Dir },
+	} {
+		for _, once := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, once=%t", words, once), func(t *testing.T) {
+				s, _ := newTwoFollowedShop(t)
+				s.follower.ApartFrom, s.follower.Once = []string{"cache"}, once
+				wrong := s.follower
+				mistake(&wrong, s.spool)
+				s.wantFailure(wrong, words)
+				s.awaitComplaint(words)
+
+				s.start(s.follower)
+				s.hq.awaitSummary("by=requests", "exact shop/a=1 shop/b=1")
+				s.hq.awaitSummary("by=requests&last=5m", "exact shop/a=1 shop/b=1")
+			})
+		}
+	}
+}
+
+func TestALogThatIsGivenAStoppedShippersOutboxIsAwaited(t *testing.T) {
+	s, first := newTwoFollowedShop(t)
+	first.stop()
+	s.follower.Dir = s.spool.Dir
+	s.wantFailure(s.follower, "a folder of its own")
+	s.awaitComplaint("a folder of its own")
+}
+
+func TestASecondStartOfOneLogLeavesNoFeed(t *testing.T) {
+	s, first := newTwoFollowedShop(t)
+	again := s.spool
+	again.Name = "again"
+	s.wantFailure(again, "in use by another shipper")
+	first.stop()
+	s.wantFailure(again, `of the log named "cache"`)
+	if _, ready := s.shop.do("GET", "/readyz", ""); strings.Contains(ready, "again") {
+		t.Errorf("the branch expects the second start: %s", ready)
+	}
+}
+
+func TestARunWithOnceRetiresNoLiveShippersFeed(t *testing.T) {
+	s, first := newTwoFollowedShop(t)
+	s.hq.awaitSummary("by=requests&last=5m", "exact shop/a=1")
+	first.stop()
+	s.spool.Once = true
+	wrong := s.spool
+	wrong.Rules.Counters = []string{"requests", "other"}
+	s.wantFailure(wrong, "has no counter")
+	s.awaitComplaint("has no counter")
+	s.check(<-s.start(s.spool))
+	s.hq.awaitSummary("by=requests", "exact shop/a=1")
+	if _, ready := s.shop.do("GET", "/readyz", ""); !strings.Contains(ready, `"cache"`) {
+		t.Errorf("the branch has forgotten its shipper: %s", ready)
+	}
+}
