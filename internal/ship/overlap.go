@@ -171,17 +171,24 @@ func timesDiffer(p *accesslog.Parser, lines []byte) bool {
 	return false
 }
 
-// search returns where a file first has some text, and how many times it has. It finds no empty text.
+// search returns where a file first has some text, and whether it has that 0, 1 or 2 times, which
+// stands for any more. The places may overlap, as in a run of equal lines. It finds no empty text.
 func (f *file) search(wanted []byte) (first int64, times int, _ error) {
 	for from := int64(0); len(wanted) > 0; from += chunkBytes {
 		text, err := f.decodable(from, chunkBytes+int64(len(wanted))-1)
 		if err != nil || len(text) == 0 {
 			return first, times, err
 		}
-		if times == 0 {
-			first = from + int64(bytes.Index(text, wanted))
+		at := bytes.Index(text, wanted)
+		if at < 0 {
+			continue
+		} else if times == 1 {
+			return first, 2, nil
 		}
-		times += bytes.Count(text, wanted)
+		first, times = from+int64(at), 1
+		if bytes.Contains(text[at+1:], wanted) {
+			return first, 2, nil
+		}
 	}
 	return 0, 0, nil
 }

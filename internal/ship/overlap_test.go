@@ -151,3 +151,20 @@ func TestFilesWithNoTimesAtAFirstRun(t *testing.T) {
 		})
 	}
 }
+
+func TestAPieceThatStartsAmongEqualLinesCountsOnce(t *testing.T) {
+	for _, equal := range []int{leastCopiedLines, tellingLines} {
+		w := newWorld(t)
+		w.serve("/a", 5)
+		w.tick = 0
+		w.serve("/b", 1)
+		piece := w.lines("/b", equal)
+		w.tick = time.Second
+		piece += w.lines("/c", 5)
+		w.write(piece)
+		w.rotate(".2")
+		w.put(".1", piece+w.lines("/d", 5))
+		w.expectGap(repeatsLines)
+		w.expectCounted()
+	}
+}
