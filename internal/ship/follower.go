@@ -90,6 +90,8 @@ type followed struct {
 	AfterImport bool `json:"after_import,omitzero"`
 	// ImportEnd is the end of the imports that the branch had when the first file was placed, or nil.
 	ImportEnd *int64 `json:"import_end,omitzero"`
+	// ImportBytes is how much they had counted of all their files. A branch that later has less has lost some.
+	ImportBytes int64 `json:"import_bytes,omitzero"`
 	// MayRepeatImport means that some other file was read whole, and may have imported lines.
 	MayRepeatImport bool `json:"may_repeat_import,omitzero"`
 }

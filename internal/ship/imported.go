@@ -37,8 +37,16 @@ func (f *follower) skipImported(p *part, lines []byte) (bool, error) {
 		f.MayRepeatImport = f.MayRepeatImport || first
 		return false, nil
 	}
+	var importBytes int64
+	for _, imported := range branch.Imported {
+		importBytes += imported.Offset
+	}
 	if p.Origin == atFirstRun && f.ImportEnd == nil {
-		f.ImportEnd = new(window.ImportedSpan(branch.Imported)[1])
+		f.ImportEnd, f.ImportBytes = new(window.ImportedSpan(branch.Imported)[1]), importBytes
+	}
+	// A branch that has lost an import no longer names its files, and will take it again.
+	if importBytes < f.ImportBytes && p.First <= *f.ImportEnd+disorder {
+		f.MayRepeatImport = true
 	}
 	// Which line is the first request depends on the counters, and the import may have had others.
 	opening := map[uint64]bool{p.Head: true}

@@ -98,3 +98,37 @@ func TestAnImportsGapLastsUntilVarnishsLoggerFirstStarts(t *testing.T) {
 		}
 	})(t)
 }
+
+// The branch takes a lost import again beside any batch that says it has left that import's lines out.
+func TestAFirstRunThatOutlastsTheImportClaimsNoSkip(t *testing.T) {
+	for name, filesLeft := range map[string]int{"an empty disk": 0, "a backup that lacks the last run": 1} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			for i, key := range []string{"/old", "/live"} {
+				line := w.lines(key, 1)
+				w.write(line)
+				w.fleet.Imported = append(w.fleet.Imported, client.ImportedFile{
+					ID: uint64(i + 1), Head: xxh3.HashString(line[:len(line)-1]), Offset: int64(len(line)),
+					Tail: xxh3.HashString(line), TailBytes: int64(len(line)), Ended: window.Period{w.clock.Unix(), w.clock.Unix()},
+				})
+				if i == 0 {
+					w.write(w.lines("/not-imported", 1))
+					w.rotate(".1")
+				}
+			}
+			w.ship, _ = newShipper(w.config)
+			w.must(w.ship.greet(t.Context()))
+			for w.ship.outbox.current().Position.SkipsImport == 0 {
+				_, err := w.ship.reader.step()
+				w.must(err)
+			}
+
+			w.fleet.Imported = w.fleet.Imported[:filesLeft]
+			w.must(w.ship.greet(t.Context()))
+			w.must(w.poll())
+			if skips := w.ship.outbox.current().Position.SkipsImport; w.counted()["/live"] != 1 || skips != 0 {
+				t.Errorf("it has counted %v, and claims to have left out the import up to %d", w.counted(), skips)
+			}
+		})
+	}
+}
