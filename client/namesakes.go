@@ -6,19 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"regexp"
 	"slices"
+
+	"github.com/fernway/treetop/internal/core/window"
 )
 
-var shipperProducer = regexp.MustCompile(`^(.+)\.[a-z2-7]{8}$`)
-
 // ShipperOf returns NAME, if a producer is called as a shipper's are: NAME.RANDOM.
-func ShipperOf(producer string) (name string, ok bool) {
-	if m := shipperProducer.FindStringSubmatch(producer); m != nil {
-		return m[1], true
-	}
-	return "", false
-}
+func ShipperOf(producer string) (name string, ok bool) { return window.ShipperOf(producer) }
 
 // Namesakes says who has used a shipper's name at a branch.
 type Namesakes struct {

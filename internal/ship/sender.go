@@ -131,6 +131,9 @@ func (s *sender) sendNext(ctx context.Context) error {
 	}
 	if errors.Is(err, client.ErrGone) && st.Offered < st.Last {
 		s.settled, err = false, nil
+	} else if isWait(err) {
+		// No disk has taken it. If it stayed offered, a restored branch would take it for lost, and then refuse it.
+		err = cmp.Or(s.outbox.update(func(next *sending) { next.Offered = st.Offered }), err)
 	}
 	return err
 }

@@ -4,9 +4,12 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship"
 )
 
@@ -87,5 +90,45 @@ func TestARunWithOnceRetiresNoLiveShippersFeed(t *testing.T) {
 	s.hq.awaitSummary("by=requests", "exact shop/a=1")
 	if _, ready := s.shop.do("GET", "/readyz", ""); !strings.Contains(ready, `"cache"`) {
 		t.Errorf("the branch has forgotten its shipper: %s", ready)
+	}
+}
+
+// The shipper that waits calls the empty disk first. It must neither take the other's place, nor leave a debt.
+func TestADiskThatIsLostDuringAWaitNeedsOnlyTheReplay(t *testing.T) {
+	for _, kind := range []string{"a spool", "a followed log"} {
+		t.Run(kind, func(t *testing.T) {
+			s := newTwoLogShop(t, "second.log")
+			if kind != "a spool" {
+				s.spool.Log = s.path("first.log")
+				s.check(os.WriteFile(s.spool.Log, nil, 0o600))
+			}
+			awaitReadyz := func(words string) {
+				s.eventually(func() error {
+					if _, ready := s.shop.do("GET", "/readyz", ""); !strings.Contains(ready, words) {
+						return fmt.Errorf("the branch says %s", ready)
+					}
+					return nil
+				})
+			}
+			s.serve(time.Now(), "/a", s.spool, s.follower)
+			first := s.follow(s.spool)
+			s.hq.awaitSummary("by=requests", "exact shop/a=1")
+			second := s.follow(s.follower)
+			s.awaitWait("by=requests")
+			first.stop()
+			second.stop()
+
+			s.shop.stop()
+			s.check(os.RemoveAll(s.branchConfig("b1").Dir))
+			s.shop = s.branchAtOneAddress("b1", len(item.DefaultCounters()))
+			awaitReadyz(`"cache.`)
+			second = s.follow(s.follower)
+			awaitReadyz("--apart-from cache")
+			s.follow(s.spool)
+			s.awaitWait("by=requests")
+			second.stop()
+			s.check(s.shop.api.RetireFeed(t.Context(), "own"))
+			s.hq.awaitSummary("by=requests", "exact shop/a=1")
+		})
 	}
 }

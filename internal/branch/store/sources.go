@@ -10,14 +10,17 @@ package store
 // if a rival has claimed any of them. The spool wins, because its empty batches claim the present too:
 // the follower can then add nothing more, and the spool soon has only lines that are later than the follower's.
 // Of two followed logs the first wins: while its shipper is expected, the second can claim nothing
-// after its lines. Two that were both followed before that rule are apart.
+// after its lines, and nothing at all while the first has yet to replay.
+// Two that were both followed before that rule are apart.
 //
 // An import is the rival of every shipper that has not left out its lines, whichever of the two comes first.
 //
 // Shippers of one name are no rivals. They have their own rule (ship/takeover.go), and a move to the spool has a cut.
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fernway/treetop/internal/core/window"
@@ -110,7 +113,7 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 		if own.Followed.IsZero() {
 			own.NeedsApart = b.source.NeedsApart
 		}
-		if rival := own.followedRival(b, seconds, sources, now); rival != "" {
+		if rival := cmp.Or(own.followedRival(b, seconds, sources, now), own.replayingRival(b, g.manifest.Owed)); rival != "" {
 			return nil, nil, &RivalError{rival}
 		}
 	}
@@ -134,6 +137,20 @@ func (s source) followedRival(b *Batch, seconds window.Period, sources []source,
 		}
 		if theirs.Touches(seconds[0], seconds[1]+1) {
 			return other.Name
+		}
+	}
+	return ""
+}
+
+// replayingRival returns the name of a shipper that has yet to replay, and so to claim its seconds again, or "".
+// A followed log that has never counted must not take those first.
+func (s source) replayingRival(b *Batch, owed map[string]uint64) string {
+	if b.Len() == 0 || !s.Followed.IsZero() || b.number <= owed[b.producer] {
+		return ""
+	}
+	for _, producer := range slices.Sorted(maps.Keys(owed)) {
+		if name, _ := window.ShipperOf(producer); owed[producer] > 1 && slices.Contains(b.feeds, name) && s.isRival(source{Name: name}) {
+			return name
 		}
 	}
 	return ""

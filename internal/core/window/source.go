@@ -1,5 +1,17 @@
 package window
 
+import "regexp"
+
+var shipperProducer = regexp.MustCompile(`^(.+)\.[a-z2-7]{8}$`)
+
+// ShipperOf returns NAME, if a producer is called as a shipper's are: NAME.RANDOM.
+func ShipperOf(producer string) (name string, ok bool) {
+	if m := shipperProducer.FindStringSubmatch(producer); m != nil {
+		return m[1], true
+	}
+	return "", false
+}
+
 // A Source says what kind of log a shipper's batch was made from. It is no part of the batch's contents.
 type Source struct {
 	// Name is the shipper's.
