@@ -115,7 +115,7 @@ func (c *Client) ReportWaitingFeed(ctx context.Context, name, sender, problem st
 	return err
 }
 
-// RetireWaitingFeed is RetireFeed for one sender, if that has reported that it waits.
+// RetireWaitingFeed ends the wait that a sender has reported, and retires its feed if that has never caught up.
 func (c *Client) RetireWaitingFeed(ctx context.Context, name, sender string) error {
 	query := url.Values{"waiting": {sender}}
 	return c.callBranch(ctx, http.MethodDelete, "/v1/feeds/"+segment(name)+"?"+query.Encode(), http.Header{}, nil, new(struct{}))

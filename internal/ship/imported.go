@@ -37,10 +37,7 @@ func (f *follower) skipImported(p *part, lines []byte) (bool, error) {
 		f.MayRepeatImport = f.MayRepeatImport || first
 		return false, nil
 	}
-	var importBytes int64
-	for _, imported := range branch.Imported {
-		importBytes += imported.Offset
-	}
+	importBytes := window.ImportedBytes(branch.Imported)
 	if p.Origin == atFirstRun && f.ImportEnd == nil {
 		f.ImportEnd, f.ImportBytes = new(window.ImportedSpan(branch.Imported)[1]), importBytes
 	}

@@ -291,6 +291,7 @@ func (r *reader) open() (err error) {
 
 func (r *reader) noteFollowed() {
 	r.at.Followed, r.at.Yielded, r.at.SkipsImport = r.follower.position(), false, r.follower.skipsImport()
+	r.at.ImportBytes = r.follower.ImportBytes
 	if r.Once || r.stopping.Load() {
 		r.at.Followed.Boot = ""
 	}

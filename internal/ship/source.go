@@ -21,7 +21,7 @@ func (r *replay) source(number uint64) *client.LogSource {
 	}
 	return &client.LogSource{
 		Name: r.Name, Spool: r.isOfSpool(number), Live: !r.Once, SkipsImport: &r.state.Position.SkipsImport,
-		ApartFrom: r.ApartFrom, NeedsApart: r.state.NeedsApart,
+		ImportBytes: r.state.Position.ImportBytes, ApartFrom: r.ApartFrom, NeedsApart: r.state.NeedsApart,
 	}
 }
 

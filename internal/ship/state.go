@@ -99,6 +99,8 @@ type position struct {
 	Held heldLines `json:"held,omitzero"`
 	// SkipsImport is the end of the imports whose lines the follower has left out, or 0.
 	SkipsImport int64 `json:"skips_import,omitzero"`
+	// ImportBytes is the follower's, and outlasts it likewise.
+	ImportBytes int64 `json:"import_bytes,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skipped has times before the latest line at which none is dated.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/fernway/treetop/client"
@@ -140,4 +141,41 @@ func TestAnImportTakesNoOlderFileLater(t *testing.T) {
 		t.Errorf("the import ended with %v", err)
 	}
 	s.hq.want(inMinutes(-120, 0), "exact /a=10")
+}
+
+// The second run adds a line that is no newer than the first run's last. The disk goes back to between
+// the two, so a new shipper reads that line, and the import's rerun has it too.
+func TestAShipperAndALostRunOfAnImportShareNoLateLine(t *testing.T) {
+	for _, first := range []string{"the shipper", "the import"} {
+		t.Run(first+" sends first", func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			r.setMinute(1)
+			noted := func(config *branch.Config) { config.ProgressFile = r.path("b1" + branch.ProgressSuffix) }
+			b := r.branch("b1", noted)
+			text := oldLog("/a", pastNoon(-60), pastNoon(-7))
+			must(b.importLogs(map[string][]byte{"a.log": text}))(t)
+			b.stop()
+			r.copyDir("copy", "b1")
+			b = r.branch("b1", noted)
+			text = append(text, oldLog("/late", pastNoon(-8), pastNoon(-7))...)
+			files := map[string][]byte{"a.log": text}
+			must(b.importLogs(files))(t)
+			b.stop()
+			r.copyDir("b1", "copy")
+			b = r.branch("b1", noted)
+
+			if first == "the shipper" {
+				b.check(b.shipOnce(text))
+				if done, err := b.importLogs(files); !errors.Is(err, oldlogs.ErrNotNew) || done.Sent > 0 {
+					t.Errorf("the import ended with %+v, %v", done, err)
+				}
+				return
+			}
+			// The shipper has heard of the first run alone by the time that it sends.
+			held, rerun := b, sync.OnceFunc(func() { must(b.importLogs(files))(t) })
+			held.api = must(client.New(client.Config{Servers: []string{b.url}, Transport: beforePosts(rerun)}))(t)
+			b.check(held.shipOnce(text))
+			r.coordinator(0).wantGap("", "/a=53", "/late=1")
+		})
+	}
 }

@@ -36,9 +36,10 @@ type source struct {
 	NeedsApart bool `json:"needs_apart,omitempty"`
 	// LastLine is the time of the newest line that was counted.
 	LastLine int64 `json:"last_line,omitempty"`
-	// Counted spans the lines of those batches that gave a SkipsImport, which is that of the last.
+	// Counted spans the lines of those batches that gave a SkipsImport, which like ImportBytes is that of the last.
 	Counted     window.Period `json:"counted,omitzero"`
 	SkipsImport int64         `json:"skips_import,omitempty"`
+	ImportBytes int64         `json:"import_bytes,omitempty"`
 }
 
 // A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
@@ -120,7 +121,7 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 	claimed := own.claimed(b.source.Spool)
 	*claimed, own.LastLine = claimed.Join(seconds), max(own.LastLine, min(b.lines.Ended[1], now))
 	if skips := b.source.SkipsImport; skips != nil && b.Len() > 0 {
-		own.Counted, own.SkipsImport = own.Counted.Join(b.lines.Ended), *skips
+		own.Counted, own.SkipsImport, own.ImportBytes = own.Counted.Join(b.lines.Ended), *skips, b.source.ImportBytes
 	}
 	return &own, gaps, nil
 }
@@ -162,14 +163,19 @@ func (g *group) checkImports(b *Batch) error {
 	if b.Len() == 0 || ended.IsZero() {
 		return nil
 	}
-	clash := func(imported, shipped window.Period, skips int64) bool {
-		return skips < imported[1] && shipped.Touches(imported[0], imported[1]+1)
+	// A shipper that knew less of the files may have read lines of any time, since a run can add late ones.
+	bytes := window.ImportedBytes(g.manifest.Imported)
+	if len(b.lines.Imported) > 0 {
+		bytes = window.ImportedBytes(window.WithImported(g.manifest.Imported, b.lines.Imported...))
 	}
-	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport) {
+	clash := func(imported, shipped window.Period, skips, knownBytes int64) bool {
+		return (skips < imported[1] || 0 < knownBytes && knownBytes < bytes) && shipped.Touches(imported[0], imported[1]+1)
+	}
+	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport, s.ImportBytes) {
 		return &RivalError{window.ImportRival}
 	}
 	for _, s := range g.manifest.Sources {
-		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport) {
+		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport, s.ImportBytes) {
 			return &RivalError{s.Name}
 		}
 	}

@@ -39,3 +39,11 @@ func ImportedSpan(files []ImportedFile) (span Period) {
 	}
 	return span
 }
+
+// ImportedBytes returns how much has been counted of some files. Only a loss makes that less.
+func ImportedBytes(files []ImportedFile) (n int64) {
+	for _, f := range files {
+		n += f.Offset
+	}
+	return n
+}

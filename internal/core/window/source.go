@@ -22,6 +22,8 @@ type Source struct {
 	Live bool `json:"live,omitempty"`
 	// SkipsImport is the Unix time up to which the shipper has left out the imported lines, or 0. Earlier releases give none.
 	SkipsImport *int64 `json:"skips_import,omitempty"`
+	// ImportBytes is the ImportedBytes of the imports that it left out, or 0 if that is not known.
+	ImportBytes int64 `json:"import_bytes,omitempty"`
 	// ApartFrom names the shippers whose logs have none of this one's requests.
 	ApartFrom []string `json:"apart_from,omitempty"`
 	// NeedsApart means that another followed log is taken to have this one's requests, unless either

@@ -518,7 +518,7 @@ paths:
         - {name: Treetop-Lacks-Keys, in: header, schema: {type: boolean}, description: "Some keys' increments were left out of the batch, because their counters are full. Answers that hold such a batch list the branch as `full`, and have no upper bounds."}
         - {name: Treetop-Bookmark, in: header, schema: {type: string, maxLength: 128}, description: "How far in its source the batch reaches, in the producer's own words. The branch keeps that of each producer's last batch, also in backups."}
         - {name: Treetop-Seen-Namesakes, in: header, schema: {type: string}, description: "A shipper's digest of the `batches` that it last read from `/v1/shippers/{name}`, without its own. If those have changed, the batch is refused with 412 and `overtaken`."}
-        - {name: Treetop-Source, in: header, schema: {type: string, maxLength: 2048}, description: "Beside Treetop-Lines, a JSON object with a shipper's `name`, whether its log is a `spool` and is read `live`, and the names that it is `apart_from`. A batch that would count one second from both a spool and a followed log that are not apart is refused with 400 and `rival`. So is one with lines from the time of an import, if it gives a `skips_import` (Unix seconds) before that time's end."}
+        - {name: Treetop-Source, in: header, schema: {type: string, maxLength: 2048}, description: "Beside Treetop-Lines, a JSON object with a shipper's `name`, whether its log is a `spool` and is read `live`, and the names that it is `apart_from`. A batch that would count one second from both a spool and a followed log that are not apart is refused with 400 and `rival`. So is one with lines from the time of an import, if it gives a `skips_import` (Unix seconds) before that time's end, or fewer `import_bytes` than imports have counted."}
         - name: Treetop-Lines
           in: header
           description: |
@@ -674,7 +674,7 @@ paths:
       summary: Stop expecting a feed
       description: Needs `ingest`. What it has counted stays.
       parameters:
-        - {name: waiting, in: query, schema: {type: string}, description: "Retire only this sender, and only if it waits."}
+        - {name: waiting, in: query, schema: {type: string}, description: "Only end the wait of this sender, and retire it if it has never caught up."}
       responses:
         "200": {description: It is no longer expected., content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -266,3 +266,7 @@
 | [2503](2503-a-keeper-that-starts-shut-out-records-no-loss.md) | A keeper that starts shut out records no loss |
 | [2601](2601-a-long-download-passed-for-no-traffic.md) | A long download passed for no traffic |
 | [2702](2702-a-copy-with-no-times.md) | A copy of a log with no times counted twice |
+| [2900](2900-a-refused-shippers-log-was-left-out.md) | A refused shipper's log was left out of exact totals |
+| [2901](2901-a-lost-import-and-a-new-shipper.md) | A lost import and a new shipper both counted some lines |
+| [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
+| [2903](2903-a-disk-that-is-lost-during-a-wait.md) | A disk that was lost during a wait needed a person |

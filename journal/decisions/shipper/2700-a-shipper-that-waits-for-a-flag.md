@@ -20,6 +20,6 @@ A run with `--once` must end, so it is a feed only from its refusal until a late
 
 **A follower beside a spool waits too.** It used to stop, and answers stayed exact, which is right for the cache's own log. That was kept at first. But the log of another cache was then left out in just the same way, and the branch cannot tell the two. A live follower needed `retire-feed` already, for its windows.
 
-**Other refusals still end the shipper,** such as a `--name` that another log has, or a counter that the branch lacks. The mended shipper may be another feed, so nothing would end its wait.
+**Other refusals still end the shipper,** such as a `--name` that another log has, or a counter that the branch lacks. Since [bug 2900](../../bugs/shipper/2900-a-refused-shippers-log-was-left-out.md) the branch awaits their logs too.
 
 **Cost.** Lines that waited while another shipper counted are late, so their windows stay incomplete.
