@@ -62,7 +62,8 @@ func openOutbox(config Config) (*outbox, error) {
 		return nil, err
 	}
 	o := &outbox{codec: newCodec(), dir: config.Dir, limit: cmp.Or(config.OutboxBytes, DefaultOutboxBytes), folder: folder, added: make(chan struct{}, 1)}
-	if err = o.lock(); err == nil {
+	err = o.lock()
+	if err == nil {
 		err = o.load(config)
 	} else if !isClaimed(config.Log) { // or else this is a second start, and the first has the lines
 		err = refusal{err}
