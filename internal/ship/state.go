@@ -51,6 +51,8 @@ type sending struct {
 	Branch   string `json:"branch,omitzero"`
 	Producer string `json:"producer"`
 	Base     uint64 `json:"base"`
+	// FormerNames are those that the outbox had before it sent anything. The branch may await its log under them.
+	FormerNames []string `json:"former_names,omitzero"`
 	// Offered is the newest batch that may have been sent. All before it have been acknowledged.
 	Offered uint64 `json:"offered"`
 	// Others has the last batch of each other producer of this name, as the branch had them when
@@ -97,6 +99,8 @@ type position struct {
 	Held heldLines `json:"held,omitzero"`
 	// SkipsImport is the end of the imports whose lines the follower has left out, or 0.
 	SkipsImport int64 `json:"skips_import,omitzero"`
+	// ImportBytes is the follower's, and outlasts it likewise.
+	ImportBytes int64 `json:"import_bytes,omitzero"`
 	// LastLine is the Unix time of the last line that had one.
 	LastLine int64 `json:"last_line,omitzero"`
 	// Skipped has times before the latest line at which none is dated.

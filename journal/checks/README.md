@@ -105,3 +105,4 @@
 | [2820](2820-testing-layouts-and-waits.md) | A model tested how logs are read, with seven real servers. Six bugs, of which one stays open. | |
 | [2842](2842-answers-and-headquarters.md) | Answers, the console and the coordinator: no false exact answer, and five lesser faults, all mended. | |
 | [2865](2865-breaking-nginxs-module.md) | A model tried to break nginx's module and its packages, and found five bugs. | |
+| [2904](2904-disks-outboxes-and-imports.md) | Disks, outboxes and imports in 0.3.0. Four bugs, of which three gave wrong answers. | |

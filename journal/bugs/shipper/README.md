@@ -276,3 +276,7 @@
 | [2862](2862-a-post-action-hid-its-request.md) | A `post_action` hid its request |
 | [2863](2863-a-replaced-reply-fetched-nothing.md) | A reply that nginx replaced fetched nothing |
 | [2864](2864-a-deleted-folder-kept-nginx-from-starting.md) | A deleted folder kept nginx from starting |
+| [2900](2900-a-refused-shippers-log-was-left-out.md) | A refused shipper's log was left out of exact totals |
+| [2901](2901-a-lost-import-and-a-new-shipper.md) | A lost import and a new shipper both counted some lines |
+| [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
+| [2903](2903-a-disk-that-is-lost-during-a-wait.md) | A disk that was lost during a wait needed a person |
