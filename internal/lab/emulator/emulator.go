@@ -113,7 +113,7 @@ func (e *Emulator) Add(shape netmodel.Shape, targets []string) (*Link, error) {
 		n, e.relays = len(e.relays), append(e.relays, r)
 	}
 	model := netmodel.NewLink(e.seed, e.links)
-	link := &Link{shape: shape, lines: [2]*netmodel.Line{up: &model.Up, down: &model.Down}}
+	link := &Link{relay: e.relays[n], shape: shape, lines: [2]*netmodel.Line{up: &model.Up, down: &model.Down}}
 	for _, target := range addrs {
 		addr, err := e.relays[n].open(link, target, e.ports[target])
 		if err != nil {

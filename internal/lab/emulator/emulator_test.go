@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,5 +173,32 @@ func TestLinksShareTheirTargetsPort(t *testing.T) {
 	}
 	if got, want := e.PortCounts(), (Counts{Up: netmodel.Flow{Packets: 2, Bytes: 60}, Down: netmodel.Flow{Packets: 2, Bytes: 64}}); got != want {
 		t.Errorf("the port counted %+v, want %+v", got, want)
+	}
+}
+
+// At 1 Kb/s these packets would take 96 s, and each later one would wait behind them.
+func TestAMendedLinkDrainsAtItsNewRate(t *testing.T) {
+	t.Parallel()
+	e := New(1)
+	defer e.Close()
+	branch, target := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	link := addLink(t, e, netmodel.Shape{Kbps: 1}, target)
+	packet := func(i int) string { return strings.Repeat(string(rune('a'+i)), netmodel.MaxPayload) }
+	const queued = 8
+	for i := range queued {
+		say(t, branch, link.Addrs()[0], packet(i))
+	}
+	for link.Counts().Up.Packets < queued {
+		time.Sleep(time.Millisecond)
+	}
+	mended := time.Now()
+	link.Set(netmodel.Shape{Kbps: 1000})
+	for i := range queued {
+		hear(t, target, packet(i))
+	}
+	say(t, branch, link.Addrs()[0], "later")
+	hear(t, target, "later")
+	if took := time.Since(mended); took > time.Minute {
+		t.Errorf("the link was back after %v", took)
 	}
 }

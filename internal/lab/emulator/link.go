@@ -31,6 +31,7 @@ const (
 // concurrent use.
 type Link struct {
 	addrs []string
+	relay *relay
 
 	mu    sync.Mutex
 	shape netmodel.Shape
@@ -48,15 +49,21 @@ func (l *Link) Shape() netmodel.Shape {
 	return l.shape
 }
 
-// Set changes the shape for the packets that arrive from now on. It panics if
-// the shape is not valid.
+// Set changes the shape from now on. If the link becomes faster, a long queue
+// drains at the new rate. It panics if the shape is not valid.
 func (l *Link) Set(shape netmodel.Shape) {
 	if err := shape.Validate(); err != nil {
 		panic(err)
 	}
+	l.relay.mu.Lock()
+	defer l.relay.mu.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shape = shape
+	now := time.Since(l.relay.start)
+	for way, line := range l.lines {
+		l.relay.hasten(l, way, line.Hasten(shape, now, now+netmodel.LongQueue))
+	}
 }
 
 // Cut says which ways deliver nothing from now on, not even the packets

@@ -65,11 +65,11 @@ type relay struct {
 	stopped  chan struct{}
 
 	// Only the loop uses these.
-	flight   flight
 	spare    []*packet
 	arrivals uint64
 
 	mu     sync.Mutex // held for a whole turn; taken before any Link's
+	flight flight
 	routes []*route
 	late   Lateness
 }
@@ -106,6 +106,9 @@ func (r *relay) stop() {
 	r.stopping.Store(true)
 	r.poller.interrupt()
 	<-r.stopped
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.flight = nil // so that no later change of a link wakes the closed poller
 	for _, route := range r.routes {
 		route.close()
 	}
@@ -115,11 +118,7 @@ func (r *relay) stop() {
 func (r *relay) run() {
 	defer close(r.stopped)
 	bePrompt()
-	for !r.stopping.Load() {
-		patience := time.Hour
-		if len(r.flight) > 0 {
-			patience = r.flight[0].due - time.Since(r.start)
-		}
+	for patience := time.Hour; !r.stopping.Load(); {
 		ready := r.poller.wait(patience)
 		r.mu.Lock()
 		r.deliver()
@@ -127,7 +126,25 @@ func (r *relay) run() {
 			r.receive(r.routes[id])
 		}
 		r.deliver()
+		patience = time.Hour
+		if len(r.flight) > 0 {
+			patience = r.flight[0].due - time.Since(r.start)
+		}
 		r.mu.Unlock()
+	}
+}
+
+// hasten gives new times to the packets on one way of a link. The caller holds mu.
+func (r *relay) hasten(link *Link, way int, hastened func(due time.Duration) time.Duration) {
+	moved := false
+	for _, p := range r.flight {
+		if p.route.link == link && p.way == way && p.onLink && hastened(p.due) < p.due {
+			p.due, moved = hastened(p.due), true
+		}
+	}
+	if moved {
+		heap.Init(&r.flight)
+		r.poller.interrupt()
 	}
 }
 

@@ -145,6 +145,9 @@ func (p *poller) wait(patience time.Duration) []int {
 	for _, event := range p.events[:max(n, 0)] {
 		if event.Fd != interruptID {
 			p.ready = append(p.ready, int(event.Fd))
+		} else {
+			var count [8]byte
+			_, _ = unix.Read(p.interrupter, count[:]) // or every later wait would end at once
 		}
 	}
 	return p.ready

@@ -8,6 +8,9 @@ import (
 // crossBurst is the mean length of a burst of cross traffic.
 const crossBurst = 2 * time.Second
 
+// A packet that is not due for LongQueue is queued on a line that has failed, and is hastened if that is mended.
+const LongQueue = 2 * time.Second
+
 // A Link is the two lines between a branch and the world. Up is from the branch.
 type Link struct{ Up, Down Line }
 

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/link/protocol"
 	"github.com/fernway/treetop/internal/report"
 	"github.com/fernway/treetop/internal/schedule"
@@ -78,7 +79,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 // branches work at once. It reports whether the request has left.
 func (c *call) prepareIfSent() bool {
 	sent := c.sent.Sent()
-	if sent && !c.over && c.conn.open && c.conn.epoch == c.conn.branch.epoch && c.conn.lastDue <= c.conn.branch.fleet.now+longQueue {
+	if sent && !c.over && c.conn.open && c.conn.epoch == c.conn.branch.epoch && c.conn.lastDue <= c.conn.branch.fleet.now+netmodel.LongQueue {
 		c.prepare(c.conn.lastDue)
 	}
 	return sent

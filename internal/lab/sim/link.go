@@ -16,8 +16,6 @@ import (
 const (
 	// A handshake moves about this many bytes each way.
 	handshakeBytes = 6000
-	// A packet that is not due for longQueue is queued on a line that has failed.
-	longQueue = 2 * time.Second
 	// A line is first in, first out. So a packet takes its place at most lineAhead early, or it would hold up other coordinators' while it waits for a core.
 	lineAhead = 100 * time.Millisecond
 	// timerGrain is what the link's alarms are rounded up to.
@@ -185,7 +183,7 @@ type queued struct {
 
 // carry has a packet arrive when it is due.
 func (b *branch) carry(line *netmodel.Line, due time.Duration, arrive func()) {
-	if due <= b.fleet.now+longQueue {
+	if due <= b.fleet.now+netmodel.LongQueue {
 		b.fleet.at(due, arrive)
 		return
 	}
@@ -204,7 +202,7 @@ func (b *branch) carry(line *netmodel.Line, due time.Duration, arrive func()) {
 func (b *branch) hasten() {
 	f := b.fleet
 	for _, line := range []*netmodel.Line{&b.link.Up, &b.link.Down} {
-		hastened := line.Hasten(b.state.Shape, f.now, f.now+longQueue)
+		hastened := line.Hasten(b.state.Shape, f.now, f.now+netmodel.LongQueue)
 		for _, q := range b.queued {
 			if due := hastened(q.due); q.line == line && due < q.due {
 				q.due = due
