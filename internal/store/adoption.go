@@ -187,12 +187,12 @@ func lostAfter(t lineage.Tip, shared uint64) uint64 {
 
 func (l *manifest) addAdoption(a *adoption) {
 	l.Adopted = append(slices.Clip(l.Adopted[max(len(l.Adopted)+1-maxAdopted, 0):]), a.adopted)
-	switch from := max(a.Shared, a.Preceding); {
-	case a.Within:
-	case a.Late:
-		l.findLateLoss(from)
-	default:
-		l.findLoss(from)
+	if !a.Within {
+		ended := l.lastLoss().To
+		l.findLoss(max(a.Shared, a.Preceding))
+		if a.Late {
+			l.lastLoss().To, l.lastLoss().Late = ended, true
+		}
 	}
 }
 

@@ -45,13 +45,6 @@ func (l *manifest) lastLossCovers(fromSeq uint64) bool {
 	return lost.FromSeq <= fromSeq && l.isReplayed(*lost)
 }
 
-// findLateLoss is findLoss for a late tip.
-func (l *manifest) findLateLoss(fromSeq uint64) {
-	ended := l.lastLoss().To
-	l.findLoss(fromSeq)
-	l.lastLoss().To, l.lastLoss().Late = ended, true
-}
-
 // noteRepeat records a batch that is being applied, if it may be a replay.
 func (l *manifest) noteRepeat(h batchHeader) {
 	hasCounts := h.digests != digests{} || !h.digested
