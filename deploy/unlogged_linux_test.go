@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,23 +18,9 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/spool/setup"
-	"github.com/fernway/treetop/internal/testkit/knownbug"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
-
-func TestABlockThatComesToBypassTheSpoolIsAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "nginx")
-	server := "server { listen " + s.host + ":7173; location /health { access_log off; } "
-	s.write("/etc/nginx/conf.d/z.conf", server+"}")
-	s.open()
-	s.expectCounted(s.serve("before", 100))
-	s.write("/etc/nginx/conf.d/z.conf", server+"location /video { access_log /var/log/nginx/video.log; } }")
-	s.start("nginx")
-	s.expectGap()
-}
 
 func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 	t.Parallel()
@@ -59,18 +44,6 @@ func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 	})
 	s.signal(logger, syscall.SIGCONT)
 	s.expectCounted(during)
-}
-
-func TestALineOfSquidsThatComesToBypassTheSpoolIsAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "squid")
-	const known = "acl health urlpath_regex ^/health\naccess_log none health\n"
-	s.write("/etc/squid/conf.d/local.conf", known)
-	s.open()
-	s.expectCounted(s.serve("before", 100))
-	s.write("/etc/squid/conf.d/local.conf", known+"acl video urlpath_regex ^/video\naccess_log none video\n")
-	s.start("squid")
-	s.expectGap()
 }
 
 func TestASetUpLeavesSquidsOwnRulesAsTheyWere(t *testing.T) {
@@ -146,34 +119,6 @@ func TestAFetchThatFailsCountsWhenItEnded(t *testing.T) {
 	})
 }
 
-func TestSettingsThatStopNamingTheSpoolAreAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "squid")
-	s.open()
-	before := s.serve("before", 100)
-	s.expectCounted(before)
-	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
-	s.start("squid")
-	s.serve("lost", 100)
-	eventually(t, func() error { return s.compare(before, client.Incomplete) })
-}
-
-func TestSettingsThatStopNamingTheSpoolBeforeAnyLookAreAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "squid")
-	s.start("hq", branch)
-	s.must(s.machine().Setup(t.Context(), "squid"))
-	s.stop("treetop-spool@squid")
-	s.stop(s.shipper)
-	s.start("squid")
-	before := s.serve("before", 100)
-	s.write("/etc/squid/conf.d/treetop-spool.conf", "")
-	s.start("squid")
-	s.serve("lost", 100)
-	s.start("treetop-spool@squid", s.shipper)
-	eventually(t, func() error { return s.compare(before, client.Incomplete) })
-}
-
 func TestARestartOfAFollowedVarnishncsaIsAGap(t *testing.T) {
 	t.Parallel()
 	s := following(t, "varnish", "")
@@ -241,104 +186,4 @@ func TestAMissUnderWayAtAMoveCountsItsBytesOnce(t *testing.T) {
 		}
 		return err
 	})
-}
-
-func TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted(t *testing.T) {
-	if knownbug.Open(t, 946, "Squid has died") {
-		return
-	}
-	s := newShop(t, "squid")
-	s.open()
-	s.serve("before", 1)
-	s.stop("treetop-spool@squid")
-	s.stop(s.shipper)
-	s.must(errors.Join(os.Remove(s.spool), os.Chmod(filepath.Dir(s.spool), 0o555)))
-	defer func() { _ = s.shell("chmod 777 var/spool/treetop; rm -f /dev/shm/" + filepath.Base(s.root) + "-*") }()
-	s.signal("squid", syscall.SIGUSR1)
-	visitor := http.Client{Timeout: time.Second}
-	for range 30 {
-		if reply, err := visitor.Get("http://" + s.address()); err == nil {
-			reply.Body.Close()
-		}
-		select {
-		case <-s.running["squid"].ended:
-			t.Fatal("Squid has died")
-		case <-time.After(time.Second):
-		}
-	}
-}
-
-func TestABypassLastsUntilTheCacheIsReloaded(t *testing.T) {
-	t.Parallel()
-	for cache, bypass := range map[string]string{
-		"nginx": "server { listen HOST:7173; location / { access_log /var/log/nginx/video.log; proxy_pass http://HOST; } }",
-		"squid": "acl video urlpath_regex ^/video\naccess_log none video\nhttp_port HOST:7173\n",
-	} {
-		t.Run(cache, func(t *testing.T) {
-			t.Parallel()
-			s := newShop(t, cache)
-			s.open()
-			s.stop("treetop-spool@" + cache)
-			s.serve("before", 10)
-			watch := setup.Watch{Spool: s.spool}
-			expect := func(want bool) error {
-				if found, err := watch.Look(); err != nil || len(found) > 0 != want {
-					return fmt.Errorf("the keeper finds %v (%v)", found, err)
-				}
-				return nil
-			}
-			s.must(expect(false))
-			s.write("/etc/"+cache+"/conf.d/local.conf", strings.ReplaceAll(bypass, "HOST", s.host))
-			s.signal(cache, syscall.SIGHUP)
-			eventually(t, func() error {
-				reply, err := http.Get("http://" + s.host + ":7173/%00")
-				if err != nil {
-					return err
-				}
-				return reply.Body.Close()
-			})
-			s.must(expect(true))
-			s.write("/etc/"+cache+"/conf.d/local.conf", "")
-			s.must(expect(true))
-			watch = setup.Watch{Spool: s.spool}
-			s.must(expect(true))
-			s.signal(cache, syscall.SIGHUP)
-			eventually(t, func() error { return expect(false) })
-		})
-	}
-}
-
-func TestABypassIsAGapWhileTheKeeperIsDown(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "nginx")
-	s.open()
-	s.expectCounted(s.serve("before", 10))
-	s.stop("treetop-spool@nginx")
-	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
-	s.start("nginx")
-	s.expectGap()
-}
-
-func TestABypassThatIsInTheSettingsOnlyBetweenTwoLooksIsAGap(t *testing.T) {
-	t.Parallel()
-	s := newShop(t, "nginx")
-	s.keeperEvery = time.Hour
-	s.open()
-	s.expectCounted(s.serve("before", 10))
-	eventually(t, func() error { // the first look has ended
-		_, err := syscall.Getxattr(s.spool, "user.treetop.cleared", nil)
-		return err
-	})
-	s.stop(s.shipper)
-	s.write("/etc/nginx/conf.d/z.conf", "server { listen "+s.host+":7173; access_log /var/log/nginx/video.log; }")
-	s.start("nginx")
-	eventually(t, func() error {
-		if header, _, _ := strings.Cut(read(t, s.spool), "\n"); !strings.Contains(header, `"cause":"bypass"`) {
-			return fmt.Errorf("the spool's header is %s", strings.TrimSpace(header))
-		}
-		return nil
-	})
-	s.write("/etc/nginx/conf.d/z.conf", "")
-	s.start(s.shipper)
-	s.expectGap()
 }

@@ -8,19 +8,17 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/accesslog"
-	"github.com/fernway/treetop/internal/httpapi"
-	"github.com/fernway/treetop/internal/item"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship"
-	"github.com/fernway/treetop/internal/spool"
-	"github.com/fernway/treetop/internal/spool/setup"
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 // shipName leaves room in a producer's name for what the shipper adds to it.
@@ -96,9 +94,6 @@ takes a followed log only if one of the two shippers names the other in --apart-
 			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
 			config.OddHosts, config.NginxFormats = setup.OddHosts(config.Log, config.Logger), setup.NginxFormats
-			if spool.Is(config.Log) && !config.Once {
-				go watchBypasses(cmd.Context(), setup.Watch{Spool: config.Log, StandIn: true}, 10*time.Second, config.Logger)
-			}
 			return runShipper(cmd.Context(), config, listen)
 		},
 	}
