@@ -155,15 +155,15 @@ func (l *losses) oweLocked(debt *wire.Debt) error {
 		tips = append(tips, t.Lineage())
 	}
 	accepted := l.accepted.Merge(branchmark.Mark{Generation: debt.GetGeneration(), Forgiven: debt.GetForgiven()})
-	owe := l.store.Owe
-	if !maps.Equal(accepted.Forgiven, l.accepted.Forgiven) {
-		owe = l.store.OweAfterAcceptance
-	}
 	var err error
-	if debt.GetVouches() {
+	switch {
+	case debt.GetVouches():
 		err = l.store.Vouch(progress, tips...)
-	} else if len(progress) > 0 || len(tips) > 0 {
-		err = owe(progress, tips...)
+	case len(progress)+len(tips) == 0:
+	case maps.Equal(accepted.Forgiven, l.accepted.Forgiven):
+		err = l.store.Owe(progress, tips...)
+	default:
+		err = l.store.OweAfterAcceptance(progress, tips...)
 	}
 	if err != nil {
 		return err
