@@ -117,14 +117,20 @@ func TestALateTipStillMovesTheStartOfALoss(t *testing.T) {
 func TestALateTipHidesNoLaterLoss(t *testing.T) {
 	t.Parallel()
 	tell := func(f *lateTip) { wantError(f.T, f.s.Owe(nil, f.tip), nil) }
+	tellLater := func(f *lateTip) {
+		later := mustOpen(f.T, testOptions(vfs.NewMem(), newClock()))
+		for n := range uint64(5) {
+			must(sendNumbered(f.T, later, repair.Newest, false, "p", n+1, 1))
+		}
+		wantError(f.T, f.s.Owe(nil, tipOf(later)), nil)
+	}
 	for name, story := range map[string]func(*lateTip){
-		"it claims a later batch": func(f *lateTip) {
-			later := mustOpen(f.T, testOptions(vfs.NewMem(), newClock()))
-			for n := range uint64(5) {
-				must(sendNumbered(f.T, later, repair.Newest, false, "p", n+1, 1))
-			}
-			f.tip = tipOf(later)
+		"it claims a later batch": tellLater,
+		"one that claims a later batch comes in the wait": func(f *lateTip) {
+			f.s = reopen(f.T, f.s)
 			tell(f)
+			tellLater(f)
+			f.send(repair.Newest, true, 6)
 		},
 		"a replay with no gap came before it": func(f *lateTip) {
 			f.s = reopen(f.T, f.s)
