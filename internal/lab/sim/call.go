@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/core/report"
 	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
@@ -78,7 +79,7 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 // branches work at once. It reports whether the request has left.
 func (c *call) prepareIfSent() bool {
 	sent := c.sent.Sent()
-	if sent && !c.over && c.conn.open && c.conn.epoch == c.conn.branch.epoch && c.conn.lastDue <= c.conn.branch.fleet.now+longQueue {
+	if sent && !c.over && c.conn.open && c.conn.epoch == c.conn.branch.epoch && c.conn.lastDue <= c.conn.branch.fleet.now+netmodel.LongQueue {
 		c.prepare(c.conn.lastDue)
 	}
 	return sent
