@@ -51,7 +51,7 @@ type layoutWait struct {
 
 func (r *reader) heldPath() string { return filepath.Join(r.Dir, heldFile) }
 
-// removeSpentHeld deletes the file unless a saved state needs it. It may have secrets in its URLs.
+// removeSpentHeld deletes the file unless a saved state needs it. It has visitors' addresses.
 func (r *reader) removeSpentHeld() {
 	if r.outbox.current().Position.Held.isEmpty() {
 		_ = os.Remove(r.heldPath()) // the next commit tries again
@@ -94,7 +94,7 @@ func (r *reader) settleLayout(c chunk) bool {
 	return true
 }
 
-// hold appends a chunk's lines to the held ones. Its gaps do not wait.
+// hold appends a chunk's lines to the held ones, without dropped parameters. Its gaps do not wait.
 func (r *reader) hold(c chunk) {
 	var text []byte
 	gaps, start := c.gaps, 0
@@ -106,6 +106,7 @@ func (r *reader) hold(c chunk) {
 	if !bytes.HasSuffix(text, []byte{'\n'}) {
 		text = append(text, '\n') // it is the last of its file
 	}
+	r.parser.Redact(text)
 	held := &r.at.Held
 	err := writeAt(r.heldPath(), text, held.To)
 	if err == nil && held.To == 0 {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
@@ -178,19 +177,64 @@ func TestARunWithOnceLeavesNoCopyOfTheLines(t *testing.T) {
 	}
 }
 
+// serveSigned writes lines in unlabelledFormat, with a token that their key is not to have.
+func (w *world) serveSigned() {
+	lines := w.lines("shop.example/a?v=1", 5)
+	w.write(strings.NewReplacer("GET shop.example/a?", "GET /a?token=secret&", " cache=", " shop.example cache=").Replace(lines))
+}
+
 func TestWaitingLinesKeepNoDroppedParameterLongerThanTheLog(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, 2826, "the outbox has the token") {
-		return
+	dropsToken := func(w *world) {
+		w.fleet.SettingsUnheard, w.fleet.SettingsVersion, w.fleet.Params.DropParams = false, 1, []string{"token"}
+		_ = w.poll() // it reads before it hears
 	}
+	for name, setUp := range map[string]func(*world){
+		"--drop-param": func(w *world) { w.config.Rules.DropParams = []string{"token"} },
+		"--keep-param": func(w *world) { w.config.Rules.KeepParams = []string{"v"} },
+		"the fleet's":  dropsToken,
+		"the fleet's, which is heard during the wait": func(w *world) {
+			w.fleet.SettingsUnheard = true
+			w.serveUnlabelled("/b", 1)
+			w.expectWait(0)
+			w.serveSigned()
+			w.expectError(w.poll(), errRulesUnknown.Error())
+			w.kill()
+			dropsToken(w)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			setUp(w)
+			for range 2 {
+				w.serveSigned()
+				w.expectWait(0)
+			}
+			w.rotate(".1")
+			w.expectWait(0)
+			w.expectWait(0)
+			w.remove(".1")
+			w.expectWait(0)
+			if text, err := os.ReadFile(filepath.Join(w.config.Dir, heldFile)); err != nil || strings.Contains(string(text), "secret") {
+				t.Errorf("the log is deleted, but the outbox has the token: %v", err)
+			}
+			w.declare()
+			w.expectExact()
+		})
+	}
+}
+
+func TestWaitingLinesArePartlyCountedIfADroppedParameterIsWantedAfterAll(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.config.Rules.DropParams = []string{"token"}
-	w.serveUnlabelled("/a?token=secret", 5)
+	w.serveSigned()
 	w.expectWait(0)
-	w.rotate(".1")
-	w.remove(".1")
-	w.expectWait(0)
-	if text, _ := os.ReadFile(filepath.Join(w.config.Dir, heldFile)); strings.Contains(string(text), "secret") {
-		t.Error("the log is deleted, but the outbox has the token")
+	w.declare()
+	w.config.Rules.DropParams = nil
+	w.must(w.poll())
+	if !strings.Contains(w.said.String(), "its key needs one of them") {
+		t.Errorf("counted %v with no mark: %s", w.counted(), &w.said)
 	}
 }

@@ -372,18 +372,19 @@ func (r *reader) cut(c chunk) {
 	if r.follower != nil {
 		rules = r.follower.Rules
 	}
-	if !r.at.Held.isEmpty() && !c.isHeld && len(c.lines) > 0 {
-		r.hold(c)
-		return
-	}
 	heard, counters := r.outbox.current(), rules.Counters
-	if !heard.suffice(c.lines, rules) {
+	if !heard.suffice(c.lines, rules, r.parser) {
 		r.waiting, r.whyWaiting = &c, errRulesUnknown
 		return
 	}
 	r.waiting = nil
 	hour := time.Duration(heard.HourSeconds) * time.Second
 	r.parser.UseParams(rules.OrParams(heard.Params.DropParams, heard.Params.KeepParams))
+	if !r.at.Held.isEmpty() && !c.isHeld && len(c.lines) > 0 {
+		r.hold(c)
+		return
+	}
+	r.parser.Redacted = c.isHeld
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
 	if r.at.Unbounded {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true

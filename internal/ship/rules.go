@@ -1,7 +1,6 @@
 package ship
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -45,8 +44,8 @@ func (r fleetRules) after(branch client.Namesakes) fleetRules {
 func (r fleetRules) areKnown() bool { return r.HourSeconds != 0 && !r.Unheard }
 
 // suffice reports whether the keys of some lines are settled, by these rules or by the shipper's own.
-func (r fleetRules) suffice(lines []byte, own accesslog.Rules) bool {
-	return r.areKnown() || own.SettlesQueries() || bytes.IndexByte(lines, '?') < 0
+func (r fleetRules) suffice(lines []byte, own accesslog.Rules, parser *accesslog.Parser) bool {
+	return r.areKnown() || own.SettlesQueries() || !parser.MayHaveQuery(lines)
 }
 
 // shunOthersCounters takes from a branch's counters those that became defaults after another producer had begun to count them.

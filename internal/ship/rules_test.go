@@ -35,6 +35,11 @@ func TestNoKeyKeepsAParameterThatTheFleetDrops(t *testing.T) {
 			w.expectError(w.poll(), "wait in the log")
 			w.kill()
 		},
+		"the query has a field of its own": func(w *world) {
+			w.fleet.SettingsUnheard, w.config.Rules.Fields = true, []string{"query=args"}
+			w.write(strings.ReplaceAll(w.lines("/film", 3), " cache=", " args=token=secret cache="))
+			w.expectError(w.poll(), "wait in the log")
+		},
 		"the outbox takes over": func(w *world) {
 			hear(w)
 			w.serve("/a", 1)

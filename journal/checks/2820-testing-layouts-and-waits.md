@@ -13,7 +13,7 @@ A model that wrote none of [2680](../decisions/shipper/2680-a-layout-is-declared
 | `waiting.log` with a flipped bit, or deleted | Never exact and false, but for bug 2825. |
 | `treetop doctor` | It printed an escaped newline at the end of the flag, which is mended. |
 
-These still count with no mark, since a harmless field can have the same bytes: a host in capitals, or an address with a port, with no label; a host where Compose or syslog puts its tag; a short host under an unknown label; `args=` beside a request that lacks it; a machine's or a client's name under `host`, with no sign of a collector. `TestLayoutsThatHaveHarmlessTwins` shows five other pairs. These have no such test.
+These still count with no mark, since a harmless field can have the same bytes: a host in capitals, or an address with a port, with no label; a host where Compose or syslog puts its tag; a short host under an unknown label; `args=` beside a request that lacks it; a machine's or a client's name under `host`, with no sign of a collector. `TestLayoutsThatHaveHarmlessTwins` shows five other pairs. These had no such test until bug [2922](../bugs/shipper/2922-the-advice-chose-a-host.md).
 
 Of the replaced tests, the rows about Varnish's side and a host by address had been lost without cause, and are restored. The old tests also let 300 forwarded names pass with no wait. They now wait for one ordinary line (bug 2822).
 

@@ -99,7 +99,16 @@ func (p *Parser) advice() error {
 	return fmt.Errorf("%w: say which field is the %s, with --log-format.\n%s%s", ErrUnclear, what, formatToPaste(p.combined.asFormat(&p.labelled), d.role), more)
 }
 
+// undecidedHost stands in the advice for each field that may be the host. A format that still has it is refused.
+const (
+	undecidedHost = "$host_or_other"
+	decideHost    = "Change each " + undecidedHost + " to $host if that field has the site's name, or else to $other"
+)
+
 func formatToPaste(format string, doubted role) string {
+	if strings.Contains(format, undecidedHost) {
+		return decideHost + ", check the rest, and give --log-format " + shellWord(format)
+	}
 	variable := "the URL"
 	if doubted != urlRole {
 		variable = "$" + variableRoles[doubted][0]
@@ -152,11 +161,12 @@ func (c *combinedLine) asFormat(l *labelledLine) string {
 		default:
 			// Brackets and the like stay, but no words, which may differ from line to line.
 			m := aroundValue.FindStringSubmatch(f.text)
-			if i != c.request && (!c.isVisitors(i) || variable == "$host") {
+			isHost := variable == "$host" || variable == undecidedHost
+			if i != c.request && (!c.isVisitors(i) || isHost) {
 				from, end = from+len(m[1]), end-len(m[3])
 			}
-			if path := strings.IndexByte(c.text[from:end], '/'); variable == "$host" && path > 0 && strings.HasSuffix(m[1], "://") {
-				variable = "$host$other"
+			if path := strings.IndexByte(c.text[from:end], '/'); isHost && path > 0 && strings.HasSuffix(m[1], "://") {
+				variable += "$other"
 			}
 		}
 		if from >= at && end >= from {
@@ -182,14 +192,16 @@ func (c *combinedLine) variable(i int, l *labelledLine) string {
 		return "$body_bytes_sent"
 	case i == c.host, has(hostRole):
 		return "$host"
+	case i != c.cache && slices.Contains(c.maybeHosts, i):
+		return undecidedHost
 	case i == c.cache, has(cacheRole), has(headerRole) && c.cache < 0 && !l.found[cacheRole].given:
 		return "$upstream_cache_status"
 	case has(serverRole):
 		return "$server_name"
 	case i == c.user-1 && f.text == "-", f.text == "" && !f.quoted && f.label == "", f.bare() && (f.text == "|" || f.text == "[" || f.text == "="):
 		return ""
-	case c.user <= i && i < c.clock:
-		if c.user <= c.host && c.host < c.clock || c.user <= c.cache && c.cache < c.clock {
+	case c.isUser(i):
+		if c.isUser(c.host) || c.isUser(c.cache) || slices.ContainsFunc(c.maybeHosts, c.isUser) {
 			return "$other"
 		}
 		return "$remote_user"

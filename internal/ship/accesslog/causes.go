@@ -50,6 +50,7 @@ var (
 	errOnlyQueued   = errors.New("nothing shows how much of a large reply Varnish sent, which takes a spool and vsl_mask=+Debug: run 'treetop spool setup varnish', or give another cache's --format")
 	errManySteps    = errors.New("nothing shows what a request saved after several fetches and restarts at Varnish, or over 250 or so at nginx: run 'treetop spool setup' again")
 	errBadTime      = errors.New("a line's time cannot be read, so it counts on arrival: log it in ISO 8601, or in Unix seconds")
+	errRedacted     = errors.New("a line waited for its layout without the parameters that were dropped then, and its key needs one of them")
 	errNoField      = errors.New("a line lacks the field of a counter")
 )
 

@@ -24,15 +24,19 @@ type combinedLine struct {
 	client, user, clock, request, status int
 	// These are -1 if the line has no such field.
 	size, agent, host, cache int
+	// maybeHosts has the fields that could be the host, if none of them is the likely one.
+	maybeHosts []int
 }
 
 // place numbers a field by its distance from the request, which a user's name cannot change for
 // the fields after it.
 func (c *combinedLine) place(i int) int8 { return int8(max(-128, min(i-c.request, 127))) }
 
+func (c *combinedLine) isUser(i int) bool { return c.user <= i && i < c.clock }
+
 // isVisitors reports whether a field is the user, the referrer or the agent.
 func (c *combinedLine) isVisitors(i int) bool {
-	return c.user <= i && i < c.clock || c.agent > 0 && (i == c.agent || i == c.agent-1)
+	return c.isUser(i) || c.agent > 0 && (i == c.agent || i == c.agent-1)
 }
 
 // isForwarded reports whether a field is where nginx's own settings put X-Forwarded-For.
@@ -43,6 +47,11 @@ func (c *combinedLine) isForwarded(i int) bool {
 // isUnlabelled reports whether a field has neither a label nor one of the roles that a place gives.
 func (c *combinedLine) isUnlabelled(i int) bool {
 	return c.fields[i].label == "" && i >= c.client && i != c.request && i != c.status && i != c.size
+}
+
+// isComposeTag reports whether a field is where Compose puts a container's name.
+func (c *combinedLine) isComposeTag(i int) bool {
+	return i == c.client-2 && c.fields[i].label == "" && c.fields[i+1].text == "|"
 }
 
 // readText reads a line of nginx, varnishncsa or the like, or returns errUnfit.

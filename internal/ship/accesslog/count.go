@@ -50,6 +50,8 @@ type entry struct {
 	badKey, whyNoSize, whyNoOutcome error
 	// whyOtherKey is the cause for which a line that counts may belong to another key.
 	whyOtherKey error
+	// redacted is the whole line, if Redact has changed it.
+	redacted string
 
 	// measured means that the line says what was fetched and saved.
 	measured       bool

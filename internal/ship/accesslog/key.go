@@ -44,7 +44,11 @@ func (p *Parser) key() (string, error) {
 	if p.rules.DropQuery {
 		key, _, _ = strings.Cut(key, "?")
 	}
-	key = shorten(p.rules.withParams(key))
+	kept := p.rules.withParams(key)
+	if e.redacted != "" {
+		p.checkRedacted(key, kept)
+	}
+	key = shorten(kept)
 	if key == "" || e.key != "" && item.CheckKey([]byte(key)) != nil {
 		return "", errBadKey
 	}

@@ -238,6 +238,9 @@ func (f *nginxFormat) check() error {
 // readLogFormats takes in Rules.LogFormats.
 func (p *Parser) readLogFormats() error {
 	for _, text := range p.rules.LogFormats {
+		if strings.Contains(text, undecidedHost) {
+			return errors.New("--log-format does not say which field is the host. " + decideHost)
+		}
 		f := parseNginxFormat(fromFlag, text)
 		if err := f.check(); err != nil {
 			return fmt.Errorf("--log-format %q: %w", text, err)

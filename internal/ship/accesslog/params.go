@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -33,12 +34,7 @@ func (r *Rules) withParams(key string) string {
 	path, query, _ := strings.Cut(key, "?")
 	kept := slices.DeleteFunc(strings.Split(query, "&"), func(parameter string) bool {
 		name, _, _ := strings.Cut(parameter, "=")
-		matches := func(pattern string) bool {
-			start, open := strings.CutSuffix(pattern, "*")
-			start = respell(start)
-			return name == start || open && strings.HasPrefix(name, start)
-		}
-		return parameter == "" || slices.ContainsFunc(r.DropParams, matches) || len(r.KeepParams) > 0 && !slices.ContainsFunc(r.KeepParams, matches)
+		return parameter == "" || r.dropsParam(name)
 	})
 	if len(kept) == 0 {
 		return path
@@ -46,5 +42,33 @@ func (r *Rules) withParams(key string) string {
 	return path + "?" + strings.Join(kept, "&")
 }
 
+// dropsParam reports whether DropParams or KeepParams leave out a parameter, as a key spells its name.
+func (r *Rules) dropsParam(name string) bool {
+	return matchesParam(r.DropParams, name) || len(r.KeepParams) > 0 && !matchesParam(r.KeepParams, name)
+}
+
+func matchesParam(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		start, open := strings.CutSuffix(pattern, "*")
+		start = respell(start)
+		return name == start || open && strings.HasPrefix(name, start)
+	})
+}
+
 // SettlesQueries reports whether the rules say what becomes of a query, so that the fleet's do not apply.
 func (r Rules) SettlesQueries() bool { return r.DropQuery || len(r.DropParams)+len(r.KeepParams) > 0 }
+
+// MayHaveQuery reports whether one of the next lines has a question mark, or a query in a field of its own.
+func (p *Parser) MayHaveQuery(lines []byte) bool {
+	if bytes.IndexByte(lines, '?') >= 0 {
+		return true
+	}
+	scout := p.scout()
+	scout.NginxFormats = p.NginxFormats
+	for r := range scout.Records(lines) {
+		if strings.Contains(r.Key, "?") {
+			return true
+		}
+	}
+	return false
+}

@@ -59,6 +59,8 @@ type Parser struct {
 	Upgraded time.Time
 	// ByVarnish says that a varnishncsa has been seen to write the log.
 	ByVarnish bool
+	// Redacted says that the lines have been through Redact.
+	Redacted bool
 	// NginxFormats, if not nil, returns each log_format in which nginx is known to write the log.
 	NginxFormats func() []string
 	// OddHosts, if not nil, tells of Varnish's requests since its last call whose Host header does not
@@ -178,6 +180,9 @@ func (p *Parser) parse(line string) Record {
 	p.entry, p.line, p.unsure = entry{times: 1}, reading{}, false
 	var r Record
 	err := p.read(line)
+	if p.Redacted && strings.IndexByte(line, filler) >= 0 {
+		p.entry.redacted = line
+	}
 	if err == nil {
 		err = p.count(&r)
 	}

@@ -39,6 +39,15 @@ func TestLayoutsThatHaveHarmlessTwins(t *testing.T) {
 		return stint{n, stock + `$http_x_forwarded_for`, []string{"http_x_forwarded_for", text}}
 	}
 	const json = `{"path":"/a","status":200,"x":"`
+	// alike puts a variable in the place of a format's $v, and gives it a value.
+	alike := func(format, variable, text string) []stint {
+		return []stint{{3, strings.Replace(format, "$v", "${"+variable+"}", 1), []string{variable, text}}}
+	}
+	const named, syslog = `{"path":"/a","status":200,"host":"$v"}`, "2026-12-10T10:53:20+00:00 gate $v: " + stock
+	asked := func(target, args string) []stint {
+		format := `192.0.2.1 - - ` + recordTime + ` "GET ` + target + ` HTTP/1.1" 200 10 args=$args`
+		return []stint{{3, format, []string{"request_uri", "/a", "uri", "/a", "args", args}}}
+	}
 	for name, c := range map[string]struct {
 		harmless, misread []stint
 		want              map[string]uint64
@@ -67,6 +76,31 @@ func TestLayoutsThatHaveHarmlessTwins(t *testing.T) {
 			[]stint{{30, json + `$http_x_real_ip"}`, []string{"http_x_real_ip", "10.0.0.7"}}, {1, json + `$http_x_real_ip"}`, []string{"http_x_real_ip", "shop.example"}}},
 			[]stint{host(30, json+`$host"}`, "10.0.0.7"), host(1, json+`$host"}`, "shop.example")},
 			map[string]uint64{"/a": 31},
+		},
+		"a host in capitals has no label": {
+			alike(stock+"$v", "geoip_country_code3", "GBR"), alike(stock+"$v", "http_host", "GBR"), map[string]uint64{"/a": 3},
+		},
+		"an address with a port has no label": {
+			alike(stock+"$v", "upstream_addr", "10.0.0.7:8080"), alike(stock+"$v", "http_host", "10.0.0.7:8080"), map[string]uint64{"/a": 3},
+		},
+		"a host is where syslog puts its tag": {
+			alike(syslog, "tag", "apache.access"), alike(syslog, "host", "apache.access"), map[string]uint64{"/a": 3},
+		},
+		"a short host is where Compose puts a container's name": {
+			alike("$v | "+stock, "container", "intranet"), alike("$v | "+stock, "host", "intranet"), map[string]uint64{"/a": 3},
+		},
+		"a short host has an unknown label": {
+			alike(stock+"h=$v", "hostname", "intranet"), alike(stock+"h=$v", "host", "intranet"), map[string]uint64{"/a": 3},
+		},
+		// A rewrite has added the harmless one. The other request was for /a?v=1.
+		"a query is beside a request that lacks it": {
+			asked("$request_uri", "v=1"), asked("$uri", "v=1"), map[string]uint64{"/a": 3},
+		},
+		"a machine's name is called host": {
+			alike(named, "host", "gate.example"), alike(named, "hostname", "gate.example"), map[string]uint64{"gate.example/a": 3},
+		},
+		"a client's name is called host": {
+			alike(named, "host", "pc.isp.example"), alike(named, "remote_host", "pc.isp.example"), map[string]uint64{"pc.isp.example/a": 3},
 		},
 	} {
 		log := logOf(c.harmless)

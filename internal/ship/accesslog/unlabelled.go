@@ -166,18 +166,29 @@ func (p *Parser) findHost(c *combinedLine) {
 			return
 		}
 	}
-	strongest := none
+	// The advice names a field as the host only if it alone, among the likeliest, has a domain name.
+	strongest, domains := none, 0
 	for i, f := range c.fields {
-		if !c.isUnlabelled(i) {
+		if !c.isUnlabelled(i) && !c.isComposeTag(i) {
 			continue
 		}
 		s := p.doubtAsHost(c, i)
-		if s != none {
-			p.doubtPlace(c, i, hostRole, s)
+		if s == none {
+			continue
 		}
-		if s > strongest || s == strongest && s != none && isDomain(hostIn(f)) && !isDomain(hostIn(c.fields[c.host])) {
-			strongest, c.host = s, i
+		p.doubtPlace(c, i, hostRole, s)
+		c.maybeHosts = append(c.maybeHosts, i)
+		if s > strongest {
+			strongest, domains = s, 0
 		}
+		if s == strongest && domainWithin(f.text) != "" {
+			c.host, domains = i, domains+1
+		}
+	}
+	if domains == 1 {
+		c.maybeHosts = nil
+	} else {
+		c.host = -1
 	}
 	p.doubtSuspects(hostRole)
 }
@@ -186,7 +197,7 @@ func (p *Parser) findHost(c *combinedLine) {
 func (p *Parser) doubtAsHost(c *combinedLine, i int) strength {
 	name := hostIn(c.fields[i])
 	switch {
-	case c.isVisitors(i):
+	case c.isVisitors(i), c.isComposeTag(i):
 		if !isDomain(name) || p.isGivenHost(name) {
 			return none
 		}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ import (
 const (
 	// chunkBytes of text are parsed at a time. A longer line is no request, and is read in pieces.
 	chunkBytes = 256 << 10
+	// Up to mostChunks of a file are parsed at once.
+	mostChunks = 8
 	// A file is refused unless a line with a time is among its first surveyChunks.
 	surveyChunks = 64
 	// Two files that start with openingLines equal lines are copies.
@@ -122,6 +125,36 @@ func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) er
 		}
 		return ctx.Err()
 	})
+}
+
+// readChunks is chunks, but also gives each what parse makes of the text. It parses on several cores.
+func readChunks[T any](ctx context.Context, f *file, parser *accesslog.Parser, parse func(*accesslog.Parser, []byte) T, each func(text []byte, read int64, parsed T)) error {
+	var texts [][]byte
+	var reads []int64
+	flush := func() {
+		for i, parsed := range accesslog.ReadChunks(parser, texts, parse) {
+			each(texts[i], reads[i], parsed)
+		}
+		texts, reads = nil, nil
+	}
+	defer flush()
+	return f.chunks(ctx, func(text []byte, read int64) error {
+		texts, reads = append(texts, bytes.Clone(text)), append(reads, read)
+		if len(texts) >= min(2*runtime.GOMAXPROCS(0), mostChunks) {
+			flush()
+		}
+		return nil
+	})
+}
+
+// keepRecords returns a text's records, with slices of their own.
+func keepRecords(parser *accesslog.Parser, text []byte) []accesslog.Record {
+	records := make([]accesslog.Record, 0, len(text)/200)
+	for r := range parser.Records(text) {
+		r.Values, r.Unknown, r.Silent = slices.Clone(r.Values), slices.Clone(r.Unknown), nil
+		records = append(records, r)
+	}
+	return records
 }
 
 // survey returns the files that have lines, in the order in which they start.
@@ -284,10 +317,10 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 			unread.cause, unread.unreadable = cmp.Or(unread.cause, accesslog.ErrZeros), unread.unreadable+1
 		}
 	}
-	err := f.chunks(ctx, func(text []byte, read int64) error {
-		lines := make([]line, 0, len(text)/100)
+	err := readChunks(ctx, f, parser, keepRecords, func(text []byte, read int64, records []accesslog.Record) {
+		lines := make([]line, 0, len(records))
 		start, cuts := 0, accesslog.PageCuts(text, offset)
-		for r := range parser.Records(text) {
+		for _, r := range records {
 			whole := text[start:r.End]
 			start = r.End
 			if offset < f.from && offset+int64(lastLineOf(text[:r.End])) < f.from { // an earlier run has it
@@ -304,7 +337,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 			case accesslog.Unreadable:
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.Cause), unread.unreadable+1
 			case accesslog.Traffic:
-				l := line{at: timeOf(r, now), orAt: r.OrEnded, key: r.Key, unknown: slices.Clone(r.Unknown), bytesServed: r.BytesServed}
+				l := line{at: timeOf(r, now), orAt: r.OrEnded, key: r.Key, unknown: r.Unknown, bytesServed: r.BytesServed}
 				l.length, l.end, l.sum = int64(len(whole)), offset+int64(r.End), xxh3.Hash(whole)
 				if l.at != 0 {
 					lines = endGap(lines, l.at)
@@ -319,7 +352,6 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		}
 		offset += int64(len(text))
 		send(parsed{lines: lines, read: read})
-		return nil
 	})
 	last := endGap(nil, f.written)
 	if err == nil && (setup.Machine{}).LogsSubrequests(f.path, time.Unix(f.first, 0)) {
@@ -349,7 +381,7 @@ func merge(ctx context.Context, files []*file, rules accesslog.Rules, each func(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start := func(f *file) *cursor {
-		c := &cursor{file: f, chunks: make(chan parsed, 4)}
+		c := &cursor{file: f, chunks: make(chan parsed, mostChunks)}
 		parsers.Go(func() {
 			defer close(c.chunks)
 			f.parse(ctx, rules, func(p parsed) {

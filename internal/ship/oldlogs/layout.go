@@ -22,11 +22,7 @@ func checkLayouts(ctx context.Context, files []*file, rules accesslog.Rules) err
 				return err
 			}
 			// A file that cannot be read to its end is left to the import, which has its own rule for that.
-			_ = f.chunks(ctx, func(text []byte, _ int64) error {
-				for range parser.Records(text) {
-				}
-				return nil
-			})
+			_ = readChunks(ctx, f, parser, vote, func([]byte, int64, struct{}) {})
 			if err := parser.Settle(); err != nil {
 				return fmt.Errorf("%s: %w", f.path, err)
 			}
@@ -34,4 +30,11 @@ func checkLayouts(ctx context.Context, files []*file, rules accesslog.Rules) err
 		})
 	}
 	return group.Wait()
+}
+
+// vote reads lines only for what they show of their layout.
+func vote(parser *accesslog.Parser, text []byte) (_ struct{}) {
+	for range parser.Records(text) {
+	}
+	return
 }

@@ -44,4 +44,5 @@
 | [1951](1951-an-issued-identity-hides-a-theft.md) | An issued identity hides a theft |
 | [2280](2280-the-doctor-passed-an-unused-identity.md) | The doctor passed a node that could not use its identity file |
 | [2765](2765-assumptions-about-other-software.md) | Three assumptions about other software were wrong |
-| [2826](2826-waiting-lines-keep-dropped-parameters-open.md) | Waiting lines keep dropped parameters (open) |
+| [2826](2826-waiting-lines-keep-dropped-parameters.md) | Waiting lines kept dropped parameters |
+| [2921](2921-a-query-in-its-own-field-did-not-wait.md) | A query in its own field did not wait for the fleet's rules |

@@ -280,3 +280,4 @@
 | [2901](2901-a-lost-import-and-a-new-shipper.md) | A lost import and a new shipper both counted some lines |
 | [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
 | [2903](2903-a-disk-that-is-lost-during-a-wait.md) | A disk that was lost during a wait needed a person |
+| [2922](2922-the-advice-chose-a-host.md) | The advice chose a host, and Compose's tag hid one |
