@@ -247,7 +247,8 @@ const (
 	unknown outcome = iota
 	hit
 	miss
-	local // the server made the reply itself, which only a spool shows
+	local    // the server made the reply itself, which only a spool shows
+	tunneled // Squid passed it through a CONNECT, which asTunnel makes a miss
 )
 
 // outcomeOf reads a cache status: a word of nginx, Varnish or Squid, an X-Cache header such as
@@ -284,6 +285,8 @@ func outcomeOf(status string) outcome {
 			// These two are of Squid's TCP_REFRESH_UNMODIFIED and TCP_REFRESH_FAIL_OLD.
 			if o := outcomeOf(word); o == hit || word == "UNMODIFIED" || word == "OLD" {
 				return hit
+			} else if word == "TUNNEL" {
+				return tunneled
 			} else if o == miss && word != "" || word == "TCP" {
 				result = miss
 			}

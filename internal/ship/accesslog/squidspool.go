@@ -40,7 +40,7 @@ func (p *Parser) readSquidSpool(line string, urlBytes int) error {
 	}
 	if e.outcome == hit {
 		e.saved = less(sent, fetched)
-	} else if isEmpty(originStatus) && !strings.Contains(cache, "MISS") {
+	} else if isEmpty(originStatus) && e.outcome != tunneled && !strings.Contains(cache, "MISS") {
 		e.outcome = local
 	}
 	if len(e.url) >= urlBytes {

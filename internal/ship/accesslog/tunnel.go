@@ -9,15 +9,21 @@ const tunnelPath = "/ (tunnel)"
 // cache none of it, but it fills the link all the same. A CONNECT that Squid decrypts carries
 // nothing itself, since the requests in it have lines of their own.
 func (e *entry) asTunnel() {
+	// Squid 5 logs a tunnel that it has peeked into as a 500, however well that went.
+	wasTunneled := e.outcome == tunneled
+	if wasTunneled {
+		e.outcome = miss
+	}
 	if e.method != "CONNECT" || e.key != "" {
 		return
 	}
 	status, _ := statusCode(e.status.text)
 	size, _ := number(e.size.text)
 	host, _, _ := strings.Cut(objectKey("http://"+e.url, ""), "/")
-	if status/100 != 2 || size == 0 || host == "" {
+	if status/100 != 2 && !wasTunneled || size == 0 || host == "" {
 		e.fetched = 0
 		return
 	}
+	e.status = some("200")
 	e.method, e.key, e.outcome, e.fetched, e.saved = "", host+tunnelPath, miss, size, 0
 }
