@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -41,6 +42,8 @@ type shop struct {
 	ownFormat string
 	// varnishFlags are added to varnishd's.
 	varnishFlags string
+	// varnishWrapper is a command that is given varnishd's.
+	varnishWrapper []string
 	// squidsMode, if not empty, replaces the flag -N, with which Squid is one process.
 	squidsMode string
 	// shipperFlags are added to the shipper's.
@@ -184,8 +187,10 @@ func (s *shop) commandOf(unit string) []string {
 		return words("squid "+cmp.Or(s.squidsMode, "-N")+" -d 1 -f /etc/squid/squid.conf -n", filepath.Base(s.root))
 	case "varnish":
 		parameters := regexp.MustCompile(` -p \S+`).FindAllString(read(s.T, "caches/varnish.conf"), -1)
-		return words("varnishd -F -j none -T 127.0.0.1:0 -f /etc/varnish/default.vcl -s malloc,64m -a " + s.address() +
+		command := words("varnishd -F -j none -T 127.0.0.1:0 -f /etc/varnish/default.vcl -s malloc,64m -a " + s.address() +
 			workdir + strings.Join(parameters, "") + s.varnishFlags)
+		command[0] = launchtest.Need(s.T, command[0])
+		return slices.Concat(s.varnishWrapper, command)
 	case "varnishadm":
 		return words(unit + workdir + "-t 60")
 	case "varnishncsa":

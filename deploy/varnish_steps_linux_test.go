@@ -10,9 +10,11 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,6 +47,9 @@ func (s *shop) stopUnit() {
 	s.stop("varnish")
 	s.runStep("ExecStopPost", "EXIT_CODE=exited", "EXIT_STATUS=0")
 }
+
+// wrapVarnish makes the unit's main process a shell that waits for varnishd.
+func (s *shop) wrapVarnish() { s.varnishWrapper = []string{"sh", "-c", `"$@"; exit 1`, "wrapper"} }
 
 // shopWithLogger returns a shop whose logger runs, and whose Varnish has yet to start.
 func shopWithLogger(t *testing.T) (*shop, *reader) {
@@ -94,6 +99,61 @@ func TestARunOfVarnishsUnitIsLoggedOrAGap(t *testing.T) {
 			if text := read(s.T, s.spool); strings.Contains(text, "cut_off") || !regexp.MustCompile(`rxreq.*"/film"`).MatchString(text) {
 				s.Errorf("the download has no line of its own in:\n%s", text)
 			}
+		},
+		"restarted behind a wrapper during a download": func(s *shop, r *reader) {
+			s.wrapVarnish()
+			s.startUnit()
+			s.serve("a", 100)
+			r.expect(100, "")
+			s.beginFilm()
+			s.runStep("ExecStop", "TREETOP_PATIENCE=1m")
+			s.kill("varnish") // systemd's signal reaches the worker too
+			r.expect(101, "")
+		},
+		"run behind a wrapper with no logger": func(s *shop, r *reader) {
+			s.stop(logger)
+			s.wrapVarnish()
+			s.startUnit()
+			s.serve("unseen", 100)
+			s.runStep("ExecStop")
+			s.kill("varnish")
+			s.runStep("ExecStopPost", "EXIT_CODE=exited", "EXIT_STATUS=1")
+			s.varnishWrapper = nil
+			s.startUnit()
+			s.start(logger)
+			r.expect(0, unseen)
+		},
+		"killed in a slow compile": func(s *shop, r *reader) {
+			s.write("/cc", "touch /run/compiles; sleep 600")
+			flags := s.varnishFlags
+			s.varnishFlags += " -p cc_command=" + s.root + "/cc"
+			s.runStep("ExecStartPre")
+			cmd := s.command(s.commandOf("varnish"))
+			cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+			s.must(errors.Join(os.Chmod(s.root+"/cc", 0o755), cmd.Start()))
+			kill := sync.OnceFunc(func() { _, _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL), cmd.Wait() })
+			defer kill()
+			eventually(s.T, func() error { _, err := os.Stat(s.root + "/run/compiles"); return err })
+			time.Sleep(17 * time.Second) // the logger waits 15 s for a Varnish that is not compiling
+			kill()
+			s.runStep("ExecStopPost", "EXIT_CODE=killed", "EXIT_STATUS=KILL")
+			s.varnishFlags = flags
+			s.startUnit()
+			s.serve("a", 10)
+			r.expect(10, "")
+		},
+		"stopped as it starts": func(s *shop, r *reader) {
+			s.runStep("ExecStartPre")
+			cmd := s.command(s.commandOf("varnish"))
+			s.must(cmd.Start())
+			s.running["varnish"] = &process{cmd.Process.Pid, make(chan struct{})}
+			s.runStep("ExecStop", "TREETOP_PATIENCE=1m")
+			delete(s.running, "varnish")
+			_ = cmd.Wait() // its status depends on the release
+			s.runStep("ExecStopPost", "EXIT_CODE=killed", "EXIT_STATUS=TERM")
+			s.startUnit()
+			s.serve("a", 10)
+			r.expect(10, "")
 		},
 		"started before its logger, after a failed start": func(s *shop, r *reader) {
 			s.stop(logger)

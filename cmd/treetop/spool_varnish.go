@@ -35,13 +35,13 @@ func newVarnishStepCommand() *cobra.Command {
 			if len(args) == 1 { // systemd gives no process once that has ended
 				return nil
 			}
-			manager, err := strconv.Atoi(args[1])
-			if err != nil {
-				return usagef("%q is not the process id of varnishd", args[1])
+			main, err := strconv.Atoi(args[1])
+			if err != nil || main < 1 {
+				return usagef("%q is not a process id", args[1])
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), patience)
 			defer cancel()
-			return varnish.Stop(ctx, manager, args[0])
+			return varnish.Stop(ctx, main, args[0])
 		},
 	}, &cobra.Command{
 		Use:     "stopped SPOOL",

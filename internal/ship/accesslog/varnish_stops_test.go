@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -245,7 +246,16 @@ func TestTheStopStepLosesNoReplyUnderLoadAndSparesAnotherVarnish(t *testing.T) {
 
 func TestTheStopStepLeavesAloneAProcessThatIsNoVarnish(t *testing.T) {
 	t.Parallel()
-	if err := varnish.Stop(t.Context(), os.Getpid(), ""); err == nil || !strings.Contains(err.Error(), "no varnishd") {
+	other := exec.CommandContext(t.Context(), "sleep", "1h")
+	if err := other.Start(); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	if err := varnish.Stop(ctx, other.Process.Pid, ""); err == nil || !strings.Contains(err.Error(), "no varnishd") {
 		t.Error(err)
+	}
+	if err := errors.Join(other.Process.Kill(), other.Wait()); err.Error() != "signal: killed" {
+		t.Errorf("the process ended with %v", err)
 	}
 }

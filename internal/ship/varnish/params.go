@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"math"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -39,16 +38,12 @@ func mapParams(workdir string) (p params) {
 	if len(names) != 1 {
 		return p
 	}
-	file, err := os.Open(filepath.Join(workdir, names[0]))
+	file, size, err := openShared(workdir, names[0])
 	if err != nil {
 		return p
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return p
-	}
-	p.memory, _ = syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ, syscall.MAP_SHARED) // or nil
+	p.memory, _ = syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED) // or nil
 	p.reclenAt = findReclen(p.memory)
 	return p
 }

@@ -47,13 +47,12 @@ type ring struct {
 var errUnknownLayout = errors.New("this build does not know the layout of this Varnish's log")
 
 // openRing returns the ring in a working folder, or nil if there is none yet.
-func openRing(dir string) (*ring, error) {
-	dir = filepath.Join(dir, ringFolder)
-	files, err := os.ReadDir(dir)
+func openRing(workdir string) (*ring, error) {
+	files, err := os.ReadDir(filepath.Join(workdir, ringFolder))
 	var r *ring
 	for _, file := range files {
 		if name, ok := strings.CutPrefix(file.Name(), ringPrefix); ok {
-			r, err = mapRing(filepath.Join(dir, file.Name()), name)
+			r, err = mapRing(workdir, name)
 			break
 		}
 	}
@@ -63,18 +62,18 @@ func openRing(dir string) (*ring, error) {
 	return r, err
 }
 
-func mapRing(path, name string) (*ring, error) {
-	file, err := os.Open(path)
+func mapRing(workdir, name string) (*ring, error) {
+	file, size, err := openShared(workdir, filepath.Join(ringFolder, ringPrefix+name))
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() <= wordsAt {
-		return nil, err
+	if size <= wordsAt {
+		return nil, nil
 	}
+	path := filepath.Join(workdir, ringFolder, ringPrefix+name)
 	r := &ring{path: path, name: name}
-	r.memory, err = syscall.Mmap(int(file.Fd()), 0, int(info.Size()), syscall.PROT_READ, syscall.MAP_SHARED)
+	r.memory, err = syscall.Mmap(int(file.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("mapping %s: %w", path, err)
 	}
@@ -82,7 +81,7 @@ func mapRing(path, name string) (*ring, error) {
 		return nil, r.close()
 	}
 	r.dialect, r.segmentSize = dialects[string(r.memory[:8])], int64(r.load(segmentSizeAt))
-	if r.headSize == 0 || r.segmentSize == 0 || wordsAt+4*r.size() > info.Size() {
+	if r.headSize == 0 || r.segmentSize == 0 || wordsAt+4*r.size() > size {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, errUnknownLayout), r.close())
 	}
 	r.learnRelease()

@@ -3,7 +3,10 @@ package varnish
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,12 +32,15 @@ const (
 	readNote = "user.treetop.read"
 	// startPatience is how long a started Varnish may take to make its working folder's first files.
 	startPatience = 15 * time.Second
+	// compilePatience replaces it while Varnish compiles its first VCL, which comes before those.
+	compilePatience = 10 * time.Minute
 )
 
 // NoteStart notes on a spool that Varnish is about to start, and that any earlier run has ended.
 func NoteStart(path string) error {
 	earlier := NoteEnd(path, true)
-	err := unix.Lsetxattr(path, startPrefix+rand.Text()[:8], []byte(running), 0)
+	name := fmt.Sprint(startPrefix, rand.Text()[:8], ".", time.Now().UnixMicro())
+	err := unix.Lsetxattr(path, name, []byte(running), 0)
 	return errors.Join(earlier, os.NewSyscallError("setxattr", err), durable.Sync(path))
 }
 
@@ -53,13 +59,12 @@ func NoteEnd(path string, mayHaveServed bool) error {
 
 // MayHaveServed judges a run by the variables that systemd gives to an ExecStopPost step.
 func MayHaveServed(getenv func(string) string) bool {
-	switch status := getenv("EXIT_STATUS"); getenv("EXIT_CODE") {
+	switch getenv("EXIT_CODE") {
 	case "exited":
-		// Once it has started a worker, varnishd sets only the bits from 0x20 up.
-		n, _ := strconv.Atoi(status) // it is a number
-		return n%0x20 == 0
-	case "killed":
-		return status != "TERM" // from then on, it catches that signal too
+		// Once it has started a worker, varnishd sets only the bits from 0x20 up. So does a shell
+		// whose child is killed. From 200 up, systemd could not run the command.
+		n, _ := strconv.Atoi(getenv("EXIT_STATUS")) // it is a number
+		return n%0x20 == 0 || 0x20 < n && n < 200
 	case "":
 		return getenv("SERVICE_RESULT") != "exit-code" // it failed before it had a main process
 	}
@@ -133,6 +138,7 @@ func (c *copier) settleStarts() error {
 		case name == read:
 		case hasRing && !isAlive && c.hasNewRing: // a killed run leaves its ring
 			c.hasNewRing = false
+		case name == c.compiling: // it ran in this folder, where c.runs notices any worker
 		default:
 			if err := c.lose(spool.RunUnlogged); err != nil {
 				return err
@@ -149,11 +155,28 @@ func (c *copier) settleStarts() error {
 		}
 	}
 	c.hasNewRing = c.hasNewRing && !isAlive
-	// A manager with no worker may be compiling its VCL. A worker that stays without a ring keeps its
-	// log in some way that this build does not know.
+	// A manager's worker may be stopped. A worker that stays without a ring keeps its log in some way
+	// that this build does not know.
 	_, hasManager := processIn(c.workdir(), managerFolder)
 	_, hasWorker := processIn(c.workdir(), ringFolder)
+	c.compiling = ""
+	if current != read && !hasWorker && c.runs.workdirs != nil && hasCompiledSince(c.workdir(), current) {
+		c.compiling = current
+	}
 	return c.await(current != "" && !isAlive && !hasManager || hasWorker && c.cursor == nil && c.leftEnd == 0)
+}
+
+// hasCompiledSince reports whether a Varnish has begun to compile in a working folder since a start was noted.
+func hasCompiledSince(workdir, start string) bool {
+	noted, err := strconv.ParseInt(strings.TrimPrefix(filepath.Ext(start), "."), 10, 64)
+	if err != nil {
+		return false
+	}
+	entries, _ := os.ReadDir(workdir) // it may not exist yet
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		info, err := e.Info()
+		return err == nil && strings.HasPrefix(e.Name(), "vcl_") && noted <= info.ModTime().UnixMicro() && !info.ModTime().After(time.Now())
+	})
 }
 
 // await records a loss every startPatience, while a Varnish runs whose log the logger has not found.
@@ -162,7 +185,7 @@ func (c *copier) await(awaits bool) error {
 		c.awaited = time.Time{}
 	} else if c.awaited.IsZero() {
 		c.awaited = time.Now()
-	} else if time.Since(c.awaited) >= startPatience {
+	} else if time.Since(c.awaited) >= startPatience && (c.compiling == "" || time.Since(c.awaited) >= compilePatience) {
 		if err := c.lose(spool.RunUnlogged); err != nil {
 			return err
 		}

@@ -16,28 +16,37 @@ import (
 )
 
 func TestOnlyAStartThatMayHaveServedUnseenIsALoss(t *testing.T) {
-	// A "look" is the logger's, and finds no ring. At "compile" the manager appears in its
-	// folder, and at "serve" a worker whose log has an unknown name. At "read" it has had the ring.
+	// A "look" is the logger's, and finds no ring. At "compile" a VCL appears in its folder, at "idle"
+	// a manager, and at "serve" a worker whose log has an unknown name. At "read" it has had the ring.
 	for story, want := range map[string]int{
-		"start look":                           0,
-		"start look wait look":                 1,
-		"start look wait look wait look":       2,
-		"start compile look wait look":         0,
-		"serve look wait look":                 1,
-		"start compile serve look wait look":   1,
-		"start read stop look":                 0,
-		"start read look wait look":            1,
-		"start read boot look wait look":       0,
-		"start read start stop look":           1,
-		"start fail look wait look":            0,
-		"start stop look look":                 1,
-		"start start compile look wait look":   1,
-		"start stop start fail look wait look": 1,
+		"start look":                                   0,
+		"start look wait look":                         1,
+		"start look wait look wait look":               2,
+		"start compile look wait look":                 0,
+		"start compile look stop look":                 0,
+		"start compile look stop look start stop look": 1,
+		"start compile look serve look stop look":      1,
+		"start idle look wait look":                    0,
+		"start compile look hang look":                 1,
+		"compile start look wait look":                 1,
+		"compile start look stop look":                 1,
+		"serve look wait look":                         1,
+		"start compile serve look wait look":           1,
+		"start read stop look":                         0,
+		"start read look wait look":                    1,
+		"start read boot look wait look":               0,
+		"start read start stop look":                   1,
+		"start fail look wait look":                    0,
+		"start stop look look":                         1,
+		"start start compile look wait look":           1,
+		"start stop start fail look wait look":         1,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var said strings.Builder
 			config := Config{Spool: filepath.Join(t.TempDir(), "varnish.spool"), Name: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&said, nil))}
 			err := offline(config, func(c *copier) (err error) {
+				c.runs, err = countRuns(c.workdirs())
+				defer c.runs.close()
 				for step := range strings.FieldsSeq(story) {
 					switch step {
 					case "start":
@@ -45,6 +54,12 @@ func TestOnlyAStartThatMayHaveServedUnseenIsALoss(t *testing.T) {
 					case "stop", "fail":
 						err = errors.Join(err, NoteEnd(c.Spool, step == "stop"))
 					case "compile":
+						folder := filepath.Join(c.Name, "vcl_boot.1")
+						err = errors.Join(err, os.MkdirAll(folder, 0o700), os.Chtimes(folder, time.Now(), time.Now()))
+						time.Sleep(time.Second)
+					case "hang":
+						time.Sleep(compilePatience)
+					case "idle":
 						nameOwner(t, filepath.Join(c.Name, managerFolder), os.Getpid())
 					case "serve":
 						nameOwner(t, filepath.Join(c.Name, ringFolder), os.Getpid())
@@ -72,7 +87,8 @@ func TestOnlyAStartThatMayHaveServedUnseenIsALoss(t *testing.T) {
 
 func TestOnlyAnExitBeforeAnyWorkerTakesAStartBack(t *testing.T) {
 	for end, served := range map[[3]string]bool{
-		{"exit-code", "exited", "2"}: false, {"exit-code", "exited", "203"}: false, {"success", "killed", "TERM"}: false, {"exit-code"}: false,
+		{"exit-code", "exited", "2"}: false, {"exit-code", "exited", "203"}: false, {"exit-code"}: false,
+		{"success", "killed", "TERM"}: true, {"exit-code", "exited", "137"}: true, {"exit-code", "exited", "143"}: true, // of a wrapper
 		{"success", "exited", "0"}: true, {"exit-code", "exited", "64"}: true, {"signal", "killed", "KILL"}: true, {"core-dump", "dumped", "ABRT"}: true, {}: true,
 	} {
 		given := map[string]string{"SERVICE_RESULT": end[0], "EXIT_CODE": end[1], "EXIT_STATUS": end[2]}

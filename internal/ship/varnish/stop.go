@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -23,18 +24,25 @@ const (
 	stopPoll     = 20 * time.Millisecond
 )
 
-// Stop has the Varnish whose manager has a process id finish its log, until ctx ends. Whether or not
-// that works, it then tells the manager to exit, so that the ring shows any request that was cut off.
-// It needs the right to trace Varnish, and Linux 5.6.
-func Stop(ctx context.Context, manager int, spool string) error {
+// Stop has a unit's Varnish finish its log, until ctx ends. main is the unit's main process: the manager,
+// or a script that has started it. Whether or not that works, it then tells the manager to exit, so
+// that the ring shows any request that was cut off. It needs the right to trace Varnish, and Linux 5.6.
+func Stop(ctx context.Context, main int, spool string) (err error) {
+	// A Varnish that is starting could serve at any moment, so it gets the time to be logged.
+	manager := servingUnder(main)
+	for ; manager == 0; manager = servingUnder(main) {
+		if ctx.Err() != nil || !runs(main) {
+			return fmt.Errorf("no varnishd serves under the process %d", main)
+		}
+		time.Sleep(stopPoll)
+	}
+	// A script's exit status could pass for that of a start that has failed.
+	defer func() { err = errors.Join(err, NoteEnd(spool, true)) }()
 	handle, err := unix.PidfdOpen(manager, 0)
 	if err != nil {
 		return os.NewSyscallError("pidfd_open", err)
 	}
 	defer unix.Close(handle)
-	if stat, err := statOf(manager); err != nil || stat.Comm != "varnishd" {
-		return errors.Join(fmt.Errorf("the process %d is no varnishd", manager), err)
-	}
 	// Nothing that this reads may hold up the stop, even if it never returns.
 	finished := make(chan error, 1)
 	go func() { finished <- finishLog(ctx, manager, spool) }()
@@ -52,6 +60,27 @@ func Stop(ctx context.Context, manager int, spool string) error {
 	return err
 }
 
+// servingUnder returns the manager that has a worker, among a process and its descendants, or 0.
+func servingUnder(main int) int {
+	all, _ := procfs.AllProcs() // with none, nothing is found
+	children := map[int][]int{}
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil {
+			children[stat.PPID] = append(children[stat.PPID], p.PID)
+		}
+	}
+	for left := []int{main}; len(left) > 0; left = append(left[1:], children[left[0]]...) {
+		worker, alive := processIn(workdirOf(left[0]), ringFolder)
+		if alive && slices.Contains(children[left[0]], worker.pid) {
+			return left[0]
+		}
+	}
+	return 0
+}
+
+// workdirOf returns a manager's working folder, whatever its flags, environment and mounts.
+func workdirOf(manager int) string { return fmt.Sprintf("/proc/%d/cwd", manager) }
+
 func statOf(pid int) (procfs.ProcStat, error) {
 	p, err := procfs.NewProc(pid)
 	if err != nil {
@@ -61,9 +90,11 @@ func statOf(pid int) (procfs.ProcStat, error) {
 }
 
 func finishLog(ctx context.Context, manager int, spool string) error {
-	// The manager is in its working folder, whatever its flags, environment and mounts.
-	workdir := fmt.Sprintf("/proc/%d/cwd", manager)
+	workdir := workdirOf(manager)
 	r, err := openRing(workdir)
+	for ; r == nil && err == nil && ctx.Err() == nil; r, err = openRing(workdir) {
+		time.Sleep(stopPoll) // a new worker is about to make it
+	}
 	if r == nil {
 		return err
 	}

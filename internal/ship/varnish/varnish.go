@@ -72,6 +72,8 @@ type copier struct {
 	// worker watches that of ring. hasNewRing says that no noted start has been matched with that ring yet.
 	worker     workerWatch
 	hasNewRing bool
+	// compiling is the noted start that the last look found in the working folder, with no worker so far.
+	compiling string
 	// finished says that the worker is dead, and that its last lines are in the spool.
 	finished bool
 	// awaited is the time since which a started Varnish has been out of sight with no loss recorded, or zero.

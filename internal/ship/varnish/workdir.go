@@ -1,6 +1,7 @@
 package varnish
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -43,6 +44,28 @@ func (c Config) workdir() string {
 		return at
 	}
 	return slices.MaxFunc(dirs, func(a, b string) int { return changed(a).Compare(changed(b)) })
+}
+
+// openShared opens a file of Varnish's shared memory. Root does that too, and Varnish's user may put
+// anything there. So it follows no link out of the working folder, and takes only a regular file.
+func openShared(workdir, name string) (file *os.File, size int64, _ error) {
+	root, err := os.OpenRoot(workdir)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer root.Close()
+	file, err = root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not a regular file", file.Name())
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
 }
 
 // RunID identifies the present run of Varnish's worker. It is "" if there is none in sight.

@@ -1,9 +1,10 @@
 package varnish
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"path/filepath"
 	"time"
 
@@ -21,9 +22,13 @@ type process struct {
 
 // processIn returns the owner of a folder of shared memory, if any, and whether that is seen to run.
 func processIn(workdir, folder string) (p process, alive bool) {
-	index, _ := os.ReadFile(filepath.Join(workdir, folder, "_.index")) // with none, nobody is named
+	index, _, err := openShared(workdir, filepath.Join(folder, "_.index"))
+	if err != nil {
+		return process{}, false
+	}
+	defer index.Close()
 	var at int64
-	if _, err := fmt.Sscanf(string(index), "# %d %d", &p.pid, &at); err != nil || p.pid <= 0 {
+	if _, err := fmt.Fscanf(bufio.NewReader(io.LimitReader(index, 100)), "# %d %d", &p.pid, &at); err != nil || p.pid <= 0 {
 		return process{}, false
 	}
 	p.began = time.Unix(at, 0)
