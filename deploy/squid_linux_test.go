@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/setup"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
@@ -326,6 +328,84 @@ func TestTheKeepersQuestionsAreInNoLog(t *testing.T) {
 		if text := read(t, log); strings.Contains(text, "squid-internal-mgr") || !strings.Contains(text, "/before/") {
 			t.Errorf("%s has %s", log, text)
 		}
+	}
+}
+
+func TestAVisitorWhoAsksAsTheKeeperDoesIsLogged(t *testing.T) {
+	s := openSquid(t)
+	for from, url := range map[byte]string{1: "http://shop.example", 2: ""} {
+		for range 3 { // the origin has such a page, so two are hits
+			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, from)}}
+			conn, err := dialer.Dial("tcp", s.address())
+			s.must(err)
+			fmt.Fprintf(conn, "GET %s/squid-internal-mgr/info HTTP/1.0\r\nUser-Agent: treetop-keeper\r\n\r\n", url)
+			_, err = io.Copy(io.Discard, conn)
+			s.must(errors.Join(err, conn.Close()))
+		}
+	}
+	s.expectVouched()
+	s.stop("squid")
+	s.awaitClosed(s.root + squidsLog)
+	for _, log := range []string{s.spool, s.root + squidsLog} {
+		if n := strings.Count(read(t, log), "squid-internal-mgr"); n != 6 {
+			t.Errorf("%s has %d of 6 requests", log, n)
+		}
+	}
+}
+
+func TestASitesStatsCollectionHidesNoLoss(t *testing.T) {
+	s := openSquid(t)
+	s.write("/etc/squid/conf.d/local.conf", "stats_collection deny all\n")
+	s.write(earlyConf, bypass)
+	s.reloadSquid()
+	s.serve("lost", 1)
+	s.expectGapFor("more requests than its spool has lines")
+}
+
+func TestARequestThatSquidNeitherLogsNorCountsIsTheTwinOfNone(t *testing.T) {
+	s := openSquid(t)
+	s.write(earlyConf, bypass+"stats_collection deny lost\n")
+	s.reloadSquid()
+	s.stop(s.shipper)
+	left := func() string {
+		page, err := s.sendToSquid("GET /squid-internal-mgr/info HTTP/1.0\r\nUser-Agent: treetop-keeper\r\n\r\n")
+		s.must(err)
+		_, lines, _ := strings.Cut(read(t, s.spool), spool.LineStart)
+		return regexp.MustCompile(`HTTP requests received:.*`).FindString(page) + lines
+	}
+	before := left()
+	s.serve("lost", 1)
+	if after := left(); after != before || !strings.HasPrefix(after, "HTTP requests") {
+		t.Errorf("the request has made %.100q of %.100q", after, before)
+	}
+}
+
+func TestALossWhileSquidStopsIsAGap(t *testing.T) {
+	if knownbug.Open(t, 2886, "the answer is exact without the download") {
+		return
+	}
+	s := openSquid(t)
+	s.write(earlyConf, "acl lost urlpath_regex ^/film\naccess_log none lost\n")
+	s.reloadSquid()
+	conn, err := net.Dial("tcp", s.address())
+	s.must(err)
+	defer conn.Close()
+	fmt.Fprint(conn, "GET http://shop.example/film HTTP/1.0\r\n\r\n")
+	_, err = io.CopyN(io.Discard, conn, 100_000)
+	s.must(errors.Join(err, s.shell(s.binary+" spool ask-squid --stopping "+s.spool)))
+	s.start("squid")
+	s.awaitVouching()
+	s.serve("after", 1)
+	var a *client.Answer
+	eventually(t, func() (err error) {
+		a, err = s.hq.Top(t.Context(), client.Question{By: "requests", Contains: []string{"/after/"}})
+		if err == nil && len(a.Items) == 0 {
+			err = errors.New("the last request has yet to count")
+		}
+		return err
+	})
+	if a.Status == client.Exact {
+		t.Error("the answer is exact without the download")
 	}
 }
 

@@ -37,6 +37,8 @@ type squidWitness struct {
 	where spool.Where
 	// namedNow and last are given to each answer.
 	namedNow, last bool
+	// wary makes it read only such settings as root alone can have chosen.
+	wary bool
 	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
 	leakedAt time.Time
 	rest     time.Duration
@@ -80,7 +82,7 @@ func WitnessSquid(ctx context.Context, path string, every time.Duration, logger 
 // AskSquid makes one comparison, and notes for the keeper where Squid answers. address may be "".
 // last says that Squid is about to be stopped. With no spool it does nothing.
 func AskSquid(ctx context.Context, path, address string, last bool) error {
-	w := squidWitness{Witness: spool.Witness{Path: path}, last: last}
+	w := squidWitness{Witness: spool.Witness{Path: path}, last: last, wary: os.Geteuid() == 0}
 	defer w.Close()
 	if err := w.Open(); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -154,12 +156,40 @@ func (w *squidWitness) compare(ctx context.Context) (spool.Comparison, error) {
 // findSettings looks for settings that name the spool, and that Debian's or a running Squid starts from.
 func (w *squidWitness) findSettings() bool {
 	for _, settings := range w.squidsSettings(nil) {
-		if lines, _ := parseSquid(settings); w.isNamedIn(lines) { // others may be secret
+		if w.isNamedIn(w.parse(settings)) {
 			w.where.Settings = settings
 			return true
 		}
 	}
 	return false
+}
+
+// parse returns what it may read of some settings. Their path is from the spool's note or from a
+// process's command, so Squid's user may have chosen it.
+func (w *squidWitness) parse(settings string) []squidLine {
+	if w.wary && settings != w.Root+SquidSettings {
+		settings = resolved(settings)
+		if !isRootsText(settings) {
+			return nil
+		}
+	}
+	lines, _ := parseSquid(settings) // they may be secret
+	return lines
+}
+
+// isRootsText reports whether a path with no links names a file of a fair size, which only root can
+// change or replace. The kernel's own files have no size, or a vast one.
+func isRootsText(path string) bool {
+	if info, err := os.Lstat(path); err != nil || !filepath.IsAbs(path) || info.Size() == 0 || info.Size() > 16<<20 {
+		return false
+	}
+	for ; path != "/"; path = filepath.Dir(path) {
+		info, err := os.Lstat(path)
+		if err != nil || info.Sys().(*syscall.Stat_t).Uid != 0 || info.Mode()&0o022 != 0 && info.Mode()&fs.ModeSticky == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (w *squidWitness) isNamedIn(lines []squidLine) bool {
@@ -183,7 +213,7 @@ func (w *squidWitness) ask(ctx context.Context) (managersAnswer, error) {
 	if !runs && w.findSettings() { // it may have moved to other settings
 		runs = w.runs()
 	}
-	lines, _ := parseSquid(w.where.Settings) // they may be secret
+	lines := w.parse(w.where.Settings)
 	addresses = append(managerAddresses(lines), addresses...)
 	answer, failure := managersAnswer{Answer: spool.Answer{State: spool.Refusing}}, fmt.Errorf("no port of Squid's is known: %w", errManagerRefuses)
 	closed := true

@@ -109,6 +109,27 @@ func TestTheLinesOfOneRunOfSquidMakeUpForNoneOfTheNext(t *testing.T) {
 	s.expect(text, tooFew)
 }
 
+// Only the killed process knew of its last request.
+func TestALossAfterTheLastQuestionToAKilledSquidIsTheTwinOfNoRequest(t *testing.T) {
+	t.Parallel()
+	var left [2]string
+	for lost := range left {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSquid(t)
+			text := s.serve(5)
+			s.ask()
+			s.requests += uint32(lost)
+			s.restart()
+			s.ask()
+			s.expect(text)
+			left[lost] = fmt.Sprint(text, s.answer())
+		})
+	}
+	if left[0] != left[1] {
+		t.Errorf("the two leave %q", left)
+	}
+}
+
 func TestALossThatIsFoundLateIsDatedFromTheLastProof(t *testing.T) {
 	t.Parallel()
 	s := newSquid(t)

@@ -79,7 +79,7 @@ func titleOf(p procfs.Proc) string {
 // workersTold is more than nginx takes from starting new workers to telling the old ones to end.
 const workersTold = 2 * time.Second
 
-const oldWorker = "an old worker of nginx has gone on serving, and does not log to this spool"
+const oldWorker = "an old worker of the cache has gone on serving, and does not log to this spool"
 
 // noteEarlier follows the Break for the time up to the cache's reload.
 func (r *reading) noteEarlier() error {
