@@ -102,3 +102,4 @@
 | [2310](2310-testing-the-fourth-mends.md) | Seven models found 47 bugs, of which mends had caused 20. | |
 | [2401](2401-many-more-draws.md) | The tests that draw fresh randomness, with many more draws. One bug, in the planner. | |
 | [2510](2510-testing-the-last-mends.md) | Seven models found 39 bugs, of which mends had caused 7. The last check of the promises saw no loss or wrong answer. | |
+| [2880](2880-testing-the-spools-of-squid-and-varnish.md) | The spools of Squid and Varnish under systemd. Six bugs, of which five are fixed. | |

@@ -266,3 +266,9 @@
 | [2503](2503-a-keeper-that-starts-shut-out-records-no-loss.md) | A keeper that starts shut out records no loss |
 | [2601](2601-a-long-download-passed-for-no-traffic.md) | A long download passed for no traffic |
 | [2702](2702-a-copy-with-no-times.md) | A copy of a log with no times counted twice |
+| [2881](2881-a-wrapper-hid-varnishs-stop.md) | A wrapper script hid Varnish's stop |
+| [2882](2882-a-spliced-tunnel-counted-nothing.md) | A spliced tunnel counted nothing |
+| [2883](2883-squids-count-left-requests-out.md) | Squid's count left out requests that were not the keeper's |
+| [2884](2884-varnishs-first-compile-was-a-gap.md) | Varnish's first compile was a gap |
+| [2885](2885-roots-steps-read-what-the-cache-chose.md) | Root's steps read what the cache's user chose |
+| [2886](2886-a-loss-while-squid-stops-is-unseen-open.md) | A loss while Squid stops is unseen (open) |
