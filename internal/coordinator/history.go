@@ -34,7 +34,7 @@ var periods = map[client.Period]struct {
 func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	query := httpapi.ParseQuery(r)
 	q := n.readBranches(query)
-	key, prefix := "", readPrefix(query)
+	key, prefix := query.Text("key"), readPrefix(query)
 	q.Key, q.Selection.Prefix, q.Asker, q.fromNow = item.AllKeys, prefix, n.http.Asker(r), true
 	if query.Has("key") {
 		q.readKey(query)

@@ -45,7 +45,7 @@ Of 215 cases, 213 passed with their controls, and `long` passed at `04a00aba`. `
 | The lab's `healthy`, twice at a load over 130 | We infer starved cores ([check 2401](2401-many-more-draws.md)). `scripts/test-all` now runs that package alone, and fewer of the others at once. |
 | The lab's `window-bounded`, seed 381882398 | A bug of the judge: 2504. |
 | The lab's `stays-bounded`, seed 356587803 | Open bug 2505. |
-| The lab's `window-bounded`, seed 17623715 | Not mended, and it has no test. |
+| The lab's `window-bounded`, seed 17623715 | Mended later: [2800](../bugs/store/2800-a-late-tip-prolonged-a-loss.md). |
 | `accesslog.TestARequestThatNginxCannotReadIsAnError`, once | The spool lacked the line that the log read next had. We infer that nginx was still lingering on that connection. The test now waits for the line, and still demands just one. It had no second reader. |
 | `inputs/cases/standing-bom-a`, once | The case races with the first standing answer, which was true for its snapshot. |
 

@@ -195,6 +195,10 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("branch", "PUT", "/v1/feeds/nginx?caught_up=false&problem=none", "", "", 200)
 	a.get("branch", "/readyz", 200)
 	a.get("branch", "/v1/backup", 200)
+	const plan = `[{"first_batch": 1, "files": [{"id": "1", "start": "1", "head": "1", "head_bytes": 10, "to": "10", "written": 1}]}]`
+	a.call("branch", "PUT", "/v1/imports/"+client.ImportPrefix+"0123456789ab", "application/json", plan, 200)
+	a.call("branch", "PUT", "/v1/imports/nginx", "application/json", plan, 400)
+	a.get("branch", "/v1/imports", 200)
 
 	// A node that refuses a parameter lists those that it takes.
 	for path, node := range map[string]string{"/v1/top": "coordinator", "/v1/item": "coordinator", "/v1/traffic": "coordinator", "/v1/history": "coordinator", "/v1/updates": "branch"} {

@@ -22,3 +22,4 @@
 | [2420](2420-tests-of-real-caches-raced-with-the-clock.md) | Tests of real caches raced with the clock |
 | [2460](2460-the-judge-allowed-hours-that-nobody-heard.md) | The judge allowed a start at hours in which nobody heard the branch |
 | [2504](2504-the-judge-began-a-window-before-a-slow-clock.md) | The judge began a window before a slow clock had |
+| [2801](2801-a-mended-link-stayed-dead.md) | The emulator kept a mended link dead for two minutes |
