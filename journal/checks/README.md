@@ -102,4 +102,8 @@
 | [2310](2310-testing-the-fourth-mends.md) | Seven models found 47 bugs, of which mends had caused 20. | |
 | [2401](2401-many-more-draws.md) | The tests that draw fresh randomness, with many more draws. One bug, in the planner. | |
 | [2510](2510-testing-the-last-mends.md) | Seven models found 39 bugs, of which mends had caused 7. The last check of the promises saw no loss or wrong answer. | |
+| [2820](2820-testing-layouts-and-waits.md) | A model tested how logs are read, with seven real servers. Six bugs, of which one stays open. | |
+| [2842](2842-answers-and-headquarters.md) | Answers, the console and the coordinator: no false exact answer, and five lesser faults, all mended. | |
+| [2865](2865-breaking-nginxs-module.md) | A model tried to break nginx's module and its packages, and found five bugs. | |
 | [2880](2880-testing-the-spools-of-squid-and-varnish.md) | The spools of Squid and Varnish under systemd. Six bugs, of which five are fixed. | |
+| [2904](2904-disks-outboxes-and-imports.md) | Disks, outboxes and imports in 0.3.0. Four bugs, of which three gave wrong answers. | |

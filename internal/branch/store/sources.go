@@ -10,14 +10,17 @@ package store
 // if a rival has claimed any of them. The spool wins, because its empty batches claim the present too:
 // the follower can then add nothing more, and the spool soon has only lines that are later than the follower's.
 // Of two followed logs the first wins: while its shipper is expected, the second can claim nothing
-// after its lines. Two that were both followed before that rule are apart.
+// after its lines, and nothing at all while the first has yet to replay.
+// Two that were both followed before that rule are apart.
 //
 // An import is the rival of every shipper that has not left out its lines, whichever of the two comes first.
 //
 // Shippers of one name are no rivals. They have their own rule (ship/takeover.go), and a move to the spool has a cut.
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/fernway/treetop/internal/core/window"
@@ -33,9 +36,10 @@ type source struct {
 	NeedsApart bool `json:"needs_apart,omitempty"`
 	// LastLine is the time of the newest line that was counted.
 	LastLine int64 `json:"last_line,omitempty"`
-	// Counted spans the lines of those batches that gave a SkipsImport, which is that of the last.
+	// Counted spans the lines of those batches that gave a SkipsImport, which like ImportBytes is that of the last.
 	Counted     window.Period `json:"counted,omitzero"`
 	SkipsImport int64         `json:"skips_import,omitempty"`
+	ImportBytes int64         `json:"import_bytes,omitempty"`
 }
 
 // A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
@@ -110,14 +114,14 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 		if own.Followed.IsZero() {
 			own.NeedsApart = b.source.NeedsApart
 		}
-		if rival := own.followedRival(b, seconds, sources, now); rival != "" {
+		if rival := cmp.Or(own.followedRival(b, seconds, sources, now), own.replayingRival(b, g.manifest.Owed)); rival != "" {
 			return nil, nil, &RivalError{rival}
 		}
 	}
 	claimed := own.claimed(b.source.Spool)
 	*claimed, own.LastLine = claimed.Join(seconds), max(own.LastLine, min(b.lines.Ended[1], now))
 	if skips := b.source.SkipsImport; skips != nil && b.Len() > 0 {
-		own.Counted, own.SkipsImport = own.Counted.Join(b.lines.Ended), *skips
+		own.Counted, own.SkipsImport, own.ImportBytes = own.Counted.Join(b.lines.Ended), *skips, b.source.ImportBytes
 	}
 	return &own, gaps, nil
 }
@@ -139,20 +143,39 @@ func (s source) followedRival(b *Batch, seconds window.Period, sources []source,
 	return ""
 }
 
+// replayingRival returns the name of a shipper that has yet to replay, and so to claim its seconds again, or "".
+// A followed log that has never counted must not take those first.
+func (s source) replayingRival(b *Batch, owed map[string]uint64) string {
+	if b.Len() == 0 || !s.Followed.IsZero() || b.number <= owed[b.producer] {
+		return ""
+	}
+	for _, producer := range slices.Sorted(maps.Keys(owed)) {
+		if name, _ := window.ShipperOf(producer); owed[producer] > 1 && slices.Contains(b.feeds, name) && s.isRival(source{Name: name}) {
+			return name
+		}
+	}
+	return ""
+}
+
 // checkImports refuses a batch with which an import and a shipper would both have counted some second.
 func (g *group) checkImports(b *Batch) error {
 	ended := b.lines.Ended
 	if b.Len() == 0 || ended.IsZero() {
 		return nil
 	}
-	clash := func(imported, shipped window.Period, skips int64) bool {
-		return skips < imported[1] && shipped.Touches(imported[0], imported[1]+1)
+	// A shipper that knew less of the files may have read lines of any time, since a run can add late ones.
+	bytes := window.ImportedBytes(g.manifest.Imported)
+	if len(b.lines.Imported) > 0 {
+		bytes = window.ImportedBytes(window.WithImported(g.manifest.Imported, b.lines.Imported...))
 	}
-	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport) {
+	clash := func(imported, shipped window.Period, skips, knownBytes int64) bool {
+		return (skips < imported[1] || 0 < knownBytes && knownBytes < bytes) && shipped.Touches(imported[0], imported[1]+1)
+	}
+	if s := b.source; s != nil && s.SkipsImport != nil && clash(window.ImportedSpan(g.manifest.Imported), ended, *s.SkipsImport, s.ImportBytes) {
 		return &RivalError{window.ImportRival}
 	}
 	for _, s := range g.manifest.Sources {
-		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport) {
+		if len(b.lines.Imported) > 0 && clash(ended, s.Counted, s.SkipsImport, s.ImportBytes) {
 			return &RivalError{s.Name}
 		}
 	}

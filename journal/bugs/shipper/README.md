@@ -266,9 +266,23 @@
 | [2503](2503-a-keeper-that-starts-shut-out-records-no-loss.md) | A keeper that starts shut out records no loss |
 | [2601](2601-a-long-download-passed-for-no-traffic.md) | A long download passed for no traffic |
 | [2702](2702-a-copy-with-no-times.md) | A copy of a log with no times counted twice |
+| [2821](2821-a-busy-log-with-no-cache-status-was-refused.md) | A busy log with no cache status was refused for good |
+| [2822](2822-a-visitor-stopped-a-shipper.md) | A visitor stopped a shipper of a stock log |
+| [2823](2823-a-visitor-named-a-field-in-json.md) | A visitor named a field in JSON |
+| [2824](2824-fields-were-passed-over-with-no-doubt.md) | Fields were passed over with no doubt |
+| [2825](2825-waiting-lines-were-checked-only-at-a-start.md) | Waiting lines were checked only at a start |
+| [2860](2860-the-module-took-nchans-copy-for-the-request.md) | nginx's module took nchan's copy for the request |
+| [2861](2861-a-refused-reload-broke-later-workers.md) | A refused reload broke later workers |
+| [2862](2862-a-post-action-hid-its-request.md) | A `post_action` hid its request |
+| [2863](2863-a-replaced-reply-fetched-nothing.md) | A reply that nginx replaced fetched nothing |
+| [2864](2864-a-deleted-folder-kept-nginx-from-starting.md) | A deleted folder kept nginx from starting |
 | [2881](2881-a-wrapper-hid-varnishs-stop.md) | A wrapper script hid Varnish's stop |
 | [2882](2882-a-spliced-tunnel-counted-nothing.md) | A spliced tunnel counted nothing |
 | [2883](2883-squids-count-left-requests-out.md) | Squid's count left out requests that were not the keeper's |
 | [2884](2884-varnishs-first-compile-was-a-gap.md) | Varnish's first compile was a gap |
 | [2885](2885-roots-steps-read-what-the-cache-chose.md) | Root's steps read what the cache's user chose |
 | [2886](2886-a-loss-while-squid-stops-is-unseen-open.md) | A loss while Squid stops is unseen (open) |
+| [2900](2900-a-refused-shippers-log-was-left-out.md) | A refused shipper's log was left out of exact totals |
+| [2901](2901-a-lost-import-and-a-new-shipper.md) | A lost import and a new shipper both counted some lines |
+| [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
+| [2903](2903-a-disk-that-is-lost-during-a-wait.md) | A disk that was lost during a wait needed a person |
