@@ -34,6 +34,7 @@ The loss still ends now if anything may have been lost since:
 - the tip's claims do not add up to its `seq`.
 
 **Tests.** `store.TestALateTipLeavesTheWindowsSinceTheReplayWhole`, `TestADoubtFromALateTipLeavesNoLossIfNothingWasMissing`, `TestALateTipStillMovesTheStartOfALoss` and `branch.TestAnOldMarkIsANewLossOnlyIfAnotherDiskHasAcceptedOne` fail without it. `store.TestALateTipHidesNoLaterLoss` has the list above.
+With the fix, both seeds passed. So did 31 fresh seeds of that test, and 28 of the command above. The bug is rare in the first, so those runs say little by themselves.
 
 **Cost, and what is left.** After a loss the manifest has one more number for each producer. A loss that ended under format 9 has none.
 A producer that does not call its batches new cannot show, after a restart, that its next batch is no replay. A tip whose claims are older than the digests that are kept cannot be compared, and needs `accept-loss`.
