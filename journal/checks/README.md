@@ -106,3 +106,4 @@
 | [2842](2842-answers-and-headquarters.md) | Answers, the console and the coordinator: no false exact answer, and five lesser faults, all mended. | |
 | [2865](2865-breaking-nginxs-module.md) | A model tried to break nginx's module and its packages, and found five bugs. | |
 | [2904](2904-disks-outboxes-and-imports.md) | Disks, outboxes and imports in 0.3.0. Four bugs, of which three gave wrong answers. | |
+| [2767](2767-what-the-new-witnesses-cost-a-rush.md) | What the fixes of 0.3.0 cost a rush | |

@@ -27,3 +27,4 @@
 | [780](780-stand-ins.md) | A real coordinator's cost at 2,400 branches, on eight cores. | |
 | [781](781-a-check-in-two-replays.md) | The whole fleet's answers, checked in about a third of the time. | |
 | [782](782-the-questions-for-many-hosts-again.md) | What the stand-ins left for the whole fleet to show. | |
+| [2766](2766-eight-groups.md) | Eight groups of packages | |
