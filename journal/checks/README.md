@@ -105,4 +105,6 @@
 | [2820](2820-testing-layouts-and-waits.md) | A model tested how logs are read, with seven real servers. Six bugs, of which one stays open. | |
 | [2842](2842-answers-and-headquarters.md) | Answers, the console and the coordinator: no false exact answer, and five lesser faults, all mended. | |
 | [2865](2865-breaking-nginxs-module.md) | A model tried to break nginx's module and its packages, and found five bugs. | |
+| [2880](2880-testing-the-spools-of-squid-and-varnish.md) | The spools of Squid and Varnish under systemd. Six bugs, of which five are fixed. | |
 | [2904](2904-disks-outboxes-and-imports.md) | Disks, outboxes and imports in 0.3.0. Four bugs, of which three gave wrong answers. | |
+| [2767](2767-what-the-new-witnesses-cost-a-rush.md) | What the fixes of 0.3.0 cost a rush | |

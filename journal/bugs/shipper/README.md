@@ -276,6 +276,12 @@
 | [2862](2862-a-post-action-hid-its-request.md) | A `post_action` hid its request |
 | [2863](2863-a-replaced-reply-fetched-nothing.md) | A reply that nginx replaced fetched nothing |
 | [2864](2864-a-deleted-folder-kept-nginx-from-starting.md) | A deleted folder kept nginx from starting |
+| [2881](2881-a-wrapper-hid-varnishs-stop.md) | A wrapper script hid Varnish's stop |
+| [2882](2882-a-spliced-tunnel-counted-nothing.md) | A spliced tunnel counted nothing |
+| [2883](2883-squids-count-left-requests-out.md) | Squid's count left out requests that were not the keeper's |
+| [2884](2884-varnishs-first-compile-was-a-gap.md) | Varnish's first compile was a gap |
+| [2885](2885-roots-steps-read-what-the-cache-chose.md) | Root's steps read what the cache's user chose |
+| [2886](2886-a-loss-while-squid-stops-is-unseen-open.md) | A loss while Squid stops is unseen (open) |
 | [2900](2900-a-refused-shippers-log-was-left-out.md) | A refused shipper's log was left out of exact totals |
 | [2901](2901-a-lost-import-and-a-new-shipper.md) | A lost import and a new shipper both counted some lines |
 | [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
