@@ -136,7 +136,8 @@ func (r *reader) stepWithHeld() (c chunk, err error) {
 		}
 	}
 	if r.unclear != nil && held.To-held.From > judgedBytes {
-		if err := r.judgeOn(); err != nil {
+		c.more, err = r.judgeOn()
+		if err != nil || c.more {
 			return c, err
 		}
 	}
@@ -155,24 +156,23 @@ func (r *reader) stepWithHeld() (c chunk, err error) {
 	return c, nil
 }
 
-// judgeOn looks for the end of a visitor's run that is longer than judgedBytes. It reads each line once.
-func (r *reader) judgeOn() error {
+// judgeOn looks for the end of a visitor's run that is longer than judgedBytes. It reads each line once,
+// and only one piece at a call, so that the log is followed meanwhile. It reports whether more are left.
+func (r *reader) judgeOn() (more bool, _ error) {
 	held := r.at.Held
 	if r.judge == nil {
 		r.judge, r.judgedTo = r.parser.Judge(), held.From
 	}
-	for began := time.Now(); r.judgedTo < held.To && time.Since(began) < judgeEvery/4; {
-		lines, err := r.readHeld(r.judgedTo, held.To)
-		if err != nil {
-			return err
-		}
-		// The first piece is judged whole, so that lines which only look clear wait with the rest.
-		if end := r.judge(lines); end > 0 && r.judgedTo > held.From {
-			r.clearTo = r.judgedTo + int64(end)
-		}
-		r.judgedTo += int64(len(lines))
+	lines, err := r.readHeld(r.judgedTo, held.To)
+	if err != nil || len(lines) == 0 {
+		return false, err
 	}
-	return nil
+	// The first piece is judged whole, so that lines which only look clear wait with the rest.
+	if end := r.judge(lines); end > 0 && r.judgedTo > held.From {
+		r.clearTo = r.judgedTo + int64(end)
+	}
+	r.judgedTo += int64(len(lines))
+	return r.judgedTo < held.To, nil
 }
 
 // readHeld returns the whole lines among the first judgedBytes between two offsets.
