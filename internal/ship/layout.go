@@ -124,8 +124,8 @@ func (r *reader) hold(c chunk) {
 // as far as the outbox has room.
 func (r *reader) stepWithHeld() (c chunk, err error) {
 	held, room := &r.at.Held, r.outbox.limit
-	if r.Once {
-		room = judgedBytes // it commits none of them
+	if r.Once && r.at.Layout == 0 {
+		room = judgedBytes // no line of this log has been clear, so a first try fails quickly
 	}
 	if r.unclear != nil {
 		if held.To-held.From < room {

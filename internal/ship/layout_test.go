@@ -157,6 +157,23 @@ func TestAVisitorsRunEndsThoughItIsMoreThanIsReadAtOnce(t *testing.T) {
 	w.expectExact()
 }
 
+func TestARunWithOnceGetsPastALongRunOfAVisitors(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.tick = 0
+	w.serveForwarded("-", 30)
+	w.must(w.once())
+	const length = 8000
+	w.serveForwarded("evil.example, "+strings.Repeat("x", length), 2*judgedBytes/length)
+	w.expectError(w.once(), "--log-format")
+	w.serveForwarded("-", 1)
+	w.must(w.once())
+	w.expectCounted()
+	if _, err := os.Stat(filepath.Join(w.config.Dir, heldFile)); err == nil {
+		t.Error("the outbox still has the lines")
+	}
+}
+
 func TestLinesThatAreDamagedDuringAWaitAreAGap(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

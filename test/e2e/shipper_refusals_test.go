@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship"
 )
 
@@ -73,6 +74,20 @@ func TestASecondStartOfOneLogLeavesNoFeed(t *testing.T) {
 	first.stop()
 	s.wantFailure(again, `of the log named "cache"`)
 	if _, ready := s.shop.do("GET", "/readyz", ""); strings.Contains(ready, "again") {
+		t.Errorf("the branch expects the second start: %s", ready)
+	}
+}
+
+func TestASecondStartUnderAnotherPathLeavesNoWait(t *testing.T) {
+	if knownbug.Open(t, 2971, "the branch expects the second start") {
+		return
+	}
+	s, _ := newTwoFollowedShop(t)
+	again := s.spool
+	again.Log = s.path("link.log")
+	s.check(os.Symlink(s.spool.Log, again.Log))
+	s.wantFailure(again, "in use by another shipper")
+	if _, ready := s.shop.do("GET", "/readyz", ""); strings.Contains(ready, "in use by another shipper") {
 		t.Errorf("the branch expects the second start: %s", ready)
 	}
 }

@@ -287,3 +287,5 @@
 | [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
 | [2903](2903-a-disk-that-is-lost-during-a-wait.md) | A disk that was lost during a wait needed a person |
 | [2922](2922-the-advice-chose-a-host.md) | The advice chose a host, and Compose's tag hid one |
+| [2970](2970-a-visitors-run-stopped-runs-with-once.md) | A visitor's long run stopped every run with --once |
+| [2971](2971-a-second-start-under-another-path-open.md) | A second start under another path leaves a wait (open) |
