@@ -39,10 +39,11 @@ type session struct {
 	// counters is how many the coordinator has. That differs from the branch while some are being added.
 	counters atomic.Int64
 	// hidden is how many of its last counters the branch does not show it.
-	hidden atomic.Int64
-	feeds  feedTeller
-	debts  debtTeller
-	recaps outline.Teller
+	hidden  atomic.Int64
+	feeds   feedTeller
+	debts   debtTeller
+	uptimes uptimeTeller
+	recaps  outline.Teller
 	// epoch is the one that the hello's reply named.
 	epoch atomic.Uint64
 	// known is a seq that the coordinator has said that it has seen.
@@ -82,6 +83,7 @@ func (s *session) Serve(ctx context.Context, body []byte, send func([]byte) erro
 	s.node.clockOffset.Store(int64(s.node.config.Now().Sub(time.UnixMilli(request.SentAtMillis))))
 	r := &replier{node: s.node, feeds: &s.feeds, debts: &s.debts, request: request, answering: answering, transmit: send, epoch: s.epoch.Load(), hidden: int(s.hidden.Load())}
 	r.heard, r.clocks = s.node.hearTime(request)
+	r.uptimes = &s.uptimes
 	s.known.Store(max(s.known.Load(), request.KnownSeq))
 	if reads := request.GetReads(); reads != nil {
 		if err := s.node.shippers.wait(ctx); err != nil {
@@ -121,7 +123,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 	if c := request.Correction; c != nil {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
-	sender := store.CoordinatorClock{ID: request.ClockId, Steps: request.ClockSteps}
+	sender := store.CoordinatorClock{ID: request.ClockId, Steps: request.ClockSteps, Open: request.ClockStepsOpen}
 	heard := n.store.HearRequest(time.UnixMilli(request.SentAtMillis), sender, request.KnownSeq, correction)
 	if heard.WallAgrees {
 		return heard, nil
@@ -342,6 +344,7 @@ type replier struct {
 	node      *Node
 	feeds     *feedTeller
 	debts     *debtTeller
+	uptimes   *uptimeTeller
 	request   *wire.Request
 	epoch     uint64
 	hidden    int
@@ -401,6 +404,7 @@ func (r *replier) describe(snap snapshot) {
 func (r *replier) send(reply *wire.Reply) error {
 	r.broken = true // if this panics
 	if r.standing != nil {
+		r.uptimes.tell(r.standing, r.heard.Uptime)
 		r.node.feeds.presume()
 		r.standing.Feeds = r.feeds.tell(r.node.feeds, r.gaps, r.request.GetReads() != nil)
 	}

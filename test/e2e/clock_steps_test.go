@@ -79,3 +79,63 @@ func TestAStepThatIsUndoneOvernightShiftsNoWindow(t *testing.T) {
 		})
 	}
 }
+
+// The coordinator is off too when the clocks are put right, and the branch is back before those that stayed up.
+func TestBranchesThatStayedUpTellOfAStepThatAllOthersMissed(t *testing.T) {
+	r := newRig(t, 1, "b1", "b2", "b3")
+	var wrong atomic.Int64
+	now := func() time.Time { return r.now().Add(time.Duration(wrong.Load()) * time.Hour) }
+	boots := map[string]time.Time{}
+	uptimeOf := func(boot string) func() uptime.Reading {
+		if boots[boot].IsZero() {
+			boots[boot] = r.now()
+		}
+		booted := boots[boot]
+		return func() uptime.Reading {
+			return uptime.Reading{Boot: boot, Elapsed: r.now().Sub(booted) + time.Minute, Steady: true}
+		}
+	}
+	startCoordinator := func(boot string) node {
+		return r.coordinator(0, func(c *coordinator.Config) { c.Now, c.Uptime = now, uptimeOf(boot) })
+	}
+	startBranch := func(name, boot string) node {
+		return r.branch(name, func(c *branch.Config) { c.Now, c.Uptime = now, uptimeOf(boot) })
+	}
+	r.setHour(0)
+	c, b := startCoordinator("first"), startBranch("b1", "first")
+	others := []node{startBranch("b2", "first"), startBranch("b3", "first")}
+	b.send("p", 1, "/before", 1)
+	r.eventually(func() error {
+		if text, err := os.ReadFile(r.path("coordinator0/clock.json")); strings.Count(string(text), `"at"`) != 3 {
+			return fmt.Errorf("the coordinator has saved %q (%v)", text, err)
+		}
+		return nil
+	})
+	r.setHour(1)
+	c.awaitTop(window(0, 1), "exact /before=1")
+
+	wrong.Store(2)
+	r.eventually(func() error {
+		if taken := c.top("").Snapshots["b1"].TakenAt; !taken.Equal(now()) {
+			return fmt.Errorf("the branch's time is still %v", taken)
+		}
+		return nil
+	})
+	b.send("p", 2, "/hour1", 1)
+	r.setHour(2)
+	c.awaitTop(window(3, 4), "exact /hour1=1") // as it may while the error lasts
+	for _, n := range append(others, b, c) {
+		n.stop()
+	}
+
+	r.setHour(10)
+	wrong.Store(0)
+	c = startCoordinator("second")
+	startBranch("b1", "second")
+	c.await("b1", client.StateUp)
+	startBranch("b2", "first")
+	startBranch("b3", "first")
+	c.awaitTop(window(0, 1), "exact /before=1")
+	c.awaitTop(window(3, 4), "incomplete b1:behind")
+	c.want(window(1, 2), "incomplete b1:behind")
+}

@@ -76,7 +76,7 @@ func (m *machine) pause(seconds int64) {
 // meet has a coordinator poll the branch twice. Its clock, and the fleet's, is off by so many seconds.
 func (m *machine) meet(off int64) {
 	now := time.Unix(m.Load()+off, 0)
-	sender := CoordinatorClock{m.coordinator, off}
+	sender := CoordinatorClock{ID: m.coordinator, Steps: off}
 	m.heard = m.s.HearRequest(now, sender, math.MaxUint64, nil)
 	if !m.heard.WallAgrees {
 		m.heard = m.s.HearRequest(now, sender, math.MaxUint64, &Correction{m.heard.Uptime.Elapsed, now})

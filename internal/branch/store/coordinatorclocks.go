@@ -21,11 +21,13 @@ type CoordinatorClock struct {
 	ID uint64 `json:"id"`
 	// Steps is the sum of the steps forward, in seconds.
 	Steps int64 `json:"steps,omitempty"`
+	// Open means that other branches may yet tell it of a step from while its own machine was off.
+	Open bool `json:"open,omitempty"`
 }
 
 // clockRecords is the part of the manifest that has them. Its lists are oldest first, and are replaced, never changed.
 type clockRecords struct {
-	// CoordinatorClocks were heard in this boot of the branch, and EarlierClocks only before it.
+	// CoordinatorClocks were heard in this boot of the branch, and EarlierClocks only before it or while they were Open.
 	CoordinatorClocks []CoordinatorClock `json:"coordinator_clocks,omitempty"`
 	EarlierClocks     []CoordinatorClock `json:"earlier_clocks,omitempty"`
 	// UnsettledSince is the first time that a step back would have put in doubt when the last boot ended, or 0.
@@ -52,7 +54,7 @@ func withClock(list []CoordinatorClock, c CoordinatorClock) []CoordinatorClock {
 // hasClock reports whether this boot has heard a clock, and it has hardly moved since.
 func (r *clockRecords) hasClock(c CoordinatorClock, tolerance int64) bool {
 	i := slices.IndexFunc(r.CoordinatorClocks, c.sameID)
-	return i >= 0 && abs(c.Steps-r.CoordinatorClocks[i].Steps) <= (tolerance+1)/2
+	return i >= 0 && c.Open == r.CoordinatorClocks[i].Open && abs(c.Steps-r.CoordinatorClocks[i].Steps) <= (tolerance+1)/2
 }
 
 // setClocksAside comes before the end of a boot makes the provisional times final.
@@ -83,6 +85,9 @@ func (l *manifest) addClockReport(c *clockReport) {
 	}
 	step := c.Steps - l.EarlierClocks[i].Steps
 	l.EarlierClocks = slices.DeleteFunc(slices.Clone(l.EarlierClocks), c.sameID)
+	if c.Open { // a later step may then be from before this boot too
+		l.EarlierClocks = withClock(l.EarlierClocks, c.CoordinatorClock)
+	}
 	if abs(step) <= window.ToleranceSeconds(c.Hour) {
 		return
 	}

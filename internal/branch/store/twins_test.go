@@ -216,7 +216,7 @@ func TestAStepThatIsUndoneWhileAllIsOffIsTheTwinOfAPause(t *testing.T) {
 		for range 3 {
 			m.Add(hour)
 			// In both histories the coordinator's wall clock has gained two hours on its uptime.
-			now, sender := time.Unix(m.Load()+wrong, 0), CoordinatorClock{1, 2 * hour}
+			now, sender := time.Unix(m.Load()+wrong, 0), CoordinatorClock{ID: 1, Steps: 2 * hour}
 			m.s.HearRequest(now, sender, math.MaxUint64, &Correction{m.opts.Uptime().Elapsed, now})
 			mustSend(t, m.s, "", 0, one("/a", 1))
 			settle(m.s)
@@ -225,7 +225,7 @@ func TestAStepThatIsUndoneWhileAllIsOffIsTheTwinOfAPause(t *testing.T) {
 		wantError(t, m.s.Close(), nil)
 		m.wallError.Store(0)
 		m.reboot(off)
-		m.s.HearRequest(m.trueTime(), CoordinatorClock{1, 2 * hour}, math.MaxUint64, nil)
+		m.s.HearRequest(m.trueTime(), CoordinatorClock{ID: 1, Steps: 2 * hour}, math.MaxUint64, nil)
 		return m.s, []lineage.Tip{seen}
 	})
 }

@@ -88,6 +88,8 @@ type branch struct {
 	since uint64
 	// up is the session of the last judgement if that was up, or else nil.
 	up *session
+	// booted is the last boot that it has told this process of.
+	booted branchBoot
 }
 
 // A judgement is a branch's state at one moment.

@@ -53,6 +53,9 @@ func (s *session) measureClock(reply *wire.Reply, asked instant) {
 	if elapsed >= min(clockPrecision, 2*f.clockTolerance()) || asked.jumpTo(now).Abs() > f.clockTolerance() {
 		return
 	}
+	if standing := reply.Standing; standing.GetBoot() != 0 {
+		s.branch.booted = branchBoot{standing.Boot, int64(f.config.Uptime().Elapsed/time.Second) - standing.UptimeSeconds}
+	}
 	wall := reply.Snapshot.TakenAtMillis
 	s.clock = clockSample{at: now, clocks: reply.Standing.GetClocks(), takenAt: wall, earliest: now.wall.Add(-elapsed).UnixMilli(), latest: now.wall.UnixMilli()}
 	if s.clock.clocks != nil {
@@ -165,8 +168,9 @@ func (f *Fleet) seenAt(snapshot *wire.Snapshot) int64 {
 // tellTime adds the time to a request, and how far it has been set. It also adds a correction if the branch needs one, the coordinator's
 // clock agrees with the majority, and that clock has not been moved between the sample and the count.
 func (f *Fleet) tellTime(request *wire.Request, sample clockSample) *wire.Request {
-	now, steps := f.config.Now(), f.clockSteps.Load()
-	request.SentAtMillis, request.ClockId, request.ClockSteps = now.UnixMilli(), steps.ID, steps.sumAt(now, f.config.Uptime())
+	now, up, steps := f.config.Now(), f.config.Uptime(), f.clockSteps.Load()
+	request.SentAtMillis, request.ClockId, request.ClockSteps = now.UnixMilli(), steps.ID, steps.sumAt(now, up)
+	request.ClockStepsOpen = steps.isOpen(up)
 	if m := f.majorityTime.Load(); m != nil && sample.clocks != nil && sample.at.jumpTo(m.at).Abs() <= f.clockTolerance()/2 {
 		request.Correction = f.correct(sample, m.ahead)
 	}

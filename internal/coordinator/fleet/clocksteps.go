@@ -6,6 +6,7 @@ package fleet
 // Within a boot, the sum of the steps is the change in the wall clock less the uptime. A file
 // carries the sum over to the next boot. That goes on from it only once a branch has agreed with
 // the clock, since a machine often boots with a wrong time, and is put right a moment later.
+// A step from between the two boots is learned from the branches: see branchboots.go.
 
 import (
 	"context"
@@ -27,6 +28,10 @@ type clockSteps struct {
 	// In the machine's boot Boot, the wall clock less the uptime is Origin plus the sum.
 	Boot   string `json:"boot"`
 	Origin int64  `json:"origin"`
+	// Boots has those of the branches that were heard in that boot, at the coordinator's uptime.
+	Boots map[string]branchBoot `json:"boots,omitempty"`
+	// Earlier has those from before it, at the wall clock less the sum, until the vote on them ends.
+	Earlier map[string]branchBoot `json:"earlier,omitempty"`
 }
 
 // loadClockSteps begins a new sum if the file is missing or damaged.
@@ -54,6 +59,7 @@ func (s *clockSteps) after(now time.Time, up uptime.Reading, agreeing, differing
 		return s
 	case up.Boot != s.Boot && agreeing > 0:
 		next.Boot, next.Origin = up.Boot, now.Add(-up.Elapsed).Unix()-s.Sum
+		next.Boots, next.Earlier = nil, s.bootsSoFar()
 	case max(sum-s.Sum, s.Sum-sum) > 1:
 		next.Sum = sum
 	default:
@@ -72,7 +78,9 @@ func (f *Fleet) followClockSteps(ctx context.Context) {
 		if running { // or else the connections are closing
 			votes, differing = f.clockVotes(f.now())
 		}
-		steps := f.clockSteps.Load().after(f.config.Now(), f.config.Uptime(), len(votes), differing)
+		now, up := f.config.Now(), f.config.Uptime()
+		steps := f.clockSteps.Load().after(now, up, len(votes), differing)
+		steps = steps.afterBoots(up, f.branchBoots(), int64(f.clockTolerance()/time.Second))
 		f.clockSteps.Store(steps)
 		if steps == saved || f.config.ClockFile == "" {
 			continue

@@ -178,6 +178,8 @@ type Request struct {
 	// The coordinator's wall clock has been set forward by so many seconds in all, since it drew that id.
 	ClockId    uint64 `protobuf:"fixed64,23,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	ClockSteps int64  `protobuf:"varint,24,opt,name=clock_steps,json=clockSteps,proto3" json:"clock_steps,omitempty"`
+	// That sum may yet gain a step from while the coordinator's machine was off.
+	ClockStepsOpen bool `protobuf:"varint,25,opt,name=clock_steps_open,json=clockStepsOpen,proto3" json:"clock_steps_open,omitempty"`
 	// The StampID of the stamp that the branch has last shown on this connection, or 0.
 	KnownStamp uint32 `protobuf:"fixed32,12,opt,name=known_stamp,json=knownStamp,proto3" json:"known_stamp,omitempty"`
 	// A sealed stamp of the roster and revocations. The branch keeps it only in place of known_stamp.
@@ -321,6 +323,13 @@ func (x *Request) GetClockSteps() int64 {
 		return x.ClockSteps
 	}
 	return 0
+}
+
+func (x *Request) GetClockStepsOpen() bool {
+	if x != nil {
+		return x.ClockStepsOpen
+	}
+	return false
 }
 
 func (x *Request) GetKnownStamp() uint32 {
@@ -829,8 +838,11 @@ type Standing struct {
 	Troubles uint32 `protobuf:"varint,5,opt,name=troubles,proto3" json:"troubles,omitempty"`
 	// The branch's uptime and its wall clock, if that disagrees with the request or
 	// with what the branch knows. Otherwise taken_at_millis stands for its wall clock.
-	Clocks   *Clocks   `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
-	Coverage *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	Clocks *Clocks `protobuf:"bytes,20,opt,name=clocks,proto3" json:"clocks,omitempty"`
+	// A digest of its machine's boot id, and its uptime. They come with the hello, and then now and again.
+	Boot          uint64    `protobuf:"fixed64,21,opt,name=boot,proto3" json:"boot,omitempty"`
+	UptimeSeconds int64     `protobuf:"varint,22,opt,name=uptime_seconds,json=uptimeSeconds,proto3" json:"uptime_seconds,omitempty"`
+	Coverage      *Coverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// The end of the snapshot's lineage. It has no seq, only the claims of the producers in progress,
 	// and its run and past only if the run began at or after known_seq.
 	Tip *Tip `protobuf:"bytes,10,opt,name=tip,proto3" json:"tip,omitempty"`
@@ -922,6 +934,20 @@ func (x *Standing) GetClocks() *Clocks {
 		return x.Clocks
 	}
 	return nil
+}
+
+func (x *Standing) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Standing) GetUptimeSeconds() int64 {
+	if x != nil {
+		return x.UptimeSeconds
+	}
+	return 0
 }
 
 func (x *Standing) GetCoverage() *Coverage {
@@ -1762,7 +1788,7 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xa6\x05\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xd0\x05\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
@@ -1780,7 +1806,8 @@ const file_session_proto_rawDesc = "" +
 	"correction\x12\x19\n" +
 	"\bclock_id\x18\x17 \x01(\x06R\aclockId\x12\x1f\n" +
 	"\vclock_steps\x18\x18 \x01(\x03R\n" +
-	"clockSteps\x12\x1f\n" +
+	"clockSteps\x12(\n" +
+	"\x10clock_steps_open\x18\x19 \x01(\bR\x0eclockStepsOpen\x12\x1f\n" +
 	"\vknown_stamp\x18\f \x01(\aR\n" +
 	"knownStamp\x12\x14\n" +
 	"\x05stamp\x18\r \x01(\fR\x05stamp\x12\x1d\n" +
@@ -1822,7 +1849,7 @@ const file_session_proto_rawDesc = "" +
 	"\x11retention_seconds\x18\x06 \x01(\x03R\x10retentionSeconds\x12!\n" +
 	"\fsecret_check\x18\a \x01(\x06R\vsecretCheck\x12\x18\n" +
 	"\aprocess\x18\r \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b \x10!\"\xdb\x05\n" +
+	"\x05place\x18\x0e \x01(\x06R\x05placeJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\f\x10\rJ\x04\b\x14\x10\x15J\x04\b \x10!\"\x96\x06\n" +
 	"\bStanding\x12@\n" +
 	"\bprogress\x18\x01 \x03(\v2$.treetop.wire.Standing.ProgressEntryR\bprogress\x12\x1e\n" +
 	"\n" +
@@ -1831,7 +1858,9 @@ const file_session_proto_rawDesc = "" +
 	"\bforgiven\x18\t \x03(\v2$.treetop.wire.Standing.ForgivenEntryR\bforgiven\x12\x16\n" +
 	"\x06behind\x18\x04 \x01(\bR\x06behind\x12\x1a\n" +
 	"\btroubles\x18\x05 \x01(\rR\btroubles\x12,\n" +
-	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x122\n" +
+	"\x06clocks\x18\x14 \x01(\v2\x14.treetop.wire.ClocksR\x06clocks\x12\x12\n" +
+	"\x04boot\x18\x15 \x01(\x06R\x04boot\x12%\n" +
+	"\x0euptime_seconds\x18\x16 \x01(\x03R\ruptimeSeconds\x122\n" +
 	"\bcoverage\x18\x06 \x01(\v2\x16.treetop.wire.CoverageR\bcoverage\x12#\n" +
 	"\x03tip\x18\n" +
 	" \x01(\v2\x11.treetop.wire.TipR\x03tip\x12\x12\n" +

@@ -21,6 +21,6 @@ So two other forms are mended too: the error may begin while the machine is off,
 **Cost.** A coordinator's machine that is paused while a branch is off looks like a step forward. That branch's times then stay provisional for a day. A step back costs what one that the branch sees does.
 
 **What is left.** The clocks are put right while the branch and every coordinator are off. `store.TestAStepThatIsUndoneWhileAllIsOffIsTheTwinOfAPause` shows the same bytes after a pause of both, and a shorter night: no uptime ran through the step, so none can record it.
-Other branches that stayed up would have seen it, but nothing passes their word on.
+Branches that stayed up do see it, and [bug 2942](2942-branches-that-stayed-up-saw-the-step.md) passes their word on.
 
 **Tests.** `store.TestAStepThatIsMadeOrUndoneWhileOffShiftsNoWindow`, `e2e.TestAStepThatIsUndoneOvernightShiftsNoWindow` and `fleet.TestOnlyStepsOfTheFleetsTimeOutlastABoot`. `store.TestACoordinatorThatHasNotSteppedCostsNoWindow` holds the cost that undid the earlier tries.

@@ -22,3 +22,4 @@
 | [2150](2150-a-step-across-the-true-time.md) | A step of the wall clock across the true time passed for a revert |
 | [2060](2060-a-fast-coordinators-only-branch-open.md) | A fast coordinator's only branch loses its bounds (open) |
 | [2062](2062-a-fast-branch-drops-out-of-rises-open.md) | A slightly fast branch drops out of rises (open) |
+| [2942](2942-branches-that-stayed-up-saw-the-step.md) | Branches that stayed up saw the step, and told nobody |
