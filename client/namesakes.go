@@ -21,7 +21,9 @@ type Namesakes struct {
 	Fleet  string `json:"fleet,omitempty"`
 	// Producers are those called NAME.RANDOM of which the branch has more than a first batch.
 	Producers []string `json:"namesakes,omitempty"`
-	// Batches has the number of the last batch of each, and Bookmark is that of the newest of those batches, if it had one.
+	// Begun are those of which it has only the first.
+	Begun []string `json:"begun,omitempty"`
+	// Batches has the number of the last batch of each of the Producers, and Bookmark is that of the newest of those batches, if it had one.
 	Batches  map[string]uint64 `json:"batches,omitempty"`
 	Bookmark string            `json:"bookmark,omitempty"`
 	// Lost has the last batch of each such producer that the branch knows it has lost.

@@ -115,6 +115,7 @@ takes a followed log only if one of the two shippers names the other in --apart-
 	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that the log gives none for")
 	flags.StringSliceVar(&config.Rotated, "rotated", nil, "`GLOBS` that match every rotated file and no other log, relative to LOG's folder (default: the usual names beside it)")
 	flags.StringVar(&config.MovedFrom, "moved-from", "", "the `LOG` that an earlier release followed with this --data, if LOG is now a spool")
+	flags.StringVar(&config.SentTo, "sent-to", "", "the `NAME` of the branch that an earlier release sent this --data to, if that branch has forgotten it")
 	// This saves a first run from reading old lines. It is off because the lines that it skips are never counted.
 	// Give it when they are not wanted. There is no gain to measure (journal 56).
 	flags.BoolVar(&config.FromEnd, "from-end", false, "skip what the files hold now, if --data is new and LOG is no spool")

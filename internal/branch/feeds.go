@@ -383,6 +383,12 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	snap := n.store.Pin()
 	defer snap.Close()
 	found.Batches, found.Lost = namesakes(name, snap.PossibleShippers()), namesakes(name, maps.All(snap.LostBatches()))
+	for producer, last := range snap.PossibleShippers() {
+		if shipper, _ := client.ShipperOf(producer); last == 1 && shipper == name {
+			found.Begun = append(found.Begun, producer)
+		}
+	}
+	slices.Sort(found.Begun)
 	found.Producers = slices.Sorted(maps.Keys(found.Batches))
 	found.Imported, found.Importing = snap.Imported(), importing && len(found.Producers) == 0
 	found.CountedUntil, found.Shipping = n.store.LastPlaced(), n.feeds.haveShipper()

@@ -30,6 +30,37 @@ func TestAnOldOutboxThatWasNamedKeepsItsCountsFromAnotherBranch(t *testing.T) {
 	}
 }
 
+func TestAnOutboxWithNoNameWaitsUntilTheBranchIsKnownToBeItsOwn(t *testing.T) {
+	t.Parallel()
+	for version := 1; version <= outboxVersion; version++ {
+		for name, proof := range map[string]func(w *world, own []applied){
+			"the branch has its batches": func(w *world, own []applied) { w.restore(own) },
+			"the branch has lost them": func(w *world, own []applied) {
+				w.fleet.Lost = map[string]uint64{w.ship.outbox.current().Producer: 2}
+			},
+			"a person says so": func(w *world, _ []applied) { w.kill(); w.config.SentTo = "leeds" },
+		} {
+			t.Run(fmt.Sprint("version ", version, ": ", name), func(t *testing.T) {
+				w := oldWorld(t, version)
+				own := w.backup()
+				w.restore(nil)
+				w.fleet.Branch, w.config.SentTo = "york", "leeds"
+				w.expectError(w.once(), "--sent-to york")
+				w.fleet.Branch, w.config.SentTo = "leeds", ""
+				if err := w.poll(); !isWait(err) || len(w.counted()) > 0 {
+					t.Fatalf("the shipper ended with %v, and the branch has counted %v", err, w.counted())
+				}
+				proof(w, own)
+				if len(w.applied) == 0 {
+					delete(w.want, "/missing") // version 1 counted a 404, which a replay leaves out
+				}
+				w.must(w.poll())
+				w.expectCounted()
+			})
+		}
+	}
+}
+
 func TestAnOutboxTakesNoNameThatIsNotItsOwn(t *testing.T) {
 	for name, before := range map[string]func(*world){
 		"it sends to another address": func(w *world) { w.config.Branch = "http://hub.example:7071" },

@@ -46,6 +46,9 @@ type Config struct {
 	// MovedFrom is the log that the outbox followed before Log became a spool. Only an outbox of
 	// version 4 or less needs to be told.
 	MovedFrom string
+	// SentTo names the branch that an earlier release sent the outbox's batches to. It is needed
+	// only if the outbox has no name, and that branch has forgotten them.
+	SentTo string
 	// ApartFrom names the branch's shippers whose logs have none of this one's requests (source.go).
 	ApartFrom []string
 	// LogDaemons may be nil, if no log is Squid's.

@@ -141,8 +141,15 @@ func (s *sender) keepToBranch(branch client.Namesakes) error {
 	switch st, name := s.outbox.current(), branch.Branch; {
 	case name == "" || name == st.Branch:
 		return nil
-	case st.Branch == "" || st.isBlank():
+	case st.isBlank() || st.Branch == "" && (name == s.SentTo || st.mayBeOf(branch)):
 		return s.outbox.update(func(next *sending) { next.Branch = name })
+	case st.Branch == "":
+		// A replaced disk learns of its loss from a coordinator, which ends the wait.
+		err := fmt.Errorf("the branch knows nothing of what this outbox has sent: check --server, or if those requests are its own, give --sent-to %s", name)
+		if st.hasRival(branch) {
+			return stray{err}
+		}
+		return needsFlag{err}
 	default:
 		folder, _ := filepath.EvalSymlinks(s.Dir) // systemd would only make its link again
 		err := fmt.Errorf("the outbox is another branch's: %s has the requests of the branch %q, and this branch is %q: check --server. "+
@@ -153,6 +160,15 @@ func (s *sender) keepToBranch(branch client.Namesakes) error {
 		}
 		return refusal{err}
 	}
+}
+
+// mayBeOf reports whether an outbox with no name has sent no line yet, or is known to a branch.
+func (st sending) mayBeOf(branch client.Namesakes) bool {
+	isKnown := func(producer string) bool { return branch.Batches[producer] > 0 || branch.Lost[producer] > 0 }
+	// The first batch has no lines, and the last may never have been sent.
+	offered := st.Offered - st.Base
+	isNew := offered <= 1 && st.TookOver == 0 || offered <= 2 && slices.Contains(branch.Begun, st.Producer)
+	return isNew || isKnown(st.Producer) || slices.ContainsFunc(slices.Collect(maps.Keys(st.Others)), isKnown)
 }
 
 func othersThan(producer string, branch client.Namesakes) map[string]uint64 {

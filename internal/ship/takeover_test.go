@@ -352,6 +352,7 @@ func TestAnOutboxKeepsItsCountsForItsOwnBranch(t *testing.T) {
 				w.restore(nil)
 				w.serve("/sent", 5)
 				w.expectExact()
+				w.fleet.Lost = map[string]uint64{w.ship.outbox.current().Producer: 2} // as a coordinator tells a new disk
 			}
 			w.serve("/unsent", 3)
 			w.fleet.Branch = "york"

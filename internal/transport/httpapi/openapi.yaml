@@ -637,6 +637,7 @@ paths:
                   settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
                   counted: {type: array, items: {type: string}, description: The counters that some producer had named by the newest batch of these producers.}
                   lost: {type: object, additionalProperties: {type: integer}, description: "The last batch of each such producer that the branch owes or has written off."}
+                  begun: {type: array, items: {type: string}, description: "The producers NAME.RANDOM of which the branch has only the first batch."}
                   settings_unheard: {type: boolean, description: "The branch has no settings, and has not heard a coordinator since it started. A new shipper then makes no key of a URL with a query."}
         default: {$ref: "#/components/responses/Problem"}
 

@@ -15,4 +15,4 @@ It is a file of its own because the old shipper may be running, and because it t
 
 **Test.** `ship.TestAnOldOutboxThatWasNamedKeepsItsCountsFromAnotherBranch`, on the outboxes that the old builds wrote, in place of the test that was expected to fail. `ship.TestAnOutboxTakesNoNameThatIsNotItsOwn`, `TestAJoinUnderAnotherNameFirstNamesTheOutboxes` and `deploy.TestAnUpgradeNamesTheOutboxesBeforeItRestartsTheirShippers`.
 
-**What is left.** An outbox of `4b159d91` or earlier whose machine lost its identity before the upgrade, or that the package does not keep, and that meets a branch of another name before its own. No earlier build stored the name, so that is the history of an upgrade on a new disk, which `TestAnOutboxKeepsItsCountsForItsOwnBranch` has. A coordinator's marks do know which branch had the producer. To ask them was not built.
+**What is left.** An outbox of `4b159d91` or earlier whose machine lost its identity before the upgrade, or that the package does not keep, and that meets a branch of another name before its own. No earlier build stored the name, so that is the history of an upgrade on a new disk, which `TestAnOutboxKeepsItsCountsForItsOwnBranch` has. A coordinator's marks do know which branch had the producer. To ask them was not built. [Bug 2941](2941-an-outbox-that-nobody-named.md) mends it.
