@@ -45,6 +45,7 @@ type cutter struct {
 	badSince, badUntil int64
 	// unbounded means that badUntil awaits the next line with a time. It is carried from one cutter to the next.
 	unbounded bool
+	unwatched unwatched
 
 	sealed []storedBatch
 	open   storedBatch
@@ -85,6 +86,7 @@ func (c *cutter) add(r accesslog.Record) {
 	// A time in the future is wrong, and bounds no gap.
 	if at != 0 && (at <= c.lastLine || at <= time.Now().Unix()+disorder) {
 		c.lastLine = at
+		c.doubtUpTo(at)
 		if c.unbounded {
 			c.badSince, c.badUntil, c.unbounded = min(c.badSince, at), max(c.badUntil, at), false
 		}

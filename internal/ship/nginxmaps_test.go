@@ -14,7 +14,7 @@ func TestOnlyLinesThatNginxsMapsWriteAfterTheUpgradeArePartlyCounted(t *testing.
 		time.Sleep(time.Until(time.Unix(1_800_000_000, 0))) // a Unix time of the year 2000 is too short to be read
 		w := newWorld(t)
 		w.useSpool()
-		for _, want := range []string{"", "bytes_saved"} { // a backlog, and then a line from while the shipper was down
+		for _, want := range []string{"", "requests,bytes_saved"} { // a backlog, and then a line from while the shipper was down
 			w.write(fmt.Sprintf(`%snginx1 %d.000 1 "GET" "shop" "/a" 200 512 "HIT" "-" "-" "" "" .`+"\n", spool.LineStart, time.Now().Unix()))
 			time.Sleep(time.Minute)
 			w.must(w.poll())

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
@@ -44,6 +45,8 @@ type chunk struct {
 	stalled error
 	// copied, if not zero, is how far the slowest link has come between the cache and these lines.
 	copied time.Time
+	// unwatched is a spool's.
+	unwatched spool.Unwatched
 }
 
 // A reader moves lines from the log into the outbox. It never calls the branch.
@@ -361,6 +364,10 @@ func (r *reader) readSpool() (chunk, error) {
 		r.at.Began = time.Now().Unix()
 	}
 	r.at.Spool, r.at.Upgraded = read.Next, cmp.Or(r.at.Upgraded, time.Now().Unix())
+	c.unwatched = read.Unwatched
+	if c.unwatched.Since != 0 {
+		r.at.Upgraded = min(r.at.Upgraded, c.unwatched.Since)
+	}
 	r.parser.Upgraded = timeOf(r.at.Upgraded)
 	r.cut(c)
 	return c, nil
@@ -390,11 +397,16 @@ func (r *reader) cut(c chunk) {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
 	}
 	lines.dates, lines.present = dates{max(r.latest, heard.Latest), r.at.Skipped}, time.Now().Unix()
+	lines.unwatched = unwatched{c.unwatched, r.at.Doubted, window.Step(cmp.Or(heard.HourSeconds, int64(time.Hour/time.Second)))}
 	lines.addAround(r.parser, c.lines, c.cuts)
+	if !c.more {
+		lines.doubtUpTo(lines.present)
+	}
 	if !r.settleLayout(c) {
 		return
 	}
 	lines.seal()
+	r.at.Doubted = lines.unwatched.doubted
 	r.newest, r.latest, r.at.Skipped = lines.newest, lines.dates.latest, lines.dates.skipped
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
 		r.at.Began = min(r.at.Began, lines.sealed[0].Earliest)

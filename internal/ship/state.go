@@ -92,6 +92,8 @@ type position struct {
 	Began int64 `json:"began,omitzero"`
 	// Upgraded is the parser's, as a Unix time.
 	Upgraded int64 `json:"upgraded,omitzero"`
+	// Doubted is the Unix time up to which the spool's unwatched time has been marked.
+	Doubted int64 `json:"doubted,omitzero"`
 	// Layout and Memory are the parser's.
 	Layout uint64 `json:"layout,omitzero"`
 	Memory string `json:"memory,omitzero"`

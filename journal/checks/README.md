@@ -108,3 +108,4 @@
 | [2880](2880-testing-the-spools-of-squid-and-varnish.md) | The spools of Squid and Varnish under systemd. Six bugs, of which five are fixed. | |
 | [2904](2904-disks-outboxes-and-imports.md) | Disks, outboxes and imports in 0.3.0. Four bugs, of which three gave wrong answers. | |
 | [2767](2767-what-the-new-witnesses-cost-a-rush.md) | What the fixes of 0.3.0 cost a rush | |
+| [2943](2943-which-limits-have-a-witness.md) | Which limits have a witness. Three had one, and are fixed. | |

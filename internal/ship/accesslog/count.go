@@ -174,6 +174,9 @@ func (p *Parser) count(r *Record) error {
 			p.values[i], doubt = 0, errNoField
 		}
 		p.values[i] *= e.times
+		if e.whyMoreFetched == ErrNoModule { // whole requests may be missing beside this one
+			doubt = cmp.Or(doubt, ErrNoModule)
+		}
 		// A spool keeps far more of a URL than a key does, so one that it has cut still counts.
 		if !onlyError || p.values[i] > 0 {
 			doubt = cmp.Or(doubt, e.badKey, e.whyOtherKey)

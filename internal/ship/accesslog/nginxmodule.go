@@ -7,7 +7,8 @@ import (
 
 var (
 	errLostLines = errors.New("nginx could not write some lines to the spool, as on a full disk: see its error log")
-	errNoModule  = errors.New("nginx does not count with Treetop's module yet: install libnginx-mod-http-treetop, and run 'treetop spool setup nginx'")
+	// ErrNoModule is the cause for which a spool from before the module is partly counted.
+	ErrNoModule = errors.New("nginx does not count with Treetop's module yet: install libnginx-mod-http-treetop, and run 'treetop spool setup nginx'")
 )
 
 var moduleOutcomes = map[string]outcome{"hit": hit, "miss": miss, "own": local}
@@ -55,11 +56,12 @@ func (p *Parser) readNginxModule(format, line string) error {
 }
 
 // doubtWithoutModule marks a line that nginx wrote with an earlier release's maps after the upgrade.
-// Those maps miss some fetches. A backlog from before the upgrade counts as it would have then.
+// Those maps miss some fetches, and any block with its own access_log, which nothing watches for now.
+// A backlog from before the upgrade counts as it would have then.
 func (p *Parser) doubtWithoutModule() {
 	e := &p.entry
 	status, _ := statusCode(e.status.text)
 	if !p.Upgraded.IsZero() && e.ended.After(p.Upgraded) && (isSuccess(status) || e.fetched > 0) {
-		e.whyMoreFetched, e.whyMoreSaved = errNoModule, errNoModule
+		e.whyMoreFetched = ErrNoModule
 	}
 }

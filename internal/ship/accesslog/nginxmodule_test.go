@@ -53,11 +53,11 @@ func TestNoChangedBitOfTheModulesLineGoesUnseen(t *testing.T) {
 }
 
 func TestTheMapsLinesArePartlyCountedOnlyAfterTheUpgrade(t *testing.T) {
-	for upgraded, want := range map[int64][]string{1799067603: nil, 1799067602: {"bytes_saved", "bytes_missed"}} {
+	for upgraded, want := range map[int64][]string{1799067603: nil, 1799067602: newParser(t, Rules{}).rules.Counters} {
 		p := newParser(t, Rules{})
 		p.Upgraded = time.Unix(upgraded, 0)
 		for r := range p.Records([]byte(nginxHit)) {
-			if !slices.Equal(r.Values, []uint64{1, 1, 0, 512, 512, 0}) || !slices.Equal(r.Unknown, want) || (r.Cause == errNoModule) != (want != nil) {
+			if !slices.Equal(r.Values, []uint64{1, 1, 0, 512, 512, 0}) || !slices.Equal(r.Unknown, want) || (r.Cause == ErrNoModule) != (want != nil) {
 				t.Errorf("with an upgrade at %d: %+v", upgraded, r)
 			}
 		}

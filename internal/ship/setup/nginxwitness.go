@@ -33,7 +33,7 @@ var nginxService = regexp.MustCompile(`(?m):/system\.slice/nginx\.service$`)
 
 var errNoModule = errors.New("a worker of nginx does not write to the spool through Treetop's module, so its time is a gap: run 'treetop spool setup nginx'")
 
-// WitnessNginx looks at nginx's workers until ctx ends. It leaves alone a spool that no worker has locked.
+// WitnessNginx looks at nginx's workers until ctx ends. Of a spool that no worker has locked, it only notes whether it is unwatched.
 func WitnessNginx(ctx context.Context, path string, logger *slog.Logger) {
 	w := nginxWitness{path: path}
 	defer w.close()
@@ -50,7 +50,7 @@ func WitnessNginx(ctx context.Context, path string, logger *slog.Logger) {
 
 // CheckNginxsWorkers is one look of WitnessNginx. It fails if it has recorded a loss.
 func CheckNginxsWorkers(path string) error {
-	w := nginxWitness{path: path}
+	w := nginxWitness{path: path, sawLine: true}
 	defer w.close()
 	return w.look()
 }
@@ -61,6 +61,8 @@ type nginxWitness struct {
 	// hasModule has the verdict on each worker of the last look. A worker's settings never change.
 	hasModule map[nginxWorker]bool
 	recorded  time.Time
+	// sawLine means that a line has shown whether the spool is from before the module.
+	sawLine bool
 }
 
 func (w *nginxWitness) close() {
@@ -86,8 +88,14 @@ func (w *nginxWitness) open() bool {
 }
 
 func (w *nginxWitness) look() error {
-	if !spool.Is(w.path) || !w.open() || w.locks.Note().Settings == "" && !w.locks.AreHeld() {
+	if !spool.Is(w.path) || !w.open() {
 		return nil
+	} else if w.locks.Note().Settings == "" && !w.locks.AreHeld() {
+		var err error
+		if !w.sawLine {
+			w.sawLine, err = w.locks.NoteUnwatched()
+		}
+		return err
 	}
 	workers := localNginxWorkers()
 	note, err := w.learn(workers)

@@ -1,9 +1,11 @@
 package spool
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,6 +21,8 @@ const (
 	nginxWitnessLock = 1 << 9
 	// nginxAttribute is the spool's extended attribute that has its NginxNote.
 	nginxAttribute = "user.treetop.nginx"
+	// unwatchedAttribute has its Unwatched.
+	unwatchedAttribute = "user.treetop.unwatched"
 )
 
 // An NginxNote says which workers must write to a spool.
@@ -66,21 +70,63 @@ func (l NginxLocks) RecordLoss() error {
 func (l NginxLocks) Note() NginxNote { return l.file.nginxNote() }
 
 // SetNote makes a note durable. The zero one says that no nginx need write to the spool.
+// Either ends the time that is Unwatched.
 func (l NginxLocks) SetNote(note NginxNote) error {
-	text, err := json.Marshal(note)
-	if err == nil {
-		err = os.NewSyscallError("fsetxattr", unix.Fsetxattr(int(l.file.fd.Fd()), nginxAttribute, text, 0))
-	}
-	return errors.Join(err, l.file.fd.Sync())
+	return errors.Join(l.file.setAttribute(nginxAttribute, note), l.endUnwatched(), l.file.fd.Sync())
 }
 
-func (f *file) nginxNote() (note NginxNote) {
-	text := make([]byte, 2*unix.PathMax)
-	n, err := unix.Fgetxattr(int(f.fd.Fd()), nginxAttribute, text)
-	if err != nil || json.Unmarshal(text[:n], &note) != nil {
-		return NginxNote{}
+// Unwatched has the Unix times from an upgrade until the module's set-up, in which nginx wrote a spool
+// with an earlier release's settings. Until is 0 while that lasts, and both are 0 if it never began.
+type Unwatched struct {
+	Since int64 `json:"since"`
+	Until int64 `json:"until"`
+}
+
+// NoteUnwatched begins that time if the last line is of such settings. It reports whether there was a line to go by.
+func (l NginxLocks) NoteUnwatched() (judged bool, _ error) {
+	state, err := Look(l.file.path)
+	if err != nil || len(state.Last) == 0 {
+		return false, nil // the keeper reports a spool that cannot be read
 	}
-	return note
+	if !bytes.HasPrefix(state.Last[len(state.Last)-1], []byte(LineStart+"nginx1 ")) || l.file.unwatched().Since != 0 {
+		return true, nil
+	}
+	err = l.file.setAttribute(unwatchedAttribute, Unwatched{Since: time.Now().Unix()})
+	if l.Note().Settings != "" { // the set-up has run meanwhile
+		err = errors.Join(err, l.endUnwatched())
+	}
+	return err == nil, errors.Join(err, l.file.fd.Sync())
+}
+
+// endUnwatched ends that time now, unless it has ended or never began.
+func (l NginxLocks) endUnwatched() error {
+	p := l.file.unwatched()
+	if p.Since == 0 || p.Until != 0 {
+		return nil
+	}
+	return l.file.setAttribute(unwatchedAttribute, Unwatched{p.Since, max(time.Now().Unix(), p.Since)})
+}
+
+func (f *file) unwatched() Unwatched { return attribute[Unwatched](f, unwatchedAttribute) }
+
+func (f *file) nginxNote() NginxNote { return attribute[NginxNote](f, nginxAttribute) }
+
+// attribute returns the zero value if the spool has none that can be read.
+func attribute[T any](f *file, name string) (value T) {
+	text := make([]byte, 2*unix.PathMax)
+	n, err := unix.Fgetxattr(int(f.fd.Fd()), name, text)
+	if err != nil || json.Unmarshal(text[:n], &value) != nil {
+		return *new(T)
+	}
+	return value
+}
+
+func (f *file) setAttribute(name string, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.NewSyscallError("fsetxattr", unix.Fsetxattr(int(f.fd.Fd()), name, text, 0))
 }
 
 // nginxIsUnwitnessed reports whether an nginx without the module could be serving unseen.

@@ -133,6 +133,8 @@ type Chunk struct {
 	// Copied is the time up to which a Logger has put all requests in the spool, or a Witness has
 	// found them there. It is zero if no running one has shown such a time.
 	Copied time.Time
+	// Unwatched is a time in which requests may have no line.
+	Unwatched Unwatched
 }
 
 // over moves p over whole lines. They follow p's own tail in text.

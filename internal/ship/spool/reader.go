@@ -320,6 +320,7 @@ func (r *reading) checkWriter() (err error) {
 	if r.loggerIsAbsent() {
 		r.Stalled = "Varnish's logger is not running"
 	}
+	r.Unwatched = r.unwatched()
 	if r.nginxIsUnwitnessed() {
 		r.Stalled = nginxUnwitnessed
 	}

@@ -286,4 +286,6 @@
 | [2901](2901-a-lost-import-and-a-new-shipper.md) | A lost import and a new shipper both counted some lines |
 | [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
 | [2903](2903-a-disk-that-is-lost-during-a-wait.md) | A disk that was lost during a wait needed a person |
+| [2940](2940-the-old-maps-had-no-watcher.md) | The old maps had no watcher, and `requests` no mark |
+| [2941](2941-an-outbox-that-nobody-named.md) | An outbox that nobody named replayed into another branch |
 | [2922](2922-the-advice-chose-a-host.md) | The advice chose a host, and Compose's tag hid one |
