@@ -48,19 +48,7 @@ func TestAStepThatIsUndoneOvernightShiftsNoWindow(t *testing.T) {
 			c.await("b1", client.StateUp)
 			b.send("p", 1, "/before", 1)
 			awaitNoSteps()
-			r.setHour(1)
-			c.awaitTop(window(0, 1), "exact /before=1")
-
-			wrong.Store(2)
-			r.eventually(func() error {
-				if taken := c.top("").Snapshots["b1"].TakenAt; !taken.Equal(now()) {
-					return fmt.Errorf("the branch's time is still %v", taken)
-				}
-				return nil
-			})
-			b.send("p", 2, "/hour1", 1)
-			r.setHour(2)
-			c.awaitTop(window(3, 4), "exact /hour1=1") // as it may while the error lasts
+			countWhileFast(r, c, b, &wrong)
 			b.stop()
 			c.await("b1", client.StateDown)
 
@@ -111,19 +99,7 @@ func TestBranchesThatStayedUpTellOfAStepThatAllOthersMissed(t *testing.T) {
 		}
 		return nil
 	})
-	r.setHour(1)
-	c.awaitTop(window(0, 1), "exact /before=1")
-
-	wrong.Store(2)
-	r.eventually(func() error {
-		if taken := c.top("").Snapshots["b1"].TakenAt; !taken.Equal(now()) {
-			return fmt.Errorf("the branch's time is still %v", taken)
-		}
-		return nil
-	})
-	b.send("p", 2, "/hour1", 1)
-	r.setHour(2)
-	c.awaitTop(window(3, 4), "exact /hour1=1") // as it may while the error lasts
+	countWhileFast(r, c, b, &wrong)
 	for _, n := range append(others, b, c) {
 		n.stop()
 	}
@@ -138,4 +114,21 @@ func TestBranchesThatStayedUpTellOfAStepThatAllOthersMissed(t *testing.T) {
 	c.awaitTop(window(0, 1), "exact /before=1")
 	c.awaitTop(window(3, 4), "incomplete b1:behind")
 	c.want(window(1, 2), "incomplete b1:behind")
+}
+
+// countWhileFast sets every clock two hours fast after hour 0, and has b1 count in hour 1.
+func countWhileFast(r *rig, c, b node, wrong *atomic.Int64) {
+	r.setHour(1)
+	c.awaitTop(window(0, 1), "exact /before=1")
+
+	wrong.Store(2)
+	r.eventually(func() error {
+		if taken := c.top("").Snapshots["b1"].TakenAt; !taken.Equal(r.now().Add(2 * time.Hour)) {
+			return fmt.Errorf("the branch's time is still %v", taken)
+		}
+		return nil
+	})
+	b.send("p", 2, "/hour1", 1)
+	r.setHour(2)
+	c.awaitTop(window(3, 4), "exact /hour1=1") // as it may while the error lasts
 }
