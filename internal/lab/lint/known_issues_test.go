@@ -10,7 +10,13 @@ import (
 )
 
 // openBugs returns the numbers of those that the known issues list.
-func openBugs(t *testing.T) []string { return bugsUnder(t, "docs/known-issues.md", "Open bugs") }
+func openBugs(t *testing.T) []string {
+	return append(wrongAnswers(t), bugsUnder(t, "docs/known-issues.md", "Other open bugs")...)
+}
+
+func wrongAnswers(t *testing.T) []string {
+	return bugsUnder(t, "docs/known-issues.md", "Open losses and wrong answers")
+}
 
 func bugsUnder(t *testing.T, path, heading string) (bugs []string) {
 	page, err := os.ReadFile("../../../" + path)
@@ -25,8 +31,8 @@ func bugsUnder(t *testing.T, path, heading string) (bugs []string) {
 	return bugs
 }
 
-func TestTheReadmeHasALineForEachOpenBug(t *testing.T) {
-	if got, want := bugsUnder(t, "README.md", "Known issues"), openBugs(t); !slices.Equal(got, want) {
+func TestTheReadmeHasALineForEachOpenLossOrWrongAnswer(t *testing.T) {
+	if got, want := bugsUnder(t, "README.md", "Known issues"), wrongAnswers(t); !slices.Equal(got, want) {
 		t.Errorf("README.md lists %v, and docs/known-issues.md %v", got, want)
 	}
 }
