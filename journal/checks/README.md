@@ -109,3 +109,4 @@
 | [2904](2904-disks-outboxes-and-imports.md) | Disks, outboxes and imports in 0.3.0. Four bugs, of which three gave wrong answers. | |
 | [2767](2767-what-the-new-witnesses-cost-a-rush.md) | What the fixes of 0.3.0 cost a rush | |
 | [2943](2943-which-limits-have-a-witness.md) | Which limits have a witness. Three had one, and are fixed. | |
+| [2972](2972-trying-the-last-fixes.md) | The last fixes of 0.3.0, tried by another model. Two bugs, and no wrong answer. | |
