@@ -10,7 +10,6 @@ import (
 	"hash/fnv"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -118,14 +117,11 @@ func newFleet(t *testing.T, binary, dir string, sites []*site) *fleet {
 	return f
 }
 
+// freeAddrs returns ports that the kernel never hands out. Any other could be taken by some
+// branch's socket before its node starts, or while that is down.
 func (f *fleet) freeAddrs(n int) (addrs []string) {
-	for range n {
-		listener, err := net.Listen("tcp", f.ip+":0")
-		if err != nil {
-			f.t.Fatal(err)
-		}
-		defer listener.Close()
-		addrs = append(addrs, listener.Addr().String())
+	for i := range n {
+		addrs = append(addrs, fmt.Sprintf("%s:%d", f.ip, 7170+i))
 	}
 	return addrs
 }
