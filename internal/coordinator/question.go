@@ -156,7 +156,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		answer.Before = n.comparison(q, answer.Snapshots(), answer.Missing, answer.Seconds)
 		answer.WrittenOff = oneForEachBranch(slices.Concat(answer.WrittenOff, answer.Before.WrittenOff))
 	}
-	answer.Removed = n.removedFrom(q)
+	answer.Removed = n.removedFrom(q, answer.Roster)
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
 		doubt = &client.Unverified{Since: asked.UTC(), Reason: "this coordinator cannot save what it has counted"}
@@ -222,7 +222,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 	answer.Missing = n.withFeedProblems(answer.Missing)
 	answer.ByPath, answer.Coverage = q.Selection.Paths(), n.answerCoverage(q.Selection, everyCounter, covered, answer.Missing)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
-	answer.Removed = n.removedFrom(q)
+	answer.Removed = n.removedFrom(q, found.Roster)
 	if doubt != nil {
 		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil
 	}

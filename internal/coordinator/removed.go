@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/sys/textfile"
 )
@@ -17,15 +18,14 @@ const removedLasts = 10 * time.Second
 // removedBranches keeps the branches that have counted and are off the roster, since finding them reads every mark.
 type removedBranches struct {
 	mu     sync.Mutex
-	roster *roster.Roster
+	roster *answer.Roster
 	listed time.Time
 	all    []client.RemovedBranch
 }
 
-func (r *removedBranches) list(ledger *roster.Ledger) []client.RemovedBranch {
+func (r *removedBranches) list(ledger *roster.Ledger, now *answer.Roster) []client.RemovedBranch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := ledger.Roster()
 	if now == r.roster && time.Since(r.listed) < removedLasts {
 		return r.all
 	}
@@ -43,9 +43,9 @@ func (r *removedBranches) list(ledger *roster.Ledger) []client.RemovedBranch {
 	return r.all
 }
 
-// removedFrom returns the removed branches whose counts a question's answer would have had. Their
+// removedFrom returns the branches that an answer's own roster lacks, and whose counts it would have had. Their
 // labels went with them, so only a question that names its branches is known not to concern them.
-func (n *Node) removedFrom(q *question) (removed []client.RemovedBranch) {
+func (n *Node) removedFrom(q *question, asked *answer.Roster) (removed []client.RemovedBranch) {
 	for label := range q.Where {
 		if textfile.Fold(label) == nameLabel {
 			return nil
@@ -56,7 +56,7 @@ func (n *Node) removedFrom(q *question) (removed []client.RemovedBranch) {
 		since = q.Before.Since
 	}
 	since = max(since, n.oldestKept())
-	for _, b := range n.removed.list(n.ledger) {
+	for _, b := range n.removed.list(n.ledger, asked) {
 		if b.LastSeen.Unix() >= since {
 			removed = append(removed, b)
 		}

@@ -4,7 +4,9 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,4 +53,36 @@ func TestAnAnswerNamesTheRemovedBranchesWhoseCountsItLacks(t *testing.T) {
 	must(c.api.SetRoster(t.Context(), rosterOf("a1", "a2"), client.RosterEdit{}))(t)
 	c.awaitTop("", "exact /a=1001")
 	want("/v1/top?k=1", "")
+}
+
+// The question waits for a link that is cut, while one branch is taken off the roster and another is put back.
+func TestAnAnswerNamesAsRemovedJustThoseThatItsOwnRosterLacks(t *testing.T) {
+	r := newRig(t, 1, "back", "far", "leaving")
+	c, cut := r.coordinator(0), r.cuttableBranch("far")
+	r.branch("back").send("p", 1, "/a", 1000)
+	r.branch("leaving").send("p", 1, "/a", 1)
+	c.awaitTop("", "exact /a=1001")
+	must(c.api.SetRoster(t.Context(), rosterOf("far", "leaving"), client.RosterEdit{Remove: true}))(t)
+	c.awaitTop("", "exact /a=1")
+	cut.Store(true)
+	var asking sync.WaitGroup
+	for _, path := range []string{"/v1/top?wait=1m", "/v1/item?key=/a&wait=1m"} {
+		asking.Go(func() {
+			var a client.ItemAnswer
+			_, text := c.do("GET", path, "")
+			err := json.Unmarshal([]byte(text), &a)
+			if _, counted := a.Snapshots["back"]; err != nil || counted || len(a.Removed) != 1 || a.Removed[0].Branch != "back" {
+				t.Errorf("%s gives %s", path, text)
+			}
+		})
+	}
+	c.eventually(func() error {
+		if _, text := c.do("GET", "/v1/questions", ""); strings.Count(text, `"round":1`) < 2 {
+			return errors.New(text)
+		}
+		return nil
+	})
+	must(c.api.SetRoster(t.Context(), rosterOf("back", "far"), client.RosterEdit{Remove: true}))(t)
+	cut.Store(false)
+	asking.Wait()
 }

@@ -287,7 +287,8 @@ func (o *Outcome) ageOf(s *proof.Source) *float64 {
 type Lookup struct {
 	*client.ItemAnswer
 	Named Snapshots
-	// Entries has the branches that the question covers.
+	// Roster is the one that chose its branches, and Entries has those.
+	Roster  *Roster
 	Entries []Entry
 	// Parts has the source of each branch's figures.
 	Parts []proof.Part
@@ -351,5 +352,5 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return Lookup{a, named, entries, parts}, nil
+	return Lookup{a, named, o.Roster, entries, parts}, nil
 }

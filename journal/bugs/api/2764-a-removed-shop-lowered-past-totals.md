@@ -8,6 +8,8 @@
 
 **Fix.** A removed branch's mark stays, and says when it was last heard. Each answer names in `removed` those that had counted, and were heard in its window or after.
 
-**Test.** `e2e.TestAnAnswerNamesTheRemovedBranchesWhoseCountsItLacks`.
+The first fix went by the roster at the question's end. An outside check then found answers that an edit had overtaken, and that named a branch which they counted, or lacked one unnamed. It now goes by the answer's own roster.
+
+**Test.** `e2e.TestAnAnswerNamesTheRemovedBranchesWhoseCountsItLacks` and `TestAnAnswerNamesAsRemovedJustThoseThatItsOwnRosterLacks`.
 
 **What is left.** The counts themselves are at the shop. Its labels go with its row, so an answer about any region names it.

@@ -11,3 +11,5 @@
 **Not chosen.** A limit on the number of askings would let two lying branches stop all answers. To leave out every branch that is behind would end sooner, but takes away bounds that are promised.
 
 **Test.** `e2e.TestAcceptedLossesDoNotPutOffAQuestionsEnd`.
+
+**What is left.** An outside check that accepts losses all the time on slow links got that 503 for seven large questions, and counts it against availability. To answer from the last replies, without the void parts, would end that. It needs the proof to be run again on fewer branches, and was not built.
