@@ -110,3 +110,4 @@
 | [2767](2767-what-the-new-witnesses-cost-a-rush.md) | What the fixes of 0.3.0 cost a rush | |
 | [2943](2943-which-limits-have-a-witness.md) | Which limits have a witness. Three had one, and are fixed. | |
 | [2972](2972-trying-the-last-fixes.md) | The last fixes of 0.3.0, tried by another model. Two bugs, and no wrong answer. | |
+| [2960](2960-the-promises-of-0.3.0.md) | The promises of 0.3.0 under faults, and through an upgrade. No loss or wrong figure; `removed` could come from the wrong roster. | |
