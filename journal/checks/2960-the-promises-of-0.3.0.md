@@ -60,3 +60,5 @@ No promise was reworded. P293 to P301 were added.
 ## Not checked
 
 Real caches and their spools, layouts, imports, the console, the command line's output, power cuts, retention, security, a link's share and large fleets. Nor were the mends 2940 and 2942, but for wrong clocks in the lab.
+
+The fault in `removed` has since been mended ([2764](../bugs/api/2764-a-removed-shop-lowered-past-totals.md)). The refusals are in the known issues.
