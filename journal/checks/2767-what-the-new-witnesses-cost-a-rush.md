@@ -18,3 +18,11 @@ treetop lab bench --stand-ins 48 --shape mixed,appeal=1.2 --cores 4 --coordinato
 | Bytes a question on a link of 128 Kb/s | 930, 931, 909 | 917, 906, 928 |
 
 None was refused or wrong. The runs of one build differ more than the builds do, and both miss the target of 2.5 s.
+
+After the last fixes we did the same with `97d2026e`, on the new seed 418607, which has 569 questions. Again none was refused or wrong.
+
+| | `e805e1da` | `97d2026e` |
+| --- | --- | --- |
+| p99, in seconds | 8.79, 5.22, 4.67 | 5.01, 5.06, 5.04 |
+| Waits over 2.5 s | 28, 22, 22 | 24, 20, 22 |
+| An answer's time on the cores, in ms | 242, 187, 199 | 182, 183, 188 |

@@ -62,3 +62,9 @@ No promise was reworded. P293 to P301 were added.
 Real caches and their spools, layouts, imports, the console, the command line's output, power cuts, retention, security, a link's share and large fleets. Nor were the mends 2940 and 2942, but for wrong clocks in the lab.
 
 The fault in `removed` has since been mended ([2764](../bugs/api/2764-a-removed-shop-lowered-past-totals.md)). The refusals are in the known issues.
+
+## After the last fixes
+
+The same model made nine more runs on `97d2026e`, with one coordinator and with three, and with the upgrade: 1,299 faults and 12,262 answers, and no loss or wrong figure.
+`removed` was right in all 57,422 cases, of which 11,462 overlapped an edit, and `written_off` in all 12,230. Three runs lost a roster change with a lone coordinator's store, as the documents allow.
+The storm raised one alarm of another kind, for the report of an earlier machine whose revocation had never been confirmed. The run on slow links had another seed, so it does not clear 594944.
