@@ -94,9 +94,23 @@ func openFile(path string) (*file, error) {
 	return f, nil
 }
 
+// leasePatience is how long an open waits for a lease to end. HasWriter holds one for a moment.
+const leasePatience = 5 * time.Second
+
+// openPastLease does not block on a pipe that has taken a spool's place. Such an open also fails
+// while somebody has a lease on the file, so it is tried again.
+func openPastLease(path string, flags int) (*os.File, error) {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		fd, err := os.OpenFile(path, flags|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0o660)
+		if !errors.Is(err, syscall.EWOULDBLOCK) || time.Since(began) > leasePatience {
+			return fd, err
+		}
+	}
+}
+
 func openExisting(path string, flags int) (*file, error) {
 	path = Locate(path)
-	fd, err := os.OpenFile(path, flags|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0o660)
+	fd, err := openPastLease(path, flags)
 	if err != nil {
 		return nil, err
 	}
