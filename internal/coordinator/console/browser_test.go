@@ -67,8 +67,34 @@ func (b tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	}
 }
 
-func (b tab) open(url string)       { b.Helper(); b.do(chromedp.Navigate(url)) }
-func (b tab) click(selector string) { b.Helper(); b.do(chromedp.Click(chromedp.CSS(selector))) }
+func (b tab) open(url string) { b.Helper(); b.do(chromedp.Navigate(url)) }
+
+// guardClick keeps the next click from the page unless it lands on the given selector. A disabled
+// element gets no click, so none is awaited.
+const guardClick = `(() => {
+	removeEventListener("click", window.clickGuard, true);
+	window.clickMissed = !document.querySelector(%[1]q)?.disabled;
+	window.clickGuard = (event) => {
+		window.clickMissed = !event.target.closest(%[1]q);
+		if (window.clickMissed) event.preventDefault(), event.stopImmediatePropagation();
+	};
+	addEventListener("click", window.clickGuard, { capture: true, once: true });
+})()`
+
+// click presses the mouse where an element is. The page may be drawn anew between finding that place
+// and releasing the button, so it aims again until the element has had the click.
+func (b tab) click(selector string) {
+	b.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		b.eval(fmt.Sprintf(guardClick, selector))
+		b.do(chromedp.Click(chromedp.CSS(selector)))
+		// A click that leaves the page takes the variable with it, and may fail the script.
+		if missed, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("window.clickMissed === true")); !missed {
+			return
+		}
+	}
+	b.Fatalf("no click has reached %s", selector)
+}
 
 // press sends each key as a keyboard does. chromedp.KeyEvent sends its character
 // as a second event, which arrives after the page has moved the focus.
