@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/ship/setup"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
@@ -380,33 +379,30 @@ func TestARequestThatSquidNeitherLogsNorCountsIsTheTwinOfNone(t *testing.T) {
 	}
 }
 
-func TestALossWhileSquidStopsIsAGap(t *testing.T) {
-	if knownbug.Open(t, 2886, "the answer is exact without the download") {
-		return
-	}
-	s := openSquid(t)
-	s.write(earlyConf, "acl lost urlpath_regex ^/film\naccess_log none lost\n")
-	s.reloadSquid()
+// stopDuringADownload restarts Squid as its unit does, while a visitor has read only part of a film.
+func (s *shop) stopDuringADownload() {
 	conn, err := net.Dial("tcp", s.address())
 	s.must(err)
 	defer conn.Close()
 	fmt.Fprint(conn, "GET http://shop.example/film HTTP/1.0\r\n\r\n")
 	_, err = io.CopyN(io.Discard, conn, 100_000)
 	s.must(errors.Join(err, s.shell(s.binary+" spool ask-squid --stopping "+s.spool)))
+	s.serve("last", 1) // its line must not pass for the download's
 	s.start("squid")
-	s.awaitVouching()
-	s.serve("after", 1)
-	var a *client.Answer
-	eventually(t, func() (err error) {
-		a, err = s.hq.Top(t.Context(), client.Question{By: "requests", Contains: []string{"/after/"}})
-		if err == nil && len(a.Items) == 0 {
-			err = errors.New("the last request has yet to count")
-		}
-		return err
-	})
-	if a.Status == client.Exact {
-		t.Error("the answer is exact without the download")
-	}
+}
+
+func TestALossWhileSquidStopsIsAGap(t *testing.T) {
+	s := openSquid(t)
+	s.write(earlyConf, "acl lost urlpath_regex ^/film\naccess_log none lost\n")
+	s.reloadSquid()
+	s.stopDuringADownload()
+	s.expectGapFor("more requests than its spool has lines")
+}
+
+func TestADownloadThatSquidsStopCutsShortIsNoGap(t *testing.T) {
+	s := openSquid(t)
+	s.stopDuringADownload()
+	s.expectVouched()
 }
 
 func TestASitesAccessLogNoneLeavesTheSpoolWhole(t *testing.T) {

@@ -15,7 +15,7 @@ Four clients sent about 700 requests a second, and kept their own count. Each st
 | Squid: going back to `e805e1da` | Its set-up fails until the spool's link is deleted, which the changelog now says. |
 | Varnish: `Type=forking`, with and without a `PIDFile` | Exact. |
 
-It found bugs [2881](../bugs/shipper/2881-a-wrapper-hid-varnishs-stop.md) to [2886](../bugs/shipper/2886-a-loss-while-squid-stops-is-unseen-open.md), of which the last is open.
+It found bugs [2881](../bugs/shipper/2881-a-wrapper-hid-varnishs-stop.md) to [2886](../bugs/shipper/2886-a-loss-while-squid-stops-is-unseen.md), of which the last is open.
 
 The replaced tests were read against the old ones, and no assertion was restored. None has a read-only mount any more, but the count does not depend on why a line is missing.
 

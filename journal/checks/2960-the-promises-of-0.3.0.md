@@ -53,7 +53,7 @@ No promise was reworded. P293 to P301 were added.
 | --- | --- |
 | P29 | A question that an accepted loss voids is asked again, and `rounds` counts only the last asking. |
 | P46, P60 | After a store goes back over 16 million of a branch's batches, that branch needs `accept-loss`, though nothing is lost. |
-| P65, P298 | [Open bug 2886](../bugs/shipper/2886-a-loss-while-squid-stops-is-unseen-open.md), and what no witness sees. |
+| P65, P298 | [Open bug 2886](../bugs/shipper/2886-a-loss-while-squid-stops-is-unseen.md), and what no witness sees. |
 | P67 | A visitor can make lines wait for a flag, through a header that is not quoted in a format that is not declared. |
 | P77 | The upgrade needs a person. Until the set-up is run again, nginx's counters are partly counted, and a bypass of Squid's that was accepted is a gap. |
 

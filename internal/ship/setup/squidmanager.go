@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ import (
 // managerPatience must stay under the 10 s after which a Squid of several workers leaves a silent one
 // out of its count.
 const managerPatience = 4 * time.Second
+
+const managerPath = "/squid-internal-mgr/"
 
 // errManagerRefuses is the cause of each reply that has no count.
 var errManagerRefuses = errors.New("give Squid an http_port that intercepts nothing, and put 'http_access allow localhost manager' " +
@@ -59,12 +62,9 @@ type managersAnswer struct {
 	leaks bool
 }
 
-// askManager returns Squid's count of requests. The question's path has no host, so Squid answers it
-// itself at any kind of port, and never passes it on.
-func askManager(ctx context.Context, address string) (a managersAnswer, _ error) {
-	a.State = spool.Busy
-	ctx, cancel := context.WithTimeout(ctx, managerPatience)
-	defer cancel()
+// getPage asks the manager for a page. The question's path has no host, so Squid answers it itself at
+// any kind of port, and never passes it on.
+func getPage(ctx context.Context, address, page string) (*http.Response, error) {
 	// Squid's stock rules let only localhost ask, whichever of the machine's addresses it listens at.
 	from := net.IPv4(127, 0, 0, 1)
 	if strings.HasPrefix(address, "[") {
@@ -72,13 +72,39 @@ func askManager(ctx context.Context, address string) (a managersAnswer, _ error)
 	}
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
 	transport := http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/squid-internal-mgr/info", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+managerPath+page, nil)
 	if err != nil {
-		return a, err
+		return nil, err
 	}
 	request.Header.Set("User-Agent", "treetop-keeper")        // deploy/caches/squid.conf knows it by this
 	request.Header.Set("Cache-Control", "no-cache, no-store") // Squid 5 can be made to cache the page
-	reply, err := transport.RoundTrip(request)
+	return transport.RoundTrip(request)
+}
+
+// requestsUnderWay counts those that the manager lists, apart from questions to itself. A page that is
+// refused or cut short gives too few, which can hide a loss but cannot feign one.
+func requestsUnderWay(ctx context.Context, address string) (n int64) {
+	ctx, cancel := context.WithTimeout(ctx, managerPatience)
+	defer cancel()
+	reply, err := getPage(ctx, address, "active_requests")
+	if err != nil {
+		return 0
+	}
+	defer reply.Body.Close()
+	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "uri ") && !strings.Contains(lines.Text(), managerPath) {
+			n++
+		}
+	}
+	return n
+}
+
+// askManager returns Squid's count of requests.
+func askManager(ctx context.Context, address string) (a managersAnswer, _ error) {
+	a.State = spool.Busy
+	ctx, cancel := context.WithTimeout(ctx, managerPatience)
+	defer cancel()
+	reply, err := getPage(ctx, address, "info")
 	if err != nil {
 		return a, fmt.Errorf("asking Squid's manager at %s: %w", address, err)
 	}

@@ -145,6 +145,9 @@ func (w *squidWitness) compare(ctx context.Context) (spool.Comparison, error) {
 			w.leakedAt = time.Now()
 		}
 		a.NamedNow, a.Last = w.namedNow, w.last
+		if a.Last && a.State == spool.Answered {
+			a.UnderWay, a.Listed = requestsUnderWay(ctx, w.where.Address), time.Now()
+		}
 		return a.Answer
 	})
 	if err == nil && w.where != noted {

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -20,7 +21,9 @@ import (
 //   - Otherwise the difference is carried on, and a later question decides.
 //
 // The count starts again with each run of Squid, so a run that ends while nobody asks is a loss too.
-// All of this is in the header, where it outlasts the keeper and needs no room on the disk.
+// Squid gives no count while it stops, so its last answer says how many requests are under way, and
+// each of those must have a line once the run has ended. All of this is in the header, where it outlasts
+// the keeper and needs no room on the disk.
 
 const (
 	// longestSilence is how long nobody may ask Squid before its run's end counts as unseen.
@@ -41,6 +44,9 @@ type Answer struct {
 	NamedFromStart, NamedNow bool
 	// Last says that the run is about to be stopped, and that the next will be asked at its start.
 	Last bool
+	// UnderWay is how many requests had yet to end just before the time Listed. Only a last answer has it.
+	UnderWay int64
+	Listed   time.Time
 }
 
 // A SquidState says whether Squid answered, or why not.
@@ -80,6 +86,10 @@ type counter struct {
 	Silent bool  `json:"silent,omitzero"`
 	// Stopped says that the run was asked just before its end.
 	Stopped bool `json:"stopped,omitzero"`
+	// Due is how many requests that were under way then have no line yet. They had begun by DueBy, in
+	// Unix milliseconds.
+	Due   int64 `json:"due,omitzero"`
+	DueBy int64 `json:"by,omitzero"`
 }
 
 // sinceBoot is a variable for tests.
@@ -111,10 +121,10 @@ func (f *file) compare(a Answer, asked time.Time, end int64) (result Comparison,
 		loss, result.Outdated, err = f.compareCount(a, asked, end)
 		result.Vouched = true
 	case Down:
-		if c.unaskedUntil(now) {
-			loss = EndedUnseen
+		loss, err = f.lossAtEndOfRun(now)
+		if err == nil {
+			result.Vouched, err = f.confirmDown(asked, end)
 		}
-		result.Vouched, err = f.confirmDown(asked, end)
 	case Busy:
 		if c.unaskedUntil(now) { // this may be a later run, which only an answer can tell
 			return result, nil
@@ -142,6 +152,23 @@ func (f *file) compare(a Answer, asked time.Time, end int64) (result Comparison,
 	return result, f.putHeader(f.header, 0)
 }
 
+// lossAtEndOfRun judges a run that had ended by an uptime.
+func (f *file) lossAtEndOfRun(ended time.Duration) (loss Cause, err error) {
+	c := &f.header.Checks.Squid
+	if c.Due > 0 {
+		at := c.At // the next run's lines may be among these
+		_, err = f.countLines(f.end, time.Time{})
+		c.At = at
+	}
+	if c.Due > 0 {
+		loss = Unlogged
+	} else if c.unaskedUntil(ended) {
+		loss = EndedUnseen
+	}
+	c.Due, c.DueBy = 0, 0
+	return loss, err
+}
+
 // confirmDown is false once lines have come while Squid seemed to be down. It then runs out of sight,
 // and only an answer vouches again.
 func (f *file) confirmDown(asked time.Time, end int64) (bool, error) {
@@ -157,7 +184,7 @@ func (f *file) confirmDown(asked time.Time, end int64) (bool, error) {
 	return true, nil
 }
 
-func (f *file) compareCount(a Answer, asked time.Time, end int64) (loss Cause, outdated bool, _ error) {
+func (f *file) compareCount(a Answer, asked time.Time, end int64) (loss Cause, outdated bool, err error) {
 	c := &f.header.Checks.Squid
 	// If one of several workers is restarted, the start becomes that of another, which is no new run.
 	isNew := c.Run == 0 || a.Started.Unix() != c.Run && a.Started.Unix() >= c.Asked
@@ -167,8 +194,9 @@ func (f *file) compareCount(a Answer, asked time.Time, end int64) (loss Cause, o
 	if isFirst {
 		c.At = end
 	} else if isNew {
-		if c.unaskedUntil(sinceBoot() - a.Up) {
-			loss = EndedUnseen
+		loss, err = f.lossAtEndOfRun(sinceBoot() - a.Up)
+		if err != nil {
+			return "", false, err
 		}
 		if a.Up >= 0 { // otherwise the clock was set back
 			const rounding = 10 * time.Millisecond
@@ -179,6 +207,9 @@ func (f *file) compareCount(a Answer, asked time.Time, end int64) (loss Cause, o
 	before, err := f.countLines(end, since)
 	if err != nil {
 		return "", false, err
+	}
+	if a.UnderWay > 0 {
+		c.Due, c.DueBy = a.UnderWay, a.Listed.UnixMilli()+1 // a line's times are rounded
 	}
 	during, err := f.countLines(f.end, since)
 	if err != nil {
@@ -226,6 +257,9 @@ func (f *file) countLines(to int64, since time.Time) (t tally, _ error) {
 		for line := range bytes.Lines(whole) {
 			line = line[max(bytes.LastIndex(line, []byte(LineStart)), 0):]
 			t.add(line, last, since)
+			if c.Due > 0 && beganBy(line, c.DueBy) {
+				c.Due--
+			}
 			last = line
 		}
 		c.At += int64(len(text))
@@ -255,6 +289,19 @@ func (t *tally) add(line, last []byte, since time.Time) {
 	} else if string(method) == "GET" && bytes.Equal(line, last) { // later formats give each request an id
 		t.doubled = true
 	}
+}
+
+var requestTimes = regexp.MustCompile(`^\ttreetop squid\d+ (\d+)\.(\d{3}) (?:\S+ )*?ms=(\d+) `)
+
+// beganBy reports whether a line's request may have begun by a time in Unix milliseconds.
+func beganBy(line []byte, t int64) bool {
+	times := requestTimes.FindSubmatch(line)
+	if times == nil {
+		return true
+	}
+	ended, _ := strconv.ParseInt(string(times[1])+string(times[2]), 10, 64)
+	took, _ := strconv.ParseInt(string(times[3]), 10, 64)
+	return ended-took <= t
 }
 
 // countBeforeFreeing counts the lines that no Witness has, before they are gone.

@@ -281,7 +281,7 @@
 | [2883](2883-squids-count-left-requests-out.md) | Squid's count left out requests that were not the keeper's |
 | [2884](2884-varnishs-first-compile-was-a-gap.md) | Varnish's first compile was a gap |
 | [2885](2885-roots-steps-read-what-the-cache-chose.md) | Root's steps read what the cache's user chose |
-| [2886](2886-a-loss-while-squid-stops-is-unseen-open.md) | A loss while Squid stops is unseen (open) |
+| [2886](2886-a-loss-while-squid-stops-is-unseen.md) | A loss while Squid stops is unseen |
 | [2900](2900-a-refused-shippers-log-was-left-out.md) | A refused shipper's log was left out of exact totals |
 | [2901](2901-a-lost-import-and-a-new-shipper.md) | A lost import and a new shipper both counted some lines |
 | [2902](2902-a-copy-that-starts-among-equal-lines.md) | A copy that starts among equal lines counted twice |
