@@ -55,28 +55,42 @@ counts twice. A line that cannot be read becomes a gap.
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&config.Rules.Format, "format", "auto", "the logs' `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
-	registerLayout(flags, &config.Rules)
-	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` with named groups, as for 'treetop ship'; it needs one called time")
+	registerImportRules(cmd, &config.Rules)
 	flags.StringSliceVar(&config.Rules.Counters, "counters", nil, "the `NAMES` of the fleet's counters to add to (default: those of the branch that a log can give)")
-	// See the same flag of ship. Both must be given alike, or an object would have two keys.
-	flags.BoolVar(&config.Rules.DropQuery, "drop-query", false, "cut each key at its first question mark; give it if the shipper has it")
-	registerParams(flags, &config.Rules)
-	flags.StringVar(&config.Rules.Host, "host", "", "the `HOST` of each URL that a log gives none for")
 	server.register(cmd, defaultBranch)
 	flags.Lookup("server").Usage = "the branch's `URL`"
-	cmd.MarkFlagsMutuallyExclusive("format", "pattern")
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(accesslog.Formats, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 
-func runImport(cmd *cobra.Command, config oldlogs.Config) error {
-	stamp := func(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+// registerImportRules adds the flags that say how to read finished logs.
+func registerImportRules(cmd *cobra.Command, rules *accesslog.Rules) {
+	flags := cmd.Flags()
+	flags.StringVar(&rules.Format, "format", "auto", "the logs' `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
+	registerLayout(flags, rules)
+	flags.StringVar(&rules.Pattern, "pattern", "", "a `REGEXP` with named groups, as for 'treetop ship'; it needs one called time")
+	// See the same flag of ship. Both must be given alike, or an object would have two keys.
+	flags.BoolVar(&rules.DropQuery, "drop-query", false, "cut each key at its first question mark; give it if the shipper has it")
+	registerParams(flags, rules)
+	flags.StringVar(&rules.Host, "host", "", "the `HOST` of each URL that a log gives none for")
+	cmd.MarkFlagsMutuallyExclusive("format", "pattern")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(accesslog.Formats, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+// importLogs shows its progress on standard error.
+func importLogs(cmd *cobra.Command, config oldlogs.Config) (oldlogs.Progress, error) {
 	config.Progress = func(p oldlogs.Progress) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "%3d%%  %s, up to %s\n", 100*p.Read/max(p.Bytes, p.Read, 1), counted(p.Lines, "line", "lines"), stamp(p.Last))
+		cmd.PrintErrf("%3d%%  %s, up to %s\n", 100*p.Read/max(p.Bytes, p.Read, 1), counted(p.Lines, "line", "lines"), p.Last.UTC().Format(time.RFC3339))
 	}
-	config.Retrying = func(err error) { fmt.Fprintf(cmd.ErrOrStderr(), "waiting for the branch: %v\n", err) }
-	done, err := oldlogs.Import(cmd.Context(), config)
+	config.Retrying = func(err error) { cmd.PrintErrf("waiting for the branch: %v\n", err) }
+	return oldlogs.Import(cmd.Context(), config)
+}
+
+func linesOf(p oldlogs.Progress) string {
+	return fmt.Sprintf("%s, from %s to %s", counted(p.Lines, "line", "lines"), p.First.UTC().Format(time.RFC3339), p.Last.UTC().Format(time.RFC3339))
+}
+
+func runImport(cmd *cobra.Command, config oldlogs.Config) error {
+	done, err := importLogs(cmd, config)
 	if err != nil {
 		return err
 	}
@@ -84,7 +98,7 @@ func runImport(cmd *cobra.Command, config oldlogs.Config) error {
 	if done.Sent == 0 {
 		verb = "The branch already had these"
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %s, from %s to %s.\n", verb, counted(done.Lines, "line", "lines"), stamp(done.First), stamp(done.Last))
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s %s.\n", verb, linesOf(done))
 	if len(done.Left) > 0 {
 		cmd.PrintErrf("The lines that have come since the import are left to the shipper, in %s.\n", strings.Join(done.Left, ", "))
 	}

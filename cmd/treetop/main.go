@@ -60,6 +60,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 		}
 		root.AddCommand(commands...)
 	}
+	group("Trying it:", newTryCommand())
 	group("Asking:", newTopCommand(), newTrafficCommand(), newItemCommand(), newHistoryCommand(), newPrewarmCommand(), newStandingCommand(), newBranchesCommand())
 	group("Running a node:", newBranchCommand(), newCoordinatorCommand(), newShipCommand(), newSpoolCommand(), newImportCommand(), newRetireFeedCommand(), newNameOutboxesCommand(), newDoctorCommand())
 	group("Looking after a fleet:", newPKICommand(), newInviteCommand(), newJoinCommand(), newTokenCommand(), newRosterCommand(), newSettingsCommand(), newAcceptLossCommand(), newAcceptRosterCommand(), newRevokeCommand())

@@ -36,6 +36,9 @@ const (
 	openingLines = 1024
 )
 
+// errEnough ends the reading of a file early.
+var errEnough = errors.New("enough has been read")
+
 // A file is one log.
 type file struct {
 	path string
@@ -234,7 +237,7 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 	}
 	var cause error
 	var hasText, hasStatus bool
-	chunks, enough := 0, errors.New("enough has been read")
+	chunks := 0
 	err = f.chunks(ctx, func(text []byte, _ int64) error {
 		if len(bytes.TrimLeft(text, "\x00")) == 0 {
 			return nil
@@ -267,11 +270,11 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 			}
 		}
 		if f.first != 0 || chunks >= surveyChunks && cause != nil {
-			return enough
+			return errEnough
 		}
 		return nil
 	})
-	if err != nil && err != enough {
+	if err != nil && err != errEnough {
 		return err
 	} else if cause != nil {
 		return fmt.Errorf("%s: %w", f.path, cmp.Or(parser.Settle(), cause))

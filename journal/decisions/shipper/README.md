@@ -35,3 +35,4 @@
 | [2700](2700-a-shipper-that-waits-for-a-flag.md) | A shipper that waits for a flag | |
 | [2701](2701-the-plan-of-an-import.md) | The plan of an import | |
 | [2920](2920-an-import-parses-on-several-cores.md) | An import parses a file on several cores | |
+| [3160](3160-a-trial-in-one-command.md) | A trial in one command | |

@@ -29,7 +29,9 @@ const ratioQuestion = { by: "requests", also: ["misses"], depth: "1", k: "100" }
 
 // choosePanels leaves out what a fleet does not count. One with counters of its own gets the first two.
 function choosePanels({ counters }) {
-  const panels = standardPanels.filter((p) => counters.includes(p.by)).map((p) => ({ ...p, also: p.also.filter((c) => counters.includes(c)) }));
+  // A fleet whose logs have no cache status may still count the bytes that were served.
+  const served = (p) => (p.by === "bytes_saved" && !counters.includes(p.by) ? { ...p, by: "bytes" } : p);
+  const panels = standardPanels.map(served).filter((p) => counters.includes(p.by)).map((p) => ({ ...p, also: p.also.filter((c) => counters.includes(c)) }));
   return panels.length > 0 ? panels : counters.slice(0, 2).map((by) => ({ title: `Top by ${words(by)}`, by, also: [] }));
 }
 
