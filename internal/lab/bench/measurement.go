@@ -20,6 +20,8 @@ const (
 	reconnectGrace = 30 * time.Second
 	// slowFamiliar is the wait above which a fleet has not recovered from a lost coordinator or an overload.
 	slowFamiliar = 1.5
+	// longWait is the target for the p99 of all questions, in seconds.
+	longWait = 2.5
 	// restartGrace is how long a coordinator that has started again is given to settle.
 	restartGrace = 30 * time.Second
 )
@@ -88,6 +90,9 @@ func (m *measurement) result(p *Phase) Result {
 		}
 		if _, checked := m.verdicts[e]; checked {
 			r.Checked++
+		}
+		if record.Wait > longWait {
+			r.LongWaits++
 		}
 		if record.ListedOnly {
 			r.ListedOnly++

@@ -28,7 +28,7 @@ type Phase struct {
 	Conditions
 
 	mix                 operators.Mix
-	duration, gap       time.Duration
+	duration, gap, stop time.Duration
 	wait, maxAge, limit time.Duration
 	times, k            int
 	spread              bool
@@ -63,6 +63,7 @@ var kinds = []kind{
 		f.DurationVar(&m.Overload.At, "overload-at", m.Overload.At, "when the overload starts")
 		f.DurationVar(&m.Overload.For, "overload-for", m.Overload.For, "how long it lasts")
 		f.DurationVar(&m.Duration, "for", m.Duration, "how long they ask; from 2h, each hour is checked and reported by itself")
+		f.DurationVar(&p.stop, "stop", 0, "when to stop asking early; a shorter phase would draw other questions")
 		f.IntVar(&m.Questions, "questions", 0, "or else how many questions they ask")
 		f.DurationVar(&p.maxAge, "max-age", 0, "the max_age of familiar questions")
 		// Spreading the operators loads every coordinator. It is off because real clients all ask the first, and it hid a wait: 17 s against their

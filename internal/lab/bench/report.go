@@ -81,6 +81,8 @@ type Result struct {
 	// All counts the questions of all classes.
 	All     operators.Summary `json:"all"`
 	Classes []Class           `json:"classes"`
+	// LongWaits counts the questions whose Wait is over longWait.
+	LongWaits int `json:"long_waits"`
 	// Healthy is as in a Class, over all classes.
 	Healthy float64 `json:"healthy_included"`
 	// MostLeftOut is the branch that most answers left out while it was healthy, if any did.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -182,7 +183,7 @@ func (s *session) makeFamiliar(q client.Question) {
 func (s *session) askOnSchedule() {
 	for _, a := range s.bench.team.Schedule(s.mix) {
 		due := s.start.Add(a.At)
-		if !s.bench.sleepUntil(s.ctx, due) {
+		if s.stop > 0 && a.At > s.stop || !s.bench.sleepUntil(s.ctx, due) {
 			break
 		}
 		if a.HistoryOf > 0 {
@@ -194,7 +195,7 @@ func (s *session) askOnSchedule() {
 	}
 	s.bench.awaitReplies()
 	if s.mix.Questions == 0 {
-		s.bench.sleepUntil(s.ctx, s.start.Add(s.mix.Duration))
+		s.bench.sleepUntil(s.ctx, s.start.Add(min(s.mix.Duration, cmp.Or(s.stop, s.mix.Duration))))
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -63,6 +62,9 @@ type Simulated struct {
 	Up    sim.Ledger `json:"up"`
 	Down  sim.Ledger `json:"down"`
 	Links int        `json:"links"`
+	// TracesUp and TracesDown are the fullest 20 s of the slow links, which include those that are slow only upwards.
+	TracesUp   sim.Traces `json:"traces_up"`
+	TracesDown sim.Traces `json:"traces_down"`
 }
 
 // processCores leaves out what a real coordinator's own count would not show.
@@ -77,16 +79,15 @@ func (s *Simulated) processCores() (cores float64) {
 
 // printLedger gives a mean slow link's bytes one way: by kind, and then the largest fields.
 func (s *Simulated) printLedger(w io.Writer, way string, ledger sim.Ledger) {
-	var total int64
+	total := ledger.Total()
 	fields := map[string]int64{}
 	for entry, n := range ledger {
-		total += n
 		if strings.Contains(entry, ".") {
 			fields[entry[strings.LastIndexByte(entry, ' ')+1:]] += n
 		}
 	}
 	largest := func(bytes map[string]int64, most int) string {
-		names := slices.SortedFunc(maps.Keys(bytes), func(a, b string) int { return cmp.Or(cmp.Compare(bytes[b], bytes[a]), cmp.Compare(a, b)) })
+		names := largestFirst(bytes)
 		var parts []string
 		for _, name := range names[:min(len(names), most)] {
 			if n := bytes[name]; n >= int64(s.Links) {
@@ -104,6 +105,8 @@ func (s *Simulated) printLedger(w io.Writer, way string, ledger sim.Ledger) {
 func (s *Simulated) print(w io.Writer, r Result) {
 	s.printLedger(w, "down", s.Down)
 	s.printLedger(w, "up", s.Up)
+	printTraces(w, "down", s.TracesDown)
+	printTraces(w, "up", s.TracesUp)
 	fmt.Fprintf(w, "Simulated in %.1f s. The scheduler held at most %d views and %s, %s of it for jobs.\n", s.RealSeconds, s.Views, size(int64(s.Bytes)), size(int64(s.JobBytes)))
 	var uses []string
 	for u := range sim.DefaultCosts {
@@ -294,6 +297,7 @@ func (s *simulatedFleet) read(_ context.Context, period time.Duration) []Reading
 	}
 	up, down, links := s.fleet.Ledgers()
 	m.Up, m.Down, m.Links, s.up, s.down = up.Since(s.up), down.Since(s.down), links, up, down
+	m.TracesUp, m.TracesDown = s.fleet.Traces()
 	s.measured, s.done, s.lastRead = Simulated{}, done, time.Now()
 	r := Reading{
 		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)), PeakShare: s.meter.peakShare(s.now().Add(-period)),

@@ -74,7 +74,8 @@ func (r Result) print(w io.Writer) {
 	if a := r.All; a.Questions > 0 {
 		fmt.Fprintf(w, "Of %d questions, %d had a useful answer (%.2f a second), %d were refused and %d failed.\n",
 			a.Questions, a.Useful, a.UsefulPerSecond, a.Refused, a.Failed)
-		fmt.Fprintf(w, "Over all questions: p50 %s s, p90 %s, p99 %s; p99 of the useful answers %s.\n", seconds(a.P50), seconds(a.P90), p99(a), seconds(a.UsefulP99))
+		fmt.Fprintf(w, "Over all questions: p50 %s s, p90 %s, p99 %s; p99 of the useful answers %s; %d waited over %g s.\n",
+			seconds(a.P50), seconds(a.P90), p99(a), seconds(a.UsefulP99), r.LongWaits, longWait)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Askers)) {
 		a := r.Askers[name]

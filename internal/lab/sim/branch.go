@@ -33,8 +33,8 @@ type branch struct {
 	state  fault.State
 	link   *netmodel.Link
 	queued []*queued
-	// up and down are nil unless the link is one of the slowest.
-	up, down Ledger
+	// up and down are nil unless that way of the link is slow.
+	up, down *account
 	// epoch is new for each process, and so are site and reporter, which holds the bases.
 	epoch    uint64
 	site     *protocol.Site

@@ -30,6 +30,8 @@ type call struct {
 	over bool
 	// upkeep means that no question waits for the call.
 	upkeep bool
+	// causes has one for each read, if the link is slow.
+	causes []schedule.Cause
 
 	// serving fills pages and needsDisk. The branch has queued so many pages, and the scheduler has been given so many.
 	serving       *work
@@ -61,6 +63,9 @@ func (c *conn) call(scheduled *schedule.Call) *call {
 	call := &call{Call: scheduled, conn: c, body: body, exchange: exchange, started: f.now}
 	survey := c.process.backlogs[scheduled.Reads.Reads[0].Pin]
 	call.upkeep = scheduled.Priority == schedule.Background || survey != nil && survey.survey
+	for i := 0; c.branch.up != nil && i < len(scheduled.Reads.Reads); i++ {
+		call.causes = append(call.causes, scheduled.Cause(i))
+	}
 	f.at(c.process.cores.spend(Call), func() {
 		c.process.do(func() {
 			if !call.over {
@@ -121,7 +126,7 @@ func (c *conn) serve(job *protocol.Job) {
 		for _, read := range call.Reads.Reads {
 			asks = append(asks, read.Ask)
 		}
-		down.arrived(len(call.body), call.upkeep, otherAsks, asks)
+		down.arrived(call, len(call.body), otherAsks, asks)
 	}
 	call.prepare(f.now)
 	ready := c.branch.readyFor(call.Reads)
@@ -174,7 +179,7 @@ func (c *call) receive(_ []byte, err error) {
 			p.reading.wait()
 		}
 		if up := c.conn.branch.up; up != nil {
-			up.arrived(len(p.body), c.upkeep, otherTells, p.tells)
+			up.arrived(c, len(p.body), otherTells, p.tells)
 		}
 		c.conn.process.cores.run(reading(p.parts), func() { c.conn.process.do(c.deliver) })
 	}
@@ -204,6 +209,7 @@ func (c *call) read(n int) {
 	if n == 0 {
 		c.snapshot = reply.Snapshot
 	}
+	p.tells = make([]proto.Message, len(reply.Parts))
 	for i, told := range reply.Parts {
 		if told.Refusal != nil {
 			absence := unreachable(told.Refusal.Detail)
@@ -213,7 +219,7 @@ func (c *call) read(n int) {
 			p.parts = append(p.parts, schedule.Part{Absence: absence})
 			continue
 		}
-		p.tells = append(p.tells, told.Tell)
+		p.tells[i] = told.Tell
 		pinned := cmp.Or(told.Snapshot, c.snapshot)
 		snapshot := report.Snapshot{Epoch: c.conn.epoch, Seq: pinned.Seq - told.Ahead, SinceSeq: told.SinceSeq, TakenAtMillis: pinned.TakenAtMillis}
 		page := report.Page{Branch: c.conn.branch.Name, Read: c.Reads.Reads[i], Snapshot: snapshot, Number: n, Ahead: told.Ahead, Tell: told.Tell}

@@ -63,32 +63,64 @@ func (l Ledger) Since(earlier Ledger) Ledger {
 	return since
 }
 
-// packet enters a packet that took so many bytes of its line. What it has of a message is Spare until that has arrived. A nil Ledger takes no entries.
-func (l Ledger) packet(p protocol.Packet, wire int64) {
-	if l == nil || wire == 0 {
+// Total returns the sum of all entries.
+func (l Ledger) Total() (total int64) {
+	for _, n := range l {
+		total += n
+	}
+	return total
+}
+
+// An account takes the entries of one way of a slow link. A nil account takes none.
+type account struct {
+	keeper  *bookkeeper
+	slowest bool
+	own     recorder
+}
+
+func (a *account) enter(e entry, n int) {
+	a.own.enter(e, int64(n))
+	a.keeper.all.enter(e, int64(n))
+	if a.slowest {
+		a.keeper.ledger[e.key] += int64(n)
+	}
+}
+
+// packet enters a packet that took so many bytes of its line. What it has of a message is Spare until that has arrived.
+func (a *account) packet(p protocol.Packet, wire int64) {
+	if a == nil || wire == 0 {
 		return
 	}
 	switch message, padded := p.Contents(); {
 	case padded:
-		l[Tests] += wire
+		a.enter(entry{key: Tests}, int(wire))
 	case message == 0:
-		l[Signals] += wire
+		a.enter(entry{key: Signals}, int(wire))
 	default:
-		l[Spare], l[Headers] = l[Spare]+int64(message), l[Headers]+wire-int64(message)
+		a.enter(entry{key: Spare}, message)
+		a.enter(entry{key: Headers}, int(wire)-message)
 	}
 }
 
-// arrived enters a message of some size, with its asks or tells, which are of a kind unless fieldKinds gives another.
-func (l Ledger) arrived(size int, upkeep bool, kind string, contents []proto.Message) {
-	l[Spare] -= int64(size)
-	if upkeep {
-		l[Upkeep] += int64(size)
+// arrived enters one of a call's messages, of some size, with an ask or a tell for each read. Those are
+// of a kind unless fieldKinds gives another. A read that was refused has nil.
+func (a *account) arrived(c *call, size int, kind string, contents []proto.Message) {
+	a.enter(entry{key: Spare}, -size)
+	if c.upkeep {
+		a.enter(entry{key: Upkeep}, size)
 		return
 	}
-	for _, m := range contents {
-		size -= l.fields(m.ProtoReflect(), kind)
+	for i, m := range contents {
+		if m == nil {
+			continue
+		}
+		fields := Ledger{}
+		size -= fields.fields(m.ProtoReflect(), kind)
+		for key, n := range fields {
+			a.enter(entry{c.causes[i], key}, int(n))
+		}
 	}
-	l[Envelope] += int64(size)
+	a.enter(entry{key: Envelope}, size)
 }
 
 // fields enters the bytes and lists of a message, and returns their size. Single numbers travel in shorthand, and are of the Envelope.
@@ -118,9 +150,9 @@ func (l Ledger) fields(m protoreflect.Message, kind string) (size int) {
 // Ledgers returns what the fleet's slowest links have carried so far, all together, and how many they are.
 func (f *Fleet) Ledgers() (up, down Ledger, links int) {
 	for _, b := range f.branches {
-		if b.up != nil {
+		if b.down != nil {
 			links++
 		}
 	}
-	return maps.Clone(f.up), maps.Clone(f.down), links
+	return maps.Clone(f.up.ledger), maps.Clone(f.down.ledger), links
 }

@@ -98,8 +98,8 @@ type Fleet struct {
 	hints     map[string]schedule.Hint
 	peak      schedule.Usage
 	loaded    atomic.Int64
-	// up and down are those of the slowest links.
-	up, down Ledger
+	// up and down account for the bytes on the slow links.
+	up, down bookkeeper
 	// done is the work of all coordinators so far.
 	done Work
 
@@ -119,14 +119,9 @@ func New(config Config) (*Fleet, error) {
 		f.secret[i] = byte(f.random.Uint32())
 	}
 	f.library = newLibrary(config.Workload, f.secret, dirs)
-	f.up, f.down = Ledger{}, Ledger{}
-	slowest := slices.MinFunc(config.Sites, func(a, b launch.Site) int { return a.Shape.Kbps - b.Shape.Kbps }).Shape.Kbps
 	var loading []*work
 	for i, site := range config.Sites {
 		b := &branch{Site: site, fleet: f, labels: map[string]string{"region": site.Region}, state: fault.StateOf(site.Shape), link: netmodel.NewLink(config.Seed, i)}
-		if site.Shape.Kbps == slowest {
-			b.up, b.down = f.up, f.down
-		}
 		b.start()
 		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() { b.load(f.liveAt) }))
 	}
@@ -134,6 +129,7 @@ func New(config Config) (*Fleet, error) {
 		w.wait()
 	}
 	f.publish(f.branches, 1)
+	f.openAccounts()
 	for i := range max(config.Coordinators, 1) {
 		c := &coordinator{fleet: f, port: netmodel.NewPort(config.Port, config.Seed, i), files: map[string]func(io.Writer) error{}}
 		for _, b := range f.branches {
