@@ -36,8 +36,8 @@ type entry struct {
 	key   string
 }
 
-// A recorder keeps the last ShareWindow of entries, by the second.
-type recorder struct {
+// recentEntries keeps the last ShareWindow of entries, by the second.
+type recentEntries struct {
 	links  int
 	branch string
 	// The present second is at now, and the oldest after it, in a ring.
@@ -46,7 +46,7 @@ type recorder struct {
 	bytes   int64
 }
 
-func (r *recorder) enter(e entry, n int64) {
+func (r *recentEntries) enter(e entry, n int64) {
 	if r.seconds[r.now] == nil {
 		r.seconds[r.now] = map[entry]int64{}
 	}
@@ -55,7 +55,7 @@ func (r *recorder) enter(e entry, n int64) {
 }
 
 // tick ends a second. The window that closes with it replaces fullest if it has more bytes.
-func (r *recorder) tick(now time.Time, fullest *Trace) {
+func (r *recentEntries) tick(now time.Time, fullest *Trace) {
 	if r.bytes > fullest.Bytes {
 		*fullest = r.trace(now)
 	}
@@ -66,7 +66,7 @@ func (r *recorder) tick(now time.Time, fullest *Trace) {
 	clear(r.seconds[r.now])
 }
 
-func (r *recorder) trace(now time.Time) Trace {
+func (r *recentEntries) trace(now time.Time) Trace {
 	t := Trace{Links: r.links, Branch: r.branch, End: now, Bytes: r.bytes, Ledger: Ledger{}, Causes: map[string]Ledger{}}
 	for _, second := range r.seconds {
 		for e, n := range second {
@@ -89,13 +89,13 @@ type bookkeeper struct {
 	accounts []*account
 	// ledger has all that the slowest links have ever carried.
 	ledger Ledger
-	all    recorder
+	all    recentEntries
 	traces Traces
 }
 
 // open returns a new account for a slow link, which may be one of the slowest.
 func (k *bookkeeper) open(branch string, slowest bool) *account {
-	a := &account{keeper: k, slowest: slowest, own: recorder{links: 1, branch: branch}}
+	a := &account{keeper: k, slowest: slowest, own: recentEntries{links: 1, branch: branch}}
 	k.accounts = append(k.accounts, a)
 	k.all.links++
 	return a
