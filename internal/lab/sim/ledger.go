@@ -75,7 +75,7 @@ func (l Ledger) Total() (total int64) {
 type account struct {
 	keeper  *bookkeeper
 	slowest bool
-	own     recorder
+	own     recentEntries
 }
 
 func (a *account) enter(e entry, n int) {
