@@ -281,16 +281,17 @@ func (e *End) endTest(now time.Duration) {
 	w.charge(now, t.arrived)
 	w.tester, e.test, e.lag = nil, test{}, lag{}
 	switch {
-	case t.long && shown == 0:
+	case t.long && shown == 0 && t.arrived < largestBucket/8:
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
 		w.books = first && w.longTestAt != Never
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
-		size := t.hidden(shown)*3/2 + shortTestSize(w.usual)
+		size := t.hidden(w.usual)*3/2 + shortTestSize(w.usual)
 		w.checkSize = size * bit(first && w.roster >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
 	case t.check:
 		w.checkSize = 0
-		if t.passed() {
+		// A policer passes a bucketful on time and drops the rest, which no acknowledgement times.
+		if t.passed() && t.sent-t.arrived <= maxWire {
 			w.longTestAt, w.books = now+ShareWindow, true
 		}
 	}

@@ -1,0 +1,41 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// runBusy lets time pass on hosts that each stand still now and then, for up to so long.
+func (r *rig) runBusy(d, longestStall time.Duration, random *rand.Rand) {
+	for end := r.now + d; r.now < end; {
+		r.run(1 + time.Duration(random.Int64N(int64(200*time.Millisecond))))
+		stall := time.Duration(float64(longestStall) * random.Float64() * random.Float64())
+		r.stalled, r.wakesAt = r.ends[random.IntN(2)], r.now+stall
+		r.run(stall + 2)
+	}
+}
+
+// Each of these links once held a whole fleet's rush up, by keeping room for a second long test.
+func TestBusyHostsDoNotMakeAPolicedLinkTestItselfAgain(t *testing.T) {
+	t.Parallel()
+	for roster, shape := range map[int]netmodel.Shape{
+		1746: {Kbps: 1746, UpKbps: 411, Bucket: 16147},
+		1452: {Kbps: 341, Bucket: 16157},
+		215:  {Kbps: 215, UpKbps: 128, Bucket: 60350},
+	} {
+		shape.Policed, shape.RTT = true, 370*time.Millisecond
+		for seed := range uint64(50) {
+			r, random := newRig(t, shape, roster, 1), rand.New(rand.NewPCG(seed, 0))
+			r.runBusy(25*time.Second, 150*time.Millisecond, random)
+			for e := r.ends[1]; r.now < 2*time.Minute; r.runBusy(time.Second, 30*time.Millisecond, random) {
+				if room := e.credit(r.now, ordinaryQuota) / e.allowance(e.way.rate); room < 0.75*usualBurst {
+					t.Errorf("%s, seed %d: after %v a question has %.0f%% of an allowance", shape.Describe(), seed, r.now, 100*room)
+					break
+				}
+			}
+		}
+	}
+}
