@@ -70,6 +70,8 @@ type choice struct {
 	split
 	// names has the best candidate first.
 	names []item.ID
+	// candidates are those that they were chosen from.
+	candidates []candidate
 	// nameless has the candidates that are to be opened, since they cannot be named. So many more are left to survive.
 	nameless []candidate
 	left     int
@@ -111,7 +113,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 // A name goes down every link, while a survivor costs an entry only at the branches that hold its item, and a key at one. So a likely
 // survivor that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
-	ch, width, tied := choice{split: s}, q.nameBytes(2*q.depth), 0
+	ch, width, tied := choice{split: s, candidates: candidates}, q.nameBytes(2*q.depth), 0
 	var savingARound []item.ID
 	var doubtful []candidate
 	for i, c := range candidates {
@@ -173,6 +175,7 @@ func (q *Query) reporting(c choice) cost {
 func (q *Query) guessOf(c choice, items float64, newcomers uint64) *Guess {
 	g := q.newGuess(proof.NewNames(c.names), newcomers)
 	g.Tau, g.items = uint64(c.tau), items
+	g.units = q.firstUnits(g.names, c.candidates)
 	g.setThresholds(q.members, c.split)
 	return g
 }

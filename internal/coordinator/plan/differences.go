@@ -20,6 +20,7 @@ const (
 type reportReads struct {
 	*Query
 	renamer *report.Renamer
+	units   *report.UnitSender
 	forms   func(items float64) report.Form
 	// spare has the bytes that each branch may spend on more ceilings than the guess expects.
 	// A branch that lags (see isLagging) may spend up to seconds on the expected ones.
@@ -33,7 +34,7 @@ type reportReads struct {
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	return reportReads{
 		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
-		byCount: q.Guess.since != q.Selection.Since,
+		units: report.NewUnitSender(q.Guess.units), byCount: q.Guess.since != q.Selection.Since,
 	}
 }
 
@@ -122,6 +123,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
 	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
 	read.AskForReport(&both.report, base, renaming)
+	read.Down += float64(r.units.AddTo(&read.Request))
 	m.addLift(read, r.Guess.lift)
 	return read
 }

@@ -42,6 +42,7 @@ type Guess struct {
 
 	names *proof.Names
 	keys  map[item.ID]string
+	units *report.Units
 	// best has the largest items with their totals if K is large, so that a question of the first tier can do without the other names.
 	best []candidate
 	// items is about how many the branches have together. The more there are, the longer a name must be.
@@ -88,7 +89,7 @@ func (g *Guess) Covers(k int) bool { return g != nil && g.K >= k }
 
 // Bytes is roughly the memory that g holds, with the forms of its names that reports share.
 func (g *Guess) Bytes() int {
-	size := item.IDBytes*(3*g.names.Len()+cap(g.names.IDs())) + 8*len(g.branches) + 64*cap(g.best)
+	size := item.IDBytes*(3*g.names.Len()+cap(g.names.IDs())) + 8*len(g.branches) + 64*cap(g.best) + g.units.Bytes()
 	for _, key := range g.keys {
 		size += 80 + len(key)
 	}
@@ -180,6 +181,7 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		}
 	}
 	g = g.naming(learned)
+	g.units = q.nextUnits(g)
 	// One branch's leaders have left it no base, and the guess no names near the cut.
 	alone := q.count == 1 && q.hasAloneDecided() && !q.members[0].listedAll()
 	g.Unsettled = len(q.lacking) == 0 && (alone || len(q.unnamedNear(g)) > 0 || len(q.keylessNames(fractionOf(q.deepTau, keyFraction))) > 0)

@@ -75,14 +75,8 @@ func bestShift(old, now []proof.Ceiling) (best uint32) {
 func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d *wire.Difference, fresh int) {
 	var changed []wire.Pair
 	old, packed := r.carry(base, wider, base.names.match(r.names), len(r.values), counters)
-	d = &wire.Difference{FromNothing: base == nothing, Signed: hasFallen(old.values, r.values), Shared: r.shared && len(r.ceilings) > 0}
-	for _, counter := range counters.All() {
-		d.Signed = d.Signed || hasFallen(old.also[counter], r.also[counter])
-	}
-	d.Increments = packIncrements(old.values, r.values, d.Signed)
-	for _, counter := range counters.All() {
-		d.Also = append(d.Also, packIncrements(old.also[counter], r.also[counter], d.Signed))
-	}
+	d = &wire.Difference{FromNothing: base == nothing, Shared: r.shared && len(r.ceilings) > 0}
+	r.packIncrements(d, old, counters)
 	for slot := range r.values {
 		if r.holds(slot) && !old.holds(slot) {
 			fresh++
@@ -140,44 +134,6 @@ func packAdded(added []proof.Ceiling, shift uint32, threshold item.Level) []byte
 	})
 }
 
-func hasFallen(old, now []uint64) bool {
-	for i := range old {
-		if now[i] < old[i] {
-			return true
-		}
-	}
-	return false
-}
-
-// packIncrements works modulo 2^50. If signed, it folds the upper half of that range into the odd numbers, so that a small fall is short.
-func packIncrements(old, now []uint64, signed bool) []byte {
-	var increments []wire.Pair
-	for i := range old {
-		n := (now[i] - old[i]) & item.MaxValue
-		if signed {
-			n = (n<<1 ^ -(n / (item.MaxValue/2 + 1))) & item.MaxValue
-		}
-		if n != 0 {
-			increments = append(increments, wire.Pair{At: uint32(i), N: n})
-		}
-	}
-	return wire.Pack(increments)
-}
-
-// increment adds to some values what packIncrements made.
-func (w *workspace) increment(values []uint64, packed []byte, signed bool) error {
-	w.pairs.Reset(packed, len(values))
-	for batch := w.pairs.Next(); len(batch) > 0; batch = w.pairs.Next() {
-		for _, p := range batch {
-			if signed {
-				p.N = p.N>>1 ^ -(p.N & 1)
-			}
-			values[p.At] = (values[p.At] + p.N) & item.MaxValue
-		}
-	}
-	return w.pairs.Err()
-}
-
 var errDigest = errors.New("its report does not match its digest")
 
 // apply returns the report that d makes of the request's base.
@@ -201,7 +157,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	w := newWorkspace()
 	defer w.release()
 	old, carried := w.carry(base, ask.WiderBase, m, len(r.names.short), counters)
-	made := &draft{workspace: w, columns: old, names: r.names, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
+	made := &draft{workspace: w, columns: old, names: r.names, units: r.units, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
 	if d.CellShift > 0 {
 		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
 	}
@@ -209,10 +165,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		made.size = item.Level(d.Size - 1)
 	}
 	made.expect(base, m)
-	err := w.increment(made.values, d.Increments, d.Signed)
-	for place, counter := range counters.All() {
-		err = cmp.Or(err, w.increment(made.also[counter], d.Also[place], d.Signed))
-	}
+	err := made.increment(d, counters)
 	was, count, ok := item.LevelOf(base.Told().Threshold), carried.Len(), true
 	if count > 0 && len(d.Added)+len(d.AddedCells)+len(d.Changed) == 0 && d.Shift == 0 && made.threshold <= was {
 		made.packed, made.ceilingsDigest = carried, base.ceilingsDigest

@@ -30,6 +30,7 @@ type Request struct {
 	base      *Report
 	baseBytes int
 	names     *ShortNames
+	units     *slotUnits
 	// match is from the base's names to those.
 	match   match
 	keyed   []item.Fingerprint

@@ -732,7 +732,9 @@ type ReportAsk struct {
 	Permit uint64 `protobuf:"fixed64,95,opt,name=permit,proto3" json:"permit,omitempty"`
 	Lift   uint64 `protobuf:"varint,96,opt,name=lift,proto3" json:"lift,omitempty"`
 	// The ceilings up to this level may each stand for a cell.
-	CellCap       uint32 `protobuf:"varint,5,opt,name=cell_cap,json=cellCap,proto3" json:"cell_cap,omitempty"`
+	CellCap uint32 `protobuf:"varint,5,opt,name=cell_cap,json=cellCap,proto3" json:"cell_cap,omitempty"`
+	// Pairs (slot among the new names, unit), where that differs from the base's. With prefix_bits the base's do not count.
+	Units         []byte `protobuf:"bytes,16,opt,name=units,proto3" json:"units,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -870,6 +872,13 @@ func (x *ReportAsk) GetCellCap() uint32 {
 		return x.CellCap
 	}
 	return 0
+}
+
+func (x *ReportAsk) GetUnits() []byte {
+	if x != nil {
+		return x.Units
+	}
+	return nil
 }
 
 type Tell struct {
@@ -1282,8 +1291,10 @@ type Difference struct {
 	Digest uint64 `protobuf:"fixed64,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The branch lacks the base, and starts from an empty report instead.
 	FromNothing bool `protobuf:"varint,2,opt,name=from_nothing,json=fromNothing,proto3" json:"from_nothing,omitempty"`
-	// Pairs (slot among the new names, increment modulo 2^50).
+	// Pairs (slot among the new names, increment modulo 2^50, less 1).
 	Increments []byte `protobuf:"bytes,3,opt,name=increments,proto3" json:"increments,omitempty"`
+	// Like increments, for those that are multiples of their names' units, and in those units. The slots of also follow.
+	Multiples []byte `protobuf:"bytes,16,opt,name=multiples,proto3" json:"multiples,omitempty"`
 	// Pairs (index among the carried ceilings, 2 × (rise - 1) or 2 × fall - 1). A fall to the threshold removes it.
 	Changed []byte `protobuf:"bytes,4,opt,name=changed,proto3" json:"changed,omitempty"`
 	// Pairs (fingerprint, level - threshold - 1).
@@ -1361,6 +1372,13 @@ func (x *Difference) GetFromNothing() bool {
 func (x *Difference) GetIncrements() []byte {
 	if x != nil {
 		return x.Increments
+	}
+	return nil
+}
+
+func (x *Difference) GetMultiples() []byte {
+	if x != nil {
+		return x.Multiples
 	}
 	return nil
 }
@@ -1520,7 +1538,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\x9f\x03\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xb5\x03\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1538,7 +1556,8 @@ const file_ask_proto_rawDesc = "" +
 	"wider_base\x18\t \x01(\bR\twiderBase\x12\x16\n" +
 	"\x06permit\x18_ \x01(\x06R\x06permit\x12\x12\n" +
 	"\x04lift\x18` \x01(\x04R\x04lift\x12\x19\n" +
-	"\bcell_cap\x18\x05 \x01(\rR\acellCapJ\x04\b\n" +
+	"\bcell_cap\x18\x05 \x01(\rR\acellCap\x12\x14\n" +
+	"\x05units\x18\x10 \x01(\fR\x05unitsJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xe2\x04\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
@@ -1574,14 +1593,15 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\xbc\x03\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\xda\x03\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
 	"\ffrom_nothing\x18\x02 \x01(\bR\vfromNothing\x12\x1e\n" +
 	"\n" +
 	"increments\x18\x03 \x01(\fR\n" +
-	"increments\x12\x18\n" +
+	"increments\x12\x1c\n" +
+	"\tmultiples\x18\x10 \x01(\fR\tmultiples\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\fR\achanged\x12\x14\n" +
 	"\x05added\x18\x05 \x01(\fR\x05added\x12\x16\n" +
 	"\x06raised\x18\x06 \x01(\rR\x06raised\x12\x14\n" +
