@@ -159,6 +159,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 		tables := map[*Report]reporttest.Table{}
 		branch, names := NewReporter(secret, PageBytes), proof.NoNames
 		var held []*Report
+		var units *Units
 		for range 12 {
 			w.change()
 			if w.IntN(2) == 0 {
@@ -186,6 +187,10 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 				WiderBase: w.IntN(4) == 0, CellCap: pick[uint32](w.Rand, 0, 0, 2, 12, 50, item.Levels-1),
 			}
 			r.AskForReport(ask, base, renaming)
+			if w.IntN(3) == 0 {
+				units = w.someUnits()
+			}
+			NewUnitSender(units).AddTo(r)
 			reply := exchange(t, branch, w.table, r)[0]
 			// A name that the base held may have passed from one item to another.
 			passed := base != nil && base.names.form == renaming.Form() && hasStranger(tables[base], renaming.to)
