@@ -11,7 +11,7 @@ import (
 )
 
 // processFlags are the flags of a benchmark that mean nothing without real processes.
-var processFlags = []string{"dir", "binary", "tbf", "branch-arg", "coordinator-arg", "env", "coordinators-at", "profiles", "prelude"}
+var processFlags = []string{"dir", "binary", "tbf", "branch-arg", "coordinator-arg", "env", "coordinators-at", "profiles"}
 
 func newLabSimCommand() *cobra.Command {
 	var config bench.Config

@@ -134,10 +134,13 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	if !(0 <= settings.ReadTimes && settings.ReadTimes <= 1000) {
 		return Report{}, errors.New("--read-times takes a factor from 0 to 1,000")
 	}
+	if config.Prelude > 0 && w.Spec.Models == 0 {
+		return Report{}, errors.New("in a simulation, --prelude needs --stand-ins")
+	}
 	began := time.Now()
 	fleet, err := sim.New(sim.Config{
 		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed, Hour: config.Hour, TPUTWholeLink: true,
-		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Loading: settings.Loading, Workers: settings.Workers,
+		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Loading: settings.Loading, Prelude: config.Prelude, Workers: settings.Workers,
 	})
 	if err != nil {
 		return Report{}, err
@@ -155,7 +158,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	b := &bench{Config: config, testbed: s, selection: selection{sites: sites}, midnight: sim.Midnight(), oracle: oracle.New(w, fleet.Acknowledged)}
 	b.oracle.Workers = max(settings.Workers, 1)
 	b.report.Fleet = b.describe(w)
-	b.report.Fleet.MeanCounters = fleet.Loaded() / int64(len(sites))
+	b.report.Fleet.MeanCounters = fleet.Loaded() / int64(w.Models())
 	return b.runPhases(ctx)
 }
 

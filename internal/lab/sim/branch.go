@@ -48,6 +48,8 @@ type branch struct {
 	held []func()
 	// unnamed is nil, or the key that it is too full to count by name. Lookups find that all the same.
 	unnamed *item.ID
+	// standIn is nil, or has the data in the place of counts.
+	standIn *standIn
 	// servedAt is the time of the last request that was served.
 	servedAt time.Duration
 
@@ -99,7 +101,7 @@ func (b *branch) setState(state fault.State) {
 func (b *branch) seqAt(t time.Time) uint64 {
 	w := b.fleet.config.Workload
 	traffic, interval := w.Branches[b.Index], w.Spec.Interval
-	live := t.Sub(b.fleet.liveAt) - interval*time.Duration(b.Index)/time.Duration(len(w.Branches))
+	live := t.Sub(b.fleet.liveAt) - interval*time.Duration(b.Index%w.Models())/time.Duration(len(w.Branches))
 	switch {
 	case t.Before(b.fleet.loadedAt):
 		return 0
@@ -130,6 +132,14 @@ type source interface {
 	recapped(now time.Time, seq uint64) outline.Snapshot
 	// read calls send with each page of the reply to one read, of the snapshot that ends at seq.
 	read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) (keysRead int, err error)
+}
+
+// source returns what the branch's sessions read.
+func (b *branch) source() source {
+	if b.standIn != nil {
+		return b.standIn
+	}
+	return b
 }
 
 func (b *branch) fresh(now time.Time, _ *wire.Reads) uint64 { return b.seqAt(now) }

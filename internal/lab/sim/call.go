@@ -94,7 +94,9 @@ func (c *call) prepare(at time.Duration) {
 	b.servedAt = max(b.servedAt, at, f.now)
 	now, reporter, selected, hung := origin.Add(b.servedAt), b.reporter, b.selected, b.state.DiskHung
 	reporters := func(read int) answerer {
-		if f.config.OwnBases {
+		if b.standIn != nil {
+			return b.standIn.model.reporter
+		} else if f.config.OwnBases {
 			return reporter
 		}
 		return reporter.Borrowing(c.Request(read))

@@ -62,6 +62,8 @@ type Config struct {
 	ReadTimes float64
 	// Loading is how long the links are up before the schedulers see the branches, as while a real fleet is being loaded.
 	Loading time.Duration
+	// Prelude is how much live traffic the models of a workload that has some start with.
+	Prelude time.Duration
 	// Timed, if not nil, is told how long each task and each page really took. It needs Workers to be 0.
 	Timed func(Work, time.Duration)
 	// Misjudge, if not nil, may change what a scheduler is told of a branch and its link.
@@ -122,13 +124,23 @@ func New(config Config) (*Fleet, error) {
 	f.up, f.down = Ledger{}, Ledger{}
 	slowest := slices.MinFunc(config.Sites, func(a, b launch.Site) int { return a.Shape.Kbps - b.Shape.Kbps }).Shape.Kbps
 	var loading []*work
+	var shared *StandIns
+	if config.Workload.Spec.Models > 0 {
+		f.liveAt = f.liveAt.Add(-config.Prelude)
+		shared = f.loadModels(f.time(), max(config.Workers, 1))
+	}
 	for i, site := range config.Sites {
 		b := &branch{Site: site, fleet: f, labels: map[string]string{"region": site.Region}, state: fault.StateOf(site.Shape), link: netmodel.NewLink(config.Seed, i)}
 		if site.Shape.Kbps == slowest {
 			b.up, b.down = f.up, f.down
 		}
 		b.start()
-		f.branches, loading = append(f.branches, b), append(loading, f.pool.start(i, func() { b.load(f.liveAt) }))
+		f.branches = append(f.branches, b)
+		if shared != nil {
+			b.standIn = &standIn{StandIns: shared, model: shared.models[i%len(shared.models)], newest: new(atomic.Uint64)}
+		} else {
+			loading = append(loading, f.pool.start(i, func() { b.load(f.liveAt) }))
+		}
 	}
 	for _, w := range loading {
 		w.wait()

@@ -58,14 +58,21 @@ func NewStandIns(w *workload.Workload, secret item.Secret, hour, prelude time.Du
 	if err != nil {
 		return nil, err
 	}
-	now, step := time.Now(), window.Step(int64(hour/time.Second))
+	now := time.Now()
 	f := &Fleet{config: Config{Workload: w, Hour: hour}, secret: secret, library: newLibrary(w, secret, dirs), loadedAt: now.Add(-w.Spec.Backdate), liveAt: now.Add(-prelude)}
+	return f.loadModels(now, workers), nil
+}
+
+// loadModels gives each of the workload's models its counts up to a time.
+func (f *Fleet) loadModels(now time.Time, workers int) *StandIns {
+	w, step := f.config.Workload, window.Step(f.hour())
 	f.library.windows = max(f.library.windows, standInWindows)
-	s := &StandIns{fleet: f, hello: wire.NewHello("stand-in", secret, item.DefaultCounters(), hour, 0), workers: make(chan struct{}, workers)}
+	hello := wire.NewHello("stand-in", f.secret, item.DefaultCounters(), time.Duration(f.hour())*time.Second, 0)
+	s := &StandIns{fleet: f, hello: hello, workers: make(chan struct{}, workers)}
 	var loading sync.WaitGroup
 	for i := range w.Models() {
 		m := &model{branch: &branch{Site: launch.Site{Index: i, Name: w.Branches[i].Name}, fleet: f}}
-		m.reporter, s.models = report.NewReporter(secret, report.PageBytes).ForAlike(len(w.Branches)/w.Models()), append(s.models, m)
+		m.reporter, s.models = report.NewReporter(f.secret, report.PageBytes).ForAlike(len(w.Branches)/w.Models()), append(s.models, m)
 		loading.Go(func() {
 			s.work(m, func() {
 				m.branch.load(now)
@@ -77,7 +84,7 @@ func NewStandIns(w *workload.Workload, secret item.Secret, hour, prelude time.Du
 		})
 	}
 	loading.Wait()
-	return s, nil
+	return s
 }
 
 // standInWindows is how many windows a model keeps at least. Replaying one would hold up all of its stand-ins.
