@@ -32,6 +32,7 @@ type reportReads struct {
 }
 
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
+	q.sampleBases()
 	return reportReads{
 		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
 		units: report.NewUnitSender(q.Guess.units), byCount: q.Guess.since != q.Selection.Since,

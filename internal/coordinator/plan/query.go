@@ -71,6 +71,8 @@ type Query struct {
 	names *proof.Names
 	// namesBeforeList are those that a list of everything has taken the place of.
 	namesBeforeList *proof.Names
+	// sampled has a few members' earlier reports, whose increments show the names' units.
+	sampled map[int]*report.Report
 	// expected is the τ of the first round's guess, or 0.
 	expected uint64
 	// spent estimates the seconds that the rounds so far have taken.

@@ -168,12 +168,22 @@ func (c *Catalogue) appendValues(samples []uint64, id item.ID) []uint64 {
 	return samples
 }
 
+// sampleBases keeps copies of the first few members' last reports, which the new ones will replace.
+func (q *Query) sampleBases() {
+	q.sampled = map[int]*report.Report{}
+	for b := 0; b < len(q.members) && len(q.sampled) < unitSamples; b++ {
+		if m := &q.members[b]; !m.Absent && m.Last != nil {
+			q.sampled[b] = m.Last.MovedTo(nil)
+		}
+	}
+}
+
 // nextUnits returns the units for the view's next query, as a few of the reports show them.
 func (q *Query) nextUnits(g *Guess) *report.Units {
 	var now, before []*report.Report
 	for b := 0; b < len(q.reports) && len(now) < unitSamples; b++ {
 		if r := q.reports[b]; r != nil && r.Names == q.names && !q.members[b].Absent {
-			now, before = append(now, r), append(before, q.members[b].Last)
+			now, before = append(now, r), append(before, q.sampled[b])
 		}
 	}
 	s := unitSearch{units: g.units.For(q.names)}
@@ -200,7 +210,7 @@ func (s *unitSearch) runOn(now, before []*report.Report, counter func(*report.Re
 		}
 		list := counter(r).Unpack()
 		values = append(values, list)
-		if old := before[i]; old != nil && old != r && counter(old).Len() > 0 {
+		if old := before[i]; old != nil && counter(old).Len() > 0 {
 			if matches[old.Names] == nil {
 				matches[old.Names] = proof.NewMatch(old.Names, r.Names)
 			}

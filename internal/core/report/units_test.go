@@ -29,6 +29,8 @@ type shop struct {
 	names         *proof.Names
 	units         *Units
 	base          *Report
+	// whole means that each ask has all the names.
+	whole bool
 }
 
 func newShop(objects int) *shop {
@@ -53,11 +55,11 @@ func newShop(objects int) *shop {
 func (s *shop) ask(t *testing.T, units *Units) (down, up int) {
 	t.Helper()
 	r, renamer := &Request{Ask: &wire.Ask{Also: 1 << 2}}, NewRenamer(s.names)
-	renaming := renamer.Whole(long)
-	if s.base != nil {
-		renaming = renamer.From(s.base)
+	if s.base == nil || s.whole {
+		r.AskForReport(&wire.ReportAsk{View: 1}, s.base, renamer.Whole(long))
+	} else {
+		r.AskForReport(&wire.ReportAsk{View: 1}, s.base, renamer.From(s.base))
 	}
-	r.AskForReport(&wire.ReportAsk{View: 1}, s.base, renaming)
 	down = NewUnitSender(units).AddTo(r)
 	twice := map[string]uint64{}
 	for key, value := range s.counts {
@@ -115,6 +117,18 @@ func TestTheDigestCoversTheUnits(t *testing.T) {
 	if down, _ := s.ask(t, nil); down == 0 || s.base.digest == with {
 		t.Errorf("it took %d bytes to drop the units, and the digest went from %x to %x", down, with, s.base.digest)
 	}
+}
+
+// An ask with all the names can be answered without the base, so the base's units must not count.
+func TestWholeNamesComeWithAllTheirUnits(t *testing.T) {
+	t.Parallel()
+	s := newShop(5)
+	first, _ := s.ask(t, s.units)
+	s.whole = true
+	if again, _ := s.ask(t, s.units); again != first {
+		t.Errorf("the units took %d bytes, and then %d", first, again)
+	}
+	s.ask(t, nil)
 }
 
 func TestUnitsAndMultiplesOfNoNameAreRefused(t *testing.T) {
