@@ -18,7 +18,8 @@ func fold(step uint64, signed bool) uint64 {
 }
 
 func unfold(n uint64, signed bool) uint64 {
-	if n++; signed {
+	n++
+	if signed {
 		return n>>1 ^ -(n & 1)
 	}
 	return n
