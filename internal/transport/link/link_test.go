@@ -72,7 +72,7 @@ func TestMessagesOfEverySize(t *testing.T) {
 			if got, err := call.Next(t.Context()); err != nil || !bytes.Equal(got, body) {
 				t.Errorf("an echo of %d bytes gave %d and error %v", size, len(got), err)
 			}
-			if p := call.Progress(); p != (Progress{}) {
+			if p := call.Progress(); p != (Progress{Timing: p.Timing}) {
 				t.Errorf("after an echo of %d bytes, progress is %+v", size, p)
 			}
 		}

@@ -37,6 +37,7 @@ type Call struct {
 	// Its lag counts from lagFrom at the earliest, when the caller had received so many bytes. The branch has worked on it for so long.
 	lagFrom, worked time.Duration
 	received        int64
+	timing          Timing
 
 	// The request and the first message ahead are in here, so that a call is one object.
 	sent  outgoing
@@ -147,7 +148,7 @@ func (call *Call) waitsForBranch() bool { return !call.awaitsResume }
 func (call *Call) Progress(now time.Duration) Progress {
 	c, request := call.caller, call.request
 	if call.err != nil || call.awaitsResume {
-		return Progress{}
+		return Progress{Timing: call.timing}
 	}
 	sign := max(call.wantedAt, c.lastDelivered, c.lastBulk)
 	if call.answered || request.arrived || c.probes <= slowProbes {
@@ -198,7 +199,7 @@ func (call *Call) noteWork(now time.Duration, working bool) {
 }
 
 // receive takes a piece of the reply.
-func (call *Call) receive(p piece) error {
+func (call *Call) receive(now time.Duration, p piece) error {
 	c, i := call.caller, p.page-call.taken
 	if i > bit(call.paged)*(maxWindow/maxShard+1) {
 		return errMalformed
@@ -215,6 +216,9 @@ func (call *Call) receive(p piece) error {
 	message, complete, err := m.add(p)
 	if complete {
 		*m = inbound{flags: p.flags, complete: true, message: message}
+	}
+	if complete && !call.paged {
+		call.time(now, p)
 	}
 	call.hold(m.memory() - before)
 	if p.size > call.maxReply && call.moreReply != nil {

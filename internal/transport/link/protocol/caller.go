@@ -226,7 +226,7 @@ func (c *Caller) gather(now time.Duration, p piece, wire int) error {
 		c.upAccount.at(now).spent += float64(wire) / c.allowance(c.peerRate)
 	}
 	if call := c.find(p.call); call != nil {
-		return call.receive(p)
+		return call.receive(now, p)
 	}
 	return nil
 }

@@ -78,12 +78,14 @@ type End struct {
 	queue []*outgoing
 	// cargo is that of the last packet of pieces. The next packet has what is left of its array.
 	cargo cargo
-	// briefBytes is how much brief messages have sent since any other had a turn.
-	briefBytes int
+	// The bytes that questions have sent in their turn are owed to a starved question, and to any other
+	// starved message (queue.go). The last of those bytes had lastQuota.
+	owedToQuestion, owedToOther int
+	lastQuota                   quota
+	// shareWait runs while messages wait for room in the share.
+	shareWait stopwatch
 	// trackedUntil is when the link should have finished sending the last tracked packet.
 	trackedUntil time.Duration
-	// copiesUntil is when the copies that were sent on a low allowance will have been paid for.
-	copiesUntil time.Duration
 
 	// tracked and untracked are the numbers last sent.
 	tracked, untracked uint32
@@ -102,8 +104,9 @@ type End struct {
 
 	lastSent      time.Duration // an awaited packet left
 	lastQueued    time.Duration // a message was queued
+	lastBrief     time.Duration // a question's brief message was
 	lastPiece     time.Duration // a piece of a message left
-	lastStarved   time.Duration // a piece of a starved message left
+	lastStarved   time.Duration // a piece of a starved message left that is no question's
 	lastHeard     time.Duration // any packet came
 	lastAnswered  time.Duration // a packet of ours was acknowledged
 	lastDelivered time.Duration // a piece of a message, or of a test, was acknowledged
@@ -125,7 +128,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
-		askedAt: longAgo, lastQueued: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		askedAt: longAgo, lastQueued: longAgo, lastBrief: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 	e.weighLosses()
@@ -196,6 +199,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 	signalAt, probeAt := e.role.tick(now), e.probeAt()
 	e.startTest(now)
 	m, messageAt, starved := e.choose(now)
+	e.shareWait.set(now, m == nil && messageAt != Never && e.dataWaits())
 	wire := maxWire
 	if m != nil {
 		wire = m.wire()

@@ -68,6 +68,7 @@ type piece struct {
 	// index counts the data shards first, and then the parity.
 	index int
 	data  []byte
+	delay delay
 }
 
 // A bundle is several pieces that share a packet.
@@ -190,10 +191,15 @@ func appendCalls(b []byte, calls []uint64) []byte {
 func (p padding) appendTo(b []byte) []byte { return append(b, make([]byte, p)...) }
 
 func (p piece) appendTo(b []byte) []byte {
+	// Most messages are no later page, so their delay has the place of its number.
+	second := p.delay.pack() << 1
+	if p.page > 0 {
+		second = uint64(p.page)<<1 | 1
+	}
 	if p.size == len(p.data) {
-		b = appendNumbers(append(b, kindWhole|byte(p.flags)), p.call, uint64(p.page))
+		b = appendNumbers(append(b, kindWhole|byte(p.flags)), p.call, second)
 	} else {
-		b = appendNumbers(append(b, kindPiece|byte(p.flags)), p.call, uint64(p.page))
+		b = appendNumbers(append(b, kindPiece|byte(p.flags)), p.call, second)
 		b = appendNumbers(b, p.size, p.index)
 	}
 	return append(b, p.data...)
@@ -300,7 +306,12 @@ func (r *reader) challenge() (c Challenge) {
 }
 
 func (r *reader) piece(first byte) piece {
-	p := piece{header: header{r.call(), flags(first &^ kindMask), r.count()}}
+	p := piece{header: header{call: r.call(), flags: flags(first &^ kindMask)}}
+	if second := r.count(); second&1 != 0 {
+		p.page = second >> 1
+	} else {
+		p.delay = unpackDelay(second >> 1)
+	}
 	p.size = len(r.rest)
 	if first&kindMask == kindPiece {
 		p.size, p.index = r.int(0, MaxMessage), r.count()

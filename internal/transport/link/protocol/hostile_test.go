@@ -33,7 +33,7 @@ func lie(random *rand.Rand, c *Caller) frame {
 	case 1:
 		return status{call.id}
 	case 2:
-		return piece{h, 3 * minShard, random.IntN(3 + maxParity), make([]byte, minShard)}
+		return piece{h, 3 * minShard, random.IntN(3 + maxParity), make([]byte, minShard), delay{}}
 	case 3:
 		return piece{header: h}
 	}

@@ -102,6 +102,11 @@ type outgoing struct {
 	aloneAt time.Duration
 	// servedAt is when any of its packets last left or, if it is Exempt, any of its call's.
 	servedAt time.Duration
+	// rare means that it is brief, and that the last such was long enough ago: see leastParity.
+	rare bool
+	// shareBefore is the end's shareWait when the message was queued.
+	delay       delay
+	shareBefore time.Duration
 }
 
 func newOutgoing(h header, body []byte, loss float64) *outgoing {
@@ -113,17 +118,43 @@ func (m *outgoing) pending() bool {
 	return !m.stopped && (m.next < m.shards()+m.parity || len(m.repairs) > 0)
 }
 
-// quota returns how much of the share the message may use. It is brief if it is Urgent and has at most four packets, as those of a familiar question do.
-func (m *outgoing) quota() int {
+// Each rank of message goes before all later ones.
+const (
+	questionRank = iota
+	pageRank
+	exemptRank
+	backgroundRank
+)
+
+func (m *outgoing) rank() int {
 	switch priority := m.flags.priority(); {
 	case priority == Background:
-		return backgroundQuota
-	case m.paged, priority == Exempt:
-		return pageQuota
-	case priority != Urgent || m.size > 4*maxShard:
-		return ordinaryQuota
+		return backgroundRank
+	case priority == Exempt:
+		return exemptRank
+	case m.paged:
+		return pageRank
 	}
-	return briefQuota
+	return questionRank
+}
+
+// left returns the bytes that must still be sent, without parity.
+func (m *outgoing) left() int { return (max(m.shards()-m.next, 0) + len(m.repairs)) * m.shard }
+
+// A question's message has briefQuota if it is one packet, ordinaryQuota from longMessage bytes more, and a mix in between.
+const longMessage = 6 * maxShard
+
+// quota returns how much of the share the message may use.
+func (m *outgoing) quota() quota {
+	switch m.rank() {
+	case backgroundRank:
+		return quotas[backgroundQuota]
+	case pageRank, exemptRank:
+		return quotas[pageQuota]
+	}
+	brief, ordinary := quotas[briefQuota], quotas[ordinaryQuota]
+	long := min(float64(max(m.size-maxShard, 0))/longMessage, 1)
+	return quota{brief.limit + long*(ordinary.limit-brief.limit), brief.keep + long*(ordinary.keep-brief.keep)}
 }
 
 // mayRide reports whether the message may share another's packet.
@@ -158,12 +189,12 @@ func (m *outgoing) lose(index int) bool {
 		m.spare--
 		return false
 	}
-	m.repairs = append(m.repairs, index)
+	m.repairs, m.delay.repaired = append(m.repairs, index), m.delay.repaired || !m.stopped
 	return !m.stopped
 }
 
 func (m *outgoing) piece(index int) piece {
-	p := piece{m.header, m.size, index, m.body}
+	p := piece{m.header, m.size, index, m.body, m.delay}
 	switch {
 	case m.shards() == 1:
 	case index < m.shards():

@@ -48,7 +48,8 @@ func TestTheLongestPacketsFit(t *testing.T) {
 	most := [slots]int(slices.Repeat([]int{math.MaxInt32}, slots))
 	longest := beat{openCalls{call, open}, maxRate, 1, IdleTimeout, time.Hour, true, math.MaxInt32, longestTrip, &traffic{most, most}, maxRate}
 	for _, f := range []frame{
-		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard)},
+		piece{header{call, 0, MaxPackets - 1}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard), delay{}},
+		piece{header{call: call}, MaxMessage, MaxMessage / minShard, make([]byte, maxShard), delay{time.Hour, time.Hour, true}},
 		status(open), longest, padding(maxShard), Closed{Reason: strings.Repeat("x", 5000)},
 	} {
 		c := unconnected(nil)

@@ -5,18 +5,25 @@ import (
 	"time"
 )
 
-// Parity spares a question a round trip, but only if a packet is lost, and its bytes may be missing for other questions
-// in the next 20 s. So it is sent while the link is lightly used, and the likelier a round is to lose a packet on
-// some link of the fleet, the longer it goes on. After that only short messages get any, the shortest first.
+// Parity spares a question a round trip, but only if a packet is lost, and its bytes may be missing
+// for other questions in the next 20 s. So it comes only from what is spare: the room in the share
+// that no queued question needs. Every piece spares the same round trip, so as the room shrinks the
+// long pieces go without first, and the shortest last. Journal 3020 has the trials.
 
-// Parity is sent while parityQuota has room, or up to mostParity times that where every round loses a packet.
-var parityQuota = quota{0.25, 0.17}
+// On an idle link, in a fleet where every round loses a packet, a piece may take parityPart of the
+// allowance. That falls with the fourth power of the spare room: at 128 Kb/s, to a full packet when
+// a quarter of the room is gone, to 270 bytes at half, and to the shortest copy at two thirds.
+const parityPart = 1.0 / 36
 
-const mostParity = 2.4
+// Where rounds seldom lose a packet, parity is worth only leastWorth of that.
+const leastWorth = 0.35
 
-// Copies may then take up to copiesPart of the share, over copiesBurst. They always have leastCopies,
-// which covers a brief message every few seconds beside a long transfer.
-const copiesPart, leastCopies, copiesBurst = 0.2, 0.05, 3 * time.Second
+// However little is spare, a brief message has parity if a piece of that is within leastParity of
+// the share since the last brief message. That covers one every few seconds beside a long transfer.
+const leastParity = 0.05
+
+// A piece of parity waits for the link as if its message had parityTurn such pieces left.
+const parityTurn = 4
 
 // A fleet counts as at least fewestLinks, so that a lossy link has copies in a small one too.
 const fewestLinks = 40
@@ -45,26 +52,23 @@ func (e *End) weighLosses() {
 	e.risk = 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.loss)
 }
 
-func (e *End) hasRoomForParity(now time.Duration) bool {
-	times := 1 + (mostParity-1)*e.risk
-	room, _ := e.account.room(now, quota{times * parityQuota.limit, times * parityQuota.keep})
-	return room > 0
-}
-
 // affordsParity reports whether a message's next piece of parity is worth its bytes.
 func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 	switch {
-	case m.flags.priority() == Exempt || e.hasRoomForParity(now):
+	case m.flags.priority() == Exempt:
 		return true
-	case m.mayRide():
-		return e.copiesUntil < now+copiesBurst
+	case now > max(m.leftAt, m.aloneAt)+e.path.rtt():
+		return false // a repair would be no later
+	case m.rare:
+		return true
 	}
-	return m.quota() == briefQuota && e.copiesUntil < now+copiesBurst/3
-}
-
-// spendOnParity counts a piece of parity that takes so many wire bytes.
-func (e *End) spendOnParity(now time.Duration, wire int) {
-	if !e.hasRoomForParity(now) {
-		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, max(e.risk*copiesPart, leastCopies)*e.refill())
+	allowance, q := e.allowance(e.way.rate), quotas[briefQuota]
+	room, _ := e.account.room(now, q)
+	for _, other := range e.queue {
+		if other.rank() == questionRank {
+			room -= float64(other.left()) / allowance
+		}
 	}
+	spare, worth := max(room, 0)/(q.limit-q.keep), leastWorth+(1-leastWorth)*e.risk
+	return float64(m.shard+riderOverhead) <= parityPart*allowance*worth*spare*spare*spare*spare
 }

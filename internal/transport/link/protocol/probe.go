@@ -78,6 +78,11 @@ func (e *End) probe(now time.Duration) {
 			f = &e.path.flight[i].pieces
 		}
 	}
+	if again, ok := f.(*cargo); ok {
+		for _, p := range *again {
+			p.message.delay.repaired = true
+		}
+	}
 	e.probes, e.lastProbe = e.probes+1, now
 	e.probeLeaves = now + e.backlog()
 	e.transmit(now, sentPacket{awaited: true}, f)

@@ -9,7 +9,7 @@
 //
 //   - A message is cut into pieces and given parity, so that it seldom waits for a
 //     repair. A piece that is missed even so is sent again (message.go).
-//   - Packets leave one at a time at the link's rate, the most urgent first (queue.go), while
+//   - Packets leave one at a time at the link's rate, the shortest first (queue.go), while
 //     every window of 20 s has room for them (share.go, parts.go, past.go).
 //   - The rate is what a test has shown, up to the roster's (ratetest.go), until the link is seen to fall behind (rate.go).
 //   - Acknowledgements are the only evidence about the link (receive.go, path.go, probe.go).
@@ -47,13 +47,13 @@ var ErrClosed = errors.New("the connection has ended")
 // MaxReply, or does not fit beside the connection's other unread replies.
 var ErrTooLong = errors.New("its reply is too long")
 
-// A Priority says how a call competes for its link. Each goes before all later ones.
+// A Priority says how a call competes for its link. Urgent and Ordinary go first, and then the others in order.
 type Priority uint8
 
 const (
-	// Urgent is for small calls that someone is waiting for. It may use all of the share.
+	// Urgent and Ordinary are for calls that someone is waiting for. They differ only in the
+	// scheduler's queue: on a link the shorter message goes first, and leaves a reserve to shorter ones.
 	Urgent Priority = iota
-	// Ordinary is for the other calls that someone is waiting for. It leaves Urgent a reserve.
 	Ordinary
 	// Exempt ignores the share. It is for the plan "tput", which others are compared with.
 	Exempt
@@ -114,6 +114,8 @@ type Progress struct {
 	Lag time.Duration
 	// Needs is how long the whole reply takes of the link's share. It is 0 until a piece has told its size, and for pages and untested links.
 	Needs time.Duration
+	// Timing is zero until the reply is whole, and for pages.
+	Timing Timing
 }
 
 // airtime returns how long so many bytes take at a rate.

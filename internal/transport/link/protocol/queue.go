@@ -6,10 +6,15 @@ import (
 	"time"
 )
 
-// This file decides which of an End's messages sends the next packet.
+// This file decides which of an End's messages sends the next packet. Of the questions' messages, that
+// with the fewest bytes left goes first, and a long one leaves room in the share for shorter ones.
+// So when a link nears its allowance, its few long messages slow down and its many short ones do not.
 
-// A message is starved once it has sent nothing for starvedAfter.
-const starvedAfter, briefRun = 3 * time.Second, 4 * maxWire
+// A message is starved once it has waited for starvedAfter or, if it is no question's, has sent nothing for so long.
+const starvedAfter = 3 * time.Second
+
+// briefRun is the wire bytes of a brief message, such as those of a familiar question.
+const briefRun = 4 * maxWire
 
 // A packet's headers cost as much as a small message, so a message of up to longestRider rides in another's packet if it can.
 const longestRider = 400
@@ -27,7 +32,10 @@ func (e *End) send(now time.Duration, m *outgoing, h header, body []byte, paged 
 		m.parity = 0 // nobody would notice a repair
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
-	m.aloneAt = e.copyAt(now, m)
+	m.aloneAt, m.shareBefore = e.copyAt(now, m), e.shareWait.read(now)
+	if m.rank() == questionRank && m.size <= briefRun {
+		m.rare, e.lastBrief = now-e.lastBrief >= airtime(m.wire(), leastParity*e.refill()), now
+	}
 	e.lastQueued = now
 	e.enqueue(m)
 }
@@ -55,7 +63,7 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 	for _, other := range e.queue {
 		if other.dataSent() && now < other.aloneAt {
 			aloneAt = min(aloneAt, other.aloneAt)
-		} else if first == nil || e.compare(other, first) < 0 {
+		} else if first == nil || compare(other, first) < 0 {
 			first = other
 		}
 	}
@@ -63,7 +71,7 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 		return nil, aloneAt, false
 	}
 	firstAt := e.roomAt(now, first, first.quota())
-	oldest, oldestAt := e.starved(now, first)
+	oldest, oldestAt := e.starved(now)
 	switch {
 	case oldestAt <= now && (oldest != first || firstAt > now):
 		return oldest, now, true
@@ -71,7 +79,7 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 		return first, now, false
 	}
 	for _, other := range e.queue {
-		if other.flags.priority() == Exempt && (m == nil || e.compare(other, m) < 0) {
+		if other.flags.priority() == Exempt && (m == nil || compare(other, m) < 0) {
 			m = other
 		}
 	}
@@ -87,27 +95,16 @@ func (e *End) dataWaits() bool {
 }
 
 // quotaAt returns when a quota has room.
-func (e *End) quotaAt(now time.Duration, kind int) time.Duration {
-	q := quotas[kind]
-	if kind != briefQuota {
-		_, at := e.account.room(now, q)
-		return at
-	}
-	_, sparing := e.account.room(now, quota{q.limit - min(e.part*dialReserve/e.allowance(e.way.rate), q.keep), q.keep})
-	if sparing == now {
-		return now
-	}
-	_, slowly := e.account.room(now, quota{q.limit, quotas[ordinaryQuota].keep})
-	return min(slowly, sparing)
+func (e *End) quotaAt(now time.Duration, q quota) time.Duration {
+	_, at := e.room(now, q)
+	return at
 }
 
 // roomAt returns when a quota has room for a message's next packet, or that may go without any.
-func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
-	at := e.quotaAt(now, kind)
-	if at <= now && kind != briefQuota && m.shards()-m.next > trainPackets && now-m.servedAt > e.trainGap() {
-		q := quotas[kind]
-		_, at = e.account.room(now, quota{q.limit - trainPart, q.keep})
-		return min(at, m.stillSince()+starvedAfter)
+func (e *End) roomAt(now time.Duration, m *outgoing, q quota) time.Duration {
+	at := e.quotaAt(now, q)
+	if at <= now && q == m.quota() && m.shards()-m.next > trainPackets && now-m.servedAt > e.trainGap() {
+		return min(e.quotaAt(now, quota{q.limit - trainPart, q.keep}), m.stillSince()+starvedAfter)
 	}
 	if e.probes > slowProbes {
 		return at // the other end may have died, and the leastParts of a crash loop's connections would add up
@@ -115,49 +112,67 @@ func (e *End) roomAt(now time.Duration, m *outgoing, kind int) time.Duration {
 	return min(at, e.lastPiece+airtime(m.wire(), leastPart*e.refill()))
 }
 
-// starved returns the message that has stood still for longest, and when it may pass all others for one packet.
-// Such packets take at most leastPart of the share, and without them more urgent messages could hold one up for ever.
-// They pass a brief message, or use its reserve, only after briefRun bytes of nothing else.
-func (e *End) starved(now time.Duration, first *outgoing) (oldest *outgoing, at time.Duration) {
+// starved returns a message that has waited for long, and when it may pass all others for one packet.
+// Without that, shorter or more urgent messages could hold it up for ever. It may send only as much as
+// they have, and has their quota for that. So the oldest question gets up to half of the link,
+// and any other message at most leastPart of the share.
+func (e *End) starved(now time.Duration) (*outgoing, time.Duration) {
+	var question, other *outgoing
 	for _, m := range e.queue {
-		if !m.dataSent() && m.flags.priority() != Exempt && (oldest == nil || m.stillSince() < oldest.stillSince()) {
-			oldest = m
+		switch {
+		case m.dataSent() || m.rank() == exemptRank:
+		case m.rank() == questionRank:
+			if question == nil || m.queuedAt < question.queuedAt {
+				question = m
+			}
+		case other == nil || m.stillSince() < other.stillSince():
+			other = m
 		}
 	}
-	if oldest == nil || first.quota() == briefQuota && e.briefBytes < briefRun {
-		return nil, Never
+	questionAt, otherAt := Never, Never
+	if question != nil && e.owedToQuestion >= question.wire() {
+		questionAt = e.starvedAt(now, question, question.queuedAt+starvedAfter, e.lastQuota)
 	}
-	at = max(oldest.stillSince()+starvedAfter, e.lastStarved+airtime(oldest.wire(), leastPart*e.refill()))
-	switch {
-	case at > now:
-		return oldest, at
-	case e.briefBytes < briefRun:
-		return oldest, e.roomAt(now, oldest, ordinaryQuota)
+	if other != nil {
+		due := max(other.stillSince()+starvedAfter, e.lastStarved+airtime(other.wire(), leastPart*e.refill()))
+		if e.owedToOther >= other.wire() {
+			otherAt = e.starvedAt(now, other, due, e.lastQuota)
+		} else if question == nil {
+			otherAt = e.starvedAt(now, other, due, quotas[ordinaryQuota])
+		}
 	}
-	return oldest, e.roomAt(now, oldest, briefQuota)
+	if otherAt <= max(questionAt, now) {
+		return other, otherAt
+	}
+	return question, questionAt
 }
 
-// compare orders messages by quota, and then by turn.
-func (e *End) compare(a, b *outgoing) int {
-	return cmp.Or(cmp.Compare(a.quota(), b.quota()), cmp.Compare(a.flags.priority(), b.flags.priority()), cmp.Compare(e.turn(a), e.turn(b)))
+// starvedAt returns when a starved message is due, and a quota has room for it.
+func (e *End) starvedAt(now time.Duration, m *outgoing, due time.Duration, q quota) time.Duration {
+	if due > now {
+		return due
+	}
+	return e.roomAt(now, m, q)
 }
 
-// turn returns a message's place in the queue, earliest first. For most, that is when the message would be through if it
-// had the share to itself. So a short message passes a long one that came a little earlier, but cannot starve it.
-func (e *End) turn(m *outgoing) time.Duration {
-	switch {
-	case m.flags.priority() == Exempt:
-		return m.stillSince() // a packet for each call in turn, since nothing limits how much they ask for
+// compare orders messages by rank, and then by turn.
+func compare(a, b *outgoing) int {
+	return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.turn(), b.turn()))
+}
+
+// turn returns a message's place among those of its rank, lowest first.
+func (m *outgoing) turn() int64 {
+	switch rank := m.rank(); {
+	case rank == exemptRank:
+		return int64(m.stillSince()) // a packet for each call in turn, since nothing limits how much they ask for
 	case m.paged:
-		return -time.Duration(bit(len(m.repairs) > 0)) // pages go in order, after repairs
+		return -int64(bit(len(m.repairs) > 0)) // pages go in order, after repairs
+	case rank == backgroundRank:
+		return int64(longAgo + max(m.queuedAt, m.leftAt)) // a packet each in turn, since there may never be room for all
 	case m.dataSent():
-		return m.leftAt + airtime(maxShard+1, e.refill()) // only parity is left, which a single packet may pass
-	case m.quota() == backgroundQuota:
-		return longAgo + max(m.queuedAt, m.leftAt) // a packet each in turn, since there may never be room for all
-	case m.shards() == 1:
-		return longAgo + m.queuedAt // a single packet passes all longer messages
+		return int64(parityTurn * m.shard)
 	}
-	return m.queuedAt + airtime(m.size, usualPart*e.refill())
+	return int64(m.left())
 }
 
 // windowIsFull reports whether so much is in flight that the link must have slowed or stopped.
@@ -194,8 +209,8 @@ func (e *End) sendPieces(now time.Duration, m *outgoing, starved bool) {
 
 // load adds a message's next piece to a packet, in which it takes so many wire bytes.
 func (e *End) load(now time.Duration, s *sentPacket, m *outgoing, wire int, starved bool) {
-	if m.dataSent() {
-		e.spendOnParity(now, wire)
+	if !m.dataSent() {
+		m.delay.share = e.shareWait.read(now) - m.shareBefore
 	}
 	// The copies of a short message need no acknowledgement of their own.
 	s.awaited = s.awaited || m.awaited && (m.shards() > 1 || !m.dataSent())
@@ -204,12 +219,16 @@ func (e *End) load(now time.Duration, s *sentPacket, m *outgoing, wire int, star
 		m.leftAt = now
 	}
 	switch {
+	case m.rank() == exemptRank:
+	case m.rank() != questionRank && starved:
+		e.lastStarved, e.owedToOther = now, 0
+	case m.rank() != questionRank:
+		e.owedToOther = 0
 	case starved:
-		e.lastStarved, e.briefBytes = now, 0
-	case m.quota() == briefQuota:
-		e.briefBytes += wire
-	case m.flags.priority() != Exempt:
-		e.briefBytes = 0
+		e.owedToQuestion, e.owedToOther = e.owedToQuestion-wire, e.owedToOther+wire
+	default:
+		e.owedToQuestion, e.owedToOther = min(e.owedToQuestion+wire, 2*maxWire), e.owedToOther+wire
+		e.lastQuota = m.quota()
 	}
 	m.servedAt = now
 	if m.flags.priority() == Exempt {

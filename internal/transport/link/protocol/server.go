@@ -89,6 +89,8 @@ type Job struct {
 	whole, over bool
 	// The branch has been making the reply, or its next page, since busySince, or Never.
 	busySince time.Duration
+	// worked is how long a reply that is not paged took to make.
+	worked time.Duration
 	// sent has the messages of the reply after the first taken, which count for unread bytes.
 	sent          []*outgoing
 	taken, unread int
@@ -362,7 +364,7 @@ func (j *Job) Send(now time.Duration, message []byte) error {
 	case j.busySince == Never:
 		return errors.New("a call that is not paged has only one reply")
 	default:
-		j.busySince = Never
+		j.worked, j.busySince = now-j.busySince, Never
 	}
 	j.queue(now, 0, message)
 	return nil
@@ -393,5 +395,6 @@ func (j *Job) queue(now time.Duration, f flags, message []byte) {
 	h := header{j.header.call, j.header.flags | f, j.taken + len(j.sent)}
 	m := new(outgoing)
 	j.server.send(now, m, h, message, j.Paged)
+	m.delay.work = j.worked
 	j.sent, j.unread = append(j.sent, m), j.unread+max(len(message), maxShard)
 }

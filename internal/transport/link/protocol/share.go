@@ -25,7 +25,7 @@ const (
 )
 
 var quotas = [...]quota{
-	briefQuota: {0.98, 0.25}, ordinaryQuota: {0.95, 0.55}, pageQuota: {0.87, 0.53}, backgroundQuota: {0.55, 0.45},
+	briefQuota: {0.98, 0.25}, ordinaryQuota: {0.95, 0.4}, pageQuota: {0.87, 0.53}, backgroundQuota: {0.55, 0.45},
 }
 
 // usualBurst is how much of an allowance a question may take at once.
@@ -36,9 +36,11 @@ var usualBurst = quotas[ordinaryQuota].limit - quotas[ordinaryQuota].keep
 const leastPart = 0.1
 
 // Dials do not wait for room. A handshake may come when a window is nearly over, and needs handshakeReserve beyond what the quotas leave.
-// Dials that keep failing take more than briefQuota releases. So a brief message keeps as much of
-// each window back as an ordinary one does, or else leaves dialReserve unused.
-const handshakeReserve, dialReserve = 4 << 10, 20 << 10
+const handshakeReserve = 4 << 10
+
+// A branch's dials wait for room on the way up (dials.go), but it cannot see the coordinators' accounts, and dials that keep
+// failing draw more than a question's quota releases. So a coordinator keeps drawnKeep of each window back, or else leaves drawnReserve unused.
+const drawnKeep, drawnReserve = 0.55, 20 << 10
 
 // usualPart is about how much of the share a long Ordinary transfer gets, once it has made its burst.
 const usualPart = 0.75
@@ -129,9 +131,20 @@ func (e *End) spend(now time.Duration, wire int) {
 	e.way.odometer.at(now).spent += float64(wire)
 }
 
+// room returns how many allowances a quota may send now, and when that is first above zero.
+func (e *End) room(now time.Duration, q quota) (room float64, at time.Duration) {
+	if _, isCaller := e.role.(*Caller); !isCaller || q.keep > quotas[ordinaryQuota].keep {
+		return e.account.room(now, q)
+	}
+	reserve := min(e.part*drawnReserve/e.allowance(e.way.rate), quotas[briefQuota].keep)
+	room, at = e.account.room(now, quota{q.limit - reserve, q.keep})
+	slowly, slowlyAt := e.account.room(now, quota{q.limit, drawnKeep})
+	return max(room, slowly), min(at, slowlyAt)
+}
+
 // credit returns how many bytes a quota may send at once.
 func (e *End) credit(now time.Duration, quota int) float64 {
-	room, _ := e.account.room(now, quotas[quota])
+	room, _ := e.room(now, quotas[quota])
 	return room * e.allowance(e.way.rate)
 }
 
