@@ -404,6 +404,31 @@ type Round struct {
 	Seconds      float64 `json:"seconds"`
 	// WaitedFor is the branch whose reply or deadline ended the round.
 	WaitedFor string `json:"waited_for"`
+	// HalfSeconds and NinetySeconds are how long it took until half and nine tenths of the
+	// branches that were asked had answered or been given up.
+	HalfSeconds   float64 `json:"half_seconds"`
+	NinetySeconds float64 `json:"ninety_seconds"`
+	// Ninetieth divides NinetySeconds, and Last divides Seconds, for the branch that answered
+	// then. Each is nil if that branch was given up, or sent its reply in pages.
+	Ninetieth *CallTimes `json:"ninetieth,omitempty"`
+	Last      *CallTimes `json:"last,omitempty"`
+}
+
+// CallTimes divide the time from the start of a round until one branch's reply had been read.
+type CallTimes struct {
+	// HeldSeconds is the request's wait for the coordinator's port, or for others to share its call.
+	HeldSeconds float64 `json:"held_seconds"`
+	// ShareSeconds is the wait of request and reply for room in Treetop's share of the link.
+	ShareSeconds     float64 `json:"share_seconds"`
+	RoundTripSeconds float64 `json:"round_trip_seconds"`
+	// SendingSeconds is the rest of the time on the link: for their bytes, for those that went
+	// before them, and for sending a packet again if Repaired.
+	SendingSeconds float64 `json:"sending_seconds"`
+	Repaired       bool    `json:"repaired,omitempty"`
+	// BranchSeconds is the branch's work on the reply.
+	BranchSeconds float64 `json:"branch_seconds"`
+	// CoordinatorSeconds is for starting the call and reading the reply, with any wait for a core.
+	CoordinatorSeconds float64 `json:"coordinator_seconds"`
 }
 
 // An ItemAnswer is the reply to GET /v1/item: one key's counters, and where they come from.

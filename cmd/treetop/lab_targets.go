@@ -21,13 +21,14 @@ func newLabTargetsCommand() *cobra.Command {
 		Short: "Run the cases for which Treetop has targets, and print each figure beside its target",
 		Long: `Runs each row as a phase of 'treetop lab bench', or of 'treetop lab sim' with --simulate, and ends with a table.
 It fails if an answer is wrong, but not for a missed target. The first six rows share one fleet, which the flags
-describe, and the last five share another. The default is every row that can run, but for those five:
+describe, and the five at full size share another. The default is every row that can run, but for those and the stand-ins:
 
 ` + targets.Help() + `
 On many hosts, run the same command on each, but for --this-host. Host 0 asks the questions, prints the waits and
 writes a record in --out as it goes. The hosts after --headquarters divide the branches among them. All end together.
 After a power loss, run the host's command again. --check then checks every answer in the record, on one machine.`,
 		Example: `  treetop lab targets --simulate --branches 600 --counters 20000 --rate 20 ordinary rush
+  treetop lab targets --seed 770113 stand-ins stand-ins-away
   treetop lab targets --branches 160 --length 0.5 --binary old/treetop panels
   treetop lab targets --pki pki --headquarters hq0,hq1,hq2 --hosts 83 --this-host 7 --dir /srv/lab --out results full full-faults
   treetop lab targets --check --out results`,
@@ -60,7 +61,7 @@ After a power loss, run the host's command again. --check then checks every answ
 	flags.Float64Var(&config.Length, "length", 1, "a factor on the phases' lengths; at 1, the familiar classes with a target have the 1,000 questions of a p99")
 	flags.IntVar(&config.Large, "large-branches", 10_000, "how many branches the row large has")
 	flags.StringVar(&config.Folder, "out", "", "keep each fleet's results, with every question, as JSON in this `FOLDER`")
-	flags.Float64Var(&config.FullScale, "full-scale", 1, "a factor on the counters and the rate of the rows at full size, to rehearse them")
+	flags.Float64Var(&config.FullScale, "full-scale", 1, "a factor on the counters and the rate of the rows at full size and on stand-ins, to rehearse them")
 	flags.IntVar(&config.Hosts, "hosts", 0, "how many hosts share the fleet, headquarters included (default: only this one)")
 	flags.IntVar(&config.ThisHost, "this-host", 0, "with --hosts: this host's number, from 0")
 	flags.StringSliceVar(&config.Headquarters, "headquarters", nil, "with --hosts: the `NAMES` of the first one to three. All run etcd. Host 0 asks; the others, or else it, run the coordinators")

@@ -219,11 +219,16 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	if r.drains {
 		s.noteService(now, r, member, absence == nil)
 	}
+	replied := r.calls[member]
+	if absence != nil {
+		replied = nil
+	}
 	r.paused = without(r.paused, r.calls[member])
 	r.awaited[member] = false
 	r.reads[member] = nil
 	r.calls[member] = nil
 	r.open--
+	s.timeRound(now, r, replied)
 	if absence != tooLate && absence != fellSilent || r.waitedFor == nil || !j.waitUntil.IsZero() {
 		r.waitedFor = j.members[member]
 	}

@@ -46,7 +46,7 @@ type Config struct {
 	Memory int
 	// Cores is how many the coordinator has; 0 means 8.
 	Cores int
-	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
+	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance, and by Replied for its own call.
 	Progress func(*Call) Progress
 	// Backlog, if not nil, returns how long calls and packets now wait for a core. It is called during Advance.
 	Backlog func() time.Duration

@@ -278,10 +278,12 @@ type Reading struct {
 	// Peak is the most that one of the slowest links carried in peakWindow, in the period asked about.
 	Peak Bytes `json:"peak"`
 	// PeakShare is the most of any link's rate that was used in such a window.
-	PeakShare LinkShare           `json:"peak_share"`
-	Lateness  emulator.Lateness   `json:"lateness"`
-	Ports     emulator.Counts     `json:"ports"`
-	Feed      workload.FeedCounts `json:"feed"`
+	PeakShare LinkShare `json:"peak_share"`
+	// PeakSlowUp is the most that went up a slow link in one, as a share of the slowest links' rate.
+	PeakSlowUp LinkShare           `json:"peak_slow_up"`
+	Lateness   emulator.Lateness   `json:"lateness"`
+	Ports      emulator.Counts     `json:"ports"`
+	Feed       workload.FeedCounts `json:"feed"`
 
 	Branches     launch.Usage   `json:"branches"`
 	Coordinators []launch.Usage `json:"coordinators"`
@@ -314,7 +316,8 @@ func (h *Host) read(_ context.Context, period time.Duration) []Reading {
 func (h *Host) readMeters(period time.Duration) Reading {
 	since := time.Now().Add(-period)
 	r := Reading{
-		Ready: h.ready, Wire: h.meter.wire(), Peak: h.meter.peak(since), PeakShare: h.meter.peakShare(since), Lateness: h.fleet.Emulator.Lateness(),
+		Ready: h.ready, Wire: h.meter.wire(), Peak: h.meter.peak(since), PeakShare: h.meter.peakShare(since),
+		PeakSlowUp: h.meter.peakSlowUp(since), Lateness: h.fleet.Emulator.Lateness(),
 		Ports: h.fleet.Emulator.PortCounts(), Feed: h.fed(), Branches: h.fleet.BranchUsage(), Lab: ownUsage(),
 	}
 	for _, c := range h.fleet.Coordinators {

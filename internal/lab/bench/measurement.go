@@ -112,7 +112,7 @@ func (m *measurement) result(p *Phase) Result {
 		r.Classes, all = append(r.Classes, t.class()), append(all, t.outcomes...)
 	}
 	r.All, r.Healthy = operators.Summarize(all, m.start, m.end), healthy.share()
-	r.Incomplete = incompleteness(m.exchanges)
+	r.Incomplete, r.Breakdown = incompleteness(m.exchanges), breakDown(r.Questions)
 	for _, site := range m.sites {
 		if times := m.timesLeftOut[site.Name]; times > r.TimesLeftOut {
 			r.MostLeftOut, r.TimesLeftOut = site.Name, times
@@ -310,7 +310,7 @@ func (t *classSamples) class() Class {
 func (m *measurement) readMeters(r *Result) {
 	var lateness emulator.Lateness
 	var slowest, peak Bytes
-	var busiest LinkShare
+	var busiest, fullest LinkShare
 	var links, linkSeconds float64
 	for i, last := range m.last {
 		r.Problems = append(r.Problems, last.Troubles...)
@@ -340,7 +340,7 @@ func (m *measurement) readMeters(r *Result) {
 
 		lateness, peak = lateness.Add(last.Lateness.Since(first.Lateness)), peak.most(last.Peak)
 		r.Ports = r.Ports.Add(last.Ports.Since(first.Ports))
-		busiest = busiest.most(last.PeakShare)
+		busiest, fullest = busiest.most(last.PeakShare), fullest.most(last.PeakSlowUp)
 		wire := last.Wire.since(first.Wire)
 		r.Links.Fleet = r.Links.Fleet.plus(wire.All)
 		for _, bytes := range wire.Slowest {
@@ -366,6 +366,7 @@ func (m *measurement) readMeters(r *Result) {
 		rate := float64(use.Kbps) * 1000 / 8
 		upRate := rate * float64(m.sites[0].Shape.UpRate()) / float64(m.sites[0].Shape.Kbps) // the first link is one of the slowest, and all of those have one ratio
 		use.MeanUp, use.MeanDown = float64(slowest.Up)/upRate/linkSeconds, float64(slowest.Down)/rate/linkSeconds
+		use.FullestUp, use.Fullest = int64(fullest.Share*rate*peakWindow.Seconds()), m.sites[fullest.Branch].Name
 		use.PeakUp, use.PeakDown = float64(peak.Up)/upRate/peakWindow.Seconds(), float64(peak.Down)/rate/peakWindow.Seconds()
 	}
 	if asked := len(r.Questions); asked > 0 {

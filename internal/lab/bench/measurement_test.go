@@ -175,6 +175,14 @@ func TestTheBusiestLinkNeedNotBeTheSlowest(t *testing.T) {
 	if all, late := m.peakShare(start), m.peakShare(start.Add(70*time.Second)); !near(all.Share, 0.3) || all.Branch != 1 || !near(late.Share, 0.1) {
 		t.Errorf("the peaks are %v, and %v at the end", all, late)
 	}
+	if slow := m.peakSlowUp(start); slow.Share != 0 {
+		t.Errorf("nothing went up the slow link, but its peak is %v", slow)
+	}
+	carried[0].Up += 5000
+	m.sample(start.Add(100 * time.Second))
+	if slow := m.peakSlowUp(start); !near(slow.Share, 0.25) || slow.Branch != 0 {
+		t.Errorf("the peak up the slow link is %v", slow)
+	}
 }
 
 func TestARefusalIsNotWaitedOut(t *testing.T) {

@@ -59,6 +59,7 @@ type meter struct {
 	all, slowest []int
 	carried      func(branch int) Bytes
 	sites        []launch.Site
+	slowestKbps  int
 
 	mu sync.Mutex
 	// samples are of the slowest links. Recent are of all, and go back only peakWindow.
@@ -70,6 +71,8 @@ type sample struct {
 	links []Bytes
 	// busiest is the link that was used most in the peakWindow up to it.
 	busiest LinkShare
+	// slowUp is the same among the ways up that are no faster than the slowest links, as a share of those links' rate.
+	slowUp LinkShare
 }
 
 // A LinkShare is the part of its real sustained rate that a branch's link carried, in its busier way.
@@ -86,9 +89,9 @@ func (l LinkShare) most(other LinkShare) LinkShare {
 }
 
 func newMeter(sites []launch.Site, here []int, carried func(branch int) Bytes) *meter {
-	m, kbps := &meter{all: here, carried: carried, sites: sites}, slowestKbps(sites)
+	m := &meter{all: here, carried: carried, sites: sites, slowestKbps: slowestKbps(sites)}
 	for _, b := range here {
-		if sites[b].Shape.Kbps == kbps {
+		if sites[b].Shape.Kbps == m.slowestKbps {
 			m.slowest = append(m.slowest, b)
 		}
 	}
@@ -129,6 +132,9 @@ func (m *meter) sample(now time.Time) {
 		if shape, d := m.sites[b].Shape, all.links[i].minus(m.recent[0].links[i]); shape.Kbps > 0 {
 			share := max(float64(d.Up)/float64(shape.UpRate()), float64(d.Down)/float64(shape.Kbps)) * 8 / 1000 / seconds
 			s.busiest = s.busiest.most(LinkShare{b, share})
+			if shape.UpRate() <= m.slowestKbps {
+				s.slowUp = s.slowUp.most(LinkShare{b, float64(d.Up) / float64(m.slowestKbps) * 8 / 1000 / seconds})
+			}
 		}
 	}
 	m.samples = append(m.samples, s)
@@ -138,12 +144,21 @@ func (m *meter) sample(now time.Time) {
 }
 
 // peakShare returns the most of any link's rate that was used, either way, in a peakWindow that ended since a time.
-func (m *meter) peakShare(since time.Time) (peak LinkShare) {
+func (m *meter) peakShare(since time.Time) LinkShare {
+	return m.highest(since, func(s sample) LinkShare { return s.busiest })
+}
+
+// peakSlowUp is peakShare for the samples' slowUp.
+func (m *meter) peakSlowUp(since time.Time) LinkShare {
+	return m.highest(since, func(s sample) LinkShare { return s.slowUp })
+}
+
+func (m *meter) highest(since time.Time, of func(sample) LinkShare) (peak LinkShare) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, s := range m.samples {
 		if !s.at.Before(since) {
-			peak = peak.most(s.busiest)
+			peak = peak.most(of(s))
 		}
 	}
 	return peak

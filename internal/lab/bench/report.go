@@ -83,6 +83,8 @@ type Result struct {
 	Classes []Class           `json:"classes"`
 	// LongWaits counts the questions whose Wait is over longWait.
 	LongWaits int `json:"long_waits"`
+	// Breakdown is nil if no question was answered.
+	Breakdown *Breakdown `json:"breakdown,omitempty"`
 	// Healthy is as in a Class, over all classes.
 	Healthy float64 `json:"healthy_included"`
 	// MostLeftOut is the branch that most answers left out while it was healthy, if any did.
@@ -151,6 +153,9 @@ type LinkUse struct {
 	// sustained rate: the real one without faults, whatever the roster says. Busiest describes that link.
 	PeakAny float64 `json:"peak_any"`
 	Busiest string  `json:"busiest,omitempty"`
+	// FullestUp is the most bytes that went up any link in 20 s, of those no faster upwards than Kbps. Fullest names its branch.
+	FullestUp int64  `json:"fullest_up"`
+	Fullest   string `json:"fullest,omitempty"`
 	// PerQuestion is one such link's bytes, both ways, over the number of questions.
 	PerQuestion int64 `json:"bytes_per_question"`
 	Fleet       Bytes `json:"fleet_bytes"`

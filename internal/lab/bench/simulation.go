@@ -303,10 +303,11 @@ func (s *simulatedFleet) read(_ context.Context, period time.Duration) []Reading
 	m.TracesUp, m.TracesDown = s.fleet.Traces()
 	s.measured, s.done, s.lastRead = Simulated{}, done, time.Now()
 	r := Reading{
-		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)), PeakShare: s.meter.peakShare(s.now().Add(-period)),
+		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)),
 		Simulated: &m, Conditions: s.conditions, Outages: slices.Clone(s.outages),
 		Feed: workload.FeedCounts{Live: int64(s.traffic.Rate * float64(len(s.sites)) * s.now().Sub(sim.Midnight()).Seconds())},
 	}
+	r.PeakShare, r.PeakSlowUp = s.meter.peakShare(s.now().Add(-period)), s.meter.peakSlowUp(s.now().Add(-period))
 	r.Ports.Up, r.Ports.Down = s.fleet.Ports()
 	if err := s.fleet.Err(); err != nil {
 		r.Troubles = []string{err.Error()}

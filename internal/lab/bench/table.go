@@ -71,6 +71,9 @@ func (r Result) print(w io.Writer) {
 	}
 	r.printIncomplete(w)
 	r.printSlowest(w)
+	if r.Breakdown != nil {
+		r.Breakdown.print(w)
+	}
 	if a := r.All; a.Questions > 0 {
 		fmt.Fprintf(w, "Of %d questions, %d had a useful answer (%.2f a second), %d were refused and %d failed.\n",
 			a.Questions, a.Useful, a.UsefulPerSecond, a.Refused, a.Failed)
@@ -102,6 +105,7 @@ func (r Result) print(w io.Writer) {
 		fmt.Fprintf(w, "%d Kb/s links: up %s, down %s", l.Kbps, percent(l.MeanUp), percent(l.MeanDown))
 		if r.Seconds >= peakWindow.Seconds() {
 			fmt.Fprintf(w, "; the busiest 20 s: up %s, down %s, and of any link %s (%s)", percent(l.PeakUp), percent(l.PeakDown), percent(l.PeakAny), l.Busiest)
+			fmt.Fprintf(w, "; at most %s up a slow link (%s)", size(l.FullestUp), l.Fullest)
 		}
 		if l.PerQuestion > 0 {
 			fmt.Fprintf(w, "; %s a question, all traffic included", size(l.PerQuestion))
@@ -149,7 +153,7 @@ func (r Result) printSlowest(w io.Writer) {
 	shown := map[string]bool{}
 	for i, q := range questions {
 		if i == 0 {
-			fmt.Fprintln(w, "The slowest, and then that of each other class. A round's bytes are those of a mean branch, down/up:")
+			fmt.Fprintln(w, "The slowest, and then that of each other class. A round's bytes are those of a mean branch, down/up, before its last branch and what held that up:")
 		}
 		if i < slowestShown || !shown[q.Class] {
 			fmt.Fprintf(w, "  %s: %s\n", q.Class, q.describe())
@@ -239,7 +243,8 @@ func (r Record) describe() string {
 		parts = append(parts, fmt.Sprintf("queue %.2f s", r.Took-rest))
 		for _, round := range r.Explain.Rounds {
 			asked := int64(max(1, round.Asked))
-			parts = append(parts, fmt.Sprintf("%s %.2f s (%s, %d/%d B)", round.Purpose, round.Seconds, round.WaitedFor, round.BytesSent/asked, round.BytesReceived/asked))
+			parts = append(parts, fmt.Sprintf("%s %.2f s (%d/%d B; %s: %s)",
+				round.Purpose, round.Seconds, round.BytesSent/asked, round.BytesReceived/asked, round.WaitedFor, whyLate(round)))
 			rest -= round.Seconds
 		}
 		if rest >= 0.05 {

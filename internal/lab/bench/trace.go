@@ -55,7 +55,7 @@ func kilobytes(bytes int64, links int) string {
 	return ""
 }
 
-// largestFirst returns the names of some numbers of bytes.
-func largestFirst(bytes map[string]int64) []string {
-	return slices.SortedFunc(maps.Keys(bytes), func(a, b string) int { return cmp.Or(cmp.Compare(bytes[b], bytes[a]), cmp.Compare(a, b)) })
+// largestFirst returns the names of some counts.
+func largestFirst[N int | int64](counts map[string]N) []string {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
 }

@@ -254,10 +254,11 @@ func (c *call) deliver() {
 			process.backlogs[pin].add(process.fleet.now, part.Reply)
 		}
 	}
-	if parts[0].Reply == nil || !parts[0].Reply.More {
+	last := parts[0].Reply == nil || !parts[0].Reply.More
+	process.scheduler.Replied(process.fleet.time(), c.Call, parts)
+	if last {
 		c.end()
 	}
-	process.scheduler.Replied(process.fleet.time(), c.Call, parts)
 	process.nudge()
 }
 

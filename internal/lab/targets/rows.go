@@ -15,7 +15,7 @@ import (
 type fleet struct {
 	name string
 	// change makes the fleet out of the reference one.
-	change func(*bench.Setup, Config)
+	change func(*bench.Config, Config)
 	rows   []row
 }
 
@@ -46,7 +46,7 @@ const fourDashboards = "dashboards=4,panels=16,poll=30s,rushes=0s"
 // fleets has every target. In the reference fleet, ordinary comes first because it must find the coordinator cold,
 // and overload last because it leaves thousands of views behind. By the time of panels, a quarter hour's window holds only live traffic.
 var fleets = []fleet{
-	{"reference", func(*bench.Setup, Config) {}, []row{
+	{"reference", func(*bench.Config, Config) {}, []row{
 		{"ordinary", "ordinary traffic, 400 operators", load("operators=400,rushes=0s,for=%v", 11*time.Minute), judgeOrdinary},
 		{"rush", "the same, with a rush every two minutes", load("operators=400,rushes=%v,for=%v", 2*time.Minute, 4*time.Minute), judgeRush},
 		{"panels", "four dashboards of 16 panels, polled every 30 s, beside 40 operators", load(fourDashboards+",for=%v", 9*time.Minute), judgePanels},
@@ -58,21 +58,21 @@ var fleets = []fleet{
 	}},
 	hardFleet("compound"),
 	hardFleet("scattered"),
-	{logsRow, func(s *bench.Setup, c Config) { s.Traffic.Data = c.Traffic.Data }, []row{
+	{logsRow, func(s *bench.Config, c Config) { s.Traffic.Data = c.Traffic.Data }, []row{
 		{logsRow, "the real counts in --data, 40 operators", load("rushes=0s,for=%v", 10*time.Minute), judgeHard},
 	}},
-	{"large", func(s *bench.Setup, c Config) {
+	{"large", func(s *bench.Config, c Config) {
 		s.Fleet.Branches, s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = c.Large, 10_000, 10, 5*time.Second
 	}, []row{
 		{"large", "10,000 branches of 10,000 counters, 40 operators, and a restart of the coordinator",
 			load("rushes=0s,revive-coordinator=5s,kill-coordinator=%v,for=%v", 5*time.Minute, 10*time.Minute), judgeLarge},
 	}},
-	{dayRow, func(s *bench.Setup, _ Config) {
+	{dayRow, func(s *bench.Config, _ Config) {
 		s.Fleet.Branches, s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = 12, 10_000, 10, 5*time.Second
 	}, []row{
 		{dayRow, "the four dashboards for 24 hours, on 12 simulated branches", load(fourDashboards+",for=%v", 24*time.Hour), judgeDay},
 	}},
-	{fullFleet, func(s *bench.Setup, c Config) {
+	{fullFleet, func(s *bench.Config, c Config) {
 		// About one key in a hundred has had no request in a day, and so has no counter.
 		s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = int(5_100_000*c.FullScale), 3000*c.FullScale, time.Second
 		// Hosts load at different speeds, so an edge within the load would leave each branch another part of it.
@@ -89,6 +89,11 @@ var fleets = []fleet{
 		{"full-cores", "all branches up, and one rush, on coordinators of 8 cores; without full-restart it measures their restart too",
 			load(fullStaff+",cores=8,rushes=24h,rush-at=%v,for=%v", time.Minute, 2*time.Minute), judgeFull},
 	}},
+	standInFleet("", "one rush at a coordinator of 4 cores and 8 GB, on stand-ins; the row's fleet is its own", "", judgeStandIns, nil),
+	standInFleet("-away", "the same with 1% of the branches away", ",faults=0.005,dead=0.005", judgeStandInsAway, nil),
+	standInFleet("-kill", "the same with two coordinators, of which the first is killed in the rush", ",kill-coordinator=55s", judgeStandInsKill,
+		func(c *bench.Config) { c.Fleet.Coordinators, c.Settle = 2, 30*time.Second }),
+	standInFleet("-large", "the same with four times the branches, and a coordinator of 10 cores and 20 GB", "", judgeStandInsLarge, enlarge),
 }
 
 // crash has its kills half way through a rush.
@@ -99,7 +104,7 @@ func crash(scale func(time.Duration) time.Duration) string {
 }
 
 func hardFleet(shape string) fleet {
-	return fleet{shape, func(s *bench.Setup, _ Config) { s.Traffic.Shape = shape }, []row{
+	return fleet{shape, func(s *bench.Config, _ Config) { s.Traffic.Shape = shape }, []row{
 		{shape, "hard traffic of that shape, 40 operators", load("rushes=0s,for=%v", 10*time.Minute), judgeHard},
 	}}
 }
@@ -119,7 +124,7 @@ func Help() string {
 	var help strings.Builder
 	for _, f := range fleets {
 		for _, r := range f.rows {
-			fmt.Fprintf(&help, "  %-12s %s\n", r.name, r.about)
+			fmt.Fprintf(&help, "  %-15s %s\n", r.name, r.about)
 		}
 	}
 	return help.String()
@@ -180,13 +185,13 @@ func judgeFaults(results []bench.Result) []figure {
 }
 
 // allWaits has the target that matters most.
-func allWaits(r bench.Result) []figure {
+func allWaits(r bench.Result, p99 float64) []figure {
 	var waits []operators.Figure
 	for _, q := range r.Questions {
 		waits = append(waits, q.Wait)
 	}
 	what := fmt.Sprintf("all questions (median %s): p99 of %s, s", number(float64(r.All.P50)), count(r.All))
-	return []figure{measure(what, float64(operators.Quantile(waits, .99))).from(len(waits)).atMost(2.5), measure("refused", float64(r.All.Refused)).atMost(0)}
+	return []figure{measure(what, float64(operators.Quantile(waits, .99))).from(len(waits)).atMost(p99), measure("refused", float64(r.All.Refused)).atMost(0)}
 }
 
 // smallWaits are those of small questions, with the target for familiar ones.
@@ -211,18 +216,18 @@ func healthy(r bench.Result) figure {
 
 func judgeFull(results []bench.Result) []figure {
 	r := results[0]
-	return slices.Concat(allWaits(r), []figure{exact(r.All)}, smallWaits(r, 1), fullCosts(r))
+	return slices.Concat(allWaits(r, 2.5), []figure{exact(r.All)}, smallWaits(r, 1), fullCosts(r))
 }
 
 func judgeFullFaults(results []bench.Result) []figure {
 	r := results[0]
-	return slices.Concat(allWaits(r), smallWaits(r, 1.4), []figure{healthy(r)}, certainSmall(r), fullCosts(r))
+	return slices.Concat(allWaits(r, 2.5), smallWaits(r, 1.4), []figure{healthy(r)}, certainSmall(r), fullCosts(r))
 }
 
 // judgeFullCrash has no targets but that the fault happened, and for the links and the memory.
 func judgeFullCrash(results []bench.Result) []figure {
 	r := results[0]
-	figures := withoutTargets(append(allWaits(r), healthy(r),
+	figures := withoutTargets(append(allWaits(r, 2.5), healthy(r),
 		worst(r, "around the kill", func(class string) bool { return strings.HasSuffix(class, bench.InRestart) }),
 		measure("from the coordinator's death to the last slow familiar question, s", *r.Recovery)))
 	if r.Simulated == nil {
@@ -233,7 +238,7 @@ func judgeFullCrash(results []bench.Result) []figure {
 
 // judgeFullRestart has no targets but for the links and the memory.
 func judgeFullRestart(results []bench.Result) []figure {
-	return append(withoutTargets(allWaits(results[0])), fullCosts(results[0])...)
+	return append(withoutTargets(allWaits(results[0], 2.5)), fullCosts(results[0])...)
 }
 
 func withoutTargets(figures []figure) []figure {

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -89,16 +90,18 @@ func (c Config) obstacle(row string) error {
 		return errors.New("the row logs needs --data")
 	case row == dayRow && c.Simulation == nil:
 		return errors.New("the row day needs --simulate")
+	case strings.HasPrefix(row, standIns) && (c.Hosts > 0 || c.Simulation != nil):
+		return errors.New("the rows on stand-ins are for real coordinators on one host: leave out --hosts and --simulate")
 	}
 	return nil
 }
 
-// chosen reports whether a row is to run. The rows at full size run only by name.
+// chosen reports whether a row is to run. The rows at full size and on stand-ins run only by name.
 func (c Config) chosen(f fleet, r row) bool {
 	if len(c.Rows) > 0 {
 		return slices.Contains(c.Rows, r.name)
 	}
-	return f.name != fullFleet && c.obstacle(r.name) == nil
+	return f.name != fullFleet && !strings.HasPrefix(f.name, standIns) && c.obstacle(r.name) == nil
 }
 
 // A run is a fleet with its chosen rows, and this host's part in it.
@@ -127,7 +130,7 @@ func (c Config) runs() (runs []run, err error) {
 		}
 		r := run{fleet: f, config: c.configFor(f)}
 		r.config.Traffic.Data = ""
-		f.change(&r.config.Setup, c)
+		f.change(&r.config, c)
 		for _, row := range f.rows {
 			phase, err := bench.ParsePhase(row.phase(scale))
 			if err != nil {

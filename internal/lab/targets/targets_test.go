@@ -107,11 +107,32 @@ func TestHostsDivideEachFleet(t *testing.T) {
 	}
 }
 
+func TestTheRowsOnStandInsRunOnlyByNameAndEachOnItsOwnFleet(t *testing.T) {
+	t.Parallel()
+	c := smallConfig(io.Discard)
+	if runs, err := c.runs(); err != nil || slices.ContainsFunc(runs, func(r run) bool { return r.config.Traffic.Models > 0 }) {
+		t.Errorf("by default the runs are %+v, with error %v", runs, err)
+	}
+	c.Fleet.Branches, c.Fleet.CoordinatorArgs = 48, []string{"--memory=1000"}
+	c.Rows = []string{standIns, standIns + "-away", standIns + "-kill", standIns + "-large"}
+	runs, err := c.runs()
+	var got []string
+	for _, r := range runs {
+		spec := r.config.Fleet
+		got = append(got, fmt.Sprint(spec.Branches, max(spec.Coordinators, 1), spec.Cores, spec.CoordinatorArgs[len(spec.CoordinatorArgs)-1:]))
+	}
+	want := []string{"48 1 4 [--memory=1000]", "48 1 4 [--memory=1000]", "48 2 4 [--memory=1000]", "192 1 10 [--memory=1000]"}
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q and error %v, want %q", got, err, want)
+	}
+}
+
 func TestBadConfigs(t *testing.T) {
 	for want, change := range map[string]func(*Config){
 		"no row":           func(c *Config) { c.Rows = []string{"fast"} },
 		"needs --data":     func(c *Config) { c.Rows = []string{logsRow} },
 		"needs --simulate": func(c *Config) { c.Rows = []string{dayRow} },
+		"on one host":      func(c *Config) { c.Rows, c.Simulation = []string{standIns}, &bench.Simulation{} },
 		"needs --pki":      func(c *Config) { c.Hosts = 2 },
 		"--this-host":      func(c *Config) { c.ThisHost = 1 },
 		"--length":         func(c *Config) { c.Length = 0 },

@@ -1278,6 +1278,22 @@ components:
               start_seconds: {type: number}
               seconds: {type: number}
               waited_for: {type: string, description: The branch whose reply or deadline ended the round.}
+              half_seconds: {type: number, description: Until half of the branches had answered or been given up.}
+              ninety_seconds: {type: number, description: Until nine tenths had.}
+              ninetieth: {$ref: "#/components/schemas/CallTimes"}
+              last: {$ref: "#/components/schemas/CallTimes"}
+
+    CallTimes:
+      type: object
+      description: Divides the time from a round's start until one branch's reply. Absent if that branch was given up, or sent pages.
+      properties:
+        held_seconds: {type: number, description: "The wait for the coordinator's port, or for others to share the call."}
+        share_seconds: {type: number, description: The wait for room in the share of the link.}
+        round_trip_seconds: {type: number}
+        sending_seconds: {type: number, description: The rest of the time on the link.}
+        repaired: {type: boolean, description: A packet was sent again.}
+        branch_seconds: {type: number}
+        coordinator_seconds: {type: number, description: Starting the call and reading the reply.}
 
     Progress:
       type: object
