@@ -5,24 +5,26 @@ import (
 	"time"
 )
 
-// A test sends faster than the link is believed to go, for about half a second. Messages that are ready go in it, and
-// padding fills the rest. It is judged when all of it has arrived or been lost, and the share then pays for what has arrived.
+// A test sends faster than the link is believed to go, for about half a second. Messages that are
+// ready go in it, and padding fills the rest. It is judged when all of it has arrived or been lost
+// (ratetest_result.go), and the share then pays for what has arrived.
 //
-// A long test finds a link's usual rate. It is more than any bucket can hide, so either the link falls behind and
-// shows its rate, or what arrives beyond a bucketful proves one. It goes so fast that a slow link drops most of it,
-// and pays for little more than its bucket. Only a branch makes one, and the way down is taken to be no faster.
+// A long test finds a link's usual rate. It begins with a burst that empties any bucket, and goes
+// on at twice the roster's rate. A slow link drops most of it, and pays for little more than its
+// bucket. Only a branch makes one, and the way down is taken to be no faster.
 //
-// A host that stalls bunches packets: a sender lets the link's bucket fill, and a receiver times many at once. So a
-// test's times are taken by both hosts' clocks, and the longer counts. A stall can then make a result too low, but not too high.
-//
-// A short test only asks whether the link still has its usual rate: after a fall, or if that has been assumed.
-// One also follows a first long test that found far less than the roster, and asks whether a passing fault spoilt that.
+// A short test only asks whether the link still has its usual rate: after a fall, or if that has
+// been assumed. One also follows a first long test that found far less than the roster, and asks
+// whether a passing fault spoilt that.
 const (
 	testTime = 500 * time.Millisecond
 	// Its packets have testPadding. A policer's bucket may hold only 1,500 bytes, and would overflow while it saved up for full ones.
 	testPadding = 880
 	// largestBucket is how many bytes a link may pass at any speed.
 	largestBucket = 64 << 10
+	// A long test's burst fills a slow link's queue too. The rest goes longGain times as fast as the
+	// roster's rate, and at leastLongPace or more, so that a slow link never waits long for a packet.
+	longTestBurst, longGain, leastLongPace = largestBucket * 3 / 2, 2, 8 * slowestRate
 	// No test tries to prove more than fastestTest. A link that has as much is taken to have the roster's rate.
 	fastestTest = 4000 * BytesPerKbit
 	// No test takes more than testPart of what the share allows in a window, at the roster's rate.
@@ -35,12 +37,15 @@ const (
 	// retryAfter if the last showed nothing. It waits until each connection could send retestRoom of its allowance at once.
 	retestAfter, retryAfter, retestRoom = time.Hour, time.Minute, 0.6
 	// A short test checks the first long one after retryAfter, unless it would need over longestCheck of the link to outlast its bucket.
-	longestCheck = time.Second
+	// So much fits in what the quotas leave of a window.
+	longestCheck = 500 * time.Millisecond
 
 	// A short test is shortTest of the present rate, sent shortGain times as fast.
 	shortTest, shortGain = 250 * time.Millisecond, 4
 	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began, up to mostWait. If not, the waits double.
 	leastWait, mostWait, waitPart = 3 * time.Second, time.Minute, 20
+	// It waits at most roomWait for room in the share.
+	roomWait = 7 * time.Second
 )
 
 // A test is one that is under way.
@@ -49,42 +54,43 @@ type test struct {
 	long, check bool
 	// cut means that the share had no room for all of it, so that a bucket may hide it.
 	cut bool
-	// It has size bytes, which leave at pace from the time that it began. The round trip was rtt then.
-	size       int
-	pace       float64
-	began, rtt time.Duration
+	// It has size bytes, which leave at pace from the time that it began, but for a faster burst
+	// at its start. The round trip was rtt then.
+	size, burst int
+	pace        float64
+	began, rtt  time.Duration
 	// So many bytes have been sent. Of those, so many have met their fate, and have arrived.
 	sent, settled, arrived int
 
 	// The acknowledgements have timed its packets up to latest. timed is of all since the first that they timed.
 	latest milestone
 	timed  sample
+	// longest is the most that one sample of those took.
+	longest time.Duration
 	// The link had passed the latest packet so long after the test began. That is worked out from when the packets left,
 	// which is too early if the receiver timed them all late, and from when they were acknowledged.
 	sinceLeft, sinceAcked time.Duration
 
 	lag lag
-	// lead is the sample just before the lag's own, and leadLeft is when it began at the sender. A stall
-	// that bunches the lag's first packets is in it. bunched means that some of the lag's packets came at the test's pace or faster.
-	lead     sample
-	leadLeft time.Duration
-	bunched  bool
 
-	// fates has the packets that are settled, in the order in which they left. overtaken means that one came after a later one.
-	fates     []fate
-	overtaken bool
+	// fates has the packets that are settled, in the order in which they left.
+	fates []testFate
 }
 
-// A milestone is how far a test had come with some packet. That left so long after the test began, and arrived at a time on the receiver's clock.
-type milestone struct {
-	settled, arrived int
-	left             time.Duration
-	clock            uint16
+// newLongTest returns a long test that is to prove some rate.
+func newLongTest(rate float64) test {
+	t := test{long: true, burst: longTestBurst, pace: max(longGain*min(rate, fastestTest), leastLongPace)}
+	t.size = t.burst + int(t.pace*(testTime-t.due(t.burst)).Seconds())
+	return t
 }
 
-// longTestSize returns the bytes of a long test that is to prove some rate.
-func longTestSize(rate float64) int {
-	return largestBucket*3/2 + int(min(rate, fastestTest)*testTime.Seconds())
+// longTestSize returns the bytes of that test.
+func longTestSize(rate float64) int { return newLongTest(rate).size }
+
+// due returns how long after the test began so many of its bytes are to have left.
+func (t *test) due(bytes int) time.Duration {
+	burst := min(bytes, t.burst)
+	return airtime(burst, t.pace+fastestTest) + airtime(bytes-burst, t.pace)
 }
 
 // nextAt returns when the test's next packet is due. One that is late does not put off the others.
@@ -92,73 +98,7 @@ func (t *test) nextAt() time.Duration {
 	if t.sent >= t.size {
 		return Never
 	}
-	return t.began + airtime(t.sent, t.pace)
-}
-
-// time takes the times at which the newest of the packets that are settled left, arrived, and could have been acknowledged at the earliest.
-func (t *test) time(sentAt time.Duration, clock uint16, ackedAt time.Duration) {
-	from, to, acked := t.latest, milestone{t.settled, t.arrived, sentAt - t.began, clock}, ackedAt-t.began-t.rtt
-	t.latest = to
-	if from.arrived == 0 {
-		t.sinceLeft, t.sinceAcked = to.left, acked
-		return
-	}
-	idle := max(to.left-from.left-airtime(to.settled-from.settled, t.pace), 0)
-	s := sample{to.arrived - from.arrived, time.Duration(to.clock-from.clock) * timeUnit, idle}
-	t.timed = t.timed.plus(s)
-	t.sinceLeft, t.sinceAcked = max(t.sinceLeft+s.took, to.left), min(t.sinceAcked+s.took, acked)
-	t.lag.add(s, t.pace)
-	t.bunched = t.bunched || s.shortfall(t.pace) <= 0
-	if t.lag.bytes == 0 {
-		t.lead, t.leadLeft, t.bunched = s, from.left, false
-	}
-}
-
-// cameLate takes a packet that had been taken for lost.
-func (t *test) cameLate(late fate) {
-	t.arrived, t.overtaken = t.arrived+late.wire, true
-	if i := slices.IndexFunc(t.fates, func(f fate) bool { return f.number == late.number }); i >= 0 {
-		t.fates[i].arrived = true
-	}
-}
-
-// admitted returns what the link has let in of the test's second half, from the first packet that it dropped there. Its bucket was
-// then empty, and its queue full. That is timed by the sender alone, so jitter cannot change it.
-func (t *test) admitted() (s sample) {
-	if first := slices.IndexFunc(t.fates, func(f fate) bool { return !f.arrived && f.at >= t.began+testTime/2 }); first >= 0 {
-		for _, f := range t.fates[first:] {
-			s.bytes, s.took = s.bytes+f.wire*bit(f.arrived), f.at-t.fates[first].at
-		}
-	}
-	return s
-}
-
-// shown returns the rate that the test has shown, or 0. That is what the link has delivered beyond
-// a bucketful, or since it fell behind. It is never above the average of all packets, or of those since the lead.
-func (t *test) shown() float64 {
-	all := sample{bytes: t.latest.arrived, took: max(t.sinceLeft, t.sinceAcked)}
-	rate := sample{bytes: all.bytes - largestBucket, took: all.took}.rate()
-	if rate < keptUp*slowestRate {
-		rate = 0 // so little beyond a bucketful proves no rate
-	}
-	if t.lag.bytes > 0 {
-		// A bucket that was empty may still have held nearly a packet, which a bunch draws out.
-		wide := sample{bytes: t.lead.bytes + t.lag.bytes - testPadding*bit(t.bunched), took: max(t.lead.took+t.lag.took, t.latest.left-t.leadLeft)}
-		most := min(all.rate(), wide.rate())
-		if s := t.admitted(); t.overtaken && s.took > testTime/4 {
-			most = min(most, s.rate())
-		}
-		if t.lag.bytes < 2*testPadding {
-			most = min(most, slowestRate) // one packet that a policer let through proves no more than is assumed
-		}
-		rate = max(rate, min(t.lag.rate(), most))
-	}
-	return rate
-}
-
-// hidden returns how many bytes the link has delivered beyond what some rate explains, which is about its bucket.
-func (t *test) hidden(rate float64) int {
-	return max(t.latest.arrived-int(rate/headroom*max(t.sinceLeft, t.sinceAcked).Seconds()), 0)
+	return t.began + t.due(t.sent)
 }
 
 // shortTestSize returns the bytes of a short test, on a link that has some rate and no bucket.
@@ -220,7 +160,7 @@ func (w *way) isQuiet(now time.Duration) bool {
 	return now-w.longTestAt >= retestAfter || !slices.ContainsFunc(w.ends, func(e *End) bool { return now-e.askedAt < askingLasts })
 }
 
-// startTest begins a test if one is due. All that are not first or booked wait for room in the share, a short one for at most half a window.
+// startTest begins a test if one is due. All that are not first or booked wait for room in the share.
 func (e *End) startTest(now time.Duration) {
 	w := e.way
 	if now < min(w.shortTestAt, w.longTestAt) || w.tester != nil || e.congested {
@@ -231,16 +171,15 @@ func (e *End) startTest(now time.Duration) {
 		own, _ := payer.account.room(now, quotas[briefQuota])
 		room = min(room, own)
 	}
-	t := test{began: now, rtt: e.path.rtt()}
+	var t test
 	switch {
 	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
-		t.long, t.size = true, longTestSize(w.roster)
-		t.pace = float64(t.size) / testTime.Seconds()
+		t = newLongTest(w.roster)
 	case now < w.shortTestAt:
 		return
 	case !w.tested:
 		t.size, t.pace = int(testTime.Seconds()*w.usual), w.usual
-	case room <= 0 && now < w.shortTestAt+ShareWindow/2: // at a few Kb/s, signals may take all the room for good
+	case room <= 0 && now < w.shortTestAt+roomWait: // at a few Kb/s, signals may take all the room for good
 		return
 	case w.rate >= w.usual && w.checkSize > 0:
 		t.check, t.size, t.pace = true, w.checkSize, shortGain*w.usual
@@ -250,13 +189,9 @@ func (e *End) startTest(now time.Duration) {
 	if most := max(int(testPart*e.share*w.roster*ShareWindow.Seconds()), 2*maxWire); t.size > most {
 		t.size, t.cut = most, true
 	}
+	t.began, t.rtt = now, e.path.rtt()
 	w.tester, e.test = e, t
-	w.pacer.spend(now, t.size, t.pace)
-}
-
-// passed reports whether most of the test has arrived, as fast as it left. What the first acknowledgement covers cannot be timed.
-func (t *test) passed() bool {
-	return t.arrived > t.size/2 && t.timed.bytes > t.size/3 && t.timed.shortfall(t.pace) < maxWire
+	w.pacer.spend(now, t.size, float64(t.size)/t.due(t.size).Seconds())
 }
 
 // endTest takes the rate that a test has shown, and pays for the test.
@@ -281,9 +216,9 @@ func (e *End) endTest(now time.Duration) {
 	w.charge(now, t.arrived)
 	w.tester, e.test, e.lag = nil, test{}, lag{}
 	switch {
-	case t.long && shown == 0 && t.arrived < largestBucket/8:
+	case t.long && shown == 0:
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
-		w.books = first && w.longTestAt != Never
+		w.books = first && w.longTestAt != Never && t.arrived < largestBucket/8
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
 		size := t.hidden(w.usual)*3/2 + shortTestSize(w.usual)
@@ -296,6 +231,9 @@ func (e *End) endTest(now time.Duration) {
 		}
 	}
 	w.planShortTest(now)
+	if first && w.rate < w.usual {
+		w.shortTestAt = now + leastWait // a busy host is likelier than so slow a link
+	}
 }
 
 // measured makes a test's result the usual rate. A result near the roster's rate, or a little above slowestRate, is rounded to that.

@@ -197,8 +197,7 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 			offered = offered.plus(sample{delivered, airtime(s.wire, pace), 0})
 		}
 		if s.tested {
-			e.test.settled, e.test.arrived = e.test.settled+s.wire, e.test.arrived+delivered
-			e.test.fates = append(e.test.fates, fate{number: s.number, wire: s.wire, at: s.at, arrived: arrived})
+			e.test.settle(s, a)
 		}
 		e.noteLosses(now, a, !arrived)
 		if !arrived {

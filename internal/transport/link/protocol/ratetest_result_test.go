@@ -1,0 +1,64 @@
+package protocol
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/launch"
+	"github.com/fernway/treetop/internal/lab/netmodel"
+)
+
+// A fleet that starts all at once keeps its hosts busy just while its links are tested.
+// With -v, this prints how near the results are.
+func TestEveryReferenceLinkIsRatedWellByBusyHosts(t *testing.T) {
+	t.Parallel()
+	spec := launch.Spec{Branches: *referenceLinks, Coordinators: 1, Seed: *referenceSeed, Loss: launch.ReferenceLoss}
+	const lasts = 10 * time.Second
+	for name, run := range map[string]func(*rig, *rand.Rand){
+		"idle hosts":       func(r *rig, _ *rand.Rand) { r.run(lasts) },
+		"hosts that stall": func(r *rig, random *rand.Rand) { r.runBusy(lasts, 100*time.Millisecond, random) },
+		"a coordinator that catches up": func(r *rig, random *rand.Rand) {
+			// Its backlog of half a second shrinks from some moment on, so packets seem to come faster.
+			from := r.shape.RTT/2 + time.Duration(random.Int64N(int64(testTime)))
+			r.detour = func() time.Duration { return max(500*time.Millisecond-max(r.now-from, 0)/2, 0) }
+			r.run(lasts)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var ratios []float64
+			for i, site := range must(spec.Sites()) {
+				r := newRig(t, site.Shape, site.NominalKbps, 1)
+				run(r, rand.New(rand.NewPCG(*referenceSeed, uint64(i))))
+				kbps := r.site.up.rate / BytesPerKbit
+				if kbps > 1.03*float64(site.Shape.UpRate()) || r.site.up.rate < slowestRate {
+					t.Errorf("%s, with %d Kb/s in the roster, is rated at %.0f", site.Shape.Describe(), site.NominalKbps, kbps)
+				}
+				ratios = append(ratios, kbps/float64(min(site.Shape.UpRate(), site.NominalKbps)))
+			}
+			slices.Sort(ratios)
+			at := func(part float64) float64 { return ratios[int(part*float64(len(ratios)-1))] }
+			t.Logf("believed over real: least %.2f, 1%% %.2f, 10%% %.2f, median %.2f, most %.2f", at(0), at(0.01), at(0.1), at(0.5), at(1))
+			if at(0.01) < 0.7 || at(0.1) < 0.9 {
+				t.Error("too many links are rated too low")
+			}
+		})
+	}
+}
+
+// Such a link drops nothing, so its rate can only be told from how long its queue takes to drain.
+func TestALinkWithAVeryLongQueueIsRated(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []int{256, 512, 2000} {
+		for _, bucket := range []int{0, largestBucket} {
+			shape := netmodel.Shape{Kbps: kbps, RTT: 400 * time.Millisecond, Bucket: bucket, Queue: 10 * time.Second}
+			r := newRig(t, shape, kbps, 1)
+			r.run(15 * time.Second)
+			if got := r.site.up.rate / BytesPerKbit; got < 0.7*float64(kbps) {
+				t.Errorf("%s is rated at %.0f Kb/s", shape.Describe(), got)
+			}
+		}
+	}
+}
