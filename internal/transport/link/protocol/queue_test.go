@@ -28,7 +28,8 @@ func TestALinkNearItsAllowanceSlowsGently(t *testing.T) {
 	}{
 		{4000, time.Second, 1300 * time.Millisecond},
 		{10_000, 1100 * time.Millisecond, 2500 * time.Millisecond},
-		{14_000, 1500 * time.Millisecond, 8 * time.Second},
+		{12_000, 1100 * time.Millisecond, 6 * time.Second},
+		{16_000, 1500 * time.Millisecond, 12 * time.Second}, // more than the allowance
 	} {
 		r := worstLink(t, 2400)
 		var small, large []*Call

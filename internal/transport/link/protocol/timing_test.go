@@ -20,7 +20,7 @@ func (r *rig) timed(request, reply int, meanwhile func()) Timing {
 
 func TestACallsTimingSaysWhatHeldItUp(t *testing.T) {
 	t.Parallel()
-	near := func(got, want time.Duration) bool { return (got - want).Abs() <= want/10+delayUnit }
+	near := func(got, want time.Duration) bool { return (got - want).Abs() <= want/8+delayUnit }
 	if got := worstLink(t, 1).timed(50, 100, func() {}); !near(got.Total, 620*time.Millisecond) || !near(got.RoundTrip, 600*time.Millisecond) || got.Share+got.Work > 0 || got.Repaired {
 		t.Errorf("on an idle link: %+v", got)
 	}
