@@ -73,8 +73,9 @@ type test struct {
 
 	lag lag
 
-	// fates has the packets that are settled, in the order in which they left.
-	fates []testFate
+	// fates has the packets that are settled, in the order in which they left. overtaken means that one came after a later one.
+	fates     []testFate
+	overtaken bool
 }
 
 // newLongTest returns a long test that is to prove some rate.
@@ -116,6 +117,9 @@ func (w *way) planShortTest(now time.Duration) {
 		w.shortTestAt = Never
 	case w.holdsUp():
 		w.shortTestAt = now + min(max(leastWait, (now-w.fallsSince)/waitPart), mostWait)
+	case now == w.fallsSince && (w.before == 0 || w.rate < w.usual/2):
+		// A low result, or one deep fall, is more often the doing of a host that stalled.
+		w.shortTestAt = now + leastWait
 	default:
 		w.shortTestAt = now + max(ShareWindow, now-w.fallsSince)
 	}
@@ -225,15 +229,11 @@ func (e *End) endTest(now time.Duration) {
 		w.checkSize = size * bit(first && w.roster >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
 	case t.check:
 		w.checkSize = 0
-		// A policer passes a bucketful on time and drops the rest, which no acknowledgement times.
-		if t.passed() && t.sent-t.arrived <= maxWire {
+		if t.outran(w.usual) {
 			w.longTestAt, w.books = now+ShareWindow, true
 		}
 	}
 	w.planShortTest(now)
-	if first && w.rate < w.usual {
-		w.shortTestAt = now + leastWait // a busy host is likelier than so slow a link
-	}
 }
 
 // measured makes a test's result the usual rate. A result near the roster's rate, or a little above slowestRate, is rounded to that.

@@ -19,23 +19,38 @@ func (r *rig) runBusy(d, longestStall time.Duration, random *rand.Rand) {
 }
 
 // Each of these links once held a whole fleet's rush up, by keeping room for a second long test.
-func TestBusyHostsDoNotMakeAPolicedLinkTestItselfAgain(t *testing.T) {
+func TestBusyHostsDoNotMakeALinkTestItselfAgain(t *testing.T) {
 	t.Parallel()
 	for roster, shape := range map[int]netmodel.Shape{
-		1746: {Kbps: 1746, UpKbps: 411, Bucket: 16147},
-		1452: {Kbps: 341, Bucket: 16157},
-		215:  {Kbps: 215, UpKbps: 128, Bucket: 60350},
+		1746: {Kbps: 1746, UpKbps: 411, Bucket: 16147, Policed: true},
+		1452: {Kbps: 341, Bucket: 16157, Policed: true},
+		215:  {Kbps: 215, UpKbps: 128, Bucket: 60350, Policed: true},
+		1005: {Kbps: 145},
 	} {
-		shape.Policed, shape.RTT = true, 370*time.Millisecond
+		shape.RTT = 370 * time.Millisecond
 		for seed := range uint64(50) {
 			r, random := newRig(t, shape, roster, 1), rand.New(rand.NewPCG(seed, 0))
 			r.runBusy(25*time.Second, 150*time.Millisecond, random)
-			for e := r.ends[1]; r.now < 2*time.Minute; r.runBusy(time.Second, 30*time.Millisecond, random) {
+			for e := r.ends[1]; r.now < 2*time.Minute; r.runBusy(time.Second, 300*time.Millisecond, random) {
 				if room := e.credit(r.now, ordinaryQuota) / e.allowance(e.way.rate); room < 0.75*usualBurst {
 					t.Errorf("%s, seed %d: after %v a question has %.0f%% of an allowance", shape.Describe(), seed, r.now, 100*room)
 					break
 				}
 			}
 		}
+	}
+}
+
+// Acknowledgements of a host that stalls again and again look like those of a link that has slowed.
+func TestAWrongFallLastsOnlySeconds(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 500, RTT: 400 * time.Millisecond}, 500, 1)
+	r.run(time.Minute)
+	for range strikes {
+		r.ends[1].observe(r.now, sample{bytes: maxWire, took: 200 * time.Millisecond})
+	}
+	fallen := r.site.up.rate
+	if r.run(5 * time.Second); fallen > slowestRate || r.site.up.rate != 500*BytesPerKbit {
+		t.Errorf("the rate fell to %.0f Kb/s, and 5 s later is %.0f", fallen/BytesPerKbit, r.site.up.rate/BytesPerKbit)
 	}
 }

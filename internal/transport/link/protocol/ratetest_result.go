@@ -60,7 +60,7 @@ func (t *test) time(sentAt time.Duration, clock uint16, ackedAt time.Duration) {
 
 // cameLate takes a packet that had been taken for lost.
 func (t *test) cameLate(late fate) {
-	t.arrived += late.wire
+	t.arrived, t.overtaken = t.arrived+late.wire, true
 	if i := slices.IndexFunc(t.fates, func(f testFate) bool { return f.number == late.number }); i >= 0 {
 		t.fates[i].arrived, t.fates[i].dropped = true, false
 	}
@@ -69,16 +69,15 @@ func (t *test) cameLate(late fate) {
 // admitted returns what the link let in towards the end of the test, while it was overflowing.
 // When it drops a packet, it lacks the room for that. So all that it takes afterwards, but for one
 // packet, it must have made room for by sending, whatever its bucket and queue.
-//
-// Losses in the burst do not count: jitter can put its packets so far out of order that they are refused.
 func (t *test) admitted() (s sample) {
 	// A policer passes a small packet while it saves up for a long one.
 	last := len(t.fates) - 1
 	for last >= 0 && (!t.fates[last].arrived || t.fates[last].wire < testPadding/2) {
 		last--
 	}
-	bytes := 0
-	for i := last - 1; i >= 0 && t.fates[i].after >= t.burst && s.took < overflowTime; i-- {
+	// Jitter can put the burst's packets so far out of order that they are refused, as if dropped.
+	bytes, from := 0, t.burst*bit(t.overtaken)
+	for i := last - 1; i >= 0 && t.fates[i].after >= from && s.took < overflowTime; i-- {
 		f, next := t.fates[i], t.fates[i+1]
 		bytes += next.wire * bit(next.arrived)
 		before := t.fates[max(i-overflowGap, 0):i]
@@ -116,8 +115,16 @@ func (t *test) shown() float64 {
 }
 
 // hidden returns how many bytes the link has delivered beyond what some rate explains, which is about its bucket.
+// It errs upwards, since the time is the shorter of the two hosts', less the longest stall.
 func (t *test) hidden(rate float64) int {
-	return max(t.latest.arrived-int(rate/headroom*max(t.sinceLeft, t.sinceAcked).Seconds()), 0)
+	took := max(min(t.sinceLeft, t.sinceAcked)-t.longest, 0)
+	return max(t.latest.arrived-int(rate/headroom*took.Seconds()), 0)
+}
+
+// outran reports whether all of the test was acknowledged sooner than twice some rate explains.
+// Room is then kept for a long test, which holds questions up, so the receiver's word is not enough.
+func (t *test) outran(rate float64) bool {
+	return t.arrived == t.sent && max(t.sinceLeft, t.sinceAcked) < airtime(t.sent, 2*rate)
 }
 
 // passed reports whether most of the test has arrived, as fast as it left. What the first acknowledgement covers cannot be timed.

@@ -21,8 +21,13 @@ func TestEveryReferenceLinkIsRatedWellByBusyHosts(t *testing.T) {
 		"hosts that stall": func(r *rig, random *rand.Rand) { r.runBusy(lasts, 100*time.Millisecond, random) },
 		"a coordinator that catches up": func(r *rig, random *rand.Rand) {
 			// Its backlog of half a second shrinks from some moment on, so packets seem to come faster.
-			from := r.shape.RTT/2 + time.Duration(random.Int64N(int64(testTime)))
-			r.detour = func() time.Duration { return max(500*time.Millisecond-max(r.now-from, 0)/2, 0) }
+			from := r.shape.RTT + time.Duration(random.Int64N(int64(time.Second)))
+			r.ends[1].config.Send = func(p Packet) {
+				if due, ok := r.link.Up.Enter(r.shape, r.now, len(p.Body)+SealBytes); ok {
+					p.Body = slices.Clone(p.Body)
+					r.deliver(due+max(500*time.Millisecond-max(due-from, 0)/2, 0), p, r.ends[0])
+				}
+			}
 			r.run(lasts)
 		},
 	} {
