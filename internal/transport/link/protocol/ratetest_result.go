@@ -82,7 +82,7 @@ func (t *test) admitted() (s sample) {
 		bytes += next.wire * bit(next.arrived)
 		before := t.fates[max(i-overflowGap, 0):i]
 		if f.dropped && next.arrived && slices.ContainsFunc(before, func(f testFate) bool { return f.dropped }) {
-			s = sample{bytes: bytes - f.wire, took: t.fates[last].at - f.at}
+			s = sample{bytes: bytes - max(f.wire, next.wire), took: t.fates[last].at - f.at}
 		}
 	}
 	return s
