@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,10 +37,17 @@ type reply struct {
 type callQueues struct {
 	starts                     *queue[*call]
 	smallReplies, largeReplies *queue[reply]
+	untold                     *readDesks
+}
+
+// readDesks has the replies that have been read, and that the scheduler is yet to be told of.
+type readDesks struct {
+	mu    sync.Mutex // comes after the engine's
+	desks []*desk
 }
 
 func newCallQueues() callQueues {
-	return callQueues{newQueue[*call](callBatch), newQueue[reply](callBatch), newQueue[reply](1)}
+	return callQueues{newQueue[*call](callBatch), newQueue[reply](callBatch), newQueue[reply](1), new(readDesks)}
 }
 
 // serveCalls carries out calls until ctx ends.
@@ -60,10 +68,21 @@ func (e *Engine) backlog() time.Duration {
 }
 
 // send is called under the engine's lock.
-func (e *Engine) send(scheduled *schedule.Call) {
-	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
-	e.calls[scheduled] = c
-	e.starts.push(c)
+func (e *Engine) send(scheduled []*schedule.Call) {
+	for batch := range slices.Chunk(scheduled, callBatch) {
+		var calls [callBatch]*call
+		for i, c := range batch {
+			calls[i] = &call{Call: c, member: &e.members[c.Place]}
+			c.Carrier = calls[i]
+		}
+		e.starts.push(calls[:len(batch)]...)
+	}
+}
+
+// carrierOf returns what carries out a call, or nil if the call is over or was never sent. It is called under the engine's lock.
+func carrierOf(scheduled *schedule.Call) *call {
+	c, _ := scheduled.Carrier.(*call)
+	return c
 }
 
 func (e *Engine) start(calls []*call) {
@@ -83,7 +102,11 @@ func (e *Engine) start(calls []*call) {
 	}
 }
 
+// ifSent and cancel do nothing to a nil call.
 func (c *call) ifSent(f func(*fleet.Call)) {
+	if c == nil {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sent != nil {
@@ -92,8 +115,11 @@ func (c *call) ifSent(f func(*fleet.Call)) {
 }
 
 // cancel is called under the engine's lock.
-func (e *Engine) cancel(c *call) {
-	delete(e.calls, c.Call)
+func (c *call) cancel() {
+	if c == nil {
+		return
+	}
+	c.Carrier = nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cancelled = true
@@ -105,6 +131,7 @@ func (e *Engine) cancel(c *call) {
 // A desk has what one batch of replies is read with. The parts of the i-th are from ends[i] to ends[i+1].
 type desk struct {
 	room  fleet.Room
+	calls []*schedule.Call
 	parts []schedule.Part
 	ends  []int
 }
@@ -124,7 +151,7 @@ func (d *desk) decode(r reply, log *slog.Logger) {
 		}
 		d.parts = append(d.parts, part)
 	}
-	d.ends = append(d.ends, len(d.parts))
+	d.calls, d.ends = append(d.calls, r.call.Call), append(d.ends, len(d.parts))
 }
 
 // readPart reads one part of a reply. That changes nothing that questions share, so a panic need cost no more than its job.
@@ -138,45 +165,54 @@ func (c *call) readPart(i int, page report.Page, bytes int, log *slog.Logger) (p
 	return c.Read(i, page, bytes)
 }
 
-// read decodes replies, and then tells the scheduler of them all at once.
+// read decodes replies, and leaves them for the scheduler. It never waits for that, since there may be more to decode.
 func (e *Engine) read(ctx context.Context, replies []reply) {
 	d := desks.Get().(*desk)
-	defer func() {
-		clear(d.parts)
-		desks.Put(d)
-	}()
-	d.parts, d.ends = d.parts[:0], append(d.ends[:0], 0)
+	d.calls, d.parts, d.ends = d.calls[:0], d.parts[:0], append(d.ends[:0], 0)
 	for _, r := range replies {
 		d.decode(r, e.config.Logger)
 	}
-	e.locked(func(now time.Time) {
-		// Shutting down says nothing about the branch.
-		if ctx.Err() != nil {
-			return
-		}
-		for i, r := range replies {
-			if e.calls[r.call.Call] == nil {
+	e.untold.mu.Lock()
+	e.untold.desks = append(e.untold.desks, d)
+	e.untold.mu.Unlock()
+	// Waking Run would cost more than a batch of small replies.
+	if e.mu.TryLock() {
+		e.unlockAfter(func(now time.Time) { e.advance(ctx, now) })
+	} else {
+		e.nudge()
+	}
+}
+
+// tellOfReplies tells the scheduler of all that have been read, and reports whether there were any. It is called under the engine's lock.
+func (e *Engine) tellOfReplies(now time.Time) bool {
+	e.untold.mu.Lock()
+	read := e.untold.desks
+	e.untold.desks = nil
+	e.untold.mu.Unlock()
+	for _, d := range read {
+		e.scheduler.Expect(d.calls, d.parts)
+		for i, scheduled := range d.calls {
+			c, parts := carrierOf(scheduled), d.parts[d.ends[i]:d.ends[i+1]]
+			if c == nil {
 				continue
 			}
-			parts := d.parts[d.ends[i]:d.ends[i+1]]
-			first := parts[0].Reply
-			more := first != nil && first.More
-			e.scheduler.Replied(now, r.call.Call, parts)
-			if !r.call.Paged && !more {
-				delete(e.calls, r.call.Call)
+			more := parts[0].Reply != nil && parts[0].Reply.More
+			e.scheduler.Replied(now, scheduled, parts)
+			if !c.Paged && !more {
+				c.Carrier = nil
 			} else if !more {
-				e.cancel(r.call) // in case the branch has more to send even so
+				c.cancel() // in case the branch has more to send even so
 			}
 		}
-		// Waking Run would cost more than a batch of small replies.
-		e.advance(time.Now())
-	})
+		clear(d.calls)
+		clear(d.parts)
+		desks.Put(d)
+	}
+	return len(read) > 0
 }
 
 // progress is called under the engine's lock. A call that has not started, or whose reply is being read, waits for this end alone.
 func (e *Engine) progress(scheduled *schedule.Call) (p schedule.Progress) {
-	if c := e.calls[scheduled]; c != nil {
-		c.ifSent(func(sent *fleet.Call) { p = sent.Progress() })
-	}
+	carrierOf(scheduled).ifSent(func(sent *fleet.Call) { p = sent.Progress() })
 	return p
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/sys/cores"
+	"github.com/fernway/treetop/internal/sys/machine"
 )
 
 // The plans that a question can follow.
@@ -55,7 +56,7 @@ type Config struct {
 	Alpha float64
 	// TPUTWholeLink is as in schedule.Config.
 	TPUTWholeLink bool
-	// Memory is the most bytes that the coordinator may take; 0 means schedule.DefaultMemory.
+	// Memory is the most bytes that the coordinator may take; see schedule.MemoryLimit for 0.
 	// LimitMemory, if not nil, is told the part of that to which the garbage collector is to keep.
 	Memory      int
 	LimitMemory func(bytes int)
@@ -78,6 +79,10 @@ type Engine struct {
 	// turns has an entry for each urgent plan that is having its turn.
 	turns chan struct{}
 
+	// hostMemory is as the engine was made.
+	hostMemory int
+	limits     limits
+
 	observer observer
 	callQueues
 	heads         headKeeper
@@ -94,7 +99,8 @@ type Engine struct {
 	wake      time.Time // when alarm is set for
 	members   []fleet.Member
 	askers    map[*schedule.Question]chan schedule.Answer
-	calls     map[*schedule.Call]*call
+	// busy is how long the lock has been held.
+	busy time.Duration
 	// unwritten has the files that could not be saved since rewritten, when the last such were made due again.
 	unwritten map[string]bool
 	rewritten time.Time
@@ -113,19 +119,17 @@ func New(config Config) (*Engine, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		config: config, nudged: make(chan struct{}, 1), stopped: make(chan struct{}), alarm: time.NewTimer(0), callQueues: newCallQueues(),
-		syncFile: (*os.File).Sync, replies: replybudget.New(), askers: map[*schedule.Question]chan schedule.Answer{}, calls: map[*schedule.Call]*call{},
+		syncFile: (*os.File).Sync, replies: replybudget.New(), askers: map[*schedule.Question]chan schedule.Answer{},
 	}
 	e.turns, e.unwritten = make(chan struct{}, cores.Count()), map[string]bool{}
+	e.hostMemory = machine.Memory()
 	e.heads = headKeeper{turn: make(chan struct{}, 1), patience: diskPatience}
 	e.scheduler = schedule.New(schedule.Config{
 		Secret: config.Secret, Counters: len(config.Counters), NoUpkeep: config.Plan == TPUT, TPUTWholeLink: config.TPUTWholeLink, Seed: rand.Uint64(),
-		Hour: config.Hour, Memory: config.Memory, Cores: cores.Count(), Progress: e.progress, Backlog: e.backlog, ReadOutline: e.readOutline,
+		Hour: config.Hour, Memory: config.Memory, HostMemory: e.hostMemory, Cores: cores.Count(), Progress: e.progress, Backlog: e.backlog, ReadOutline: e.readOutline,
 	})
 	e.replies.SetLimit(e.scheduler.ReplyLimit())
-	e.metrics = newMetrics(config.Registerer, func() (usage schedule.Usage) {
-		e.locked(func(time.Time) { usage = e.scheduler.Usage() })
-		return usage
-	})
+	e.metrics = newMetrics(config.Registerer, e.usage, e.Limits)
 	if err := os.MkdirAll(e.viewsDir(), 0o700); err != nil {
 		return nil, fmt.Errorf("make a folder for saved views: %w", err)
 	}
@@ -135,13 +139,23 @@ func New(config Config) (*Engine, error) {
 // locked runs f with the scheduler to itself. Times are read under the lock, so they never go back.
 func (e *Engine) locked(f func(now time.Time)) {
 	e.mu.Lock()
+	e.unlockAfter(f)
+}
+
+func (e *Engine) unlockAfter(f func(now time.Time)) {
 	defer e.mu.Unlock()
-	f(time.Now())
+	now := time.Now()
+	f(now)
+	e.busy += time.Since(now)
 }
 
 // event is locked for an f that tells the scheduler of something.
 func (e *Engine) event(f func(now time.Time)) {
 	e.locked(f)
+	e.nudge()
+}
+
+func (e *Engine) nudge() {
 	select {
 	case e.nudged <- struct{}{}:
 	default:
@@ -160,6 +174,7 @@ func (e *Engine) Run(ctx context.Context) {
 		every(ctx, saveEvery, e.saveOutlines)
 		e.saveOutlines(time.Now())
 	})
+	workers.Go(func() { every(ctx, limitPeriod, func(now time.Time) { e.limits.note(now, e.usage()) }) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
 	workers.Go(func() { every(ctx, repeatVoidEvery, func(time.Time) { e.repeatVoid(ctx) }) })
 	workers.Go(func() {
@@ -177,8 +192,8 @@ func (e *Engine) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			e.locked(func(time.Time) {
-				for _, c := range e.calls {
-					e.cancel(c)
+				for c := range e.scheduler.OpenCalls {
+					carrierOf(c).cancel()
 				}
 			})
 			return
@@ -187,7 +202,7 @@ func (e *Engine) Run(ctx context.Context) {
 		}
 		e.locked(func(now time.Time) {
 			e.wake = time.Time{}
-			e.advance(now)
+			e.advance(ctx, now)
 		})
 	}
 }
@@ -206,21 +221,22 @@ func every(ctx context.Context, period time.Duration, f func(now time.Time)) {
 }
 
 // advance carries out the scheduler's actions. It is called under the lock, by Run or one of its workers.
-func (e *Engine) advance(now time.Time) {
+func (e *Engine) advance(ctx context.Context, now time.Time) {
+	// Shutting down says nothing about the branches.
+	if ctx.Err() != nil {
+		return
+	}
+	if e.tellOfReplies(now) {
+		now = time.Now()
+	}
 	actions := e.scheduler.Advance(now)
 	e.metrics.calls.Add(float64(len(actions.Send)))
-	for _, c := range actions.Send {
-		e.send(c)
-	}
+	e.send(actions.Send)
 	for _, c := range actions.Resume {
-		if call := e.calls[c]; call != nil {
-			call.ifSent((*fleet.Call).Resume)
-		}
+		carrierOf(c).ifSent((*fleet.Call).Resume)
 	}
 	for _, c := range actions.Cancel {
-		if call := e.calls[c]; call != nil {
-			e.cancel(call)
-		}
+		carrierOf(c).cancel()
 	}
 	for _, r := range actions.Reject {
 		if r.Place < len(e.members) {

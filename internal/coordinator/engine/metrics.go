@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,7 +21,18 @@ type metrics struct {
 	calls     prometheus.Counter
 }
 
-func newMetrics(r prometheus.Registerer, usage func() schedule.Usage) metrics {
+// usage is the scheduler's, with the time that it has been at work.
+type usage struct {
+	schedule.Usage
+	busy time.Duration
+}
+
+func (e *Engine) usage() (u usage) {
+	e.locked(func(time.Time) { u = usage{e.scheduler.Usage(), e.busy} })
+	return u
+}
+
+func newMetrics(r prometheus.Registerer, usage func() usage, limits func() []string) metrics {
 	f := promauto.With(r)
 	m := metrics{
 		questions: f.NewCounterVec(prometheus.CounterOpts{
@@ -48,6 +60,25 @@ func newMetrics(r prometheus.Registerer, usage func() schedule.Usage) metrics {
 		func() float64 { return usage().Covered })
 	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_upkeep_rounds_total", Help: "Rounds spent keeping views and catalogues ready, with nobody waiting."},
 		func() float64 { return float64(usage().UpkeepRounds) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_reads_total", Help: "Reads in those calls: one for each branch in each round."},
+		func() float64 { return float64(usage().Reads) })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_scheduler_busy_seconds_total", Help: "The time that the scheduler has been at work. It does one thing at a time, so more cores help little as this nears a second a second."},
+		func() float64 { return usage().busy.Seconds() })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_cores_pressed_seconds_total", Help: "The time for which calls and replies have queued for the cores while questions waited."},
+		func() float64 { return usage().PressedSeconds })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_port_busy_seconds_total", Help: "The time that calls are planned to take of the port, by --port-pps and --port-kbps."},
+		func() float64 { return usage().PortSeconds })
+	f.NewCounterFunc(prometheus.CounterOpts{Name: "treetop_evicted_report_bytes_total", Help: "The reports that views in regular use have lost for lack of --memory. The links carry them again."},
+		func() float64 { return float64(usage().EvictedBytes) })
+	for _, name := range []string{LimitCores, LimitMemory, LimitPort, LimitScheduler} {
+		opts := prometheus.GaugeOpts{Name: "treetop_limited", Help: "1 if that part of the coordinator's host has held up its answers in the last hour.", ConstLabels: prometheus.Labels{"by": name}}
+		f.NewGaugeFunc(opts, func() float64 {
+			if slices.Contains(limits(), name) {
+				return 1
+			}
+			return 0
+		})
+	}
 	// A series that is born at 1 has no rate, so an alert would miss its first event.
 	for _, outcome := range []string{"exact", "incomplete", "refused", "failed"} {
 		m.questions.WithLabelValues(outcome)

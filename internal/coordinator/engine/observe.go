@@ -88,7 +88,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 			o.roster.Entries = append(o.roster.Entries, answer.Entry{Name: m.Name, Labels: m.Labels, Kbps: m.Kbps})
 		}
 		if e.config.LimitMemory != nil {
-			e.config.LimitMemory(schedule.CollectorLimit(cmp.Or(e.config.Memory, schedule.DefaultMemory(len(members.All)))))
+			e.config.LimitMemory(schedule.CollectorLimit(schedule.MemoryLimit(e.config.Memory, e.hostMemory, len(members.All))))
 		}
 	}
 	for place := range members.All {

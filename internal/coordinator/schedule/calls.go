@@ -45,6 +45,8 @@ type Call struct {
 	Reads    *wire.Reads
 	Priority Priority
 	Paged    bool
+	// Carrier is the caller's own, for whatever carries out the call.
+	Carrier any
 
 	secret item.Secret
 	branch *branch
@@ -156,6 +158,7 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 		b.called = now
 	}
 	s.chargePort(now, c)
+	s.used.Reads += len(parts)
 	s.out.Send = append(s.out.Send, c)
 }
 
@@ -191,6 +194,24 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 		}
 	} else if !c.wanted() {
 		s.cancel(c)
+	}
+}
+
+// OpenCalls yields the calls that have been sent and have not ended, some more than once.
+func (s *Scheduler) OpenCalls(yield func(*Call) bool) {
+	var all []*Call
+	for _, j := range s.jobs {
+		if j.round != nil {
+			all = append(all, j.round.calls...)
+		}
+	}
+	for _, b := range s.branches {
+		all = append(all, b.lingering)
+	}
+	for _, c := range append(all, s.out.Cancel...) {
+		if c != nil && !yield(c) {
+			return
+		}
 	}
 }
 

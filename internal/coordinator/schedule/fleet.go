@@ -68,20 +68,21 @@ type branch struct {
 	// replied is when it last answered anything but a watch, whose reply is too short to show much.
 	replied time.Time
 	pace    pace
-	blame   blame
 	// called is when the last call of a question left for it.
 	called time.Time
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.
 	sharing []part
-	recorded
-	outlining
-	// standing is its part in the census.
-	standing plan.Standing
-	drain    drain
+	drain   drain
 	// held is the memory that jobs hold for its replies.
 	held int
+	// Every call uses the fields so far, and the start of this one. See prefetch.
+	recorded
+	outlining
+	blame blame
+	// standing is its part in the census.
+	standing plan.Standing
 }
 
 // isLagging reports whether upkeep should expect little of the branch for now.

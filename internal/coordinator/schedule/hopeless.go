@@ -14,6 +14,8 @@ const (
 	wireFactor = 1.2
 	// With a wait it goes in the background, and takes about three times as long. A wait that is too long costs nothing, so twice that is named.
 	waitFactor = 6
+	// The sizes of a round's replies are looked at once in sizeEvery for each open call. That takes a five-hundredth of the time.
+	sizeEvery = 500 * time.Microsecond
 )
 
 // dropHopeless ends the calls whose replies are too long for a question that has no wait, and notes the wait that would do.
@@ -22,10 +24,11 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 	if !r.namesWaits() || !j.waitUntil.IsZero() {
 		return
 	}
-	// To look at every call of a large fleet is dear, and a light job is seldom long.
-	if j.isLight() && now.Before(r.due) {
+	// To look at every call of a large fleet is dear, and a job is seldom long.
+	if now.Sub(later(r.start, r.sized)).Abs() < time.Duration(r.open)*sizeEvery {
 		return
 	}
+	r.sized = now
 	last := j.lastMoment()
 	for member, c := range r.calls {
 		needs, long := s.isLong(c)

@@ -174,12 +174,16 @@ func (s *Scheduler) link(j *job, b *branch) plan.Link {
 func (s *Scheduler) planBranches(j *job) []plan.Branch {
 	s.forPlan = slices.Grow(s.forPlan[:0], len(j.members))[:len(j.members)]
 	branches := s.forPlan
-	for i, b := range j.members {
-		branches[i] = plan.Branch{Name: b.Name, Region: b.region, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
-		if j.absences[i] == leftOut {
-			branches[i].Generation = math.MaxUint64 // none of its reports holds
+	s.inLanes(len(branches), func(from, to int) {
+		for i := from; i < to; i++ {
+			j.members[min(i+lookAhead, to-1)].prefetch()
+			b := j.members[i]
+			branches[i] = plan.Branch{Name: b.Name, Region: b.region, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
+			if j.absences[i] == leftOut {
+				branches[i].Generation = math.MaxUint64 // none of its reports holds
+			}
 		}
-	}
+	})
 	return branches
 }
 

@@ -28,8 +28,14 @@ const (
 	LeastMemory = 256 << 20
 )
 
-// DefaultMemory returns the limit for a coordinator of so many branches that has been given none.
-func DefaultMemory(branches int) int { return 5<<29 + branches*(512<<10) }
+// DefaultMemory returns the limit for a coordinator of so many branches that has been given none, on a large host.
+// It holds the views of some hundreds of operators, beside the jobs of their rush.
+func DefaultMemory(branches int) int { return 5<<29 + branches*(2304<<10) }
+
+// MemoryLimit returns the limit that has been set, or else the default, as far as that leaves a fifth of the host's memory. Either may be 0.
+func MemoryLimit(set, host, branches int) int {
+	return cmp.Or(set, min(DefaultMemory(branches), max(cmp.Or(host, math.MaxInt)/5*4, LeastMemory)))
+}
 
 // CollectorLimit returns how much of a coordinator's limit is left to the garbage collector.
 func CollectorLimit(memory int) int { return memory - programBytes }
@@ -38,7 +44,7 @@ func CollectorLimit(memory int) int { return memory - programBytes }
 func (s *Scheduler) memory() int {
 	// While files are loaded there is no roster yet, and they name the branches.
 	branches := cmp.Or(len(s.roster), len(s.branches))
-	limit := cmp.Or(s.config.Memory, DefaultMemory(branches))
+	limit := MemoryLimit(s.config.Memory, s.config.HostMemory, branches)
 	return max(int(liveFraction*float64(CollectorLimit(limit)))-baseBytes-branches*branchBytes, limit/8)
 }
 
@@ -196,14 +202,15 @@ func (s *Scheduler) release(j *job) {
 
 // measureRound estimates the memory that the job's planned round will take.
 func (s *Scheduler) measureRound(j *job) {
-	j.need, j.crowds = 0, false
 	j.replaces = j.view != nil && !slices.ContainsFunc(s.jobs, func(other *job) bool { return other != j && other.view == j.view })
-	for i, read := range j.planned.Reads {
-		if read != nil {
-			b := j.members[i]
-			bytes := j.growth(b, read, j.planned.Paged)
-			j.need, j.crowds = j.need+bytes, j.crowds || b.held+bytes > s.branchLimit()/2
-		}
+	bytes, crowds, half := make([]int, len(j.members)), make([]bool, len(j.members)), s.branchLimit()/2
+	s.eachRead(j, j.planned.Reads, func(member int, b *branch, read *plan.Read) {
+		bytes[member] = j.growth(b, read, j.planned.Paged)
+		crowds[member] = b.held+bytes[member] > half
+	})
+	j.need, j.crowds = 0, slices.Contains(crowds, true)
+	for _, more := range bytes {
+		j.need += more
 	}
 }
 
@@ -248,8 +255,12 @@ func (s *Scheduler) hasMemory(now time.Time, j *job) bool {
 // Guesses are kept while they take under one part in guessesPart of the memory.
 const guessesPart = 16
 
-// makeRoom evicts from the views until so many more bytes fit. Outsized reports are coarsened. Then views
-// lose half of their reports at a time, so that each keeps a part in proportion to its worth. A view's size does not count:
+// A view that has had one question is abandoned once a dashboard would have polled it again.
+// One that has had more is missed if it loses reports within inUseFor of the last.
+const abandonedAfter, inUseFor = 2 * time.Minute, 5 * time.Minute
+
+// makeRoom evicts from the views until so many more bytes fit. Outsized reports are coarsened, and views that
+// nobody has come back to lose all of theirs, the oldest first. Then the others lose half of their reports at a time, so that each keeps a part in proportion to its worth. A view's size does not count:
 // one that takes twice the memory also spares the links twice as much. Guesses go last.
 func (s *Scheduler) makeRoom(now time.Time, more int) {
 	excess := s.cacheBytes() + s.jobBytes + s.stateBytes + more - s.memory()
@@ -261,12 +272,22 @@ func (s *Scheduler) makeRoom(now time.Time, more int) {
 	for _, v := range s.all {
 		excess -= v.coarsenLargest()
 	}
-	views := s.idleViews(now)
+	views, away := s.idleViews(now), s.away()
+	for _, v := range slices.Backward(views) {
+		// While files are loaded there is no roster, and it is not known who is away.
+		if excess > 0 && v.reports != nil && s.Roster != nil && !v.regular() && now.Sub(v.asked) > abandonedAfter && !s.hasLastWord(v, away) {
+			excess -= s.shrink(v, s.empty)
+		}
+	}
 	reported := slices.DeleteFunc(slices.Clone(views), func(v *view) bool { return v.reports == nil })
 	worthOfRest := func(v *view) float64 { return math.Ldexp(v.worth(now), v.halved) }
 	for excess > 0 && len(reported) > 0 {
 		v := slices.MinFunc(reported, func(a, b *view) int { return cmp.Compare(worthOfRest(a), worthOfRest(b)) })
-		excess -= s.shrink(v, s.halve)
+		freed := s.shrink(v, s.halve)
+		excess -= freed
+		if v.regular() && now.Sub(v.asked) < inUseFor {
+			s.used.EvictedBytes += freed
+		}
 		if v.reports == nil {
 			reported = without(reported, v)
 		}

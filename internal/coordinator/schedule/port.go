@@ -45,6 +45,7 @@ func (s *Scheduler) sendCalls(now time.Time) {
 		}
 		var passed []int
 		for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
+			r.prefetchUnsent()
 			member := r.unsent[0]
 			p := part{r, member, r.reads[member]}
 			if leaves := r.start.Add(r.holds[member]); p.isUnsent() && leaves.After(now) && !now.Before(r.start) {
@@ -91,7 +92,8 @@ func (s *Scheduler) forgetSlots(now time.Time) {
 // isUnsent reports whether the read is wanted, and has not left.
 func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
 
-// chargePort pauses after a call, and divides that time among its reads. The stretch is no cost of theirs: the longer it is, the more reads share a call.
+// chargePort pauses after a call, and divides that time among its reads. Busy cores stretch the pause of an empty call, and
+// not that of its bytes: the stretch is there to make reads share calls, so it must not hold up the calls that they do share.
 func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	var down, up float64
 	for _, p := range c.parts {
@@ -103,6 +105,7 @@ func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	}
 	// Busy cores wake the scheduler late. That time counts towards the pauses, up to a burst that the port can take.
 	since := now.Add(-seconds(portBurst.Seconds() * (s.stretch - 1)))
-	s.portFree = later(s.portFree, since).Add(seconds(pause * s.stretch))
+	s.portFree = later(s.portFree, since).Add(seconds(pause + (s.stretch-1)*s.wave(1)))
+	s.used.PortSeconds += pause
 	s.repliesDue[s.slotOf(now, c.branch)] += pause
 }

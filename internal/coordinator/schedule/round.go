@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,7 +8,9 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/coordinator/plan"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/prefetch"
 )
 
 // A round is a read for each of some of a job's members.
@@ -39,6 +40,8 @@ type round struct {
 	// heard is when the last reply came, not counting those of the last few branches.
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
+	// sized is when the sizes of their replies were.
+	sized time.Time
 	// trails means that it is overdue only for its last few branches, and its job is within its budget.
 	trails bool
 	// waitedFor is the last branch to have answered, or to have been worth waiting for.
@@ -69,11 +72,7 @@ func (s *Scheduler) startRounds(now time.Time) {
 // priceRound raises a job's cost to what its planned round will take of the links.
 func (s *Scheduler) priceRound(j *job) {
 	links := make([]float64, len(j.members))
-	for member, read := range j.planned.Reads {
-		if read != nil {
-			links[member] = s.linkCost(j.members[member], read.Down, read.Up)
-		}
-	}
+	s.eachRead(j, j.planned.Reads, func(member int, b *branch, read *plan.Read) { links[member] = s.linkCost(b, read.Down, read.Up) })
 	j.plannedLinks = slowest(links)
 	j.cost = j.cost.atLeast(cost{links: j.plannedLinks})
 }
@@ -107,39 +106,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	r.deadline = j.roundDeadline(now)
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
-	expected, takes := cost{}, make([]float64, n)
-	for member, read := range r.reads {
-		if read == nil {
-			continue
-		}
-		b := j.members[member]
-		if bytes := j.growth(b, read, r.paged); !s.hold(j, member, bytes) {
-			planned.Overran(member)
-			j.lose(member, s.refuse(j, member, bytes))
-			continue
-		}
-		l := s.usualLink(b)
-		r.awaited[member] = true
-		if r.drains {
-			b.drain.open++
-		}
-		r.unsent = append(r.unsent, member)
-		takes[member] = l.Seconds(read.Down, read.Up)
-		r.links[member] = s.linkCost(b, read.Down, read.Up)
-		expected.port += s.Port.seconds(read.Down, read.Up)
-		if p := (part{r, member, read}); p.mayShare() {
-			b.sharing = append(b.sharing, p)
-		}
-	}
-	longest := slowest(slices.Clone(takes))
-	r.holds, r.due = make([]time.Duration, n), now.Add(seconds(longest+s.headway()))
-	for _, member := range r.unsent {
-		r.holds[member] = s.holdFor(now, part{r, member, r.reads[member]}, longest-takes[member])
-	}
-	// The reads that take longest leave first, since they have no time to spare.
-	slices.SortFunc(r.unsent, func(a, b int) int {
-		return cmp.Or(cmp.Compare(r.holds[a], r.holds[b]), cmp.Compare(takes[b], takes[a]), a-b)
-	})
+	expected := cost{port: s.lineUp(now, r)}
 	r.asked = len(r.unsent)
 	r.open = len(r.unsent)
 	r.describe().Asked = len(r.unsent)
@@ -159,6 +126,60 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 		j.priority = Background
 	}
 	s.reordered = true
+}
+
+// lineUp sets memory aside for a new round's reads, and puts them in the order in which they are to leave.
+// It returns the seconds that they would take of the port, each in a call of its own.
+func (s *Scheduler) lineUp(now time.Time, r *round) (port float64) {
+	j, n := r.job, len(r.reads)
+	takes, ports, bytes := make([]float64, n), make([]float64, n), make([]int, n)
+	s.eachRead(j, r.reads, func(member int, b *branch, read *plan.Read) {
+		takes[member], ports[member] = s.usualLink(b).Seconds(read.Down, read.Up), s.Port.seconds(read.Down, read.Up)
+		r.links[member], bytes[member] = s.linkCost(b, read.Down, read.Up), j.growth(b, read, r.paged)
+	})
+	for member, read := range r.reads {
+		prefetch.Of(&j.members[min(member+2*lookAhead, n-1)].held)
+		switch {
+		case read == nil:
+		case s.hold(j, member, bytes[member]):
+			r.awaited[member], port = true, port+ports[member]
+		default:
+			takes[member], r.links[member] = 0, 0
+			r.planned.Overran(member)
+			j.lose(member, s.refuse(j, member, bytes[member]))
+		}
+	}
+	longest := slowest(slices.Clone(takes))
+	r.holds, r.due = make([]time.Duration, n), now.Add(seconds(longest+s.headway()))
+	order := make([]uint64, n)
+	s.eachRead(j, r.reads, func(member int, b *branch, read *plan.Read) {
+		if !r.awaited[member] {
+			return
+		}
+		if r.drains {
+			b.drain.open++
+		}
+		p := part{r, member, read}
+		if p.mayShare() {
+			b.sharing = append(b.sharing, p)
+		}
+		r.holds[member] = s.holdFor(now, p, longest-takes[member])
+		order[member] = placeInLine(member, r.holds[member], takes[member])
+	})
+	order = slices.DeleteFunc(order, func(place uint64) bool { return place == 0 })
+	slices.Sort(order)
+	r.unsent = make([]int, len(order))
+	for i, place := range order {
+		r.unsent[i] = int(place % item.MaxBranches)
+	}
+	return port
+}
+
+// placeInLine orders reads by their holds, and then has those that take longest first, since they have no
+// time to spare. It is never 0, and its remainder is the member. Plain numbers sort several times faster than by a function.
+func placeInLine(member int, hold time.Duration, takes float64) uint64 {
+	const grain, mostGrains = 16 * time.Microsecond, 1<<18 - 1
+	return (uint64(min(hold/grain, mostGrains))<<32|uint64(^math.Float32bits(float32(takes))))*item.MaxBranches + uint64(member)
 }
 
 // accept gives a page of a member's reply to the job, unless it is no longer wanted.

@@ -42,8 +42,8 @@ type Config struct {
 	Counters int
 	// Hour is the length of the fleet's hour, which sets the steps of a sliding window; 0 means an hour.
 	Hour time.Duration
-	// Memory is the coordinator's limit in bytes; 0 means DefaultMemory.
-	Memory int
+	// Memory is the coordinator's limit in bytes, and HostMemory what its host has. See MemoryLimit.
+	Memory, HostMemory int
 	// Cores is how many the coordinator has; 0 means 8.
 	Cores int
 	// Progress returns the evidence on a call that has been sent and has not ended. It is called during Advance.
@@ -156,14 +156,16 @@ type Scheduler struct {
 	jobBytes, stateBytes int
 	// forPlan is room for planBranches.
 	forPlan []plan.Branch
-	// computing counts the tasks under way for each priority.
-	computing [priorities]int
+	// computing counts the tasks under way for each priority, and computingSmall those that are small.
+	computing      [priorities]int
+	computingSmall int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
 	// repliesDue has the seconds of the port that are booked in each replySlot.
 	repliesDue map[int64]float64
 	// resumed is when the process last ran again after standing still.
 	resumed time.Time
+	used    Used
 	// wake is what the last Actions asked for, and out what the next will be.
 	wake time.Time
 	out  Actions
@@ -254,11 +256,23 @@ type Usage struct {
 	Covered float64
 	// OldestJob is when the oldest job under way began, or zero if there is none.
 	OldestJob time.Time
+	Used
+}
+
+// Used counts what shows whether the coordinator's own host limits it.
+type Used struct {
+	Reads int
+	// PortSeconds is the time for which calls have been planned to take the port.
+	PortSeconds float64
+	// PressedSeconds is the time for which questions have had to wait for the cores.
+	PressedSeconds float64
+	// EvictedBytes is of the reports that views in regular use have lost for lack of memory.
+	EvictedBytes int
 }
 
 // Usage returns the present figures.
 func (s *Scheduler) Usage() Usage {
-	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes + s.stateBytes, UpkeepRounds: s.upkeepRounds}
+	usage := Usage{Views: len(s.all), CacheBytes: s.cacheBytes(), JobBytes: s.jobBytes + s.stateBytes, UpkeepRounds: s.upkeepRounds, Used: s.used}
 	usage.Covered = s.covered()
 	for _, j := range s.jobs {
 		usage.JobBytes += int(unsafe.Sizeof(*j))

@@ -21,7 +21,9 @@ type Task struct {
 	start    time.Time
 	priority Priority
 	// haste is the priority, but is not Urgent if nobody waits.
-	haste  Priority
+	haste Priority
+	// small means that it is for a small question that is not urgent.
+	small  bool
 	jobs   []*job
 	plans  []plan.Job
 	rounds []*plan.Round
@@ -85,6 +87,11 @@ func (s *Scheduler) width(priority Priority) int {
 	return [priorities]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[priority]
 }
 
+// hasCoreFor reports whether a job may be planned now. One small question always may, since the plans of large ones would hold it up for seconds.
+func (s *Scheduler) hasCoreFor(j *job) bool {
+	return s.computing[j.priority] < s.width(j.priority) || j.priority == Ordinary && j.isSmall() && s.computingSmall == 0
+}
+
 // needsCore reports whether the job is waiting for its next round to be planned.
 func (j *job) needsCore() bool { return j.started && !j.planning && j.planned == nil && j.round == nil }
 
@@ -103,7 +110,7 @@ func (s *Scheduler) planRounds(now time.Time) {
 		quick := j.plan == nil && (j.isLight() || j.brief)
 		t := together[j.priority]
 		if t == nil || !quick {
-			if !quick && (s.computing[j.priority] >= s.width(j.priority) || !s.mayPlan(now, j)) {
+			if !quick && (!s.hasCoreFor(j) || !s.mayPlan(now, j)) {
 				continue
 			}
 			t = &Task{start: now, priority: j.priority, haste: j.priority, headsSaves: s.headsSaves}
@@ -112,6 +119,10 @@ func (s *Scheduler) planRounds(now time.Time) {
 			}
 			s.out.Compute = append(s.out.Compute, t)
 			s.computing[j.priority]++
+			t.small = j.priority == Ordinary && j.isSmall()
+			if t.small {
+				s.computingSmall++
+			}
 		}
 		if quick {
 			together[j.priority] = t
@@ -132,6 +143,9 @@ func (s *Scheduler) planRounds(now time.Time) {
 func (s *Scheduler) Computed(now time.Time, t *Task) {
 	s.noticeStall(now)
 	s.computing[t.priority]--
+	if t.small {
+		s.computingSmall--
+	}
 	s.reordered = true
 	for i, j := range t.jobs {
 		j.asker.planning--

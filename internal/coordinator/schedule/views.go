@@ -228,7 +228,7 @@ func (s *Scheduler) unlist(v *view) {
 
 // expire forgets the views that are out of use, and the reports of branches that left the roster as long ago.
 func (s *Scheduler) expire(now time.Time) {
-	away := slices.DeleteFunc(slices.Clone(s.roster), func(b *branch) bool { return b.Absence == nil })
+	away := s.away()
 	for _, v := range s.all {
 		if !v.standing && now.Sub(v.asked) > viewLife && !slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v }) {
 			// It gets no more upkeep, and is the first to give way.
@@ -254,6 +254,10 @@ func (s *Scheduler) expire(now time.Time) {
 			}
 		}
 	}
+}
+
+func (f *fleet) away() []*branch {
+	return slices.DeleteFunc(slices.Clone(f.roster), func(b *branch) bool { return b.Absence == nil })
 }
 
 // hasLastWord reports whether without a view its question would go back to an older report of one of some branches.
@@ -293,20 +297,24 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 	if !j.isUpkeep() {
 		options.Shelf = s.shelf
 	}
-	bounding, kind, lacking := s.bounding(j), kindOf(j.selection), false
-	for i := range branches {
-		b := &branches[i]
-		if b.Number < len(c.totals) {
-			b.Total = c.totals[b.Number]
+	bounding, kind := s.bounding(j), kindOf(j.selection)
+	s.inLanes(len(branches), func(from, to int) {
+		for i := from; i < to; i++ {
+			b, ahead := &branches[i], j.members[min(i+lookAhead, to-1)]
+			if b.Number < len(c.totals) {
+				b.Total = c.totals[b.Number]
+			}
+			for _, v := range bounding[:min(len(bounding), 2)] {
+				prefetch.Of(v.report(ahead.number))
+			}
+			prefetch.Of(ahead.record)
+			prefetch.Of(&ahead.forgotten[kind])
+			b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
+			b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
+			b.Record, b.Forgotten = j.members[i].remembered(kind)
 		}
-		for _, v := range bounding[:min(len(bounding), 2)] {
-			prefetch.Of(v.report(b.Number + 4))
-		}
-		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
-		b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
-		lacking = lacking || b.Last == nil
-		b.Record, b.Forgotten = s.branches[b.Number].remembered(kind)
-	}
+	})
+	lacking := slices.ContainsFunc(branches, func(b plan.Branch) bool { return b.Last == nil })
 	if s.census.reaches(j.selection) {
 		s.addStandings(branches)
 	}

@@ -59,10 +59,13 @@ func (s *Scheduler) measureStretch(now time.Time) {
 	if s.config.Backlog != nil {
 		s.stretch += float64(min(s.config.Backlog(), mostBacklog)) / float64(portBurst)
 	}
-	s.usualStretch += (s.stretch - s.usualStretch) * min(now.Sub(s.stretched).Abs().Seconds(), 1)
+	passed := min(now.Sub(s.stretched).Abs().Seconds(), 1)
+	s.usualStretch += (s.stretch - s.usualStretch) * passed
 	s.stretched = now
 	if s.usualStretch < pressedStretch || !slices.ContainsFunc(s.jobs, func(j *job) bool { return !j.isUpkeep() }) {
 		s.calm = now
+	} else {
+		s.used.PressedSeconds += passed
 	}
 }
 

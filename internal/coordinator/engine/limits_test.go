@@ -1,0 +1,32 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestOnlyWhatHasHeldUpAWholeRushIsALimit(t *testing.T) {
+	t.Parallel()
+	var l limits
+	var u usage
+	now := time.Now()
+	expect := func(want ...string) {
+		t.Helper()
+		now = now.Add(limitPeriod)
+		l.note(now, u)
+		if got := l.lately(now); !slices.Equal(got, want) {
+			t.Errorf("the limits are %q, not %q", got, want)
+		}
+	}
+	for range 10 {
+		u.PressedSeconds, u.PortSeconds, u.busy = u.PressedSeconds+5, u.PortSeconds+5, u.busy+5*time.Second
+		expect()
+	}
+	u.PortSeconds += 12
+	expect(LimitPort)
+	u.PressedSeconds, u.EvictedBytes, u.busy = u.PressedSeconds+12, 1, u.busy+12*time.Second
+	expect(LimitCores, LimitMemory, LimitPort, LimitScheduler)
+	now = now.Add(limitMemory)
+	expect()
+}
