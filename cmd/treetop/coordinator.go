@@ -23,8 +23,8 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/sys/adminsocket"
 	"github.com/fernway/treetop/internal/sys/cores"
+	"github.com/fernway/treetop/internal/sys/machine"
 	"github.com/fernway/treetop/internal/transport/link"
-	"github.com/fernway/treetop/internal/transport/link/protocol"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
@@ -54,8 +54,8 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 				return usagef("--plan must be %s or %s, not %q", engine.Adaptive, engine.TPUT, config.Plan)
 			case !(config.Alpha > 0 && config.Alpha <= 1):
 				return usagef("--alpha must be above 0 and at most 1, not %v", config.Alpha)
-			case config.PortPackets < 1 || config.PortKbps < 1:
-				return usagef("--port-pps and --port-kbps must be at least 1")
+			case config.PortPackets < 0 || config.PortKbps < 0:
+				return usagef("--port-pps and --port-kbps cannot be negative")
 			case !(config.LinkShare > 0 && config.LinkShare <= 1):
 				return usagef("--link-share must be above 0 and at most 1, not %v", config.LinkShare)
 			case config.StandingEvery < time.Second:
@@ -89,7 +89,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
 			config.PrepareFor = func(branches int) {
-				useHugePages(branches, cmp.Or(config.Memory, schedule.DefaultMemory(branches)))
+				useHugePages(branches, schedule.MemoryLimit(config.Memory, machine.Memory(), branches))
 				go collectEarly(ctx, coordinatorGCPercent)
 			}
 			hangups := make(chan os.Signal, 1)
@@ -131,9 +131,9 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	// The lab turns it on, so that its comparisons cannot favour our own plan.
 	flags.BoolVar(&config.TPUTWholeLink, "tput-whole-link", false, "let the plan tput take all of each link; only for comparisons in a lab")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
-	flags.IntVar(&config.PortPackets, "port-pps", protocol.DefaultPortPackets, "the packets a second, each way, that this host's own line carries")
-	flags.IntVar(&config.PortKbps, "port-kbps", protocol.DefaultPortBytes/protocol.BytesPerKbit, "the Kb/s, each way, that this host's own line carries")
-	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560, and 0.5 for each branch)")
+	flags.IntVar(&config.PortPackets, "port-pps", 0, "the packets a second, each way, that this host's own line carries (default 125 a branch, up to 75000 a core, and at least 100000)")
+	flags.IntVar(&config.PortKbps, "port-kbps", 0, "the Kb/s, each way, that this host's own line carries (default 400 a branch, up to the interface's rate, and at least 1000000)")
+	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560 and 2.25 a branch, up to four fifths of the host's)")
 	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.RenewedLifetime, "how long the certificates that it signs for branches are valid, to test a fleet")
 	cobra.CheckErr(flags.MarkHidden("certificate-lifetime"))
 	signIn := &f.http.SignIn

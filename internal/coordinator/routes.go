@@ -147,6 +147,9 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if n.config.Identity.InTrouble() {
 		ready["identity_trouble"] = true
 	}
+	if limits := n.engine.Limits(); limits != nil {
+		ready["limited_by"] = limits
+	}
 	return httpapi.WriteJSON(w, ready)
 }
 

@@ -75,6 +75,9 @@ func Coordinator(ctx context.Context, n Node) []Finding {
 	for _, addr := range n.UDP {
 		findings = append(findings, checkOwnPort(ctx, addr))
 	}
-	_, running := checkRunning(ctx, n)
+	state, running := checkRunning(ctx, n)
+	if state != nil {
+		running = append(running, state.checkLimits()...)
+	}
 	return append(findings, running...)
 }

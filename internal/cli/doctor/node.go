@@ -67,6 +67,8 @@ type state struct {
 	Behind bool   `json:"behind"`
 	// IdentityTrouble is the node's own word, since the doctor may be able to read a file that the node cannot.
 	IdentityTrouble bool `json:"identity_trouble"`
+	// LimitedBy is a coordinator's.
+	LimitedBy []string `json:"limited_by"`
 	// A branch gives these only on loopback, or for a token.
 	Coordinators       *int          `json:"coordinators"`
 	Dialled            []string      `json:"dialled"`

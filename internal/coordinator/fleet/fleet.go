@@ -28,6 +28,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/machine"
 	"github.com/fernway/treetop/internal/sys/uptime"
 	"github.com/fernway/treetop/internal/transport/link"
 	"github.com/fernway/treetop/internal/transport/pki"
@@ -51,7 +52,7 @@ type Config struct {
 	Applications link.ApplicationHandler
 	// Share is the part of each link to take; 0 means link.DefaultShare.
 	Share float64
-	// PortPackets, PortKbps and Memory are as in link.ListenConfig.
+	// PortPackets, PortKbps and Memory are as in link.ListenConfig, but see Port for the default.
 	PortPackets, PortKbps, Memory int
 	// Now is the wall clock, by which branches are told the time; nil means time.Now.
 	Now func() time.Time
@@ -69,12 +70,14 @@ type Fleet struct {
 	// shownTags has the tag of each revoked machine's stamp that has been shown.
 	shownTags sync.Map
 
-	config     Config
-	ledger     *roster.Ledger
-	log        *slog.Logger
-	listener   *link.Listener
-	closing    sync.Once
-	clockSteps atomic.Pointer[clockSteps]
+	config Config
+	ledger *roster.Ledger
+	log    *slog.Logger
+	// interfaceKbps is the rate of the host's fastest interface, or 0.
+	interfaceKbps int
+	listener      *link.Listener
+	closing       sync.Once
+	clockSteps    atomic.Pointer[clockSteps]
 	// origin is where pollGrid starts.
 	origin time.Time
 	// Run closes running, and Close closes closed.
@@ -144,6 +147,7 @@ func New(config Config) (*Fleet, error) {
 		noting:      make(chan struct{}, 1),
 		earlyStamps: map[shownStamp]string{},
 	}
+	f.interfaceKbps = machine.FastestKbps()
 	f.clockSteps.Store(loadClockSteps(config.ClockFile))
 	var err error
 	f.listener, err = link.Listen(config.Addr, link.ListenConfig{
@@ -175,9 +179,6 @@ func (f *Fleet) Troubled() int { return f.listener.Troubled() }
 
 // Backlog returns how long packets now wait in the coordinator's own host.
 func (f *Fleet) Backlog() time.Duration { return f.listener.Backlog() }
-
-// Port returns how much the coordinator's own port carries each way: see link.Listener.Port.
-func (f *Fleet) Port() (packetsPerSecond, bytesPerSecond float64) { return f.listener.Port() }
 
 // Close frees the address of a fleet that may not have been run.
 func (f *Fleet) Close() {
