@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 
@@ -68,15 +67,10 @@ func (e *Engine) backlog() time.Duration {
 }
 
 // send is called under the engine's lock.
-func (e *Engine) send(scheduled []*schedule.Call) {
-	for batch := range slices.Chunk(scheduled, callBatch) {
-		var calls [callBatch]*call
-		for i, c := range batch {
-			calls[i] = &call{Call: c, member: &e.members[c.Place]}
-			c.Carrier = calls[i]
-		}
-		e.starts.push(calls[:len(batch)]...)
-	}
+func (e *Engine) send(scheduled *schedule.Call) {
+	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
+	scheduled.Carrier = c
+	e.starts.push(c)
 }
 
 // carrierOf returns what carries out a call, or nil if the call is over or was never sent. It is called under the engine's lock.

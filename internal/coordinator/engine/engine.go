@@ -231,7 +231,9 @@ func (e *Engine) advance(ctx context.Context, now time.Time) {
 	}
 	actions := e.scheduler.Advance(now)
 	e.metrics.calls.Add(float64(len(actions.Send)))
-	e.send(actions.Send)
+	for _, c := range actions.Send {
+		e.send(c)
+	}
 	for _, c := range actions.Resume {
 		carrierOf(c).ifSent((*fleet.Call).Resume)
 	}

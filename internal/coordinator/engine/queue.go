@@ -11,32 +11,28 @@ import (
 // A queue passes work to a few goroutines in batches. Waking a goroutine costs more
 // than a small call's work, so another is woken only when those at work are behind.
 type queue[T any] struct {
-	batch  int
-	origin time.Time
-	wake   chan struct{} // has room for every worker
+	batch int
+	wake  chan struct{} // has room for every worker
 
 	mu    sync.Mutex
 	items []T
-	// pushed has when each item came, since origin.
-	pushed  []time.Duration
+	// pushed has when each item came.
+	pushed  []time.Time
 	working int
 }
 
 func newQueue[T any](batch int) *queue[T] {
-	return &queue[T]{batch: batch, origin: time.Now(), wake: make(chan struct{}, cores.Count())}
+	return &queue[T]{batch: batch, wake: make(chan struct{}, cores.Count())}
 }
 
 // push does not block.
-func (q *queue[T]) push(items ...T) {
-	now := time.Since(q.origin)
+func (q *queue[T]) push(item T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, item := range items {
-		q.items, q.pushed = append(q.items, item), append(q.pushed, now)
-		if q.working < cap(q.wake) && (q.working == 0 || len(q.items) >= q.batch) {
-			q.working++
-			q.wake <- struct{}{}
-		}
+	q.items, q.pushed = append(q.items, item), append(q.pushed, time.Now())
+	if q.working < cap(q.wake) && (q.working == 0 || len(q.items) >= q.batch) {
+		q.working++
+		q.wake <- struct{}{}
 	}
 }
 
@@ -61,7 +57,7 @@ func (q *queue[T]) wait() time.Duration {
 	if len(q.pushed) == 0 {
 		return 0
 	}
-	return time.Since(q.origin) - q.pushed[0]
+	return time.Since(q.pushed[0])
 }
 
 // serve starts the workers, which call handle until ctx ends.
