@@ -6,14 +6,17 @@ import (
 )
 
 // Parity spares a question a round trip, but only if a packet is lost, and its bytes may be missing
-// for other questions in the next 20 s. So it comes only from what is spare: the room in the share
-// that no queued question needs. Every piece spares the same round trip, so as the room shrinks the
-// long pieces go without first, and the shortest last. Journal 3020 has the trials.
+// for other questions in the next 20 s. So it comes only from what is spare: the room in parityQuota
+// that no queued question needs. As that shrinks, the pieces that take most bytes for each packet that
+// they protect go without first, and the copies of short messages last. Journal 3020 has the trials.
 
-// On an idle link, in a fleet where every round loses a packet, a piece may take parityPart of the
-// allowance. That falls with the fourth power of the spare room: at 128 Kb/s, to a full packet when
-// a quarter of the room is gone, to 270 bytes at half, and to the shortest copy at two thirds.
-const parityPart = 1.0 / 36
+// parityQuota keeps so much back that steady traffic leaves all of its room, and only a rush uses it up.
+var parityQuota = quota{0.98, 0.6}
+
+// With all of that room, in a fleet where every round loses a packet, parity may take parityPart of the allowance
+// for each packet that it protects. That falls with the cube of the room: at 128 Kb/s, from 2,000 bytes to 250 at half.
+// It protects at most mostProtected packets, since earlier ones are repaired while the message is still being sent.
+const parityPart, mostProtected = 0.013, 8
 
 // Where rounds seldom lose a packet, parity is worth only leastWorth of that.
 const leastWorth = 0.35
@@ -62,13 +65,14 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 	case m.rare:
 		return true
 	}
-	allowance, q := e.allowance(e.way.rate), quotas[briefQuota]
-	room, _ := e.account.room(now, q)
+	allowance := e.allowance(e.way.rate)
+	room, _ := e.account.room(now, parityQuota)
 	for _, other := range e.queue {
 		if other.rank() == questionRank {
 			room -= float64(other.left()) / allowance
 		}
 	}
-	spare, worth := max(room, 0)/(q.limit-q.keep), leastWorth+(1-leastWorth)*e.risk
-	return float64(m.shard+riderOverhead) <= parityPart*allowance*worth*spare*spare*spare*spare
+	spare, worth := max(room, 0)/(parityQuota.limit-parityQuota.keep), leastWorth+(1-leastWorth)*e.risk
+	each := float64(m.shard+riderOverhead) / float64(min(m.shards(), mostProtected))
+	return each <= parityPart*allowance*worth*spare*spare*spare
 }
