@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 128 Kb/s behind a shaper with a bucket of 62 KB, the first test takes 86 KB of an allowance of 145, and the handshakes 13. A fleet of 2,400 has two or three such links.
+At 128 Kb/s behind a shaper with a bucket of 62 KB, the first test takes 86 of the 145 KB that questions may use, and the handshakes 13. A fleet of 2,400 has two or three such links.
 When a whole fleet starts and is asked 6 s after those tests, they had 46 KB for questions that needed 66. In a real run, 25 of 716 questions waited 3 to 15 s for them. It happens once in a branch's life.
 
 ## The options

@@ -50,7 +50,8 @@ func TestAWrongFallLastsOnlySeconds(t *testing.T) {
 		r.ends[1].observe(r.now, sample{bytes: maxWire, took: 200 * time.Millisecond})
 	}
 	fallen := r.site.up.rate
-	if r.run(5 * time.Second); fallen > slowestRate || r.site.up.rate != 500*BytesPerKbit {
+	r.run(5 * time.Second)
+	if fallen > slowestRate || r.site.up.rate != 500*BytesPerKbit {
 		t.Errorf("the rate fell to %.0f Kb/s, and 5 s later is %.0f", fallen/BytesPerKbit, r.site.up.rate/BytesPerKbit)
 	}
 }
