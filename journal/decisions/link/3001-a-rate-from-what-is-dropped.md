@@ -10,7 +10,7 @@ In a simulated start of 2,400 stand-ins, 13 links were overrated, by up to 2.5 t
 When a link drops a packet, it lacks the room for it. All that it lets in afterwards, but for one packet, it must have made room for by sending. That holds for any bucket and queue, and needs only the times at which the packets left.
 Applied to the logged tests of a real start, it gave 0.91 to 1.00 of the true rate for 98% of 1,922 links. The highest was 1.13, presumably since a sender reads its clock a little before it sends.
 
-So that there is an overflow to time, the test's 96 KB now go first, and the rest follows at twice the roster's rate, and at least 1 Mb/s. A link that drops nothing still has what arrived beyond a bucketful. If its queue is seconds long, it has that queue's rate, with half a second allowed for the receiver.
+So that there is an overflow to time, the test's 96 KB now go first, and the rest follows at twice the roster's rate, and at least 1 Mb/s. A link that drops nothing still has what arrived beyond a bucketful. If its queue is long, it has the rate at which that drained, counted from when those packets left.
 
 ## What it gains
 
@@ -40,3 +40,4 @@ In that simulation 361 links were under 0.75, and now 61. Results near the roste
 - **Capping the result by the time of the last acknowledgement.** One stall of 1.3 s then quartered it. The cap now leaves the longest gap out.
 - **The best of all pairs of a drop and a later packet.** Each pair is a proof in the model, but on real hosts the best was up to 1.32 times the rate.
 - **A tail at 512 Kb/s.** A slow link waited up to 15 ms for its next packet, and was rated a tenth too low.
+- **Half a second's allowance for the receiver, where nothing is dropped.** A link of 2 Mb/s with a queue of a second was rated at 1.4.

@@ -13,8 +13,6 @@ const (
 	overflowTime, leastOverflow = testTime * 2 / 3, testTime / 10
 	// A drop is one of an overflow, and no chance loss, if one of so many packets before it was dropped too.
 	overflowGap = 4
-	// busyHost is how much sooner a queue may seem to drain because its receiver was catching up.
-	busyHost = 500 * time.Millisecond
 )
 
 // A testFate is what became of one packet of a test.
@@ -56,6 +54,9 @@ func (t *test) time(sentAt time.Duration, clock uint16, ackedAt time.Duration) {
 	t.timed, t.longest = t.timed.plus(s), max(t.longest, s.took)
 	t.sinceLeft, t.sinceAcked = max(t.sinceLeft+s.took, to.left), min(t.sinceAcked+s.took, acked)
 	t.lag.add(s, t.pace)
+	if t.lag.bytes == 0 {
+		t.lead = from
+	}
 }
 
 // cameLate takes a packet that had been taken for lost.
@@ -88,6 +89,9 @@ func (t *test) admitted() (s sample) {
 	return s
 }
 
+// provenRate is the rate of a sample that errs only downwards, and so needs little headroom.
+func (s sample) provenRate() float64 { return s.rate() / headroom * paceGain }
+
 // shown returns the rate that the test has shown, or 0. What has arrived beyond a bucketful proves
 // some rate. An overflow proves more, and failing that, so does a queue that took long to drain.
 func (t *test) shown() float64 {
@@ -99,17 +103,20 @@ func (t *test) shown() float64 {
 	if s := t.admitted(); s.bytes > 0 && s.took >= leastOverflow {
 		// The drops may not have been the link's. Then it delivered more slowly, one stall apart.
 		delivered := sample{bytes: t.timed.bytes, took: t.timed.took - t.longest}
-		// This rate errs only downwards, so it needs no more headroom than packets' pace has.
-		return max(rate, min(s.rate()/headroom*paceGain, delivered.rate()))
+		return max(rate, min(s.provenRate(), delivered.rate()))
 	}
 	if t.lag.bytes == 0 {
 		return rate
 	}
-	// A test that was cut is too short to prove anything, and the receiver's word is taken.
-	queue := sample{bytes: t.lag.bytes, took: t.lag.took + busyHost*time.Duration(bit(!t.cut))}
-	drained := min(queue.rate(), all.rate())
-	if !t.cut && drained >= slowestRate && t.sent-t.arrived >= t.sent/8 {
+	drained := min(t.lag.rate(), all.rate())
+	switch {
+	case t.cut || drained < slowestRate:
+		// The receiver's word is taken, since it lowers the rate that the link would have otherwise.
+	case t.sent-t.arrived >= t.sent/8:
 		return rate // so fast a link would have overflowed steadily, had the sender kept its pace
+	default:
+		// A receiver that is catching up times the queue too fast, but no packet came before it left.
+		drained = min(drained, sample{bytes: all.bytes - t.lead.arrived, took: all.took - t.lead.left}.provenRate())
 	}
 	return max(rate, drained)
 }

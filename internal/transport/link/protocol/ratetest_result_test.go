@@ -61,7 +61,7 @@ func TestALinkWithAVeryLongQueueIsRated(t *testing.T) {
 			shape := netmodel.Shape{Kbps: kbps, RTT: 400 * time.Millisecond, Bucket: bucket, Queue: 10 * time.Second}
 			r := newRig(t, shape, kbps, 1)
 			r.run(15 * time.Second)
-			if got := r.site.up.rate / BytesPerKbit; got < 0.7*float64(kbps) {
+			if got := r.site.up.rate / BytesPerKbit; got < 0.8*float64(kbps) {
 				t.Errorf("%s is rated at %.0f Kb/s", shape.Describe(), got)
 			}
 		}
