@@ -78,10 +78,9 @@ type End struct {
 	queue []*outgoing
 	// cargo is that of the last packet of pieces. The next packet has what is left of its array.
 	cargo cargo
-	// The bytes that questions have sent in their turn are owed to a starved question, and to any other
-	// starved message (queue.go). The last of those bytes had lastQuota.
-	owedToQuestion, owedToOther int
-	lastQuota                   quota
+	// passed is the bytes that have passed an older question, and that a starved one has yet to match. The last had passedQuota.
+	passed      int
+	passedQuota quota
 	// shareWait runs while messages wait for room in the share.
 	shareWait stopwatch
 	// trackedUntil is when the link should have finished sending the last tracked packet.

@@ -19,7 +19,7 @@ var parityQuota = quota{0.98, 0.6}
 const parityPart, mostProtected = 0.013, 8
 
 // Where rounds seldom lose a packet, parity is worth only leastWorth of that.
-const leastWorth = 0.35
+const leastWorth = 0.1
 
 // However little is spare, a brief message has parity if a piece of that is within leastParity of
 // the share since the last brief message. That covers one every few seconds beside a long transfer.

@@ -112,10 +112,9 @@ func (e *End) roomAt(now time.Duration, m *outgoing, q quota) time.Duration {
 	return min(at, e.lastPiece+airtime(m.wire(), leastPart*e.refill()))
 }
 
-// starved returns a message that has waited for long, and when it may pass all others for one packet.
-// Without that, shorter or more urgent messages could hold it up for ever. It may send only as much as
-// they have, and has their quota for that. So the oldest question gets up to half of the link,
-// and any other message at most leastPart of the share.
+// starved returns a message that has waited for long, and when it may pass all others for one packet. Without that, shorter
+// or more urgent ones could hold it up for ever. The oldest question may send as much as those that have passed it,
+// and has their quota for that, so it gets up to half of the link. All other messages together get leastPart of the share.
 func (e *End) starved(now time.Duration) (*outgoing, time.Duration) {
 	var question, other *outgoing
 	for _, m := range e.queue {
@@ -130,16 +129,12 @@ func (e *End) starved(now time.Duration) (*outgoing, time.Duration) {
 		}
 	}
 	questionAt, otherAt := Never, Never
-	if question != nil && e.owedToQuestion >= question.wire() {
-		questionAt = e.starvedAt(now, question, question.queuedAt+starvedAfter, e.lastQuota)
+	if question != nil && e.passed >= question.wire() {
+		questionAt = e.starvedAt(now, question, question.queuedAt+starvedAfter, e.passedQuota)
 	}
 	if other != nil {
 		due := max(other.stillSince()+starvedAfter, e.lastStarved+airtime(other.wire(), leastPart*e.refill()))
-		if e.owedToOther >= other.wire() {
-			otherAt = e.starvedAt(now, other, due, e.lastQuota)
-		} else if question == nil {
-			otherAt = e.starvedAt(now, other, due, quotas[ordinaryQuota])
-		}
+		otherAt = e.starvedAt(now, other, due, quotas[briefQuota])
 	}
 	if otherAt <= max(questionAt, now) {
 		return other, otherAt
@@ -153,6 +148,11 @@ func (e *End) starvedAt(now time.Duration, m *outgoing, due time.Duration, q quo
 		return due
 	}
 	return e.roomAt(now, m, q)
+}
+
+// passes reports whether another is an older question that waits.
+func (m *outgoing) passes(other *outgoing) bool {
+	return other.queuedAt <= m.queuedAt && other != m && other.rank() == questionRank && !other.dataSent()
 }
 
 // compare orders messages by rank, and then by turn.
@@ -219,16 +219,12 @@ func (e *End) load(now time.Duration, s *sentPacket, m *outgoing, wire int, star
 		m.leftAt = now
 	}
 	switch {
-	case m.rank() == exemptRank:
-	case m.rank() != questionRank && starved:
-		e.lastStarved, e.owedToOther = now, 0
-	case m.rank() != questionRank:
-		e.owedToOther = 0
+	case starved && m.rank() == questionRank:
+		e.passed -= wire
 	case starved:
-		e.owedToQuestion, e.owedToOther = e.owedToQuestion-wire, e.owedToOther+wire
-	default:
-		e.owedToQuestion, e.owedToOther = min(e.owedToQuestion+wire, 2*maxWire), e.owedToOther+wire
-		e.lastQuota = m.quota()
+		e.lastStarved = now
+	case m.rank() == questionRank && slices.ContainsFunc(e.queue, m.passes):
+		e.passed, e.passedQuota = min(e.passed+wire, 2*maxWire), m.quota()
 	}
 	m.servedAt = now
 	if m.flags.priority() == Exempt {
