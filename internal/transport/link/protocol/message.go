@@ -142,7 +142,7 @@ func (m *outgoing) rank() int {
 func (m *outgoing) left() int { return (max(m.shards()-m.next, 0) + len(m.repairs)) * m.shard }
 
 // A question's message has briefQuota if it is one packet, ordinaryQuota from longMessage bytes more, and a mix in between.
-const longMessage = 6 * maxShard
+const longMessage = 14 * maxShard
 
 // quota returns how much of the share the message may use.
 func (m *outgoing) quota() quota {
