@@ -45,8 +45,8 @@ Upkeep's steady traffic had taken the room, and a dashboard's reply of three pac
 
 The price of that change is near the cliff: *B* × 0.85 had 2.3 s, but × 0.9 has 4.3. A reserve that grows over 14 packets, not 6, took *C* × 1.15 from 24 long waits to 8.
 
-**The slope.** Beyond the allowance something must wait. In `TestALinkNearItsAllowanceSlowsGently`, small replies take under 0.8 s throughout. Large ones take 1.0, 1.8, 5.3 and 9.7 s when the messages and their headers come to 76, 108, 118 and 140 KB in 15 s.
-That is a second for each 3 to 5 KB too many, about the rate at which the reserve is released.
+**The slope.** Beyond the allowance something must wait. In `TestALinkNearItsAllowanceSlowsGently`, small replies take under 0.8 s throughout. Large ones take 1.0, 1.7, 2.0 and 9.1 s when the messages and their headers come to 76, 108, 118 and 140 KB in 15 s.
+Past the bend that is a second for each 3 KB, the rate at which the reserve is released.
 
 ## The floor of headers
 
@@ -69,4 +69,5 @@ A short packet number and short lengths would save 4 bytes of 67, or 0.8 KB. The
 
 - We expected the order of service to matter most. It only decides who suffers, and parity decides whether anyone does.
 - A starved question first matched all bytes that had been sent, its own included. A long transfer could then take the room that a small reply's copy needed.
+- Order goes by the bytes left, and the reserve by size. So the end of a long message, without room, stood ahead of short ones that had room. It now borrows their quota.
 - Fuller windows showed that a rate's check began with too little room, and passed the share. A check is now shorter.

@@ -70,7 +70,7 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 	if first == nil {
 		return nil, aloneAt, false
 	}
-	firstAt := e.roomAt(now, first, first.quota())
+	firstAt := e.roomAt(now, first, e.quotaAhead(first))
 	oldest, oldestAt := e.starved(now)
 	switch {
 	case oldestAt <= now && (oldest != first || firstAt > now):
@@ -87,6 +87,18 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 		return m, now, false
 	}
 	return nil, min(firstAt, oldestAt, aloneAt), false
+}
+
+// quotaAhead returns the quota of the message that is first. The end of a long question may be ahead
+// of a shorter one, and then has that one's quota, or it would hold it up.
+func (e *End) quotaAhead(first *outgoing) quota {
+	shortest := first
+	for _, m := range e.queue {
+		if m.rank() == questionRank && !m.dataSent() && m.size < shortest.size {
+			shortest = m
+		}
+	}
+	return shortest.quota()
 }
 
 // dataWaits reports whether the queue has more than parity.

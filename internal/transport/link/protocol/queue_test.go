@@ -28,7 +28,7 @@ func TestALinkNearItsAllowanceSlowsGently(t *testing.T) {
 	}{
 		{4000, time.Second, 1300 * time.Millisecond},
 		{10_000, 1100 * time.Millisecond, 2500 * time.Millisecond},
-		{12_000, 1100 * time.Millisecond, 6 * time.Second},
+		{12_000, 1100 * time.Millisecond, 3 * time.Second},
 		{16_000, 1500 * time.Millisecond, 12 * time.Second}, // more than the allowance
 	} {
 		r := worstLink(t, 2400)
@@ -51,5 +51,21 @@ func TestALinkNearItsAllowanceSlowsGently(t *testing.T) {
 		if longest(small) > test.smallWait || longest(large) > test.largeWait || len(r.callers[0].calls) > 0 || r.busiest() > 0.5 {
 			t.Errorf("want at most %v, %v and half", test.smallWait, test.largeWait)
 		}
+	}
+}
+
+// The long reply has less left than the short one, but no room in its own quota.
+func TestTheEndOfALongMessageHoldsUpNoShortOne(t *testing.T) {
+	t.Parallel()
+	r := worstLink(t, 2400)
+	branch := r.ends[1]
+	r.call(r.callers[0], Ordinary, 80, 30e3)
+	for len(branch.queue) == 0 || branch.queue[0].left() > maxShard {
+		r.run(time.Millisecond)
+	}
+	room, _ := branch.account.room(r.now, quotas[ordinaryQuota])
+	branch.account.at(r.now).spent += room + 0.1
+	if took := r.fetch(Ordinary, 80, 2000); took > time.Second {
+		t.Errorf("a reply of two packets took %v", took)
 	}
 }
