@@ -37,6 +37,8 @@ type assessment struct {
 	// highest first, and below bounds it under all others. It is nil until it is needed.
 	peaks []proof.Peak
 	below uint64
+	// rough has the fingerprints of the names that may reach τ, and whose totals are only rough.
+	rough []item.Fingerprint
 	// survivors is how many fingerprints stand between the reports and the proof.
 	survivors int
 }
@@ -76,13 +78,14 @@ func (q *Query) assess(reports []*report.Report) {
 	}
 	a.tau, a.deepTau = kthOf(a.known, q.k, candidate.proven), kthOf(a.known, q.depth, candidate.proven)
 	q.assessment = a
+	q.rough = q.roughSurvivors()
 	if len(a.lacking) == 0 && !q.listedAll && q.slack(q.tau) > 0 {
 		survivors, _ := q.peaksAbove(q.slack(q.tau))
-		q.survivors = len(survivors)
+		q.survivors = len(survivors) + len(q.rough)
 	}
 }
 
-// givesEveryName reports whether a report has the exact values of the names. If it names all that its branch has,
+// givesEveryName reports whether a report has the values of the names. If it names all that its branch has,
 // its silence is a value too, though not in the other counters.
 func (q *Query) givesEveryName(r *report.Report) bool {
 	return r.Names == q.names || r.Complete() && (q.also == 0 || q.names.Len() == 0)
@@ -192,10 +195,10 @@ func (q *Query) tauAfterOpening(value func(threshold, ceiling uint64) float64) u
 	return kthOf(likely, q.k, candidate.proven)
 }
 
-// keylessNames returns the named items that reach cut and lack a key.
+// keylessNames returns the named items that may reach cut and lack a key.
 func (q *Query) keylessNames(cut uint64) (ids []item.ID) {
 	for i, id := range q.names.IDs() {
-		if lower, _ := q.sum.Named(i); lower >= cut && q.key(id) == "" {
+		if lower, _ := q.sum.Named(i); lower+q.sum.RoughExcess(i) >= cut && q.key(id) == "" {
 			ids = append(ids, id)
 		}
 	}

@@ -175,7 +175,7 @@ func (q *Query) reporting(c choice) cost {
 func (q *Query) guessOf(c choice, items float64, newcomers uint64) *Guess {
 	g := q.newGuess(proof.NewNames(c.names), newcomers)
 	g.Tau, g.items = uint64(c.tau), items
-	g.units = q.firstUnits(g.names, c.candidates)
+	g.encoding = q.firstUnits(g.names, c.candidates)
 	g.setThresholds(q.members, c.split)
 	return g
 }

@@ -86,7 +86,7 @@ func (q *Query) hasLostAny() bool {
 // closeWithARoundToSpare opens what is likely to survive. Keys are long, and most
 // survivors lose. So if it pays, it leaves the last round to bring the winners' keys alone.
 func (q *Query) closeWithARoundToSpare() *Round {
-	if survivors, _ := q.peaksAbove(q.slack(q.tau)); len(survivors) == 0 && len(q.keylessNames(q.tau)) == 0 {
+	if survivors, _ := q.peaksAbove(q.slack(q.tau)); len(survivors)+len(q.rough) == 0 && len(q.keylessNames(q.tau)) == 0 {
 		return nil
 	}
 	tau := q.likelyTau()
@@ -156,28 +156,33 @@ func (q *Query) opening(tau uint64, withKeys bool) (_ closing, enough bool) {
 	}
 	keys.forNames(q.keylessNames(q.tau))
 	keys.forSubtotals()
-	entries := q.openedEntries(peaks)
+	entries, rough := q.openedEntries(peaks), q.rough
+	if tau == math.MaxUint64 {
+		rough = rough[:min(len(rough), q.fewSurvivors())]
+	}
+	for b := 0; b < len(entries) && len(rough) > 0; b++ {
+		entries[b] += float64(len(rough)) * (1 + q.strangers(b))
+	}
 	return closing{
 		cost: func(l Link, b int) float64 {
-			return l.Seconds(ceilingBytes(float64(len(peaks)), q.bits()), report.EntryBytes*entries[b]+keys.bytes(b))
+			return l.Seconds(ceilingBytes(float64(len(peaks)+len(rough)), q.bits()), report.EntryBytes*entries[b]+keys.bytes(b))
 		},
-		ask: func() *Round { return q.attach(q.askToOpen(peaks, entries), keys.orders) },
+		ask: func() *Round { return q.attach(q.askToOpen(peaks, rough, entries), keys.orders) },
 	}, enough
 }
 
-// askToOpen has every branch list its items under some peaks, if there are any.
-func (q *Query) askToOpen(peaks []proof.Peak, entries []float64) *Round {
-	round := q.keysRound()
-	if len(peaks) > 0 {
-		fps := make([]item.Fingerprint, len(peaks))
-		for i, peak := range peaks {
-			fps[i] = peak.Fingerprint
-		}
+// askToOpen has every branch list its items under some peaks and the fingerprints of some rough names, if there are any.
+func (q *Query) askToOpen(peaks []proof.Peak, rough []item.Fingerprint, entries []float64) *Round {
+	round, fps := q.keysRound(), slices.Clone(rough)
+	for _, peak := range peaks {
+		fps = append(fps, peak.Fingerprint)
+	}
+	if len(fps) > 0 {
 		q.promiseCeilings(peaks)
 		round.Purpose = "survivors"
 		q.open(round, fps, entries)
 	}
-	round.Paged = len(peaks) > unpagedEntries || q.bits() < item.FingerprintBits
+	round.Paged = len(fps) > unpagedEntries || q.bits() < item.FingerprintBits
 	return round
 }
 

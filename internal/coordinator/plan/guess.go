@@ -42,7 +42,9 @@ type Guess struct {
 
 	names *proof.Names
 	keys  map[item.ID]string
-	units *report.Units
+	// encoding and forecast may be nil, or on other names.
+	encoding *report.Encoding
+	forecast *forecast
 	// best has the largest items with their totals if K is large, so that a question of the first tier can do without the other names.
 	best []candidate
 	// items is about how many the branches have together. The more there are, the longer a name must be.
@@ -78,7 +80,9 @@ func (q *Query) newGuess(names *proof.Names, newcomers uint64) *Guess {
 // startFrom makes g the query's guess. It adds the newcomers that might matter and have not been offered to g before.
 func (q *Query) startFrom(g *Guess) {
 	if n := q.Newcomers; n != nil && n.version != g.newcomers {
-		g = g.naming(n.since(g.newcomers, q.Selection, g.Tau, 64+g.K/2))
+		rising := n.since(g.newcomers, q.Selection, g.Tau, 64+g.K/2)
+		g = g.naming(rising)
+		g.expecting(rising)
 		g.newcomers = n.version
 	}
 	q.Guess, q.names = g, g.names
@@ -89,7 +93,7 @@ func (g *Guess) Covers(k int) bool { return g != nil && g.K >= k }
 
 // Bytes is roughly the memory that g holds, with the forms of its names that reports share.
 func (g *Guess) Bytes() int {
-	size := item.IDBytes*(3*g.names.Len()+cap(g.names.IDs())) + 8*len(g.branches) + 64*cap(g.best) + g.units.Bytes()
+	size := item.IDBytes*(3*g.names.Len()+cap(g.names.IDs())) + 8*len(g.branches) + 64*cap(g.best) + g.encoding.Bytes() + g.forecast.bytes()
 	for _, key := range g.keys {
 		size += 80 + len(key)
 	}
@@ -181,7 +185,7 @@ func (q *Query) nextGuess() (g *Guess, seconds float64) {
 		}
 	}
 	g = g.naming(learned)
-	g.units = q.nextUnits(g)
+	q.encode(g)
 	// One branch's leaders have left it no base, and the guess no names near the cut.
 	alone := q.count == 1 && q.hasAloneDecided() && !q.members[0].listedAll()
 	g.Unsettled = len(q.lacking) == 0 && (alone || len(q.unnamedNear(g)) > 0 || len(q.keylessNames(fractionOf(q.deepTau, keyFraction))) > 0)

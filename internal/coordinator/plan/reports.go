@@ -195,7 +195,7 @@ func (q *Query) askTheLacking() *Round {
 // Then, or if it has sent none, it may send what fits the rest of the budget:
 // a branch that has more raises its threshold, and the proof may then need a list of everything. If they are capped, it may send less.
 func (q *Query) askToReport(c choice, capped bool) *Round {
-	renamer, forms, units := report.NewRenamer(q.names), q.nameForms(), report.NewUnitSender(q.Guess.units)
+	renamer, forms, encoding := report.NewRenamer(q.names), q.nameForms(), report.NewEncodingSender(q.Guess.encoding, q.names, 0)
 	return q.askAll("reports", func(b int, m *member) *Read {
 		if c.curves[b] == nil {
 			return nil
@@ -222,7 +222,7 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		ask.CellCap = uint32(c.caps[b])
 		ask.WiderBase = m.startsLift(base, c.lift)
 		read.AskForReport(ask, base, renaming)
-		read.Down += float64(units.AddTo(&read.Request))
+		read.Down += float64(encoding.AddTo(&read.Request))
 		m.addLift(read, c.lift)
 		return read
 	})

@@ -2,7 +2,7 @@ package plan
 
 // An object's bytes are mostly multiples of its size, at every branch. So the common divisor of a few
 // branches' values, or of their increments, is a unit in which all branches can send theirs
-// (report/units.go). Nothing says which counters are bytes: the others just show no such divisor.
+// (report/encoding.go). Nothing says which counters are bytes: the others just show no such divisor.
 
 import (
 	"math/bits"
@@ -64,8 +64,7 @@ func gcd(a, b uint64) uint64 {
 
 // A unitSearch improves the units of some names.
 type unitSearch struct {
-	units   []uint64
-	changed bool
+	units []uint64
 	// failures counts the names that have shown no unit, less those that have.
 	failures int
 }
@@ -79,7 +78,7 @@ func (s *unitSearch) consider(place int, samples []uint64) {
 	if divided < len(samples) {
 		unit := commonUnit(samples)
 		if better, _ := savedBits(unit, samples); 4*better > 5*saved {
-			s.units[place], s.changed, saved = unit, true, better
+			s.units[place], saved = unit, better
 		}
 	}
 	if saved > 0 {
@@ -100,7 +99,7 @@ func (s *unitSearch) run(sample func(place int, to []uint64) []uint64) {
 
 // firstUnits returns the units for a new guess's names, which were chosen from some candidates.
 // They come from earlier guesses, and then from the first round's leaders and the catalogue.
-func (q *Query) firstUnits(names *proof.Names, candidates []candidate) *report.Units {
+func (q *Query) firstUnits(names *proof.Names, candidates []candidate) *report.Encoding {
 	s := unitSearch{units: q.Guess.unitsFor(names)}
 	for place, unit := range q.Lender.Guess.unitsFor(names) {
 		if s.units[place] == 0 {
@@ -129,14 +128,14 @@ func (q *Query) firstUnits(names *proof.Names, candidates []candidate) *report.U
 		}
 		return q.Catalogue.appendValues(samples, id)
 	})
-	return report.NewUnits(names, s.units)
+	return &report.Encoding{Names: names, Units: s.units}
 }
 
 func (g *Guess) unitsFor(names *proof.Names) []uint64 {
 	if g == nil {
 		return make([]uint64, names.Len())
 	}
-	return g.units.For(names)
+	return g.encoding.For(names).Units
 }
 
 // longestLeaders returns the entries of the few longest lists of leaders.
@@ -178,15 +177,16 @@ func (q *Query) sampleBases() {
 	}
 }
 
-// nextUnits returns the units for the view's next query, as a few of the reports show them.
-func (q *Query) nextUnits(g *Guess) *report.Units {
+// nextUnits returns an encoding, which may be nil, with the units that a few of the reports show.
+func (q *Query) nextUnits(old *report.Encoding) *report.Encoding {
 	var now, before []*report.Report
 	for b := 0; b < len(q.reports) && len(now) < unitSamples; b++ {
 		if r := q.reports[b]; r != nil && r.Names == q.names && !q.members[b].Absent {
 			now, before = append(now, r), append(before, q.sampled[b])
 		}
 	}
-	s := unitSearch{units: g.units.For(q.names)}
+	next := old.For(q.names)
+	s := unitSearch{units: next.Units}
 	// A branch's first value for a name has long been added up, so it may be no multiple where most increments are.
 	s.runOn(now, before, func(r *report.Report) proof.Values { return r.Values })
 	for _, counter := range q.also.All() {
@@ -194,10 +194,7 @@ func (q *Query) nextUnits(g *Guess) *report.Units {
 			s.runOn(now, before, func(r *report.Report) proof.Values { return r.AlsoOf(counter) })
 		}
 	}
-	if !s.changed {
-		return g.units
-	}
-	return report.NewUnits(q.names, s.units)
+	return next
 }
 
 // runOn considers one counter of some reports: its values, and then how far those are from the branches' earlier ones.

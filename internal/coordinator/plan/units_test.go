@@ -28,14 +28,19 @@ func TestCommonUnit(t *testing.T) {
 	}
 }
 
-// valueBytesOf asks a question, and returns the bytes of branch 0's values, and of the units that it was sent.
-func valueBytesOf(t *testing.T, d *desk, k int) (up, down int) {
-	t.Helper()
-	d.rogue = func(_ string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
-		up += len(pages[0].Report.GetIncrements()) + len(pages[0].Report.GetMultiples())
-		down += len(ask.Report.GetUnits())
+// countValues returns an honest rogue that adds up the bytes of branch 0's values, and of the units that it is sent.
+func countValues(up, down *int) func(string, *wire.Ask, []*wire.Tell) []*wire.Tell {
+	return func(_ string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
+		*up += len(pages[0].Report.GetIncrements()) + len(pages[0].Report.GetMultiples())
+		*down += len(ask.Report.GetUnits())
 		return pages
 	}
+}
+
+// valueBytesOf asks a question, and returns what countValues finds.
+func valueBytesOf(t *testing.T, d *desk, k int) (up, down int) {
+	t.Helper()
+	d.rogue = countValues(&up, &down)
 	if result, r := d.ask(t, 0, k, math.Inf(1)); !result.Exact() {
 		t.Fatalf("%s is not exact: %v", r.story(), r.refused)
 	}
@@ -62,12 +67,14 @@ func TestUnitsAreFoundFromLeadersTheCatalogueOrIncrements(t *testing.T) {
 		if c.survey {
 			d.survey(t, 1)
 		}
-		for asked := range 5 {
+		sent := 0
+		for asked := range 6 {
 			up, down := valueBytesOf(t, d, k)
 			names := d.views[0].guess.names.Len()
-			// Whole bytes take four for a first value, and over two and a half for an increment.
-			if most := names * 2 / min(1+asked, 2); asked >= c.learning && (up > most || asked == 4 && down > names/4) {
-				t.Errorf("%s: question %d on %d names takes %d bytes up, and %d down", name, asked, names, up, down)
+			sent += down
+			// Whole bytes take four for a first value, and over two and a half for an increment. Each unit is sent once.
+			if most := names * 2 / min(1+asked, 2); asked >= c.learning && (up > most || sent > 3*names) {
+				t.Errorf("%s: question %d on %d names takes %d bytes up, and all so far %d down", name, asked, names, up, sent)
 			}
 			for _, s := range d.sites {
 				more := map[string]uint64{}

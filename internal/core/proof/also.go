@@ -28,7 +28,7 @@ func (c Columns) Of(counter int) []uint64 {
 }
 
 // An Amount is the sum of the values that branches have given for one counter of one item.
-// It is Exact if every branch has given one. Otherwise nothing bounds the total from above.
+// It is Exact if every branch has given an exact one. Otherwise nothing bounds the total from above.
 type Amount struct {
 	Lower uint64
 	Exact bool
@@ -84,7 +84,7 @@ func (t *tally) add(parts []Part, missing bool) {
 			continue
 		}
 		t.prefetchAfter(b)
-		column.Names, column.Values = t.column(bounds)
+		column.Names, column.Values, column.Rough = t.column(bounds)
 		if r := &t.list.readers[b]; r.heard {
 			t.listed.add(column)
 			t.listsWhole = t.listsWhole && r.finished >= t.list.passes && (t.isRanked() || !r.lacks.Has(t.counter))
@@ -95,30 +95,32 @@ func (t *tally) add(parts []Part, missing bool) {
 }
 
 // column returns the values that some bounds, which may be nil, give in the counter.
-func (t *tally) column(b *Bounds) (*Names, Values) {
+func (t *tally) column(b *Bounds) (*Names, Values, *Rough) {
 	if b != nil && t.isRanked() {
-		return b.Names, b.Values
+		return b.Names, b.Values, b.Rough
 	} else if b != nil && b.AlsoOf(t.counter).Len() > 0 && b.gives(t.sum.question, t.counter) {
-		return b.Names, b.Also[t.counter]
+		return b.Names, b.Also[t.counter], b.Rough
 	}
-	return NoNames, Values{}
+	return NoNames, Values{}, nil
 }
 
 func (t *tally) prefetchAfter(b int) {
 	if next := prefetchAfter(t.sum.branches, b); next != nil {
 		prefetch.Slice(next.Also)
-		_, values := t.column(t.sum.branches[b+1])
+		_, values, _ := t.column(t.sum.branches[b+1])
 		values.Prefetch()
 	}
 }
+
+func (n named) isExact(i int) bool { return n.unknown[i] == 0 && n.RoughExcess(i) == 0 }
 
 // amounts returns the sums so far of its items, in any order.
 func (t *tally) amounts(ids []item.ID) []Amount {
 	amounts := make([]Amount, len(ids))
 	for row, id := range ids {
 		i, _ := t.listed.names.Index(id)
-		unlisted, whole := t.unlisted.exact[i], t.unlisted.unknown[i] == 0
-		amounts[row] = Amount{unlisted + t.listed.exact[i], whole && t.listed.unknown[i] == 0}
+		unlisted, whole := t.unlisted.given[i], t.unlisted.isExact(i)
+		amounts[row] = Amount{unlisted + t.listed.given[i], whole && t.listed.isExact(i)}
 		if subtotal := t.list.open[id]; subtotal != nil && !amounts[row].Exact && t.list.floor == 0 {
 			listed := subtotal.alsoOf(t.counter)
 			if t.isRanked() {

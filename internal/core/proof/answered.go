@@ -35,13 +35,14 @@ func (s *Sum) replacing(places []int, bounds []*Bounds, gain uint64) *Sum {
 	for _, b := range places {
 		rest.add(s.branches[b])
 	}
-	for i := range s.exact {
-		rest.exact[i], rest.unknown[i] = s.exact[i]-rest.exact[i], s.unknown[i]-rest.unknown[i]
+	for i := range s.given {
+		rest.given[i], rest.unknown[i] = s.given[i]-rest.given[i], s.unknown[i]-rest.unknown[i]
+		rest.rough[i] = s.rough[i] - rest.rough[i]
 	}
 	for i, b := range places {
 		rest.branches[b], rest.covers[b] = nil, Cover{}
 		if bounds[i] != nil {
-			rest.put(b, bounds[i])
+			rest.put(b, bounds[i], rest.add(bounds[i]))
 		}
 	}
 	rest.addThresholds()

@@ -98,6 +98,14 @@ func (m *Match) AddValues(second []uint64, first Values) {
 	}
 }
 
+// Copy gives the second set's items the numbers that they have in the first, which may have none.
+func (m *Match) Copy(second, first []uint64) {
+	for i := 0; i < len(m.kept) && len(first) > 0; i++ {
+		r := m.kept[i]
+		copy(second[r.to:], first[r.from:][:r.n])
+	}
+}
+
 // The values of a shortRun are quicker read one by one.
 const shortRun = 3
 
@@ -201,10 +209,11 @@ func (c Cover) Excess(fp item.Fingerprint) uint64 {
 // No value is above item.MaxValue, so a sum over a roster fits 64 bits.
 type Bounds struct {
 	Source
-	// Each of the Names has exactly its value.
+	// Each of the Names has exactly its value, unless it is among the Rough, which may be nil.
 	Names  *Names
 	Values Values
-	// Also has the exact values of the Names in some other counters, by the counter's position. The rest are empty.
+	Rough  *Rough
+	// Also has the values of the Names in some other counters, by the counter's position. The rest are empty.
 	Also []Values
 	// Cover holds for all other items, with fingerprints of so many Bits.
 	Cover
@@ -224,7 +233,7 @@ type Bounds struct {
 // Of returns the least and the most that an item can have.
 func (b *Bounds) Of(id item.ID) (lower, upper uint64) {
 	if i, named := b.Names.Index(id); named {
-		return b.Values.At(i), b.Values.At(i)
+		return b.Range(b.Values, i)
 	}
 	return 0, b.Threshold + b.Excess(id.Fingerprint(b.Bits))
 }
@@ -254,7 +263,7 @@ func (b *Bounds) dropped(match *Match) []Ceiling {
 	}
 	ceilings := make([]Ceiling, 0, len(match.Dropped))
 	for _, i := range match.Dropped {
-		if value := b.Values.At(i); value > b.Threshold {
+		if _, value := b.Range(b.Values, i); value > b.Threshold {
 			ceilings = append(ceilings, NewCeiling(b.Names.ids[i].Fingerprint(b.Bits), item.LevelOf(value)))
 		}
 	}

@@ -221,9 +221,9 @@ func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
 
 // smallNames returns the sum of the named values that are not above the threshold.
 func (b *Bounds) smallNames() (sum uint64) {
-	for _, value := range b.Values.Unpack() {
-		if value <= b.Threshold {
-			sum = saturate(sum, value)
+	for i := range b.Values.Len() {
+		if least, most := b.Range(b.Values, i); least <= b.Threshold {
+			sum = saturate(sum, most)
 		}
 	}
 	return sum
@@ -263,7 +263,7 @@ func (b *Bounds) setCeilings(parts []excessPart, celled Cover) bool {
 	return b.Threshold <= item.MaxValue
 }
 
-// Naming returns composed bounds with the exact values of a report on the same batches, or b if the report is on others.
+// Naming returns composed bounds with the values of a report on the same batches, or b if the report is on others.
 func (b *Bounds) Naming(report *Bounds) *Bounds {
 	at, own := report.Snapshot, b.Snapshot
 	if at.Epoch != own.Epoch || at.SinceSeq != own.SinceSeq || at.Seq != own.Seq || report.Branch != b.Branch || !report.Selection.Includes(b.Selection) {
@@ -271,6 +271,6 @@ func (b *Bounds) Naming(report *Bounds) *Bounds {
 	}
 	named := *b
 	named.Source, named.Names, named.Values, named.Also = report.Source, report.Names, report.Values, report.Also
-	named.Selection, named.Asked = b.Selection, b.Asked
+	named.Selection, named.Asked, named.Rough = b.Selection, b.Asked, report.Rough
 	return &named
 }

@@ -74,7 +74,7 @@ func TestASumThatIsMadeFromAnotherHasItsOwnPeaks(t *testing.T) {
 			if below < slices.Max(want) || below >= cut {
 				t.Fatalf("seed %d, at %d: %d below, want at least %d", seed, cut, below, slices.Max(want))
 			}
-			if made.thresholdSum != fresh.thresholdSum || !slices.Equal(made.exact, fresh.exact) || !slices.Equal(made.unknown, fresh.unknown) {
+			if made.thresholdSum != fresh.thresholdSum || !slices.Equal(made.given, fresh.given) || !slices.Equal(made.rough, fresh.rough) || !slices.Equal(made.unknown, fresh.unknown) {
 				t.Fatalf("seed %d: the thresholds or names differ from those of a fresh sum", seed)
 			}
 		}

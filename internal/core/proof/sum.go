@@ -36,9 +36,9 @@ const unsearched = math.MaxUint64
 // named adds up some branches' bounds on each of some names.
 type named struct {
 	names *Names
-	// The total of the i-th name is from exact[i], the sum over the branches that
-	// have named it, to that plus unknown[i], the sum of the others' upper bounds.
-	exact, unknown []uint64
+	// The total of the i-th name is at least given[i], the sum over the branches that have named it, of which rough[i] was given roughly.
+	// It is at most that, a sixteenth of rough[i], and unknown[i], the sum of the others' upper bounds.
+	given, rough, unknown []uint64
 	// Most branches share their names, so those are compared with these only once.
 	matches map[*Names]*Match
 }
@@ -47,7 +47,7 @@ type named struct {
 const mostMatches = 64
 
 func newNamed(names *Names) named {
-	return named{names, make([]uint64, names.Len()), make([]uint64, names.Len()), map[*Names]*Match{}}
+	return named{names, make([]uint64, names.Len()), make([]uint64, names.Len()), make([]uint64, names.Len()), map[*Names]*Match{}}
 }
 
 // match compares a branch's names with n's.
@@ -66,7 +66,8 @@ func (n named) match(from *Names) *Match {
 // add returns the match of the bounds' names.
 func (n named) add(bounds *Bounds) *Match {
 	match := n.match(bounds.Names)
-	match.AddValues(n.exact, bounds.Values)
+	match.AddValues(n.given, bounds.Values)
+	match.addRough(n.rough, bounds.Values, bounds.Rough)
 	if len(match.added) == 0 || bounds.Threshold == 0 && bounds.Ceilings.Len() == 0 {
 		return match
 	}
@@ -80,28 +81,36 @@ func (n named) add(bounds *Bounds) *Match {
 }
 
 // Named bounds the total of the i-th name.
-func (n named) Named(i int) (lower, upper uint64) { return n.exact[i], n.exact[i] + n.unknown[i] }
+func (n named) Named(i int) (lower, upper uint64) {
+	return n.given[i], saturate(n.given[i]+n.unknown[i], n.RoughExcess(i))
+}
 
 // Add sums the bounds of the question's branches, which are given by place. It leaves out any
 // that the question does not admit. The names need not be those that the branches were asked for.
 func Add(q *Question, names *Names, given []*Bounds) *Sum {
 	branches := make([]*Bounds, len(q.Branches))
 	s := &Sum{named: newNamed(names), question: q, bits: q.Bits, branches: branches, covers: make([]Cover, len(branches)), below: unsearched}
+	roughs := roughSums{}
 	for b, bounds := range given {
 		if next := prefetchAfter(given, b); next != nil {
 			next.Values.Prefetch()
 		}
-		if q.Admits(b, bounds) {
-			s.put(b, bounds)
+		switch {
+		case !q.Admits(b, bounds):
+		case roughs.take(bounds, names):
+			s.put(b, bounds, s.match(names))
+		default:
+			s.put(b, bounds, s.add(bounds))
 		}
 	}
+	roughs.addTo(s.named)
 	s.addThresholds()
 	return s
 }
 
-// put adds the bounds of a branch that has none yet.
-func (s *Sum) put(b int, bounds *Bounds) {
-	s.branches[b], s.covers[b] = bounds, bounds.besideLifts(s.add(bounds))
+// put takes the bounds of a branch that has none yet, and the match with which their values have been added.
+func (s *Sum) put(b int, bounds *Bounds, match *Match) {
+	s.branches[b], s.covers[b] = bounds, bounds.besideLifts(match)
 	s.lifted = s.lifted || bounds.lifted != nil
 }
 

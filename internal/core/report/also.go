@@ -95,12 +95,18 @@ func readAlso(from *wire.Entries, counters item.CounterSet) (proof.Columns, erro
 	return also, nil
 }
 
+// mayBeOne reports whether a name's value in one of some bounds' counters, and another that may be rough, can stand for the same.
+func mayBeOne(b *proof.Bounds, counter proof.Values, place int, other uint64, rough bool) bool {
+	least, most := b.Range(counter, place)
+	return other <= most && (least <= other || rough && least <= proof.MostOf(other))
+}
+
 // allowsAlso reports whether the other counters of some items are those that the report has for its names.
-func (r *Report) allowsAlso(also proof.Columns, id func(i int) item.ID) bool {
+func (r *Report) allowsAlso(also proof.Columns, rough *proof.Rough, id func(i int) item.ID) bool {
 	for counter, column := range also {
 		given := r.AlsoOf(counter)
 		for i := 0; given.Len() > 0 && i < len(column); i++ {
-			if at, named := r.Names.Index(id(i)); named && given.At(at) != column[i] {
+			if at, named := r.Names.Index(id(i)); named && !mayBeOne(&r.Bounds, given, at, column[i], rough.Has(i)) {
 				return false
 			}
 		}

@@ -28,6 +28,8 @@ type archivedNames struct {
 	// Names has each set of names that some of the reports share.
 	Names   [][]item.ID
 	Reports int
+	// Rough has each proof.Rough that some of them share.
+	Rough [][]bool
 }
 
 type archivedReport struct {
@@ -37,6 +39,9 @@ type archivedReport struct {
 	Values             raw
 	Cover              archivedCover
 	Sampled            bool
+	// A report with rough values has them here and not in Values, so that no reader can take them for exact. Rough is its index in the head.
+	RoughValues raw
+	Rough       int
 }
 
 type archivedCover struct {
@@ -65,13 +70,16 @@ func undated(s proof.Source) proof.Source {
 
 // WriteReports writes some reports. Any may be nil.
 func WriteReports(to *gob.Encoder, reports []*Report) error {
-	head, places := archivedNames{}, map[*proof.Names]int{}
+	head, places, roughs := archivedNames{}, map[*proof.Names]int{}, map[*proof.Rough]int{}
 	for _, r := range reports {
 		if r == nil {
 			continue
 		}
 		if _, known := places[r.Names]; !known {
 			places[r.Names], head.Names = len(head.Names), append(head.Names, r.Names.IDs())
+		}
+		if _, known := roughs[r.Rough]; !known && r.Rough != nil {
+			roughs[r.Rough], head.Rough = len(head.Rough), append(head.Rough, r.Rough.ByPlace)
 		}
 		head.Reports++
 	}
@@ -89,7 +97,10 @@ func WriteReports(to *gob.Encoder, reports []*Report) error {
 			ceilings, raised = keepHighest(ceilings, ArchivedCeilings, item.LevelOf(threshold))
 			threshold = raised.Ceiling()
 		}
-		a = archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Packed(), archivedCover{threshold, littleEndian(ceilings), r.Cells}, r.Sampled}
+		a = archivedReport{undated(r.Source), r.Total, i, places[r.Names], r.Bits, r.Values.Packed(), archivedCover{threshold, littleEndian(ceilings), r.Cells}, r.Sampled, nil, roughs[r.Rough]}
+		if r.Rough != nil {
+			a.Values, a.RoughValues = nil, a.Values
+		}
 		err = to.Encode(&a)
 	}
 	return err
@@ -105,6 +116,10 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 	for i, ids := range head.Names {
 		names[i] = proof.NewNames(ids)
 	}
+	roughs := make([]proof.Rough, len(head.Rough))
+	for i, byPlace := range head.Rough {
+		roughs[i].ByPlace = byPlace
+	}
 	reports, owned := map[int]*Report{}, make([]bool, len(names))
 	for range head.Reports {
 		var r archivedReport
@@ -114,12 +129,19 @@ func ReadReports(from *gob.Decoder) (map[int]*Report, error) {
 		if r.Names >= len(names) {
 			return nil, errArchive
 		}
+		var rough *proof.Rough
+		if r.RoughValues != nil {
+			if r.Rough >= len(roughs) || len(roughs[r.Rough].ByPlace) != names[r.Names].Len() {
+				return nil, errArchive
+			}
+			r.Values, rough = r.RoughValues, &roughs[r.Rough]
+		}
 		values, whole := proof.PackedValues(names[r.Names].Len(), r.Values)
 		if !whole {
 			return nil, errArchive
 		}
 		reports[r.Index] = &Report{Total: r.Total, Sampled: r.Sampled, ownsNames: !owned[r.Names], Bounds: proof.Bounds{
-			Source: r.Source, Names: names[r.Names], Values: values, Bits: r.Bits,
+			Source: r.Source, Names: names[r.Names], Values: values, Rough: rough, Bits: r.Bits,
 			Cover: proof.Cover{Threshold: r.Cover.Threshold, Ceilings: proof.PackCeilings(fromRaw[proof.Ceiling](r.Cover.Ceilings)), Cells: r.Cover.Cells},
 		}}
 		owned[r.Names] = true

@@ -43,7 +43,7 @@ type base struct {
 }
 
 func newBase(r *Report) base {
-	return base{r, r.names.digest, r.Bytes(), 8 * (len(r.names.short) + len(r.units.list()))}
+	return base{r, r.names.digest, r.Bytes(), 8 * (len(r.names.short) + len(r.encoding.units) + len(r.encoding.priorities))}
 }
 
 // find returns the report with that digest, or nil. A coordinator never goes

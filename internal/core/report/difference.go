@@ -19,7 +19,7 @@ import (
 const exactLevels = 8
 
 // nothing is the base of a report that has none.
-var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: newShortNames(nil, Form{})}
+var nothing = &Report{Bounds: proof.Bounds{Names: proof.NoNames}, names: newShortNames(nil, Form{}), encoding: plain}
 
 // carry returns what the branch's copy of a base has for some new names, and its ceilings. A wider base
 // gives no ceilings: most are for other keys, and would cost more to remove than the rest to send.
@@ -76,6 +76,7 @@ func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d
 	var changed []wire.Pair
 	old, packed := r.carry(base, wider, base.names.match(r.names), len(r.values), counters)
 	d = &wire.Difference{FromNothing: base == nothing, Shared: r.shared && len(r.ceilings) > 0}
+	d.Rough = r.withhold(old)
 	r.packIncrements(d, old, counters)
 	for slot := range r.values {
 		if r.holds(slot) && !old.holds(slot) {
@@ -146,7 +147,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		base, m = nothing, nil
 	}
 	added := wire.Count(d.Added) + wire.Count(d.AddedCells)
-	if d.CellShift >= uint32(bits) || d.CellShift > 0 && ask.CellCap == 0 {
+	if d.CellShift >= uint32(bits) || d.CellShift > 0 && ask.CellCap == 0 || d.Rough && r.rough == nil {
 		return nil, errMalformed
 	}
 	if base == nil || added > int(ask.MostCeilings) || d.Shift >= item.Levels || d.Raised >= item.Levels-ask.Threshold || d.Size > item.Levels ||
@@ -157,7 +158,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	w := newWorkspace()
 	defer w.release()
 	old, carried := w.carry(base, ask.WiderBase, m, len(r.names.short), counters)
-	made := &draft{workspace: w, columns: old, names: r.names, units: r.units, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
+	made := &draft{workspace: w, columns: old, names: r.names, encoding: r.encoding, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
 	if d.CellShift > 0 {
 		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
 	}
@@ -190,6 +191,9 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errDigest
 	}
 	report.digest = d.Digest
+	if d.Rough {
+		report.Rough = r.rough
+	}
 	if err := made.resolve(report, twins, twinsAlso); err != nil {
 		return nil, err
 	}

@@ -4,8 +4,44 @@ package report
 
 import (
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/core/wire"
 )
+
+// leastWithheld is the fewest increments that are worth making a report rough for. An exact one may save a round.
+const leastWithheld = 8
+
+// withhold leaves the names of low priority their old values, where those are still roughly right. It reports whether it has left any.
+// A rough value has the level of the true one, so a stranger's is as good for a ceiling.
+func (d *draft) withhold(old columns) bool {
+	if d.exactFrom == 0 {
+		return false
+	}
+	type kept struct {
+		value *uint64
+		old   uint64
+	}
+	var withheld []kept
+	priorities := d.encoding.priorities
+	find := func(old, now []uint64) {
+		for slot, value := range now {
+			if was := old[slot]; value > was && (priorities == nil || priorities[slot] < uint64(d.exactFrom)) && value <= proof.MostOf(was) {
+				withheld = append(withheld, kept{&now[slot], was})
+			}
+		}
+	}
+	find(old.values, d.values)
+	for counter, column := range d.also {
+		find(old.also.Of(counter), column)
+	}
+	if len(withheld) < leastWithheld {
+		return false
+	}
+	for _, k := range withheld {
+		*k.value = k.old
+	}
+	return true
+}
 
 // fold returns the number that travels for a rise or a fall of at least 1, modulo 2^50.
 // If signed, it puts the upper half of that range into the even numbers, so that a small fall is short.
@@ -32,13 +68,13 @@ func (d *draft) packIncrements(told *wire.Difference, old columns, counters item
 		told.Signed = told.Signed || hasFallen(old.also[counter], d.also[counter])
 	}
 	var multiples []wire.Pair
-	units := d.units.list()
+	units := d.encoding.units
 	pack := func(column int, old, now []uint64) []byte {
 		var others []wire.Pair
 		for slot, value := range now {
 			switch step := int64(value - old[slot]); {
 			case step == 0:
-			case units != nil && isUnit(units[slot]) && step%int64(units[slot]) == 0:
+			case units != nil && units[slot] > 1 && step%int64(units[slot]) == 0:
 				n := fold(uint64(step/int64(units[slot])), told.Signed)
 				multiples = append(multiples, wire.Pair{At: uint32(column*len(now) + slot), N: n})
 			default:
@@ -77,7 +113,7 @@ func (d *draft) increment(told *wire.Difference, counters item.CounterSet) error
 	if err != nil || len(told.Multiples) == 0 {
 		return err
 	}
-	units, rest, first := d.units.list(), all[:], 0
+	units, rest, first := d.encoding.units, all[:], 0
 	d.pairs.Reset(told.Multiples, len(units)*(1+counters.Len()))
 	for batch := d.pairs.Next(); len(batch) > 0; batch = d.pairs.Next() {
 		for _, p := range batch {

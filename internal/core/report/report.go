@@ -39,7 +39,8 @@ type Report struct {
 	// a base: it is the one that travelled, which shorthand expects. Both are zero if the branch has no copy.
 	names  *ShortNames
 	digest uint64
-	units  *slotUnits
+	// encoding is set if names is.
+	encoding *slotEncoding
 	// ceilingsDigest is that of the ceilings of the branch's copy.
 	ceilingsDigest uint64
 	// The branch's copy differs in the strays, and has the ceilings of sent unless that is nil.
@@ -194,9 +195,11 @@ type columns struct {
 // A draft is a report as its branch sees it. The branch makes one from its table, and the coordinator from a base and a difference.
 type draft struct {
 	*workspace
-	slab  *Slab
-	names *ShortNames
-	units *slotUnits
+	slab     *Slab
+	names    *ShortNames
+	encoding *slotEncoding
+	// exactFrom is the ask's. Only the branch's draft has it.
+	exactFrom uint32
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns
 	witnesses []uint64
@@ -224,7 +227,7 @@ func (d *draft) seal() *Report {
 		d.packed, d.ceilingsDigest = proof.PackCeilings(d.ceilings), xxh3.Hash(littleEndian(d.ceilings))
 	}
 	r := d.slab.newReport()
-	r.names, r.units, r.size, r.ceilingsDigest = d.names, d.units, d.size, d.ceilingsDigest
+	r.names, r.encoding, r.size, r.ceilingsDigest = d.names, d.encoding, d.size, d.ceilingsDigest
 	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
 	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
 	parts = append(parts, xxh3.Hash(littleEndian(d.values)))
@@ -234,8 +237,8 @@ func (d *draft) seal() *Report {
 			parts = append(parts, uint64(counter), xxh3.Hash(littleEndian(column)))
 		}
 	}
-	if d.units != nil {
-		parts = append(parts, d.units.digest)
+	if d.encoding.digest != 0 {
+		parts = append(parts, d.encoding.digest)
 	}
 	r.digest = xxh3.Hash(littleEndian(parts)) | 1
 	return r

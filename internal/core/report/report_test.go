@@ -122,7 +122,7 @@ func (w *world) change() {
 	if w.IntN(6) == 0 {
 		w.draw()
 	}
-	growth := pick(w.Rand, .7, 1, 1.1, 1.5, 3)
+	growth := pick(w.Rand, .7, 1, 1.02, 1.02, 1.1, 1.5, 3)
 	for _, key := range w.keys {
 		w.counts[key] = min(uint64(float64(w.counts[key])*growth*pick(w.Rand, 1, 1, 1, .8, 1.2)), item.MaxValue)
 	}
@@ -159,7 +159,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 		tables := map[*Report]reporttest.Table{}
 		branch, names := NewReporter(secret, PageBytes), proof.NoNames
 		var held []*Report
-		var units *Units
+		var encoding *Encoding
 		for range 12 {
 			w.change()
 			if w.IntN(2) == 0 {
@@ -188,9 +188,9 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			r.AskForReport(ask, base, renaming)
 			if w.IntN(3) == 0 {
-				units = w.someUnits()
+				encoding = w.someEncoding()
 			}
-			NewUnitSender(units).AddTo(r)
+			NewEncodingSender(encoding, names, w.IntN(4)).AddTo(r)
 			reply := exchange(t, branch, w.table, r)[0]
 			// A name that the base held may have passed from one item to another.
 			passed := base != nil && base.names.form == renaming.Form() && hasStranger(tables[base], renaming.to)

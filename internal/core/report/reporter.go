@@ -170,11 +170,11 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *lotL
 		return nil, nil, false, err
 	}
 	base = cmp.Or(base, nothing)
-	units, err := takeUnits(base, names, ask)
+	encoding, err := takeEncoding(base, names, ask)
 	if err != nil {
 		return nil, nil, false, err
 	}
-	draft := &draft{workspace: newWorkspace(), names: names, units: units, bits: bits, size: sizeOf(t)}
+	draft := &draft{workspace: newWorkspace(), names: names, encoding: encoding, exactFrom: ask.ExactFrom, bits: bits, size: sizeOf(t)}
 	defer draft.release()
 	found, ok := draft.lookUp(t, o, ask.Sure)
 	if !ok {

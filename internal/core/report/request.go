@@ -30,7 +30,8 @@ type Request struct {
 	base      *Report
 	baseBytes int
 	names     *ShortNames
-	units     *slotUnits
+	encoding  *slotEncoding
+	rough     *proof.Rough
 	// match is from the base's names to those.
 	match   match
 	keyed   []item.Fingerprint
@@ -41,7 +42,7 @@ type Request struct {
 
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
 func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Renaming) {
-	r.Ask.Report, r.base, r.names = ask, base, renaming.to
+	r.Ask.Report, r.base, r.names, r.encoding = ask, base, renaming.to, plain
 	ask.Drop, ask.Add = renaming.drop, renaming.add
 	if renaming.whole {
 		form := renaming.Form()
@@ -497,7 +498,7 @@ func (reply *Reply) agrees(other *Reply) bool {
 	if !other.Leaders.allows(reply.Listed, reply.bits) {
 		return false
 	}
-	return other.Report.allows(reply.Listed) && other.Report.allowsAlso(reply.ListedAlso, func(i int) item.ID { return reply.Listed[i].ID })
+	return other.Report.allows(reply.Listed) && other.Report.allowsAlso(reply.ListedAlso, nil, func(i int) item.ID { return reply.Listed[i].ID })
 }
 
 // allowsNamed reports whether the values of another report's names are within r's bounds.
@@ -511,7 +512,7 @@ func (r *Report) allowsNamed(other *Report) bool {
 		if ids[i].Hi < next && value <= r.Threshold {
 			continue
 		}
-		if !c.allows(ids[i], value) {
+		if !c.allows(ids[i], value, other.Rough.Has(i)) {
 			return false
 		}
 		next = math.MaxUint64
@@ -526,7 +527,7 @@ func (r *Report) allowsNamed(other *Report) bool {
 	for counter, values := range other.Also {
 		also[counter] = values.Unpack()
 	}
-	return r.allowsAlso(also, func(i int) item.ID { return ids[i] })
+	return r.allowsAlso(also, other.Rough, func(i int) item.ID { return ids[i] })
 }
 
 // allows reports whether some entries, in id order, are within the report's bounds.
@@ -537,7 +538,7 @@ func (r *Report) allows(entries []proof.Entry) bool {
 	// A page of a long list starts far into the report.
 	c := cursor{bounds: &r.Bounds, walk: r.Walk()}
 	c.name, _ = r.Names.Index(entries[0].ID)
-	return !slices.ContainsFunc(entries, func(e proof.Entry) bool { return !c.allows(e.ID, e.Value) })
+	return !slices.ContainsFunc(entries, func(e proof.Entry) bool { return !c.allows(e.ID, e.Value, false) })
 }
 
 // A cursor does the work of Bounds.Of for rising ids, without searching for each.
@@ -547,14 +548,14 @@ type cursor struct {
 	walk   proof.Walk
 }
 
-func (c *cursor) allows(id item.ID, value uint64) bool {
+func (c *cursor) allows(id item.ID, value uint64, rough bool) bool {
 	b, ids, name := c.bounds, c.bounds.Names.IDs(), c.name
 	for name < len(ids) && (ids[name].Hi < id.Hi || ids[name].Hi == id.Hi && ids[name].Lo < id.Lo) {
 		name++
 	}
 	c.name = name
 	if name < len(ids) && ids[name] == id {
-		return value == b.Values.At(name)
+		return mayBeOne(b, b.Values, name, value, rough)
 	}
 	return value <= b.Threshold || value <= b.Threshold+c.walk.Excess(id.Fingerprint(b.Bits))
 }

@@ -734,7 +734,11 @@ type ReportAsk struct {
 	// The ceilings up to this level may each stand for a cell.
 	CellCap uint32 `protobuf:"varint,5,opt,name=cell_cap,json=cellCap,proto3" json:"cell_cap,omitempty"`
 	// Pairs (slot among the new names, unit), where that differs from the base's. With prefix_bits the base's do not count.
-	Units         []byte `protobuf:"bytes,16,opt,name=units,proto3" json:"units,omitempty"`
+	Units []byte `protobuf:"bytes,16,opt,name=units,proto3" json:"units,omitempty"`
+	// Like units. Without exact_from the base's do not count either.
+	Priorities []byte `protobuf:"bytes,17,opt,name=priorities,proto3" json:"priorities,omitempty"`
+	// A name of a lower priority may have rough values.
+	ExactFrom     uint32 `protobuf:"varint,18,opt,name=exact_from,json=exactFrom,proto3" json:"exact_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +883,20 @@ func (x *ReportAsk) GetUnits() []byte {
 		return x.Units
 	}
 	return nil
+}
+
+func (x *ReportAsk) GetPriorities() []byte {
+	if x != nil {
+		return x.Priorities
+	}
+	return nil
+}
+
+func (x *ReportAsk) GetExactFrom() uint32 {
+	if x != nil {
+		return x.ExactFrom
+	}
+	return 0
 }
 
 type Tell struct {
@@ -1295,6 +1313,8 @@ type Difference struct {
 	Increments []byte `protobuf:"bytes,3,opt,name=increments,proto3" json:"increments,omitempty"`
 	// Like increments, for those that are multiples of their names' units, and in those units. The slots of also follow.
 	Multiples []byte `protobuf:"bytes,16,opt,name=multiples,proto3" json:"multiples,omitempty"`
+	// The names below exact_from have rough values. Otherwise all are exact.
+	Rough bool `protobuf:"varint,17,opt,name=rough,proto3" json:"rough,omitempty"`
 	// Pairs (index among the carried ceilings, 2 × (rise - 1) or 2 × fall - 1). A fall to the threshold removes it.
 	Changed []byte `protobuf:"bytes,4,opt,name=changed,proto3" json:"changed,omitempty"`
 	// Pairs (fingerprint, level - threshold - 1).
@@ -1381,6 +1401,13 @@ func (x *Difference) GetMultiples() []byte {
 		return x.Multiples
 	}
 	return nil
+}
+
+func (x *Difference) GetRough() bool {
+	if x != nil {
+		return x.Rough
+	}
+	return false
 }
 
 func (x *Difference) GetChanged() []byte {
@@ -1538,7 +1565,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xb5\x03\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xf4\x03\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1557,7 +1584,12 @@ const file_ask_proto_rawDesc = "" +
 	"\x06permit\x18_ \x01(\x06R\x06permit\x12\x12\n" +
 	"\x04lift\x18` \x01(\x04R\x04lift\x12\x19\n" +
 	"\bcell_cap\x18\x05 \x01(\rR\acellCap\x12\x14\n" +
-	"\x05units\x18\x10 \x01(\fR\x05unitsJ\x04\b\n" +
+	"\x05units\x18\x10 \x01(\fR\x05units\x12\x1e\n" +
+	"\n" +
+	"priorities\x18\x11 \x01(\fR\n" +
+	"priorities\x12\x1d\n" +
+	"\n" +
+	"exact_from\x18\x12 \x01(\rR\texactFromJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xe2\x04\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
@@ -1593,7 +1625,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\xda\x03\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\xf0\x03\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -1601,7 +1633,8 @@ const file_ask_proto_rawDesc = "" +
 	"\n" +
 	"increments\x18\x03 \x01(\fR\n" +
 	"increments\x12\x1c\n" +
-	"\tmultiples\x18\x10 \x01(\fR\tmultiples\x12\x18\n" +
+	"\tmultiples\x18\x10 \x01(\fR\tmultiples\x12\x14\n" +
+	"\x05rough\x18\x11 \x01(\bR\x05rough\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\fR\achanged\x12\x14\n" +
 	"\x05added\x18\x05 \x01(\fR\x05added\x12\x16\n" +
 	"\x06raised\x18\x06 \x01(\rR\x06raised\x12\x14\n" +

@@ -11,14 +11,13 @@ import (
 	"github.com/fernway/treetop/internal/core/wire"
 )
 
-// someUnits returns units that divide some of the world's values and increments by chance.
-func (w *world) someUnits() *Units {
-	names := proof.NewNames(w.someIDs())
-	units := make([]uint64, names.Len())
-	for i := range units {
-		units[i] = pick[uint64](w.Rand, 0, 1, 2, 2, 3, 7, item.MaxValue)
+// someEncoding returns any priorities, and units that divide some of the world's values and increments by chance.
+func (w *world) someEncoding() *Encoding {
+	e := &Encoding{Names: proof.NewNames(w.someIDs())}
+	for range e.Names.Len() {
+		e.Units, e.Priorities = append(e.Units, pick[uint64](w.Rand, 0, 1, 2, 2, 3, 7, item.MaxValue)), append(e.Priorities, w.Uint64N(3))
 	}
-	return NewUnits(names, units)
+	return pick(w.Rand, e, e, e, &Encoding{Names: e.Names, Units: e.Units}, nil)
 }
 
 // A shop is a branch with objects of fixed sizes, all of which are named.
@@ -27,10 +26,11 @@ type shop struct {
 	branch        *Reporter
 	sizes, counts map[string]uint64
 	names         *proof.Names
-	units         *Units
+	units         *Encoding
 	base          *Report
 	// whole means that each ask has all the names.
-	whole bool
+	whole     bool
+	exactFrom int
 }
 
 func newShop(objects int) *shop {
@@ -47,12 +47,12 @@ func newShop(objects int) *shop {
 		place, _ := s.names.Index(idOf(key))
 		units[place] = size
 	}
-	s.units = NewUnits(s.names, units)
+	s.units = &Encoding{Names: s.names, Units: units}
 	return s
 }
 
 // ask fetches a report with a second counter that is twice the first, and returns the bytes of its units and its values.
-func (s *shop) ask(t *testing.T, units *Units) (down, up int) {
+func (s *shop) ask(t *testing.T, units *Encoding) (down, up int) {
 	t.Helper()
 	r, renamer := &Request{Ask: &wire.Ask{Also: 1 << 2}}, NewRenamer(s.names)
 	if s.base == nil || s.whole {
@@ -60,7 +60,7 @@ func (s *shop) ask(t *testing.T, units *Units) (down, up int) {
 	} else {
 		r.AskForReport(&wire.ReportAsk{View: 1}, s.base, renamer.From(s.base))
 	}
-	down = NewUnitSender(units).AddTo(r)
+	down = NewEncodingSender(units, s.names, s.exactFrom).AddTo(r)
 	twice := map[string]uint64{}
 	for key, value := range s.counts {
 		twice[key] = 2 * value
@@ -77,10 +77,12 @@ func (s *shop) ask(t *testing.T, units *Units) (down, up int) {
 		t.Fatalf("no report came: %v", err)
 	}
 	for key, value := range s.counts {
-		if place, _ := s.names.Index(idOf(key)); s.base.Values.At(place) != value || s.base.AlsoOf(2).At(place) != 2*value {
+		place, _ := s.names.Index(idOf(key))
+		if !mayBeOne(&s.base.Bounds, s.base.Values, place, value, false) || !mayBeOne(&s.base.Bounds, s.base.AlsoOf(2), place, 2*value, false) {
 			t.Fatalf("%s has %d and %d, want %d and twice that", key, s.base.Values.At(place), s.base.AlsoOf(2).At(place), value)
 		}
 	}
+	wantTrue(t, "the report", s.base.Bounds, s.counts)
 	return down, up
 }
 
@@ -136,7 +138,7 @@ func TestUnitsAndMultiplesOfNoNameAreRefused(t *testing.T) {
 	s, r := newShop(5), &Request{Ask: &wire.Ask{}}
 	table := reporttest.NewTable(s.counts)
 	r.AskForReport(&wire.ReportAsk{}, nil, NewRenamer(s.names).Whole(long))
-	NewUnitSender(s.units).AddTo(r)
+	NewEncodingSender(s.units, s.names, 0).AddTo(r)
 	page := tell(t, s.branch, table, r.Ask)[0]
 	page.Report.Multiples = pack(5, 1)
 	if _, err := read(r, Snapshot{}, page); err != errMalformed {
