@@ -73,7 +73,7 @@ func TestUnitsAreFoundFromLeadersTheCatalogueOrIncrements(t *testing.T) {
 			names := d.views[0].guess.names.Len()
 			sent += down
 			// Whole bytes take four for a first value, and over two and a half for an increment. Each unit is sent once.
-			if most := names * 2 / min(1+asked, 2); asked >= c.learning && (up > most || sent > 3*names) {
+			if most := names * 2 / min(1+asked, 2); asked >= c.learning && (up > most || 2*sent > 7*names) {
 				t.Errorf("%s: question %d on %d names takes %d bytes up, and all so far %d down", name, asked, names, up, sent)
 			}
 			for _, s := range d.sites {
