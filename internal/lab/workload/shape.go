@@ -20,6 +20,7 @@ type Shape struct {
 	Spread, Lopsided          float64
 	Churn, Crowd              float64
 	Depth, Uneven             float64
+	Partial, Ranged           float64
 	Age                       time.Duration
 }
 
@@ -43,6 +44,8 @@ func (s *Shape) parameters() []parameter {
 		{"appeal", &s.Appeal, .001, 1000, "a factor on the popularity of the keys that every branch has"},
 		{"taste", &s.Taste, 0, 1, "how a key's popularity differs from branch to branch (σ of a lognormal)"},
 		{"sizes", &s.Sizes, 0, 3, "how objects' sizes differ (σ)"},
+		{"partial", &s.Partial, 0, 1, "the share of replies that are cut short"},
+		{"ranged", &s.Ranged, 0, 1, "the share of objects that are only ever sent in ranges"},
 		{"spread", &s.Spread, 0, 3, "how branches' traffic differs (σ)"},
 		{"lopsided", &s.Lopsided, 0, 6, "the powers of ten over which branches' traffic and keys are spread besides"},
 		{"churn", &s.Churn, 0, 120, "how many keys a minute start a climb into the top 300"},
@@ -75,6 +78,7 @@ var Presets = []Preset{
 	{"drifting", Ordinary, "churn=4"},
 	{"steep", Ordinary, "skew=1"},
 	{"morning", Ordinary, "skew=0.7,age=1h,churn=4"},
+	{"partial", Ordinary, "partial=0.05,ranged=0.3"},
 	{"buried", Hard, "overlap=0.05,regional=0,appeal=0.095"},
 	{"disjoint", Hard, "overlap=0,regional=0"},
 	{"shallow", Hard, "skew=0.5"},

@@ -187,6 +187,9 @@ func (s *synthetic) drawLoaded(u *Update, p *profile, st *stock, walk, n uint64)
 	}
 	size := s.size(it)
 	u.Values[0], u.Values[1] = requests, requests*size
+	if s.hasPartialReplies() {
+		s.cutShort(u, size, &r)
+	}
 	p.cache.countLoadedMisses(u, size, n)
 	return true
 }
@@ -211,7 +214,7 @@ func (s *synthetic) loaded(branch int, it Item, first, end uint64) (sum Values) 
 func (s *synthetic) live(rows []Update, branch int, n uint64) []Update {
 	p := &s.branches[branch]
 	r := newStream(s.spec.Seed, forLive, uint64(branch)).fork(n)
-	keenest := float64(s.tastes[len(s.tastes)-1])
+	first, keenest := len(rows), float64(s.tastes[len(s.tastes)-1])
 	// Most tries are not kept. They go through short loops without a branch that is hard to foresee, so that they overlap.
 	var tried [64]Item
 	var masses [len(tried)]float64
@@ -247,6 +250,9 @@ func (s *synthetic) live(rows []Update, branch int, n uint64) []Update {
 	}
 	if s.shape.Churn > 0 {
 		rows = s.appendSurges(rows, branch, n, &r)
+	}
+	for i := first; i < len(rows) && s.hasPartialReplies(); i++ {
+		s.cutShort(&rows[i], s.size(rows[i].Item), &r)
 	}
 	return rows
 }

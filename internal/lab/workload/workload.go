@@ -179,7 +179,7 @@ func (w *Workload) Loaded(branch int, it Item, since, seq uint64) Values {
 	return w.source.loaded(branch, it, since, min(seq, w.Branches[branch].LoadBatches))
 }
 
-// Saved returns the bytes that each request for a synthetic item saves. Real counts have no such rule, and it returns 0.
+// Saved returns the bytes that each whole reply for a synthetic item saves. Real counts have no such rule, and it returns 0.
 func (w *Workload) Saved(it Item) uint64 {
 	if w.synthetic == nil {
 		return 0
