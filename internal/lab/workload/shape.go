@@ -78,7 +78,6 @@ var Presets = []Preset{
 	{"drifting", Ordinary, "churn=4"},
 	{"steep", Ordinary, "skew=1"},
 	{"morning", Ordinary, "skew=0.7,age=1h,churn=4"},
-	{"partial", Ordinary, "partial=0.05,ranged=0.3"},
 	{"buried", Hard, "overlap=0.05,regional=0,appeal=0.095"},
 	{"disjoint", Hard, "overlap=0,regional=0"},
 	{"shallow", Hard, "skew=0.5"},
