@@ -19,9 +19,10 @@ const (
 // reportReads makes the reads of a first round, which asks for reports as the guess says.
 type reportReads struct {
 	*Query
-	renamer  *report.Renamer
-	encoding *report.EncodingSender
-	forms    func(items float64) report.Form
+	renamer *report.Renamer
+	// exact asks for every value exactly, and rough only for those of the likely winners.
+	exact, rough *report.EncodingSender
+	forms        func(items float64) report.Form
 	// spare has the bytes that each branch may spend on more ceilings than the guess expects.
 	// A branch that lags (see isLagging) may spend up to seconds on the expected ones.
 	spare   []float64
@@ -35,7 +36,9 @@ func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	q.sampleBases()
 	return reportReads{
 		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
-		encoding: report.NewEncodingSender(q.Guess.encoding, q.names, q.Guess.exactFrom(q.k)), byCount: q.Guess.since != q.Selection.Since,
+		exact:   report.NewEncodingSender(q.Guess.encoding, q.names, 0),
+		rough:   report.NewEncodingSender(q.Guess.encoding, q.names, q.Guess.exactFrom(q.k)),
+		byCount: q.Guess.since != q.Selection.Since,
 	}
 }
 
@@ -124,7 +127,11 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
 	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
 	read.AskForReport(&both.report, base, renaming)
-	read.Down += float64(r.encoding.AddTo(&read.Request))
+	encoding := r.exact
+	if r.Guess.isWorthPriorities(base, m.Link) {
+		encoding = r.rough
+	}
+	read.Down += float64(encoding.AddTo(&read.Request))
 	m.addLift(read, r.Guess.lift)
 	return read
 }

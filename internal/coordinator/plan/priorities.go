@@ -28,6 +28,8 @@ const (
 	leastRough = 32
 	// No priority is for fewer than leastCut items.
 	leastCut = 5
+	// priorityBytes is about what it takes to send one.
+	priorityBytes = 0.33
 )
 
 // cuts returns for how many of the top items each priority is, from 1 up: all k, then half of those, and so on.
@@ -55,6 +57,8 @@ type forecast struct {
 	last, next []float32
 	k          int
 	margin     float64
+	// spared is the share of increments that priorities would spare.
+	spared float64
 }
 
 // of returns the forecast's place for a name, which is at some place among some names. F may be nil.
@@ -77,9 +81,9 @@ func (q *Query) nextForecast(old *forecast, names *proof.Names) *forecast {
 	if old != nil && old.k != q.depth {
 		old = nil
 	}
-	f := &forecast{names, make([]float32, names.Len()), slices.Repeat([]float32{math.MaxFloat32}, names.Len()), q.depth, leastMargin}
+	f := &forecast{names, make([]float32, names.Len()), slices.Repeat([]float32{math.MaxFloat32}, names.Len()), q.depth, leastMargin, 0}
 	if old != nil {
-		f.margin = max(leastMargin, math.Pow(old.margin, marginDecay))
+		f.margin, f.spared = max(leastMargin, math.Pow(old.margin, marginDecay)), old.spared
 	} else if q.Selection.Windowed() {
 		f.margin = windowMargin
 	}
@@ -148,12 +152,47 @@ func (q *Query) encode(g *Guess) {
 	if len(q.lacking) == 0 && q.Rises == 0 {
 		g.forecast = q.nextForecast(g.forecast, g.names)
 		next.Priorities = g.forecast.priorities(old.Priorities)
+		g.forecast.spared = q.sparedShare(next, g.exactFrom(q.k), g.forecast.spared)
 	} else if g.forecast == nil || g.forecast.k != g.K {
 		next.Priorities = nil
 	}
 	if g.encoding == nil || g.encoding.Names != g.names || !slices.Equal(old.Units, next.Units) || !slices.Equal(old.Priorities, next.Priorities) {
 		g.encoding = next
 	}
+}
+
+// sparedShare returns the share of the sampled branches' increments that were of names below some priority, and small
+// enough to be withheld. It returns an earlier figure if no sampled branch has sent exact increments.
+func (q *Query) sparedShare(e *report.Encoding, exactFrom int, earlier float64) float64 {
+	var small, all float64
+	priorities := e.For(q.names).Priorities
+	for _, s := range q.samples() {
+		if s.now.Rough != nil || s.before == nil || priorities == nil {
+			continue
+		}
+		before := s.earlier(func(r *report.Report) proof.Values { return r.Values })
+		for place, value := range s.now.Values.Unpack() {
+			if was := before[place]; value != was && was > 0 {
+				all++
+				if priorities[place] < uint64(exactFrom) && was < value && value <= proof.MostOf(was) {
+					small++
+				}
+			}
+		}
+	}
+	if all == 0 {
+		return earlier
+	}
+	return small / all
+}
+
+// isWorthPriorities reports whether a branch with some base, which may be nil, is to have the guess's priorities. Most views are
+// seldom asked, and most branches have few increments. So they are sent only once they would have saved the time that they take.
+func (g *Guess) isWorthPriorities(base *report.Report, l Link) bool {
+	if base == nil || g.forecast == nil {
+		return false
+	}
+	return base.HasPriorities() || g.forecast.spared*base.IncrementBytes()*l.Down >= priorityBytes*float64(g.names.Len())*l.Up
 }
 
 // expecting gives some of a guess's names, which are rising, the top priority.

@@ -32,10 +32,18 @@ func (d *desk) isRough() bool {
 }
 
 // newSteadyDesk has a view for the top 200 of 1,000 keys, of which the i-th has about 12,000,000 / (i + 10).
+// It has been asked so often that the branches have its priorities.
 func newSteadyDesk(t *testing.T) (*desk, *rand.Rand) {
 	r := rand.New(rand.NewPCG(1, 2))
 	d := newDesk(tabulate(12, 1000, "/%d", func(i, _ int) uint64 { return uint64(1_000_000/(i+10)) + r.Uint64N(50) }), plainLink)
 	d.ask(t, 0, 200, math.Inf(1))
+	for asked := 0; !d.isRough(); asked++ {
+		if asked == 5 {
+			t.Fatal("no report is rough")
+		}
+		d.creep(r, 4)
+		d.askDeep(t, 10)
+	}
 	return d, r
 }
 
@@ -55,7 +63,6 @@ func (d *desk) askDeep(t *testing.T, k int) (rounds, bytes int) {
 func TestASmallQuestionOnADeepViewPaysForItsOwnK(t *testing.T) {
 	t.Parallel()
 	d, r := newSteadyDesk(t)
-	d.askDeep(t, 200)
 	costs := map[int]int{}
 	for _, k := range []int{10, 10, 200, 50, 200, 10} {
 		d.creep(r, 4)
@@ -73,7 +80,6 @@ func TestASmallQuestionOnADeepViewPaysForItsOwnK(t *testing.T) {
 func TestARoughNameThatWinsIsOpenedAndWidensTheMargin(t *testing.T) {
 	t.Parallel()
 	d, r := newSteadyDesk(t)
-	d.askDeep(t, 200)
 	d.creep(r, 4)
 	d.lift("/100", 700_000)
 	if rounds, _ := d.askDeep(t, 10); rounds != 2 {
@@ -96,13 +102,28 @@ func TestARoughNameThatWinsIsOpenedAndWidensTheMargin(t *testing.T) {
 func TestARisingNameIsExact(t *testing.T) {
 	t.Parallel()
 	d, r := newSteadyDesk(t)
-	d.askDeep(t, 200)
 	d.watch(t, 1)
 	d.creep(r, 4)
 	d.lift("/100", 700_000)
 	d.watch(t, d.views[0].guess.Tau)
 	if rounds, _ := d.askDeep(t, 10); rounds != 1 || !d.isRough() {
 		t.Errorf("it took %d rounds, and rough is %v", rounds, d.isRough())
+	}
+}
+
+func TestPrioritiesGoOnlyToBranchesWithManyIncrements(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(1, 2))
+	d := newDesk(tabulate(12, 1000, "/%d", func(i, _ int) uint64 { return uint64(1_000_000 / (i + 10)) }), plainLink)
+	busy := &desk{sites: d.sites[:3]}
+	for range 6 {
+		d.askDeep(t, 10)
+		busy.creep(r, 4)
+	}
+	for b, report := range d.views[0].reports {
+		if report.HasPriorities() != (b < len(busy.sites)) {
+			t.Errorf("branch %d has priorities: %v", b, report.HasPriorities())
+		}
 	}
 }
 

@@ -177,42 +177,66 @@ func (q *Query) sampleBases() {
 	}
 }
 
-// nextUnits returns an encoding, which may be nil, with the units that a few of the reports show.
-func (q *Query) nextUnits(old *report.Encoding) *report.Encoding {
-	var now, before []*report.Report
-	for b := 0; b < len(q.reports) && len(now) < unitSamples; b++ {
-		if r := q.reports[b]; r != nil && r.Names == q.names && !q.members[b].Absent {
-			now, before = append(now, r), append(before, q.sampled[b])
+// A sample is a branch's report on the query's names, and the one before it or nil.
+type sample struct {
+	now, before *report.Report
+	match       *proof.Match
+}
+
+// samples returns those of the first few present branches.
+func (q *Query) samples() (all []sample) {
+	matches := map[*proof.Names]*proof.Match{}
+	for b := 0; b < len(q.reports) && len(all) < unitSamples; b++ {
+		s := sample{now: q.reports[b], before: q.sampled[b]}
+		if s.now == nil || s.now.Names != q.names || q.members[b].Absent {
+			continue
 		}
+		if s.before != nil {
+			if matches[s.before.Names] == nil {
+				matches[s.before.Names] = proof.NewMatch(s.before.Names, q.names)
+			}
+			s.match = matches[s.before.Names]
+		}
+		all = append(all, s)
 	}
+	return all
+}
+
+// earlier returns what the names had in one counter of the report before, or nil if there was none.
+func (s sample) earlier(counter func(*report.Report) proof.Values) []uint64 {
+	if s.before == nil {
+		return nil
+	}
+	values := make([]uint64, s.now.Names.Len())
+	s.match.Copy(values, counter(s.before).Unpack())
+	return values
+}
+
+// nextUnits follows an encoding, which may be nil, by one with the units that a few of the reports show.
+func (q *Query) nextUnits(old *report.Encoding) *report.Encoding {
+	samples := q.samples()
 	next := old.For(q.names)
 	s := unitSearch{units: next.Units}
 	// A branch's first value for a name has long been added up, so it may be no multiple where most increments are.
-	s.runOn(now, before, func(r *report.Report) proof.Values { return r.Values })
+	s.runOn(samples, func(r *report.Report) proof.Values { return r.Values })
 	for _, counter := range q.also.All() {
 		if !slices.ContainsFunc(s.units, func(unit uint64) bool { return unit > 0 }) {
-			s.runOn(now, before, func(r *report.Report) proof.Values { return r.AlsoOf(counter) })
+			s.runOn(samples, func(r *report.Report) proof.Values { return r.AlsoOf(counter) })
 		}
 	}
 	return next
 }
 
 // runOn considers one counter of some reports: its values, and then how far those are from the branches' earlier ones.
-func (s *unitSearch) runOn(now, before []*report.Report, counter func(*report.Report) proof.Values) {
+func (s *unitSearch) runOn(samples []sample, counter func(*report.Report) proof.Values) {
 	var values, steps [][]uint64
-	matches := map[*proof.Names]*proof.Match{}
-	for i, r := range now {
-		if counter(r).Len() == 0 {
+	for _, sampled := range samples {
+		if counter(sampled.now).Len() == 0 {
 			continue
 		}
-		list := counter(r).Unpack()
+		list := counter(sampled.now).Unpack()
 		values = append(values, list)
-		if old := before[i]; old != nil && counter(old).Len() > 0 {
-			if matches[old.Names] == nil {
-				matches[old.Names] = proof.NewMatch(old.Names, r.Names)
-			}
-			step := make([]uint64, len(list))
-			matches[old.Names].AddValues(step, counter(old))
+		if step := sampled.earlier(counter); step != nil {
 			for place, value := range list {
 				step[place] = max(value, step[place]) - min(value, step[place])
 			}

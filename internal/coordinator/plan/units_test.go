@@ -31,7 +31,7 @@ func TestCommonUnit(t *testing.T) {
 // countValues returns an honest rogue that adds up the bytes of branch 0's values, and of the units that it is sent.
 func countValues(up, down *int) func(string, *wire.Ask, []*wire.Tell) []*wire.Tell {
 	return func(_ string, ask *wire.Ask, pages []*wire.Tell) []*wire.Tell {
-		*up += len(pages[0].Report.GetIncrements()) + len(pages[0].Report.GetMultiples())
+		*up += len(pages[0].Report.GetIncrements()) + len(pages[0].Report.GetMultiples()) + len(pages[0].Report.GetPredicted())
 		*down += len(ask.Report.GetUnits())
 		return pages
 	}

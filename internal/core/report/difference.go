@@ -77,12 +77,12 @@ func difference(base *Report, wider bool, r *draft, counters item.CounterSet) (d
 	old, packed := r.carry(base, wider, base.names.match(r.names), len(r.values), counters)
 	d = &wire.Difference{FromNothing: base == nothing, Shared: r.shared && len(r.ceilings) > 0}
 	d.Rough = r.withhold(old)
-	r.packIncrements(d, old, counters)
 	for slot := range r.values {
 		if r.holds(slot) && !old.holds(slot) {
 			fresh++
 		}
 	}
+	r.packIncrements(d, old, counters)
 	if r.size != base.size {
 		d.Size = 1 + uint32(r.size)
 	}
@@ -158,7 +158,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	w := newWorkspace()
 	defer w.release()
 	old, carried := w.carry(base, ask.WiderBase, m, len(r.names.short), counters)
-	made := &draft{workspace: w, columns: old, names: r.names, encoding: r.encoding, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
+	made := &draft{workspace: w, columns: old, names: r.names, encoding: r.encoding, exactFrom: ask.ExactFrom, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
 	if d.CellShift > 0 {
 		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
 	}
@@ -191,6 +191,9 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 		return nil, errDigest
 	}
 	report.digest = d.Digest
+	if base != nothing {
+		report.incrementBytes = base.incrementBytes + float32(valueBytes(d))
+	}
 	if d.Rough {
 		report.Rough = r.rough
 	}

@@ -108,6 +108,12 @@ func (e *slotEncoding) carry(m match, n int, ask *wire.ReportAsk) (units, priori
 	return units, priorities
 }
 
+// HasPriorities reports whether the branch's copy of a base has any.
+func (r *Report) HasPriorities() bool { return r.encoding.priorities != nil }
+
+// IncrementBytes returns how many bytes the values of a base and of its bases have taken, but for the first.
+func (r *Report) IncrementBytes() float64 { return float64(r.incrementBytes) }
+
 // An EncodingSender gives an encoding to the requests of one round. Those with like bases share the work and the memory.
 // It is not safe for concurrent use.
 type EncodingSender struct {
@@ -163,6 +169,10 @@ func (s *EncodingSender) AddTo(r *Request) int {
 		units, priorities := step.old.carry(r.match, len(r.names.short), ask)
 		changes = encodingChanges{packChanges(units, r.encoding.units), packChanges(priorities, r.encoding.priorities)}
 		s.changes[step] = changes
+	}
+	// The old one may be shared with reports that stay.
+	if step.from == step.to && r.encoding.digest == step.old.digest && s.exactFrom == 0 {
+		r.encoding = step.old
 	}
 	ask.Units, ask.Priorities = changes.units, changes.priorities
 	return len(ask.Units) + len(ask.Priorities)

@@ -66,7 +66,7 @@ func (s *shop) ask(t *testing.T, units *Encoding) (down, up int) {
 		twice[key] = 2 * value
 	}
 	err := s.branch.Answer(reporttest.NewTable(s.counts), reporttest.Recode(r.Ask), func(page *wire.Tell) error {
-		up = len(page.Report.Increments) + len(page.Report.Also[0]) + len(page.Report.Multiples)
+		up = valueBytes(page.Report)
 		reply, err := read(r, Snapshot{Epoch: 1}, reporttest.Recode(page))
 		if err == nil {
 			s.base = reply.Report

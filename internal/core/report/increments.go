@@ -1,8 +1,10 @@
 package report
 
-// A report's values travel as increments from those of its base, plainly or in their names' units.
+// A report's values travel as increments from those of its base, plainly, in their names' units, or as predicted (predicted.go).
 
 import (
+	"cmp"
+
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/core/wire"
@@ -10,6 +12,11 @@ import (
 
 // leastWithheld is the fewest increments that are worth making a report rough for. An exact one may save a round.
 const leastWithheld = 8
+
+// mayBeRough reports whether a slot's priority is below the ask's.
+func (d *draft) mayBeRough(slot int) bool {
+	return d.encoding.priorities == nil || d.encoding.priorities[slot] < uint64(d.exactFrom)
+}
 
 // withhold leaves the names of low priority their old values, where those are still roughly right. It reports whether it has left any.
 // A rough value has the level of the true one, so a stranger's is as good for a ceiling.
@@ -22,10 +29,9 @@ func (d *draft) withhold(old columns) bool {
 		old   uint64
 	}
 	var withheld []kept
-	priorities := d.encoding.priorities
 	find := func(old, now []uint64) {
 		for slot, value := range now {
-			if was := old[slot]; value > was && (priorities == nil || priorities[slot] < uint64(d.exactFrom)) && value <= proof.MostOf(was) {
+			if was := old[slot]; value > was && d.mayBeRough(slot) && value <= proof.MostOf(was) {
 				withheld = append(withheld, kept{&now[slot], was})
 			}
 		}
@@ -63,31 +69,48 @@ func unfold(n uint64, signed bool) uint64 {
 
 // packIncrements gives a difference the steps from some old values to the draft's.
 func (d *draft) packIncrements(told *wire.Difference, old columns, counters item.CounterSet) {
+	told.Predicted = d.predict(&old, counters, told.Rough)
 	told.Signed = hasFallen(old.values, d.values)
 	for _, counter := range counters.All() {
 		told.Signed = told.Signed || hasFallen(old.also[counter], d.also[counter])
 	}
-	var multiples []wire.Pair
-	units := d.encoding.units
-	pack := func(column int, old, now []uint64) []byte {
-		var others []wire.Pair
-		for slot, value := range now {
-			switch step := int64(value - old[slot]); {
-			case step == 0:
-			case units != nil && units[slot] > 1 && step%int64(units[slot]) == 0:
-				n := fold(uint64(step/int64(units[slot])), told.Signed)
-				multiples = append(multiples, wire.Pair{At: uint32(column*len(now) + slot), N: n})
-			default:
-				others = append(others, wire.Pair{At: uint32(slot), N: fold(uint64(step), told.Signed)})
-			}
-		}
-		return wire.Pack(others)
-	}
-	told.Increments = pack(0, old.values, d.values)
+	plain, multiples := d.steps(old.values, d.values, told.Signed, nil, 0)
+	told.Increments = wire.Pack(plain)
 	for place, counter := range counters.All() {
-		told.Also = append(told.Also, pack(1+place, old.also[counter], d.also[counter]))
+		plain, multiples = d.steps(old.also[counter], d.also[counter], told.Signed, multiples, 1+place)
+		told.Also = append(told.Also, wire.Pack(plain))
 	}
 	told.Multiples = wire.Pack(multiples)
+}
+
+// steps returns the plain increments of the column at some place, and appends the others to some multiples.
+func (d *draft) steps(old, now []uint64, signed bool, multiples []wire.Pair, column int) (plain, _ []wire.Pair) {
+	units := d.encoding.units
+	for slot, value := range now {
+		switch step := int64(value - old[slot]); {
+		case step == 0:
+		case units != nil && units[slot] > 1 && step%int64(units[slot]) == 0:
+			multiples = append(multiples, wire.Pair{At: uint32(column*len(now) + slot), N: fold(uint64(step/int64(units[slot])), signed)})
+		default:
+			plain = append(plain, wire.Pair{At: uint32(slot), N: fold(uint64(step), signed)})
+		}
+	}
+	return plain, multiples
+}
+
+// plainBytes returns the length of one column's steps.
+func (d *draft) plainBytes(old, now []uint64) int {
+	plain, multiples := d.steps(old, now, hasFallen(old, now), nil, 0)
+	return len(wire.Pack(plain)) + len(wire.Pack(multiples))
+}
+
+// valueBytes returns the length of all of a difference's increments.
+func valueBytes(told *wire.Difference) int {
+	n := len(told.Increments) + len(told.Multiples) + len(told.Predicted)
+	for _, also := range told.Also {
+		n += len(also)
+	}
+	return n
 }
 
 func hasFallen(old, now []uint64) bool {
@@ -101,6 +124,21 @@ func hasFallen(old, now []uint64) bool {
 
 // increment adds to the draft's values what packIncrements made.
 func (d *draft) increment(told *wire.Difference, counters item.CounterSet) error {
+	if len(told.Predicted) == 0 {
+		return d.addSteps(told, counters)
+	}
+	in, old := wire.NewCodeReader(told.Predicted), d.clone(d.values)
+	units := d.readUnits(&in)
+	d.addPredicted(&in, d.values, func() []float64 { return d.rankedBasis(old, units, told.Rough) })
+	err := d.addSteps(told, counters)
+	for _, counter := range counters.All() {
+		d.addPredicted(&in, d.also[counter], func() []float64 { return d.basis(old, d.values, units) })
+	}
+	return cmp.Or(err, in.Err())
+}
+
+// addSteps adds the increments that were not predicted.
+func (d *draft) addSteps(told *wire.Difference, counters item.CounterSet) error {
 	var all [1 + item.MaxColumns][]uint64
 	all[0] = d.values
 	err := d.addPlain(d.values, told.Increments, told.Signed)

@@ -46,6 +46,8 @@ type Report struct {
 	// The branch's copy differs in the strays, and has the ceilings of sent unless that is nil.
 	strays []stray
 	sent   *proof.Ceilings
+	// incrementBytes is what the values of it and of its bases have taken, but for the first.
+	incrementBytes float32
 	// size is the level of the number of selected items.
 	size item.Level
 	// ownsNames means that the memory of the Names counts for this report, since it shares them with no other or was the first to have them.
@@ -198,7 +200,7 @@ type draft struct {
 	slab     *Slab
 	names    *ShortNames
 	encoding *slotEncoding
-	// exactFrom is the ask's. Only the branch's draft has it.
+	// exactFrom is the ask's.
 	exactFrom uint32
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns

@@ -105,3 +105,13 @@ func fingerprintsOf(names *proof.Names) (fps []item.Fingerprint) {
 	}
 	return fps
 }
+
+// With so short a form, all the ids have one slot.
+func TestASlotHasTheHighestPriorityOfItsIDs(t *testing.T) {
+	t.Parallel()
+	names := proof.NewNames([]item.ID{{Hi: 1}, {Hi: 2}, {Hi: 3}})
+	e := &Encoding{Names: names, Priorities: []uint64{1, 3, 2}}
+	if got := e.bySlot(Shorten(names, Form{Prefix: 1})).priorities; len(got) != 1 || got[0] != 3 {
+		t.Errorf("got %v", got)
+	}
+}

@@ -17,6 +17,7 @@ type workspace struct {
 	// These are room for the steps of a difference.
 	carried, whole, ofCells, added, merged []proof.Ceiling
 	others                                 [item.MaxColumns][]uint64
+	floats                                 []float64
 	pairs                                  wire.PairReader
 	packer                                 proof.Packer
 }

@@ -1315,6 +1315,8 @@ type Difference struct {
 	Multiples []byte `protobuf:"bytes,16,opt,name=multiples,proto3" json:"multiples,omitempty"`
 	// The names below exact_from have rough values. Otherwise all are exact.
 	Rough bool `protobuf:"varint,17,opt,name=rough,proto3" json:"rough,omitempty"`
+	// More increments, as the errors of predictions: see docs/wire.md.
+	Predicted []byte `protobuf:"bytes,18,opt,name=predicted,proto3" json:"predicted,omitempty"`
 	// Pairs (index among the carried ceilings, 2 × (rise - 1) or 2 × fall - 1). A fall to the threshold removes it.
 	Changed []byte `protobuf:"bytes,4,opt,name=changed,proto3" json:"changed,omitempty"`
 	// Pairs (fingerprint, level - threshold - 1).
@@ -1408,6 +1410,13 @@ func (x *Difference) GetRough() bool {
 		return x.Rough
 	}
 	return false
+}
+
+func (x *Difference) GetPredicted() []byte {
+	if x != nil {
+		return x.Predicted
+	}
+	return nil
 }
 
 func (x *Difference) GetChanged() []byte {
@@ -1625,7 +1634,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\x04R\x06values\x12\x12\n" +
-	"\x04also\x18\x04 \x03(\x04R\x04also\"\xf0\x03\n" +
+	"\x04also\x18\x04 \x03(\x04R\x04also\"\x8e\x04\n" +
 	"\n" +
 	"Difference\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\x06R\x06digest\x12!\n" +
@@ -1634,7 +1643,8 @@ const file_ask_proto_rawDesc = "" +
 	"increments\x18\x03 \x01(\fR\n" +
 	"increments\x12\x1c\n" +
 	"\tmultiples\x18\x10 \x01(\fR\tmultiples\x12\x14\n" +
-	"\x05rough\x18\x11 \x01(\bR\x05rough\x12\x18\n" +
+	"\x05rough\x18\x11 \x01(\bR\x05rough\x12\x1c\n" +
+	"\tpredicted\x18\x12 \x01(\fR\tpredicted\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\fR\achanged\x12\x14\n" +
 	"\x05added\x18\x05 \x01(\fR\x05added\x12\x16\n" +
 	"\x06raised\x18\x06 \x01(\rR\x06raised\x12\x14\n" +

@@ -145,11 +145,7 @@ func bestOrder(n int, value func(int) uint64) (best int) {
 	for order := max(0, mean-2); order <= min(maxOrder, mean+2); order++ {
 		size := 0
 		for _, x := range sample {
-			if q := x >> order; q < escape {
-				size += order + int(q) + 1
-			} else {
-				size += order + escape + 2*bits.Len64(q-escape+1) - 1
-			}
+			size += CodeBits(x, order)
 		}
 		if size < least {
 			least, best = size, order

@@ -35,7 +35,7 @@ var fieldKinds = map[string]string{
 	"ReportAsk.add": "names", "ReportAsk.drop": "names", "Difference.syndromes": "names", "Difference.twins": "names", "Ask.values_of": "names", "Ask.values_of_ids": "names",
 	"Ask.list": "lists", "Ask.keys": "keys", "Ask.outline": "outlines",
 	"Tell.values": "values", "Difference.increments": "values", "Difference.also": "values",
-	"Difference.multiples": "values", "ReportAsk.units": "values", "ReportAsk.priorities": "values",
+	"Difference.multiples": "values", "Difference.predicted": "values", "ReportAsk.units": "values", "ReportAsk.priorities": "values",
 	"Difference.changed": "ceilings", "Difference.added": "ceilings", "Difference.added_cells": "ceilings",
 	"Tell.leaders": "leaders", "Tell.listed": "lists", "Tell.outline": "outlines",
 	"Tell.keys": "keys", "Tell.squeezed": "keys", "Leaders.keys": "keys", "Entries.keys": "keys",
