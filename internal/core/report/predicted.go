@@ -4,11 +4,13 @@ package report
 // branch may give a counter a gain: each name's increment is then predicted as the gain times its
 // basis, which for the ranked counter is its old value, and for another the ranked one's increment.
 // Where that comes to a quarter or more, only the error travels, in about half the bits of the
-// prediction and with no position. A branch does so only where it is shorter.
+// prediction and with no position. That takes a coordinator twice as long to read, so a branch does so
+// only where it saves as many bytes as the ask says.
 
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/wire"
@@ -21,8 +23,6 @@ const (
 	gainBits, noiseBits = 18, 7
 	// With evenNoise the errors are as large as chance makes them. Each step up or down is half a bit.
 	evenNoise = 48
-	// Increments of under worthPredicting bytes do not pay for a gain.
-	worthPredicting = 12
 )
 
 // A predictor is how one counter's increments are predicted.
@@ -33,17 +33,31 @@ type predictor struct {
 	units []uint64
 }
 
-// of returns the prediction for a slot with some basis, and its unit. That is 0 if it has none.
-func (p *predictor) of(slot int, basis float64) (steps, unit int64) {
-	expected := float64(basis * p.gain) // the conversion keeps a processor from fusing it with a sum
-	if size := math.Abs(expected); !(size >= leastPredicted && size <= mostPredicted) {
-		return 0, 0
+// A prediction is of the increment in a slot, in its unit.
+type prediction struct {
+	slot  int
+	steps int64
+}
+
+// predictions returns those of the slots that have one. They last until the next call.
+func (p *predictor) predictions(w *workspace, basis []float64) []prediction {
+	w.predicted = slices.Grow(w.predicted[:0], len(basis))
+	all, n := w.predicted[:len(basis)], uint64(0)
+	// Which slots have one cannot be foreseen, so the loop takes no branch on that.
+	for slot, b := range basis {
+		expected := float64(b * p.gain) // the conversion keeps a processor from fusing it with a sum
+		size := math.Abs(expected)
+		all[n] = prediction{slot, int64(expected + math.Copysign(0.5, expected))}
+		n += oneIf(size >= leastPredicted) & oneIf(size <= mostPredicted) & oneIf(p.unit(slot) > 0)
 	}
-	steps = int64(expected + math.Copysign(0.5, expected))
+	return all[:n]
+}
+
+func (p *predictor) unit(slot int) int64 {
 	if p.units == nil {
-		return steps, 1
+		return 1
 	}
-	return steps, int64(p.units[slot])
+	return int64(p.units[slot])
 }
 
 // order returns that of the code for a prediction's error.
@@ -58,16 +72,15 @@ func unfoldError(n uint64) int64 { return -(int64(n>>1) ^ -int64(n&1)) }
 
 // basis returns now less old for each slot, in units unless those are nil. Old may be nil.
 func (w *workspace) basis(old, now, units []uint64) []float64 {
-	w.floats = append(w.floats[:0], make([]float64, len(now))...)
+	w.floats = slices.Grow(w.floats[:0], len(now))[:len(now)]
 	for slot, value := range now {
 		if old != nil {
 			value -= old[slot]
 		}
-		if units == nil {
-			w.floats[slot] = float64(int64(value))
-		} else if units[slot] > 0 {
-			w.floats[slot] = float64(int64(value)) / float64(int64(units[slot]))
-		}
+		w.floats[slot] = float64(int64(value))
+	}
+	for slot, unit := range units {
+		w.floats[slot] *= float64(int64(min(unit, 1))) / float64(int64(max(unit, 1)))
 	}
 	return w.floats
 }
@@ -76,9 +89,7 @@ func (w *workspace) basis(old, now, units []uint64) []float64 {
 func (d *draft) rankedBasis(old, units []uint64, rough bool) []float64 {
 	basis := d.basis(nil, old, units)
 	for slot := 0; rough && slot < len(basis); slot++ {
-		if d.mayBeRough(slot) {
-			basis[slot] = 0
-		}
+		basis[slot] *= float64(int64(oneIf(!d.mayBeRough(slot))))
 	}
 	return basis
 }
@@ -138,12 +149,13 @@ type miss struct {
 // misses returns those of some increments, and the values that they lead to. Those lack only what is less than a unit.
 func (p *predictor) misses(w *workspace, basis []float64, old, now []uint64) (all []miss, reached []uint64) {
 	reached = w.clone(old)
-	for slot, b := range basis {
-		if steps, unit := p.of(slot, b); unit > 0 {
-			// An error that no code holds is left to the plain increments.
-			taken := min(max(int64(now[slot]-old[slot])/unit, -mostPredicted), mostPredicted)
-			all, reached[slot] = append(all, miss{steps, foldError(taken - steps)}), old[slot]+uint64(taken*unit)
-		}
+	predictions := p.predictions(w, basis)
+	all = make([]miss, len(predictions))
+	for i, predicted := range predictions {
+		// An error that no code holds is left to the plain increments.
+		slot, unit := predicted.slot, p.unit(predicted.slot)
+		taken := min(max(int64(now[slot]-old[slot])/unit, -mostPredicted), mostPredicted)
+		all[i], reached[slot] = miss{predicted.steps, foldError(taken - predicted.steps)}, old[slot]+uint64(taken*unit)
 	}
 	return all, reached
 }
@@ -176,10 +188,10 @@ func (d *draft) predict(old *columns, counters item.CounterSet, rough bool) []by
 	used, first, units := false, old.values, d.unitsOf(old.values, d.values)
 	out.Bits(oneIf(units != nil), 1)
 	write := func(basis []float64, old *[]uint64, now []uint64) {
-		if plain := d.plainBytes(*old, now); plain >= worthPredicting {
+		if plain := d.plainBytes(*old, now); plain > d.leastSaved {
 			p := fit(basis, *old, now, d.unitsOf(*old, now))
 			misses, reached := p.misses(d.workspace, basis, *old, now)
-			if (p.tune(misses)+gainBits+noiseBits)/8+3+d.plainBytes(reached, now) < plain {
+			if (p.tune(misses)+gainBits+noiseBits)/8+3+d.plainBytes(reached, now) < plain-d.leastSaved {
 				out.Bits(1|oneIf(p.units != nil)<<1|uint64(p.noise)<<2|uint64(math.Float32bits(float32(p.gain)))>>(32-gainBits)<<(2+noiseBits), 2+noiseBits+gainBits)
 				for _, m := range misses {
 					out.Code(m.by, p.order(m.steps))
@@ -221,10 +233,14 @@ func (d *draft) addPredicted(in *wire.CodeReader, values []uint64, basis func() 
 		return
 	}
 	p := predictor{units: d.readUnits(in), noise: int(in.Bits(noiseBits)), gain: gainOf(in.Bits(gainBits))}
-	for slot, b := range basis() {
-		if steps, unit := p.of(slot, b); unit > 0 {
-			steps += unfoldError(in.Code(p.order(steps)))
-			values[slot] = (values[slot] + uint64(steps*unit)) & item.MaxValue
-		}
+	predictions := p.predictions(d.workspace, basis())
+	codes := d.room(len(predictions))
+	for i, predicted := range predictions {
+		codes[i] = uint64(p.order(predicted.steps))
+	}
+	in.Codes(codes)
+	for i, predicted := range predictions {
+		steps := predicted.steps + unfoldError(codes[i])
+		values[predicted.slot] = (values[predicted.slot] + uint64(steps*p.unit(predicted.slot))) & item.MaxValue
 	}
 }

@@ -200,8 +200,9 @@ type draft struct {
 	slab     *Slab
 	names    *ShortNames
 	encoding *slotEncoding
-	// exactFrom is the ask's.
-	exactFrom uint32
+	// These are the ask's.
+	exactFrom  uint32
+	leastSaved int
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns
 	witnesses []uint64

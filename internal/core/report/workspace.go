@@ -18,6 +18,7 @@ type workspace struct {
 	carried, whole, ofCells, added, merged []proof.Ceiling
 	others                                 [item.MaxColumns][]uint64
 	floats                                 []float64
+	predicted                              []prediction
 	pairs                                  wire.PairReader
 	packer                                 proof.Packer
 }

@@ -738,7 +738,9 @@ type ReportAsk struct {
 	// Like units. Without exact_from the base's do not count either.
 	Priorities []byte `protobuf:"bytes,17,opt,name=priorities,proto3" json:"priorities,omitempty"`
 	// A name of a lower priority may have rough values.
-	ExactFrom     uint32 `protobuf:"varint,18,opt,name=exact_from,json=exactFrom,proto3" json:"exact_from,omitempty"`
+	ExactFrom uint32 `protobuf:"varint,18,opt,name=exact_from,json=exactFrom,proto3" json:"exact_from,omitempty"`
+	// A counter's increments are to be predicted only if that saves more than so many bytes.
+	LeastSaved    uint32 `protobuf:"varint,10,opt,name=least_saved,json=leastSaved,proto3" json:"least_saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -895,6 +897,13 @@ func (x *ReportAsk) GetPriorities() []byte {
 func (x *ReportAsk) GetExactFrom() uint32 {
 	if x != nil {
 		return x.ExactFrom
+	}
+	return 0
+}
+
+func (x *ReportAsk) GetLeastSaved() uint32 {
+	if x != nil {
+		return x.LeastSaved
 	}
 	return 0
 }
@@ -1574,7 +1583,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xf4\x03\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\x8f\x04\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1598,8 +1607,10 @@ const file_ask_proto_rawDesc = "" +
 	"priorities\x18\x11 \x01(\fR\n" +
 	"priorities\x12\x1d\n" +
 	"\n" +
-	"exact_from\x18\x12 \x01(\rR\texactFromJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\xe2\x04\n" +
+	"exact_from\x18\x12 \x01(\rR\texactFrom\x12\x1f\n" +
+	"\vleast_saved\x18\n" +
+	" \x01(\rR\n" +
+	"leastSavedJ\x04\b\v\x10\f\"\xe2\x04\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +

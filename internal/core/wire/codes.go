@@ -1,6 +1,9 @@
 package wire
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A CodeWriter writes numbers of up to MaxN in the code of pairs, each in an order that the reader must know too.
 type CodeWriter struct{ w bitWriter }
@@ -35,15 +38,23 @@ func NewCodeReader(data []byte) CodeReader { return CodeReader{bitReader{in: dat
 // Bits reads n ≤ 56 bits.
 func (c *CodeReader) Bits(n int) uint64 { return c.r.read(n) }
 
-// Code reads a number in some order, which is at most 50.
-func (c *CodeReader) Code(order int) uint64 {
-	word := c.r.peek()
-	quotient := uint(quotients[word%(1<<tableBits)])
-	if length := quotient%256 + uint(order); length <= 57 {
-		c.r.at += int(length)
-		return uint64(quotient>>8)<<order | word>>(quotient%64)&(1<<order-1)
+// Codes replaces each of some orders, which are at most 50, by the next number in that order.
+func (c *CodeReader) Codes(orders []uint64) {
+	in, at := c.r.in, uint(c.r.at)
+	for i, order := range orders {
+		if at/8+8 <= uint(len(in)) {
+			word := binary.LittleEndian.Uint64(in[at/8:]) >> (at % 8)
+			quotient := uint(quotients[word%(1<<tableBits)])
+			if length := quotient%256 + uint(order); length <= 57 {
+				orders[i], at = uint64(quotient>>8)<<(order%64)|word>>(quotient%64)&(1<<(order%64)-1), at+length
+				continue
+			}
+		}
+		c.r.at = int(at)
+		orders[i] = c.r.code(int(order))
+		at = uint(c.r.at)
 	}
-	return c.r.code(order)
+	c.r.at = int(at)
 }
 
 // Err returns ErrPairs if a code was malformed, or went past the end.
