@@ -7,10 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"pgregory.net/rapid"
-
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // creep adds up to so many thousandths to each of the sites' counts.
@@ -131,10 +130,12 @@ func TestPrioritiesGoOnlyToBranchesWithManyIncrements(t *testing.T) {
 func TestRoughViewsAgreeWithBruteForce(t *testing.T) {
 	t.Parallel()
 	var rough, opened int
-	rapid.Check(t, func(t *rapid.T) {
-		r := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 1))
+	for seed := range tier.Size[uint64](20, 100) {
+		r := rand.New(rand.NewPCG(seed, 1))
 		w := &world{r, pick(r, 150, 400), pick(r, 0, 60), pick(r, zipf, zipf, valueLaws[4], valueLaws[6])}
 		d := newDesk(w.sites(pick(r, 1, 2, 5, 12)), plainLink)
+		// So slow a way up makes priorities worth sending at once.
+		d.link = func() Link { return Link{RTT: .3, Up: 1e4, Down: 1e6, Share: 1} }
 		d.rand, d.Bits, d.NameBits = r, pick(r, 6, 10, 24, 24), pick(r, 0, 0, 16)
 		d.lossRate, d.also, d.since = pick(r, 0, 0, .02), pick[item.CounterSet](r, 0, 0, 0b110), pick[int64](r, 0, 0, 1000)
 		for range 12 {
@@ -152,7 +153,7 @@ func TestRoughViewsAgreeWithBruteForce(t *testing.T) {
 				rough, opened = rough+1, opened+len(run.rounds)-1
 			}
 		}
-	})
+	}
 	if rough < 50 || opened < 5 {
 		t.Errorf("%d questions had rough values, with %d further rounds, so little was tested", rough, opened)
 	}
