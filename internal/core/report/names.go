@@ -26,7 +26,7 @@ type Form struct {
 }
 
 const (
-	leastPrefix, mostHash = 10, 26
+	leastPrefix, leastHash, mostHash = 10, 6, 26
 	// A branch finds the names' items under their prefixes if those have searchedPrefix bits. Shorter ones
 	// cover too much of its index, so it goes through all the selected items, which should be at most listedItems.
 	searchedPrefix, listedItems = 18, 1 << 13
@@ -39,18 +39,20 @@ const (
 // NewForm returns the form that takes the fewest bytes for so many names, at a branch with so many selected items.
 // With also, its other counters must be found too, and nobody has counted their items.
 func NewForm(names int, items float64, also, sure bool) Form {
-	if also {
+	if also && sure {
 		items = max(items, 1<<item.FingerprintBits)
+	} else if also {
+		items = max(items, 1<<searchedPrefix-1)
 	}
 	f := Form{Prefix: min(max(bits.Len64(uint64(items)), leastPrefix), item.FingerprintBits)}
 	if items > listedItems {
 		f.Prefix = max(f.Prefix, searchedPrefix)
 	}
 	best, least := f, math.Inf(1)
-	for f.Hash = mostHash; f.Hash > 0 && f.strangers(names, items) <= tolerableStrangers/4; f.Hash-- {
+	for f.Hash = mostHash; f.Hash >= leastHash && f.strangers(names, items) <= tolerableStrangers/4; f.Hash-- {
 		// The way up is the busier.
-		strangers := f.strangers(names, items)
-		if bytes := f.Bytes(names) + 2*locatorBytes*float64(roomFor(strangers, sure)) + strangerBytes*strangers; bytes < least {
+		room := f.roomFor(f.misses(names, items), sure)
+		if bytes := f.Bytes(names) + 2*locatorBytes*float64(room) + strangerBytes*f.strangers(names, items); bytes < least {
 			best, least = f, bytes
 		}
 	}
@@ -60,9 +62,14 @@ func NewForm(names int, items float64, also, sure bool) Form {
 // Unlisted is so many items that their form never has a branch list them all. It is for a branch that has not said how many it has.
 const Unlisted = listedItems + 1
 
-// strangers estimates how many of some names a branch takes for other items. Half are taken to be its own.
+// misses estimates how often some names have the prefix of another of a branch's items.
+func (f Form) misses(names int, items float64) float64 {
+	return math.Ldexp(float64(names)*items, -f.Prefix)
+}
+
+// strangers estimates how many of some names a branch takes for other items.
 func (f Form) strangers(names int, items float64) float64 {
-	return math.Ldexp(float64(names)*(0.5+math.Ldexp(items, -f.Prefix)), -f.Hash)
+	return math.Ldexp(f.misses(names, items), -f.Hash)
 }
 
 // Suits reports whether the form can still serve for so many names and items.

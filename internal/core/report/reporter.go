@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/core/item"
@@ -188,7 +187,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *lotL
 	d.Lots = draft.lots
 	d.Twins, d.Raised = found.twins, uint32(draft.threshold)-ask.Threshold
 	// The coordinator knows the strangers of the base.
-	room := min(roomFor(math.Ldexp(float64(found.chances), -names.form.Hash), ask.Sure), fresh)
+	room := min(names.form.roomFor(float64(found.misses), ask.Sure), fresh)
 	draft.attest(d, made.digest, min(room, mostStrangers))
 	made.digest = d.Digest
 	if ask.View != 0 {

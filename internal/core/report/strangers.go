@@ -32,15 +32,22 @@ const (
 	locatorBytes = 16
 )
 
-// roomFor returns how many strangers a report must be able to locate, if it is expected to have so many. It stops beyond mostStrangers.
-func roomFor(expected float64, sure bool) (room int) {
+// roomFor returns how many strangers a report must be able to locate. It stops beyond mostStrangers.
+//
+// A pair of a name and another item with its prefix makes a stranger only if their salted hashes agree
+// too, whoever chose the name. The branch counts the misses, which are the pairs whose hashes differ.
+func (f Form) roomFor(misses float64, sure bool) (room int) {
 	tolerated := math.Ldexp(1, -guessBits)
 	if sure {
 		tolerated = math.Ldexp(1, -sureBits)
 	}
-	// The chance of n strangers or more is at most expected^n / n!.
-	for chance := expected; chance > tolerated && room <= mostStrangers; chance *= expected / float64(room+1) {
-		room++
+	// With n strangers there were misses + n pairs, so the chance is at most ((misses + n) / 2^Hash)^n / n!.
+	for orders := 1.0; room <= mostStrangers; room++ {
+		n := float64(room + 1)
+		orders *= n
+		if math.Pow(math.Ldexp(misses+n, -f.Hash), n) <= tolerated*orders {
+			break
+		}
 	}
 	return room
 }
@@ -50,9 +57,8 @@ type lookup struct {
 	// ids has all its items that have one of the names, rising.
 	ids   []item.ID
 	twins *wire.Entries
-	// chances counts the pairs of an item and a name with the same prefix. Whoever chose the
-	// names, each pair makes a stranger only if their salted hashes agree too.
-	chances int
+	// misses counts the pairs of an item and a name that have the same prefix and different hashes.
+	misses int
 }
 
 // lookUp gives a draft the values and witnesses of its names, in each counter. It fails if the names are too short to be of use.
@@ -86,11 +92,12 @@ func (d *draft) lookUp(t Table, o others, sure bool) (l lookup, ok bool) {
 		}
 		name, witness := form.shorten(id)
 		for slot := first; slot < len(short) && prefixes[slot] == prefix; slot++ {
-			l.chances++
-			if short[slot] == name {
-				holders[slot], d.witnesses[slot] = holders[slot]+1, witness
-				l.ids, slots, rows = append(l.ids, id), append(slots, int32(slot)), append(rows, values[:1+len(o.tables)]...)
+			if short[slot] != name {
+				l.misses++
+				continue
 			}
+			holders[slot], d.witnesses[slot] = holders[slot]+1, witness
+			l.ids, slots, rows = append(l.ids, id), append(slots, int32(slot)), append(rows, values[:1+len(o.tables)]...)
 		}
 		if len(l.ids) > len(short)+mostTwins {
 			return l, false

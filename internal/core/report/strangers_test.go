@@ -221,7 +221,7 @@ func TestEveryFormLeavesRoomForItsStrangers(t *testing.T) {
 				if also {
 					worst = math.Max(worst, f.strangers(names, 1e8))
 				}
-				if !f.Suits(names, items) || roomFor(worst, true) > mostStrangers {
+				if !f.Suits(names, items) || f.roomFor(math.Ldexp(worst, f.Hash), true) > mostStrangers {
 					t.Errorf("%d names among %.0f items: %+v may have %.1f strangers", names, items, f, worst)
 				}
 			}
