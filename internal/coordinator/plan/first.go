@@ -18,12 +18,12 @@ const (
 	spareSeconds, politeSeconds = 0.05, 0.15
 	// longestGuess is the most seconds that a guess may be expected to take, however large the budget.
 	longestGuess = 20
-	// Where the slowest link could list all its items in listAllSeconds, that is cheaper than names and a second round.
-	// The catalogue can overrate so few items by sizeDoubt times.
+	// Where every link could list all its items in listAllSeconds at its spare rate, that is cheaper
+	// than names and a second round. The catalogue can overrate so few items by sizeDoubt times.
 	listAllSeconds, sizeDoubt = 0.12, 3
 	// fleetKeyBytes is how much the branches may together spend on keys that nobody has asked for.
 	fleetKeyBytes = 2 << 20
-	// Any branch may send fewKeys keys unasked. A branch with at most listedItems items lists them all when it has an unnamed one.
+	// A branch may send fewKeys keys unasked. One with at most listedItems items lists them all when it has an unnamed one.
 	fewKeys, listedItems = 6, 200
 	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
 	// Those only save a round, which is worth ownSeconds.
@@ -134,6 +134,7 @@ func withLeaders(read *Read, n, fallback int) *Read {
 // branches list all their items, with the keys of the largest, and that is often the last round too.
 func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	depths, all, keys := q.leaderDepths(spare), make([]int, len(q.members)), make([]int, len(q.members))
+	rates := q.spareRates()
 	// Where a few branches have nearly all the items, their lists alone must hold k.
 	for b, size := range found.sizes {
 		depths[b] = max(depths[b], min(int(2*float64(q.depth)*size/(found.items+1)), report.MaxLeaders))
@@ -142,18 +143,21 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	likely := found.sizes != nil && q.listingSeconds(found.sizes) <= sizeDoubt*listAllSeconds
 	if found.sizes != nil || q.Selection.Depth != 0 {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
+		// The slower half send no more than may be winners of their own.
 		fastest := q.byRate()
 		for i, b := range fastest {
-			room := listAllSeconds * q.members[b].Link.Up / report.EntryBytes
+			room := listAllSeconds * rates[b] / report.EntryBytes
 			all[b] = int(min(2*room, listedItems))
 			if likely {
 				all[b] = max(all[b], int(min(room, 4*found.sizes[b]+listedItems, report.MaxLeaders)))
 			}
 			part := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), fleetKeyBytes/keyBytes/len(fastest))
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
+			if i > len(fastest)/2 {
+				keys[b] = min(keys[b], ownLeaders*q.k/len(fastest))
+			}
 		}
 	}
-	rates := q.spareRates()
 	return q.askAll("leaders", func(b int, m *member) *Read {
 		leaders, runners := q.shorten(depths[b], m.Link, rates[b])
 		expected, keyed, size := float64(leaders), 0.0, math.Inf(1)
@@ -214,9 +218,10 @@ func (q *Query) leaderDepths(spare []float64) []int {
 	return depths
 }
 
-// listingSeconds estimates how long the slowest link would take to list so many items.
+// listingSeconds estimates how long the slowest link would take to list so many items, at its spare rate.
 func (q *Query) listingSeconds(sizes []float64) float64 {
-	return q.slowest(func(l Link, b int) float64 { return sizes[b] * report.EntryBytes / max(l.Up, 1) })
+	rates := q.spareRates()
+	return q.slowest(func(_ Link, b int) float64 { return sizes[b] * report.EntryBytes / rates[b] })
 }
 
 // guessFrom plans a round of reports from the catalogue's candidates and the lender's names.
