@@ -10,12 +10,11 @@ import (
 )
 
 const (
-	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it probably will, and from possibleReach it might.
-	likelyReach, possibleReach = 0.85, 0.6
-	// An item that many hold is estimated from a few lists, and among thousands some come out at a third of their totals.
-	sharedReach = 0.6
-	// One that is on many lists is known far better, and needs no name if it stays below sureReach with twice its doubt.
-	sureReach = 0.95
+	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach
+	// it may well do so. A window's counts stray from those of all time, so it has windowReach instead.
+	likelyReach, windowReach = 0.9, 0.8
+	// An item that all branches hold is still under some high thresholds, which add heldPart of their sum to its bound.
+	heldPart = 0.25
 	// Thresholds are lowered by this factor, up to so many times.
 	lowering, lowerings = 0.75, 2
 	// To save a round, a query sends up to roundBytes of names.
@@ -114,6 +113,10 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 // survivor that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
 	ch, width, tied := choice{split: s, candidates: candidates}, q.nameBytes(2*q.depth), 0
+	least := likelyReach
+	if q.Selection.Windowed() && q.count == 0 {
+		least = windowReach
+	}
 	var savingARound []item.ID
 	var doubtful []candidate
 	for i, c := range candidates {
@@ -121,23 +124,22 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 			tied++
 		}
 		needed := c.lower > proven || c.lower == proven && tied <= q.depth || i < q.depth+q.depth/8+8
-		// Each branch at which an item is small adds its threshold to the item's bound. Slow
-		// links have high thresholds, so about half of their sum counts even for an item that all hold.
-		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread/2))
+		// Each branch at which an item is small adds its threshold to the item's bound.
+		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread*(1-heldPart)))
 		switch {
-		case !needed && !c.lent && c.spread >= wideSpread && reach*float64(1+2*c.doubt) < sureReach:
+		case !needed && reach*c.margin() < least:
 			// Its ceilings will do.
 		case c.nameless && needed:
 			ch.nameless = append(ch.nameless, c)
 		case c.nameless:
-			if reach >= likelyReach {
+			if reach >= least {
 				doubtful = append(doubtful, c)
 			}
-		case c.lent && (needed || reach >= possibleReach):
+		case c.lent:
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
-		case needed || reach >= likelyReach && c.spread*report.EntryBytes+squeezedKeyBytes/float64(len(q.members)) > width:
+		case needed || reach >= least && c.spread*report.EntryBytes+squeezedKeyBytes/float64(len(q.members)) > width:
 			ch.names = append(ch.names, c.id)
-		case reach >= likelyReach || reach >= sharedReach && c.spread*report.EntryBytes > width:
+		case reach >= least || c.spread*report.EntryBytes > width:
 			savingARound = append(savingARound, c.id)
 		}
 	}

@@ -58,7 +58,9 @@ func (r reportReads) read(b int) *Read {
 		}
 	}
 	items, known := m.Last.Items()
-	if !known {
+	if !known && r.sizes != nil && r.sizes[b] > 0 {
+		items = max(r.sizes[b], report.Unlisted)
+	} else if !known {
 		items = max(sizeDoubt*r.Guess.items/float64(len(r.members)), report.Unlisted)
 	}
 	// renaming keeps a base's form for as long as that serves.

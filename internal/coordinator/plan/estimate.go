@@ -141,9 +141,7 @@ type candidate struct {
 	low, high float64
 	// spread is the fraction of the branches at which it is large.
 	spread float64
-	// doubt falls from 1 with the root of the number of lists that have it. It is 0 if the total is known.
-	doubt float32
-	// lent means that another view has named it, and knows its total. Such an item is named if it only might survive.
+	// lent means that another view has named it, and knows its total.
 	lent bool
 	// nameless means that it is only a runner-up, so that its id has just the fingerprint, and lower is its value at one branch.
 	nameless bool
@@ -153,6 +151,9 @@ func knownCandidate(id item.ID, total uint64) candidate {
 	return candidate{id: id, lower: total, low: float64(total), high: float64(total), spread: 1}
 }
 
+// margin is by what factor the total may yet be above high: among thousands of rough estimates, some are far out.
+func (c candidate) margin() float64 { return 1 + 0.7*(c.high-c.low)/max(c.high, 1) }
+
 func (c candidate) proven() uint64 { return c.lower }
 
 // candidate leaves out what the largest value stands for, so that an item which
@@ -160,7 +161,7 @@ func (c candidate) proven() uint64 { return c.lower }
 func (e *estimator) candidate(o *observed, id item.ID) candidate {
 	hidden, doubt := float64(max(0, o.hidden-o.most)), 1/math.Sqrt(float64(o.holders))
 	seen := max(float64(o.lower), float64(o.seen))
-	c := candidate{id: id, doubt: float32(doubt), lower: o.lower, low: seen + hidden*(1-doubt/2), high: seen + hidden*(1+1.5*doubt)}
+	c := candidate{id: id, lower: o.lower, low: seen + hidden*(1-doubt/2), high: seen + hidden*(1+1.5*doubt)}
 	if o.holders > 1 {
 		c.spread = min(1, float64(o.spread))
 	}

@@ -49,6 +49,7 @@ func (q *Query) askFirst() *Round {
 	}
 	found := q.Catalogue.search(q.Selection, q.members, q.depth)
 	guess := q.guessFrom(found)
+	q.sizes = found.sizes
 	switch {
 	case guess != nil:
 		return q.askAsGuessed(guess, spare)

@@ -75,6 +75,8 @@ type Query struct {
 	sampled map[int]*report.Report
 	// expected is the τ of the first round's guess, or 0.
 	expected uint64
+	// sizes, unless it is nil, has how many selected items the catalogue expects at each branch.
+	sizes []float64
 	// spent estimates the seconds that the rounds so far have taken.
 	spent float64
 	// catalogued is about the part of the catalogue's keys that are under the prefix. It is 0 until it is needed.
