@@ -212,8 +212,9 @@ func (m match) unmatched(n int) (places []uint64) {
 // A Renaming says how to get from one set of short names to another. The
 // requests of a round share one for each set that their bases have.
 type Renaming struct {
-	to        *ShortNames
-	drop, add []byte
+	to *ShortNames
+	// Only one of drop and keep travels.
+	drop, keep, add []byte
 	added     int
 	whole     bool
 	// matches has, for the names of each base that it was asked with, how they differ from the new ones.
@@ -237,7 +238,7 @@ func Whole(names *ShortNames) *Renaming {
 }
 
 // Bytes is the renaming's length on the wire.
-func (r *Renaming) Bytes() int { return len(r.drop) + len(r.add) }
+func (r *Renaming) Bytes() int { return len(r.drop) + len(r.keep) + len(r.add) }
 
 // Form is that of the new names.
 func (r *Renaming) Form() Form { return r.to.form }
@@ -299,7 +300,32 @@ func (r *Renamer) newRenaming(from *ShortNames) *Renaming {
 		added[i] = to.short[slot]
 	}
 	renaming.drop, renaming.add, renaming.added = wire.PackSet(dropped), wire.PackSet(added), len(added)
+	if kept := len(from.short) - len(dropped); 0 < kept && kept < len(dropped) {
+		renaming.drop, renaming.keep = nil, wire.PackSet(otherSlots(dropped, len(from.short)))
+	}
 	return renaming
+}
+
+// otherSlots returns those of n slots that are not in a set.
+func otherSlots(set []uint64, n int) []uint64 {
+	others := make([]uint64, 0, n-len(set))
+	for slot := range uint64(n) {
+		if len(set) > 0 && set[0] == slot {
+			set = set[1:]
+		} else {
+			others = append(others, slot)
+		}
+	}
+	return others
+}
+
+// keptSlots returns those of a base's n slots that an ask still names.
+func keptSlots(ask *wire.ReportAsk, n int) ([]uint64, error) {
+	if len(ask.Keep) > 0 {
+		return wire.UnpackSet(ask.Keep, uint64(n), n)
+	}
+	dropped, err := wire.UnpackSet(ask.Drop, uint64(n), n)
+	return otherSlots(dropped, n), err
 }
 
 // rename is the branch's side of a Renaming. Base is nil if it has none.
@@ -308,27 +334,23 @@ func rename(base *Report, ask *wire.ReportAsk) (*ShortNames, error) {
 	form := Form{int(ask.PrefixBits), int(ask.HashBits), ask.Salt}
 	if form.Prefix == 0 {
 		from, form = base.names.short, base.names.form
-		if len(ask.Drop)+len(ask.Add) == 0 {
+		if len(ask.Drop)+len(ask.Keep)+len(ask.Add) == 0 {
 			return base.names, nil
 		}
 	}
 	if form.Prefix > item.FingerprintBits || form.Hash > mostHash {
 		return nil, errMalformed
 	}
-	dropped, err := wire.UnpackSet(ask.Drop, uint64(len(from)), len(from))
+	kept, err := keptSlots(ask, len(from))
 	if err != nil {
 		return nil, errMalformed
 	}
-	short, err := wire.UnpackSet(ask.Add, 1<<(form.Prefix+form.Hash), MaxNames-len(from)+len(dropped))
+	short, err := wire.UnpackSet(ask.Add, 1<<(form.Prefix+form.Hash), MaxNames-len(kept))
 	if err != nil {
 		return nil, errMalformed
 	}
-	for slot, name := range from {
-		if len(dropped) > 0 && dropped[0] == uint64(slot) {
-			dropped = dropped[1:]
-		} else {
-			short = append(short, name)
-		}
+	for _, slot := range kept {
+		short = append(short, from[slot])
 	}
 	slices.Sort(short)
 	return newShortNames(slices.Compact(short), form), nil

@@ -42,7 +42,7 @@ type Request struct {
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
 func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Renaming) {
 	r.Ask.Report, r.base, r.names = ask, base, renaming.to
-	ask.Drop, ask.Add = renaming.drop, renaming.add
+	ask.Drop, ask.Keep, ask.Add = renaming.drop, renaming.keep, renaming.add
 	if renaming.whole {
 		form := renaming.Form()
 		ask.PrefixBits, ask.HashBits, ask.Salt = uint32(form.Prefix), uint32(form.Hash), form.Salt

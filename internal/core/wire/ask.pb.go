@@ -712,6 +712,8 @@ type ReportAsk struct {
 	Base uint64 `protobuf:"fixed64,2,opt,name=base,proto3" json:"base,omitempty"`
 	// A set: the slots of the base's names that are no longer named.
 	Drop []byte `protobuf:"bytes,3,opt,name=drop,proto3" json:"drop,omitempty"`
+	// In place of drop, where it is shorter: the slots of those that still are.
+	Keep []byte `protobuf:"bytes,19,opt,name=keep,proto3" json:"keep,omitempty"`
 	// A set: the new names, of the same form as the base's.
 	Add []byte `protobuf:"bytes,4,opt,name=add,proto3" json:"add,omitempty"`
 	// If not 0, add is all the names, so the ask can be answered without the base. A name is
@@ -786,6 +788,13 @@ func (x *ReportAsk) GetBase() uint64 {
 func (x *ReportAsk) GetDrop() []byte {
 	if x != nil {
 		return x.Drop
+	}
+	return nil
+}
+
+func (x *ReportAsk) GetKeep() []byte {
+	if x != nil {
+		return x.Keep
 	}
 	return nil
 }
@@ -1538,11 +1547,12 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xb5\x03\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xc9\x03\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
-	"\x04drop\x18\x03 \x01(\fR\x04drop\x12\x10\n" +
+	"\x04drop\x18\x03 \x01(\fR\x04drop\x12\x12\n" +
+	"\x04keep\x18\x13 \x01(\fR\x04keep\x12\x10\n" +
 	"\x03add\x18\x04 \x01(\fR\x03add\x12\x1f\n" +
 	"\vprefix_bits\x18\f \x01(\rR\n" +
 	"prefixBits\x12\x1b\n" +

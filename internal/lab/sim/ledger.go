@@ -32,7 +32,7 @@ const (
 // fieldKinds gives the kind of a field and of all within it. The innermost entry
 // holds. A field with no entry, such as a new one, is of the kind otherAsks or otherTells.
 var fieldKinds = map[string]string{
-	"ReportAsk.add": "names", "ReportAsk.drop": "names", "Difference.syndromes": "names", "Difference.twins": "names", "Ask.values_of": "names", "Ask.values_of_ids": "names",
+	"ReportAsk.add": "names", "ReportAsk.drop": "names", "ReportAsk.keep": "names", "Difference.syndromes": "names", "Difference.twins": "names", "Ask.values_of": "names", "Ask.values_of_ids": "names",
 	"Ask.list": "lists", "Ask.keys": "keys", "Ask.outline": "outlines",
 	"Tell.values": "values", "Difference.increments": "values", "Difference.also": "values",
 	"Difference.multiples": "values", "ReportAsk.units": "values",
