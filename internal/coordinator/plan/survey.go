@@ -78,7 +78,7 @@ func (s *Survey) Next() *Round {
 
 func (s *Survey) askForLists() *Round {
 	// A branch has its place among the whole fleet, however few are surveyed.
-	order, depths := s.allByRate(), make([]int, len(s.members))
+	order, depths := s.deepestFirst(), make([]int, len(s.members))
 	for i, b := range order {
 		switch {
 		case i >= len(order)/10:
@@ -107,6 +107,15 @@ func (s *Survey) askForLists() *Round {
 		s.askForOutlines(round)
 	}
 	return round
+}
+
+// deepestFirst returns all branches by the depth of their lists. The fastest tenth come first. Those
+// take turns by counter, since two counters may be surveyed at once, and the longest lists fill a link.
+func (s *Survey) deepestFirst() []int {
+	order := s.allByRate()
+	deep := len(order) / 10
+	turn := s.counter % 2 * deep / 4
+	return slices.Concat(order[turn:deep], order[:turn], order[deep:])
 }
 
 func (s *Survey) isFull(b int) bool { return s.Full != nil && s.Full[b] }
@@ -201,7 +210,7 @@ func amongLargest(entries []proof.Entry, n int) func(proof.Entry) bool {
 	return func(e proof.Entry) bool { return largestFirst(e, leftOut) < 0 }
 }
 
-// askForLostKeys orders again the keys that lost branches owed. Every survey asks the fastest
+// askForLostKeys orders again the keys that lost branches owed. Every survey asks the same
 // holder first, so one that always fails would keep the most popular keys out for good.
 func (s *Survey) askForLostKeys() *Round {
 	lost := map[item.ID]bool{}
@@ -216,7 +225,7 @@ func (s *Survey) askForLostKeys() *Round {
 	return s.askHolders(func(it *surveyed, _ bool) bool { return lost[it.id] })
 }
 
-// askHolders orders each key that is wanted from the fastest branch that has listed its item, and has time for it.
+// askHolders orders each key that is wanted from a fast branch that has listed its item, and has time for it.
 // IsOwn means that the item is among that branch's own largest.
 func (s *Survey) askHolders(wanted func(it *surveyed, isOwn bool) bool) *Round {
 	// Most entries need no key, and this is small enough to stay in the processor's cache.
@@ -225,7 +234,10 @@ func (s *Survey) askHolders(wanted func(it *surveyed, isOwn bool) bool) *Round {
 		settled[number] = s.items[number].known
 	}
 	var chosen []int
-	for _, b := range s.byRate() {
+	// Of the deep lists the shortest come first, which leaves the longest their time for what only they have.
+	order := s.deepestFirst()
+	slices.Reverse(order[:len(order)/10])
+	for _, b := range slices.DeleteFunc(order, func(b int) bool { return s.members[b].Absent }) {
 		entries, numbers := s.members[b].leaders().Entries, s.numbers[b]
 		isOwn := amongLargest(entries, s.own)
 		chosen = chosen[:0]
