@@ -196,6 +196,13 @@ func (c *Catalogue) search(selection item.Selection, members []member, k int) se
 	}
 	s := search{candidates: best.sorted(), parts: make([]float64, len(members)), sizes: make([]float64, len(members)), complete: len(lists) == len(members)}
 	s.reach = reachOf(lists)
+	for i := range s.candidates {
+		for at := range c.Alike(s.candidates[i].id) {
+			if first <= at && at < end {
+				s.candidates[i].beside += c.seenOn(listOf, at)
+			}
+		}
+	}
 	part := float64(selected) / float64(max(c.Len(), 1))
 	for b := range members {
 		m := &members[b]
@@ -210,6 +217,16 @@ func (c *Catalogue) search(selection item.Selection, members []member, k int) se
 		s.items += s.sizes[b]
 	}
 	return s
+}
+
+// seenOn sums the values of the key at a place, over the branches that have a list.
+func (c *Catalogue) seenOn(listOf []int32, at int32) (seen float32) {
+	for _, s := range c.sightings[c.starts[at]:c.starts[at+1]] {
+		if listOf[s.number] > 0 {
+			seen += s.value
+		}
+	}
+	return seen
 }
 
 func reachOf(lists []list) float64 {

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach
-	// it may well do so. A window's counts stray from those of all time, so it has windowReach instead.
-	likelyReach, windowReach = 0.9, 0.8
+	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it may well do so.
+	// carefulReach is for a window, whose counts stray from those of all time, and for a round that only the third can follow.
+	likelyReach, carefulReach = 0.9, 0.8
 	// An item that all branches hold is still under some high thresholds, which add heldPart of their sum to its bound.
 	heldPart = 0.25
 	// Thresholds are lowered by this factor, up to so many times.
@@ -114,8 +114,8 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
 	ch, width, tied := choice{split: s, candidates: candidates}, q.nameBytes(2*q.depth), 0
 	least := likelyReach
-	if q.Selection.Windowed() && q.count == 0 {
-		least = windowReach
+	if q.Selection.Windowed() || q.count > 0 {
+		least = carefulReach
 	}
 	var savingARound []item.ID
 	var doubtful []candidate
@@ -125,21 +125,21 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 		}
 		needed := c.lower > proven || c.lower == proven && tied <= q.depth || i < q.depth+q.depth/8+8
 		// Each branch at which an item is small adds its threshold to the item's bound.
-		reach := c.high * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread*(1-heldPart)))
+		reach := (c.high + float64(c.beside)) * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread*(1-heldPart)))
 		switch {
 		case !needed && reach*c.margin() < least:
 			// Its ceilings will do.
 		case c.nameless && needed:
 			ch.nameless = append(ch.nameless, c)
 		case c.nameless:
-			if reach >= least {
+			if reach >= likelyReach {
 				doubtful = append(doubtful, c)
 			}
 		case c.lent:
 			ch.names, ch.lent = append(ch.names, c.id), ch.lent+1
-		case needed || reach >= least && c.spread*report.EntryBytes+squeezedKeyBytes/float64(len(q.members)) > width:
+		case needed || reach >= likelyReach && c.spread*report.EntryBytes+squeezedKeyBytes/float64(len(q.members)) > width:
 			ch.names = append(ch.names, c.id)
-		case reach >= least || c.spread*report.EntryBytes > width:
+		default:
 			savingARound = append(savingARound, c.id)
 		}
 	}

@@ -141,6 +141,9 @@ type candidate struct {
 	low, high float64
 	// spread is the fraction of the branches at which it is large.
 	spread float64
+	// beside is what has been seen of other items with its fingerprint. Among the thousands
+	// that come near a large k's cut, some two usually share one, and would survive together.
+	beside float32
 	// lent means that another view has named it, and knows its total.
 	lent bool
 	// nameless means that it is only a runner-up, so that its id has just the fingerprint, and lower is its value at one branch.
@@ -187,19 +190,29 @@ func (t *tally) of(id item.ID) *observed {
 	return &t.observed[number]
 }
 
+// steadyTotal returns about the sum of a histogram's items, if the few largest count only as the next does.
+// Under a narrow prefix one huge object can be most of a branch's bytes, and says nothing of its other items.
+func steadyTotal(h *item.Histogram) (total float64) {
+	highest := h.Leaving(min(leastLeaders, h.Above(0)/4), 0)
+	for level, n := range h {
+		total += float64(n) * float64(min(item.Level(level), highest).Ceiling())
+	}
+	return total
+}
+
 // leadingCandidates returns the n best of the present members' leaders.
 func (r *rounds) leadingCandidates(n int) []candidate {
 	lists, rest, count := make([]list, 0, len(r.members)), make([]report.Leaders, 0, len(r.members)), 0
 	for _, b := range r.present() {
 		if l := r.members[b].leaders(); l != nil {
-			lists, rest = append(lists, list{r.members[b].said.Total, float64(l.Beyond), r.members[b].Region}), append(rest, *l)
+			lists, rest = append(lists, list{steadyTotal(l.Histogram), float64(l.Beyond), r.members[b].Region}), append(rest, *l)
 			count += len(l.Entries) + len(l.Runners)
 		}
 	}
 	e, best, bits := newEstimator(lists), shortlist{n: n}, r.bits()
 	idOf := func(fp item.Fingerprint) item.ID { return item.ID{Hi: uint64(fp) << (64 - bits)} }
 	// The lists are in order of id, and are taken one range at a time.
-	var seen, runners tally
+	var seen, runners, together tally
 	rangeBits := min(rangeBitsFor(count), bits)
 	for part := range item.Fingerprint(1) << rangeBits {
 		seen.reset()
@@ -219,13 +232,21 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 			rest[i].Entries, rest[i].Runners = entries, ups
 		}
 		named := make([]bool, len(runners.ids))
+		together.reset()
 		for number, id := range seen.ids {
-			o := seen.observed[number]
-			if up, found := runners.find(idOf(id.Fingerprint(bits))); found {
+			if o := &seen.observed[number]; e.mayReach(o, best.floor/4) {
+				together.of(idOf(id.Fingerprint(bits))).seen += o.seen
+			}
+		}
+		for number, id := range seen.ids {
+			o, fp := seen.observed[number], idOf(id.Fingerprint(bits))
+			if up, found := runners.find(fp); found {
 				o, named[up] = o.with(runners.observed[up]), true
 			}
 			if e.mayReach(&o, best.floor) {
-				best.add(e.candidate(&o, id))
+				c := e.candidate(&o, id)
+				c.beside = max(0, together.of(fp).seen-seen.observed[number].seen)
+				best.add(c)
 			}
 		}
 		for number, id := range runners.ids {

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 	"sort"
@@ -89,6 +90,19 @@ func (d *Dictionary) slot(id item.ID) *int32 {
 func (d *Dictionary) Find(id item.ID) (at int32, found bool) {
 	at = *d.slot(id) - 1
 	return at, at >= 0
+}
+
+// Alike yields the places of the other items that have an item's fingerprint.
+func (d *Dictionary) Alike(id item.ID) iter.Seq[int32] {
+	const rest = 1<<(64-item.FingerprintBits) - 1
+	return func(yield func(int32) bool) {
+		last, mask := d.home(item.ID{Hi: id.Hi | rest}), uint64(len(d.slots)-1)
+		for i := d.home(item.ID{Hi: id.Hi &^ rest}); i <= last || d.slots[i&mask] != 0; i++ {
+			if at := d.slots[i&mask] - 1; at >= 0 && d.ids[at] != id && d.ids[at].Hi^id.Hi <= rest && !yield(at) {
+				return
+			}
+		}
+	}
 }
 
 // Len returns how many keys there are.
