@@ -12,7 +12,7 @@ import (
 const (
 	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it may well do so.
 	// carefulReach is for a window, whose counts stray from those of all time, and for a round that only the third can follow.
-	likelyReach, carefulReach = 0.9, 0.8
+	likelyReach, carefulReach = 0.87, 0.8
 	// An item that all branches hold is still under some high thresholds, which add heldPart of their sum to its bound.
 	heldPart = 0.25
 	// Thresholds are lowered by this factor, up to so many times.

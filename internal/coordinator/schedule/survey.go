@@ -106,6 +106,23 @@ func (s *Scheduler) lacksCatalogue(c *counter) bool {
 	return unknown > len(s.roster)/10
 }
 
+// dueDeepLists returns those of the fastest tenth of the branches that are due a full listing, if most are, and else nil.
+// The catalogue reaches only as far as their lists do. So they go first, and do not wait for the outlines of slow links.
+func (s *Scheduler) dueDeepLists(now time.Time, c *counter) map[*branch]bool {
+	fastest := slices.SortedStableFunc(slices.Values(s.roster), func(a, b *branch) int { return cmp.Compare(b.Link.Up, a.Link.Up) })
+	fastest = fastest[:len(fastest)/10]
+	due := map[*branch]bool{}
+	for _, b := range fastest {
+		if b.Absence == nil && !b.Slowed && s.isStale(now, c, b.number, surveyGrowth) && c.worthOutlining(now, b.number) {
+			due[b] = true
+		}
+	}
+	if 2*len(due) <= len(fastest) {
+		return nil
+	}
+	return due
+}
+
 // survey renews a counter's catalogue for the branches whose listings are out of date, if that is due.
 func (s *Scheduler) survey(now time.Time, i int) {
 	c := &s.counters[i]
@@ -119,14 +136,19 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	}
 	// A survey can hold a fifth of the memory for a minute, so counters take turns unless one has no usable catalogue.
 	needed := c.inUse && s.lacksCatalogue(c)
-	if (slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) || s.isPressed(now)) && !needed {
+	var deep map[*branch]bool
+	if !needed {
+		deep = s.dueDeepLists(now, c)
+	}
+	waits := deep == nil && slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying })
+	if (waits || s.isPressed(now)) && !needed {
 		return
 	}
 	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Branches that are halfway to being stale are asked too.
-		if j.absences[place] == nil && (!s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) || b.Slowed) {
+		if j.absences[place] == nil && (!s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) || b.Slowed || deep != nil && !deep[b]) {
 			j.absences[place] = notAsked
 		}
 		full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number)

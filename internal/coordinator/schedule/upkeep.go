@@ -117,6 +117,9 @@ func (s *Scheduler) chooseCounters(now time.Time) {
 		} else if v := s.all[viewKey{Keys: item.Selection{Counter: i}}]; v != nil {
 			v.standing = false
 		}
+		if i < item.ReadyCounters {
+			s.keepLender(now, i)
+		}
 	}
 }
 

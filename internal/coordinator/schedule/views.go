@@ -60,6 +60,8 @@ type view struct {
 	asked   time.Time
 	// standing views are in use whether anyone asks or not.
 	standing bool
+	// lends means that upkeep keeps it for the sake of other views (lender.go).
+	lends bool
 	// hinted means that only other coordinators have been asked for it.
 	hinted bool
 
@@ -232,7 +234,7 @@ func (s *Scheduler) expire(now time.Time) {
 	for _, v := range s.all {
 		if !v.standing && now.Sub(v.asked) > viewLife && !slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v }) {
 			// It gets no more upkeep, and is the first to give way.
-			v.asks, v.hinted = 0, false
+			v.asks, v.hinted, v.lends = 0, false, false
 			if !s.hasLastWord(v, away) {
 				s.forget(v)
 			}
@@ -450,14 +452,18 @@ func (v *view) measure() {
 }
 
 // regular views have been asked for again, and so probably will be.
-func (v *view) regular() bool { return v.standing || v.asks > 1 }
+func (v *view) regular() bool { return v.standing || v.lends || v.asks > 1 }
 
 // worth is the questions that the view has had, discounted by the time since the last.
 func (v *view) worth(now time.Time) float64 {
 	if v.standing {
 		return math.MaxFloat32
 	}
-	return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
+	asks := v.asks
+	if v.lends {
+		asks = max(asks, lenderAsks)
+	}
+	return float64(asks) / (now.Sub(v.asked).Minutes() + 5)
 }
 
 // byWorth returns all views, by falling worth.

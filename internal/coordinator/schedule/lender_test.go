@@ -1,0 +1,71 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+)
+
+// settledWorld has run for a minute with so many keys at each branch.
+func settledWorld(config Config, keys int) *world {
+	w := newWorld(config)
+	for b := range 6 {
+		w.add(200*time.Millisecond, 8000, []string{"west", "east"}[b%2], keys)
+	}
+	w.run(time.Minute)
+	return w
+}
+
+func (w *world) hasLender() bool {
+	return slices.ContainsFunc(w.byWorth(w.now), func(v *view) bool { return v.lends && v.hasReports() })
+}
+
+func TestALargeFirstTimeQuestionBorrowsTheLendersNames(t *testing.T) {
+	t.Parallel()
+	w := settledWorld(Config{}, 4500)
+	a, _ := w.await(t, &Question{K: 500, Where: map[string][]string{"region": {"west"}}, Explain: true})
+	round := a.Explain.Rounds[0]
+	if a.Status != client.Exact || a.Explain.Familiar || len(a.Explain.Rounds) != 1 || round.BytesSent/3 > int64(round.Candidates) {
+		t.Errorf("the answer is %s after %+v", a.Status, a.Explain)
+	}
+	old := w.all[viewKey{Tier: tierOf(lenderK)}]
+	old.asked = old.asked.Add(-viewLife)
+	w.run(10 * time.Second)
+	if !w.hasLender() || w.all[old.key] == old {
+		t.Error("the lender has not been made anew")
+	}
+}
+
+func TestNoLenderIsMadeForFewKeysOrLittleMemory(t *testing.T) {
+	t.Parallel()
+	if settledWorld(Config{}, 200).hasLender() || settledWorld(Config{Memory: 24 << 20}, 4500).hasLender() {
+		t.Error("there is one")
+	}
+}
+
+func TestTheDeepListsDoNotWaitForTheOutlinesOfSlowLinks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for b := range 20 {
+		w.add(200*time.Millisecond, 128+1872*(b/18), "west", 20)
+	}
+	var outlined [][]int
+	pins := map[uint64]int{}
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			if p := c.parts[0]; p.read.Ask.Outline != nil && p.read.Ask.Leaders > 0 {
+				if pins[p.round.job.pin] == 0 {
+					outlined = append(outlined, nil)
+					pins[p.round.job.pin] = len(outlined)
+				}
+				outlined[len(outlined)-1] = append(outlined[len(outlined)-1], c.Place)
+			}
+		}
+	}
+	w.run(time.Minute)
+	if len(outlined) != 2 || !slices.Equal(slices.Sorted(slices.Values(outlined[0])), []int{18, 19}) || len(outlined[1]) != 18 {
+		t.Errorf("the surveys with outlines asked %v", outlined)
+	}
+}
