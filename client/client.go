@@ -52,6 +52,8 @@ type Client struct {
 	preferred atomic.Int32
 	// lookedBack is when the first server was last used, or asked whether it is well.
 	lookedBack atomic.Pointer[time.Time]
+	// probeTook is how long the last probe that was answered took, in nanoseconds.
+	probeTook atomic.Int64
 }
 
 // New checks the configuration and returns a Client. It does not connect.

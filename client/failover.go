@@ -22,6 +22,9 @@ import (
 const (
 	probeEvery   = time.Second
 	probeTimeout = time.Second
+	// A standby takes over within 0.3 s, so a client that has another server is quicker. It probes every
+	// quickEvery, and allows quickTimeout and twice what its last probe took, up to probeTimeout.
+	quickEvery, quickTimeout = 200 * time.Millisecond, 350 * time.Millisecond
 	// firstPause and longestPause bound the back-off when no server names a Retry-After.
 	firstPause   = 200 * time.Millisecond
 	longestPause = 2 * time.Second
@@ -105,8 +108,8 @@ func getFrom[T any](ctx context.Context, c *Client, path string, query url.Value
 	}
 }
 
-// lookBack has later questions go to the first server that is well. Each coordinator keeps its own
-// views and all share the same links, so questions are fastest if all clients use the same one.
+// lookBack has later questions go to the first server that is well. Coordinators that cannot
+// reach each other divide the links, so questions are fastest if all clients use the same one.
 // No question waits for this.
 func (c *Client) lookBack(ctx context.Context) {
 	current, last, now := c.preferred.Load(), c.lookedBack.Load(), time.Now()
@@ -294,6 +297,18 @@ func (c *Client) tryEach(ctx context.Context, target resource, first int32, stay
 	return nil, 0, failures
 }
 
+// probing returns the pause before the next probe of a server, and how long that may take.
+func (c *Client) probing(trusted bool) (pause, timeout time.Duration) {
+	switch {
+	case !trusted:
+		// There is no hurry any more, and a server that is merely far away gets its say.
+		return probeEvery, c.patience
+	case len(c.servers) == 1:
+		return probeEvery, probeTimeout
+	}
+	return quickEvery, min(quickTimeout+2*time.Duration(c.probeTook.Load()), probeTimeout)
+}
+
 // fetch asks one server and watches over it meanwhile. It calls doubt, at most
 // once, if the server stops saying that it is ready or the reply is overdue, and gives up once the
 // server has said nothing at all for the client's patience.
@@ -303,16 +318,13 @@ func (c *Client) fetch(ctx context.Context, server string, target resource, doub
 	go func() {
 		heard, due, trusted := time.Now(), time.Now().Add(target.due()), true
 		for {
+			pause, timeout := c.probing(trusted)
 			select {
-			case <-time.After(probeEvery):
+			case <-time.After(pause):
 			case <-ctx.Done():
 				return
 			}
-			// Once in doubt there is no hurry, and a server that is merely far away gets its say.
-			timeout := c.patience
-			if trusted {
-				timeout = probeTimeout
-			}
+			sent := time.Now()
 			probe, cancel := context.WithTimeout(ctx, timeout)
 			_, err := c.send(probe, http.MethodGet, server+"/readyz", "", nil)
 			cancel()
@@ -321,6 +333,7 @@ func (c *Client) fetch(ctx context.Context, server string, target resource, doub
 			}
 			if _, spoke := errors.AsType[*Problem](err); spoke || err == nil {
 				heard = time.Now()
+				c.probeTook.Store(int64(heard.Sub(sent)))
 			}
 			if trusted && (err != nil || time.Now().After(due)) {
 				trusted = false

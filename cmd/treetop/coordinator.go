@@ -39,7 +39,8 @@ func newCoordinatorCommand() *cobra.Command {
 		Short: "Run a coordinator: answer questions over the fleet",
 		Long: `Run a coordinator: answer questions over the fleet.
 
-One coordinator keeps the fleet's state in its data folder. Several share it through --etcd.
+One coordinator keeps the fleet's state in its data folder. Several share it through --etcd,
+and find each other there. One of them then asks the branches, and the others mirror it.
 
 The stored roster is the one in force. The --roster file replaces it when none is stored, at a
 start if the file was edited from the version in force, and on SIGHUP; 'treetop roster' replaces
@@ -108,6 +109,8 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	f.register(cmd, "127.0.0.1:7070")
 	flags := cmd.Flags()
 	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
+	flags.StringVar(&config.CoordinatorAddr, "listen-coordinators", "", "the TCP `HOST:PORT` that the other coordinators of --etcd dial (default: any free port on the host of --listen-branches)")
+	flags.StringVar(&config.Advertise, "advertise-coordinator", "", "the `HOST:PORT` at which they reach that, if a NAT stands between (default: this host's addresses)")
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
 	flags.StringVar(&config.Note, "note", "", "the `FILE`, outside --data, by which it notices that the fleet's store has gone back (default: the identity's path and "+branch.ProgressSuffix+")")
 	// Standing questions put answers into Prometheus. They are off because each loads every link on a timer, though nobody may look. Turn them on

@@ -60,7 +60,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 		}
 		root.AddCommand(commands...)
 	}
-	group("Asking:", newTopCommand(), newTrafficCommand(), newItemCommand(), newHistoryCommand(), newPrewarmCommand(), newStandingCommand(), newBranchesCommand())
+	group("Asking:", newTopCommand(), newTrafficCommand(), newItemCommand(), newHistoryCommand(), newPrewarmCommand(), newStandingCommand(), newBranchesCommand(), newStatusCommand())
 	group("Running a node:", newBranchCommand(), newCoordinatorCommand(), newShipCommand(), newSpoolCommand(), newImportCommand(), newRetireFeedCommand(), newNameOutboxesCommand(), newDoctorCommand())
 	group("Looking after a fleet:", newPKICommand(), newInviteCommand(), newJoinCommand(), newTokenCommand(), newRosterCommand(), newSettingsCommand(), newAcceptLossCommand(), newAcceptRosterCommand(), newRevokeCommand())
 	group("Looking after a branch's data:", newBackupCommand(), newRestoreCommand(), newVerifyCommand())

@@ -41,6 +41,9 @@ type Config struct {
 	Note string
 	// BranchAddr is the UDP address that branches dial.
 	BranchAddr string
+	// CoordinatorAddr is the TCP address that other coordinators dial, if there is an etcd; "" means any port of BranchAddr's host.
+	// They are told Advertise in its place, unless that is "".
+	CoordinatorAddr, Advertise string
 	// RosterFile may be empty once a roster is stored. See Node.ReloadRoster.
 	RosterFile string
 	// StandingFile, if set, names the standing questions, and may be edited while the node runs. Each is asked every StandingEvery; 0 means DefaultStandingEvery.
@@ -119,6 +122,7 @@ type Node struct {
 	rollbacks map[string]uint64
 
 	removed removedBranches
+	standby
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -193,6 +197,9 @@ func Open(config Config) (_ *Node, err error) {
 		TPUTWholeLink: config.TPUTWholeLink, Memory: config.Memory, LimitMemory: config.LimitMemory, Logger: n.log, Registerer: config.Registry,
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := n.openMirror(); err != nil {
 		return nil, err
 	}
 	n.registerMetrics()
@@ -284,6 +291,9 @@ func (n *Node) close() {
 	if n.fleet != nil {
 		n.fleet.Close()
 	}
+	if n.peers != nil {
+		n.peers.Close()
+	}
 	if n.http != nil {
 		_ = n.http.Close()
 	}
@@ -303,7 +313,7 @@ func (n *Node) Run(ctx context.Context) error {
 	working, stopWorking := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
 		defer stopWorking()
-		return n.http.Run(ctx)
+		return n.serveHTTP(ctx)
 	})
 	group.Go(func() error {
 		if err := n.catchUp(ctx); err != nil || ctx.Err() != nil {
@@ -413,6 +423,12 @@ func (n *Node) work(ctx context.Context) error {
 			return fmt.Errorf("read saved views: %w", err)
 		}
 		close(n.loaded)
+		if n.peers != nil {
+			group.Go(func() error {
+				n.peers.Run(ctx)
+				return nil
+			})
+		}
 		select {
 		case <-n.fleet.Settled():
 			n.log.Info("the coordinator is ready", "url", n.URL())
@@ -420,6 +436,10 @@ func (n *Node) work(ctx context.Context) error {
 		}
 		group.Go(func() error {
 			n.askStanding(ctx)
+			return nil
+		})
+		group.Go(func() error {
+			n.measureReach(ctx)
 			return nil
 		})
 		// Views are warmed only now, or they would be planned for the first few branches.

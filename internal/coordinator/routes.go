@@ -32,17 +32,18 @@ func (n *Node) addRoutes() {
 	s.Mount("GET /{$}", httpapi.Public, console.Handler())
 	s.Mount("GET /static/", httpapi.Public, console.Handler())
 
-	s.Handle("GET /v1/top", httpapi.Ask, n.attended(n.serveTop))
-	s.Handle("GET /v1/item", httpapi.Ask, n.attended(n.serveItem))
-	s.Handle("GET /v1/traffic", httpapi.Ask, n.attended(n.serveTraffic))
-	s.Handle("GET /v1/history", httpapi.Ask, n.attended(n.serveHistory))
+	s.HandleQuestion("GET /v1/top", n.routed(n.serveTop))
+	s.HandleQuestion("GET /v1/item", n.routed(n.serveItem))
+	s.HandleQuestion("GET /v1/traffic", n.routed(n.serveTraffic))
+	s.HandleQuestion("GET /v1/history", n.routed(n.serveHistory))
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
 	s.Handle("GET /metrics/standing", httpapi.Ask, n.attended(n.serveStandingMetrics))
 	s.Handle("GET /metrics/branches", httpapi.Ask, n.attended(httpapi.NoParameters(n.serveBranchMetrics)))
 	s.Handle("GET /v1/fleet", httpapi.Ask, n.plain(n.listing(n.serveFleet)))
 	s.Handle("GET /v1/branches", httpapi.Ask, n.plain(n.listing(n.serveBranches)))
-	s.Handle("GET /v1/questions", httpapi.Ask, n.plain(n.serveQuestions))
+	s.HandleQuestion("GET /v1/questions", n.plain(n.serveQuestions))
+	s.Handle("GET /v1/coordinators", httpapi.Ask, n.plain(n.serveCoordinators))
 	s.Handle("GET /v1/roster", httpapi.Ask, n.current(n.listing(n.serveRoster)))
 	s.Handle("GET /v1/settings", httpapi.Ask, n.current(n.serveSettings))
 
@@ -139,6 +140,9 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 	if err := n.ledger.Outdated(); err != nil {
 		return outdated(err)
 	}
+	if err := n.awaitMirror(); err != nil {
+		return err
+	}
 	ready := map[string]any{"status": "ready"}
 	// It still takes questions. If etcd is down for all coordinators, a failing probe would hide every one of them.
 	if doubt := n.ledger.Unverified(); doubt != nil {
@@ -167,6 +171,6 @@ func (n *Node) serveBranches(w http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(w, branches)
 }
 
-func (n *Node) serveQuestions(w http.ResponseWriter, _ *http.Request) error {
-	return httpapi.WriteJSON(w, map[string]any{"questions": append([]client.Progress{}, n.engine.Underway()...)})
+func (n *Node) serveQuestions(w http.ResponseWriter, r *http.Request) error {
+	return httpapi.WriteJSON(w, underway{append(append([]client.Progress{}, n.engine.Underway()...), n.underwayElsewhere(r)...)})
 }

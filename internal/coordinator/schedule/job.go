@@ -199,6 +199,7 @@ func (s *Scheduler) drop(now time.Time, j *job) {
 	s.releaseFollowers(now, j)
 	if j.view != nil {
 		j.view.measure()
+		s.noteChange(j)
 		s.makeRoom(now, 0)
 	}
 }

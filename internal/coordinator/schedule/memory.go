@@ -339,9 +339,9 @@ func (s *Scheduler) halve(v *view) {
 	takes := make([]float64, len(v.reports))
 	for number, r := range v.reports {
 		switch b := s.branches[number]; {
-		case r.Report == nil:
+		case r.Report == nil && r.base == nil:
 		case s.Roster == nil:
-			present, takes[number] = append(present, number), -float64(r.Snapshot.TakenAtMillis)
+			present, takes[number] = append(present, number), -float64(cmp.Or(r.Report, r.base).Snapshot.TakenAtMillis)
 		case b.Absence == nil:
 			// A plan gives each link as many ceilings as suit its rate, so only a mean report tells the slow ones.
 			present, takes[number] = append(present, number), b.Link.RTT+linkSeconds(s.usualLink(b), 0, float64(v.bytes/len(v.reports)))

@@ -70,6 +70,9 @@ func (s *Scheduler) refreshViews(now time.Time) {
 		if refreshing >= mostRefreshes {
 			return
 		}
+		if s.standby && !v.standing {
+			continue
+		}
 		// A window that has slid on is left for its next question.
 		if busy[v] || s.awaitsCensus(now, v) || now.Before(v.notBefore) || v.slides && v.selection != v.key.at(now) {
 			continue

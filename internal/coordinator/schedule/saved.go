@@ -67,11 +67,16 @@ func (key viewKey) name() string {
 
 // file returns one that starts with a header, to which it adds the branches' names.
 func (s *Scheduler) file(h header, write func(io.Writer) error) File {
+	h.Branches = s.branchNames()
+	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
+}
+
+// branchNames returns the name of each number. The list never changes.
+func (s *Scheduler) branchNames() []string {
 	for _, b := range s.branches[len(s.names):] {
 		s.names = append(s.names, b.Name)
 	}
-	h.Branches = s.names
-	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
+	return s.names
 }
 
 // Unsaved returns the files that are due, the records first. If the process is stopping, so is whatever has
@@ -167,10 +172,7 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	if h.name() != name {
 		return errors.New("it was never published")
 	}
-	numbers := make([]int, len(h.Branches))
-	for i, name := range h.Branches {
-		numbers[i] = s.branchNamed(name).number
-	}
+	numbers := s.Numbers(h.Branches)
 	if h.View == nil {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
 		if c := &s.counters[h.Counter]; err == nil {
@@ -207,6 +209,8 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 		v.savedK = guess.K
 	}
 	v.measure()
+	s.changes++
+	v.mirrorState = mirrorState{changed: s.changes, adopted: true}
 	return nil
 }
 

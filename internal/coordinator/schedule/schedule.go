@@ -148,6 +148,7 @@ type Scheduler struct {
 	upkeep
 	records
 	outlines
+	mirroring
 
 	lastPin uint64
 	// prices has the usual cost of each kind of question.

@@ -65,6 +65,7 @@ type view struct {
 
 	freshness
 	hardness
+	mirrorState
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
@@ -81,10 +82,12 @@ type kept struct {
 	// These are the report's snapshot and memory. To read them there would be a miss of the processor's cache.
 	at    outline.Point
 	bytes int
+	// base is nil, or is newer than the report and has come from another coordinator. It bounds nothing.
+	base *report.Report
 }
 
 // keptBytes is about what a view takes for each branch, without the report.
-const keptBytes = 40
+const keptBytes = 48
 
 type views struct {
 	all map[viewKey]*view
@@ -302,7 +305,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		for _, v := range bounding[:min(len(bounding), 2)] {
 			prefetch.Of(v.report(b.Number + 4))
 		}
-		b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
+		b.Last = cmp.Or(guide.base(b.Number), j.view.base(b.Number))
 		b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
 		lacking = lacking || b.Last == nil
 		b.Record, b.Forgotten = s.branches[b.Number].remembered(kind)
@@ -386,7 +389,7 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 	if best != nil {
 		lender = plan.Lender{Guess: best.guess}
 		for _, b := range j.members {
-			lender.Reports = append(lender.Reports, best.report(b.number))
+			lender.Reports = append(lender.Reports, best.base(b.number))
 		}
 	}
 	return lender
@@ -403,7 +406,7 @@ func (v *view) keep(number int, r *report.Report, pin uint64) (displaced *report
 		newer = r.Snapshot.Seq > old.Snapshot.Seq
 	}
 	if old.Report == nil || newer {
-		v.reports[number] = kept{r, pin, outline.Point{Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq}, r.Bytes()}
+		v.reports[number] = kept{r, pin, outline.Point{Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq}, r.Bytes(), nil}
 		v.halved, v.unsaved, v.gained = 0, true, v.gained || old.Report == nil
 	}
 	switch {
@@ -431,6 +434,9 @@ func (v *view) measure() {
 		if r.Report != nil {
 			v.bytes += r.bytes
 			slabs[r.Slab()]++
+		}
+		if r.base != nil {
+			v.bytes += r.base.Bytes()
 		}
 	}
 	for slab, held := range slabs {

@@ -28,6 +28,8 @@ type Conditions struct {
 	// killed. It stays down for ReviveCoordinator, or if that is 0 until the conditions change.
 	KillCoordinator   time.Duration `json:"kill_coordinator_ns,omitempty"`
 	ReviveCoordinator time.Duration `json:"revive_coordinator_ns,omitempty"`
+	// CoordinatorFault is "" or what befalls it in place of a kill: freeze or upgrade.
+	CoordinatorFault string `json:"coordinator_fault,omitempty"`
 	// WipeCoordinator means that it loses its disk too.
 	WipeCoordinator bool `json:"wipe_coordinator,omitempty"`
 	// KillEtcd, if above 0, is how soon etcd's leader is killed. It stays down until the conditions change.
@@ -55,6 +57,7 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Burst, "burst", 0, "the mean number of packets lost in a row, in place of --burst")
 	flags.DurationVar(&c.KillCoordinator, "kill-coordinator", 0, "kill the first coordinator after this long")
 	flags.DurationVar(&c.ReviveCoordinator, "revive-coordinator", 0, "start it again so long after that (default: when the faults change)")
+	flags.StringVar(&c.CoordinatorFault, "coordinator-fault", "", "in place of that kill, and not in a simulation: freeze, or upgrade, which stops and starts each coordinator in turn")
 	// This measures a coordinator that has forgotten every view. It is off because a restart usually keeps its disk. Turn it on after a change to
 	// how one warms up. Journal 79 has the waits; there is no gain to measure.
 	flags.BoolVar(&c.WipeCoordinator, "wipe-coordinator", false, "true if it is to lose its disk too")
@@ -65,6 +68,9 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 func (c Conditions) validate() error {
 	if c.ReviveCoordinator > 0 && c.KillCoordinator == 0 {
 		return errors.New("revive-coordinator needs kill-coordinator")
+	}
+	if c.CoordinatorFault != "" && (c.KillCoordinator == 0 || c.WipeCoordinator || c.CoordinatorFault != freeze && c.CoordinatorFault != upgrade) {
+		return errors.New("coordinator-fault is freeze or upgrade, needs kill-coordinator, and does not go with wipe-coordinator")
 	}
 	return cmp.Or(c.Scenario.Validate(), netmodel.Shape{Loss: c.Loss, Burst: c.Burst}.Validate())
 }
@@ -169,17 +175,8 @@ func (w *weather) join(c Conditions, n uint64, start time.Time) {
 	}
 	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 && w.fleet.Coordinators[0].URL == w.fleet.CoordinatorURLs[0] {
 		w.faults.Go(func() {
-			if victim := w.fleet.Coordinators[0]; sleepUntil(ctx, start.Add(c.KillCoordinator)) {
-				victim.Kill()
-				if c.WipeCoordinator {
-					w.note(victim.Wipe())
-				}
-				if c.ReviveCoordinator > 0 {
-					sleepUntil(ctx, time.Now().Add(c.ReviveCoordinator))
-				} else {
-					<-ctx.Done()
-				}
-				w.revive(victim.Process)
+			if sleepUntil(ctx, start.Add(c.KillCoordinator)) {
+				w.failCoordinator(ctx, c)
 			}
 		})
 	}

@@ -241,6 +241,34 @@ paths:
                   questions: {type: array, items: {$ref: "#/components/schemas/Progress"}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/coordinators:
+    get:
+      tags: [coordinator]
+      operationId: coordinators
+      summary: Which coordinator is active, and how recent the mirror is
+      description: Needs `ask`.
+      responses:
+        "200":
+          description: This coordinator, and then the others that share its etcd.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [coordinators]
+                properties:
+                  coordinators:
+                    type: array
+                    items:
+                      type: object
+                      required: [url, role, branches_reached]
+                      properties:
+                        url: {type: string, description: Where it listens for questions.}
+                        role: {type: string, enum: [active, standby, unreachable], description: "While none is active, the next that is asked will be."}
+                        self: {type: boolean}
+                        branches_reached: {type: integer}
+                        mirror_age_seconds: {type: number, description: "How long ago this coordinator had all of that one's views, if it ever had."}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/fleet:
     get:
       tags: [coordinator]

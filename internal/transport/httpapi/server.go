@@ -60,6 +60,8 @@ type Server struct {
 	listener *listener
 	mux      *http.ServeMux
 	log      *slog.Logger
+	// forwardable has the routes that other nodes may forward to.
+	forwardable http.ServeMux
 	// These four are nil when not in use.
 	certificate *watched[*tls.Certificate]
 	tokens      *watched[tokenSet]

@@ -56,6 +56,8 @@ type End struct {
 	paced float64
 	// askedAt is when a branch last heard the coordinator while it had a question's call from it.
 	askedAt time.Duration
+	// displacedAt is when another connection last began to ask.
+	displacedAt time.Duration
 	// way is the direction in which this end sends. The other direction has peerRate, and may be peerSlowed.
 	way        *way
 	peerRate   float64
@@ -125,7 +127,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
-		askedAt: longAgo, lastQueued: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		askedAt: longAgo, displacedAt: longAgo, lastQueued: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 	e.weighLosses()

@@ -14,6 +14,9 @@ import (
 
 // A connection is asking while it has a question's call, and for askingLasts after that or after its coordinator falls silent.
 // It then has askingWeight times the part of one that is not.
+//
+// One that begins to ask takes the place of the others: each is asking again only once it has been heard with a question since.
+// So the successor of a coordinator that has died or frozen has its part at once, and two that both ask divide the share.
 const askingLasts, askingWeight = 10 * time.Second, 9
 
 // An odometer is an account of a whole way, in bytes.
@@ -32,7 +35,7 @@ func (l *odometer) spent(now time.Duration) (bytes [slots]int) {
 func (j *Job) isQuestion() bool { return j.header.flags.priority() != Background || j.Paged }
 
 func (e *End) weight(now time.Duration) float64 {
-	if now-e.askedAt < askingLasts {
+	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt {
 		return askingWeight
 	}
 	return 1
@@ -57,6 +60,12 @@ func (e *End) awaitPart(now time.Duration) {
 // takePart brings the connection's part up to date. The coordinator is told in the next report.
 func (s *Server) takePart(now time.Duration) {
 	if slices.ContainsFunc(s.jobs, (*Job).isQuestion) {
+		if now-s.askedAt >= askingLasts && now-s.lastHeard < askingLasts {
+			for _, e := range s.way.ends {
+				e.displacedAt = now
+			}
+			s.displacedAt = longAgo
+		}
 		s.askedAt = s.lastHeard
 	}
 	own, others := s.weight(now), 0.0
@@ -69,6 +78,9 @@ func (s *Server) takePart(now time.Duration) {
 	if part != s.part {
 		s.part = part
 		s.account = s.partOf(*s.way.odometer.atLeast(now, s.site.recalledUp))
+	}
+	if now-s.askedAt >= askingLasts {
+		others = float64(len(s.way.ends) - 1) // it would take their place
 	}
 	s.due = askingWeight / (askingWeight + others)
 }

@@ -1,0 +1,86 @@
+package engine
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/report"
+)
+
+// Views passes an engine's views to other coordinators, and takes theirs. The engine must have loaded its files.
+type Views struct{ e *Engine }
+
+// Views returns the engine's side of the mirror.
+func (e *Engine) Views() Views { return Views{e} }
+
+// wanted is what a coordinator can read, and which catalogues it lacks.
+type wanted struct {
+	Views, Bases string
+	Catalogues   []int
+}
+
+// viewsFormat must be the same at two coordinators for either to read the other's guesses.
+func (e *Engine) viewsFormat() string { return fmt.Sprintf("%s %q", savedFormat, e.config.Counters) }
+
+// Wanted returns what another coordinator's Sender is to be told.
+func (v Views) Wanted() string {
+	w := wanted{Views: v.e.viewsFormat(), Bases: report.BasesFormat}
+	v.e.locked(func(time.Time) { w.Catalogues = v.e.scheduler.LackedCatalogues() })
+	text, _ := json.Marshal(w) // it has only numbers and strings
+	return string(text)
+}
+
+// Sender returns a function that writes the next view that another coordinator lacks. A release that cannot read the bases gets the guesses.
+func (v Views) Sender(text string) (send func(io.Writer) (sent bool, err error), _ error) {
+	var w wanted
+	if json.Unmarshal([]byte(text), &w) != nil || w.Views != v.e.viewsFormat() {
+		return nil, errors.New("the two have other counters, or releases that write views differently")
+	}
+	var cursor *schedule.MirrorCursor
+	v.e.locked(func(time.Time) { cursor = v.e.scheduler.NewMirrorCursor(w.Bases == report.BasesFormat, w.Catalogues) })
+	return func(to io.Writer) (bool, error) {
+		var write func(io.Writer) error
+		v.e.locked(func(time.Time) { write = v.e.scheduler.NextToMirror(cursor) })
+		if write == nil {
+			return false, nil
+		}
+		return true, write(to)
+	}, nil
+}
+
+// Adopt reads one view or catalogue from a Sender.
+func (v Views) Adopt(from *bufio.Reader) error {
+	e := v.e
+	m, err := schedule.ReadMirrored(from, e.config.Secret, len(e.config.Counters), func(names []string) (numbers []int) {
+		e.locked(func(time.Time) { numbers = e.scheduler.Numbers(names) })
+		return numbers
+	})
+	if err == nil {
+		e.locked(func(now time.Time) { e.scheduler.Adopt(now, m) })
+	}
+	return err
+}
+
+// SetStandby says whether another coordinator takes the questions.
+func (v Views) SetStandby(standby bool) {
+	v.e.locked(func(time.Time) { v.e.scheduler.SetStandby(standby) })
+}
+
+// Reached returns how many branches the engine can ask, and how many the roster has.
+// If most links are in trouble the cause is probably this coordinator's own line, so those do not count.
+func (e *Engine) Reached() (reached, of int) {
+	e.observeChanges()
+	e.locked(func(time.Time) { reached, of = e.scheduler.Reached() })
+	if troubled := e.config.Fleet.Troubled(); troubled >= leastWidespread && 4*troubled > 3*reached {
+		reached = max(reached-troubled, 0)
+	}
+	return reached, of
+}
+
+// leastWidespread is the fewest links whose trouble says anything about the coordinator's line.
+const leastWidespread = 32

@@ -1,0 +1,80 @@
+package mirror
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// An Asker is whose question is forwarded. The coordinator that was asked has checked the token, and the other takes its word.
+type Asker struct {
+	// Name is that of the token or the person, or else the address.
+	Name string
+	// Admin means that the question needs that right, and has it.
+	Admin bool
+}
+
+const askerHeader, adminHeader = "Treetop-Asker", "Treetop-Admin"
+
+// A Route says who is to answer one question.
+type Route struct {
+	// Lease ends when that coordinator is no longer worth waiting for: it has gone silent, or is cut off from the branches.
+	Lease context.Context
+	group *Group
+	// to is nil for this coordinator.
+	to *peer
+}
+
+// Route decides who answers a question that has just come. If that is this coordinator, it becomes the active one if it can.
+func (g *Group) Route() (route Route) {
+	g.locked(func(now time.Time) {
+		g.review(now)
+		route = Route{Lease: g.own.Context, group: g}
+		if !g.hasLooked(now) {
+			return
+		}
+		if b := g.role.route(now); b != nil {
+			route.to = g.peers[b.ID]
+			route.Lease = route.to.lease.Context
+		}
+		g.announce()
+	})
+	return route
+}
+
+// ToActive returns the route to the active coordinator, if that is another. It changes no role.
+func (g *Group) ToActive() (route Route, found bool) {
+	g.locked(func(time.Time) {
+		if b := g.role.activeOther(); b != nil && !g.role.self.Active {
+			route, found = Route{g.peers[b.ID].lease.Context, g, g.peers[b.ID]}, true
+		}
+	})
+	return route, found
+}
+
+// IsLocal reports whether this coordinator is to answer.
+func (r Route) IsLocal() bool { return r.to == nil }
+
+// Forward sends a question to the other coordinator. The caller closes the reply.
+func (r Route) Forward(ctx context.Context, pathAndQuery string, from Asker) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlOf(r.to, pathAndQuery), nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(askerHeader, url.QueryEscape(from.Name))
+	if from.Admin {
+		request.Header.Set(adminHeader, "true")
+	}
+	r.group.metrics.forwarded.Inc()
+	return r.group.http.Do(request)
+}
+
+// answer serves a forwarded question. It is never passed on again, so no question can go round.
+func (g *Group) answer(w http.ResponseWriter, r *http.Request) {
+	g.Route() // this one may become active by it
+	g.locked(func(time.Time) { g.answering++ })
+	defer g.locked(func(time.Time) { g.answering-- })
+	name, _ := url.QueryUnescape(r.Header.Get(askerHeader)) // Forward has escaped it
+	g.config.Answer(w, r, Asker{Name: name, Admin: r.Header.Get(adminHeader) != ""})
+}

@@ -1,0 +1,228 @@
+package coordinator
+
+// Coordinators that share etcd mirror each other, and one of them answers for all. Package mirror
+// decides which. This file has the questions follow that.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/mirror"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+)
+
+const (
+	// mostRoutes is how many coordinators a question is taken from before this one keeps it.
+	mostRoutes = 3
+	reachEvery = 100 * time.Millisecond
+)
+
+// A reach is how many of the roster's branches the engine can ask.
+type reach struct{ reached, of int }
+
+// A standby is the coordinator's part among the others.
+type standby struct {
+	// peers is nil for a lone coordinator.
+	peers *mirror.Group
+	// reach is nil until the coordinator is ready. It is measured apart from the beats, which must not wait for the engine.
+	reach atomic.Pointer[reach]
+}
+
+func (n *Node) openMirror() (err error) {
+	if n.shared == nil {
+		return nil
+	}
+	c := &n.config
+	branchHost, _, _ := net.SplitHostPort(c.BranchAddr) // it has been bound
+	host, _ := os.Hostname()                            // the folder may have to do
+	dir, _ := filepath.Abs(c.Dir)
+	n.peers, err = mirror.Open(mirror.Config{
+		Addr: cmp.Or(c.CoordinatorAddr, net.JoinHostPort(branchHost, "0")), Advertise: c.Advertise, Name: host + ":" + dir, URL: n.URL(),
+		Settings: fmt.Sprintf("%q %v %v %s %v", c.Counters, c.Hour, c.Retention, c.Plan, c.Alpha),
+		Identity: c.Identity, Update: n.updateShared(), Health: n.health, Views: n.engine.Views(), Logger: n.log, Registerer: c.Registry,
+		Answer: func(w http.ResponseWriter, r *http.Request, from mirror.Asker) {
+			n.http.ServeForwarded(w, r, from.Name, from.Admin)
+		},
+	})
+	return err
+}
+
+func (n *Node) health() mirror.Health {
+	h := mirror.Health{Verified: n.ledger.Outdated() == nil && n.ledger.Unverified() == nil}
+	if r := n.reach.Load(); r != nil {
+		h.Ready, h.Reached, h.Branches = n.awaited() == nil, r.reached, r.of
+	}
+	return h
+}
+
+// measureReach runs until ctx ends.
+func (n *Node) measureReach(ctx context.Context) {
+	for n.peers != nil && ctx.Err() == nil {
+		reached, of := n.engine.Reached()
+		n.reach.Store(&reach{reached, of})
+		select {
+		case <-ctx.Done():
+		case <-time.After(reachEvery):
+		}
+	}
+}
+
+// serveHTTP runs until ctx ends. It then hands over to another coordinator, and finishes the questions under way.
+func (n *Node) serveHTTP(ctx context.Context) error {
+	if n.peers == nil {
+		return n.http.Run(ctx)
+	}
+	drained := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(drained)
+		n.peers.StepDown()
+		n.peers.Drain()
+	})
+	err := n.http.Run(ctx)
+	if !stop() {
+		<-drained
+		n.peers.Drain() // for the views of its own last questions
+	}
+	return err
+}
+
+// routed wraps the route of a question, which the active coordinator is to answer.
+// If that one fails, falls silent or is cut off, the question goes to the next, and at last is answered here.
+func (n *Node) routed(local httpapi.Handler) httpapi.Handler {
+	return n.attended(func(w http.ResponseWriter, r *http.Request) error {
+		if n.peers == nil || httpapi.IsForwarded(r) {
+			return local(w, r)
+		}
+		for range mostRoutes {
+			route := n.peers.Route()
+			if route.Lease.Err() != nil {
+				break
+			}
+			ctx, cancel := context.WithCancel(r.Context())
+			stop := context.AfterFunc(route.Lease, cancel)
+			var err error
+			served := true
+			if route.IsLocal() {
+				err = local(w, r.WithContext(ctx))
+				served = err == nil || route.Lease.Err() == nil
+			} else {
+				served, err = n.forward(w, r.WithContext(ctx), route)
+			}
+			stop()
+			cancel()
+			if served || r.Context().Err() != nil {
+				return cmp.Or(err, r.Context().Err())
+			} else if route.Lease.Err() == nil {
+				break
+			}
+		}
+		n.peers.Route() // the other may have gone by now, and this one is then to be active
+		return local(w, r)
+	})
+}
+
+// forward passes on another coordinator's reply, unless there is none or this one may do better. Nothing is written before all has come.
+func (n *Node) forward(w http.ResponseWriter, r *http.Request, route mirror.Route) (served bool, _ error) {
+	query, from := r.URL.Query(), mirror.Asker{Name: n.http.Asker(r)}
+	if query.Has("plan") || query.Has("alpha") || query.Has("cold") {
+		from.Admin = n.http.Authorize(r, httpapi.Admin) == nil
+	}
+	reply, err := route.Forward(r.Context(), r.URL.RequestURI(), from)
+	if err != nil {
+		return false, nil
+	}
+	defer reply.Body.Close()
+	// Any other refusal may be the other's own trouble, or has to name this coordinator's socket.
+	if reply.StatusCode != http.StatusOK && reply.StatusCode != http.StatusTooManyRequests || reply.ContentLength < 0 {
+		return false, nil
+	}
+	if err := engine.Reserve(r.Context(), int(reply.ContentLength)); err != nil {
+		return r.Context().Err() == nil, err
+	}
+	body := make([]byte, reply.ContentLength)
+	// To ask again after a wait would double it.
+	if _, err := io.ReadFull(reply.Body, body); err != nil || !query.Has("wait") && n.mayDoBetter(body) {
+		return false, nil
+	}
+	httpapi.Relay(w, reply, body)
+	return true, nil
+}
+
+// mayDoBetter reports whether another coordinator's answer is unverified, or lacks most branches while this one reaches most.
+func (n *Node) mayDoBetter(body []byte) bool {
+	var answer struct {
+		Unverified *client.Unverified
+		Missing    []struct{ Reason client.Reason }
+	}
+	if !bytes.Contains(body, []byte(`"status":"incomplete"`)) || json.Unmarshal(body, &answer) != nil {
+		return false
+	}
+	own, unreached := n.health(), 0
+	for _, m := range answer.Missing {
+		if m.Reason == client.Unreachable || m.Reason == client.Late {
+			unreached++
+		}
+	}
+	return own.Ready && own.Verified && (answer.Unverified != nil || 2*unreached > own.Branches && 2*own.Reached > own.Branches)
+}
+
+// underway is the reply to GET /v1/questions.
+type underway struct {
+	Questions []client.Progress `json:"questions"`
+}
+
+// underwayElsewhere returns the questions under way at the active coordinator, if that is another and says so in time.
+func (n *Node) underwayElsewhere(r *http.Request) []client.Progress {
+	if n.peers == nil || httpapi.IsForwarded(r) {
+		return nil
+	}
+	route, found := n.peers.ToActive()
+	if !found {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+	defer cancel()
+	reply, err := route.Forward(ctx, r.URL.Path, mirror.Asker{Name: n.http.Asker(r)})
+	if err != nil {
+		return nil
+	}
+	defer reply.Body.Close()
+	var theirs underway
+	_ = json.NewDecoder(reply.Body).Decode(&theirs) // progress is only shown
+	return theirs.Questions
+}
+
+var errMirroring = httpapi.Laterf(http.StatusServiceUnavailable, "this coordinator is still fetching the views of the active one: ask another, or again in a moment")
+
+// awaitMirror gives a coordinator that has started a moment to find the others.
+func (n *Node) awaitMirror() error {
+	for limit := time.Now().Add(probePatience); n.peers != nil && (n.reach.Load() == nil || !n.peers.IsPrepared()); time.Sleep(probePatience / 10) {
+		if time.Now().After(limit) {
+			return errMirroring
+		}
+	}
+	return nil
+}
+
+func (n *Node) serveCoordinators(w http.ResponseWriter, _ *http.Request) error {
+	if n.peers != nil {
+		return httpapi.WriteJSON(w, client.Coordinators{Coordinators: n.peers.Status()})
+	}
+	self := client.Coordinator{URL: n.URL(), Role: client.RoleActive, Self: true}
+	if n.awaited() == nil {
+		self.Reached, _ = n.engine.Reached()
+	}
+	return httpapi.WriteJSON(w, client.Coordinators{Coordinators: []client.Coordinator{self}})
+}
