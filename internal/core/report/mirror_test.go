@@ -1,0 +1,123 @@
+package report
+
+import (
+	"bufio"
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
+	"github.com/fernway/treetop/internal/core/report/reporttest"
+	"github.com/fernway/treetop/internal/core/wire"
+)
+
+func newStrangeWorld(seed uint64) *strangeWorld {
+	return &strangeWorld{Rand: rand.New(rand.NewPCG(seed, 3)), counts: [3]map[string]uint64{{}, {}, {}}, branch: NewReporter(secret, PageBytes)}
+}
+
+func written(t *testing.T, reports ...*Report) []byte {
+	t.Helper()
+	var sent bytes.Buffer
+	if err := WriteBases(&sent, reports); err != nil {
+		t.Fatal(err)
+	}
+	return sent.Bytes()
+}
+
+func readBack(sent []byte, n int) ([]*Report, error) {
+	return ReadBases(bufio.NewReader(bytes.NewReader(sent)), n)
+}
+
+// Strangers, twins and other counters all make the branch's copy differ from the coordinator's.
+func TestEveryReportServesAsABaseOnceItIsMirrored(t *testing.T) {
+	t.Parallel()
+	var strays int
+	for seed := range uint64(30) {
+		w := newStrangeWorld(seed)
+		names := w.names()
+		renaming := NewRenamer(names).Whole(Form{pick(w.Rand, 4, 7, 9), pick(w.Rand, 4, 5), uint32(seed)})
+		var base *Report
+		for range 8 {
+			w.grow(30)
+			reply, told := w.report(t, base, renaming, pick[item.CounterSet](w.Rand, 0, 0b010, 0b110))
+			if base != nil && told.FromNothing {
+				t.Fatal("the branch did not find the base")
+			}
+			bases, err := readBack(written(t, nil, reply.Report, reply.Report.Coarsened(1)), 3)
+			if err != nil || bases[0] != nil || bases[2] != nil {
+				t.Fatalf("got %v, %v", bases, err)
+			}
+			if w.IntN(2) == 0 {
+				names = w.names()
+			}
+			base, strays = bases[1], strays+len(bases[1].strays)
+			renaming = NewRenamer(names).From(base)
+		}
+	}
+	if strays < 100 {
+		t.Errorf("there were only %d strays", strays)
+	}
+}
+
+func TestAMirroredReportBoundsNoBranch(t *testing.T) {
+	t.Parallel()
+	w := newStrangeWorld(1)
+	w.grow(100)
+	reply, _ := w.report(t, nil, NewRenamer(w.names()).Whole(Form{Prefix: 12, Hash: 12}), 0)
+	reply.Report.Branch = "b1"
+	bases, err := readBack(written(t, reply.Report), 1)
+	q := proof.Question{Branches: []string{"b1"}, Bits: item.FingerprintBits}
+	if err != nil || !q.Admits(0, &reply.Report.Bounds) || q.Admits(0, &bases[0].Bounds) {
+		t.Errorf("only the report itself may be admitted: %v", err)
+	}
+}
+
+// Whatever byte is wrong, the base is refused, or the next report is garbled, or that report is true.
+func TestADamagedBaseNeverMakesAFalseReport(t *testing.T) {
+	t.Parallel()
+	var refused, garbled, harmless int
+	for seed := range uint64(4) {
+		w := newStrangeWorld(seed)
+		w.grow(150)
+		names := w.names()
+		ask := func(base *Report, renaming *Renaming) (*Reply, error) {
+			r := &Request{Ask: &wire.Ask{}}
+			r.AskForReport(&wire.ReportAsk{View: 1, Sure: true, Threshold: 10, MostCeilings: 400, FallbackLeaders: 1}, base, renaming)
+			var page *wire.Tell
+			keep := func(told *wire.Tell) error { page = reporttest.Recode(told); return nil }
+			if err := w.branch.Answer(reporttest.NewTable(w.counts[0]), reporttest.Recode(r.Ask), keep); err != nil {
+				return nil, err
+			}
+			return read(r, Snapshot{}, page)
+		}
+		first, err := ask(nil, NewRenamer(names).Whole(Form{7, 5, uint32(seed)}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.grow(int(seed % 2 * 30)) // without a change the ceilings are carried over unread
+		sent := written(t, first.Report)
+		for at := range sent {
+			damaged := slices.Clone(sent)
+			damaged[at] ^= 1 << w.IntN(8)
+			bases, err := readBack(damaged, 1)
+			if err != nil || bases[0] == nil {
+				refused++
+				continue
+			}
+			reply, err := ask(bases[0], NewRenamer(names).From(bases[0]))
+			if err != nil {
+				t.Fatalf("byte %d: the branch is blamed for the base: %v", at, err)
+			} else if !reply.Reported {
+				garbled++
+				continue
+			}
+			harmless++
+			wantTrue(t, "the report", reply.Report.Bounds, w.counts[0])
+		}
+	}
+	if min(refused, garbled, harmless) == 0 {
+		t.Errorf("%d were refused, %d garbled and %d harmless", refused, garbled, harmless)
+	}
+}
