@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -63,6 +62,9 @@ type Simulated struct {
 	Up    sim.Ledger `json:"up"`
 	Down  sim.Ledger `json:"down"`
 	Links int        `json:"links"`
+	// TracesUp and TracesDown are the fullest 20 s of the slow links, which include those that are slow only upwards.
+	TracesUp   sim.Traces `json:"traces_up"`
+	TracesDown sim.Traces `json:"traces_down"`
 }
 
 // processCores leaves out what a real coordinator's own count would not show.
@@ -77,16 +79,15 @@ func (s *Simulated) processCores() (cores float64) {
 
 // printLedger gives a mean slow link's bytes one way: by kind, and then the largest fields.
 func (s *Simulated) printLedger(w io.Writer, way string, ledger sim.Ledger) {
-	var total int64
+	total := ledger.Total()
 	fields := map[string]int64{}
 	for entry, n := range ledger {
-		total += n
 		if strings.Contains(entry, ".") {
 			fields[entry[strings.LastIndexByte(entry, ' ')+1:]] += n
 		}
 	}
 	largest := func(bytes map[string]int64, most int) string {
-		names := slices.SortedFunc(maps.Keys(bytes), func(a, b string) int { return cmp.Or(cmp.Compare(bytes[b], bytes[a]), cmp.Compare(a, b)) })
+		names := largestFirst(bytes)
 		var parts []string
 		for _, name := range names[:min(len(names), most)] {
 			if n := bytes[name]; n >= int64(s.Links) {
@@ -104,6 +105,8 @@ func (s *Simulated) printLedger(w io.Writer, way string, ledger sim.Ledger) {
 func (s *Simulated) print(w io.Writer, r Result) {
 	s.printLedger(w, "down", s.Down)
 	s.printLedger(w, "up", s.Up)
+	printTraces(w, "down", s.TracesDown)
+	printTraces(w, "up", s.TracesUp)
 	fmt.Fprintf(w, "Simulated in %.1f s. The scheduler held at most %d views and %s, %s of it for jobs.\n", s.RealSeconds, s.Views, size(int64(s.Bytes)), size(int64(s.JobBytes)))
 	var uses []string
 	for u := range sim.DefaultCosts {
@@ -134,10 +137,13 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	if !(0 <= settings.ReadTimes && settings.ReadTimes <= 1000) {
 		return Report{}, errors.New("--read-times takes a factor from 0 to 1,000")
 	}
+	if config.Prelude > 0 && w.Spec.Models == 0 {
+		return Report{}, errors.New("in a simulation, --prelude needs --stand-ins")
+	}
 	began := time.Now()
 	fleet, err := sim.New(sim.Config{
 		Workload: w, Sites: sites, Coordinators: spec.Coordinators, Port: port, Seed: spec.Seed, Hour: config.Hour, TPUTWholeLink: true,
-		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Loading: settings.Loading, Workers: settings.Workers,
+		Memory: settings.MemoryMB << 20, Cores: settings.Cores, Costs: settings.Costs, ReadTimes: settings.ReadTimes, Loading: settings.Loading, Prelude: config.Prelude, Workers: settings.Workers,
 	})
 	if err != nil {
 		return Report{}, err
@@ -155,7 +161,7 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	b := &bench{Config: config, testbed: s, selection: selection{sites: sites}, midnight: sim.Midnight(), oracle: oracle.New(w, fleet.Acknowledged)}
 	b.oracle.Workers = max(settings.Workers, 1)
 	b.report.Fleet = b.describe(w)
-	b.report.Fleet.MeanCounters = fleet.Loaded() / int64(len(sites))
+	b.report.Fleet.MeanCounters = fleet.Loaded() / int64(w.Models())
 	return b.runPhases(ctx)
 }
 
@@ -294,6 +300,7 @@ func (s *simulatedFleet) read(_ context.Context, period time.Duration) []Reading
 	}
 	up, down, links := s.fleet.Ledgers()
 	m.Up, m.Down, m.Links, s.up, s.down = up.Since(s.up), down.Since(s.down), links, up, down
+	m.TracesUp, m.TracesDown = s.fleet.Traces()
 	s.measured, s.done, s.lastRead = Simulated{}, done, time.Now()
 	r := Reading{
 		Now: s.now(), Wire: s.meter.wire(), Peak: s.meter.peak(s.now().Add(-period)), PeakShare: s.meter.peakShare(s.now().Add(-period)),
