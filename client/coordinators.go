@@ -2,6 +2,9 @@ package client
 
 import "context"
 
+// AnsweredByHeader is on a reply that another coordinator has given than the one that was asked. It has that one's URL.
+const AnsweredByHeader = "Treetop-Answered-By"
+
 // A Role is a coordinator's part among those that share etcd.
 type Role string
 

@@ -121,6 +121,9 @@ func (n *Node) holdUntilReady(ctx context.Context, q *schedule.Question) error {
 	if !n.caughtUp.Load() {
 		return errNotCaughtUp
 	}
+	if waited := waitedElsewhere(ctx); waited > 0 {
+		q.Admitted, q.Waited = true, max(q.Waited, waited)
+	}
 	if n.awaited() == nil {
 		return nil
 	}

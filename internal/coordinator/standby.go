@@ -53,7 +53,7 @@ func (n *Node) openMirror() (err error) {
 		Settings: fmt.Sprintf("%q %v %v %s %v", c.Counters, c.Hour, c.Retention, c.Plan, c.Alpha),
 		Identity: c.Identity, Update: n.updateShared(), Health: n.health, Views: n.engine.Views(), Logger: n.log, Registerer: c.Registry,
 		Answer: func(w http.ResponseWriter, r *http.Request, from mirror.Asker) {
-			n.http.ServeForwarded(w, r, from.Name, from.Admin)
+			n.http.ServeForwarded(w, r.WithContext(afterWaiting(r.Context(), from.Waited)), from.Name, from.Admin)
 		},
 	})
 	return err
@@ -105,37 +105,54 @@ func (n *Node) routed(local httpapi.Handler) httpapi.Handler {
 		if n.peers == nil || httpapi.IsForwarded(r) {
 			return local(w, r)
 		}
+		arrived := time.Now()
 		for range mostRoutes {
 			route := n.peers.Route()
-			if route.Lease.Err() != nil {
-				break
-			}
-			ctx, cancel := context.WithCancel(r.Context())
-			stop := context.AfterFunc(route.Lease, cancel)
-			var err error
-			served := true
-			if route.IsLocal() {
-				err = local(w, r.WithContext(ctx))
-				served = err == nil || route.Lease.Err() == nil
-			} else {
-				served, err = n.forward(w, r.WithContext(ctx), route)
-			}
-			stop()
-			cancel()
-			if served || r.Context().Err() != nil {
-				return cmp.Or(err, r.Context().Err())
+			served, err := n.tryRoute(w, r.WithContext(afterWaiting(r.Context(), time.Since(arrived))), route, local)
+			if served {
+				return err
+			} else if r.Context().Err() != nil {
+				return r.Context().Err()
 			} else if route.Lease.Err() == nil {
 				break
 			}
 		}
 		n.peers.Route() // the other may have gone by now, and this one is then to be active
-		return local(w, r)
+		return local(w, r.WithContext(afterWaiting(r.Context(), time.Since(arrived))))
 	})
+}
+
+// tryRoute gives one coordinator a question, for as long as that one is worth waiting for.
+func (n *Node) tryRoute(w http.ResponseWriter, r *http.Request, route mirror.Route, local httpapi.Handler) (served bool, err error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(route.Lease, cancel)()
+	if !route.IsLocal() {
+		return n.forward(w, r.WithContext(ctx), route)
+	}
+	err = local(w, r.WithContext(ctx))
+	return err == nil || route.Lease.Err() == nil, err
+}
+
+type waitedKey struct{}
+
+// afterWaiting notes how long a question has spent at coordinators that did not answer it, if that is worth noting.
+func afterWaiting(ctx context.Context, waited time.Duration) context.Context {
+	if waited < holdAfter {
+		return ctx
+	}
+	return context.WithValue(ctx, waitedKey{}, waited)
+}
+
+// waitedElsewhere returns that time. It does not put off the question's end, and makes it too late for a 429.
+func waitedElsewhere(ctx context.Context) time.Duration {
+	waited, _ := ctx.Value(waitedKey{}).(time.Duration)
+	return waited
 }
 
 // forward passes on another coordinator's reply, unless there is none or this one may do better. Nothing is written before all has come.
 func (n *Node) forward(w http.ResponseWriter, r *http.Request, route mirror.Route) (served bool, _ error) {
-	query, from := r.URL.Query(), mirror.Asker{Name: n.http.Asker(r)}
+	query, from := r.URL.Query(), mirror.Asker{Name: n.http.Asker(r), Waited: waitedElsewhere(r.Context())}
 	if query.Has("plan") || query.Has("alpha") || query.Has("cold") {
 		from.Admin = n.http.Authorize(r, httpapi.Admin) == nil
 	}

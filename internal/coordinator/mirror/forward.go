@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // An Asker is whose question is forwarded. The coordinator that was asked has checked the token, and the other takes its word.
@@ -13,9 +15,11 @@ type Asker struct {
 	Name string
 	// Admin means that the question needs that right, and has it.
 	Admin bool
+	// Waited is how long the question has spent at coordinators that did not answer it.
+	Waited time.Duration
 }
 
-const askerHeader, adminHeader = "Treetop-Asker", "Treetop-Admin"
+const askerHeader, adminHeader, waitedHeader = "Treetop-Asker", "Treetop-Admin", "Treetop-Waited"
 
 // A Route says who is to answer one question.
 type Route struct {
@@ -63,6 +67,7 @@ func (r Route) Forward(ctx context.Context, pathAndQuery string, from Asker) (*h
 		return nil, err
 	}
 	request.Header.Set(askerHeader, url.QueryEscape(from.Name))
+	request.Header.Set(waitedHeader, from.Waited.String())
 	if from.Admin {
 		request.Header.Set(adminHeader, "true")
 	}
@@ -75,6 +80,8 @@ func (g *Group) answer(w http.ResponseWriter, r *http.Request) {
 	g.Route() // this one may become active by it
 	g.locked(func(time.Time) { g.answering++ })
 	defer g.locked(func(time.Time) { g.answering-- })
-	name, _ := url.QueryUnescape(r.Header.Get(askerHeader)) // Forward has escaped it
-	g.config.Answer(w, r, Asker{Name: name, Admin: r.Header.Get(adminHeader) != ""})
+	name, _ := url.QueryUnescape(r.Header.Get(askerHeader)) // Forward has written both
+	waited, _ := time.ParseDuration(r.Header.Get(waitedHeader))
+	w.Header().Set(client.AnsweredByHeader, g.config.URL)
+	g.config.Answer(w, r, Asker{Name: name, Admin: r.Header.Get(adminHeader) != "", Waited: waited})
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/proof"
@@ -25,6 +26,8 @@ type archivedView struct {
 	Names        []item.ID
 	Keys         map[item.ID]string
 	Thresholds   map[int]archivedThreshold
+	// Units has one for each of the Names, or is nil.
+	Units []uint64
 }
 
 type archivedThreshold struct {
@@ -38,6 +41,9 @@ func WriteView(w io.Writer, g *Guess, reports []*report.Report) error {
 	if g != nil {
 		a.K, a.Items, a.Tau, a.Alpha, a.Names, a.Keys = g.K, g.items, g.Tau, g.alpha, g.names.IDs(), g.keys
 		a.Since = g.since
+		if g.units != nil {
+			a.Units = g.units.For(g.names)
+		}
 		for number, t := range g.branches {
 			if t.set {
 				a.Thresholds[number] = archivedThreshold{t.level, t.cap, t.ceilings}
@@ -57,6 +63,9 @@ func ReadView(r io.Reader, numbers []int) (g *Guess, reports map[int]*report.Rep
 	}
 	if a.K > 0 {
 		g = &Guess{K: a.K, Tau: a.Tau, names: proof.NewNames(a.Names), keys: a.Keys, items: a.Items, alpha: a.Alpha, since: a.Since}
+		if len(a.Units) == g.names.Len() && !slices.ContainsFunc(a.Units, func(unit uint64) bool { return unit > item.MaxValue }) {
+			g.units = report.NewUnits(g.names, a.Units)
+		}
 	}
 	for number, t := range a.Thresholds {
 		if g == nil || number >= len(numbers) {

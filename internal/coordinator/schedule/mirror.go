@@ -27,6 +27,8 @@ type mirroring struct {
 	changes uint64
 	// standby means that another coordinator takes the questions.
 	standby bool
+	// usedBases has the files of bases that have been loaded, and are to be removed.
+	usedBases []string
 }
 
 // mirrorState is a view's part of that.
@@ -130,9 +132,13 @@ func (s *Scheduler) NextToMirror(c *MirrorCursor) (write func(io.Writer) error) 
 		return nil
 	}
 	c.sent = v.changed
+	return s.mirroredView(v, c.withBases)
+}
+
+func (s *Scheduler) mirroredView(v *view, withBases bool) func(io.Writer) error {
 	h := mirrorHeader{
 		Header: header{View: new(v.key), Selection: v.selection, Slides: v.slides, K: v.k, Asks: v.asks, Asked: v.asked},
-		Also:   v.also, Before: v.before, WithBases: c.withBases,
+		Also:   v.also, Before: v.before, WithBases: withBases,
 	}
 	for k, p := range s.prices {
 		h.Prices = append(h.Prices, mirroredPrice{k.familiar, k.tier, p.bytes, p.port, p.cores, p.seen})
@@ -152,6 +158,39 @@ func (s *Scheduler) NextToMirror(c *MirrorCursor) (write func(io.Writer) error) 
 func (s *Scheduler) mirrored(h mirrorHeader, write func(io.Writer) error) func(io.Writer) error {
 	h.Header.Branches = s.branchNames()
 	return func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }
+}
+
+// basesSuffix follows the name of a view's file in that of its bases, which is therefore loaded after it.
+const basesSuffix = "." + report.BasesFormat
+
+// unsavedBases lets the next process ask for differences, if this one is stopping and no other has its views.
+// Only a stop can do that: a branch forgets a base two jobs later, and to name one that is forgotten costs a round.
+func (s *Scheduler) unsavedBases(now time.Time, stopping bool) (files []File) {
+	for _, name := range s.usedBases {
+		files = append(files, File{Name: name})
+	}
+	s.usedBases = nil
+	if !stopping || s.standby {
+		return files
+	}
+	for _, v := range s.byWorth(now) {
+		if v.guess != nil && v.reports != nil && v.regular() {
+			files = append(files, File{v.key.name() + basesSuffix, s.mirroredView(v, true)})
+		}
+	}
+	return files
+}
+
+func (s *Scheduler) loadBases(name string, r io.Reader) error {
+	m, err := ReadMirrored(bufio.NewReader(r), s.config.Secret, len(s.counters), s.Numbers)
+	if err != nil || m.Header.View == nil {
+		return cmp.Or(err, errMirrored)
+	}
+	if v := s.all[*m.Header.View]; v != nil {
+		s.keepBases(v, m)
+	}
+	s.usedBases = append(s.usedBases, name)
+	return nil
 }
 
 // Numbers returns the numbers of some branches.
@@ -229,12 +268,7 @@ func (s *Scheduler) Adopt(now time.Time, m *Mirrored) {
 	if v.key != (viewKey{Keys: item.Selection{Counter: v.key.Keys.Counter}}) {
 		v.read = now
 	}
-	for i, base := range m.bases {
-		if base != nil {
-			v.keepBase(s.branches[m.numbers[i]], base)
-		}
-	}
-	v.measure()
+	s.keepBases(v, m)
 	s.changes++
 	v.mirrorState = mirrorState{changed: s.changes, adopted: true}
 	for _, p := range m.Prices {
@@ -243,6 +277,15 @@ func (s *Scheduler) Adopt(now time.Time, m *Mirrored) {
 			s.prices[kind{p.Familiar, p.Tier}] = price{p.Bytes, p.Port, p.Cores, p.Seen}
 		}
 	}
+}
+
+func (s *Scheduler) keepBases(v *view, m *Mirrored) {
+	for i, base := range m.bases {
+		if base != nil {
+			v.keepBase(s.branches[m.numbers[i]], base)
+		}
+	}
+	v.measure()
 }
 
 // keepBase takes a bare base, unless the view has one that is newer.

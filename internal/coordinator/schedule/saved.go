@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,7 +23,7 @@ import (
 
 // What has been learned outlives the process in two ways. Files keep a branch
 // that is away bounded across a restart, and the views familiar. Hints tell other
-// coordinators which views to keep warm, for the day that askers fail over to them.
+// coordinators which views to keep warm, in case they cannot be sent the views (mirror.go).
 
 const (
 	// A view is saved at once when it is new, has a guess for a larger k, or bounds a branch that it did not.
@@ -127,7 +128,7 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 			add(header{Counter: i, Surveyed: slices.Clone(c.surveyed), Outlined: slices.Clone(c.outlined)}, func(w io.Writer) error { return plan.WriteCatalogue(w, catalogue) })
 		}
 	}
-	return files
+	return append(files, s.unsavedBases(now, stopping)...)
 }
 
 // NotSaved takes back the names of files from Unsaved that could not be written, which makes them due again.
@@ -165,6 +166,9 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 		return s.loadHeads(data)
 	case recordsFile:
 		return s.loadRecords(r)
+	}
+	if strings.HasSuffix(name, basesSuffix) {
+		return s.loadBases(name, r)
 	}
 	if err := gob.NewDecoder(r).Decode(&h); err != nil {
 		return err

@@ -1,8 +1,8 @@
 package report
 
 // A coordinator sends its reports to the others, so that they can ask for differences too. What
-// arrives is a bare base. It names no branch, so no proof admits it as a bound. The digest of the
-// next report is worked out from contents alone, so a base that is wrong can only garble that one.
+// arrives is a bare base. It names no branch, so no proof admits it as a bound. Its digest is worked
+// out again from its contents, as the branch did, and a base that does not match is left out.
 
 import (
 	"bufio"
@@ -21,7 +21,7 @@ import (
 )
 
 // BasesFormat changes with what WriteBases writes.
-const BasesFormat = "bases 1"
+const BasesFormat = "bases1"
 
 // mostBaseBytes is more than the longest report takes.
 const mostBaseBytes = 4*MaxCeilings + 16*MaxNames*(1+item.MaxColumns)
@@ -38,6 +38,8 @@ type basesHead struct {
 type sharedByBases struct {
 	Selection item.Selection
 	Form      Form
+	// Units are by slot, or nil.
+	Units []uint64
 	// IDs is nil if they are those of the entry at SameIDs.
 	IDs     []item.ID
 	SameIDs int
@@ -47,6 +49,7 @@ type sharedByBases struct {
 func WriteBases(w io.Writer, reports []*Report) error {
 	type key struct {
 		names     *ShortNames
+		units     *slotUnits
 		selection item.Selection
 	}
 	var head basesHead
@@ -55,11 +58,11 @@ func WriteBases(w io.Writer, reports []*Report) error {
 		if r == nil || r.digest == 0 {
 			continue
 		}
-		place, known := places[key{r.names, r.Selection}]
+		place, known := places[key{r.names, r.units, r.Selection}]
 		if !known {
 			place = len(head.Shared)
-			places[key{r.names, r.Selection}] = place
-			entry := sharedByBases{Selection: r.Selection, Form: r.names.form}
+			places[key{r.names, r.units, r.Selection}] = place
+			entry := sharedByBases{Selection: r.Selection, Form: r.names.form, Units: r.units.list()}
 			if entry.SameIDs, known = firstWith[r.Names]; !known {
 				entry.IDs, entry.SameIDs, firstWith[r.Names] = r.Names.IDs(), place, place
 			}
@@ -93,7 +96,7 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 // appendBase takes the ceilings of the branch's copy.
 func (r *Report) appendBase(b []byte, ceilings []proof.Ceiling) []byte {
 	told := r.Told()
-	b = appendNumbers(b, r.digest, r.Snapshot.Epoch, r.Snapshot.Seq, math.Float64bits(r.Total), uint64(r.size), uint64(r.Bits),
+	b = appendNumbers(b, r.digest, r.lots, r.Snapshot.Epoch, r.Snapshot.Seq, math.Float64bits(r.Total), uint64(r.size), uint64(r.Bits),
 		uint64(item.LevelOf(told.Threshold)), uint64(told.Cells.Shift), uint64(told.Cells.Cap))
 	b = coding.AppendBytes(coding.AppendBytes(b, littleEndian(ceilings)), r.Values.Packed())
 	b = appendNumbers(b, uint64(len(r.Also)))
@@ -113,7 +116,7 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 	if err := gob.NewDecoder(from).Decode(&head); err != nil {
 		return nil, err
 	}
-	names := make([]*ShortNames, len(head.Shared))
+	names, units := make([]*ShortNames, len(head.Shared)), make([]*slotUnits, len(head.Shared))
 	for i, s := range head.Shared {
 		f := s.Form
 		if s.SameIDs < 0 || s.SameIDs > i || len(s.IDs) > MaxNames || f.Prefix < 1 || f.Prefix > item.FingerprintBits || f.Hash < 0 || f.Hash > mostHash {
@@ -124,6 +127,10 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 		} else {
 			names[i] = Shorten(names[s.SameIDs].Names, f)
 		}
+		if s.Units != nil && len(s.Units) != len(names[i].short) {
+			return nil, errBase
+		}
+		units[i] = newSlotUnits(s.Units, nil)
 	}
 	bases, owned := make([]*Report, n), map[*proof.Names]bool{}
 	var record []byte
@@ -149,10 +156,33 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 		if d.Bad {
 			return nil, errBase
 		}
-		r.Selection, r.ownsNames = head.Shared[shared].Selection, !owned[r.Names]
-		bases[index], owned[r.Names] = r, true
+		r.Selection, r.units = head.Shared[shared].Selection, units[shared]
+		if r.matchesItsDigest() {
+			r.ownsNames = !owned[r.Names]
+			bases[index], owned[r.Names] = r, true
+		}
 	}
 	return bases, nil
+}
+
+// matchesItsDigest reports whether a base is the branch's copy of the report with its digest.
+func (r *Report) matchesItsDigest() bool {
+	w := newWorkspace()
+	defer w.release()
+	var counters item.CounterSet
+	for counter, values := range r.Also {
+		if values.Len() > 0 {
+			counters = counters.With(counter)
+		}
+	}
+	same := r.names.match(r.names)
+	d := &draft{
+		workspace: w, names: r.names, units: r.units, threshold: item.LevelOf(r.Threshold), cells: r.Cells, bits: r.Bits, size: r.size, lots: r.lots,
+		packed: r.Ceilings, ceilingsDigest: r.ceilingsDigest,
+	}
+	d.columns, _ = w.carry(r, false, same, len(r.names.short), counters)
+	d.expect(r, same)
+	return d.seal().digest^d.firstSyndrome() == r.digest
 }
 
 // below reads a number that must be under a limit.
@@ -178,7 +208,7 @@ func readBase(d *coding.Decoder, names *ShortNames) *Report {
 		}
 		return values
 	}
-	r := &Report{names: names, digest: d.Uvarint()}
+	r := &Report{names: names, digest: d.Uvarint(), lots: d.Uvarint()}
 	r.Names, r.Snapshot = names.Names, Snapshot{Epoch: d.Uvarint(), Seq: d.Uvarint()}
 	r.Total, r.size, r.Bits = math.Float64frombits(d.Uvarint()), level(), below(d, item.FingerprintBits+1)
 	r.Threshold = level().Ceiling()
@@ -190,7 +220,6 @@ func readBase(d *coding.Decoder, names *ShortNames) *Report {
 			return r
 		}
 	}
-	// A difference that leaves the ceilings alone is checked by this digest, so it must not be taken on trust.
 	r.Ceilings, r.ceilingsDigest = proof.PackCeilings(ceilings), xxh3.Hash(littleEndian(ceilings))
 	r.Values = values()
 	for range below(d, item.MaxColumns+1) {

@@ -46,7 +46,7 @@ func TestEveryReportServesAsABaseOnceItIsMirrored(t *testing.T) {
 				t.Fatal("the branch did not find the base")
 			}
 			bases, err := readBack(written(t, nil, reply.Report, reply.Report.Coarsened(1)), 3)
-			if err != nil || bases[0] != nil || bases[2] != nil {
+			if err != nil || bases[0] != nil || bases[1] == nil || bases[2] != nil {
 				t.Fatalf("got %v, %v", bases, err)
 			}
 			if w.IntN(2) == 0 {
@@ -74,17 +74,19 @@ func TestAMirroredReportBoundsNoBranch(t *testing.T) {
 	}
 }
 
-// Whatever byte is wrong, the base is refused, or the next report is garbled, or that report is true.
-func TestADamagedBaseNeverMakesAFalseReport(t *testing.T) {
+// Whatever byte is wrong, the base is refused or the next report is true. The branch is never blamed.
+func TestADamagedBaseNeverSpoilsAReport(t *testing.T) {
 	t.Parallel()
-	var refused, garbled, harmless int
+	var refused, harmless int
 	for seed := range uint64(4) {
 		w := newStrangeWorld(seed)
 		w.grow(150)
 		names := w.names()
-		ask := func(base *Report, renaming *Renaming) (*Reply, error) {
+		ask := func(view uint32, base *Report, renaming *Renaming) (*Reply, error) {
 			r := &Request{Ask: &wire.Ask{}}
-			r.AskForReport(&wire.ReportAsk{View: 1, Sure: true, Threshold: 10, MostCeilings: 400, FallbackLeaders: 1}, base, renaming)
+			// A branch keeps no report of view 0, so the base stays its newest.
+			r.AskForReport(&wire.ReportAsk{View: view, Sure: true, Threshold: 10, MostCeilings: 400}, base, renaming)
+			NewUnitSender(NewUnits(names, slices.Repeat([]uint64{2}, names.Len()))).AddTo(r)
 			var page *wire.Tell
 			keep := func(told *wire.Tell) error { page = reporttest.Recode(told); return nil }
 			if err := w.branch.Answer(reporttest.NewTable(w.counts[0]), reporttest.Recode(r.Ask), keep); err != nil {
@@ -92,7 +94,7 @@ func TestADamagedBaseNeverMakesAFalseReport(t *testing.T) {
 			}
 			return read(r, Snapshot{}, page)
 		}
-		first, err := ask(nil, NewRenamer(names).Whole(Form{7, 5, uint32(seed)}))
+		first, err := ask(1, nil, NewRenamer(names).Whole(Form{7, 5, uint32(seed)}))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -106,18 +108,15 @@ func TestADamagedBaseNeverMakesAFalseReport(t *testing.T) {
 				refused++
 				continue
 			}
-			reply, err := ask(bases[0], NewRenamer(names).From(bases[0]))
-			if err != nil {
-				t.Fatalf("byte %d: the branch is blamed for the base: %v", at, err)
-			} else if !reply.Reported {
-				garbled++
-				continue
+			reply, err := ask(0, bases[0], NewRenamer(names).From(bases[0]))
+			if err != nil || !reply.Reported {
+				t.Fatalf("byte %d: got %+v, %v", at, reply, err)
 			}
 			harmless++
 			wantTrue(t, "the report", reply.Report.Bounds, w.counts[0])
 		}
 	}
-	if min(refused, garbled, harmless) == 0 {
-		t.Errorf("%d were refused, %d garbled and %d harmless", refused, garbled, harmless)
+	if min(refused, harmless) == 0 {
+		t.Errorf("%d were refused and %d harmless", refused, harmless)
 	}
 }

@@ -40,8 +40,8 @@ type Report struct {
 	names  *ShortNames
 	digest uint64
 	units  *slotUnits
-	// ceilingsDigest is that of the ceilings of the branch's copy.
-	ceilingsDigest uint64
+	// ceilingsDigest is that of the ceilings of the branch's copy, and lots is as in a draft.
+	ceilingsDigest, lots uint64
 	// The branch's copy differs in the strays, and has the ceilings of sent unless that is nil.
 	strays []stray
 	sent   *proof.Ceilings
@@ -225,6 +225,7 @@ func (d *draft) seal() *Report {
 	}
 	r := d.slab.newReport()
 	r.names, r.units, r.size, r.ceilingsDigest = d.names, d.units, d.size, d.ceilingsDigest
+	r.lots = d.lots
 	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
 	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
 	parts = append(parts, xxh3.Hash(littleEndian(d.values)))

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+
+	"github.com/fernway/treetop/client"
 )
 
 // ServeForwarded serves a question that another node has let in. That node has checked the
@@ -30,8 +32,8 @@ func IsForwarded(r *http.Request) bool { return callerOf(r).forwarded }
 
 // Relay replies as another node has, whose body has been read.
 func Relay(w http.ResponseWriter, reply *http.Response, body []byte) {
-	if after := reply.Header.Get("Retry-After"); after != "" {
-		w.Header().Set("Retry-After", after)
+	for _, name := range []string{"Retry-After", client.AnsweredByHeader} {
+		w.Header()[name] = reply.Header[name]
 	}
 	writeBody(w, reply.StatusCode, reply.Header.Get("Content-Type"), bytes.TrimSuffix(body, []byte("\n")))
 }

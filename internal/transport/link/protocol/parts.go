@@ -79,9 +79,6 @@ func (s *Server) takePart(now time.Duration) {
 		s.part = part
 		s.account = s.partOf(*s.way.odometer.atLeast(now, s.site.recalledUp))
 	}
-	if now-s.askedAt >= askingLasts {
-		others = float64(len(s.way.ends) - 1) // it would take their place
-	}
 	s.due = askingWeight / (askingWeight + others)
 }
 
