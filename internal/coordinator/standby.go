@@ -26,6 +26,8 @@ import (
 const (
 	// mostRoutes is how many coordinators a question is taken from before this one keeps it.
 	mostRoutes = 3
+	// Two coordinators hear a branch for the last time within contactsApart of each other, if it dies.
+	contactsApart = 6 * time.Second
 	reachEvery = 100 * time.Millisecond
 )
 
@@ -169,30 +171,46 @@ func (n *Node) forward(w http.ResponseWriter, r *http.Request, route mirror.Rout
 		return r.Context().Err() == nil, err
 	}
 	body := make([]byte, reply.ContentLength)
-	// To ask again after a wait would double it.
-	if _, err := io.ReadFull(reply.Body, body); err != nil || !query.Has("wait") && n.mayDoBetter(body) {
+	if _, err := io.ReadFull(reply.Body, body); err != nil || n.mayDoBetter(body) {
 		return false, nil
 	}
 	httpapi.Relay(w, reply, body)
 	return true, nil
 }
 
-// mayDoBetter reports whether another coordinator's answer is unverified, or lacks most branches while this one reaches most.
+// mayDoBetter reports whether another coordinator's answer is unverified, or lacks more branches than this one's would.
 func (n *Node) mayDoBetter(body []byte) bool {
 	var answer struct {
 		Unverified *client.Unverified
-		Missing    []struct{ Reason client.Reason }
+		Missing    []client.Missing
+		Snapshots  map[string]struct{}
 	}
-	if !bytes.Contains(body, []byte(`"status":"incomplete"`)) || json.Unmarshal(body, &answer) != nil {
+	own := n.health()
+	if !own.Ready || !own.Verified || !bytes.Contains(body, []byte(`"status":"incomplete"`)) || json.Unmarshal(body, &answer) != nil {
 		return false
 	}
-	own, unreached := n.health(), 0
+	lastContacts := map[string]time.Time{}
 	for _, m := range answer.Missing {
+		delete(answer.Snapshots, m.Branch)
 		if m.Reason == client.Unreachable || m.Reason == client.Late {
-			unreached++
+			lastContacts[m.Branch] = *cmp.Or(m.LastContact, new(time.Time))
 		}
 	}
-	return own.Ready && own.Verified && (answer.Unverified != nil || 2*unreached > own.Branches && 2*own.Reached > own.Branches)
+	// To lose most branches at once is more likely the other's trouble than theirs.
+	cutOff, gained := 2*len(lastContacts) > own.Branches, 0
+	members := n.fleet.Members().All
+	for i := range members {
+		m := &members[i]
+		theirs, unreached := lastContacts[m.Name]
+		if _, answered := answer.Snapshots[m.Name]; answered && m.Status().Absence != nil {
+			gained--
+		} else if !unreached {
+			continue
+		} else if status := m.Status(); status.Absence == nil && (cutOff || status.LastContact.Sub(theirs) > contactsApart) {
+			gained++
+		}
+	}
+	return gained > 0 || gained == 0 && answer.Unverified != nil
 }
 
 // underway is the reply to GET /v1/questions.

@@ -248,6 +248,7 @@ func TestLastDoesNotRestOnOneWrongClock(t *testing.T) {
 			r.clock.Store(noon.Unix())
 			config := r.coordinatorConfig(1)
 			config.Now = r.wallClock(fast).now
+			answeringAlone(&config)
 			opened := r.openCoordinator(config)
 			right, wrong := r.coordinator(0), r.run(opened.URL(), opened.Run)
 			branches := map[string]node{"b1": r.branch("b1"), "b2": r.branch("b2")}

@@ -146,7 +146,7 @@ func TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory(t *testing.T) {
 	c.stop()
 
 	r.coordinator(1).awaitTop("", "exact /new=4 /a=1")
-	c = r.coordinator(0)
+	c = r.coordinator(0, answeringAlone)
 	c.awaitConnected("b1")
 	c.want("", "incomplete b1:behind")
 }

@@ -52,7 +52,7 @@ func operations(document *openapi3.T) (all []string) {
 }
 
 func TestEveryRouteIsDocumented(t *testing.T) {
-	route := regexp.MustCompile(`\.(?:Handle|Mount)\("([A-Z]+ /[^"]*)"`)
+	route := regexp.MustCompile(`\.(?:Handle|HandleQuestion|Mount)\("([A-Z]+ /[^"]*)"`)
 	forPeople := regexp.MustCompile(` /(\{\$\}|static/|debug/|auth/)`)
 	var served []string
 	for _, node := range []string{"branch", "coordinator"} {
