@@ -28,7 +28,7 @@ const (
 	mostRoutes = 3
 	// Two coordinators hear a branch for the last time within contactsApart of each other, if it dies.
 	contactsApart = 6 * time.Second
-	reachEvery = 100 * time.Millisecond
+	reachEvery    = 100 * time.Millisecond
 )
 
 // A reach is how many of the roster's branches the engine can ask.
@@ -196,17 +196,16 @@ func (n *Node) mayDoBetter(body []byte) bool {
 			lastContacts[m.Branch] = *cmp.Or(m.LastContact, new(time.Time))
 		}
 	}
+	if len(lastContacts) == 0 && answer.Unverified == nil {
+		return false
+	}
 	// To lose most branches at once is more likely the other's trouble than theirs.
 	cutOff, gained := 2*len(lastContacts) > own.Branches, 0
-	members := n.fleet.Members().All
-	for i := range members {
-		m := &members[i]
-		theirs, unreached := lastContacts[m.Name]
-		if _, answered := answer.Snapshots[m.Name]; answered && m.Status().Absence != nil {
+	for _, b := range n.fleet.Branches().Branches {
+		theirs, unreached := lastContacts[b.Name]
+		if _, answered := answer.Snapshots[b.Name]; answered && b.State == client.StateDown {
 			gained--
-		} else if !unreached {
-			continue
-		} else if status := m.Status(); status.Absence == nil && (cutOff || status.LastContact.Sub(theirs) > contactsApart) {
+		} else if unreached && b.State == client.StateUp && (cutOff || b.LastContact != nil && b.LastContact.Sub(theirs) > contactsApart) {
 			gained++
 		}
 	}

@@ -35,21 +35,17 @@ func (v Views) Wanted() string {
 	return string(text)
 }
 
-// Sender returns a function that writes the next view that another coordinator lacks. A release that cannot read the bases gets the guesses.
-func (v Views) Sender(text string) (send func(io.Writer) (sent bool, err error), _ error) {
+// Sender returns a function that gives the next view that another coordinator lacks. A release that cannot read the bases gets the guesses.
+func (v Views) Sender(text string) (next func() (write func(io.Writer) error), _ error) {
 	var w wanted
 	if json.Unmarshal([]byte(text), &w) != nil || w.Views != v.e.viewsFormat() {
 		return nil, errors.New("the two have other counters, or releases that write views differently")
 	}
 	var cursor *schedule.MirrorCursor
 	v.e.locked(func(time.Time) { cursor = v.e.scheduler.NewMirrorCursor(w.Bases == report.BasesFormat, w.Catalogues) })
-	return func(to io.Writer) (bool, error) {
-		var write func(io.Writer) error
+	return func() (write func(io.Writer) error) {
 		v.e.locked(func(time.Time) { write = v.e.scheduler.NextToMirror(cursor) })
-		if write == nil {
-			return false, nil
-		}
-		return true, write(to)
+		return write
 	}, nil
 }
 

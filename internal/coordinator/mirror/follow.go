@@ -16,13 +16,6 @@ const (
 	redialEvery = 500 * time.Millisecond
 	// Each stream of views begins with all of them. So one that has broken is dialled ever less often, down to every longestRedial.
 	longestRedial = time.Minute
-	streamBuffer  = 256 << 10
-)
-
-// A stream of views has one of these bytes before each view, and alone whenever there is none left to send.
-const (
-	viewFollows byte = 'v'
-	upToDate    byte = '.'
 )
 
 // A peer is another coordinator's process.
@@ -134,7 +127,7 @@ func (g *Group) followViews(ctx context.Context, p *peer) {
 		var opened time.Time
 		err := g.follow(ctx, p, "/views?wanted="+url.QueryEscape(g.config.Views.Wanted()), func(stream io.Reader) error {
 			opened = time.Now()
-			return g.readViews(p, bufio.NewReaderSize(stream, streamBuffer))
+			return g.readViews(p, stream)
 		})
 		_, bad := errors.AsType[unreadable](err)
 		if !opened.IsZero() && time.Since(opened) > longestRedial {
@@ -152,53 +145,37 @@ func (g *Group) followViews(ctx context.Context, p *peer) {
 	}
 }
 
-func (g *Group) readViews(p *peer, from *bufio.Reader) error {
+func (g *Group) readViews(p *peer, stream io.Reader) error {
+	from := bufio.NewReader(&chunkReader{from: stream, upToDate: func() {
+		g.locked(func(now time.Time) { p.current, p.unreadable = now, false })
+	}})
 	for {
-		switch kind, err := from.ReadByte(); {
-		case err != nil:
+		if err := g.config.Views.Adopt(from); err != nil {
 			return err
-		case kind == upToDate:
-			g.locked(func(now time.Time) { p.current, p.unreadable = now, false })
-		case kind != viewFollows:
-			return errors.New("the stream is out of step")
-		default:
-			if err := g.config.Views.Adopt(from); err != nil {
-				return err
-			}
-			g.metrics.adopted.Inc()
 		}
+		g.metrics.adopted.Inc()
 	}
 }
 
 func (g *Group) sendViews(w http.ResponseWriter, r *http.Request) {
-	send, err := g.config.Views.Sender(r.URL.Query().Get("wanted"))
+	next, err := g.config.Views.Sender(r.URL.Query().Get("wanted"))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return
 	}
 	control := http.NewResponseController(w)
-	to := bufio.NewWriterSize(writerFunc(func(p []byte) (int, error) {
+	to := newChunkWriter(func(chunk []byte) error {
 		_ = control.SetWriteDeadline(time.Now().Add(hangUpAfter)) // every real connection has deadlines
-		g.metrics.sentBytes.Add(float64(len(p)))
-		return w.Write(p)
-	}), streamBuffer)
-	for r.Context().Err() == nil {
-		first := true
-		sent, err := send(writerFunc(func(p []byte) (int, error) {
-			if first {
-				first, _ = false, to.WriteByte(viewFollows) // a failure shows in the next write
-			}
-			return to.Write(p)
-		}))
-		if err != nil || !sent && errors.Join(to.WriteByte(upToDate), to.Flush(), control.Flush()) != nil {
-			panic(http.ErrAbortHandler)
-		}
-		if !sent {
+		g.metrics.sentBytes.Add(float64(len(chunk)))
+		_, err := w.Write(chunk)
+		return err
+	})
+	for err == nil && r.Context().Err() == nil {
+		if write := next(); write != nil {
+			err = write(to)
+		} else {
+			err = errors.Join(to.upToDate(), control.Flush())
 			sleep(r.Context(), beatEvery)
 		}
 	}
 }
-
-type writerFunc func([]byte) (int, error)
-
-func (f writerFunc) Write(p []byte) (int, error) { return f(p) }

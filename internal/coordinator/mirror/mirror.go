@@ -41,8 +41,8 @@ const (
 type Views interface {
 	// Wanted returns what another's Sender is to be told.
 	Wanted() string
-	// Sender returns a function that writes one view, or reports that there is none to send just now.
-	Sender(wanted string) (send func(io.Writer) (sent bool, err error), err error)
+	// Sender returns a function that gives the next view to write, or nil if there is none just now.
+	Sender(wanted string) (next func() (write func(io.Writer) error), err error)
 	// Adopt reads one view.
 	Adopt(*bufio.Reader) error
 	// SetStandby says whether another coordinator is active.

@@ -218,7 +218,8 @@ type Mirrored struct {
 
 var errMirrored = errors.New("its header does not fit this fleet")
 
-// ReadMirrored reads what NextToMirror wrote. It may take a while, and touches no Scheduler but through numbers, which is to call Numbers.
+// ReadMirrored reads what NextToMirror wrote, which the caller has checked for damage.
+// It may take a while, and touches no Scheduler but through numbers, which is to call Numbers.
 func ReadMirrored(r *bufio.Reader, secret item.Secret, counters int, numbers func(names []string) []int) (_ *Mirrored, err error) {
 	m := new(Mirrored)
 	if err := gob.NewDecoder(r).Decode(&m.mirrorHeader); err != nil {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -173,6 +174,9 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	limited, cancel := withPatience(ctx, x.Question.Wait)
 	defer cancel()
 	var err error
+	var answerer atomic.Int64
+	answerer.Store(int64(x.Coordinator))
+	limited = context.WithValue(limited, answererKey{}, &answerer)
 	r.fitCounters(x)
 	x.Sent = now()
 	switch c, q := r.clientFor(x), x.Question; {
@@ -202,6 +206,9 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	defer r.mu.Unlock()
 	if err == nil {
 		r.answers++
+	}
+	if by := int(answerer.Load()); err == nil && x.Coordinator != anyCoordinator && by != x.Coordinator {
+		x.Coordinator, x.Via = by, new(x.Coordinator)
 	}
 	r.record.Exchanges = append(r.record.Exchanges, x)
 	return len(r.record.Exchanges) - 1

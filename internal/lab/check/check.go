@@ -138,6 +138,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	}
 	defer os.Remove(standing)
 	spec.CoordinatorArgs = append(spec.CoordinatorArgs, "--standing", standing, "--standing-every", standingEvery.String())
+	spec.Tokens = spec.Coordinators > 1
 	fleet, err := launch.Start(ctx, spec)
 	if err != nil {
 		return nil, err
@@ -146,9 +147,10 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
+	connections := &http.Transport{MaxIdleConnsPerHost: 32}
 	r := &run{
 		Config: config, calendar: calendar, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
-		http:    &http.Client{Transport: adminsocket.Follow(&http.Transport{MaxIdleConnsPerHost: 32})},
+		http:    &http.Client{Transport: bearer{adminsocket.Follow(connections), fleet}},
 		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
 		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Full: config.Full, Coordinators: len(fleet.Coordinators)},
 	}
@@ -156,7 +158,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		r.traffic.fill()
 	}
 	r.Logger = cmp.Or(r.Logger, slog.New(slog.DiscardHandler))
-	defer r.http.CloseIdleConnections()
+	defer connections.CloseIdleConnections()
 	for c := anyCoordinator; c < len(fleet.Coordinators); c++ {
 		servers := client.Config{Servers: fleet.CoordinatorURLs, Transport: r.http.Transport, Patience: patience}
 		if c != anyCoordinator {
@@ -189,6 +191,11 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		r.etcd = &server{run: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
 	}
 
+	stopRelays, err := r.startRelays(ctx)
+	defer stopRelays()
+	if err != nil {
+		return nil, err
+	}
 	r.eachSite(func(s *site) { s.open(ctx) })
 	admin, stopAdmin := context.WithCancel(ctx)
 	var background sync.WaitGroup
@@ -249,6 +256,7 @@ func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 		askers.Go(func() { r.keepCrowding(asking, questions, r.random("crowds", 0)) })
 	}
 	askers.Go(func() { r.keepRefreshing(asking, questions, r.random("dashboard", 0)) })
+	askers.Go(func() { r.keepOverstepping(asking) })
 	askers.Go(func() { r.keepScraping(asking, questions, r.random("scraper", 0)) })
 	for tick := 1; sleep(ctx, time.Second) && r.sound(); tick++ {
 		r.mu.Lock()

@@ -70,6 +70,7 @@ func Kinds() []Kind {
 		kinds = append(kinds, Kind(kind))
 	}
 	kinds = append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, rerate, blindStart, amnesia, blindRestore, addCounters)
+	kinds = append(kinds, staleMirror, damagedMirror, splitMirror)
 	return append(kinds, sequences...)
 }
 
@@ -130,6 +131,9 @@ func (r *run) troublemakers() []troublemaker {
 	}
 	// These come last, so that the others draw the same random numbers with them as without.
 	add(5*time.Second, r.playSequence, sequencesFor(len(r.coordinators), hasTimeOfBirth(r.fleet.Roster))...)
+	if len(r.coordinators) > 1 {
+		add(8*time.Second, r.strikeMirror, staleMirror, damagedMirror, splitMirror)
+	}
 	return all
 }
 
@@ -303,6 +307,9 @@ type server struct {
 	*launch.Process
 	dir     string
 	hasCopy bool
+	// relay is nil but for one of several coordinators. Every start has the args that put it behind that.
+	relay *relay
+	args  []string
 	// added is set once the coordinator has been killed to be given the added counters.
 	added atomic.Bool
 	// kills counts a kill before it is made.
@@ -321,7 +328,7 @@ func (s *server) start(ctx context.Context, after Kind, args ...string) {
 	if s.added.Load() {
 		args = append(args, counterFlag(counters[firstCounters:]))
 	}
-	s.must(s.Start(args...))
+	s.must(s.Start(slices.Concat(s.args, args)...))
 	// The administrator sees to a coordinator that is outdated.
 	if err := s.WaitReady(ctx); err != nil && !errors.Is(err, launch.ErrOutdated) {
 		s.stuck(ctx, fmt.Errorf("after a fault (%s): %w", after, err))

@@ -75,12 +75,13 @@ func (j *judge) deadline(i int) {
 	}
 	const round, readiness = 20 * time.Second, 15 * time.Second
 	limit := max(30*time.Second, x.Question.Wait) + 2*round
-	for _, f := range j.faults[node{coordinatorPart, x.Coordinator}] {
+	asked := node{coordinatorPart, *cmp.Or(x.Via, &x.Coordinator)}
+	for _, f := range j.faults[asked] {
 		if f.overlaps(x.Sent, x.Received) {
 			limit += f.Ended.Sub(f.Began)
 		}
 	}
-	if j.troubled(node{coordinatorPart, x.Coordinator}, x.Sent.Add(-readiness), x.Sent) {
+	if j.troubled(asked, x.Sent.Add(-readiness), x.Sent) {
 		limit += readiness
 	}
 	took := x.Received.Sub(x.Sent)

@@ -102,7 +102,9 @@ const anyCoordinator = -1
 
 // An Exchange is one question and what came of it: Answer, Item, History or Failure.
 type Exchange struct {
+	// Coordinator is the one that answered, or else the one that was asked. Via is the one that was asked, if that forwarded the question.
 	Coordinator int
+	Via         *int `json:",omitempty"`
 	Question    client.Question
 	// Key is set in a question about one item.
 	Key string `json:",omitempty"`
@@ -205,6 +207,7 @@ const (
 	branchPart      Part = "branch"
 	coordinatorPart Part = "coordinator"
 	etcdPart        Part = "etcd"
+	mirrorPart      Part = "mirror"
 	rosterPart      Part = "roster"
 )
 

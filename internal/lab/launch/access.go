@@ -67,6 +67,9 @@ func (a Access) TokenOf(asker operators.Asker) string {
 	return a.Token + "-" + asker.String()
 }
 
+// ReaderToken returns one that may ask, and no more.
+func (a Access) ReaderToken() string { return a.Token + "-reader" }
+
 // guard writes the files that a coordinator at addr needs, with names that
 // begin with prefix, and returns the flags that name them.
 func (a Access) guard(prefix, addr string) ([]string, error) {
@@ -87,7 +90,12 @@ func (a Access) guard(prefix, addr string) ([]string, error) {
 	for asker := range operators.Askers {
 		tokens = fmt.Appendf(tokens, "%v ask,admin %x\n", asker, sha256.Sum256([]byte(a.TokenOf(asker))))
 	}
-	return []string{"--tls-cert", prefix + ".crt", "--tls-key", prefix + ".key", "--tokens", prefix + ".tokens"}, errors.Join(
+	tokens = fmt.Appendf(tokens, "reader ask %x\n", sha256.Sum256([]byte(a.ReaderToken())))
+	flags := []string{"--tokens", prefix + ".tokens"}
+	if !isLoopback(addr) {
+		flags = append(flags, "--tls-cert", prefix+".crt", "--tls-key", prefix+".key")
+	}
+	return flags, errors.Join(
 		certErr, keyErr,
 		writePEM(prefix+".crt", "CERTIFICATE", certDER),
 		writePEM(prefix+".key", "PRIVATE KEY", keyDER),

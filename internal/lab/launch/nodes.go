@@ -164,7 +164,7 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	if f.etcdURLs != nil {
 		args = append(args, "--etcd", strings.Join(f.etcdURLs, ","))
 	}
-	if !isLoopback(c.Addr) {
+	if !isLoopback(c.Addr) || f.spec.Tokens {
 		guard, err := f.Access.guard(filepath.Join(f.Dir, "pki", name), c.Addr)
 		if err != nil {
 			return err
@@ -177,6 +177,12 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	f.Coordinators = append(f.Coordinators, c)
 	return nil
 }
+
+// CoordinatorIdentity returns the path of the coordinators' bundle.
+func (f *Fleet) CoordinatorIdentity() string { return f.identity(pki.Coordinator) }
+
+// NextAddress returns a free HOST:PORT on loopback, which stays free while a program that listens there starts again.
+func (f *Fleet) NextAddress() (string, error) { return f.addresses.next() }
 
 // addProcess lays out a program. Names other than branches' hold a '+', which
 // no branch's name can.

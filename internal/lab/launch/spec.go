@@ -83,6 +83,9 @@ type Spec struct {
 	// StandIns gives each branch its link and its identity, but no process: see Branch.StandIn.
 	StandIns bool
 
+	// Tokens has the coordinators need Access's tokens on loopback too.
+	Tokens bool
+
 	// BranchArgs and CoordinatorArgs are added to the nodes' command lines, and
 	// Env (NAME=VALUE) to their environments.
 	BranchArgs, CoordinatorArgs, Env []string

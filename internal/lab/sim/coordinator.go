@@ -78,7 +78,8 @@ type process struct {
 	// advanceAt is when the scheduler is next advanced, and stalledUntil when the process runs again.
 	advanceAt, stalledUntil time.Duration
 	// stalled has what is to be done then.
-	stalled []func()
+	stalled  []func()
+	mirrored map[*coordinator]mirrored
 }
 
 // An asker waits for the answer to one question.
@@ -126,6 +127,10 @@ func (c *coordinator) start() {
 		}
 	})
 	p.every(saveEvery, p.save)
+	if f.config.Coordinators > 1 {
+		p.mirrored = map[*coordinator]mirrored{}
+		p.every(mirrorEvery, p.mirror)
+	}
 	p.every(hintsEvery, p.exchangeHints)
 	p.every(time.Minute, func() {
 		maps.DeleteFunc(p.backlogs, func(_ uint64, b *backlog) bool { return f.now-b.heard > backlogLife })

@@ -91,6 +91,8 @@ type Fleet struct {
 	pool         *pool
 	branches     []*branch
 	coordinators []*coordinator
+	// active is the process that last took the questions, or nil.
+	active *process
 	// The load counts at loadedAt, but for today's. That counts at liveAt, when the live traffic begins.
 	loadedAt, liveAt time.Time
 
@@ -246,13 +248,15 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 			try(tried+1, err)
 			return
 		}
-		terms := question.Terms(f.time())
-		p.ask(question, deadline, func(outcome *answer.Outcome, err error) {
+		terms, asked := question.Terms(f.time()), p
+		p.answering().ask(question, deadline, func(outcome *answer.Outcome, err error) {
 			var a *client.Answer
 			if err == nil {
 				a, err = outcome.Top(terms, workload.CounterNames[:])
 			}
 			switch {
+			case errors.Is(err, ErrDown) && asked.isRunning():
+				try(tried, err)
 			case errors.Is(err, ErrDown):
 				try(tried+1, err)
 			case err != nil:
@@ -286,7 +290,7 @@ func (f *Fleet) AskHistory(at int, asker string, q client.HistoryQuestion, limit
 		question := scheduled(client.Question{By: workload.CounterNames[0], Where: q.Where, Wait: q.Wait, Since: since, Until: until}, asker)
 		question.Key = q.Key
 		terms := question.Terms(f.time())
-		order[ready].process.ask(question, f.now+limit, func(outcome *answer.Outcome, err error) {
+		order[ready].process.answering().ask(question, f.now+limit, func(outcome *answer.Outcome, err error) {
 			var a *client.ItemAnswer
 			if err == nil {
 				a, err = outcome.Item(terms, f.secret, workload.CounterNames[:])
