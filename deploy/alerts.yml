@@ -23,6 +23,14 @@ groups:
           summary: "Coordinator {{ $labels.instance }} cannot write to etcd, or to its data folder."
           runbook: docs/runbook-headquarters.md#etcd-is-down
 
+      - alert: TreetopMirrorIsOld
+        expr: treetop_mirror_age_seconds > 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Standby {{ $labels.instance }} does not get the views of the active coordinator, so a takeover would be slow."
+          runbook: docs/runbook-headquarters.md#a-standby-is-not-in-touch
+
       # About 1% of a large fleet is always out.
       - alert: TreetopManyBranchesDown
         expr: sum without (state) (treetop_branches{state="down"}) > 0.05 * sum without (state) (treetop_branches)

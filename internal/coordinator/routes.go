@@ -36,6 +36,7 @@ func (n *Node) addRoutes() {
 	s.HandleQuestion("GET /v1/item", n.routed(n.serveItem))
 	s.HandleQuestion("GET /v1/traffic", n.routed(n.serveTraffic))
 	s.HandleQuestion("GET /v1/history", n.routed(n.serveHistory))
+	s.HandleForwarded("GET "+standingPath, n.serveForwardedStanding)
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
 	s.Handle("GET /metrics/standing", httpapi.Ask, n.attended(n.serveStandingMetrics))

@@ -41,6 +41,8 @@ type standingState struct {
 	// traffic takes its place if the question is about that.
 	traffic *client.Traffic
 	asked   time.Duration
+	// answeredBy is the URL of the coordinator that gave it, if that is another.
+	answeredBy string
 	// rules were in force when it was asked for.
 	rules standingRules
 	// failure says why the last asking gave no answer, or is nil.
@@ -106,19 +108,21 @@ func (n *Node) keepAsking(ctx context.Context, s *standingQuestion, lead time.Du
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
 func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules standingRules) {
 	old, asked := s.state.Load(), n.config.Uptime().Elapsed
-	answer, traffic, err := n.askOnce(ctx, s.query)
+	state, err := n.askAnywhere(ctx, s.query)
 	if err == nil {
-		var age time.Duration
-		if answer != nil {
-			age = seconds(answer.AgeSeconds)
+		if state.answer != nil {
+			asked -= seconds(state.answer.AgeSeconds)
 		}
-		s.state.Store(&standingState{answer: answer, traffic: traffic, asked: asked - age, rules: rules})
+		state.asked, state.rules = asked, rules
+		s.state.Store(state)
 		return
 	}
 	if old.failure == nil && ctx.Err() == nil {
 		n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
 	}
-	s.state.Store(&standingState{answer: old.answer, traffic: old.traffic, asked: old.asked, rules: old.rules, failure: err})
+	state = new(*old)
+	state.failure = err
+	s.state.Store(state)
 }
 
 // askOnce reads a question as of now, since its window may slide, and returns one of the two kinds of answer.
@@ -208,6 +212,9 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 		return err
 	}
 	state := n.renewedStateOf(r.Context(), questions[i])
+	if state.answeredBy != "" {
+		w.Header().Set(client.AnsweredByHeader, state.answeredBy)
+	}
 	switch {
 	case state.traffic != nil:
 		traffic := *state.traffic

@@ -144,7 +144,7 @@ func (r *rig) farFromEtcd(i int, etcd string) node {
 func splitFleet(t *testing.T, stalled *atomic.Bool) (near, far node) {
 	r := newRig(t, 2, "a1", "b1", "b2")
 	etcd := r.stallableEtcd(stalled)
-	near, far = r.coordinator(0), r.farFromEtcd(1, etcd)
+	near, far = r.coordinator(0, answeringAlone), r.farFromEtcd(1, etcd)
 	r.branch("a1", r.dialling(1)).send("p", 1, "/a", 1)
 	r.branch("b1", r.dialling(0))
 	r.branch("b2", r.dialling(0))

@@ -44,15 +44,16 @@ func TestTheStepsForALostDataCentre(t *testing.T) {
 			centre.stop()
 			etcd.Kill()
 			standby := r.coordinator(1, func(c *coordinator.Config) { c.Etcd = nil })
+			standby.awaitReply("/readyz", "outdated")
+			standby.wantReply("GET", "/v1/top", "", 503, "outdated")
+			standby.await("b1", client.StateUp)
+			r.eventually(func() error {
+				_, err := standby.api.AcceptRoster(t.Context(), "the data centre is lost")
+				return err
+			})
 			if backup != "fresh" {
-				standby.awaitReply("/readyz", "outdated")
-				standby.wantReply("GET", "/v1/top", "", 503, "outdated")
-				r.eventually(func() error {
-					_, err := standby.api.AcceptRoster(t.Context(), "the data centre is lost")
-					return err
-				})
+				standby.awaitTop("", "exact /a=1")
 				// The change that was written off is made again.
-				standby.awaitReady()
 				must(standby.api.SetRoster(t.Context(), rosterOf("b1", "b2"), client.RosterEdit{}))(t)
 			}
 			standby.awaitTop("", "exact /a=3")

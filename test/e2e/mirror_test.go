@@ -11,6 +11,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator"
@@ -34,7 +35,8 @@ func (n node) answeredBy(query string) (url string, answer *client.Answer) {
 	if reply.StatusCode != 200 || json.Unmarshal(body, &answer) != nil {
 		n.Fatalf("%s: got %d %s", query, reply.StatusCode, body)
 	}
-	if url = reply.Header.Get(client.AnsweredByHeader); url == "" {
+	url = reply.Header.Get(client.AnsweredByHeader)
+	if url == "" {
 		url = n.url
 	}
 	return url, answer
@@ -50,7 +52,8 @@ func awaitStandby(a, b node, query string) (active, standby node) {
 		if second, _ := b.answeredBy(query); first != second {
 			return fmt.Errorf("%s and %s both answer", first, second)
 		}
-		if active, standby = a, b; first == b.url {
+		active, standby = a, b
+		if first == b.url {
 			active, standby = b, a
 		}
 		return nil
@@ -162,6 +165,26 @@ func TestAStandbyAnswersForABranchThatOnlyItReaches(t *testing.T) {
 	first.want("where=region=a", "exact /a=1")
 	second.want("where=region=b", "exact /b=2")
 	first.want("where=region=a", "exact /a=1")
+}
+
+func TestAStandbyHasTheActiveOneAskItsStandingQuestions(t *testing.T) {
+	r := newRig(t, 2, "b1", "b2")
+	r.check(os.WriteFile(r.path("standing"), []byte("hot k=1&last=15m\nall traffic?group=name\n"), 0o600))
+	a, b, _ := r.mirroredPair(func(c *coordinator.Config) { c.StandingFile, c.StandingEvery = r.path("standing"), time.Second })
+	r.eventually(func() error {
+		active, standby := awaitStandby(a, b, "k=1")
+		for name, part := range map[string]string{"hot": `"key":"/k/0","total":"2000000"`, "all": `"name":"b2"`} {
+			reply := must(localAdmin.Get(standby.url + "/v1/standing/" + name))(t)
+			body := string(must(io.ReadAll(reply.Body))(t))
+			reply.Body.Close()
+			if by := reply.Header.Get(client.AnsweredByHeader); by != active.url || !strings.Contains(body, part) || !strings.Contains(body, `"epoch"`) {
+				return fmt.Errorf("%q gave %s", by, body)
+			}
+		}
+		standby.wantReply("GET", "/metrics/standing", "", 200, `/k/0`)
+		standby.wantReply("GET", "/v1/standing-question?query=k%3D1", "", 404, "")
+		return nil
+	})
 }
 
 func (r *rig) etcdRecord(key string) []byte {

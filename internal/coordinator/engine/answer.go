@@ -36,6 +36,10 @@ func (a *Answer) Snapshots() answer.Snapshots { return a.snapshots }
 // AppendJSON appends what encoding/json would make of the whole client.Answer, but with the snapshots
 // last. There they do not bury the items, and the Go client reads them without reflection too.
 func (a *Answer) AppendJSON(b []byte) ([]byte, error) {
+	if a.snapshots == nil { // another coordinator has given it, with its snapshots in the map
+		whole, err := json.Marshal(a.Answer)
+		return append(b, whole...), err
+	}
 	bare := *a.Answer
 	bare.Items = []client.Item{}
 	rest, err := json.Marshal(struct {

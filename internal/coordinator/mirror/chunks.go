@@ -82,7 +82,8 @@ func (r *chunkReader) Read(p []byte) (int, error) {
 		} else if crc32.Checksum(r.room[:size], castagnoli) != binary.LittleEndian.Uint32(head[4:]) {
 			return 0, errDamaged
 		}
-		if r.unread = r.room[:size]; size == 0 {
+		r.unread = r.room[:size]
+		if size == 0 {
 			r.upToDate()
 		}
 	}

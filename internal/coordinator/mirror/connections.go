@@ -56,7 +56,8 @@ func (l *listener) acceptAll() {
 			continue
 		}
 		l.mu.Lock()
-		if l.strangers = append(l.strangers, tcp); len(l.strangers) > mostStrangers {
+		l.strangers = append(l.strangers, tcp)
+		if len(l.strangers) > mostStrangers {
 			_ = l.strangers[0].Close()
 			l.strangers = l.strangers[1:]
 		}

@@ -89,7 +89,8 @@ func (g *Group) followDirectory(ctx context.Context) {
 	for first := true; ctx.Err() == nil; sleep(ctx, listEvery) {
 		entries, err := g.list(ctx, first)
 		g.locked(func(now time.Time) {
-			if g.listed = true; err != nil {
+			g.listed = true
+			if err != nil {
 				return
 			}
 			first = false

@@ -268,7 +268,8 @@ func (g *Group) StepDown() {
 func (g *Group) Drain() {
 	for limit, quiet := time.Now().Add(drainPatience), 0; quiet < 3 && time.Now().Before(limit); time.Sleep(beatEvery) {
 		g.locked(func(time.Time) {
-			if quiet++; g.answering > 0 {
+			quiet++
+			if g.answering > 0 {
 				quiet = 0
 			} else if len(g.role.heard) == 0 {
 				quiet = 3

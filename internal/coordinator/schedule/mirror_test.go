@@ -140,7 +140,8 @@ func TestAStandbyNeitherRefreshesNorSendsBackWhatItMirrors(t *testing.T) {
 		t.Errorf("it has sent back %d views; it has read the mirrored one: %v", sent, hasRead())
 	}
 	standby.SetStandby(false)
-	if standby.run(time.Minute); !hasRead() {
+	standby.run(time.Minute)
+	if !hasRead() {
 		t.Error("it does not refresh the view once it is active")
 	}
 }

@@ -63,7 +63,8 @@ func WriteBases(w io.Writer, reports []*Report) error {
 			place = len(head.Shared)
 			places[key{r.names, r.units, r.Selection}] = place
 			entry := sharedByBases{Selection: r.Selection, Form: r.names.form, Units: r.units.list()}
-			if entry.SameIDs, known = firstWith[r.Names]; !known {
+			entry.SameIDs, known = firstWith[r.Names]
+			if !known {
 				entry.IDs, entry.SameIDs, firstWith[r.Names] = r.Names.IDs(), place, place
 			}
 			head.Shared = append(head.Shared, entry)

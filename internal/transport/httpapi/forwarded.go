@@ -20,6 +20,11 @@ func (s *Server) ServeForwarded(w http.ResponseWriter, r *http.Request, asker st
 // HandleQuestion is Handle for a route that needs the right to ask, and that other nodes may forward to.
 func (s *Server) HandleQuestion(pattern string, handler Handler) {
 	s.Handle(pattern, Ask, handler)
+	s.HandleForwarded(pattern, handler)
+}
+
+// HandleForwarded adds a route for other nodes alone.
+func (s *Server) HandleForwarded(pattern string, handler Handler) {
 	s.forwardable.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		if err := handler(w, r); err != nil {
 			s.fail(w.(*replyWriter), r, Ask, err)

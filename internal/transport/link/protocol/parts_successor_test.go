@@ -18,7 +18,8 @@ func TestASuccessorTakesThePartOfACoordinatorThatDiesWhileAsking(t *testing.T) {
 	r.ends = append(r.ends[:2:2], r.ends[3])
 	r.run(500 * time.Millisecond)
 	r.keepBusy(successor, Ordinary, 30e3)
-	if r.run(time.Second); successor.part != 0.9 {
+	r.run(time.Second)
+	if successor.part != 0.9 {
 		t.Errorf("a second later the successor has %v of the share", successor.part)
 	}
 	for end := r.now + 15*time.Second; r.now < end; r.run(100 * time.Millisecond) {
