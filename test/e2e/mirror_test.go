@@ -14,8 +14,11 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/coordinator/mirror"
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
@@ -185,6 +188,38 @@ func TestAStandbyHasTheActiveOneAskItsStandingQuestions(t *testing.T) {
 		standby.wantReply("GET", "/v1/standing-question?query=k%3D1", "", 404, "")
 		return nil
 	})
+}
+
+// The question is put to the active coordinator alone, after its line to the branches is cut and before it can know.
+func TestACoordinatorThatIsCutOffPassesItsQuestionsOn(t *testing.T) {
+	var names []string
+	for i := range 32 {
+		names = append(names, fmt.Sprint("b", i))
+	}
+	r := newRig(t, 2, names...)
+	r.useEtcd()
+	network := emulator.New(1)
+	defer network.Close()
+	first, second := r.coordinator(0), r.coordinator(1)
+	var lines []*emulator.Link
+	for _, name := range names {
+		line := must(network.Add(netmodel.Shape{}, r.addrs[:1]))(t)
+		lines = append(lines, line)
+		r.branch(name, func(c *branch.Config) { c.Coordinators = append(line.Addrs(), r.addrs[1]) }).send("p", 1, "/a", 1)
+	}
+	for _, name := range names {
+		first.await(name, client.StateUp)
+		second.await(name, client.StateUp)
+	}
+	awaitStandby(first, second, "")
+	for _, line := range lines {
+		line.Cut(true, true)
+	}
+	began := time.Now()
+	if by, answer := first.answeredBy(""); by != second.url || summary(answer) != "exact /a=32" {
+		t.Errorf("%s gave %s", by, summary(answer))
+	}
+	t.Log("it took", time.Since(began))
 }
 
 func (r *rig) etcdRecord(key string) []byte {

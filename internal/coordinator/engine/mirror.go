@@ -67,16 +67,16 @@ func (v Views) SetStandby(standby bool) {
 	v.e.locked(func(time.Time) { v.e.scheduler.SetStandby(standby) })
 }
 
+// So many branches are never all quiet for lineSilence, unless the coordinator's own line is cut.
+// It takes several times as long to give up on each of them.
+const manyBranches, lineSilence = 32, 1200 * time.Millisecond
+
 // Reached returns how many branches the engine can ask, and how many the roster has.
-// If most links are in trouble the cause is probably this coordinator's own line, so those do not count.
 func (e *Engine) Reached() (reached, of int) {
 	e.observeChanges()
 	e.locked(func(time.Time) { reached, of = e.scheduler.Reached() })
-	if troubled := e.config.Fleet.Troubled(); troubled >= leastWidespread && 4*troubled > 3*reached {
-		reached = max(reached-troubled, 0)
+	if reached >= manyBranches && !e.config.Fleet.HasHeardSince(time.Now().Add(-lineSilence)) {
+		return 0, of
 	}
 	return reached, of
 }
-
-// leastWidespread is the fewest links whose trouble says anything about the coordinator's line.
-const leastWidespread = 32

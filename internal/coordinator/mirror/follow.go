@@ -52,7 +52,9 @@ func (g *Group) follow(ctx context.Context, p *peer, pathAndQuery string, read f
 	}
 	defer reply.Body.Close()
 	stream := &watched{Reader: reply.Body, silence: silence}
-	if reply.StatusCode != http.StatusOK {
+	if reply.StatusCode == http.StatusMisdirectedRequest {
+		return errors.New("another process has its address")
+	} else if reply.StatusCode != http.StatusOK {
 		why, _ := io.ReadAll(io.LimitReader(stream, 200)) // the status may have to do
 		return unreadable{fmt.Errorf("%s: %s", reply.Status, why)}
 	}
