@@ -247,6 +247,17 @@ func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 	for i, worker := range r.troublemakers() {
 		faults.Go(func() { worker.run(ctx, r.random("faults", i), over, &strikes) })
 	}
+	// These have their own random numbers, and count towards the run's faults only if it has no others.
+	mirrorFaults := slices.DeleteFunc([]Kind{staleMirror, damagedMirror, splitMirror}, func(k Kind) bool { return !r.draws(k) })
+	if len(r.coordinators) > 1 && len(mirrorFaults) > 0 {
+		counted := new(atomic.Int64)
+		if len(r.troublemakers()) == 0 {
+			counted = &strikes
+		}
+		faults.Go(func() {
+			troublemaker{mirrorFaults, 8 * time.Second, r.strikeMirror}.run(ctx, r.random("mirror", 0), over, counted)
+		})
+	}
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 	for i := range max(6, len(r.sites)/2) {

@@ -131,9 +131,6 @@ func (r *run) troublemakers() []troublemaker {
 	}
 	// These come last, so that the others draw the same random numbers with them as without.
 	add(5*time.Second, r.playSequence, sequencesFor(len(r.coordinators), hasTimeOfBirth(r.fleet.Roster))...)
-	if len(r.coordinators) > 1 {
-		add(8*time.Second, r.strikeMirror, staleMirror, damagedMirror, splitMirror)
-	}
 	return all
 }
 

@@ -442,6 +442,7 @@ func (tr *trial) calm() {
 			return len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && (oldest.IsZero() || oldest.After(quiet)) &&
 				!slices.ContainsFunc(slices.Collect(maps.Values(p.calls)), func(c *call) bool { return !origin.Add(c.started).After(quiet) })
 		})
+		tr.active = p // so that it asks the branches itself
 		last, raised, tries := client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, false, 0
 		check := func(a *client.Answer) {
 			// On the worst links a proof can need longer still. The wait that the answer names must then be enough.
