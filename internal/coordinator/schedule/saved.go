@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,7 +23,7 @@ import (
 
 // What has been learned outlives the process in two ways. Files keep a branch
 // that is away bounded across a restart, and the views familiar. Hints tell other
-// coordinators which views to keep warm, for the day that askers fail over to them.
+// coordinators which views to keep warm, in case they cannot be sent the views (mirror.go).
 
 const (
 	// A view is saved at once when it is new, has a guess for a larger k, or bounds a branch that it did not.
@@ -67,11 +68,16 @@ func (key viewKey) name() string {
 
 // file returns one that starts with a header, to which it adds the branches' names.
 func (s *Scheduler) file(h header, write func(io.Writer) error) File {
+	h.Branches = s.branchNames()
+	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
+}
+
+// branchNames returns the name of each number. The list never changes.
+func (s *Scheduler) branchNames() []string {
 	for _, b := range s.branches[len(s.names):] {
 		s.names = append(s.names, b.Name)
 	}
-	h.Branches = s.names
-	return File{h.name(), func(w io.Writer) error { return errors.Join(gob.NewEncoder(w).Encode(h), write(w)) }}
+	return s.names
 }
 
 // Unsaved returns the files that are due, the records first. If the process is stopping, so is whatever has
@@ -122,7 +128,7 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 			add(header{Counter: i, Surveyed: slices.Clone(c.surveyed), Outlined: slices.Clone(c.outlined)}, func(w io.Writer) error { return plan.WriteCatalogue(w, catalogue) })
 		}
 	}
-	return files
+	return append(files, s.unsavedBases(now, stopping)...)
 }
 
 // NotSaved takes back the names of files from Unsaved that could not be written, which makes them due again.
@@ -161,16 +167,16 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 	case recordsFile:
 		return s.loadRecords(r)
 	}
+	if strings.HasSuffix(name, basesSuffix) {
+		return s.loadBases(name, r)
+	}
 	if err := gob.NewDecoder(r).Decode(&h); err != nil {
 		return err
 	}
 	if h.name() != name {
 		return errors.New("it was never published")
 	}
-	numbers := make([]int, len(h.Branches))
-	for i, name := range h.Branches {
-		numbers[i] = s.branchNamed(name).number
-	}
+	numbers := s.Numbers(h.Branches)
 	if h.View == nil {
 		catalogue, err := plan.ReadCatalogue(r, s.config.Secret, numbers)
 		if c := &s.counters[h.Counter]; err == nil {
@@ -207,6 +213,8 @@ func (s *Scheduler) Load(now time.Time, name string, data []byte) error {
 		v.savedK = guess.K
 	}
 	v.measure()
+	s.changes++
+	v.mirrorState = mirrorState{changed: s.changes, adopted: true}
 	return nil
 }
 
