@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"math/bits"
-
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/report"
 	"github.com/fernway/treetop/internal/core/wire"
@@ -16,12 +14,9 @@ const (
 	changedFraction = 0.25
 	// Any branch may have chanceCeilings more than were expected.
 	chanceCeilings = 32
-	// Predicted increments are slower to read, so they must spare their link savedSeconds.
-	savedSeconds = 0.0035
+	// Predicted increments take longer to read, so only links of under predictingRate bytes a second send them.
+	predictingRate = 36_000
 )
-
-// leastSaved returns that in bytes, as a power of 2 so that asks seldom differ in it.
-func leastSaved(l Link) uint32 { return 1 << bits.Len32(uint32(l.Up*savedSeconds)) / 2 }
 
 // reportReads makes the reads of a first round, which asks for reports as the guess says.
 type reportReads struct {
@@ -135,7 +130,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		report wire.ReportAsk
 	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
 	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
-	both.report.LeastSaved = leastSaved(m.Link)
+	both.report.Predict = m.Link.Up < predictingRate
 	read.AskForReport(&both.report, base, renaming)
 	encoding := r.exact
 	if r.Guess.isWorthPriorities(base, m.Link) {

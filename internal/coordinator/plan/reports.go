@@ -219,7 +219,7 @@ func (q *Query) askToReport(c choice, capped bool) *Round {
 		renaming := renamer.Whole(forms(items))
 		read := newRead(&wire.Ask{}, float64(renaming.Bytes()), float64(q.names.Len()*valueBytes)+expected)
 		ask := &wire.ReportAsk{View: q.View, Sure: true, Threshold: uint32(level), MostCeilings: uint32(min(most, report.MaxCeilings))}
-		ask.CellCap, ask.LeastSaved = uint32(c.caps[b]), leastSaved(m.Link)
+		ask.CellCap, ask.Predict = uint32(c.caps[b]), m.Link.Up < predictingRate
 		ask.WiderBase = m.startsLift(base, c.lift)
 		read.AskForReport(ask, base, renaming)
 		read.Down += float64(encoding.AddTo(&read.Request))

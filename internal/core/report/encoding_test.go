@@ -56,9 +56,9 @@ func (s *shop) ask(t *testing.T, units *Encoding) (down, up int) {
 	t.Helper()
 	r, renamer := &Request{Ask: &wire.Ask{Also: 1 << 2}}, NewRenamer(s.names)
 	if s.base == nil || s.whole {
-		r.AskForReport(&wire.ReportAsk{View: 1}, s.base, renamer.Whole(long))
+		r.AskForReport(&wire.ReportAsk{View: 1, Predict: true}, s.base, renamer.Whole(long))
 	} else {
-		r.AskForReport(&wire.ReportAsk{View: 1}, s.base, renamer.From(s.base))
+		r.AskForReport(&wire.ReportAsk{View: 1, Predict: true}, s.base, renamer.From(s.base))
 	}
 	down = NewEncodingSender(units, s.names, s.exactFrom).AddTo(r)
 	twice := map[string]uint64{}

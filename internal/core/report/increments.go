@@ -69,7 +69,9 @@ func unfold(n uint64, signed bool) uint64 {
 
 // packIncrements gives a difference the steps from some old values to the draft's.
 func (d *draft) packIncrements(told *wire.Difference, old columns, counters item.CounterSet) {
-	told.Predicted = d.predict(&old, counters, told.Rough)
+	if d.mayPredict {
+		told.Predicted = d.predict(&old, counters, told.Rough)
+	}
 	told.Signed = hasFallen(old.values, d.values)
 	for _, counter := range counters.All() {
 		told.Signed = told.Signed || hasFallen(old.also[counter], d.also[counter])

@@ -10,8 +10,11 @@ import (
 
 // BenchmarkIncrements times each end of a familiar question's report on bytes, after every object has grown by about 0.5%.
 func BenchmarkIncrements(b *testing.B) {
-	for _, c := range []struct{ objects, leastSaved int }{{300, 0}, {300, 1e6}, {3000, 0}, {3000, 1e6}} {
-		objects, name := c.objects, fmt.Sprintf("names=%d/predicted=%v", c.objects, c.leastSaved == 0)
+	for _, c := range []struct {
+		objects int
+		predict bool
+	}{{300, false}, {300, true}, {3000, false}, {3000, true}} {
+		objects, name := c.objects, fmt.Sprintf("names=%d/predicted=%v", c.objects, c.predict)
 		s, first, r := newShop(objects), &Request{Ask: &wire.Ask{}}, &Request{Ask: &wire.Ask{}}
 		first.AskForReport(&wire.ReportAsk{View: 1}, nil, NewRenamer(s.names).Whole(long))
 		NewEncodingSender(s.units, s.names, 0).AddTo(first)
@@ -20,7 +23,7 @@ func BenchmarkIncrements(b *testing.B) {
 			s.counts[key] += size * byChance(s.Rand, float64(s.counts[key]/size)/200)
 		}
 		table := reporttest.NewTable(s.counts)
-		r.AskForReport(&wire.ReportAsk{View: 1, LeastSaved: uint32(c.leastSaved)}, base, NewRenamer(s.names).From(base))
+		r.AskForReport(&wire.ReportAsk{View: 1, Predict: c.predict}, base, NewRenamer(s.names).From(base))
 		NewEncodingSender(s.units, s.names, 0).AddTo(r)
 		page := tell(b, s.branch, table, r.Ask)[0]
 		b.Run("branch/"+name, func(b *testing.B) {

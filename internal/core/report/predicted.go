@@ -4,8 +4,7 @@ package report
 // branch may give a counter a gain: each name's increment is then predicted as the gain times its
 // basis, which for the ranked counter is its old value, and for another the ranked one's increment.
 // Where that comes to a quarter or more, only the error travels, in about half the bits of the
-// prediction and with no position. That takes a coordinator twice as long to read, so a branch does so
-// only where it saves as many bytes as the ask says.
+// prediction and with no position. That is slower to write and to read, so it is only for slow links.
 
 import (
 	"math"
@@ -23,6 +22,8 @@ const (
 	gainBits, noiseBits = 18, 7
 	// With evenNoise the errors are as large as chance makes them. Each step up or down is half a bit.
 	evenNoise = 48
+	// A counter is predicted only if that saves over leastSaved bytes.
+	leastSaved = 16
 )
 
 // A predictor is how one counter's increments are predicted.
@@ -188,10 +189,10 @@ func (d *draft) predict(old *columns, counters item.CounterSet, rough bool) []by
 	used, first, units := false, old.values, d.unitsOf(old.values, d.values)
 	out.Bits(oneIf(units != nil), 1)
 	write := func(basis []float64, old *[]uint64, now []uint64) {
-		if plain := d.plainBytes(*old, now); plain > d.leastSaved {
+		if plain := d.plainBytes(*old, now); plain > leastSaved {
 			p := fit(basis, *old, now, d.unitsOf(*old, now))
 			misses, reached := p.misses(d.workspace, basis, *old, now)
-			if (p.tune(misses)+gainBits+noiseBits)/8+3+d.plainBytes(reached, now) < plain-d.leastSaved {
+			if (p.tune(misses)+gainBits+noiseBits)/8+3+d.plainBytes(reached, now) < plain-leastSaved {
 				out.Bits(1|oneIf(p.units != nil)<<1|uint64(p.noise)<<2|uint64(math.Float32bits(float32(p.gain)))>>(32-gainBits)<<(2+noiseBits), 2+noiseBits+gainBits)
 				for _, m := range misses {
 					out.Code(m.by, p.order(m.steps))

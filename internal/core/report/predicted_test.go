@@ -15,7 +15,7 @@ func travel(t *testing.T, e *slotEncoding, old, now [][]uint64) *wire.Difference
 	t.Helper()
 	counters := item.CounterSet(1<<len(now) - 2)
 	drafted := func(lists [][]uint64) *draft {
-		d := &draft{workspace: newWorkspace(), encoding: e, columns: columns{also: make(proof.Columns, len(lists))}}
+		d := &draft{workspace: newWorkspace(), encoding: e, mayPredict: true, columns: columns{also: make(proof.Columns, len(lists))}}
 		t.Cleanup(d.release)
 		d.values = d.clone(lists[0])
 		for _, counter := range counters.All() {

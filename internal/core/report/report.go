@@ -202,7 +202,7 @@ type draft struct {
 	encoding *slotEncoding
 	// These are the ask's.
 	exactFrom  uint32
-	leastSaved int
+	mayPredict bool
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns
 	witnesses []uint64

@@ -173,7 +173,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *lotL
 	if err != nil {
 		return nil, nil, false, err
 	}
-	draft := &draft{workspace: newWorkspace(), names: names, encoding: encoding, exactFrom: ask.ExactFrom, leastSaved: int(ask.LeastSaved), bits: bits, size: sizeOf(t)}
+	draft := &draft{workspace: newWorkspace(), names: names, encoding: encoding, exactFrom: ask.ExactFrom, mayPredict: ask.Predict, bits: bits, size: sizeOf(t)}
 	defer draft.release()
 	found, ok := draft.lookUp(t, o, ask.Sure)
 	if !ok {

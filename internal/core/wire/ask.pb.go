@@ -741,8 +741,8 @@ type ReportAsk struct {
 	Priorities []byte `protobuf:"bytes,17,opt,name=priorities,proto3" json:"priorities,omitempty"`
 	// A name of a lower priority may have rough values.
 	ExactFrom uint32 `protobuf:"varint,18,opt,name=exact_from,json=exactFrom,proto3" json:"exact_from,omitempty"`
-	// A counter's increments are to be predicted only if that saves more than so many bytes.
-	LeastSaved    uint32 `protobuf:"varint,10,opt,name=least_saved,json=leastSaved,proto3" json:"least_saved,omitempty"`
+	// The link is slow enough for predicted increments to be worth reading.
+	Predict       bool `protobuf:"varint,10,opt,name=predict,proto3" json:"predict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,11 +910,11 @@ func (x *ReportAsk) GetExactFrom() uint32 {
 	return 0
 }
 
-func (x *ReportAsk) GetLeastSaved() uint32 {
+func (x *ReportAsk) GetPredict() bool {
 	if x != nil {
-		return x.LeastSaved
+		return x.Predict
 	}
-	return 0
+	return false
 }
 
 type Tell struct {
@@ -1592,7 +1592,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xa3\x04\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\x9c\x04\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1617,10 +1617,9 @@ const file_ask_proto_rawDesc = "" +
 	"priorities\x18\x11 \x01(\fR\n" +
 	"priorities\x12\x1d\n" +
 	"\n" +
-	"exact_from\x18\x12 \x01(\rR\texactFrom\x12\x1f\n" +
-	"\vleast_saved\x18\n" +
-	" \x01(\rR\n" +
-	"leastSavedJ\x04\b\v\x10\f\"\xe2\x04\n" +
+	"exact_from\x18\x12 \x01(\rR\texactFrom\x12\x18\n" +
+	"\apredict\x18\n" +
+	" \x01(\bR\apredictJ\x04\b\v\x10\f\"\xe2\x04\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +
