@@ -5,18 +5,28 @@ import (
 	"time"
 )
 
-// Parity spares a question a round trip, but only if a packet is lost, and its bytes may be missing for other questions
-// in the next 20 s. So it is sent while the link is lightly used, and the likelier a round is to lose a packet on
-// some link of the fleet, the longer it goes on. After that only short messages get any, the shortest first.
+// Parity spares a question a round trip, but only if a packet is lost, and its bytes may be missing
+// for other questions in the next 20 s. So it comes only from what is spare: the room in parityQuota
+// that no queued question needs. As that shrinks, the pieces that take most bytes for each packet that
+// they protect go without first, and the copies of short messages last. Journal 3020 has the trials.
 
-// Parity is sent while parityQuota has room, or up to mostParity times that where every round loses a packet.
-var parityQuota = quota{0.25, 0.17}
+// parityQuota keeps so much back that steady traffic leaves all of its room, and only a rush uses it up.
+var parityQuota = quota{0.98, 0.6}
 
-const mostParity = 2.4
+// With all of that room, in a fleet where every round loses a packet, parity may take parityPart of the allowance
+// for each packet that it protects. That falls with the cube of the room: at 128 Kb/s, from 2,000 bytes to 250 at half.
+// It protects at most mostProtected packets, since earlier ones are repaired while the message is still being sent.
+const parityPart, mostProtected = 0.013, 8
 
-// Copies may then take up to copiesPart of the share, over copiesBurst. They always have leastCopies,
-// which covers a brief message every few seconds beside a long transfer.
-const copiesPart, leastCopies, copiesBurst = 0.2, 0.05, 3 * time.Second
+// Where rounds seldom lose a packet, parity is worth only leastWorth of that.
+const leastWorth = 0.1
+
+// However little is spare, a brief message has parity if a piece of that is within leastParity of
+// the share since the last brief message. That covers one every few seconds beside a long transfer.
+const leastParity = 0.05
+
+// A piece of parity waits for the link as if its message had parityTurn such pieces left.
+const parityTurn = 4
 
 // A fleet counts as at least fewestLinks, so that a lossy link has copies in a small one too.
 const fewestLinks = 40
@@ -45,26 +55,24 @@ func (e *End) weighLosses() {
 	e.risk = 1 - math.Exp(-2*float64(max(e.links, fewestLinks))*e.loss)
 }
 
-func (e *End) hasRoomForParity(now time.Duration) bool {
-	times := 1 + (mostParity-1)*e.risk
-	room, _ := e.account.room(now, quota{times * parityQuota.limit, times * parityQuota.keep})
-	return room > 0
-}
-
 // affordsParity reports whether a message's next piece of parity is worth its bytes.
 func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 	switch {
-	case m.flags.priority() == Exempt || e.hasRoomForParity(now):
+	case m.flags.priority() == Exempt:
 		return true
-	case m.mayRide():
-		return e.copiesUntil < now+copiesBurst
+	case now > max(m.leftAt, m.aloneAt)+e.path.rtt():
+		return false // a repair would be no later
+	case m.rare:
+		return true
 	}
-	return m.quota() == briefQuota && e.copiesUntil < now+copiesBurst/3
-}
-
-// spendOnParity counts a piece of parity that takes so many wire bytes.
-func (e *End) spendOnParity(now time.Duration, wire int) {
-	if !e.hasRoomForParity(now) {
-		e.copiesUntil = max(e.copiesUntil, now) + airtime(wire, max(e.risk*copiesPart, leastCopies)*e.refill())
+	allowance := e.allowance(e.way.rate)
+	room, _ := e.account.room(now, parityQuota)
+	for _, other := range e.queue {
+		if other.rank() == questionRank {
+			room -= float64(other.left()) / allowance
+		}
 	}
+	spare, worth := max(room, 0)/(parityQuota.limit-parityQuota.keep), leastWorth+(1-leastWorth)*e.risk
+	each := float64(m.shard+riderOverhead) / float64(min(m.shards(), mostProtected))
+	return each <= parityPart*allowance*worth*spare*spare*spare
 }
