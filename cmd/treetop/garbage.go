@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/fernway/treetop/internal/sys/cores"
 	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
@@ -66,7 +67,7 @@ func collectEarly(ctx context.Context, percent int) {
 			room = min(room, live*uint64(percent)/100)
 		}
 		if used > live+max(leastGarbage, room) {
-			runtime.GC()
+			cores.Collect()
 			metrics.Read(samples)
 			rested = time.Now().Add(time.Duration(rest * (samples[3].Value.Float64() - spent) * float64(time.Second)))
 		}

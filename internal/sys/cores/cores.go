@@ -44,6 +44,15 @@ func Oversubscribe(ctx context.Context) {
 	runtime.GOMAXPROCS(n + spare)
 }
 
+// Collect runs a garbage collection without the spare processors. The collector takes a quarter of all
+// processors, which with the spare ones would be most of a few cores, and packets would queue until it was done.
+func Collect() {
+	if n := int(count.Load()); n > 0 {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(n + 1))
+	}
+	runtime.GC()
+}
+
 // grace is how long a computation runs before it yields. Most end sooner, and on a busy host would only lose by yielding.
 const grace = 10 * time.Millisecond
 

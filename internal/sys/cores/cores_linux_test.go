@@ -72,3 +72,16 @@ func TestSpareProcessorsNeverAddCores(t *testing.T) {
 		}
 	}
 }
+
+func TestACollectionGivesTheSpareProcessorsBack(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1 + spare))
+	defer count.Store(0)
+	count.Store(1)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	Collect()
+	runtime.ReadMemStats(&after)
+	if after.NumForcedGC == before.NumForcedGC || runtime.GOMAXPROCS(0) != 1+spare {
+		t.Errorf("after %d collections there are %d processors", after.NumForcedGC-before.NumForcedGC, runtime.GOMAXPROCS(0))
+	}
+}
