@@ -2,6 +2,7 @@ package report
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/core/proof"
 )
@@ -14,10 +15,12 @@ import (
 //
 // One report keeps its neighbours in memory. So whoever keeps only some of a slab's for long must have them [Report.MovedTo] another.
 type Slab struct {
-	mu sync.Mutex
 	// expected is how many reports it is for, and made how many it has.
-	expected, made int
-	// These are what is left of the newest pieces.
+	expected int
+	made     atomic.Int64
+	// mu guards what is left of the newest pieces. Making one can take milliseconds, and
+	// all cores read the same round. So whoever finds mu held takes memory of its own.
+	mu      sync.Mutex
 	reports []Report
 	lists   []proof.Values
 	data    []byte
@@ -55,31 +58,29 @@ func (s *Slab) newReport() *Report {
 	if s == nil {
 		return new(Report)
 	}
-	s.mu.Lock()
+	left := s.expected - int(s.made.Add(1))
+	if !s.mu.TryLock() {
+		return &Report{slab: s}
+	}
 	defer s.mu.Unlock()
-	r := &cut(&s.reports, 1, min(pieceReports, s.expected-s.made))[0]
-	r.slab, s.made = s, s.made+1
+	r := &cut(&s.reports, 1, min(pieceReports, left+1))[0]
+	r.slab = s
 	return r
 }
 
 // ForValues implements proof.Room.
 func (s *Slab) ForValues(bytes, lists int) ([]byte, []proof.Values) {
 	// The end of a piece is wasted, so a list that would be much of one goes on its own.
-	if s == nil || bytes > pieceBytes/16 {
+	if s == nil || bytes > pieceBytes/16 || !s.mu.TryLock() {
 		return make([]byte, bytes), make([]proof.Values, lists)
 	}
-	s.mu.Lock()
 	defer s.mu.Unlock()
-	cuts := min(pieceValues, s.expected-s.made+1)
+	cuts := min(pieceValues, s.expected-s.Len()+1)
 	return cut(&s.data, bytes, min(cuts, pieceBytes/max(bytes, 1))), cut(&s.lists, lists, cuts)
 }
 
 // Len returns how many reports have been cut from a slab that is not nil.
-func (s *Slab) Len() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.made
-}
+func (s *Slab) Len() int { return int(s.made.Load()) }
 
 // Slab returns the one that the report was cut from, or nil.
 func (r *Report) Slab() *Slab { return r.slab }
