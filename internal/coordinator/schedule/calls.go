@@ -51,6 +51,9 @@ type Call struct {
 	secret item.Secret
 	branch *branch
 	parts  []part
+	// firstPin is the place of the first that pins a snapshot, or -1. hour is the fleet's, in seconds.
+	firstPin int
+	hour     int64
 	// epoch is that of the process which the branch had as the call left.
 	epoch uint64
 	ended bool
@@ -81,12 +84,14 @@ type Part struct {
 	Defect bool
 	// invalid is why the reply cannot be an answer to the read.
 	invalid error
+	hearing hearing
 }
 
 // Read checks the i-th part of a reply, which is so many bytes long. It may be
 // slow, and may be called on any goroutine.
 func (c *Call) Read(i int, page report.Page, bytes int) Part {
 	if i == 0 {
+		prefetch.Of(c.branch.lastHeard.Load())
 		for _, p := range c.parts {
 			prefetch.Of(p.read.Ask)
 			p.read.Prefetch()
@@ -96,7 +101,11 @@ func (c *Call) Read(i int, page report.Page, bytes int) Part {
 	if err != nil {
 		return Part{Bytes: bytes, invalid: err}
 	}
-	return Part{Reply: reply, Bytes: bytes}
+	got := Part{Reply: reply, Bytes: bytes}
+	if i == c.firstPin {
+		got.hearing = newHearing(c.branch.lastHeard.Load(), c.parts[i].read.Ask, reply, c.hour)
+	}
+	return got
 }
 
 // MostBytes bounds the parts of an honest reply, or of each page. It may be called on any goroutine.
@@ -128,15 +137,16 @@ type Rejection struct {
 func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	r, member := parts[0].round, parts[0].member
 	b := r.job.members[member]
+	firstPin := slices.IndexFunc(parts, part.isFirst)
 	c := &Call{
 		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
-		Reads: &wire.Reads{Take: slices.ContainsFunc(parts, part.isFirst), OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
+		firstPin: firstPin, hour: s.hour(), Reads: &wire.Reads{Take: firstPin >= 0, OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	if c.Priority == Exempt && !s.config.TPUTWholeLink {
 		c.Priority = Background
 	}
 	if c.Reads.Take {
-		b.askForRecap(parts[slices.IndexFunc(parts, part.isFirst)].read.Ask)
+		b.askForRecap(parts[firstPin].read.Ask)
 	}
 	reads := make([]wire.Read, len(parts))
 	c.Reads.Reads = make([]*wire.Read, len(parts))
@@ -176,7 +186,7 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 		}
 		got := parts[i]
 		if got.Reply != nil && (!heard || got.Reply.Recap != nil) && c.Reads.Takes(i) {
-			err := s.hear(c.branch, p.read.Ask, got.Reply)
+			err := s.hear(c.branch, p.read.Ask, &got)
 			if err != nil {
 				got = Part{Bytes: got.Bytes, invalid: err}
 			}

@@ -92,20 +92,19 @@ func (s *Scheduler) Expect(calls []*Call, parts []Part) {
 	for _, c := range calls {
 		prefetch.Of(c)
 	}
-	for _, got := range parts {
-		prefetch.Of(got.Reply)
+	for i := range parts {
+		prefetch.Of(parts[i].Reply)
 	}
 	for _, c := range calls {
 		c.branch.prefetch()
 		prefetch.Slice(c.parts)
 	}
-	for _, got := range parts {
-		if got.Reply != nil {
-			prefetch.Of(got.Reply.Report)
+	for i := range parts {
+		if reply := parts[i].Reply; reply != nil {
+			prefetch.Of(reply.Report)
 		}
 	}
 	for _, c := range calls {
-		prefetch.Of(c.branch.record)
 		for _, p := range c.parts {
 			r, j := p.round, p.round.job
 			if r.calls[p.member] != c {
@@ -123,10 +122,6 @@ func (s *Scheduler) Expect(calls []*Call, parts []Part) {
 		}
 	}
 	for _, c := range calls {
-		if record := c.branch.record; record != nil {
-			prefetch.Of(record.Head.Coverage)
-			prefetch.Slice(record.Edges)
-		}
 		for _, p := range c.parts {
 			if old := p.round.job.view.report(c.branch.number); old != nil {
 				prefetch.Of(&old.Selection)

@@ -351,7 +351,8 @@ func (s *Scheduler) reorder(now time.Time) {
 		if !near {
 			at = j.lastStart()
 		} else if !j.started && s.isViewBehind(now, j) {
-			at = later(at, j.arrived.Add(mostGathering))
+			// No event tells that the other job's calls have left.
+			at = later(at, earlier(j.arrived.Add(mostGathering), now.Add(reviewEvery)))
 		}
 		switch {
 		case j.started || j.isHeld():

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/core/item"
@@ -28,6 +29,8 @@ const HeadsFile, recordsFile = "heads", "records"
 // recorded is a branch's part of that.
 type recorded struct {
 	record *outline.Record
+	// lastHeard is the record as the last reply left it. Any goroutine may load it.
+	lastHeard atomic.Pointer[outline.Record]
 	// unconfirmed means that a recap has come, which the branch will send again until it is told so.
 	unconfirmed bool
 	// unvouched means that a kept answer may count it in a window whose edges the record lacks.
@@ -86,13 +89,38 @@ func (b *branch) askForRecap(ask *wire.Ask) {
 	ask.Recap, b.unconfirmed = b.record.Ask(b.Epoch, b.unconfirmed, ask.Outline.GetKept() != 0), false
 }
 
+// A hearing is what a reply makes of a branch's record. Records never change, so it can be worked
+// out beforehand on any goroutine, and holds if the branch still has the earlier one.
+type hearing struct {
+	made            bool
+	earlier, record *outline.Record
+	err             error
+	// flawed means that there is a new flaw, and withdrawn that something which was known no longer holds.
+	// unvouched is as in recorded, for this reply alone.
+	flawed, withdrawn, unvouched bool
+}
+
+func newHearing(earlier *outline.Record, ask *wire.Ask, reply *report.Reply, hour int64) hearing {
+	record, err := earlier.Hear(reply, ask.Recap, hour)
+	_, whole := reply.Unnamed.Most(reply.Selection.Counter)
+	return hearing{
+		made: true, earlier: earlier, record: record, err: err,
+		flawed: record.LastFlaw() != earlier.LastFlaw(),
+		// A loss leaves earlier reports and answers true.
+		withdrawn: reply.Recap != nil && record.Withdraws(earlier, hour) && record.Voids == earlier.Voids,
+		unvouched: whole && !record.Vouches(reply.Selection),
+	}
+}
+
 // hear takes a reply to a read that has pinned a snapshot, whether or not its job still wants it.
-func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err error) {
-	earlier := b.record
-	b.record, err = earlier.Hear(reply, ask.Recap, s.hour())
-	flawed := b.record.LastFlaw() != earlier.LastFlaw()
-	// A loss leaves earlier reports and answers true.
-	withdrawn := reply.Recap != nil && b.record.Withdraws(earlier, s.hour()) && b.record.Voids == earlier.Voids
+func (s *Scheduler) hear(b *branch, ask *wire.Ask, got *Part) error {
+	h, reply := got.hearing, got.Reply
+	if !h.made || h.earlier != b.record {
+		h = newHearing(b.record, ask, reply, s.hour())
+	}
+	b.record = h.record
+	b.lastHeard.Store(h.record)
+	earlier, flawed, withdrawn := h.earlier, h.flawed, h.withdrawn
 	if withdrawn && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
 		// No new batch is the cause, so earlier reports now serve only as pieces.
 		head := b.record.Head.Snapshot
@@ -107,10 +135,9 @@ func (s *Scheduler) hear(b *branch, ask *wire.Ask, reply *report.Reply) (err err
 		s.Outdate()
 	}
 	s.headsDue = s.headsDue || flawed
-	_, whole := reply.Unnamed.Most(reply.Selection.Counter)
-	b.unvouched = b.unvouched || whole && !b.record.Vouches(reply.Selection)
+	b.unvouched = b.unvouched || h.unvouched
 	b.unconfirmed, s.recordsChanged = b.unconfirmed || reply.Recap != nil, s.recordsChanged || reply.Recap != nil
-	return err
+	return h.err
 }
 
 // remembered returns the branch's record, and what is forgotten of some kind. Nothing bounds a branch that has told of a gap since it was last read.

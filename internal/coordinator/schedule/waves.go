@@ -40,6 +40,8 @@ const (
 	mostBacklog = 100 * time.Millisecond
 	// The cores are pressed from a stretch of pressedStretch. What can wait then does, but for at most mostPressed.
 	pressedStretch, mostPressed = 2, time.Minute
+	// Bursts press cores that are half idle. From fullStretch on, more cores would shorten the waits.
+	fullStretch = 6
 )
 
 type waves struct {
@@ -64,7 +66,7 @@ func (s *Scheduler) measureStretch(now time.Time) {
 	s.stretched = now
 	if s.usualStretch < pressedStretch || !slices.ContainsFunc(s.jobs, func(j *job) bool { return !j.isUpkeep() }) {
 		s.calm = now
-	} else {
+	} else if s.usualStretch >= fullStretch {
 		s.used.PressedSeconds += passed
 	}
 }
