@@ -190,7 +190,7 @@ func (l *Listener) Port() (packetsPerSecond, bytesPerSecond float64) {
 func (l *Listener) Troubled() int { return l.fleet.Troubled() }
 
 // Backlog returns how long a packet and its answer now wait in this host.
-func (l *Listener) Backlog() time.Duration { return l.mux.socket.Backlog() }
+func (l *Listener) Backlog() time.Duration { return l.mux.socket.Behind() }
 
 // Accept returns the next admitted connection, or net.ErrClosed after Close.
 func (l *Listener) Accept(ctx context.Context) (*Conn, error) {

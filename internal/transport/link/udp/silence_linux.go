@@ -21,9 +21,11 @@ const (
 // A roll has the second from which each address counts as silent. Those of one /16 have a place each, and others may share one.
 type roll [1 << 16]atomic.Uint32
 
-func (r *roll) place(addr netip.Addr) *atomic.Uint32 {
+func (r *roll) place(addr netip.Addr) *atomic.Uint32 { return &r[placeOf(addr)] }
+
+func placeOf(addr netip.Addr) uint16 {
 	b := addr.As16()
-	return &r[binary.BigEndian.Uint16(b[12:])*251+binary.BigEndian.Uint16(b[14:])]
+	return binary.BigEndian.Uint16(b[12:])*251 + binary.BigEndian.Uint16(b[14:])
 }
 
 // hear takes a time that counts from waitsBegan, as does isSilent.
@@ -37,7 +39,7 @@ func (r *roll) isSilent(addr netip.Addr, now time.Duration) bool {
 	return r.place(addr).Load() <= uint32(now/time.Second)
 }
 
-// sendBatch sends each run of packets through the socket for its peers. It is for the writer alone.
+// sendBatch sends each run of packets through the socket for its peers.
 func (s *Port) sendBatch(b *batch, packets []outgoing, now time.Duration) {
 	ipv4 := s.addr.IP.To4() != nil
 	isSilent := func(i int) bool { return s.heard.isSilent(packets[i].Peer.Remote.Addr(), now) }
@@ -49,12 +51,12 @@ func (s *Port) sendBatch(b *batch, packets []outgoing, now time.Duration) {
 		if silent {
 			fd = s.fds[1].Fd
 		}
-		waits := !silent || now >= s.cloggedUntil
+		waits := !silent || now >= time.Duration(s.cloggedUntil.Load())
 		done, full := b.send(fd, ipv4, packets[:run], waits)
 		if full {
 			s.unsent.Add(1)
 			if silent && waits {
-				s.cloggedUntil = now + cloggedFor
+				s.cloggedUntil.Store(int64(now + cloggedFor))
 			}
 		}
 		packets = packets[done:]

@@ -1,5 +1,5 @@
 // Package udp has the sockets under the link: a plain one for a branch, and for a coordinator a port
-// with several readers and a writer. It knows nothing of what is in a packet.
+// with several readers and writers. It knows nothing of what is in a packet.
 package udp
 
 import (
@@ -55,6 +55,8 @@ type Socket interface {
 	Dropped() int64
 	// Backlog returns how long packets lately wait in the socket's own queues.
 	Backlog() time.Duration
+	// Behind is the same for this moment alone: it is 0 as soon as the queues are empty.
+	Behind() time.Duration
 	LocalAddr() net.Addr
 	Close() error
 }
@@ -92,3 +94,4 @@ func (Plain) Preview(func([]byte))   {}
 func (Plain) Gather(time.Duration)   {}
 func (Plain) Dropped() int64         { return 0 }
 func (Plain) Backlog() time.Duration { return 0 }
+func (Plain) Behind() time.Duration  { return 0 }

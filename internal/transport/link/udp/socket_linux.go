@@ -25,6 +25,8 @@ const (
 	receiveBuffer, maxSockets = 128 << 20, 32
 	// A reader takes about 250,000 packets a second.
 	maxReaders = 4
+	// Writing takes about a tenth of a coordinator's time, and comes in bursts.
+	coresPerWriter, maxWriters = 3, 4
 	// sendBuffer holds fewer packets than an interface's queue, so the writer waits for room instead of overflowing that.
 	// Meanwhile maxQueued packets may wait for the writer.
 	sendBuffer, maxQueued = 200 << 10, 8192
@@ -34,7 +36,7 @@ const (
 	writeGather = time.Millisecond
 )
 
-// A Port is a coordinator's UDP port. It has a few readers and one writer.
+// A Port is a coordinator's UDP port. It has a few readers and writers.
 //
 // It stays outside Go's poller, which would wake a thread for every packet. The kernel gives one
 // sender's packets to one socket, which keeps them in order. It does not matter which, or if a NAT changes that.
@@ -50,12 +52,13 @@ type Port struct {
 	fds []unix.PollFd // nil once closed; each Revents belongs to one reader
 
 	heard roll
-	// cloggedUntil counts from waitsBegan, and belongs to the writer.
-	cloggedUntil time.Duration
+	// cloggedUntil counts from waitsBegan.
+	cloggedUntil atomic.Int64
 
-	outbox outbox
-	writer sync.WaitGroup
-	// sending and reading are how long packets have lately waited for the writer and for a reader.
+	// Each writer has an outbox. A peer always has the same one, which keeps its packets in order.
+	outboxes []outbox
+	writers  sync.WaitGroup
+	// sending and reading are how long packets wait for a writer and for a reader.
 	sending, reading wait
 }
 
@@ -73,8 +76,10 @@ func GrowBuffer(fd, size int) {
 
 // OpenPort is Open with receive buffers of so many bytes in all, each of which grow asks the host for.
 func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
-	s := &Port{preview: func([]byte) {}}
-	s.outbox.filled.L = &s.outbox.mu
+	s := &Port{preview: func([]byte) {}, outboxes: make([]outbox, min(max(cores.Count()/coresPerWriter, 1), maxWriters))}
+	for i := range s.outboxes {
+		s.outboxes[i].filled.L = &s.outboxes[i].mu
+	}
 	each, timeout := buffer/readers(), unix.NsecToTimeval(int64(patience))
 	// The first socket binds without SO_REUSEPORT, and so fails if any other process has the port.
 	for len(s.fds) < maxSockets && (buffer > 0 || len(s.fds) < max(readers(), 2)) {
@@ -94,7 +99,9 @@ func OpenPort(addr string, buffer int, grow func(fd, size int)) (*Port, error) {
 		}
 		buffer, addr = buffer-granted, bound.String()
 	}
-	s.writer.Go(s.drain)
+	for writer := range s.outboxes {
+		s.writers.Go(func() { s.drain(writer) })
+	}
 	return s, nil
 }
 
@@ -153,7 +160,7 @@ func readers() int { return min(max(cores.Count()/2, 1), maxReaders) }
 func (s *Port) Receive(take func([]byte, Route)) error {
 	var all errgroup.Group
 	s.mu.RLock()
-	for fds := range slices.Chunk(s.fds, max(len(s.fds)/readers(), 1)) {
+	for reader, fds := range slices.Collect(slices.Chunk(s.fds, max(len(s.fds)/readers(), 1))) {
 		all.Go(func() error {
 			buffer := new(inbox)
 			for drained := time.Now(); ; {
@@ -161,11 +168,11 @@ func (s *Port) Receive(take func([]byte, Route)) error {
 				if err != nil {
 					return err
 				}
-				if more {
-					s.reading.note(time.Since(drained))
-				} else {
-					drained = time.Now()
+				now := time.Now()
+				if !more {
+					drained = now
 				}
+				s.reading.note(reader, now.Sub(drained))
 			}
 		})
 	}
@@ -207,19 +214,34 @@ func (s *Port) gathering() time.Duration {
 // Backlog returns how long a packet and its answer now wait in this host.
 func (s *Port) Backlog() time.Duration { return s.sending.left() + s.reading.left() }
 
-// A wait is the longest that packets have lately had. It runs down by itself, in case no more come.
-type wait struct{ until atomic.Int64 }
+func (s *Port) Behind() time.Duration { return s.sending.present() + s.reading.present() }
+
+// A wait is that of packets for some goroutines.
+type wait struct {
+	// until is when the longest that they have lately had will have run down, if no more come.
+	until atomic.Int64
+	// last has that of each goroutine's last packets, or 0 if it has caught up since.
+	last [maxSockets]atomic.Int64
+}
 
 // longestWait keeps a flood, under which the readers never catch up, from hiding a real silence for good.
 const longestWait = 10 * time.Second
 
 var waitsBegan = time.Now()
 
-func (w *wait) note(d time.Duration) {
+func (w *wait) note(goroutine int, d time.Duration) {
 	d = min(d, longestWait)
-	if d > w.left() {
+	w.last[goroutine].Store(int64(d))
+	if d > 0 && d > w.left() {
 		w.until.Store(int64(time.Since(waitsBegan) + d))
 	}
+}
+
+func (w *wait) present() (longest time.Duration) {
+	for i := range w.last {
+		longest = max(longest, time.Duration(w.last[i].Load()))
+	}
+	return longest
 }
 
 func (w *wait) left() time.Duration {
@@ -227,9 +249,15 @@ func (w *wait) left() time.Duration {
 }
 
 func (s *Port) Send(packet []byte, to Route) {
-	if !s.outbox.add(packet, to) {
+	if !s.outboxFor(to).add(packet, to) {
 		s.unsent.Add(1)
 	}
+}
+
+func (s *Port) outboxFor(to Route) *outbox {
+	const odd = 0x9e3779b1
+	mixed := (uint32(placeOf(to.Remote.Addr()))<<16 | uint32(to.Remote.Port())) * odd
+	return &s.outboxes[uint64(mixed)*uint64(len(s.outboxes))>>32]
 }
 
 // Dropped adds the kernel's count for each socket to our own.
@@ -248,16 +276,17 @@ func (s *Port) Dropped() int64 {
 	return total
 }
 
-// drain is the writer. Close waits for it, so the descriptor is still ours.
-func (s *Port) drain() {
+// drain is a writer. Close waits for it, so the descriptor is still ours.
+func (s *Port) drain(writer int) {
 	var taken letters
 	b, pause := new(batch), time.Duration(0)
-	for s.outbox.swap(&taken) {
+	for s.outboxes[writer].swap(&taken) {
 		for packets := range slices.Chunk(taken.packets, batchSize) {
 			now := time.Since(waitsBegan)
-			s.sending.note(now - packets[0].queued - pause)
+			s.sending.note(writer, now-packets[0].queued-pause)
 			s.sendBatch(b, packets, now)
 		}
+		s.sending.note(writer, 0)
 		pause = 0
 		if len(taken.packets) < batchSize {
 			pause = min(s.gathering(), writeGather)
@@ -268,8 +297,10 @@ func (s *Port) drain() {
 
 // Close first sends what is in the send queue.
 func (s *Port) Close() (err error) {
-	s.outbox.close()
-	s.writer.Wait()
+	for i := range s.outboxes {
+		s.outboxes[i].close()
+	}
+	s.writers.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range s.fds {
