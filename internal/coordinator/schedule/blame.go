@@ -64,7 +64,7 @@ func (s *Scheduler) noteSuspects(now time.Time) {
 func (r *round) awaitsDoubted(now time.Time) bool {
 	doubted, incomplete := 0, r.job.missing > 0
 	var last *branch
-	for _, c := range r.calls {
+	for _, c := range r.openCalls {
 		switch {
 		case c == nil || c.paused:
 		case c.branch.isDoubted(now) && now.Sub(c.sent) < doubtedTime:

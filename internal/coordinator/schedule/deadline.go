@@ -105,8 +105,8 @@ func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 	if j.isUpkeep() || j.haste() > 0 {
 		return r.deadline
 	}
-	for member, c := range r.calls {
-		if r.awaited[member] && (c == nil || !c.paused && !s.isSilent(now, c)) {
+	for _, c := range r.openCalls {
+		if c == nil || !c.paused && !s.isSilent(now, c) {
 			healthy, heldUp = healthy+1, heldUp || isHeldUp(c) || s.isOnSchedule(now, c)
 		}
 	}
@@ -196,9 +196,9 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, lapsed []*b
 	j := r.job
 	mostAnswered, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
 	var doubtful []*Call
-	for member, c := range r.calls {
+	for _, c := range r.openCalls {
 		switch {
-		case !r.awaited[member] || c != nil && c.paused:
+		case c != nil && c.paused:
 		case c == nil:
 			return true, nil
 		case s.isSilent(now, c) || mostAnswered && s.isFailing(now, c):
@@ -257,8 +257,8 @@ func anyCall(*Call) bool { return true }
 // giveUp lists some of a round's open members as late. The call of one whose read has not left is nil.
 func (s *Scheduler) giveUp(now time.Time, r *round, which func(*Call) bool) {
 	var late []int
-	for member, c := range r.calls {
-		if r.awaited[member] && which(c) {
+	for member, c := range r.openCalls {
+		if which(c) {
 			late = append(late, member)
 		}
 	}

@@ -30,7 +30,7 @@ func (s *Scheduler) dropHopeless(now time.Time, r *round) {
 	}
 	r.sized = now
 	last := j.lastMoment()
-	for member, c := range r.calls {
+	for member, c := range r.openCalls {
 		needs, long := s.isLong(c)
 		// Once the question must be asked again, no long reply is worth its link.
 		if !long || j.needed == 0 && c.sent.Add(seconds(wireFactor*needs.Seconds())).Before(last) {

@@ -73,18 +73,25 @@ const usualKinds = 4 * item.ReadyCounters
 
 // prefetchUnsent asks for what the round's next few calls will need. Each step needs what the one before has fetched.
 func (r *round) prefetchUnsent() {
-	if len(r.unsent) > 2*lookAhead {
-		member := r.unsent[2*lookAhead]
-		r.job.members[member].prefetch()
-		prefetch.Of(r.reads[member])
+	if p, ok := r.unsentAt(2 * lookAhead); ok {
+		r.job.members[p.member].prefetch()
+		prefetch.Of(p.read)
 	}
-	if len(r.unsent) > lookAhead && r.reads[r.unsent[lookAhead]] != nil {
-		member := r.unsent[lookAhead]
-		b := r.job.members[member]
+	if p, ok := r.unsentAt(lookAhead); ok {
+		b := r.job.members[p.member]
 		prefetch.Slice(b.sharing)
 		prefetch.Of(b.record)
-		prefetch.Of(r.reads[member].Ask)
+		prefetch.Of(p.read.Ask)
 	}
+}
+
+// unsentAt returns the read at some place in the line, unless there is none or it has left in another's call.
+func (r *round) unsentAt(place int) (p part, ok bool) {
+	if place >= len(r.unsent) {
+		return p, false
+	}
+	p = part{r, r.unsent[place], r.reads[r.unsent[place]]}
+	return p, p.isUnsent()
 }
 
 // Expect asks the processor for what Replied will need for some calls, which have those parts in all. It changes nothing.

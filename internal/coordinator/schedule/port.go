@@ -45,7 +45,6 @@ func (s *Scheduler) sendCalls(now time.Time) {
 		}
 		var passed []int
 		for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
-			r.prefetchUnsent()
 			member := r.unsent[0]
 			p := part{r, member, r.reads[member]}
 			if leaves := r.start.Add(r.holds[member]); p.isUnsent() && leaves.After(now) && !now.Before(r.start) {
@@ -53,6 +52,7 @@ func (s *Scheduler) sendCalls(now time.Time) {
 				break
 			}
 			r.unsent = r.unsent[1:]
+			r.prefetchUnsent()
 			switch {
 			case !p.isUnsent():
 			case s.repliesDue[s.slotOf(now, j.members[member])] >= replySlot.Seconds():

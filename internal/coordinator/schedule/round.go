@@ -29,6 +29,8 @@ type round struct {
 	calls   []*Call
 	// asked counts the members that were awaited at the start, and open those that still are.
 	asked, open int
+	// stillOpen has the members that are awaited, and some that no longer are.
+	stillOpen []int
 	// unsent has the members whose reads are to leave, in order. holds has, by member, how long after the start that may be.
 	unsent []int
 	holds  []time.Duration
@@ -59,6 +61,17 @@ type round struct {
 }
 
 func (r *round) describe() *client.Round { return &r.job.rounds[len(r.job.rounds)-1] }
+
+// openCalls yields each member that is awaited, with its call, which is nil if its read has not left. A round
+// that waits for its last few branches is looked at again and again, and that must not take time for all the others.
+func (r *round) openCalls(yield func(member int, c *Call) bool) {
+	r.stillOpen = slices.DeleteFunc(r.stillOpen, func(member int) bool { return !r.awaited[member] })
+	for _, member := range r.stillOpen {
+		if !yield(member, r.calls[member]) {
+			return
+		}
+	}
+}
 
 // startRounds starts each round that has been planned, if the links and the memory have room for it.
 func (s *Scheduler) startRounds(now time.Time) {
@@ -97,7 +110,7 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
 	r := &round{
 		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
-		reads: planned.Reads, awaited: make([]bool, n), calls: make([]*Call, n), links: make([]float64, n),
+		reads: planned.Reads, awaited: make([]bool, n), stillOpen: make([]int, 0, n), calls: make([]*Call, n), links: make([]float64, n),
 		start: now, heard: now, merging: now,
 	}
 	r.planned, r.trial = planned, planned.Trial
@@ -142,7 +155,7 @@ func (s *Scheduler) lineUp(now time.Time, r *round) (port float64) {
 		switch {
 		case read == nil:
 		case s.hold(j, member, bytes[member]):
-			r.awaited[member], port = true, port+ports[member]
+			r.awaited[member], r.stillOpen, port = true, append(r.stillOpen, member), port+ports[member]
 		default:
 			takes[member], r.links[member] = 0, 0
 			r.planned.Overran(member)
@@ -268,7 +281,7 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	j.round = nil
 	// A call that lingers keeps the round alive.
 	r.reads, r.planned = nil, nil
-	r.unsent, r.holds = nil, nil
+	r.unsent, r.holds, r.stillOpen = nil, nil, nil
 	r.links = nil
 	s.spend(now, j, used)
 	// A first-time question mostly takes two rounds.
