@@ -10,7 +10,7 @@ import (
 
 // A call costs the coordinator far more than a read in it does, so in a rush reads must share calls.
 // One figure governs that, the headway. It is the time that the coordinator needs to call every branch twice:
-// 0.1 s for 2,400 branches on idle cores, next to nothing for a small fleet, and longer while work waits for a core.
+// 0.03 s for 2,400 branches on four idle cores, next to nothing for a small fleet, and longer while work waits for a core.
 //
 //   - A familiar question does not call a branch within a headway of the last call to it. A branch
 //     that is nearer than the round's farthest can wait longer still, and delays nobody by that.
