@@ -131,7 +131,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	// The lab turns it on, so that its comparisons cannot favour our own plan.
 	flags.BoolVar(&config.TPUTWholeLink, "tput-whole-link", false, "let the plan tput take all of each link; only for comparisons in a lab")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
-	flags.IntVar(&config.PortPackets, "port-pps", 0, "the packets a second, each way, that this host's own line carries (default 125 a branch, up to 75000 a core, and at least 100000)")
+	flags.IntVar(&config.PortPackets, "port-pps", 0, "the packets a second, each way, that this host's own line carries (default 125 a branch, up to 100000 for each core but one, and at least 100000)")
 	flags.IntVar(&config.PortKbps, "port-kbps", 0, "the Kb/s, each way, that this host's own line carries (default 400 a branch, up to the interface's rate, and at least 1000000)")
 	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560 and 2.25 a branch, up to four fifths of the host's)")
 	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.RenewedLifetime, "how long the certificates that it signs for branches are valid, to test a fleet")

@@ -10,9 +10,9 @@ func TestTheDefaultPortFitsTheFleetAndTheHost(t *testing.T) {
 	}{
 		{80, 32, 10e6, 1, 1},
 		{2400, 4, 0, 3, 1},
-		{2400, 2, 0, 1.5, 1},
-		{10_000, 12, 0, 9, 4},
-		{10_000, 12, 2.5e6, 9, 2.5},
+		{2400, 2, 0, 1, 1},
+		{10_000, 12, 0, 11, 4},
+		{10_000, 12, 2.5e6, 11, 2.5},
 		{10_000, 1, 100e3, 1, 1},
 	} {
 		if packets, bytes := portBeyondLeast(c.branches, c.cores, c.interfaceKbps); packets != c.packets || bytes != c.bytes {
