@@ -2,7 +2,7 @@
 
 ## The problem
 
-The median question took 0.95 s and a familiar panel 1.2, where the floor is 0.6. In a real rush on four cores, panels waited 10 s while 1.6 cores were idle.
+The median question took 0.95 s and a familiar panel 1.2, where the floor is 0.6.
 We logged each round of real rushes: its time in the queue, when its calls left, and its slowest single call. Single rules were switched off in a model with a sixteenth of the branches and the port, and sixteen times the costs:
 
     treetop lab sim --branches 150 --stand-ins 12 --shape mixed,appeal=1.2 --counters 300000 --rate 2100 --backdate 3h --prelude 15m --cores 4 \
@@ -20,7 +20,7 @@ Each figure is of one run. The real ones were on a busy machine, and the emulato
 - **A question that waited for an earlier job's calls to leave** was looked at again only at the next event, and lost up to 1.1 s. It is now looked at every 50 ms.
 - **A small question's plan** waited for those of large ones, which had both of the two cores for plans. It may now take a third.
 
-After the first and the last of those, a familiar question in a real rush spent 0.01 s in the queue and 0.01 in planning at the median. Its round took 2.35 s, of which 2.2 was its slowest single call. So the links decide.
+After the first and the last of those, a familiar question in a real rush spent 0.01 s in the queue and 0.01 in planning at the median. Its round took 2.35 s, of which 2.2 was its slowest single call. So the time is inside the calls. We had guessed that the stretch set the median, and were wrong: it was 1.5 s in real runs with and without the change.
 
 On two full cores, in [761](761-full-cores-and-a-stuck-link.md)'s model, the new stretch does no harm, but a faster port does, since that shortens the headway:
 
