@@ -1,5 +1,0 @@
-//go:build !linux
-
-package setup
-
-func isClosedDuring(_ string, steps func() error) (bool, error) { return true, steps() }
