@@ -215,7 +215,7 @@ func (g *group) age() {
 		return
 	}
 	if horizon == l.Seq {
-		g.cut(g.rows.slots(), 0)
+		g.cut(g.rows.Slots(), 0)
 	}
 	g.retire(horizon)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
@@ -70,12 +71,6 @@ type batchBuffers struct {
 // usedBuffers recycles the buffers of batches, which would otherwise be most of a busy branch's garbage.
 // A sync.Pool would lose them in a bulk load, whose batches each wait for several collections.
 var usedBuffers = make(chan batchBuffers, 4)
-
-type update struct {
-	id         item.ID
-	key        []byte
-	increments [item.MaxCounters]uint64
-}
 
 // A Receipt names the first snapshot that holds a batch, or for a duplicate
 // the present one.
@@ -201,28 +196,28 @@ func (b *Batch) Len() int { return b.count }
 
 func (b *Batch) bytes() int { return len(b.packed) + item.IDBytes*len(b.ids) }
 
-// runs yields the updates, prefetchUpdates at a time. Each run overwrites the last.
-func (b *Batch) runs(yield func([]update) bool) { b.read(false, yield) }
+// runs yields the updates, PrefetchUpdates at a time. Each run overwrites the last.
+func (b *Batch) runs(yield func([]rows.Update) bool) { b.read(false, yield) }
 
 // lastRuns yields the updates as runs does, and frees their memory as it goes. The batch cannot be read again.
-func (b *Batch) lastRuns(yield func([]update) bool) { b.read(true, yield) }
+func (b *Batch) lastRuns(yield func([]rows.Update) bool) { b.read(true, yield) }
 
-func (b *Batch) read(last bool, yield func([]update) bool) {
+func (b *Batch) read(last bool, yield func([]rows.Update) bool) {
 	held := b.packed
-	d, buffer := coding.Decoder{Rest: b.packed}, make([]update, min(b.count, prefetchUpdates))
-	for first := 0; first < b.count; first += prefetchUpdates {
-		run := buffer[:min(prefetchUpdates, b.count-first)]
+	d, buffer := coding.Decoder{Rest: b.packed}, make([]rows.Update, min(b.count, rows.PrefetchUpdates))
+	for first := 0; first < b.count; first += rows.PrefetchUpdates {
+		run := buffer[:min(rows.PrefetchUpdates, b.count-first)]
 		for i := range run {
 			u := &run[i]
-			u.key = d.Bytes()
+			u.Key = d.Bytes()
 			if first+i < len(b.ids) {
-				u.id = b.ids[first+i]
+				u.ID = b.ids[first+i]
 			} else {
-				u.id = b.store.opts.Secret.ID(u.key)
+				u.ID = b.store.opts.Secret.ID(u.Key)
 			}
-			u.increments = [item.MaxCounters]uint64{}
+			u.Increments = [item.MaxCounters]uint64{}
 			for c := range d.Uvarint() {
-				u.increments[c] = d.Uvarint()
+				u.Increments[c] = d.Uvarint()
 			}
 		}
 		if !yield(run) {

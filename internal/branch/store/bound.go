@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -27,7 +28,7 @@ func (b *boundKeys) find(id item.ID) (uint32, bool) {
 	if b.keys == 0 {
 		return 0, false
 	}
-	for i := firstCell(id.Hi&^placeMask, len(b.cells)); b.cells[i] != 0; i = nextCell(i, len(b.cells)) {
+	for i := rows.FirstCell(id.Hi&^placeMask, len(b.cells)); b.cells[i] != 0; i = rows.NextCell(i, len(b.cells)) {
 		if (b.cells[i]^id.Hi)&^placeMask != 0 {
 			continue
 		}
@@ -49,9 +50,9 @@ func (b *boundKeys) add(id item.ID, offset int) {
 }
 
 func (b *boundKeys) insert(cell uint64) {
-	i := firstCell(cell&^placeMask, len(b.cells))
+	i := rows.FirstCell(cell&^placeMask, len(b.cells))
 	for b.cells[i] != 0 {
-		i = nextCell(i, len(b.cells))
+		i = rows.NextCell(i, len(b.cells))
 	}
 	b.cells[i] = cell
 	b.keys++

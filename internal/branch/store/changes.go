@@ -8,6 +8,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
 const pageChanges = 64
@@ -85,7 +87,7 @@ func (sp *span) changes(p *Snapshot, from, to uint64) (c *spanChanges, err error
 
 // eachPage calls f with the rows locked for reading.
 func (c *spanChanges) eachPage(p *Snapshot, f func(n int, page *changePage)) (err error) {
-	const atOnce = chunkSlots / pageChanges
+	const atOnce = rows.ChunkSlots / pageChanges
 	for first := 0; first < len(c.pages) && err == nil; first += atOnce {
 		p.paceShort()
 		err = p.read(func() {

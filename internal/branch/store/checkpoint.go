@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -97,7 +98,7 @@ func (f folder) readState() (*state, error) {
 		return nil, err
 	}
 	st := new(state)
-	if json.Unmarshal(text, st) != nil || st.Manifest == nil || st.Slots > maxSlots {
+	if json.Unmarshal(text, st) != nil || st.Manifest == nil || st.Slots > rows.MaxSlots {
 		return nil, file.malformed(0)
 	}
 	st.Manifest.upgrade(len(st.Counters))
@@ -111,7 +112,7 @@ func (s *Store) backlog() int64 {
 }
 
 func (s *Store) dueBytes() int64 {
-	return min(max(32*int64(s.rows.keys), s.opts.limits.minLogBytes), s.opts.limits.maxLogBytes)
+	return min(max(32*int64(s.rows.Keys), s.opts.limits.minLogBytes), s.opts.limits.maxLogBytes)
 }
 
 // checkpointLag measures how far batches have run ahead of the checkpoints. From 1 on they are
@@ -264,10 +265,10 @@ func (cp *checkpoint) run() {
 func (cp *checkpoint) plan() {
 	cp.merging, cp.state.KeyFiles, cp.homes, cp.planFailed = nil, nil, [256]uint8{}, false
 	var live [256]int
-	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+	for first := uint32(0); first < cp.pin.slots; first += rows.ChunkSlots {
 		cp.pace.background()
 		cp.mu.RLock()
-		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+		for _, home := range cp.rows.Home[first:min(first+rows.ChunkSlots, cp.pin.slots)] {
 			live[home]++
 		}
 		cp.mu.RUnlock()
@@ -390,11 +391,11 @@ func (cp *checkpoint) write() error {
 func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
 	var block []byte
 	isFree := new(column)
-	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+	for first := uint32(0); first < cp.pin.slots; first += rows.ChunkSlots {
 		cp.pace.background()
 		clear(isFree[:])
 		cp.mu.RLock()
-		for i, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+		for i, home := range cp.rows.Home[first:min(first+rows.ChunkSlots, cp.pin.slots)] {
 			if cp.homes[home] == 0 {
 				isFree[i] = 1
 			}
@@ -416,7 +417,7 @@ func (cp *checkpoint) mergedKeys() keySource {
 			cp.mu.RLock()
 			defer cp.mu.RUnlock()
 			for i, slot := range slots {
-				if !cp.rows.isAt(slot, k.Home) {
+				if !cp.rows.IsAt(slot, k.Home) {
 					slots[i] = unwanted
 				}
 			}
@@ -448,10 +449,10 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	cp.keyFiles = append(cp.keyFiles, added...)
 	cp.weighKeyFiles()
 	// Whoever needs to know which file is a slot's home holds filesMu.
-	for first := uint32(0); cp.merged.Keys > 0 && first < cp.state.Slots; first += chunkSlots {
+	for first := uint32(0); cp.merged.Keys > 0 && first < cp.state.Slots; first += rows.ChunkSlots {
 		cp.pace.step()
 		cp.mu.Lock()
-		homes := cp.rows.home[first:min(first+chunkSlots, cp.state.Slots)]
+		homes := cp.rows.Home[first:min(first+rows.ChunkSlots, cp.state.Slots)]
 		for i, home := range homes {
 			if cp.homes[home] == cp.merged.Home {
 				homes[i] = cp.merged.Home

@@ -5,11 +5,12 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 )
 
 // A column is one counter of one chunk of slots.
-type column [chunkSlots]uint64
+type column [rows.ChunkSlots]uint64
 
 // In a file a column is packed: each run of packSlots values takes as many bits each as the
 // largest of them needs. Unlike varints, that is read from any slot, and without a branch that
@@ -22,7 +23,7 @@ const (
 	pairBits = 28
 	// sparseRun is added to the width in the first byte of a sparse run.
 	sparseRun = 0x80
-	chunkRuns = chunkSlots / packSlots
+	chunkRuns = rows.ChunkSlots / packSlots
 )
 
 type run = [packSlots]uint64
@@ -31,7 +32,7 @@ func packedBytes(values int, width uint) int { return int((uint(values)*width + 
 
 func widthOf(v *run) uint {
 	all := v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7] | v[8] | v[9] | v[10] | v[11] | v[12] | v[13] | v[14] | v[15]
-	return uint(bits.Len64(all & valueMask))
+	return uint(bits.Len64(all & rows.ValueMask))
 }
 
 // pack writes a run at the start of b, and may overwrite the rest of packRoom.
@@ -132,7 +133,7 @@ func (c *packedColumn) parse(b []byte) (ok bool) {
 	at, i := 0, 0
 	for ; at < len(b) && i < chunkRuns; i++ {
 		width := b[at] &^ sparseRun
-		if width > valueBits {
+		if width > rows.ValueBits {
 			return false
 		}
 		// Each run starts where the last ends, so a pass over a baseline takes as long as these additions do.
@@ -206,12 +207,12 @@ func readBits(b []byte, bit, width uint32) uint64 {
 // addVarints reads a column of formats 1 and 2, in which a 0 is followed by the number of further zeros.
 func (c *column) addVarints(b []byte) (ok bool) {
 	d, i := coding.Decoder{Rest: b}, uint64(0)
-	for ; i < chunkSlots && len(d.Rest) > 0; i++ {
+	for ; i < rows.ChunkSlots && len(d.Rest) > 0; i++ {
 		v := d.Uvarint()
 		c[i] += v
 		if v == 0 {
-			i += min(d.Uvarint(), chunkSlots)
+			i += min(d.Uvarint(), rows.ChunkSlots)
 		}
 	}
-	return i == chunkSlots && len(d.Rest) == 0 && !d.Bad
+	return i == rows.ChunkSlots && len(d.Rest) == 0 && !d.Bad
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -19,12 +20,12 @@ func fileOf(block []byte) *blockBuffer {
 func TestAColumnOfAnyWidthAndDensitySurvivesItsFile(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	chunks := [7]column{}
-	for i := range chunkSlots {
+	for i := range rows.ChunkSlots {
 		chunks[0][i] = item.MaxValue >> (i / 64) // it ends in zeros
 		chunks[1][i] = item.MaxValue - uint64(i)
 		for j, oneIn := range []int{1, 2, 5, 40} {
 			if rng.IntN(oneIn) == 0 {
-				chunks[2+j][i] = rng.Uint64() & item.MaxValue >> (i / packSlots % (valueBits + 1))
+				chunks[2+j][i] = rng.Uint64() & item.MaxValue >> (i / packSlots % (rows.ValueBits + 1))
 			}
 		}
 	}
@@ -35,13 +36,13 @@ func TestAColumnOfAnyWidthAndDensitySurvivesItsFile(t *testing.T) {
 		if err := got.add(file, 0); err != nil || *got != *want {
 			t.Errorf("the file has another column %d (%v)", i, err)
 		}
-		for slot := range uint32(chunkSlots) {
+		for slot := range uint32(rows.ChunkSlots) {
 			if got := packed.at(slot); got != want[slot] {
 				t.Fatalf("slot %d of chunk %d is %d, want %d", slot, i, got, want[slot])
 			}
 		}
 	}
-	if size := len(chunks[5].append(nil)); size > chunkRuns+chunkSlots/40*9 {
+	if size := len(chunks[5].append(nil)); size > chunkRuns+rows.ChunkSlots/40*9 {
 		t.Errorf("a value in one slot of 40 takes %d bytes", size)
 	}
 }
@@ -50,7 +51,7 @@ func TestAMalformedColumnIsDamage(t *testing.T) {
 	for what, block := range map[string][]byte{
 		"a run that is cut short":  {2, 1, 1, 1},
 		"a mask that is cut short": {sparseRun + 2, 1},
-		"a run that is too wide":   append([]byte{valueBits + 1}, make([]byte, packedBytes(packSlots, valueBits+1))...),
+		"a run that is too wide":   append([]byte{rows.ValueBits + 1}, make([]byte, packedBytes(packSlots, rows.ValueBits+1))...),
 		"a run too many":           slices.Repeat([]byte{0}, chunkRuns+1),
 	} {
 		if new(column).add(fileOf(block), 0) == nil {

@@ -288,7 +288,7 @@ func (s *Store) write(g *group) error {
 		c.process.Applied(o)
 	}
 
-	if !s.rows.hasRoom(newKeys) {
+	if !s.rows.HasRoom(newKeys) {
 		s.growIndex(newKeys)
 	}
 	s.mu.Lock()
@@ -318,7 +318,7 @@ func (s *Store) write(g *group) error {
 	}
 	c.warned = near
 	s.askForUpkeep(g.updates)
-	if s.rows.keys > s.aim() {
+	if s.rows.Keys > s.aim() {
 		wake(s.mover.moveDue)
 	}
 	return nil
@@ -327,7 +327,7 @@ func (s *Store) write(g *group) error {
 // growIndex makes room for more keys. Readers go on with the old index meanwhile.
 func (s *Store) growIndex(more int) {
 	s.mu.RLock() // a checkpoint may be changing the slots' homes
-	index := s.rows.largerIndex(more, func() {
+	index := s.rows.LargerIndex(more, func() {
 		s.mu.RUnlock()
 		s.pace.step()
 		s.mu.RLock()
@@ -335,8 +335,8 @@ func (s *Store) growIndex(more int) {
 	s.mu.RUnlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	free(&s.rows.index)
-	s.rows.index = index
+	free(&s.rows.Index)
+	s.rows.Index = index
 }
 
 // logFailed keeps what a failed write had planned to log of a loss, if planned is not nil.
@@ -445,7 +445,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	}
 	entry := g.encode(h, b)
 	g.noteNaming(b)
-	g.cutBeforeBatch(max(slots, g.rows.slots()), h.placement)
+	g.cutBeforeBatch(max(slots, g.rows.Slots()), h.placement)
 	g.manifest.addBatch(h)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.offers = append(g.offers, offer)
@@ -456,7 +456,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 }
 
 func (g *group) find(id item.ID) (uint32, bool) {
-	if slot, ok := g.rows.find(id); ok {
+	if slot, ok := g.rows.Find(id); ok {
 		return slot, true
 	}
 	return g.bound.find(id)
@@ -483,16 +483,16 @@ func (g *group) encode(h batchHeader, b *Batch) []byte {
 		if b.Len() > pacedUpdates {
 			g.paceBatch()
 		}
-		g.committer.prefetched += g.rows.prefetch(run)
+		g.committer.prefetched += g.rows.Prefetch(run)
 		for i := range run {
 			u := &run[i]
 			key, id, slot, known := g.countedAs(b, u)
 			if known {
-				entry = appendUpdate(entry, slot, id, nil, u.increments[:b.counters])
+				entry = appendUpdate(entry, slot, id, nil, u.Increments[:b.counters])
 				continue
 			}
-			slot, offset := g.rows.nextFree(g.nextSlot), len(entry)
-			entry = appendUpdate(entry, slot, id, key, u.increments[:b.counters])
+			slot, offset := g.rows.NextFree(g.nextSlot), len(entry)
+			entry = appendUpdate(entry, slot, id, key, u.Increments[:b.counters])
 			g.bound.entries[last], g.nextSlot = entry, slot+1
 			g.bound.add(id, offset)
 		}

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 )
 
@@ -66,7 +67,7 @@ func (r *copyReader) readAhead() {
 
 // openCopy opens a file that has the slots and counters of b, and the baselines of l that it builds on.
 func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, err error) {
-	r := &copyReader{chunks: blocksFor(int(b.Slots), chunkSlots)}
+	r := &copyReader{chunks: blocksFor(int(b.Slots), rows.ChunkSlots)}
 	defer func() {
 		if err != nil {
 			r.close()
@@ -77,7 +78,7 @@ func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, e
 		if err != nil {
 			return nil, err
 		}
-		r.files = append(r.files, &copyFile{blockBuffer: newBlockBuffer(file), chunks: blocksFor(int(b.Slots), chunkSlots), counters: b.Counters})
+		r.files = append(r.files, &copyFile{blockBuffer: newBlockBuffer(file), chunks: blocksFor(int(b.Slots), rows.ChunkSlots), counters: b.Counters})
 		base, last := b.Base, file.blocks()-1
 		if file.format >= basedFormat {
 			text, err := file.read(last, new([]byte))
@@ -120,7 +121,7 @@ func (p *Snapshot) openBaseline(seq uint64) (r *copyReader, err error) {
 	defer s.filesMu.RUnlock()
 	err = p.write(func() {
 		if pin := s.unsaved[seq]; pin != nil {
-			r = &copyReader{chunks: blocksFor(int(b.Slots), chunkSlots), pin: pin.duplicateLocked()}
+			r = &copyReader{chunks: blocksFor(int(b.Slots), rows.ChunkSlots), pin: pin.duplicateLocked()}
 		}
 	})
 	if r != nil || err != nil {
@@ -158,9 +159,9 @@ func (r *copyReader) column(chunk, counter int, values *column) error {
 }
 
 // risenSince returns those of a chunk's slots whose counter may be higher in the copy than at an earlier baseline.
-func (r *copyReader) risenSince(seq uint64, chunk, counter int) (risen slotSet, _ error) {
+func (r *copyReader) risenSince(seq uint64, chunk, counter int) (risen rows.SlotSet, _ error) {
 	if len(r.files) == 0 || r.files[0].base > seq || r.files[0].format < basedFormat {
-		return allSlots, nil
+		return rows.AllSlots, nil
 	}
 	f := r.files[0]
 	block, found := f.block(chunk, counter)
@@ -190,7 +191,7 @@ func dropShared(a, b *copyReader) {
 
 // pick fills values with a counter of some slots, which are all in one chunk.
 func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
-	chunk, values := int(slots[0]/chunkSlots), values[:len(slots)]
+	chunk, values := int(slots[0]/rows.ChunkSlots), values[:len(slots)]
 	clear(values)
 	switch {
 	case chunk >= r.chunks || r.pin == nil && len(r.files) == 0:
@@ -198,13 +199,13 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 	case r.pin != nil:
 		return r.pin.read(func() { r.pin.load(slots, counter, values) })
 	// Picking one value costs about as much as unpacking four. The last file is the oldest.
-	case len(slots) > chunkSlots/4 || r.files[len(r.files)-1].format < packedFormat:
+	case len(slots) > rows.ChunkSlots/4 || r.files[len(r.files)-1].format < packedFormat:
 		if r.scratch == nil {
 			r.scratch = new(column)
 		}
 		err := r.column(chunk, counter, r.scratch)
 		for i, slot := range slots {
-			values[i] = r.scratch[slot%chunkSlots]
+			values[i] = r.scratch[slot%rows.ChunkSlots]
 		}
 		return err
 	}
@@ -217,7 +218,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 			return err
 		}
 		for i, slot := range slots {
-			values[i] += f.packed.at(slot % chunkSlots)
+			values[i] += f.packed.at(slot % rows.ChunkSlots)
 		}
 	}
 	return nil
@@ -259,7 +260,7 @@ func (p *Snapshot) saveValues(name string, more func(*blockWriter)) error {
 // unchanged returns a block of the last values file if that is still right, and if it and its base can be read.
 func (p *Snapshot) unchanged(last *copyFile, base *copyReader, chunk, counter int) (_ []byte, ok bool) {
 	block, found := last.block(chunk, counter)
-	if !found || p.read(func() { ok = p.store.rows.changedIn[chunk] <= *p.store.savedAt }) != nil || !ok {
+	if !found || p.read(func() { ok = p.store.rows.ChangedIn[chunk] <= *p.store.savedAt }) != nil || !ok {
 		return nil, false
 	}
 	for _, f := range base.files {
@@ -310,7 +311,7 @@ func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64, last 
 	var block []byte
 	r.readAhead()
 	for counter := range counters {
-		for chunk := range blocksFor(int(p.slots), chunkSlots) {
+		for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
 			p.store.pace.background()
 			if last != nil && last.base == base {
 				if same, ok := p.unchanged(last, r, chunk, counter); ok {

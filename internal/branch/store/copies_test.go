@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -13,9 +14,9 @@ func TestACheckpointKeepsAChunkThatHasNotChanged(t *testing.T) {
 	for _, pause := range []int64{0, hour} { // after which it has another base
 		c := newClock()
 		s := mustOpen(t, testOptions(vfs.NewMem(), c))
-		lines := crowdOut(t, s, "/", chunkSlots+10, 3)
+		lines := crowdOut(t, s, "/", rows.ChunkSlots+10, 3)
 		c.Add(pause)
-		mustSend(t, s, "", 0, lines[chunkSlots])
+		mustSend(t, s, "", 0, lines[rows.ChunkSlots])
 		s.askForCheckpoint()
 		settle(s)
 		table := must(reopen(t, s).Pin().Select(item.Selection{}))

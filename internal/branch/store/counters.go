@@ -200,8 +200,8 @@ func (s *Store) checkRenamed() error {
 		}
 		used := c == 0 || s.manifest.counted(c, name).Named != item.Span{}
 		// A batch that has a counter for part of its traffic adds to it without naming it.
-		for slot := uint32(0); slot < s.rows.slots() && !used; slot++ {
-			used = s.rows.value(slot, c) > 0
+		for slot := uint32(0); slot < s.rows.Slots() && !used; slot++ {
+			used = s.rows.Value(slot, c) > 0
 		}
 		if used {
 			return s.otherCounters()

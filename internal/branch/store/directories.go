@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -38,12 +39,12 @@ func (t *Table) keysByDirectory(dirs item.Directories, each func(dir int, id ite
 	for _, dir := range dirs {
 		all = coding.AppendBytes(all, []byte(dir))
 	}
-	w := &directoryWalk{Snapshot: p, dirs: dirs, dirsID: s.opts.Secret.ID(all), places: allocate[uint16](s.opts.limits.placedChunks * chunkSlots)}
+	w := &directoryWalk{Snapshot: p, dirs: dirs, dirsID: s.opts.Secret.ID(all), places: allocate[uint16](s.opts.limits.placedChunks * rows.ChunkSlots)}
 	defer free(&w.places)
 	var ids []item.ID
-	for chunk := range blocksFor(int(p.slots), chunkSlots) {
+	for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
 		if chunk%s.opts.limits.placedChunks == 0 {
-			if err := w.place(uint32(chunk * chunkSlots)); err != nil {
+			if err := w.place(uint32(chunk * rows.ChunkSlots)); err != nil {
 				return err
 			}
 		}
@@ -53,7 +54,7 @@ func (t *Table) keysByDirectory(dirs item.Directories, each func(dir int, id ite
 		err := p.read(func() {
 			ids = ids[:0]
 			for _, slot := range r.slots {
-				ids = append(ids, s.rows.id(slot))
+				ids = append(ids, s.rows.ID(slot))
 			}
 		})
 		if err != nil {
@@ -95,7 +96,7 @@ func (w *directoryWalk) place(first uint32) error {
 }
 
 func (w *directoryWalk) wants(slot uint32, home uint8) bool {
-	return slot-w.first < uint32(len(w.places)) && w.store.rows.isAt(slot, home)
+	return slot-w.first < uint32(len(w.places)) && w.store.rows.IsAt(slot, home)
 }
 
 func (w *directoryWalk) readMemory(fresh *freshKeys, first, end int) {

@@ -330,10 +330,10 @@ func (s *Store) distinctKeys() int {
 	const steps = 256
 	var slots []uint32
 	for i := uint64(0); i < steps && len(cold.editionInfo.Runs) > 0; i++ {
-		slots = s.rows.within(slots[:0], []uint64{i * (1 << 64 / steps)}, 1<<64/steps-1)
+		slots = s.rows.Within(slots[:0], []uint64{i * (1 << 64 / steps)}, 1<<64/steps-1)
 		ids := make([]item.ID, len(slots))
 		for i, slot := range slots {
-			ids[i] = s.rows.id(slot)
+			ids[i] = s.rows.ID(slot)
 		}
 		slices.SortFunc(ids, item.ID.Compare)
 		totals, _ := cold.Totals(ids, s.manifest.Horizon) // damage is reported with the file

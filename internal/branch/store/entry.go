@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -85,25 +86,18 @@ func withoutLastZeros(values []uint64) []uint64 {
 	return values
 }
 
-// A loggedUpdate has an id and a key only if it binds its slot.
-type loggedUpdate struct {
-	update
-	slot  uint32
-	binds bool
-}
-
-func (u *loggedUpdate) read(d *coding.Decoder, counters int, trimmed bool) {
+func readUpdate(u *rows.SlotUpdate, d *coding.Decoder, counters int, trimmed bool) {
 	word := d.Uvarint()
 	slot := word >> 1
 	if trimmed {
 		slot, counters = word>>updateFlags, min(2+int(word&0b110), counters)
 	}
-	*u = loggedUpdate{slot: uint32(min(slot, maxSlots)), binds: word&1 == 1}
-	if u.binds {
-		u.id, u.key = d.ID(), d.Bytes()
+	*u = rows.SlotUpdate{Slot: uint32(min(slot, rows.MaxSlots)), Binds: word&1 == 1}
+	if u.Binds {
+		u.ID, u.Key = d.ID(), d.Bytes()
 	}
 	for c := range counters {
-		u.increments[c] = d.Uvarint()
+		u.Increments[c] = d.Uvarint()
 	}
 }
 
@@ -170,19 +164,19 @@ func (s *Store) apply(entry []byte) error {
 
 func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
 	generation := s.undo.beginChanges()
-	s.recapper.meter.Fit(s.rows.keys)
+	s.recapper.meter.Fit(s.rows.Keys)
 	s.limitChanges()
-	var run [prefetchUpdates]loggedUpdate
+	var run [rows.PrefetchUpdates]rows.SlotUpdate
 	for held := d.Rest; len(d.Rest) > 0; consume(&held, len(d.Rest)) {
 		n := 0
 		for ; n < len(run) && len(d.Rest) > 0; n++ {
-			run[n].read(d, s.loggedCounters, trimmed)
+			readUpdate(&run[n], d, s.loggedCounters, trimmed)
 		}
 		if d.Bad {
 			break
 		}
 		// The syncs since the entry was planned have left few of its rows in the cache.
-		s.committer.prefetched += s.rows.prefetchRows(run[:n])
+		s.committer.prefetched += s.rows.PrefetchRows(run[:n])
 		for i := range n {
 			if err := s.applyUpdate(&run[i], generation); err != nil {
 				return err
@@ -195,39 +189,39 @@ func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
 	return nil
 }
 
-func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
-	r, slot := s.rows, u.slot
-	if u.binds {
-		if slot != r.nextFree(0) || int(slot) >= cap(r.home) {
+func (s *Store) applyUpdate(u *rows.SlotUpdate, generation uint64) error {
+	r, slot := s.rows, u.Slot
+	if u.Binds {
+		if slot != r.NextFree(0) || int(slot) >= cap(r.Home) {
 			return fmt.Errorf("slot %d is not the next free one", slot)
 		}
-		s.bind(slot, u.id, u.key)
-	} else if slot >= r.slots() || r.home[slot] == 0 {
+		s.bind(slot, u.ID, u.Key)
+	} else if slot >= r.Slots() || r.Home[slot] == 0 {
 		return fmt.Errorf("slot %d has no key", slot)
 	}
-	row, code := r.row(slot), s.tallies.prefixes.codeAt(slot)
+	row, code := r.Row(slot), s.tallies.prefixes.codeAt(slot)
 	s.undo.save(slot, row[2:])
-	r.changedIn[slot/chunkSlots] = generation
-	r.touched.add(slot)
-	for c, increment := range u.increments[:r.counters] {
+	r.ChangedIn[slot/rows.ChunkSlots] = generation
+	r.Touched.Add(slot)
+	for c, increment := range u.Increments[:r.Counters] {
 		if increment == 0 {
 			continue
 		}
-		if c >= r.dense {
+		if c >= r.Dense {
 			var values [item.MaxCounters]uint64
-			for i, column := range r.sparse {
+			for i, column := range r.Sparse {
 				values[i] = column.Get(slot)
 			}
-			s.undo.save(sparseRow+slot, values[:len(r.sparse)])
+			s.undo.save(sparseRow+slot, values[:len(r.Sparse)])
 		}
-		word := r.at(slot, c)
-		old := *word & valueMask
+		word := r.At(slot, c)
+		old := *word & rows.ValueMask
 		if increment > maxCounter-old {
 			return ErrOverflow
 		}
-		*word = generation<<valueBits | (old + increment)
-		r.largest = max(r.largest, old+increment)
-		r.sums.add(c, increment)
+		*word = generation<<rows.ValueBits | (old + increment)
+		r.Largest = max(r.Largest, old+increment)
+		r.Sums.Add(c, increment)
 		s.changes[c].add(slot, code, old, old+increment)
 		s.recapper.meter.Add(row[0], c, increment)
 	}
@@ -235,12 +229,12 @@ func (s *Store) applyUpdate(u *loggedUpdate, generation uint64) error {
 }
 
 func (s *Store) bind(slot uint32, id item.ID, key []byte) {
-	if !s.rows.hasRoom(1) { // only in recovery: the committer makes room before it takes the lock
-		s.rows.rebuildIndex(1)
+	if !s.rows.HasRoom(1) { // only in recovery: the committer makes room before it takes the lock
+		s.rows.RebuildIndex(1)
 	}
-	s.rows.bind(slot, id, s.fresh.home)
+	s.rows.Bind(slot, id, s.fresh.home)
 	s.fresh.add(slot, key)
-	s.recapper.meter.Fit(s.rows.keys)
+	s.recapper.meter.Fit(s.rows.Keys)
 	s.tallies.prefixes.admit(slot, key)
 	for _, sv := range s.tallies.sieves {
 		sv.admit(slot, key)
@@ -252,13 +246,13 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 
 func (s *Store) applyEvent(e *event) error {
 	for i, slot := range e.Forget {
-		if i%prefetchUpdates == 0 {
-			s.committer.prefetched += s.rows.prefetchUnbinding(e.Forget[i:min(i+prefetchUpdates, len(e.Forget))])
+		if i%rows.PrefetchUpdates == 0 {
+			s.committer.prefetched += s.rows.PrefetchUnbinding(e.Forget[i:min(i+rows.PrefetchUpdates, len(e.Forget))])
 		}
-		if slot >= s.rows.slots() || s.rows.home[slot] == 0 {
+		if slot >= s.rows.Slots() || s.rows.Home[slot] == 0 {
 			return fmt.Errorf("slot %d has no key to forget", slot)
 		}
-		s.rows.unbind(slot)
+		s.rows.Unbind(slot)
 	}
 	e.upgrade(s.manifest, s.loggedCounters)
 	if e.Retire != nil && e.Retire.Horizon > s.manifest.Horizon {
@@ -267,7 +261,7 @@ func (s *Store) applyEvent(e *event) error {
 	s.manifest.addEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {
 		s.recapper.meter.Cut(s.manifest.Seq)
-		s.rows.touched.cut(s.manifest.Seq)
+		s.rows.Touched.Cut(s.manifest.Seq)
 		// The rest of this group of entries must not change what is pinned.
 		s.unsaved[s.manifest.Seq] = s.pinLocked(s.opts.Now(), true)
 		s.manifest = s.manifest.clone()

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -81,23 +82,6 @@ func equal(b *[64]uint8, code uint8) (word uint64) {
 		word = word<<8 | zeros*0x0102040810204080>>56
 	}
 	return word
-}
-
-// appendBits appends those of the 64 slots from first whose bits are set in a word.
-func appendBits(slots []uint32, first uint32, word uint64) []uint32 {
-	n := len(slots)
-	slots = slices.Grow(slots, 64)[:n+bits.OnesCount64(word)]
-	added := slots[n:]
-	if len(added) == 64 {
-		for i := range added {
-			added[i] = first + uint32(i)
-		}
-		return slots
-	}
-	for i := range added {
-		added[i], word = first+uint32(bits.TrailingZeros64(word)), word&(word-1)
-	}
-	return slots
 }
 
 // choose looks up each of the first 64 bytes of b in a table of zeros and ones, and returns the results as the
@@ -185,7 +169,7 @@ func (f *filter) load(p *Snapshot) error {
 	}
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
-	members := allocate[uint64](maxSlots/64 + 1)
+	members := allocate[uint64](rows.MaxSlots/64 + 1)
 	defer free(&members)
 	if err := p.findInFiles(f.prefix, members); err != nil {
 		return err
@@ -204,7 +188,7 @@ func (f *filter) assignCode(p *Snapshot, members []uint64) error {
 		}
 		for i := first / 64; 64*i < end; i++ {
 			for word := members[i]; word != 0; word &= word - 1 {
-				if slot := 64*i + bits.TrailingZeros64(word); inMemory[s.rows.home[slot]]|f.covers[f.codes[slot]] == 0 {
+				if slot := 64*i + bits.TrailingZeros64(word); inMemory[s.rows.Home[slot]]|f.covers[f.codes[slot]] == 0 {
 					f.codes[slot] = f.code
 				}
 			}
@@ -230,10 +214,10 @@ func (f *filter) assignCode(p *Snapshot, members []uint64) error {
 
 // eachChunkLocked calls f under a lock for each chunk of the slots, also of those that are added meanwhile.
 func (s *Store) eachChunkLocked(lock func(func()) error, f func(first, end int)) (err error) {
-	for first, end := 0, 0; err == nil && end == first; first += chunkSlots {
+	for first, end := 0, 0; err == nil && end == first; first += rows.ChunkSlots {
 		s.pace.read()
 		err = lock(func() {
-			end = min(first+chunkSlots, int(s.rows.slots()))
+			end = min(first+rows.ChunkSlots, int(s.rows.Slots()))
 			f(first, end)
 		})
 	}
@@ -257,7 +241,7 @@ func (f *filter) takeCode(p *Snapshot) error {
 	}
 	return s.whileOpen(func() {
 		if f.codes == nil {
-			f.codes = allocate[uint8](maxSlots)[:s.rows.slots()]
+			f.codes = allocate[uint8](rows.MaxSlots)[:s.rows.Slots()]
 		}
 		f.code, f.waiting, f.coded = uint8(code), without(f.waiting, f), append(f.coded, f)
 		slices.SortFunc(f.coded, func(a, b *filter) int { return len(b.prefix) - len(a.prefix) })
@@ -325,7 +309,7 @@ func (p *Snapshot) findInFiles(prefix string, members []uint64) error {
 		for _, ranks := range ranges {
 			err := file.slotsOfRanks(ranks[0], ranks[1], func(slots []uint32) error {
 				s.pace.read()
-				return p.read(func() { markAtHome(members, slots, s.rows.home, file.Home) })
+				return p.read(func() { markAtHome(members, slots, s.rows.Home, file.Home) })
 			})
 			if err != nil {
 				return err
@@ -338,7 +322,7 @@ func (p *Snapshot) findInFiles(prefix string, members []uint64) error {
 	// A slot that is forgotten meanwhile may end up either way. It is 0 until admit hears of its next key.
 	return s.eachChunkLocked(p.read, func(first, end int) {
 		for i := first / 64; 64*i < end; i++ {
-			members[i] ^= choose(s.rows.home[64*i:], &mostly)
+			members[i] ^= choose(s.rows.Home[64*i:], &mostly)
 		}
 	})
 }

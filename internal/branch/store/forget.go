@@ -3,6 +3,8 @@ package store
 import (
 	"cmp"
 	"sync/atomic"
+
+	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
 // A slot is reused only if its counters are at most maxInherited. They are not reset, so the next key's
@@ -10,7 +12,7 @@ import (
 const maxInherited = 1 << 40
 
 // forgetSlots is how many slots one event frees.
-const forgetSlots = 8 * chunkSlots
+const forgetSlots = 8 * rows.ChunkSlots
 
 // forgetting says how far forget has got.
 type forgetting struct {
@@ -71,7 +73,7 @@ func (s *Store) forget() (err error) {
 		}
 		err := p.read(func() {
 			for i, sum := range sums {
-				if slot := uint32(chunk*chunkSlots + i); s.forgettable(slot, sum) {
+				if slot := uint32(chunk*rows.ChunkSlots + i); s.forgettable(slot, sum) {
 					found = append(found, idle{slot, sum})
 				}
 			}
@@ -141,11 +143,11 @@ func (s *Store) forgetIfStillIdle(found []idle) error {
 // still have this sum.
 func (s *Store) forgettable(slot uint32, sum uint64) bool {
 	r := s.rows
-	if slot >= r.slots() || r.home[slot] == 0 || r.home[slot] == s.fresh.home || sum > maxInherited {
+	if slot >= r.Slots() || r.Home[slot] == 0 || r.Home[slot] == s.fresh.home || sum > maxInherited {
 		return false
 	}
-	for counter := range r.counters {
-		sum -= r.value(slot, counter)
+	for counter := range r.Counters {
+		sum -= r.Value(slot, counter)
 	}
 	return sum == 0
 }

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+
+	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
 // A mark1 is a baseline in format 1.
@@ -130,14 +132,14 @@ func (s *Store) possibleReadings(previous, b baseline) (whole, increase bool, _ 
 	whole, increase = true, true
 	before, values := new(column), new(column)
 	for chunk := range files[0].chunks {
-		first := uint32(chunk * chunkSlots)
+		first := uint32(chunk * rows.ChunkSlots)
 		for counter := range b.Counters {
 			if err := errors.Join(files[0].column(chunk, counter, before), files[1].column(chunk, counter, values)); err != nil {
 				return false, false, err
 			}
-			for i := uint32(0); i < chunkSlots && first+i < min(previous.Slots, s.saved.Slots); i++ {
+			for i := uint32(0); i < rows.ChunkSlots && first+i < min(previous.Slots, s.saved.Slots); i++ {
 				whole = whole && values[i] >= before[i]
-				increase = increase && before[i]+values[i] <= s.rows.value(first+i, counter)
+				increase = increase && before[i]+values[i] <= s.rows.Value(first+i, counter)
 			}
 		}
 	}

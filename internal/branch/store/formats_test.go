@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -54,7 +55,7 @@ func TestAFolderOfFormat3WithTwoChunksOpens(t *testing.T) {
 	rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
 	for n := range 3 {
 		var lines []line
-		for i := n * 2000; i < chunkSlots+10; i++ {
+		for i := n * 2000; i < rows.ChunkSlots+10; i++ {
 			lines = append(lines, line{fmt.Sprint(i), [2]uint64{uint64(1 + i%3), uint64(1 + i%5 + n)}})
 		}
 		c.Store(at(int64(n)) + 10)
@@ -125,7 +126,7 @@ func TestKeysThatFormat5SaysEarlierBatchesLackedAreInNoExactWindow(t *testing.T)
 		var e event
 		wantError(t, json.Unmarshal([]byte(`{"naming":{"left_out":3,"lacks_keys":true,"lacked_keys":true}}`), &e), nil)
 		g.addEvent(e)
-		g.cutBeforeBatch(g.rows.slots(), nil)
+		g.cutBeforeBatch(g.rows.Slots(), nil)
 		g.entries = append(g.entries, batchHeader{seq: 2, at: g.now, producer: "p", number: 2}.append(nil))
 	}), nil)
 	m.restart()

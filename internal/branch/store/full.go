@@ -13,6 +13,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -59,7 +60,7 @@ func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 }
 
 // keys returns how many keys memory and the tail have. The caller may read the rows.
-func (s *Store) keys() int { return s.rows.keys + s.editions.now.Load().Keys(s.manifest.Horizon) }
+func (s *Store) keys() int { return s.rows.Keys + s.editions.now.Load().Keys(s.manifest.Horizon) }
 
 // storedBytes is the size of the files that grow with the keys.
 func (s *Store) storedBytes() int64 { return s.keyFileBytes.Load() + s.editions.now.Load().Bytes() }
@@ -67,7 +68,7 @@ func (s *Store) storedBytes() int64 { return s.keyFileBytes.Load() + s.editions.
 // used is what counts against the limit. A key that has moved counts once, though it still has its slot.
 // The caller may read the rows.
 func (s *Store) used() int {
-	return max(s.keys()-min(s.leaving(), s.rows.keys), int(s.storedBytes()/keyBytes))
+	return max(s.keys()-min(s.leaving(), s.rows.Keys), int(s.storedBytes()/keyBytes))
 }
 
 // room returns how many bytes the disk has free, or a great many if it does not say.
@@ -126,7 +127,7 @@ func (g *group) checkRoom(b *Batch) (err error) {
 // keep memory full for as long as a move takes. A small reserve lets the shop's ordinary batches through meanwhile.
 func (g *group) fitsReserve(b *Batch, refusal error) bool {
 	left := 0
-	if errors.Is(refusal, ErrOverloaded) && g.rows.keys+g.bound.keys < mostBound {
+	if errors.Is(refusal, ErrOverloaded) && g.rows.Keys+g.bound.keys < mostBound {
 		left = g.opts.limits.spareKeys/32 - g.mover.reserveUsed
 	}
 	needed := len(g.unbound(b, left+1))
@@ -142,8 +143,8 @@ func (g *group) unbound(b *Batch, most int) (ids []item.ID) {
 	for run := range b.runs {
 		g.pace.step()
 		for i := range run {
-			if _, known := g.find(run[i].id); !known {
-				ids = append(ids, run[i].id)
+			if _, known := g.find(run[i].ID); !known {
+				ids = append(ids, run[i].ID)
 				if len(ids) == most {
 					return ids
 				}
@@ -190,10 +191,10 @@ func (g *group) movedTotals(ids []item.ID) ([][item.MaxCounters]uint64, error) {
 var otherKey = []byte(item.OtherKey)
 
 // countedAs returns the key to which one of a batch's updates is added, and its slot if it has one.
-func (g *group) countedAs(b *Batch, u *update) (key []byte, id item.ID, slot uint32, known bool) {
-	slot, known = g.find(u.id)
-	if known || !b.overflows || b.returning[u.id] {
-		return u.key, u.id, slot, known
+func (g *group) countedAs(b *Batch, u *rows.Update) (key []byte, id item.ID, slot uint32, known bool) {
+	slot, known = g.find(u.ID)
+	if known || !b.overflows || b.returning[u.ID] {
+		return u.Key, u.ID, slot, known
 	}
 	slot, known = g.find(g.otherID)
 	return otherKey, g.otherID, slot, known

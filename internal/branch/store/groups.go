@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -42,7 +43,7 @@ func (t *Table) groupsAbove(threshold uint64) (groups []valued) {
 		return nil
 	}
 	first := 1
-	for sums := range slices.Chunk(t.summarize().groups, chunkSlots) {
+	for sums := range slices.Chunk(t.summarize().groups, rows.ChunkSlots) {
 		t.Pace(len(sums) / sumsPerRow)
 		t.ok(t.snapshot.read(func() {
 			for i, sum := range sums {
@@ -121,7 +122,7 @@ func (t *Table) groupKey(number uint32) (string, bool) {
 	if t.summarize().groups.of(number) == 0 {
 		return "", false
 	}
-	key, err := t.snapshot.key(func(r *rows) (uint32, bool) { return t.tally.tree.memberOf(r, number) })
+	key, err := t.snapshot.key(func(r *rows.Rows) (uint32, bool) { return t.tally.tree.memberOf(r, number) })
 	if !t.ok(err) || key == "" {
 		return "", false
 	}

@@ -1,10 +1,10 @@
 package store
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -131,7 +131,7 @@ func (h *head) merge(p *Snapshot) error {
 	r, old, merged := p.store.rows, h.slots, make([]uint32, 0, len(h.slots)+len(risen))
 	err = p.inChunks(risen, func(chunk []uint32) {
 		for _, slot := range chunk {
-			i := r.search(old, r.id(slot))
+			i := r.Search(old, r.ID(slot))
 			merged, old = append(append(merged, old[:i]...), slot), old[i:]
 		}
 	})
@@ -141,31 +141,9 @@ func (h *head) merge(p *Snapshot) error {
 	return err
 }
 
-// search returns how many of some slots, in id order, have ids before one. Ids
-// are uniform, so interpolating takes a third as many cache misses as halving.
-func (r *rows) search(slots []uint32, id item.ID) int {
-	lo, hi := 0, len(slots)
-	first, last := 0.0, float64(math.MaxUint64)
-	if hi > 0 {
-		first = float64(min(r.id(slots[0]).Hi, id.Hi))
-	}
-	for lo < hi {
-		i := min(lo+int((float64(id.Hi)-first)/(last-first+1)*float64(hi-lo)), hi-1)
-		if other := r.id(slots[i]); other.Compare(id) < 0 {
-			lo, first = i+1, float64(other.Hi)
-		} else {
-			hi, last = i, float64(other.Hi)
-		}
-	}
-	return lo
-}
-
-// readSlots is how many scattered rows are read under one hold of the lock.
-const readSlots = 256
-
 // inChunks passes on some slots a few at a time, with the rows locked for reading.
 func (p *Snapshot) inChunks(slots []uint32, f func([]uint32)) error {
-	for chunk := range slices.Chunk(slots, readSlots) {
+	for chunk := range slices.Chunk(slots, rows.ReadSlots) {
 		if len(slots) > longRead {
 			p.paceLong()
 		}
@@ -183,7 +161,7 @@ func (p *Snapshot) inIDOrder(slots []uint32) ([]uint32, error) {
 	keys := make([]uint64, 0, len(slots)) // each slot, under the first bits of its id
 	err := p.inChunks(slots, func(chunk []uint32) {
 		for _, slot := range chunk {
-			keys = append(keys, r.id(slot).Hi&^slotMask|uint64(slot))
+			keys = append(keys, r.ID(slot).Hi&^rows.SlotMask|uint64(slot))
 		}
 	})
 	if err != nil {
@@ -198,12 +176,12 @@ func (p *Snapshot) inIDOrder(slots []uint32) ([]uint32, error) {
 		starts[i] += starts[i-1]
 	}
 	pace := func() {
-		if len(keys) > chunkSlots {
+		if len(keys) > rows.ChunkSlots {
 			p.paceLong()
 		}
 	}
 	sorted := make([]uint64, len(keys))
-	for chunk := range slices.Chunk(keys, chunkSlots) {
+	for chunk := range slices.Chunk(keys, rows.ChunkSlots) {
 		pace()
 		for _, k := range chunk {
 			sorted[starts[k>>shift]] = k
@@ -211,15 +189,15 @@ func (p *Snapshot) inIDOrder(slots []uint32) ([]uint32, error) {
 		}
 	}
 	before := func(a, b uint64) bool {
-		if (a^b)>>slotBits != 0 {
+		if (a^b)>>rows.SlotBits != 0 {
 			return a < b
 		}
-		return r.id(uint32(a&slotMask)).Compare(r.id(uint32(b&slotMask))) < 0
+		return r.ID(uint32(a&rows.SlotMask)).Compare(r.ID(uint32(b&rows.SlotMask))) < 0
 	}
-	for first := 0; first < len(sorted); first += chunkSlots {
+	for first := 0; first < len(sorted); first += rows.ChunkSlots {
 		pace()
 		err := p.read(func() {
-			for i := first; i < min(first+chunkSlots, len(sorted)); i++ {
+			for i := first; i < min(first+rows.ChunkSlots, len(sorted)); i++ {
 				for j := i; j > 0 && before(sorted[j], sorted[j-1]); j-- {
 					sorted[j], sorted[j-1] = sorted[j-1], sorted[j]
 				}
@@ -231,7 +209,7 @@ func (p *Snapshot) inIDOrder(slots []uint32) ([]uint32, error) {
 	}
 	slots = make([]uint32, len(keys))
 	for i, k := range sorted {
-		slots[i] = uint32(k & slotMask)
+		slots[i] = uint32(k & rows.SlotMask)
 	}
 	return slots, nil
 }

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -135,7 +136,7 @@ func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
 		err = cmp.Or(err, p.read(func() {
 			for _, b := range pending {
 				block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(b[0]-last)), uint64(b[1]))
-				block, last = s.rows.id(b[0]).Append(block), b[0]
+				block, last = s.rows.ID(b[0]).Append(block), b[0]
 			}
 		}))
 		block, pending = w.add(block), pending[:0]
@@ -150,7 +151,7 @@ func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
 			if slot-first < uint32(len(ranks)) {
 				ranks[slot-first] = uint32(rank) + 1
 			}
-			if rank%(8*chunkSlots) == 0 {
+			if rank%(8*rows.ChunkSlots) == 0 {
 				s.pace.background()
 			}
 		}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
 // freshKeys holds keys that are in the log but not yet in a key file. Its arrays are outside the heap.
@@ -17,9 +19,9 @@ type freshKeys struct {
 }
 
 func (f *freshKeys) add(slot uint32, key []byte) {
-	extend(&f.text, key...)
-	extend(&f.ends, uint32(len(f.text)))
-	extend(&f.slots, slot)
+	offheap.Extend(&f.text, key...)
+	offheap.Extend(&f.ends, uint32(len(f.text)))
+	offheap.Extend(&f.slots, slot)
 }
 
 func (f *freshKeys) len() int { return len(f.ends) }
@@ -123,11 +125,11 @@ func (s *Store) eachKeyInMemory(lock func(func()) error, step func(fresh *freshK
 	var inMemory []*freshKeys
 	err := lock(func() { inMemory = s.keysInMemory() })
 	for _, fresh := range inMemory {
-		for first, more := 0, true; more && err == nil; first += readSlots {
+		for first, more := 0, true; more && err == nil; first += rows.ReadSlots {
 			err = lock(func() {
 				more = first < fresh.len()
 				if more {
-					step(fresh, first, min(first+readSlots, fresh.len()))
+					step(fresh, first, min(first+rows.ReadSlots, fresh.len()))
 				}
 			})
 			between()
@@ -166,7 +168,7 @@ func (s *Store) stepThrough(file *keyFile, step func() (more bool, err error), b
 }
 
 // key returns the key of the slot that choose finds in the rows, or "" if it finds none.
-func (p *Snapshot) key(choose func(*rows) (slot uint32, found bool)) (key string, err error) {
+func (p *Snapshot) key(choose func(*rows.Rows) (slot uint32, found bool)) (key string, err error) {
 	s := p.store
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
@@ -179,7 +181,7 @@ func (p *Snapshot) key(choose func(*rows) (slot uint32, found bool)) (key string
 		if !found {
 			return
 		}
-		home, id = s.rows.home[slot], s.rows.id(slot)
+		home, id = s.rows.Home[slot], s.rows.ID(slot)
 		for _, f := range s.keysInMemory() {
 			if f.home == home {
 				key = string(f.keyOf(slot))

@@ -18,7 +18,7 @@ func (s *Store) judgeEarlyBatches() {
 	}
 	l.EarlyJudged = true
 	for producer, has := range l.Producers {
-		if _, isShipper := client.ShipperOf(producer); isShipper && has.after() > 0 && s.rows.largest > item.MaxValue/2 {
+		if _, isShipper := client.ShipperOf(producer); isShipper && has.after() > 0 && s.rows.Largest > item.MaxValue/2 {
 			l.lackKeysUpTo(last, 1<<len(s.savedCounters)-1)
 		}
 	}

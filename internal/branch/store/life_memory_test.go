@@ -63,7 +63,7 @@ func (l *life) closeAndWeigh() {
 	}
 	settle(s)
 	s.mu.RLock()
-	size := int(s.rows.slots())*(1+8*(2+s.rows.counters)) + 4*len(s.rows.index) + s.fresh.bytes()
+	size := int(s.rows.Slots())*(1+8*(2+s.rows.Counters)) + 4*len(s.rows.Index) + s.fresh.bytes()
 	s.mu.RUnlock()
 	s.Close()
 	if all := size + reachable(reflect.ValueOf(s), map[uintptr]bool{}); l.usual && all > 2*fixedBytes+bytesPerKey*l.mostKeys {

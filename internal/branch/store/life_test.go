@@ -342,7 +342,7 @@ func (l *life) lacking(keys ...string) []string {
 	l.s.mu.RLock()
 	defer l.s.mu.RUnlock()
 	return slices.DeleteFunc(keys, func(key string) bool {
-		_, found := l.s.rows.find(testSecret.ID([]byte(key)))
+		_, found := l.s.rows.Find(testSecret.ID([]byte(key)))
 		return found
 	})
 }

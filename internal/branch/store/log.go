@@ -25,6 +25,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
 // Offsets in a segment. The watermark has two copies, in separate sectors and
@@ -267,7 +269,7 @@ func (s *segment) replayFrom(body io.Reader, sure int64, apply func([]byte) erro
 	source := &watchedReader{Reader: body}
 	records := record.NewReader(source, 0)
 	var entry offHeapBuffer
-	defer free(&entry.bytes)
+	defer offheap.Release(&entry.bytes)
 	buffer := make([]byte, 32<<10)
 	for end := int64(0); ; end = records.Offset() {
 		r, err := records.Next()
@@ -311,7 +313,7 @@ func entryEnd(start, length int64) int64 {
 type offHeapBuffer struct{ bytes []byte }
 
 func (b *offHeapBuffer) Write(p []byte) (int, error) {
-	extend(&b.bytes, p...)
+	offheap.Extend(&b.bytes, p...)
 	return len(p), nil
 }
 

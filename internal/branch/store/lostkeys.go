@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -159,7 +160,7 @@ func (r *remaking) findSlots() {
 			continue
 		}
 		r.mu.RLock()
-		if slot, found := r.rows.find(r.opts.Secret.ID(key)); found && r.rows.isAt(slot, k.Home) {
+		if slot, found := r.rows.Find(r.opts.Secret.ID(key)); found && r.rows.IsAt(slot, k.Home) {
 			r.slots[rank] = slot
 		}
 		r.mu.RUnlock()
@@ -186,11 +187,11 @@ func (r *remaking) bindings(i int) (b []byte) {
 	for _, other := range r.keyFiles {
 		isFile[other.Home] = true
 	}
-	for first := last; first < end; first += chunkSlots {
+	for first := last; first < end; first += rows.ChunkSlots {
 		r.mu.RLock()
-		for slot := first; slot < min(first+chunkSlots, end); slot++ {
-			id := r.rows.id(slot)
-			if home := r.rows.home[slot]; !isFile[home] {
+		for slot := first; slot < min(first+rows.ChunkSlots, end); slot++ {
+			id := r.rows.ID(slot)
+			if home := r.rows.Home[slot]; !isFile[home] {
 				id = item.ID{Hi: randomID(), Lo: randomID()}
 			} else if home != k.Home {
 				continue

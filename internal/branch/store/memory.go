@@ -34,14 +34,6 @@ func free[T word](s *[]T) { offheap.Release(s) }
 // discard takes the pages that lie wholly within s out of memory.
 func discard[T word](s []T) { offheap.Discard(memoryOf(s)) }
 
-// useHugePages is for a large array that is read at random. It leaves out the first pages, so that a small store stays small.
-func useHugePages[T word](s []T) {
-	const small = 8 << 20
-	if whole := memoryOf(s[:cap(s)]); len(whole) > small {
-		offheap.UseHugePages(whole[small:])
-	}
-}
-
 // largeBytes is the size from which a batch, and all that is made from it, leaves the heap.
 const largeBytes = 1 << 20
 
@@ -71,15 +63,4 @@ func consume[T word](held *[]T, unread int) {
 		discard((*held)[:read])
 		*held = (*held)[read:]
 	}
-}
-
-// extend is append for an array outside the heap.
-func extend[T word](s *[]T, more ...T) {
-	if need := len(*s) + len(more); need > cap(*s) {
-		larger := allocate[T](max(4*need, 1<<24))[:len(*s)]
-		copy(larger, *s)
-		free(s)
-		*s = larger
-	}
-	*s = append(*s, more...)
 }

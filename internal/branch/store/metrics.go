@@ -1,6 +1,8 @@
 package store
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+)
 
 // metrics is one collector, so that a store registers and unregisters as a whole.
 type metrics struct {
@@ -45,7 +47,7 @@ func newMetrics(s *Store) *metrics {
 	m.scans = counter("scans_total", "Questions that had to read every selected row to find the largest.")
 	m.snapshotsShed = counter("snapshots_shed_total", "Snapshots dropped because too many rows had changed since.")
 	gauge("keys", "Keys held. One that has come back from the disk counts twice until it moves again.", s.keys)
-	gauge("memory_keys", "Keys held in memory.", func() int { return s.rows.keys })
+	gauge("memory_keys", "Keys held in memory.", func() int { return s.rows.Keys })
 	gauge("tail_bytes", "Size of the files that hold the keys which are not in memory.", func() int { return int(s.editions.now.Load().Bytes()) })
 	gauge("tail_files", "How many those files are.", func() int { return len(s.editions.now.Load().editionInfo.Runs) })
 	gauge("key_limit", "Keys at which the branch is full, and takes no new ones.", func() int { return s.opts.KeyLimit })

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
@@ -253,7 +254,7 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 			return err
 		}
 		fps := []item.Fingerprint{some.id.Fingerprint(bits)}
-		for range rng.IntN(2) * min(len(all), 2*prefetchUpdates) {
+		for range rng.IntN(2) * min(len(all), 2*rows.PrefetchUpdates) {
 			fps = append(fps, all[rng.IntN(len(all))].id.Fingerprint(bits))
 		}
 		fps = slices.Compact(slices.Sorted(slices.Values(fps)))

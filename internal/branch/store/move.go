@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
@@ -41,7 +42,7 @@ func (m *move) numberOf(slot uint32) (number int, chosen bool) {
 func (s *Store) move() error {
 	began := time.Now()
 	s.mu.RLock()
-	keys, slots := s.rows.keys, s.rows.slots()
+	keys, slots := s.rows.Keys, s.rows.Slots()
 	staying := keys - s.leaving()
 	s.mu.RUnlock()
 	want := min(max(staying-s.aim()+s.opts.MemoryKeys/4, 1), s.opts.limits.moveKeys)
@@ -174,7 +175,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 		}
 		return m.editions.config.Moving()
 	}
-	chunks := blocksFor(int(p.slots), chunkSlots)
+	chunks := blocksFor(int(p.slots), rows.ChunkSlots)
 	for chunk := range chunks {
 		err := each(chunk, func(counter int) {
 			for i, v := range values {
@@ -192,11 +193,11 @@ func (m *move) choose(p *Snapshot, want int) error {
 			worths[counter][level] = uint8(1 + 4*math.Log2(float64(p.slots+1)/float64(levels[counter].Above(level-1)+1)))
 		}
 	}
-	worthOf := scratch[uint8](chunks * chunkSlots) // 0 for a key that cannot move
+	worthOf := scratch[uint8](chunks * rows.ChunkSlots) // 0 for a key that cannot move
 	defer freeScratch(&worthOf)
 	var counts [256]int
 	for chunk := range chunks {
-		worth, busy := worthOf[chunk*chunkSlots:][:chunkSlots], [chunkSlots]uint8{}
+		worth, busy := worthOf[chunk*rows.ChunkSlots:][:rows.ChunkSlots], [rows.ChunkSlots]uint8{}
 		err := each(chunk, func(counter int) {
 			_ = lately.column(chunk, counter, before) // only a guide
 			for i, v := range values {
@@ -232,11 +233,11 @@ func (m *move) choose(p *Snapshot, want int) error {
 		m.files, movable[k.Home] = append(m.files, k.through(again)), true
 	}
 	eachSlot := func(f func(slot uint32, home uint8)) (err error) {
-		for first := uint32(0); first < p.slots && err == nil; first += chunkSlots {
+		for first := uint32(0); first < p.slots && err == nil; first += rows.ChunkSlots {
 			m.pace.step()
 			err = p.read(func() {
-				for slot := first; slot < min(first+chunkSlots, p.slots); slot++ {
-					f(slot, m.rows.home[slot])
+				for slot := first; slot < min(first+rows.ChunkSlots, p.slots); slot++ {
+					f(slot, m.rows.Home[slot])
 				}
 			})
 		}
@@ -273,7 +274,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 		if worth == limit {
 			ties--
 		}
-		if (worth < limit || ties >= 0) && m.Offer(m.rows.id(slot)) {
+		if (worth < limit || ties >= 0) && m.Offer(m.rows.ID(slot)) {
 			m.chosen[slot/64] |= 1 << (slot % 64)
 			m.homes = append(m.homes, home)
 		}
@@ -305,15 +306,15 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 		}
 		copies = append(copies, r)
 	}
-	taken := make([]uint64, blocksFor(int(p.slots), chunkSlots)*chunkSlots/64)
+	taken := make([]uint64, blocksFor(int(p.slots), rows.ChunkSlots)*rows.ChunkSlots/64)
 	last, values := new(column), new(column)
 	var places []int
 	var ids []item.ID
-	histories := make([][]tail.Piece, min(chunkSlots, p.slots))
-	for chunk := range 64 * len(m.chosen) / chunkSlots {
+	histories := make([][]tail.Piece, min(rows.ChunkSlots, p.slots))
+	for chunk := range 64 * len(m.chosen) / rows.ChunkSlots {
 		places, ids = places[:0], ids[:0]
-		for i := range chunkSlots {
-			if _, chosen := m.numberOf(uint32(chunk*chunkSlots + i)); chosen {
+		for i := range rows.ChunkSlots {
+			if _, chosen := m.numberOf(uint32(chunk*rows.ChunkSlots + i)); chosen {
 				places, histories[i] = append(places, i), histories[i][:0]
 			}
 		}
@@ -337,14 +338,14 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 		}
 		err := p.read(func() {
 			for _, i := range places {
-				ids = append(ids, m.rows.id(uint32(chunk*chunkSlots+i)))
+				ids = append(ids, m.rows.ID(uint32(chunk*rows.ChunkSlots+i)))
 			}
 		})
 		if err != nil {
 			return moved, err
 		}
 		for n, i := range places {
-			if slot := chunk*chunkSlots + i; m.Take(int(m.before[chunk*chunkSlots/64])+n, ids[n], histories[i]) {
+			if slot := chunk*rows.ChunkSlots + i; m.Take(int(m.before[chunk*rows.ChunkSlots/64])+n, ids[n], histories[i]) {
 				taken[slot/64] |= 1 << (slot % 64)
 			}
 		}
@@ -357,12 +358,12 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 		var block []byte
 		spent.readAhead()
 		for counter := range moved.Counters {
-			for chunk := range blocksFor(int(p.slots), chunkSlots) {
+			for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
 				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.err, m.editions.config.Moving()); err != nil {
 					return err
 				}
 				for i, v := range values {
-					if slot := chunk*chunkSlots + i; taken[slot/64]>>(slot%64)&1 == 1 {
+					if slot := chunk*rows.ChunkSlots + i; taken[slot/64]>>(slot%64)&1 == 1 {
 						last[i] = v
 					}
 				}

@@ -71,9 +71,9 @@ func (s *Store) aim() int {
 
 // excess returns by how many keys memory is over MemoryKeys. The caller may read the rows.
 func (s *Store) excess() int {
-	base := min(s.mover.base.Load(), int64(s.rows.keys))
+	base := min(s.mover.base.Load(), int64(s.rows.Keys))
 	s.mover.base.Store(base)
-	return s.rows.keys - max(s.opts.MemoryKeys, int(base))
+	return s.rows.Keys - max(s.opts.MemoryKeys, int(base))
 }
 
 // hurried reports whether batches have lately waited for a move. Merges are then fewer and larger.
@@ -81,7 +81,7 @@ func (s *Store) hurried() bool { return s.pace.hurried() }
 
 // memoryFull says why memory takes no more keys, or returns nil.
 func (g *group) memoryFull() error {
-	if g.excess()+g.bound.keys < g.opts.limits.spareKeys && g.rows.keys+g.bound.keys < mostBound {
+	if g.excess()+g.bound.keys < g.opts.limits.spareKeys && g.rows.Keys+g.bound.keys < mostBound {
 		return nil
 	}
 	g.mu.RLock()
@@ -92,7 +92,7 @@ func (g *group) memoryFull() error {
 		return ErrOverloaded
 	case !isLasting(err):
 		return fmt.Errorf("%w: moving keys out of memory: %w", ErrDisk, err)
-	case g.rows.keys+g.bound.keys < mostBound: // waiting would not help
+	case g.rows.Keys+g.bound.keys < mostBound: // waiting would not help
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
@@ -101,7 +101,7 @@ func (g *group) memoryFull() error {
 // makeRoomFor refuses a batch of very many new keys until enough others have moved to the disk. Memory's usual limit
 // is checked between batches, and one batch can have several times the spare room.
 func (g *group) makeRoomFor(b *Batch) error {
-	keys, most := g.rows.keys+g.bound.keys, g.opts.MemoryKeys+g.opts.limits.spareKeys
+	keys, most := g.rows.Keys+g.bound.keys, g.opts.MemoryKeys+g.opts.limits.spareKeys
 	if b.Len() <= g.opts.limits.manyKeys {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (g *group) makeRoomFor(b *Batch) error {
 	for run := range b.runs {
 		g.pace.step()
 		for i := range run {
-			if id := run[i].id; id.Lo%sampled == 0 {
+			if id := run[i].ID; id.Lo%sampled == 0 {
 				if _, known := g.find(id); !known {
 					sample[id] = true
 				}
@@ -135,7 +135,7 @@ func (g *group) makeRoomFor(b *Batch) error {
 // shedPinsFor closes the questions' snapshots if very many new keys are about to take freed slots. Each would need an entry
 // of the undo log, which cannot be spilled in the middle of a batch. The caller holds s.mu.
 func (s *Store) shedPinsFor(newKeys int) {
-	if min(newKeys, int(s.rows.slots())-s.rows.keys) <= 2*s.opts.limits.manyKeys {
+	if min(newKeys, int(s.rows.Slots())-s.rows.Keys) <= 2*s.opts.limits.manyKeys {
 		return
 	}
 	for _, p := range slices.Clone(s.undo.pins) {
@@ -163,14 +163,14 @@ func (s *Store) leaving() int {
 func (s *Store) moveDue() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.rows.keys-s.leaving() > s.aim() && (s.mover.blocker == nil || s.mover.blocker.closed)
+	return s.rows.Keys-s.leaving() > s.aim() && (s.mover.blocker == nil || s.mover.blocker.closed)
 }
 
 func (s *Store) moveLoop() {
 	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
 		wake(s.mover.freeDue)
 		s.mu.RLock()
-		crowded := s.rows.keys > s.aim()
+		crowded := s.rows.Keys > s.aim()
 		s.mu.RUnlock()
 		return crowded, s.moveIfDue()
 	})
@@ -208,7 +208,7 @@ func (s *Store) freeable() (crowded bool, moved int64) {
 			s.metrics.snapshotsShed.Inc()
 		}
 	}
-	return s.rows.keys > s.aim(), s.oldestEdition().Moved.Keys
+	return s.rows.Keys > s.aim(), s.oldestEdition().Moved.Keys
 }
 
 func (s *Store) moveIfDue() error {

@@ -43,7 +43,7 @@ func crowdOut(t *testing.T, s *Store, prefix string, keys int, value uint64) (li
 func inMemory(s *Store, key string) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	_, found := s.rows.find(testSecret.ID([]byte(key)))
+	_, found := s.rows.Find(testSecret.ID([]byte(key)))
 	return found
 }
 
@@ -92,8 +92,8 @@ func TestATableStaysRightWhileItsKeysMove(t *testing.T) {
 	wantError(t, m.check(rng, p, item.Selection{Prefix: "/a/1"}), nil)
 	p.Close()
 	settle(s)
-	if s.rows.keys > 100 {
-		t.Errorf("memory has %d keys after the snapshot has closed", s.rows.keys)
+	if s.rows.Keys > 100 {
+		t.Errorf("memory has %d keys after the snapshot has closed", s.rows.Keys)
 	}
 }
 
@@ -164,8 +164,8 @@ func TestMemoryAndDiskLevelOffAndExpiryGivesSpaceBack(t *testing.T) {
 		crowdOut(t, s, fmt.Sprintf("/%03d/", n), 100, 1)
 		used, _ := fs.sizes()
 		sizes = append(sizes, used)
-		if h := s.Health(); s.rows.slots() > 300 || h.Keys > 3900 {
-			t.Fatalf("on day %d it has %d slots and %d keys", n, s.rows.slots(), h.Keys)
+		if h := s.Health(); s.rows.Slots() > 300 || h.Keys > 3900 {
+			t.Fatalf("on day %d it has %d slots and %d keys", n, s.rows.Slots(), h.Keys)
 		}
 	}
 	if early, late := slices.Max(sizes[38:60]), slices.Max(sizes[98:]); late > early+early/8 {

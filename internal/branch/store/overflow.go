@@ -21,7 +21,7 @@ func (g *group) checkOverflow(b *Batch) (err error) {
 	if len(g.editions.now.Load().editionInfo.Runs) > 0 {
 		safe -= tail.MaxTotal
 	}
-	if g.rows.largest+g.sum+b.sum <= safe {
+	if g.rows.Largest+g.sum+b.sum <= safe {
 		return nil
 	}
 	type counted struct {
@@ -39,15 +39,15 @@ func (g *group) checkOverflow(b *Batch) (err error) {
 					k, seen := keys[id]
 					if !seen {
 						if !known {
-							slot = g.rows.nextFree(nextSlot)
+							slot = g.rows.NextFree(nextSlot)
 							nextSlot = slot + 1
 						}
 						k.slot = slot
-						if slot < g.rows.slots() {
-							k.counter = g.rows.value(slot, c)
+						if slot < g.rows.Slots() {
+							k.counter = g.rows.Value(slot, c)
 						}
 					}
-					k.counter += u.increments[c]
+					k.counter += u.Increments[c]
 					if k.counter > safe && k.limit == 0 {
 						k.limit, err = g.counterLimit(id, k.slot, c)
 						if err != nil {
@@ -56,7 +56,7 @@ func (g *group) checkOverflow(b *Batch) (err error) {
 						}
 					}
 					if k.counter > max(safe, k.limit) {
-						return &OverflowError{string(u.key)}
+						return &OverflowError{string(u.Key)}
 					}
 					keys[id] = k
 				}

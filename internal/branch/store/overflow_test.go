@@ -35,8 +35,8 @@ func TestAKeyReachesTheLargestValueWhateverItsSlotHasInherited(t *testing.T) {
 				t.Errorf("an earlier snapshot has %d", got)
 			}
 			s.mu.RLock()
-			slot, _ := s.rows.find(testSecret.ID([]byte(key)))
-			inherited += s.rows.value(slot, 0) - item.MaxValue
+			slot, _ := s.rows.Find(testSecret.ID([]byte(key)))
+			inherited += s.rows.Value(slot, 0) - item.MaxValue
 			s.mu.RUnlock()
 			s.askForCheckpoint()
 			settle(s)

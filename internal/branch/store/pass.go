@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -38,11 +39,11 @@ func (r *reading) progress() *reading { return r }
 type keyReader interface {
 	progress() *reading
 	// begin is called first, under Store.mu.
-	begin(*rows)
+	begin(*rows.Rows)
 	// look is called with some of a step's keys and their slots, perhaps without a lock. Those that have the prefix have their bits set in which.
 	look(slots []uint32, keys *item.Keys, which uint64)
 	// learn ends a step, under Store.mu. Only the slots that are still at this home have the keys that look was given.
-	learn(r *rows, home uint8) error
+	learn(r *rows.Rows, home uint8) error
 }
 
 // keyReaders share one pass over the keys.
@@ -54,7 +55,7 @@ func (all keyReaders) look(slots []uint32, keys *item.Keys, which uint64) {
 	}
 }
 
-func (all keyReaders) learn(r *rows, home uint8) (err error) {
+func (all keyReaders) learn(r *rows.Rows, home uint8) (err error) {
 	for _, reader := range all {
 		err = cmp.Or(err, reader.learn(r, home))
 	}

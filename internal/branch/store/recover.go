@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -89,7 +90,7 @@ func (s *Store) open() (err error) {
 	if !s.addingCounters() { // a checkpoint that has failed may have renamed its state file all the same
 		sweep()
 	}
-	s.mover.base.Store(int64(s.rows.keys))
+	s.mover.base.Store(int64(s.rows.Keys))
 	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.keys(), "seq", s.manifest.Seq,
 		"behind", s.manifest.behind(), "took", time.Since(began).Round(time.Millisecond))
 	return nil
@@ -130,9 +131,9 @@ func (s *Store) recover() (*segment, error) {
 	s.manifest.upgrade5()
 	s.manifest.assumeHindsight()
 	s.savedCounters = s.saved.Counters
-	s.rows = newRows(len(s.opts.Counters), min(len(s.opts.Counters), s.opts.limits.denseCounters))
+	s.rows = rows.New(len(s.opts.Counters), min(len(s.opts.Counters), s.opts.limits.denseCounters))
 	s.recapper.meter = item.NewMeter(len(s.opts.Counters), s.manifest.Seq)
-	s.undo.width = 2 + max(s.rows.dense, len(s.rows.sparse))
+	s.undo.width = 2 + max(s.rows.Dense, len(s.rows.Sparse))
 	s.allowance.Store(s.saved.Allowance)
 	free, err := s.loadValues()
 	if err != nil {
@@ -174,21 +175,21 @@ func (s *Store) loadValues() (free []bool, _ error) {
 	file, values := &saved.files[0].blockBuffer, new(column)
 	free = make([]bool, 0, st.Slots)
 	for chunk := range saved.chunks {
-		first := uint32(chunk * chunkSlots)
-		n := min(chunkSlots, st.Slots-first)
+		first := uint32(chunk * rows.ChunkSlots)
+		n := min(rows.ChunkSlots, st.Slots-first)
 		for counter := range counters {
 			if err := saved.column(chunk, counter, values); err != nil {
 				return nil, err
 			}
 			for i, v := range values[:n] {
 				if v > 0 {
-					*r.at(first+uint32(i), counter) = v
-					r.largest = max(r.largest, v)
-					r.sums.add(counter, v)
+					*r.At(first+uint32(i), counter) = v
+					r.Largest = max(r.Largest, v)
+					r.Sums.Add(counter, v)
 				}
 			}
 		}
-		if r.largest > maxCounter {
+		if r.Largest > maxCounter {
 			return nil, file.malformed(0)
 		}
 		if err := readFreeSlots(file, saved.chunks*counters+chunk, values); err != nil {
@@ -198,7 +199,7 @@ func (s *Store) loadValues() (free []bool, _ error) {
 			free = append(free, v == 1)
 		}
 	}
-	r.home = r.home[:st.Slots]
+	r.Home = r.Home[:st.Slots]
 	return free, nil
 }
 
@@ -209,7 +210,7 @@ func readFreeSlots(f *blockBuffer, block int, isFree *column) error {
 		return isFree.add(f, block)
 	}
 	homes, err := f.get(block)
-	for i, home := range homes[:min(len(homes), chunkSlots)] {
+	for i, home := range homes[:min(len(homes), rows.ChunkSlots)] {
 		if home == 0 {
 			isFree[i] = 1
 		}
@@ -229,9 +230,9 @@ func (s *Store) loadIDs(free []bool) error {
 		s.keyFiles = append(s.keyFiles, k)
 		for i := range k.firstSlots {
 			err := k.eachBinding(i, &buf, func(slot uint32, _ int, id item.ID) {
-				if slot < r.slots() && !free[slot] {
-					row := r.row(slot)
-					row[0], row[1], r.home[slot] = id.Hi, id.Lo, k.Home
+				if slot < r.Slots() && !free[slot] {
+					row := r.Row(slot)
+					row[0], row[1], r.Home[slot] = id.Hi, id.Lo, k.Home
 				}
 			})
 			if err != nil {
@@ -239,14 +240,14 @@ func (s *Store) loadIDs(free []bool) error {
 			}
 		}
 	}
-	for slot, home := range r.home {
+	for slot, home := range r.Home {
 		if home != 0 {
-			r.keys++
+			r.Keys++
 		} else if !free[slot] {
 			return s.folder.damage(stateName, headerBytes, "its key files lack the key of slot %d", slot)
 		}
 	}
-	r.rebuildIndex(0)
+	r.RebuildIndex(0)
 	s.weighKeyFiles()
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -214,7 +215,7 @@ func TestABaselineBuildsOnOneWithFewerChunksFromBeforeARestart(t *testing.T) {
 	opts := testOptions(vfs.NewMem(), c)
 	opts.limits = defaultLimits
 	s := mustOpen(t, opts)
-	for _, keys := range []int{chunkSlots, chunkSlots + 100, 10} {
+	for _, keys := range []int{rows.ChunkSlots, rows.ChunkSlots + 100, 10} {
 		lines := everyKey(keys)
 		c.Add(step)
 		mustSend(t, s, "", 0, lines...)

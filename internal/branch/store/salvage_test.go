@@ -85,7 +85,7 @@ func TestBindingsAreMadeAgainAfterKeysWereForgotten(t *testing.T) {
 	x := toSpoil(t)
 	var slots []uint32
 	for _, l := range x.lines[:20] {
-		slot, _ := x.s.rows.find(testSecret.ID([]byte(l.key)))
+		slot, _ := x.s.rows.Find(testSecret.ID([]byte(l.key)))
 		slots = append(slots, slot)
 	}
 	wantError(t, x.s.alone(func(g *group) { g.addEvent(event{Forget: slots}) }), nil)
@@ -105,8 +105,8 @@ func TestBindingsAreMadeAgainAfterKeysWereForgotten(t *testing.T) {
 		if report.Keys != 282 {
 			t.Fatalf("%+v", report)
 		}
-		for slot := range x.s.rows.slots() {
-			if x.s.rows.home[slot] != 0 && s.rows.id(slot) != x.s.rows.id(slot) {
+		for slot := range x.s.rows.Slots() {
+			if x.s.rows.Home[slot] != 0 && s.rows.ID(slot) != x.s.rows.ID(slot) {
 				t.Fatalf("slot %d has another id", slot)
 			}
 		}
@@ -155,7 +155,7 @@ func TestABackupOfADamagedHorizonHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 				m.restart()
 				wantError(t, m.s.AcceptLoss(), nil)
 				m.meet(0)
-				if got := m.s.rows.value(0, 0); got != 10 {
+				if got := m.s.rows.Value(0, 0); got != 10 {
 					t.Errorf("the count is %d", got)
 				}
 				if !quiet {

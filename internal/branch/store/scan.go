@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -23,10 +24,10 @@ func (t *tally) scan(p *Snapshot) error {
 
 	// No deep head can turn out deeper than this.
 	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
-	room := scratch[slotValue](min(sc.depth+sc.depth/2+chunkSlots, int(p.slots)))
+	room := scratch[slotValue](min(sc.depth+sc.depth/2+rows.ChunkSlots, int(p.slots)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
-	for chunk := range blocksFor(int(p.slots), chunkSlots) {
+	for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
 		if err := r.read(chunk); err != nil {
 			return err
 		}
@@ -74,9 +75,9 @@ func (r *chunkReader) close() {
 }
 
 func (r *chunkReader) read(chunk int) (err error) {
-	t, p, first := r.tally, r.snapshot, uint32(chunk*chunkSlots)
+	t, p, first := r.tally, r.snapshot, uint32(chunk*rows.ChunkSlots)
 	p.paceLong()
-	set := allSlots
+	set := rows.AllSlots
 	if t.ended() {
 		set, err = r.baselines.later.risenSince(t.sinceSeq, chunk, t.counter)
 		if err != nil {
@@ -84,13 +85,13 @@ func (r *chunkReader) read(chunk int) (err error) {
 		}
 	}
 	err = p.read(func() {
-		end, present := min(first+chunkSlots, p.slots), p.store.rows.present(chunk, t.counter)
-		touched := p.store.rows.touched.since(t.sinceSeq, chunk)
+		end, present := min(first+rows.ChunkSlots, p.slots), p.store.rows.Present(chunk, t.counter)
+		touched := p.store.rows.Touched.Since(t.sinceSeq, chunk)
 		for i, at := 0, first; at < end; i, at = i+1, at+64 {
 			set[i] &= present[i] & touched[i] & t.sieve.word(at)
 		}
 		t.filter.keep(first, set[:blocksFor(int(end-first), 64)])
-		r.slots = set.append(r.slots[:0], first, end)
+		r.slots = set.Append(r.slots[:0], first, end)
 		if r.grouping != nil {
 			r.groups = r.grouping.appendGroups(r.groups[:0], r.slots)
 		}

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -78,7 +79,7 @@ type sifting struct {
 	exceptions []uint32
 }
 
-func (f *sifting) begin(r *rows) { f.cover(r.slots()) }
+func (f *sifting) begin(r *rows.Rows) { f.cover(r.Slots()) }
 
 func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
 	if f.sifter == nil {
@@ -89,11 +90,11 @@ func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
 	}
 }
 
-func (f *sifting) learn(r *rows, home uint8) error {
-	f.cover(r.slots()) // a sieve that has been dropped since it joined the pass hears of no new slots
+func (f *sifting) learn(r *rows.Rows, home uint8) error {
+	f.cover(r.Slots()) // a sieve that has been dropped since it joined the pass hears of no new slots
 	kept := f.usual() == 0
 	for _, slot := range f.exceptions {
-		if r.isAt(slot, home) {
+		if r.IsAt(slot, home) {
 			f.set(slot, kept)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -41,10 +42,10 @@ type undoLog struct {
 }
 
 const (
-	generationMask = 1<<(64-valueBits) - 1
+	generationMask = 1<<(64-rows.ValueBits) - 1
 	pageEntries    = 512
 	hasEntry       = 1 << 31
-	sparseRow      = 1 << slotBits
+	sparseRow      = 1 << rows.SlotBits
 )
 
 func (h *undoLog) nextPosition() uint64 { return h.made + 1 }
@@ -100,7 +101,7 @@ func (h *undoLog) setLast(slot uint32, position uint64) {
 const mostMapped = 3 << 18
 
 func (h *undoLog) indexBySlot() {
-	h.bySlot = allocate[uint32](sparseRow + maxSlots)
+	h.bySlot = allocate[uint32](sparseRow + rows.MaxSlots)
 	for slot, low := range h.newest {
 		h.bySlot[slot] = low
 	}
@@ -122,7 +123,7 @@ func (h *undoLog) save(slot uint32, values []uint64) {
 		return
 	}
 	pin := h.pins[len(h.pins)-1]
-	if slot&slotMask >= pin.slots {
+	if slot&rows.SlotMask >= pin.slots {
 		return
 	}
 	previous := h.last(slot)
@@ -133,7 +134,7 @@ func (h *undoLog) save(slot uint32, values []uint64) {
 		h.pages = append(h.pages, make([]uint64, pageEntries*h.width))
 	}
 	h.made++
-	h.slots = max(h.slots, slot&slotMask+1)
+	h.slots = max(h.slots, slot&rows.SlotMask+1)
 	h.setLast(slot, h.made)
 	entry := h.entry(h.made)
 	entry[0], entry[1] = uint64(slot), previous
@@ -225,7 +226,7 @@ func (s *Store) undoInHeap() (kept, growth uint64) {
 		kept = uint64(min(limits.undoEntries, tailUndo))
 		return kept, kept
 	}
-	return uint64(max(limits.undoEntries, min(2*int(s.rows.slots()), limits.keptUndo))), uint64(limits.undoEntries)
+	return uint64(max(limits.undoEntries, min(2*int(s.rows.Slots()), limits.keptUndo))), uint64(limits.undoEntries)
 }
 
 // shedUndo keeps the undo log within its limits, by compacting it. If it is still too long, it must be spilled.
@@ -279,7 +280,7 @@ type Snapshot struct {
 	passed   int64
 	logsHeld bool // see HoldLogs
 	roofs    []item.Roof
-	sums     counterSums
+	sums     rows.Sums
 
 	// Guarded by store.mu.
 	closed   bool
@@ -324,8 +325,8 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.undo
 	p := &Snapshot{
-		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure, sums: s.rows.sums,
-		slots: s.rows.slots(), generation: h.generation, position: h.nextPosition(), internal: internal, roofs: s.recapper.meter.Roofs(),
+		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure, sums: s.rows.Sums,
+		slots: s.rows.Slots(), generation: h.generation, position: h.nextPosition(), internal: internal, roofs: s.recapper.meter.Roofs(),
 	}
 	for counter := range s.changes {
 		p.changed[counter] = s.changes[counter].end
@@ -428,7 +429,7 @@ func (s *Store) whileOpen(f func()) error {
 // mayHaveChanged reports whether a counter's stamp is that of a later
 // generation. Stamps wrap around, so it errs towards yes.
 func (p *Snapshot) mayHaveChanged(stamped, generations uint64) bool {
-	return (stamped>>valueBits-p.generation-1)&generationMask < generations
+	return (stamped>>rows.ValueBits-p.generation-1)&generationMask < generations
 }
 
 // value returns a slot's counter at the snapshot. The caller holds store.mu.
@@ -436,61 +437,61 @@ func (p *Snapshot) value(slot uint32, counter int) uint64 {
 	if slot >= p.slots {
 		return 0
 	}
-	h, stamped := &p.store.undo, p.store.rows.stamped(slot, counter)
+	h, stamped := &p.store.undo, p.store.rows.Stamped(slot, counter)
 	if p.mayHaveChanged(stamped, h.generation-p.generation) {
-		if dense := p.store.rows.dense; counter >= dense {
+		if dense := p.store.rows.Dense; counter >= dense {
 			slot, counter = sparseRow+slot, counter-dense
 		}
 		for position := h.last(slot); position >= p.position; {
 			stamped, position, _ = h.follow(position, 2+counter) // read reports a failure
 		}
 	}
-	return stamped & valueMask
+	return stamped & rows.ValueMask
 }
 
 // load is value for many slots. The caller holds store.mu.
 func (p *Snapshot) load(slots []uint32, counter int, values []uint64) {
-	p.store.rows.load(slots, counter, values)
+	p.store.rows.Load(slots, counter, values)
 	generations := p.store.undo.generation - p.generation
 	for i, slot := range slots {
 		if p.mayHaveChanged(values[i], generations) {
 			values[i] = p.value(slot, counter)
 		}
-		values[i] &= valueMask
+		values[i] &= rows.ValueMask
 	}
 }
 
 // lacks reports whether a counter is surely 0 in all of a chunk, as it then is in every baseline.
 func (p *Snapshot) lacks(chunk, counter int) (lacks bool) {
-	if counter < p.store.rows.dense {
+	if counter < p.store.rows.Dense {
 		return false
 	}
-	_ = p.read(func() { lacks = p.store.rows.present(chunk, counter) == slotSet{} }) // the next read meets any failure
+	_ = p.read(func() { lacks = p.store.rows.Present(chunk, counter) == rows.SlotSet{} }) // the next read meets any failure
 	return lacks
 }
 
 // column fills values with a counter of the slots in one chunk.
 func (p *Snapshot) column(chunk, counter int, values *column) error {
-	first := uint32(chunk * chunkSlots)
-	n := min(p.slots-min(first, p.slots), chunkSlots)
+	first := uint32(chunk * rows.ChunkSlots)
+	n := min(p.slots-min(first, p.slots), rows.ChunkSlots)
 	clear(values[n:])
 	return p.read(func() {
 		r, generations := p.store.rows, p.store.undo.generation-p.generation
-		if counter >= r.dense {
+		if counter >= r.Dense {
 			clear(values[:n])
-			present := r.present(chunk, counter)
-			for _, slot := range present.append(make([]uint32, 0, readSlots), first, first+n) {
+			present := r.Present(chunk, counter)
+			for _, slot := range present.Append(make([]uint32, 0, rows.ReadSlots), first, first+n) {
 				values[slot-first] = p.value(slot, counter)
 			}
 			return
 		}
-		words, width := r.words[2+counter:], 2+r.dense
+		words, width := r.Words[2+counter:], 2+r.Dense
 		for i := range values[:n] {
 			stamped := words[(int(first)+i)*width]
 			if p.mayHaveChanged(stamped, generations) {
 				stamped = p.value(first+uint32(i), counter)
 			}
-			values[i] = stamped & valueMask
+			values[i] = stamped & rows.ValueMask
 		}
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
 // A spanKey is one counter over a window, whose edges are baselines named by seq.
@@ -149,7 +151,7 @@ func (k spanKey) fetch(p *Snapshot, slots []uint32, pace func()) ([]uint64, erro
 func byChunk(slots []uint32) (groups [][]int32) {
 	var counts []int
 	for _, slot := range slots {
-		chunk := int(slot / chunkSlots)
+		chunk := int(slot / rows.ChunkSlots)
 		if chunk >= len(counts) {
 			counts = append(counts, make([]int, chunk+1-len(counts))...)
 		}
@@ -163,7 +165,7 @@ func byChunk(slots []uint32) (groups [][]int32) {
 		}
 	}
 	for place, slot := range slots {
-		group := &groups[counts[slot/chunkSlots]]
+		group := &groups[counts[slot/rows.ChunkSlots]]
 		*group = append(*group, int32(place))
 	}
 	return groups

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
@@ -72,7 +73,7 @@ func newWindowed(t *testing.T) *windowed {
 	for range 4 {
 		w.clock.Add(hour)
 		var lines []line
-		for i := range chunkSlots + 1000 {
+		for i := range rows.ChunkSlots + 1000 {
 			lines = append(lines, one(fmt.Sprint("/", i), w.rng.Uint64N(1<<(28+i%13))))
 		}
 		w.send(lines)
@@ -90,7 +91,7 @@ func (w *windowed) send(lines []line) {
 func (w *windowed) update(keys int) {
 	var lines []line
 	for range keys {
-		lines = append(lines, one(fmt.Sprint("/", w.rng.IntN(chunkSlots+1200)), 1<<(30+w.rng.IntN(12))))
+		lines = append(lines, one(fmt.Sprint("/", w.rng.IntN(rows.ChunkSlots+1200)), 1<<(30+w.rng.IntN(12))))
 	}
 	w.send(lines)
 }

@@ -52,6 +52,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/item"
@@ -67,7 +68,7 @@ const (
 	DefaultMemoryKeys = 5_200_000
 	// MaxMemoryKeys leaves slots for the keys that come while others move, and for one more batch.
 	MaxMemoryKeys = 20_000_000
-	mostBound     = maxSlots - maxUpdates - 1
+	mostBound     = rows.MaxSlots - maxUpdates - 1
 )
 
 // Options say where a store lives and whose it is.
@@ -241,7 +242,7 @@ type Store struct {
 	epoch    uint64
 	manifest *manifest
 	logEnd   logEnd // of the entries that have applied
-	rows     *rows
+	rows     *rows.Rows
 	fresh    *freshKeys // bound since the last checkpoint began
 	frozen   *freshKeys // being written by a checkpoint, or nil
 	undo     undoLog
@@ -344,7 +345,7 @@ func (s *Store) release() error {
 		tr.free()
 	}
 	s.undo.dropAll()
-	s.rows.free()
+	s.rows.Free()
 	s.fresh.free()
 	s.frozen.free()
 	for _, f := range s.keyFiles {

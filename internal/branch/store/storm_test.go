@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -32,7 +33,7 @@ func TestEverythingAtOnce(t *testing.T) {
 			t.Parallel()
 			st := &storm{T: t, rng: rand.New(rand.NewPCG(seed, 9)), clock: newClock(), keys: 300}
 			if seed%4 == 3 {
-				st.keys = 2 * chunkSlots
+				st.keys = 2 * rows.ChunkSlots
 			}
 			st.retention = time.Duration(min(seed%3, 1)) * 2 * time.Hour
 			var files image

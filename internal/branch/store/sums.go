@@ -5,19 +5,9 @@ package store
 // slots at its end, less that at its start. The rows keep the first, and each baseline's file has its own.
 
 import (
-	"math"
-
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
-
-// counterSums has for each counter the sum over all slots, or sumTooLarge.
-type counterSums [item.MaxCounters]uint64
-
-const sumTooLarge = math.MaxInt64
-
-func (s *counterSums) add(counter int, increment uint64) {
-	s[counter] = min(s[counter]+increment, sumTooLarge)
-}
 
 // KnownSum returns the sum of a selection's values, if that needs no scan.
 func (p *Snapshot) KnownSum(sel item.Selection) (sum uint64, known bool) {
@@ -27,10 +17,10 @@ func (p *Snapshot) KnownSum(sel item.Selection) (sum uint64, known bool) {
 	since, until, _, err := p.window(sel)
 	start, knowsStart := p.sumsAt(since)
 	end, knowsEnd := p.sumsAt(until)
-	return end[sel.Counter] - start[sel.Counter], err == nil && knowsStart && knowsEnd && end[sel.Counter] < sumTooLarge
+	return end[sel.Counter] - start[sel.Counter], err == nil && knowsStart && knowsEnd && end[sel.Counter] < rows.SumTooLarge
 }
 
-func (p *Snapshot) sumsAt(seq uint64) (sums counterSums, known bool) {
+func (p *Snapshot) sumsAt(seq uint64) (sums rows.Sums, known bool) {
 	if seq == p.Seq() {
 		return p.sums, true
 	}

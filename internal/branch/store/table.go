@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -259,7 +260,7 @@ func (t *Table) hotValue(id item.ID) uint64 {
 	}
 	var g gathered
 	read := t.ok(t.snapshot.read(func() {
-		slot, found := t.snapshot.store.rows.find(id)
+		slot, found := t.snapshot.store.rows.Find(id)
 		if found && t.tally.isItem(slot) {
 			t.gather(&g, []uint32{slot})
 		}
@@ -278,8 +279,8 @@ func (t *Table) hotKey(id item.ID) (string, bool) {
 	if number := t.group(id); number > 0 {
 		return t.groupKey(number)
 	}
-	key, err := t.snapshot.key(func(r *rows) (uint32, bool) {
-		slot, found := r.find(id)
+	key, err := t.snapshot.key(func(r *rows.Rows) (uint32, bool) {
+		slot, found := r.Find(id)
 		return slot, found && slot < t.snapshot.slots && t.tally.isItem(slot)
 	})
 	return key, t.ok(err) && key != ""
@@ -320,7 +321,7 @@ func (t *Table) eachValue(slots []uint32, f func(slot uint32, id item.ID, value 
 	var g gathered
 	for part := range slices.Chunk(slots, t.gatherSlots()) {
 		g.empty()
-		for chunk := range slices.Chunk(part, readSlots) {
+		for chunk := range slices.Chunk(part, rows.ReadSlots) {
 			t.Pace(len(chunk))
 			if !t.ok(t.snapshot.read(func() { t.gather(&g, chunk) })) {
 				return
@@ -352,7 +353,7 @@ func (t *Table) gather(g *gathered, slots []uint32) {
 	g.slots, g.values, g.ids = append(g.slots, slots...), slices.Grow(g.values, len(slots))[:n+len(slots)], slices.Grow(g.ids, len(slots))
 	t.snapshot.load(slots, t.tally.counter, g.values[n:])
 	for _, slot := range slots {
-		g.ids = append(g.ids, r.id(slot))
+		g.ids = append(g.ids, r.ID(slot))
 	}
 }
 
@@ -362,7 +363,7 @@ func (t *Table) gatherSlots() int {
 	if t.tally.span.readsBaselines() {
 		return t.snapshot.store.opts.limits.gatherSlots
 	}
-	return readSlots
+	return rows.ReadSlots
 }
 
 // inWindow turns gathered counters into the table's values. It reports whether nothing has failed.
@@ -381,13 +382,13 @@ func (t *Table) keysUnder(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, u
 		}
 		w, width := &walker{Table: t, yield: yield}, uint64(math.MaxUint64)>>bits
 		more := true
-		if width > t.step()/prefetchUpdates {
+		if width > t.step()/rows.PrefetchUpdates {
 			for _, fp := range fps {
 				more = more && w.walk(uint64(fp)<<(64-bits), width)
 			}
 		} else {
-			for run := range slices.Chunk(fps, prefetchUpdates) {
-				var starts [prefetchUpdates]uint64
+			for run := range slices.Chunk(fps, rows.PrefetchUpdates) {
+				var starts [rows.PrefetchUpdates]uint64
 				for i, fp := range run {
 					starts[i] = uint64(fp) << (64 - bits)
 				}
@@ -431,7 +432,7 @@ func (w *walker) visit(starts []uint64, width uint64) bool {
 	p := w.snapshot
 	w.Pace(max(len(starts), len(w.slots)))
 	err := p.read(func() {
-		w.slots = p.store.rows.within(w.slots[:0], starts, width)
+		w.slots = p.store.rows.Within(w.slots[:0], starts, width)
 		w.slots = slices.DeleteFunc(w.slots, func(slot uint32) bool { return slot >= p.slots || !w.tally.isItem(slot) })
 		w.gather(&w.g, w.slots)
 	})

@@ -21,7 +21,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
 const (
@@ -133,10 +135,10 @@ func newTree(opts *Options, kind treeKind) *tree {
 	most := opts.limits.groups + item.MaxKeyBytes // the key that fills a tree may bring a directory with each byte
 	tr := &tree{
 		kind: kind, secret: opts.Secret, limits: &opts.limits, ids: allocate[item.ID](most)[:1], directories: allocate[directory](most)[:1],
-		index: allocate[uint32](4), low: allocate[uint16](maxSlots), high: allocate[uint8](maxSlots),
+		index: allocate[uint32](4), low: allocate[uint16](rows.MaxSlots), high: allocate[uint8](rows.MaxSlots),
 	}
-	useHugePages(tr.ids)
-	useHugePages(tr.directories)
+	offheap.UseHugePages(tr.ids)
+	offheap.UseHugePages(tr.directories)
 	return tr
 }
 
@@ -275,10 +277,10 @@ func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
 
 // find returns the number of the directory with an id, or 0.
 func (tr *tree) find(id item.ID) uint32 {
-	n, tag := len(tr.index), cellTag(id.Hi)
-	for i := firstCell(id.Hi, n); tr.index[i] != 0; i = nextCell(i, n) {
-		if cell := tr.index[i]; cell&^slotMask == tag && tr.ids[cell&slotMask-1] == id {
-			return cell&slotMask - 1
+	n, tag := len(tr.index), rows.CellTag(id.Hi)
+	for i := rows.FirstCell(id.Hi, n); tr.index[i] != 0; i = rows.NextCell(i, n) {
+		if cell := tr.index[i]; cell&^rows.SlotMask == tag && tr.ids[cell&rows.SlotMask-1] == id {
+			return cell&rows.SlotMask - 1
 		}
 	}
 	return 0
@@ -287,11 +289,11 @@ func (tr *tree) find(id item.ID) uint32 {
 // eachUnder calls f with the number of each directory that has a fingerprint.
 func (tr *tree) eachUnder(fp item.Fingerprint, bits int, f func(number uint32)) {
 	n, start := len(tr.index), uint64(fp)<<(64-bits)
-	i := firstCell(start, n)
-	more := firstCell(start|^uint64(0)>>bits, n) - i
-	for seen := 0; seen < n && (seen <= more || tr.index[i] != 0); seen, i = seen+1, nextCell(i, n) {
-		if cell := tr.index[i]; cell != 0 && tr.ids[cell&slotMask-1].Fingerprint(bits) == fp {
-			f(cell&slotMask - 1)
+	i := rows.FirstCell(start, n)
+	more := rows.FirstCell(start|^uint64(0)>>bits, n) - i
+	for seen := 0; seen < n && (seen <= more || tr.index[i] != 0); seen, i = seen+1, rows.NextCell(i, n) {
+		if cell := tr.index[i]; cell != 0 && tr.ids[cell&rows.SlotMask-1].Fingerprint(bits) == fp {
+			f(cell&rows.SlotMask - 1)
 		}
 	}
 }
@@ -311,13 +313,13 @@ func (tr *tree) number(id item.ID, text []byte, slot uint32) uint32 {
 	if 2*len(tr.ids) >= len(tr.index) {
 		free(&tr.index)
 		tr.index = allocate[uint32](4 * len(tr.ids))
-		useHugePages(tr.index)
+		offheap.UseHugePages(tr.index)
 		for i, id := range tr.ids[1:] {
-			insert(tr.index, id, uint32(1+i))
+			rows.InsertCell(tr.index, id, uint32(1+i))
 		}
 	}
 	number = uint32(len(tr.ids))
-	insert(tr.index, id, number)
+	rows.InsertCell(tr.index, id, number)
 	tr.ids = append(tr.ids, id)
 	tr.directories = append(tr.directories, directory{parent, slot, tr.directories[parent].level + 1})
 	return number
@@ -344,9 +346,9 @@ func (tr *tree) admit(slot uint32, key []byte) {
 
 // memberOf returns a slot whose key is in a directory. There is one while the directory has a value at an open snapshot.
 // The caller holds Store.mu, if only for reading.
-func (tr *tree) memberOf(r *rows, number uint32) (slot uint32, found bool) {
+func (tr *tree) memberOf(r *rows.Rows, number uint32) (slot uint32, found bool) {
 	d := &tr.directories[number]
-	isMember := func(slot uint32) bool { return tr.groupOf(slot, int(d.level)) == number && r.home[slot] != 0 }
+	isMember := func(slot uint32) bool { return tr.groupOf(slot, int(d.level)) == number && r.Home[slot] != 0 }
 	if !isMember(atomic.LoadUint32(&d.member)) {
 		tr.findMembers(r)
 	}
@@ -355,9 +357,9 @@ func (tr *tree) memberOf(r *rows, number uint32) (slot uint32, found bool) {
 }
 
 // findMembers gives a member to every directory that has one, since keys are forgotten many at a time.
-func (tr *tree) findMembers(r *rows) {
+func (tr *tree) findMembers(r *rows.Rows) {
 	found := make([]bool, len(tr.directories))
-	for slot, home := range r.home {
+	for slot, home := range r.Home {
 		for n := tr.directoryOf(uint32(slot)); home != 0 && !found[n]; n = tr.directories[n].parent {
 			found[n] = true
 			atomic.StoreUint32(&tr.directories[n].member, uint32(slot))
@@ -381,7 +383,7 @@ type foundGroup struct {
 	first int // of its slots
 }
 
-func (d *deepening) begin(*rows) {}
+func (d *deepening) begin(*rows.Rows) {}
 
 // addGroup starts a run of slots that are in one group.
 func (d *deepening) addGroup(text []byte) {
@@ -429,16 +431,16 @@ func (d *deepening) groupOfRanks(keys *keyCursor, first, last int) ([]byte, erro
 	return group, nil
 }
 
-func (d *deepening) learn(r *rows, home uint8) error {
+func (d *deepening) learn(r *rows.Rows, home uint8) error {
 	had := len(d.ids)
 	d.prefetchSlots(r)
 	for i, group := range slices.Backward(d.groups) {
-		if (len(d.groups)-1-i)%prefetchUpdates == 0 {
-			d.prefetch(d.groups[max(i+1-prefetchUpdates, 0) : i+1])
+		if (len(d.groups)-1-i)%rows.PrefetchUpdates == 0 {
+			d.prefetch(d.groups[max(i+1-rows.PrefetchUpdates, 0) : i+1])
 		}
 		var number uint32
 		for _, slot := range d.slots[group.first:] {
-			if r.isAt(slot, home) && d.isAbove(slot, d.level) {
+			if r.IsAt(slot, home) && d.isAbove(slot, d.level) {
 				if number == 0 {
 					known := len(d.ids)
 					number = d.number(group.id, group.text, slot)
@@ -463,9 +465,9 @@ func (d *deepening) learn(r *rows, home uint8) error {
 }
 
 // prefetchSlots reads what is known of the step's slots, in a loop that waits for many cache lines at once.
-func (d *deepening) prefetchSlots(r *rows) {
+func (d *deepening) prefetchSlots(r *rows.Rows) {
 	var sum uint64
-	homes, low := r.home, d.low
+	homes, low := r.Home, d.low
 	for _, slot := range d.slots {
 		if int(slot) < len(homes) {
 			sum += uint64(homes[slot]) + uint64(low[slot])
@@ -478,16 +480,16 @@ func (d *deepening) prefetchSlots(r *rows) {
 func (d *deepening) prefetch(groups []foundGroup) {
 	var sum uint64
 	for _, group := range groups {
-		sum += uint64(d.index[firstCell(group.id.Hi, len(d.index))])
+		sum += uint64(d.index[rows.FirstCell(group.id.Hi, len(d.index))])
 	}
 	for _, group := range groups {
 		// A group that is not in its first cell is nearly always in the next.
-		i := firstCell(group.id.Hi, len(d.index))
-		cell, next := d.index[i], d.index[nextCell(i, len(d.index))]
-		if cell&^slotMask != cellTag(group.id.Hi) {
+		i := rows.FirstCell(group.id.Hi, len(d.index))
+		cell, next := d.index[i], d.index[rows.NextCell(i, len(d.index))]
+		if cell&^rows.SlotMask != rows.CellTag(group.id.Hi) {
 			cell = next
 		}
-		sum += d.ids[max(cell&slotMask, 1)-1].Hi
+		sum += d.ids[max(cell&rows.SlotMask, 1)-1].Hi
 	}
 	d.prefetched = sum // only to keep the reads
 }

@@ -64,7 +64,7 @@ func (s *Store) rest(d time.Duration) bool {
 // catchUpEvery returns how many updates may pass between calls of catchUp. It is lower for a small store, which
 // scans quickly and so logs few changes. The caller may read the rows.
 func (s *Store) catchUpEvery() int {
-	return min(max(int(s.rows.slots())/64, pageChanges), s.opts.limits.changes/4)
+	return min(max(int(s.rows.Slots())/64, pageChanges), s.opts.limits.changes/4)
 }
 
 // askForUpkeep counts the updates of a group, and wakes upkeep when it is due.
@@ -141,7 +141,7 @@ func (s *Store) warmMemory() { s.warmBy(func(t *Table) { t.hotHistogram() }) }
 
 func (s *Store) warmBy(read func(*Table)) (worthIt bool) {
 	s.mu.RLock()
-	large := s.rows.slots() >= warmSlots
+	large := s.rows.Slots() >= warmSlots
 	s.mu.RUnlock()
 	if !large || s.hurried() { // a flood soon outdates all that is learned
 		return false

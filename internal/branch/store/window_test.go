@@ -81,7 +81,7 @@ func TestHoursAfterABaselineWithoutItsBatchAreKept(t *testing.T) {
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
 	mustSend(t, s, "p", 1, one("/a", 1))
 	c.Store(at(20) + 10)
-	wantError(t, s.alone(func(g *group) { g.cutBeforeBatch(g.rows.slots(), nil) }), nil) // all that is left of that write
+	wantError(t, s.alone(func(g *group) { g.cutBeforeBatch(g.rows.Slots(), nil) }), nil) // all that is left of that write
 	c.Store(at(32) + 10)
 	s = reopen(t, s)
 	mustSend(t, s, "p", 2, one("/a", 2))

@@ -203,7 +203,7 @@ var plantedBugs = []struct {
 		{"coordinator/engine/engine.go", "\t\te.metrics.failed(err)\n", "e.metrics.failed(err)\ntime.Sleep(2 * time.Second)\n"},
 	}},
 	{"drops a key that finds no room, in a full fleet", Exact, []Kind{kill}, []edit{
-		{"branch/store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.id {\ncontinue\n}\n"},
+		{"branch/store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.ID {\ncontinue\n}\n"},
 	}},
 	{"leaves what is unnamed out of the bounds, in a full fleet", Bounds, []Kind{kill}, []edit{
 		{"coordinator/answer/answer.go", "\tverdict = verdict.WithUnnamed()\n", ""},

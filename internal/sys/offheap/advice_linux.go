@@ -14,8 +14,8 @@ func Discard(b []byte) {
 	_ = unix.Madvise(b[:uintptr(len(b))/page*page], unix.MADV_DONTNEED) // only advice
 }
 
-// UseHugePages spares scattered reads of b most of their misses in the TLB.
-func UseHugePages(b []byte) {
+// useHugePages spares scattered reads of b most of their misses in the TLB.
+func useHugePages(b []byte) {
 	_ = unix.Madvise(b, unix.MADV_HUGEPAGE) // only advice
 }
 

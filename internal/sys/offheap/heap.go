@@ -23,7 +23,7 @@ func GrowHeapInHugePages(bytes int) {
 	var pieces [][]byte
 	for size := 0; size < bytes; size += piece {
 		pieces = append(pieces, make([]byte, piece))
-		UseHugePages(pieces[len(pieces)-1])
+		useHugePages(pieces[len(pieces)-1])
 	}
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()

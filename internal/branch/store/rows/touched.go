@@ -1,9 +1,13 @@
-package store
+package rows
 
 // A few minutes of traffic touch a small part of the slots, and all others are 0 in a window of those minutes.
 // So the rows keep a bit for each slot in each of the last steps, and the scan of a short window reads only those.
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/fernway/treetop/internal/sys/offheap"
+)
 
 // touchedSteps serve the last quarter of an hour, for half a byte a slot.
 const touchedSteps = 4
@@ -17,28 +21,28 @@ type touchedSince struct {
 	slots []uint64
 }
 
-// cut starts a stretch after a seq.
-func (t *touched) cut(seq uint64) {
+// Cut starts a stretch after a seq.
+func (t *touched) Cut(seq uint64) {
 	if len(*t) == touchedSteps {
-		free(&(*t)[0].slots)
+		offheap.Release(&(*t)[0].slots)
 		*t = slices.Delete(*t, 0, 1)
 	}
-	*t = append(*t, touchedSince{seq, allocate[uint64](blocksFor(maxSlots, chunkSlots) * len(slotSet{}))})
+	*t = append(*t, touchedSince{seq, offheap.Make[uint64](maxChunks * len(SlotSet{}))})
 }
 
-func (t touched) add(slot uint32) {
+func (t touched) Add(slot uint32) {
 	if len(t) > 0 {
 		t[len(t)-1].slots[slot/64] |= 1 << (slot % 64)
 	}
 }
 
-// since returns those of a chunk's slots that may have changed after a seq.
-func (t touched) since(seq uint64, chunk int) (set slotSet) {
+// Since returns those of a chunk's slots that may have changed after a seq.
+func (t touched) Since(seq uint64, chunk int) (set SlotSet) {
 	if len(t) == 0 || seq < t[0].seq {
-		return allSlots
+		return AllSlots
 	}
 	for _, stretch := range slices.Backward(t) {
-		for i, word := range (*slotSet)(stretch.slots[chunk*len(set):]) {
+		for i, word := range (*SlotSet)(stretch.slots[chunk*len(set):]) {
 			set[i] |= word
 		}
 		if stretch.seq <= seq {
@@ -50,7 +54,7 @@ func (t touched) since(seq uint64, chunk int) (set slotSet) {
 
 func (t *touched) free() {
 	for i := range *t {
-		free(&(*t)[i].slots)
+		offheap.Release(&(*t)[i].slots)
 	}
 	*t = nil
 }
