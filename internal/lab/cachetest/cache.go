@@ -52,11 +52,10 @@ func New(t testing.TB, name string) *Cache {
 	c.must(err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	c.must(os.Chmod(dir, 0o777))
-	// No other test takes a port at such an address before the cache has.
-	free, err := net.Listen("tcp", fmt.Sprintf("127.44.%d.%d:0", rand.N(256), 1+rand.N(254)))
-	c.must(err)
-	c.must(free.Close())
-	c.Dir, c.Address, c.Spool = dir, free.Addr().String(), filepath.Join(dir, name+".spool")
+	// The kernel never hands out such a port, and another cache draws the same address once in a
+	// billion times. Trying it first would do harm, since a child that is starting may keep the socket.
+	c.Address = fmt.Sprintf("127.44.%d.%d:%d", rand.N(256), 1+rand.N(254), 11_000+rand.N(20_000))
+	c.Dir, c.Spool = dir, filepath.Join(dir, name+".spool")
 	return c
 }
 

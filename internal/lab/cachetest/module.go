@@ -8,17 +8,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // nginxSource is where Debian's nginx-dev has nginx's headers.
 const nginxSource = "/usr/share/nginx/src"
-
-// building has a mutex for each path of a build.
-var building sync.Map
 
 // NginxModule returns the path of Treetop's module for the installed nginx, built with some more
 // flags for the compiler. Any user may read it. Builds are kept by the hash of their inputs, so
@@ -45,13 +42,19 @@ func NginxModule(t testing.TB, cflags ...string) string {
 	}
 	path := filepath.Join(os.TempDir(), fmt.Sprintf("treetop-nginx-module-%.8x.so", hash.Sum(nil)))
 
-	lock, _ := building.LoadOrStore(path, new(sync.Mutex))
-	lock.(*sync.Mutex).Lock()
-	defer lock.(*sync.Mutex).Unlock()
+	// Other tests, in other processes too, wait for the one that builds it.
+	lock, err := os.OpenFile(path+".lock", os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lock.Close()
+	if err := durable.Lock(lock); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}
-	fresh := fmt.Sprint(path, ".", os.Getpid()) // another package's tests may be building it too
+	fresh := path + durable.TemporarySuffix
 	build := exec.Command(folder+"/build", fresh, source)
 	build.Env = append(os.Environ(), "CFLAGS="+strings.Join(cflags, " "))
 	if output, err := build.CombinedOutput(); err != nil {
