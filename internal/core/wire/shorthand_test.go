@@ -92,6 +92,8 @@ type testCall struct {
 }
 
 // In each history, requests and replies are lost, repeated, overtaken and very late, and calls are given up at any step.
+//
+//test:heavy
 func TestShorthandGivesTheVeryMessagesInAnyHistory(t *testing.T) {
 	var stopped, read int
 	for seed := range uint64(tier.Size(30, 300)) {

@@ -44,6 +44,7 @@ func bytesOfAnswer(t *testing.T, f *Fleet, q client.Question) (items []client.It
 	return items, bytes
 }
 
+//test:heavy
 func TestACensusComesByItselfAndOutlivesRestarts(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -324,6 +324,7 @@ func (h *headquarters) stored(t *testing.T) *roster.Ledger {
 	return l
 }
 
+//test:heavy
 func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.T) {
 	t.Parallel()
 	var exact, unverified int
@@ -345,6 +346,8 @@ func TestHeadquartersNeedsNobodyAndLosesNothingWhileEtcdKeepsItsDisk(t *testing.
 }
 
 // No stamp covers the marks, so an etcd that goes back may lose those.
+//
+//test:heavy
 func TestHeadquartersLosesOnlyWhatARecoverySaysThatItWritesOff(t *testing.T) {
 	t.Parallel()
 	var recoveries, writeOffs int

@@ -12,6 +12,8 @@ import (
 )
 
 // From half way one branch is dead, since an answer that is incomplete anyway waits less for the others.
+//
+//test:heavy
 func TestNoHealthyBranchIsLeftOutOnLinksThatReorder(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

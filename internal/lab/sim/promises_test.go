@@ -39,6 +39,8 @@ var (
 
 // TestPromises holds promises 2 to 5, and the scheduler's own invariants, over
 // random fleets under random faults. docs/lab.md has the flags for a long run.
+//
+//test:heavy
 func TestPromises(t *testing.T) {
 	// The fleets are small and make much garbage, so a long run would collect it all the time.
 	if *leastAnswers > 0 {

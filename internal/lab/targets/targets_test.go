@@ -55,6 +55,7 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+//test:heavy
 func TestEveryFigureIsMeasured(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
