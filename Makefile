@@ -4,7 +4,7 @@ FUZZTIME ?= 30s
 ARCHES := amd64 arm64
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
-.PHONY: build demo test test-packages lint fuzz generate dist clean
+.PHONY: build demo test soak test-packages test-programs lint lint-go lint-c fuzz generate dist clean
 
 build:
 	go build -o bin/treetop ./cmd/treetop
@@ -13,15 +13,21 @@ build:
 demo: build
 	bin/treetop lab demo --coordinators-at 127.0.0.1:7070
 
-# Every test, with none skipped for want of a program. Some run the built
-# binary, whose sources Go's cache of results cannot see: hence -count=1.
+# Every test, with none skipped for want of a program.
 # TREETOP_TEST_ALL=1 fails a test that would be skipped. It is off elsewhere, so that
 # `go test` needs only Go; set it wherever a skip must not pass unseen. There is no
 # gain to measure, and no journal entry covers it.
-test: test-packages lint bin/test/etcd
-	go build -buildvcs=false -o bin/test/treetop ./cmd/treetop
+test: test-packages
+	$(MAKE) --no-print-directory -j3 lint test-programs
 	PATH="$(CURDIR)/bin/test:$$PATH" TREETOP_TEST_ALL=1 TREETOP_TEST_BINARY="$(CURDIR)/bin/test/treetop" \
-		scripts/test-all $(TESTFLAGS)
+		go run ./internal/lab/testkit/testall $(TESTFLAGS)
+
+# The same, with a fresh seed for each property test.
+soak: TESTFLAGS += -fresh
+soak: test
+
+test-programs: bin/test/etcd
+	go build -buildvcs=false -o bin/test/treetop ./cmd/treetop
 
 test-packages:
 	scripts/install-test-packages
@@ -33,12 +39,16 @@ bin/test/etcd: go.mod
 	version=$$(go list -m -f '{{.Version}}' go.etcd.io/etcd/client/v3) && cd $(@D) && go mod init etcd && \
 		go get go.etcd.io/etcd/server/v3@$$version && go build -o etcd go.etcd.io/etcd/server/v3
 
-# The C needs clang-format, gcc and nginx-dev, which `make test-packages` installs.
-lint:
+lint: lint-go lint-c
+
+lint-go:
 	@files=$$(gofmt -l client cmd deploy internal test) && test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
 	go vet ./...
 	go vet -tags e2e ./...
 	go tool staticcheck -tags e2e ./...
+
+# This needs clang-format, gcc and nginx-dev, which `make test-packages` installs.
+lint-c:
 	clang-format --dry-run --Werror deploy/nginx-module/*.[ch]
 	CC=gcc CFLAGS='-fanalyzer -Wshadow' deploy/nginx-module/build bin/lint/ngx_http_treetop_module.so
 

@@ -214,6 +214,8 @@ var (
 )
 
 // Each request counts once, or its time is in a gap. Ordinary life has no gap, and no fault outlasts itself.
+//
+//test:heavy
 func TestRandomHistoriesCountEachRequestOnceOrMarkItsTime(t *testing.T) {
 	t.Parallel()
 	for seed := range *histories {

@@ -112,6 +112,8 @@ func TestAnOldOutboxWhoseLogWasRotatedIsMigratedWithAGap(t *testing.T) {
 }
 
 // An old outbox has no checksums, so only the log and the branch can show its damage.
+//
+//test:heavy
 func TestAFlippedBitInAnOldOutboxCountsNothingTwice(t *testing.T) {
 	t.Parallel()
 	for bit := range 8 {

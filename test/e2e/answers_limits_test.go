@@ -47,6 +47,8 @@ func TestAWinnerFromACrowdNearTheCutIsFound(t *testing.T) {
 }
 
 // The catalogue has only short keys, so the first round orders thousands of keys beside the leaders, in one message.
+//
+//test:heavy
 func TestALargeQuestionOnLongKeysLosesNoBranch(t *testing.T) {
 	r := newRig(t, 1, "a")
 	a := r.branch("a")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A history has each batch of a branch, as the requests and the bytes saved of each key.
@@ -102,7 +103,7 @@ func TestFiltersAndGroupsAgainstAPlainSum(t *testing.T) {
 	names := []string{"a1", "a2", "b1", "b2"}
 	r := newRig(t, 1, names...)
 	r.setHour(0)
-	seed := rand.Uint64()
+	seed := tier.Seed(t)
 	t.Logf("seed %d", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
 	c, branches, histories := r.coordinator(0), map[string]node{}, map[string]history{}

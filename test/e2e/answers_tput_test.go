@@ -11,6 +11,8 @@ import (
 )
 
 // The interface allows k = 10,000, keys of 2,048 bytes, and either plan.
+//
+//test:heavy
 func TestTPUTOnLongKeysCallsNoHealthyBranchUnreachable(t *testing.T) {
 	r := newRig(t, 1, "a")
 	c, a := r.coordinator(0), r.branch("a")

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // A wideFleet has just enough branches for a census, and so for slabs. Most keys are one branch's own,
@@ -78,7 +79,7 @@ func (f *wideFleet) recount(a *client.Answer, prefix string) (certain int) {
 }
 
 func TestAnswersAreTrueWithACensusAndSlabs(t *testing.T) {
-	seed := rand.Uint64()
+	seed := tier.Seed(t)
 	t.Log("seed", seed)
 	f := &wideFleet{random: rand.New(rand.NewPCG(seed, 0)), totals: map[string]client.Count{}, branches: make([]node, 104)}
 	roster := "name,kbps\n"

@@ -22,6 +22,8 @@ import (
 // "What a web client puts in its request can no longer stop the shipper from reading a log."
 // A client has been served /?1, /?2 and so on, as many as a branch keeps. That takes the branch 1.2 GB.
 // The requests of the shop's real customers, for an object that the branch already has, must still be counted.
+//
+//test:heavy
 func TestAFloodOfDistinctURLsDoesNotStopAllCounting(t *testing.T) {
 	t.Parallel()
 	const keyLimit = 20_000_000

@@ -96,6 +96,8 @@ func withALargeAnswer(t *testing.T) (*rig, node) {
 }
 
 // Each asker has an address of its own.
+//
+//test:heavy
 func TestEachOfManyNewAskersIsAnsweredThoughNoneHasReadYet(t *testing.T) {
 	if tier.Alone(t) {
 		return

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // busyStore returns a store with files of every kind, whose producer is "p". It has a tail too, if memory holds few keys.
@@ -35,13 +36,15 @@ func busyStore(t *testing.T, rng *rand.Rand, fs vfs.FS, memoryKeys int) (*Store,
 	return s, c, m
 }
 
+//test:onheap
 func TestBackupUnderLoad(t *testing.T) { backUpUnderLoad(t, 0) }
 
+//test:onheap
 func TestBackupWhileKeysMove(t *testing.T) { backUpUnderLoad(t, 50) }
 
 func backUpUnderLoad(t *testing.T, memoryKeys int) {
 	t.Parallel()
-	seed := rand.Uint64()
+	seed := tier.Seed(t)
 	t.Logf("seed %d", seed)
 	rng := rand.New(rand.NewPCG(seed, 0))
 	s, c, m := busyStore(t, rng, vfs.NewMem(), memoryKeys)

@@ -24,9 +24,13 @@ var (
 // TestPowerLoss cuts the power before every operation that changes the disk,
 // and checks what recovery makes of each. Runs differ in whether keys are
 // forgotten, checkpoints overlap batches, and operations fail.
+//
+//test:heavy
 func TestPowerLoss(t *testing.T) { losePower(t, 0) }
 
 // Here the power also fails at each step of moving keys to the tail, and of merging its runs.
+//
+//test:heavy
 func TestPowerLossWithATail(t *testing.T) { losePower(t, tier.Size(60, 30)) }
 
 func losePower(t *testing.T, memoryKeys int) {
@@ -35,15 +39,26 @@ func losePower(t *testing.T, memoryKeys int) {
 	if seed == 0 {
 		seed = rand.Uint64() >> 1 &^ 7
 	}
-	var checked, inRecovery int
-	for runs := 0; checked < *crashes || runs < tier.Size(2, 8); runs, seed = runs+1, seed+1 {
+	var checked, inRecovery atomic.Int64
+	run := func(seed uint64) {
 		r := &crashRun{seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock(), memoryKeys: memoryKeys}
 		if err := r.run(min(40, max(6, *crashes/100))); err != nil {
-			t.Fatalf("-seed %d: %v", seed, err)
+			t.Errorf("-seed %d: %v", seed, err)
 		}
-		checked, inRecovery = checked+r.checked, inRecovery+r.inRecovery
+		checked.Add(int64(r.checked))
+		inRecovery.Add(int64(r.inRecovery))
 	}
-	t.Logf("%d power losses, %d of them while recovering from another", checked, inRecovery)
+	// The first runs are always needed, so they go side by side.
+	least := tier.Size[uint64](2, 8)
+	var first sync.WaitGroup
+	for i := range least {
+		first.Go(func() { run(seed + i) })
+	}
+	first.Wait()
+	for next := seed + least; checked.Load() < int64(*crashes) && !t.Failed(); next++ {
+		run(next)
+	}
+	t.Logf("%d power losses, %d of them while recovering from another", checked.Load(), inRecovery.Load())
 }
 
 type crashRun struct {
@@ -236,6 +251,7 @@ func (r *crashRun) check(loss powerLoss, again bool) error {
 // then only in the page cache must be synced before anything comes to rest on it.
 func TestFailureThenPowerLoss(t *testing.T) { failEachOperation(t, 0) }
 
+//test:heavy
 func TestFailureThenPowerLossWithATail(t *testing.T) {
 	tier.Slow(t)
 	failEachOperation(t, 12)

@@ -15,6 +15,8 @@ import (
 
 // A branch loses its folder, and perhaps its note. It then starts on any row of empty folders and backups
 // before the loss is accepted. A coordinator's mark has every tip since the last acceptance.
+//
+//test:heavy
 func TestNoRowOfStartsForgetsAFlaw(t *testing.T) {
 	for seed := range uint64(tier.Size(200, 1000)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

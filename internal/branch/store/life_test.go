@@ -33,6 +33,8 @@ const edgeError = 60
 // TestWholeLives follows branches through opening hours, outages, clock faults,
 // lost and full disks, and changed settings. Every window must be right in every counter or
 // refused, none may be refused without a cause, and the folder, the keys and the memory must stay bounded.
+//
+//test:heavy
 func TestWholeLives(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex

@@ -210,6 +210,7 @@ func (st *lossStory) check() (exact int) {
 	return exact
 }
 
+//test:heavy
 func TestWindowsHoldTheirOwnRequestsThroughAnyLoss(t *testing.T) {
 	for seed := range uint64(400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -397,12 +397,14 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 func TestAgainstModel(t *testing.T) { againstModel(t, 0) }
 
 // With so little memory, keys move to the tail and come back all the time.
+//
+//test:heavy
 func TestATailAgainstModel(t *testing.T) { againstModel(t, 80) }
 
 func againstModel(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	for run := range tier.Size(4, 16) {
-		seed := rand.Uint64()
+		seed := tier.Seed(t) + uint64(run)
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()
 			t.Logf("seed %d", seed)

@@ -113,9 +113,13 @@ func TestTidyingSparesTheFilesOfAMove(t *testing.T) {
 }
 
 // Readers, batches and moves all run at once here.
+//
+//test:heavy
+//test:onheap
+//test:seed 4573159779277036355
 func TestReadsWhileKeysMove(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
+	seed := tier.Seed(t)
 	t.Logf("seed %d", seed)
 	rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 	s := mustOpen(t, smallMemory(vfs.NewMem(), c, 120))

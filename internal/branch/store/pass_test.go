@@ -61,6 +61,8 @@ func TestAPassLeavesOutTheFilterOfATableThatWasAbandonedInTheQueue(t *testing.T)
 }
 
 // Filters join passes that are under way, and are dropped from under them, while new keys come and files are merged.
+//
+//test:onheap
 func TestFiltersThatJoinAPassLateMissNoKey(t *testing.T) {
 	t.Parallel()
 	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))

@@ -229,6 +229,8 @@ func TestBlankBatchesKeepNoKeyFromAgeing(t *testing.T) {
 
 // Shippers stall, lose lines and share a branch with another producer, while the machine restarts, boots and pauses.
 // Every window that is given as whole must have just its own requests, but for those that came in under a minute.
+//
+//test:heavy
 func TestWholeWindowsHaveTheirOwnRequests(t *testing.T) {
 	type request struct {
 		key            string

@@ -31,6 +31,7 @@ func TestFiltersAndDepthsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 
 
 func TestPathsAgainstModel(t *testing.T) { selectionsAgainstModel(t, 80, 0, item.ByPath, "?") }
 
+//test:heavy
 func TestPathsWithATailAgainstModel(t *testing.T) {
 	selectionsAgainstModel(t, 80, 80, item.ByPath, "?")
 }

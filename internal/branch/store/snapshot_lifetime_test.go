@@ -128,6 +128,8 @@ func TestOverlappingPinsCostASmallStoreNoSnapshot(t *testing.T) {
 }
 
 // Readers open, read and close pins while the log is compacted and spilled to a disk that is full now and then.
+//
+//test:onheap
 func TestPinsReadRightOrAreLostWhileTheUndoLogSpills(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

@@ -252,8 +252,8 @@ func TestASlidingWindowIsScannedBeforeItMoves(t *testing.T) {
 func TestWindowsUnderLoad(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for _, retention := range []time.Duration{0, 3 * time.Hour} {
-		seed := rand.Uint64()
+	for run, retention := range []time.Duration{0, 3 * time.Hour} {
+		seed := tier.Seed(t) + uint64(run)
 		t.Logf("seed %d", seed)
 		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 		for i := range 500 {

@@ -347,13 +347,15 @@ func TestSnapshotOutlivesStamps(t *testing.T) {
 
 // TestConcurrentReaders has readers build tallies and heads in the midst of
 // updates, baselines, checkpoints and forgetting.
+//
+//test:onheap
 func TestConcurrentReaders(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for _, retention := range []time.Duration{0, 3 * time.Hour} {
+	for run, retention := range []time.Duration{0, 3 * time.Hour} {
 		t.Run(retention.String(), func(t *testing.T) {
 			t.Parallel()
-			seed := rand.Uint64()
+			seed := tier.Seed(t) + uint64(run)
 			t.Logf("seed %d", seed)
 			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 			for i := range 400 {

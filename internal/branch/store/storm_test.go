@@ -25,6 +25,8 @@ var (
 
 // TestEverythingAtOnce has readers, upkeep and backups race with batches and checkpoints on a disk that
 // often fails. Keys are forgotten, limits are tiny, and each life ends in a power loss.
+//
+//test:onheap
 func TestEverythingAtOnce(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

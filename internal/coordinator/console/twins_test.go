@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 // call runs a function of one of the page's modules, which is given args and then the time now.
@@ -78,7 +79,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	if _, err := chromedp.Call(b.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: "UTC"}); err != nil {
 		t.Fatal(err)
 	}
-	seed := rand.Uint64()
+	seed := tier.Seed(t)
 	t.Logf("seed %d", seed)
 	random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1_800_000_000, 0).UTC()
 	keys := append([]string{"/a;-b", ` "x",y`, "＝1", "/café ❤️\u00a0\u3164\u2800\U000e0041"}, hostileKeys...)

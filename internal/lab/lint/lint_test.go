@@ -19,7 +19,7 @@ const module = "github.com/fernway/treetop/"
 // layers lists every package. One may import only those on later lines, so the
 // product never imports the lab. Tests may import anything.
 var layers = [][]string{
-	{"cmd/treetop", "cmd/treetop-plot", "test/e2e", "test/shipping"},
+	{"cmd/treetop", "cmd/treetop-plot", "internal/lab/testkit/testall", "test/e2e", "test/shipping"},
 	{"internal/lab/cachetest", "internal/lab/targets"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/sim"},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
@@ -96,7 +97,7 @@ func loosen(a *client.Answer) {
 // and the rest made to look consistent. Only replaying can tell the two apart.
 func TestAgreesWithBruteForce(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
+	seed := tier.Seed(t)
 	t.Logf("seed %d", seed)
 	r := rand.New(rand.NewPCG(seed, 0))
 	// These have several branches in every region, or repeat a few models. The first sums its rivals over the envelopes.

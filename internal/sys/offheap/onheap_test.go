@@ -10,6 +10,7 @@ import (
 	"testing"
 )
 
+//test:onheap
 func TestTheRaceDetectorSeesTheArrays(t *testing.T) {
 	if os.Getenv("TREETOP_TEST_RACE") != "" {
 		words := Make[uint64](1 << 20)

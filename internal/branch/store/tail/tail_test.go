@@ -278,10 +278,12 @@ func (r *rig) check(t *testing.T, rng *rand.Rand, hot map[string][]Piece) {
 }
 
 // The runs here have several stripes, keys return while their runs are being merged, and edges come and go.
+//
+//test:heavy
 func TestAgainstModel(t *testing.T) {
 	t.Parallel()
-	for range tier.Size(1, 8) {
-		seed := rand.Uint64()
+	for run := range tier.Size[uint64](1, 8) {
+		seed := tier.Seed(t) + run
 		t.Logf("seed %d", seed)
 		rng := rand.New(rand.NewPCG(seed, 0))
 		r := newRig(testConfig(pick(rng, 1, 1, 3, 128)))

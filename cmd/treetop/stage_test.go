@@ -1,0 +1,4 @@
+// These nodes are held to real deadlines, so `make test` leaves them the cores.
+//test:fleet
+
+package main

@@ -1,0 +1,4 @@
+// This package starts no goroutine, so `make test` runs it without the race detector.
+//test:sequential
+
+package repair
