@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -213,7 +214,7 @@ func mayReplace(folder *os.Root, name string, fresh *store.Archive) error {
 	switch {
 	case old != nil: // even if it is damaged, it may be the last trace of those batches
 		return fresh.Lacks(old)
-	case errors.As(err, new(*store.DamageError)):
+	case disk.IsDamage(err):
 		return nil
 	}
 	return err

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/lineage"
@@ -57,13 +58,13 @@ var ErrNoBackup = errors.New("it is not a backup")
 // CheckBackup reads a backup to its end, and says if it is not whole, or not what the branch sent.
 // It returns ErrPartial only for one that is otherwise sound.
 func CheckBackup(backup io.Reader) error {
-	archive, sum := tar.NewReader(backup), crc32.New(castagnoli)
+	archive, sum := tar.NewReader(backup), crc32.New(disk.Castagnoli)
 	for {
 		header, err := archive.Next()
 		if err != nil {
 			return fmt.Errorf("%w: %w", errCutShort, err)
 		}
-		if header.Name != stateName {
+		if header.Name != disk.StateName {
 			if _, err := io.Copy(sum, archive); err != nil {
 				return fmt.Errorf("%w: %w", errCutShort, err)
 			}
@@ -103,18 +104,18 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := folder{files, ""}
-	st, err := f.readState()
+	f := disk.Folder{FS: files}
+	st, err := readState(f)
 	if err != nil {
 		return nil, err
 	}
 	a := &Archive{owner: st.owner, manifest: st.Manifest.clone()}
-	_, _, err = f.replay(st.Segment, false, a.follow)
-	if err != nil && !isDamage(err) { // it may have many more batches
+	_, _, err = f.ReplayLog(st.Segment, false, a.follow)
+	if err != nil && !disk.IsDamage(err) { // it may have many more batches
 		return nil, err
 	}
 	var failures []error
-	a.fillers, failures = f.verifyFiles(st)
+	a.fillers, failures = verifyFiles(f, st)
 	a.KeysWithoutText, a.LacksBaseline, a.LacksCounts = keysOf(a.fillers), lacksBaseline(a.fillers), lacksCounts(a.fillers)
 	return a, cmp.Or(err, cmp.Or(failures...))
 }
@@ -122,7 +123,7 @@ func ReadArchive(backup *io.SectionReader) (*Archive, error) {
 // follow applies an entry of the log to the manifest alone.
 func (a *Archive) follow(entry []byte) error {
 	if len(entry) == 0 {
-		return errMalformed
+		return disk.ErrMalformed
 	}
 	d := coding.Decoder{Rest: entry[1:]}
 	if entry[0] != eventEntry {
@@ -180,13 +181,13 @@ func (a *Archive) Lacks(older *Archive) error {
 		}
 	}
 	for _, f := range a.fillers {
-		kind, seq, _ := parseName(f.file)
+		kind, seq, _ := disk.ParseName(f.file)
 		_, hadBaseline := had.baselineAt(seq)
 		switch {
 		case slices.Contains(older.fillers, f):
-		case kind == keysKind:
+		case kind == disk.KeysKind:
 			return fmt.Errorf("it may have the text of keys that the branch has lost to damage, which are up to %d", a.KeysWithoutText)
-		case isTailKind(kind):
+		case disk.IsTailKind(kind):
 			return errors.New("it may have counts that the branch has lost to damage")
 		case hadBaseline:
 			return errors.New("it may have a baseline that the branch has lost to damage")
@@ -214,7 +215,7 @@ func listArchive(backup *io.SectionReader) (archiveFS, error) {
 		if errors.As(err, new(*fs.PathError)) {
 			return a, err
 		}
-		if len(a.files) == 0 && (err != nil || !isStoreFile(header.Name)) {
+		if len(a.files) == 0 && (err != nil || !disk.IsStoreFile(header.Name)) {
 			return a, ErrNoBackup
 		}
 		if err != nil {

@@ -3,7 +3,6 @@ package store
 import (
 	"archive/tar"
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/anonymous"
 )
 
@@ -32,7 +32,7 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 		for _, m := range members {
 			m.file.Close()
 		}
-		if isUnreadable(err) {
+		if disk.IsUnreadable(err) {
 			s.noteDamage(err)
 			s.findBadKeys()
 			s.findBadRuns()
@@ -50,11 +50,11 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 	if fillers.found {
 		lacks = cmp.Or(lacks, "the branch has lost part of a file to damage")
 	}
-	out, sum := bufio.NewWriterSize(w, 64<<10), crc32.New(castagnoli)
+	out, sum := bufio.NewWriterSize(w, 64<<10), crc32.New(disk.Castagnoli)
 	archive := tar.NewWriter(out)
 	for _, m := range members {
 		header, to := &tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}, io.MultiWriter(archive, sum)
-		if m.name == stateName {
+		if m.name == disk.StateName {
 			header.PAXRecords = map[string]string{sumRecord: formatSum(sum)}
 			if lacks != "" {
 				header.PAXRecords[lacksRecord] = lacks
@@ -96,8 +96,8 @@ func (s *Store) openMembers() (members []member, _ error) {
 		return nil, ErrClosed
 	}
 	salvageable := s.salvageable()
-	open := func(f folder, name string) (member, error) {
-		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.name == name }); i >= 0 {
+	open := func(f disk.Folder, name string) (member, error) {
+		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.Name == name }); i >= 0 {
 			return s.keyFiles[i].member()
 		}
 		if file := s.editions.now.Load().fileOf(name); file != nil {
@@ -106,20 +106,20 @@ func (s *Store) openMembers() (members []member, _ error) {
 		if slices.Contains(salvageable, name) {
 			return s.salvageBaseline(name)
 		}
-		if kind, _, _ := parseName(name); kind == digestsKind {
+		if kind, _, _ := disk.ParseName(name); kind == disk.DigestsKind {
 			from, err := s.digestsOrBlank(name)
 			if err != nil {
 				return member{}, err
 			}
 			f = from
 		}
-		b, err := f.openBlocks(name)
+		b, err := f.OpenBlocks(name)
 		if err != nil {
 			return member{}, err
 		}
-		return member{name, b.size, b.file, b.copyTo}, nil
+		return member{name, b.Size, b.File, b.CopyTo}, nil
 	}
-	add := func(f folder, name string) error {
+	add := func(f disk.Folder, name string) error {
 		m, err := open(f, name)
 		if err == nil {
 			members = append(members, m)
@@ -132,23 +132,23 @@ func (s *Store) openMembers() (members []member, _ error) {
 		}
 	}
 	// A checkpoint may have started a segment since the last batch.
-	if end.segment < s.saved.Segment {
-		end = logEnd{s.saved.Segment, 0}
+	if end.Segment < s.saved.Segment {
+		end = disk.LogEnd{Segment: s.saved.Segment}
 	}
-	for ; end.segment >= s.saved.Segment; end.segment-- {
-		seg, err := s.folder.openSegment(end.segment)
+	for ; end.Segment >= s.saved.Segment; end.Segment-- {
+		seg, err := s.folder.OpenSegment(end.Segment)
 		if err != nil {
 			return members, err
 		}
-		seg.synced = end.length
-		members = append(members, member{seg.name, logHeadBytes + seg.synced, seg.file, seg.copyTo})
-		end.length = seg.previous
+		seg.Synced = end.Length
+		members = append(members, member{seg.Name, disk.LogHeadBytes + seg.Synced, seg.File, seg.CopyTo})
+		end.Length = seg.Previous
 	}
 	// The state file on disk may already be that of the next checkpoint.
-	inMemory := folder{vfs.NewMem(), ""}
-	err := inMemory.writeState(s.saved)
+	inMemory := disk.Folder{FS: vfs.NewMem()}
+	err := writeState(inMemory, s.saved)
 	if err == nil {
-		err = add(inMemory, stateName)
+		err = add(inMemory, disk.StateName)
 	}
 	return members, err
 }
@@ -175,24 +175,24 @@ type Report struct {
 // Verify reads all of a stopped branch's data folder, and changes nothing. It
 // returns a *DamageError for each damaged file, joined.
 func Verify(fs vfs.FS, dir string) (*Report, error) {
-	f, lock, err := folder{fs, dir}.hold(syscall.LOCK_SH)
+	f, lock, err := disk.Folder{FS: fs, Dir: dir}.Lock(syscall.LOCK_SH)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	st, err := f.readState()
+	st, err := readState(f)
 	if err != nil {
 		return nil, err
 	}
-	return f.verify(st)
+	return verifyFolder(f, st)
 }
 
-func (f folder) verify(st *state) (*Report, error) {
-	opts := Options{Dir: f.dir, FS: f.fs, Counters: st.Counters}
+func verifyFolder(f disk.Folder, st *state) (*Report, error) {
+	opts := Options{Dir: f.Dir, FS: f.FS, Counters: st.Counters}
 	if err := opts.complete(); err != nil {
 		return nil, err
 	}
-	fillers, failures := f.verifyFiles(st)
+	fillers, failures := verifyFiles(f, st)
 	s := newStore(opts)
 	s.saved = st
 	defer s.release()
@@ -218,28 +218,19 @@ func (f folder) verify(st *state) (*Report, error) {
 }
 
 // verifyFiles reads every block of a checkpoint. It returns the fillers, and an error for each bad file.
-func (f folder) verifyFiles(st *state) (fillers []filler, failures []error) {
+func verifyFiles(f disk.Folder, st *state) (fillers []filler, failures []error) {
 	for _, name := range st.files() {
 		keys := 0
-		if i := slices.IndexFunc(st.KeyFiles, func(k keyFileInfo) bool { return fileName(keysKind, k.Number) == name }); i >= 0 {
+		if i := slices.IndexFunc(st.KeyFiles, func(k keyFileInfo) bool { return disk.FileName(disk.KeysKind, k.Number) == name }); i >= 0 {
 			keys = st.KeyFiles[i].Keys
 		}
-		lost, err := f.findFillers(name, keys)
+		lost, err := findFillers(f, name, keys)
 		fillers = append(fillers, lost...)
 		if err != nil {
 			failures = append(failures, err)
 		}
 	}
 	return fillers, failures
-}
-
-func (f folder) verifyBlocks(name string) error {
-	file, err := f.openBlocks(name)
-	if err != nil {
-		return err
-	}
-	defer file.close()
-	return file.copyTo(io.Discard)
 }
 
 // Restore unpacks a backup into a folder that holds no store, and verifies it. Beside its note, the
@@ -256,59 +247,43 @@ func RestoreUnconfirmed(fs vfs.FS, dir string, backup io.Reader) (*Report, error
 }
 
 func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report, err error) {
-	f := folder{fs, dir}
-	if err := f.make(); err != nil {
+	f := disk.Folder{FS: fs, Dir: dir}
+	if err := f.Create(); err != nil {
 		return nil, err
 	}
-	f, lock, err := f.hold(syscall.LOCK_EX)
+	f, lock, err := f.Lock(syscall.LOCK_EX)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	if names, err := f.storeFiles(); err != nil || len(names) > 0 {
+	if names, err := f.StoreFiles(); err != nil || len(names) > 0 {
 		return nil, errors.Join(err, fmt.Errorf("%s is not empty; move it aside, or restore into another folder", dir))
 	}
 	defer func() {
 		if err != nil {
-			names, _ := f.storeFiles()
+			names, _ := f.StoreFiles()
 			for _, name := range names {
-				_ = f.fs.Remove(f.path(name)) // without a state file, what is left cannot be opened
+				_ = f.FS.Remove(f.Path(name)) // without a state file, what is left cannot be opened
 			}
 		}
 	}()
 
-	st, err := f.unpack(tar.NewReader(backup))
+	st, err := unpackArchive(f, tar.NewReader(backup))
 	if err != nil {
 		return nil, fmt.Errorf("reading the backup: %w", err)
 	}
-	newest, err := f.lastSegment(st.Segment)
+	if err := f.AppendSegment(st.Segment, restored.encode()); err != nil {
+		return nil, err
+	}
+	report, err := verifyFolder(f, st)
 	if err != nil {
 		return nil, err
 	}
-	last, err := f.openSegment(newest)
-	if err != nil {
-		return nil, err
-	}
-	last.file.Close()
-	// Root may be restoring into another user's folder, so it only ever writes to files that it has just created.
-	log := &logWriter{folder: f, end: logEnd{newest, last.synced}, watermark: last.synced, stranded: [][]byte{restored.encode()}}
-	if err := log.moveStranded(); err != nil {
-		return nil, err
-	}
-	report, err := f.verify(st)
-	if err != nil {
-		return nil, err
-	}
-	return report, f.writeState(st)
+	return report, writeState(f, st)
 }
 
-func (f folder) storeFiles() ([]string, error) {
-	names, err := f.fs.List(f.dir)
-	return slices.DeleteFunc(names, func(name string) bool { return !isStoreFile(name) }), err
-}
-
-// unpack writes all of an archive but its state file, which it returns.
-func (f folder) unpack(archive *tar.Reader) (*state, error) {
+// unpackArchive writes all of an archive but its state file, which it returns.
+func unpackArchive(f disk.Folder, archive *tar.Reader) (*state, error) {
 	for {
 		header, err := archive.Next()
 		if err == io.EOF {
@@ -316,40 +291,31 @@ func (f folder) unpack(archive *tar.Reader) (*state, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if header.Name == stateName {
+		if header.Name == disk.StateName {
 			return stateFrom(archive)
 		}
-		kind, _, ours := parseName(header.Name)
+		kind, _, ours := disk.ParseName(header.Name)
 		if !ours {
 			return nil, fmt.Errorf("%q is not a file of a data folder", header.Name)
 		}
 		var contents io.Reader = archive
-		if kind == logKind { // the restore adds a segment after all of them
-			head := make([]byte, logHeadBytes)
-			if _, err := io.ReadFull(archive, head); err != nil {
+		if kind == disk.LogKind { // the restore adds a segment after all of them
+			contents, err = disk.AsFollowed(header.Name, archive)
+			if err != nil {
 				return nil, err
 			}
-			copy(head[followedAt:], sealLength(header.Name, followedAt, 1))
-			contents = io.MultiReader(bytes.NewReader(head), archive)
 		}
-		if err := f.copyIn(header.Name, contents); err != nil {
+		if err := f.CopyIn(header.Name, contents); err != nil {
 			return nil, err
 		}
 	}
 }
 
-func (f folder) copyIn(name string, contents io.Reader) error {
-	return f.publish(name, func(file vfs.File) error {
-		_, err := io.Copy(struct{ io.Writer }{file}, contents)
-		return err
-	})
-}
-
 // stateFrom checks and decodes the contents of a state file.
 func stateFrom(contents io.Reader) (*state, error) {
-	inMemory := folder{vfs.NewMem(), ""}
-	if err := inMemory.copyIn(stateName, contents); err != nil {
+	inMemory := disk.Folder{FS: vfs.NewMem()}
+	if err := inMemory.CopyIn(disk.StateName, contents); err != nil {
 		return nil, err
 	}
-	return inMemory.readState()
+	return readState(inMemory)
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
 // An onceCachedFS has one bad byte in each key file. The first read of it comes from the kernel's cache, and is right.
@@ -24,14 +26,14 @@ type onceCachedFile struct {
 
 func (fs onceCachedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
-	if err != nil || !strings.HasPrefix(path.Base(name), keysKind) {
+	if err != nil || !strings.HasPrefix(path.Base(name), disk.KeysKind) {
 		return f, err
 	}
 	return onceCachedFile{f, fs, new(atomic.Int64)}, nil
 }
 
 func (f onceCachedFile) ReadAt(b []byte, at int64) (int, error) {
-	const bad = headerBytes + 3
+	const bad = disk.HeaderBytes + 3
 	n, err := f.File.ReadAt(b, at)
 	if f.fs.armed.Load() && at <= bad && bad < at+int64(n) && f.reads.Add(1) > 1 {
 		b[bad-at] ^= 1

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
 // A hiccupReader fails one of its reads.
@@ -42,7 +44,7 @@ func TestAFailedReadDoesNotMakeABackupSeemEmptyOrDamaged(t *testing.T) {
 	for read, met := 1, true; met; read++ {
 		file := &hiccupReader{good, read}
 		old, err := ReadArchive(io.NewSectionReader(file, 0, good.Size()))
-		if isDamage(err) || old != nil && fresh.Lacks(old) == nil {
+		if disk.IsDamage(err) || old != nil && fresh.Lacks(old) == nil {
 			t.Errorf("the backup may be replaced after read %d has failed: %v", read, err)
 		}
 		met = file.left <= 0

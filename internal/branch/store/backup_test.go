@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -172,12 +173,12 @@ func harmEachFile(t *testing.T, memoryKeys int) {
 		}
 		d := newDisk(files)
 		_, err := Verify(d, testDir)
-		if damage, ok := errors.AsType[*DamageError](err); !ok || path.Base(damage.File) != name || damage.Offset > int64(offset) {
+		if damage, ok := errors.AsType[*disk.DamageError](err); !ok || path.Base(damage.File) != name || damage.Offset > int64(offset) {
 			t.Fatalf("%s harmed at %d: Verify says %v", name, offset, err)
 		}
 		s, err := openAgreed(testOptions(d, c))
 		if err != nil {
-			if !errors.As(err, new(*DamageError)) {
+			if !errors.As(err, new(*disk.DamageError)) {
 				t.Fatalf("%s harmed at %d: %v", name, offset, err)
 			}
 			return
@@ -187,9 +188,9 @@ func harmEachFile(t *testing.T, memoryKeys int) {
 			err := s.Backup(t.Context(), io.Discard)
 			s.filesMu.RLock()
 			// A file of keys that have all moved to the tail is dropped unread, and so the damage is gone.
-			gone := memoryKeys > 0 && err == nil && strings.HasPrefix(name, keysKind) && !slices.Contains(s.saved.files(), name)
+			gone := memoryKeys > 0 && err == nil && strings.HasPrefix(name, disk.KeysKind) && !slices.Contains(s.saved.files(), name)
 			s.filesMu.RUnlock()
-			if !gone && !errors.As(err, new(*DamageError)) {
+			if !gone && !errors.As(err, new(*disk.DamageError)) {
 				t.Fatalf("%s harmed at %d: Backup says %v", name, offset, err)
 			}
 		}()
@@ -202,8 +203,8 @@ func harmEachFile(t *testing.T, memoryKeys int) {
 	names := slices.Sorted(maps.Keys(good))
 	for _, name := range names {
 		data, first := good[name], 0
-		if strings.HasPrefix(name, logKind) {
-			first = logHeadBytes // the head has padding, and a spare watermark
+		if strings.HasPrefix(name, disk.LogKind) {
+			first = disk.LogHeadBytes // the head has padding, and a spare watermark
 		}
 		for i := 0; i < 20 && first < len(data); i++ {
 			offset := first + rng.IntN(len(data)-first)
@@ -225,11 +226,11 @@ func TestWhatAFolderMustNotBeTakenFor(t *testing.T) {
 	d := newDisk(nil)
 	opts := testOptions(d, newClock())
 	mustSend(t, mustOpen(t, opts), "p", 1, one("/a", 1))
-	segment := fileName(logKind, 2)
+	segment := disk.FileName(disk.LogKind, 2)
 	for want, harm := range map[string]func(image){
-		"the file is missing": func(files image) { delete(files, stateName) },
+		"the file is missing": func(files image) { delete(files, disk.StateName) },
 		"run the release that wrote it": func(files image) {
-			copy(files[segment], seal(segment, 0, binary.LittleEndian.AppendUint32([]byte(magic), formatVersion+1)))
+			copy(files[segment], disk.Seal(segment, 0, binary.LittleEndian.AppendUint32([]byte(disk.Magic), disk.Format+1)))
 		},
 	} {
 		files := d.files()
@@ -248,15 +249,15 @@ func TestATornWatermarkLeavesTheOneBefore(t *testing.T) {
 	s := mustOpen(t, opts)
 	mustSend(t, s, "p", 1, one("/first", 1))
 	mustSend(t, s, "p", 2, one("/second", 1))
-	segment := fileName(logKind, 2)
-	for _, torn := range []int{watermarkAt, 2 * watermarkAt} {
+	segment := disk.FileName(disk.LogKind, 2)
+	for _, torn := range []int{disk.WatermarkAt, 2 * disk.WatermarkAt} {
 		files := d.files()
 		files[segment][torn] ^= 1
 		if report, err := Verify(newDisk(files), testDir); err != nil || report.Seq != 2 {
 			t.Errorf("torn at %d: %+v, %v", torn, report, err)
 		}
 		files[segment][bytes.Index(files[segment], []byte("/first"))] ^= 1
-		if _, err := Verify(newDisk(files), testDir); !errors.As(err, new(*DamageError)) {
+		if _, err := Verify(newDisk(files), testDir); !errors.As(err, new(*disk.DamageError)) {
 			t.Errorf("torn at %d, with the first batch damaged: %v", torn, err)
 		}
 	}
@@ -265,10 +266,10 @@ func TestATornWatermarkLeavesTheOneBefore(t *testing.T) {
 func TestAnUnreadableLogIsNotAShortOne(t *testing.T) {
 	d := newDisk(nil)
 	mustSend(t, mustOpen(t, testOptions(d, newClock())), "p", 1, one("/a", 1))
-	files, name := d.files(), fileName(logKind, 2)
-	copy(files[name], logHead(name, 0, 0)) // the watermark did not reach the disk
+	files, name := d.files(), disk.FileName(disk.LogKind, 2)
+	copy(files[name], disk.LogHead(name, 0, 0)) // the watermark did not reach the disk
 	failing := errorfs.Wrap(newDisk(files), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && path.Base(op.Path) == name && op.Offset >= logHeadBytes {
+		if op.Kind == errorfs.OpFileReadAt && path.Base(op.Path) == name && op.Offset >= disk.LogHeadBytes {
 			return syscall.EIO
 		}
 		return nil

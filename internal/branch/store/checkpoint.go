@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -52,10 +53,10 @@ type state struct {
 func (st *state) files() []string {
 	names := append(baselineFiles(st.Tail.files(), st.Manifest), st.Digests.names()...)
 	if st.Number > 0 {
-		names = append(names, fileName(valuesKind, st.Number))
+		names = append(names, disk.FileName(disk.ValuesKind, st.Number))
 	}
 	for _, k := range st.KeyFiles {
-		names = append(names, fileName(keysKind, k.Number))
+		names = append(names, disk.FileName(disk.KeysKind, k.Number))
 	}
 	return names
 }
@@ -63,43 +64,43 @@ func (st *state) files() []string {
 func baselineFiles(names []string, l *manifest) []string {
 	for _, m := range l.Baselines {
 		if m.Seq > 0 {
-			names = append(names, fileName(baselineKind, m.Seq))
+			names = append(names, disk.FileName(disk.BaselineKind, m.Seq))
 		}
 	}
 	return names
 }
 
 // writeState makes a checkpoint the one from which recovery starts.
-func (f folder) writeState(st *state) error {
+func writeState(f disk.Folder, st *state) error {
 	text, err := json.Marshal(st)
 	if err == nil {
-		err = f.sync() // the files that it names come first
+		err = f.Sync() // the files that it names come first
 	}
 	if err == nil {
-		err = f.writeBlocks(stateName, func(w *blockWriter) error {
-			w.add(text)
+		err = f.WriteBlocks(disk.StateName, func(w *disk.BlockWriter) error {
+			w.Add(text)
 			return nil
 		})
 	}
 	if err == nil {
-		err = f.sync()
+		err = f.Sync()
 	}
 	return err
 }
 
-func (f folder) readState() (*state, error) {
-	file, err := f.openBlocks(stateName)
+func readState(f disk.Folder) (*state, error) {
+	file, err := f.OpenBlocks(disk.StateName)
 	if err != nil {
 		return nil, err
 	}
-	defer file.close()
-	text, err := file.read(0, new([]byte))
+	defer file.Close()
+	text, err := file.Read(0, new([]byte))
 	if err != nil {
 		return nil, err
 	}
 	st := new(state)
 	if json.Unmarshal(text, st) != nil || st.Manifest == nil || st.Slots > rows.MaxSlots {
-		return nil, file.malformed(0)
+		return nil, file.Malformed(0)
 	}
 	st.Manifest.upgrade(len(st.Counters))
 	return st, nil
@@ -196,7 +197,7 @@ func (s *Store) beginCheckpoint() error {
 
 func (s *Store) newCheckpoint() (*checkpoint, error) {
 	c := &s.committer
-	if err := c.log.rotate(); err != nil {
+	if err := c.log.Rotate(); err != nil {
 		return nil, s.logFailed(nil, err)
 	}
 	s.mu.Lock()
@@ -206,7 +207,7 @@ func (s *Store) newCheckpoint() (*checkpoint, error) {
 	}
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
-	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
+	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.End.Segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
 	cp.state.Tail = cp.edition.editionInfo
 	c.logged, c.changes = 0, 0
 	return cp, nil
@@ -313,7 +314,7 @@ func (cp *checkpoint) isWorn(k *keyFile, forgotten int) bool {
 		return 3*forgotten >= 2*k.Keys
 	}
 	full := cp.storedBytes()/keyBytes >= int64(cp.opts.KeyLimit)
-	return 3*forgotten >= k.Keys || full && 3*item.MaxKeyBytes*int64(forgotten) >= k.size
+	return 3*forgotten >= k.Keys || full && 3*item.MaxKeyBytes*int64(forgotten) >= k.Size
 }
 
 // mostAlike chooses mergeWidth key files of similar size to merge. Of the runs of neighbours in order of size, it
@@ -353,7 +354,7 @@ func (cp *checkpoint) write() error {
 		return err
 	}
 	cp.state.Allowance = cp.allowance.Load()
-	err := cp.pin.saveValues(fileName(valuesKind, cp.state.Number), cp.writeFreeSlots)
+	err := cp.pin.saveValues(disk.FileName(disk.ValuesKind, cp.state.Number), cp.writeFreeSlots)
 	if err != nil {
 		return err
 	}
@@ -375,11 +376,11 @@ func (cp *checkpoint) write() error {
 		err = add(cp.merged, cp.mergedKeys)
 	}
 	if err == nil {
-		err = cp.folder.writeState(&cp.state)
+		err = writeState(cp.folder, &cp.state)
 	}
 	if err != nil {
 		for _, k := range added {
-			k.close()
+			k.Close()
 		}
 		return err
 	}
@@ -388,9 +389,9 @@ func (cp *checkpoint) write() error {
 }
 
 // writeFreeSlots writes a column for each chunk, with a 1 for each slot that has no key.
-func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
+func (cp *checkpoint) writeFreeSlots(w *disk.BlockWriter) {
 	var block []byte
-	isFree := new(column)
+	isFree := new(disk.Column)
 	for first := uint32(0); first < cp.pin.slots; first += rows.ChunkSlots {
 		cp.pace.background()
 		clear(isFree[:])
@@ -401,7 +402,7 @@ func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
 			}
 		}
 		cp.mu.RUnlock()
-		block = w.add(isFree.append(block))
+		block = w.Add(isFree.Append(block))
 	}
 }
 
@@ -426,7 +427,7 @@ func (cp *checkpoint) mergedKeys() keySource {
 		sources = append(sources, func() ([]byte, uint32, error) {
 			key, slot, err := next()
 			// A disk that fails every read must not use up the 256 homes.
-			if isDamage(err) || isUnreadable(err) && len(cp.state.KeyFiles) < len(cp.homes)/2 {
+			if disk.IsDamage(err) || disk.IsUnreadable(err) && len(cp.state.KeyFiles) < len(cp.homes)/2 {
 				k.unmergeable, cp.planFailed = true, true
 			}
 			return key, slot, err
@@ -444,7 +445,7 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	cp.filed.saved.Store(new(saved.Digests))
 	for _, k := range cp.merging {
 		cp.keyFiles = without(cp.keyFiles, k)
-		k.close()
+		k.Close()
 	}
 	cp.keyFiles = append(cp.keyFiles, added...)
 	cp.weighKeyFiles()
@@ -477,15 +478,15 @@ func (s *Store) sweep() error {
 	}
 	s.mu.RUnlock()
 	s.filesMu.Unlock()
-	names, err := s.folder.fs.List(s.folder.dir)
+	names, err := s.folder.FS.List(s.folder.Dir)
 	for _, name := range names {
-		base, temporary := strings.CutSuffix(name, tempSuffix)
-		kind, number, ours := parseName(base)
-		if kind == logKind && number >= segment { // the committer may be starting it
+		base, temporary := strings.CutSuffix(name, disk.TempSuffix)
+		kind, number, ours := disk.ParseName(base)
+		if kind == disk.LogKind && number >= segment { // the committer may be starting it
 			continue
 		}
-		if ours && !isTailKind(kind) && (temporary || !slices.Contains(keep, name)) {
-			err = errors.Join(err, s.folder.fs.Remove(s.folder.path(name)))
+		if ours && !disk.IsTailKind(kind) && (temporary || !slices.Contains(keep, name)) {
+			err = errors.Join(err, s.folder.FS.Remove(s.folder.Path(name)))
 		}
 	}
 	return err

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -54,7 +55,7 @@ type queue struct {
 
 // committer is the state that only the committing goroutine touches.
 type committer struct {
-	log     *logWriter
+	log     *disk.LogWriter
 	process *repair.Process
 	noting
 	// runs has the ids of the process's runs. The last is for the next batch.
@@ -254,7 +255,7 @@ func (s *Store) write(g *group) error {
 	defer freeScratch(&g.largeEntry)
 	c := &s.committer
 	// Even "duplicate" is an acknowledgement, and may rest on an entry that only the next segment can vouch for.
-	if len(g.entries) == 0 && len(c.log.stranded) == 0 && !(g.duplicates && c.log.resumed) {
+	if len(g.entries) == 0 && len(c.log.Stranded) == 0 && !(g.duplicates && c.log.Resumed) {
 		// A crash may have come between the log and the note, so a start saves it in any case.
 		if len(c.found) > 0 && !s.unsure {
 			if err := c.saveNote(g.manifest); err != nil {
@@ -270,7 +271,7 @@ func (s *Store) write(g *group) error {
 		}
 	}
 	began := time.Now()
-	written, err := c.log.append(g.entries, func() error { return c.saveNote(g.manifest) })
+	written, err := c.log.Append(g.entries, func() error { return c.saveNote(g.manifest) })
 	if errors.Is(err, fs.ErrNotExist) { // only memory has what was in that segment
 		c.changes++
 	}
@@ -302,7 +303,7 @@ func (s *Store) write(g *group) error {
 	mustSpill := s.shedUndo()
 	s.charge(g.updates)
 	recovered := s.logErr != nil
-	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.end, nil, false, false
+	s.logEnd, s.logErr, s.doubted, s.unsure = c.log.End, nil, false, false
 	s.unlogged = nil
 	s.mu.Unlock()
 

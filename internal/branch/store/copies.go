@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 )
@@ -23,23 +24,23 @@ type copyReader struct {
 	pin     *Snapshot   // if it is a baseline that has no file yet
 	files   []*copyFile // otherwise its own, and those that it builds on
 	sums    []uint64    // of each counter over all slots, unless its file is from before format 8
-	scratch *column
+	scratch *disk.Column
 }
 
 // A copyFile has so many chunks and counters. Any others were 0 when it was written.
 type copyFile struct {
-	blockBuffer
+	disk.BlockBuffer
 	chunks, counters int
 	base             uint64 // the seq of the baseline on which it builds, or 0
 	// packed is the block parsed-1, if parsed is not 0.
-	packed packedColumn
+	packed disk.PackedColumn
 	parsed int
 }
 
 // block returns the number of a column's block, if the file has it.
 func (f *copyFile) block(chunk, counter int) (block int, found bool) {
 	block = counter*f.chunks + chunk
-	if f.format < basedFormat {
+	if f.Format < disk.BasedFormat {
 		block = chunk*f.counters + counter
 	}
 	return block, chunk < f.chunks && counter < f.counters
@@ -51,7 +52,7 @@ func (f *copyFile) parse(block int) error {
 		return nil
 	}
 	f.parsed = 0
-	if err := f.packed.read(&f.blockBuffer, block); err != nil {
+	if err := f.packed.Read(&f.BlockBuffer, block); err != nil {
 		return err
 	}
 	f.parsed = block + 1
@@ -61,12 +62,12 @@ func (f *copyFile) parse(block int) error {
 // readAhead prepares for a pass over most chunks of a counter. In older formats those are not adjacent.
 func (r *copyReader) readAhead() {
 	for _, f := range r.files {
-		f.ahead = f.format >= basedFormat
+		f.Ahead = f.Format >= disk.BasedFormat
 	}
 }
 
 // openCopy opens a file that has the slots and counters of b, and the baselines of l that it builds on.
-func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, err error) {
+func openCopy(f disk.Folder, name string, b baseline, l *manifest) (_ *copyReader, err error) {
 	r := &copyReader{chunks: blocksFor(int(b.Slots), rows.ChunkSlots)}
 	defer func() {
 		if err != nil {
@@ -74,14 +75,14 @@ func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, e
 		}
 	}()
 	for {
-		file, err := f.openBlocks(name)
+		file, err := f.OpenBlocks(name)
 		if err != nil {
 			return nil, err
 		}
-		r.files = append(r.files, &copyFile{blockBuffer: newBlockBuffer(file), chunks: blocksFor(int(b.Slots), rows.ChunkSlots), counters: b.Counters})
-		base, last := b.Base, file.blocks()-1
-		if file.format >= basedFormat {
-			text, err := file.read(last, new([]byte))
+		r.files = append(r.files, &copyFile{BlockBuffer: disk.NewBlockBuffer(file), chunks: blocksFor(int(b.Slots), rows.ChunkSlots), counters: b.Counters})
+		base, last := b.Base, file.Blocks()-1
+		if file.Format >= disk.BasedFormat {
+			text, err := file.Read(last, new([]byte))
 			if err != nil {
 				return nil, err
 			}
@@ -90,7 +91,7 @@ func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, e
 				r.sums = append(r.sums, d.Uvarint())
 			}
 			if d.Bad && b.Base != 0 { // a filler does not make a copy whole
-				return nil, file.malformed(last)
+				return nil, file.Malformed(last)
 			}
 		}
 		if base == 0 {
@@ -100,9 +101,9 @@ func (f folder) openCopy(name string, b baseline, l *manifest) (_ *copyReader, e
 		var found bool
 		b, found = l.baselineAt(base)
 		if !found {
-			return nil, file.malformed(last)
+			return nil, file.Malformed(last)
 		}
-		name = fileName(baselineKind, base)
+		name = disk.FileName(disk.BaselineKind, base)
 	}
 }
 
@@ -127,7 +128,7 @@ func (p *Snapshot) openBaseline(seq uint64) (r *copyReader, err error) {
 	if r != nil || err != nil {
 		return r, err
 	}
-	return s.folder.openCopy(fileName(baselineKind, seq), b, p.manifest)
+	return openCopy(s.folder, disk.FileName(disk.BaselineKind, seq), b, p.manifest)
 }
 
 func (r *copyReader) close() {
@@ -135,12 +136,12 @@ func (r *copyReader) close() {
 		r.pin.Close()
 	}
 	for _, f := range r.files {
-		f.close()
+		f.Close()
 	}
 }
 
 // column fills values with a counter of one chunk.
-func (r *copyReader) column(chunk, counter int, values *column) error {
+func (r *copyReader) column(chunk, counter int, values *disk.Column) error {
 	if r.pin != nil {
 		return r.pin.column(chunk, counter, values)
 	}
@@ -151,7 +152,7 @@ func (r *copyReader) column(chunk, counter int, values *column) error {
 			continue
 		}
 		f.parsed = 0
-		if err := values.add(&f.blockBuffer, block); err != nil {
+		if err := values.Add(&f.BlockBuffer, block); err != nil {
 			return err
 		}
 	}
@@ -160,7 +161,7 @@ func (r *copyReader) column(chunk, counter int, values *column) error {
 
 // risenSince returns those of a chunk's slots whose counter may be higher in the copy than at an earlier baseline.
 func (r *copyReader) risenSince(seq uint64, chunk, counter int) (risen rows.SlotSet, _ error) {
-	if len(r.files) == 0 || r.files[0].base > seq || r.files[0].format < basedFormat {
+	if len(r.files) == 0 || r.files[0].base > seq || r.files[0].Format < disk.BasedFormat {
 		return rows.AllSlots, nil
 	}
 	f := r.files[0]
@@ -171,9 +172,9 @@ func (r *copyReader) risenSince(seq uint64, chunk, counter int) (risen rows.Slot
 	if err := f.parse(block); err != nil {
 		return risen, err
 	}
-	for i, run := range &f.packed.runs {
-		if run.width > 0 {
-			risen[i*packSlots/64] |= uint64(run.mask) << (i * packSlots % 64)
+	for i, run := range &f.packed.Runs {
+		if run.Width > 0 {
+			risen[i*disk.PackSlots/64] |= uint64(run.Mask) << (i * disk.PackSlots % 64)
 		}
 	}
 	return risen, nil
@@ -181,9 +182,9 @@ func (r *copyReader) risenSince(seq uint64, chunk, counter int) (risen rows.Slot
 
 // dropShared leaves out of two copies the files that both have, which changes nothing in their difference.
 func dropShared(a, b *copyReader) {
-	for len(a.files) > 0 && len(b.files) > 0 && a.files[len(a.files)-1].name == b.files[len(b.files)-1].name {
+	for len(a.files) > 0 && len(b.files) > 0 && a.files[len(a.files)-1].Name == b.files[len(b.files)-1].Name {
 		for _, r := range []*copyReader{a, b} {
-			r.files[len(r.files)-1].close()
+			r.files[len(r.files)-1].Close()
 			r.files = r.files[:len(r.files)-1]
 		}
 	}
@@ -199,9 +200,9 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 	case r.pin != nil:
 		return r.pin.read(func() { r.pin.load(slots, counter, values) })
 	// Picking one value costs about as much as unpacking four. The last file is the oldest.
-	case len(slots) > rows.ChunkSlots/4 || r.files[len(r.files)-1].format < packedFormat:
+	case len(slots) > rows.ChunkSlots/4 || r.files[len(r.files)-1].Format < disk.PackedFormat:
 		if r.scratch == nil {
-			r.scratch = new(column)
+			r.scratch = new(disk.Column)
 		}
 		err := r.column(chunk, counter, r.scratch)
 		for i, slot := range slots {
@@ -218,7 +219,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 			return err
 		}
 		for i, slot := range slots {
-			values[i] += f.packed.at(slot % rows.ChunkSlots)
+			values[i] += f.packed.At(slot % rows.ChunkSlots)
 		}
 	}
 	return nil
@@ -227,7 +228,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 // saveBaseline writes the file of the baseline at which p is pinned.
 func (p *Snapshot) saveBaseline() error {
 	b, _ := p.manifest.baselineAt(p.Seq())
-	size, base, err := p.saveCopy(fileName(baselineKind, b.Seq), b.Counters, b.Base, nil, func(*blockWriter) {})
+	size, base, err := p.saveCopy(disk.FileName(disk.BaselineKind, b.Seq), b.Counters, b.Base, nil, func(*disk.BlockWriter) {})
 	switch allowance := &p.store.allowance; {
 	case err != nil:
 	case base != 0:
@@ -242,11 +243,11 @@ func (p *Snapshot) saveBaseline() error {
 
 // saveValues writes a checkpoint's values file. A bulk load changes few chunks from one to the next,
 // so it takes the blocks of the others from the last. Only a checkpoint may call it.
-func (p *Snapshot) saveValues(name string, more func(*blockWriter)) error {
+func (p *Snapshot) saveValues(name string, more func(*disk.BlockWriter)) error {
 	s, counters := p.store, len(p.store.opts.Counters)
 	var last *copyFile
 	if s.savedAt != nil {
-		r, err := s.folder.openCopy(fileName(valuesKind, s.saved.Number), baseline{Slots: s.saved.Slots, Counters: counters}, s.saved.Manifest)
+		r, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, s.saved.Number), baseline{Slots: s.saved.Slots, Counters: counters}, s.saved.Manifest)
 		if err == nil { // else all is written anew
 			defer r.close()
 			r.readAhead()
@@ -265,12 +266,12 @@ func (p *Snapshot) unchanged(last *copyFile, base *copyReader, chunk, counter in
 	}
 	for _, f := range base.files {
 		if block, found := f.block(chunk, counter); found {
-			if _, err := f.get(block); err != nil {
+			if _, err := f.Get(block); err != nil {
 				return nil, false
 			}
 		}
 	}
-	b, err := last.get(block)
+	b, err := last.Get(block)
 	return b, err == nil
 }
 
@@ -279,8 +280,8 @@ type unreadableBase struct{ error }
 
 // saveCopy writes a file with so many of the snapshot's counters, then any blocks from more, and then the seq of its base and the sums.
 // It returns the file's size and base. If it cannot read the base it writes the counters whole, so that damage does not spread.
-func (p *Snapshot) saveCopy(name string, counters int, base uint64, last *copyFile, more func(*blockWriter)) (size int64, _ uint64, err error) {
-	err = p.store.folder.writeBlocks(name, func(w *blockWriter) error {
+func (p *Snapshot) saveCopy(name string, counters int, base uint64, last *copyFile, more func(*disk.BlockWriter)) (size int64, _ uint64, err error) {
+	err = p.store.folder.WriteBlocks(name, func(w *disk.BlockWriter) error {
 		if err := p.writeColumns(w, counters, base, last); err != nil {
 			return err
 		}
@@ -289,8 +290,8 @@ func (p *Snapshot) saveCopy(name string, counters int, base uint64, last *copyFi
 		for _, sum := range p.sums[:counters] {
 			block = binary.AppendUvarint(block, sum)
 		}
-		w.add(block)
-		size = w.offset
+		w.Add(block)
+		size = w.Offset
 		return nil
 	})
 	if unreadable, ok := errors.AsType[unreadableBase](err); ok {
@@ -301,13 +302,13 @@ func (p *Snapshot) saveCopy(name string, counters int, base uint64, last *copyFi
 }
 
 // writeColumns writes every chunk of so many counters, less their values at a baseline.
-func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64, last *copyFile) error {
+func (p *Snapshot) writeColumns(w *disk.BlockWriter, counters int, base uint64, last *copyFile) error {
 	r, err := p.openBaseline(base)
 	if err != nil {
 		return unreadableBase{err}
 	}
 	defer r.close()
-	values, less := new(column), new(column)
+	values, less := new(disk.Column), new(disk.Column)
 	var block []byte
 	r.readAhead()
 	for counter := range counters {
@@ -315,18 +316,18 @@ func (p *Snapshot) writeColumns(w *blockWriter, counters int, base uint64, last 
 			p.store.pace.background()
 			if last != nil && last.base == base {
 				if same, ok := p.unchanged(last, r, chunk, counter); ok {
-					block = w.add(append(block, same...))
+					block = w.Add(append(block, same...))
 					continue
 				}
 			}
-			if err := cmp.Or(p.column(chunk, counter, values), w.err); err != nil {
+			if err := cmp.Or(p.column(chunk, counter, values), w.Err); err != nil {
 				return err
 			}
 			if err := r.column(chunk, counter, less); err != nil {
 				return unreadableBase{err}
 			}
-			values.subtract(less)
-			block = w.add(values.append(block))
+			values.Subtract(less)
+			block = w.Add(values.Append(block))
 		}
 	}
 	return nil

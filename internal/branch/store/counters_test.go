@@ -51,7 +51,7 @@ func TestAddingCountersSurvivesAnyFailure(t *testing.T) {
 	for m, old := range map[*model]image{format2: readImage("testdata/format2"), present: d.powerLoss(rng)} {
 		c.Store(at(8))
 		m.add(at(8), nil)
-		options := func(d *disk) Options {
+		options := func(d *faultyDisk) Options {
 			opts := testOptions(d, c)
 			opts.Counters = item.TrafficCounters()
 			return opts

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -83,7 +84,7 @@ type powerLoss struct {
 	before   string
 }
 
-func (r *crashRun) options(d *disk) Options {
+func (r *crashRun) options(d *faultyDisk) Options {
 	opts := testOptions(d, r.clock)
 	opts.limits.keyFiles, opts.MemoryKeys = 3, r.memoryKeys
 	if r.seed&1 != 0 {
@@ -327,7 +328,7 @@ func TestOpeningSyncsTheNamesThatItFinds(t *testing.T) {
 	wantError(t, must(Open(opts)).Close(), nil)
 	clear(d.syncedNames)
 	wantError(t, must(Open(opts)).Close(), nil)
-	if d.syncedNames[stateName] == nil {
+	if d.syncedNames[disk.StateName] == nil {
 		t.Error("a power loss could still take the state that it read")
 	}
 }

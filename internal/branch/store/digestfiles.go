@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
 const (
@@ -30,14 +32,14 @@ type digestFiles struct {
 
 func (d digestFiles) names() (names []string) {
 	for n := d.First; n < d.End; n++ {
-		names = append(names, fileName(digestsKind, n))
+		names = append(names, disk.FileName(disk.DigestsKind, n))
 	}
 	return names
 }
 
 // filedDigests reads the files of the last checkpoint. All of a store's manifests share one.
 type filedDigests struct {
-	folder folder
+	folder disk.Folder
 	saved  atomic.Pointer[digestFiles]
 	// failed is told of each read that fails.
 	failed func(error)
@@ -62,10 +64,10 @@ func (f *filedDigests) contradicts(seq, digest uint64) bool {
 		return saved.Began <= n && n < saved.First
 	}
 	var block []byte
-	file, err := f.folder.openBlocks(fileName(digestsKind, n))
+	file, err := f.folder.OpenBlocks(disk.FileName(disk.DigestsKind, n))
 	if err == nil {
-		defer file.close()
-		block, err = file.read(place/digestsPerBlock, &block)
+		defer file.Close()
+		block, err = file.Read(place/digestsPerBlock, &block)
 	}
 	if err != nil {
 		f.failed(err)
@@ -85,13 +87,13 @@ func (cp *checkpoint) fileDigests() error {
 		files = digestFiles{oldest, oldest, oldest}
 	}
 	for ; (files.End+1)*digestsPerFile <= l.Seq; files.End++ {
-		err := cp.folder.writeBlocks(fileName(digestsKind, files.End), func(w *blockWriter) error {
+		err := cp.folder.WriteBlocks(disk.FileName(disk.DigestsKind, files.End), func(w *disk.BlockWriter) error {
 			var block []byte
 			for i := range uint64(digestsPerFile) {
 				digest, _ := l.Digests.back(l.Seq - (files.End*digestsPerFile + i + 1))
 				block = binary.LittleEndian.AppendUint32(block, uint32(digest))
 				if (i+1)%digestsPerBlock == 0 {
-					block = w.add(block)
+					block = w.Add(block)
 				}
 			}
 			return nil
@@ -109,16 +111,16 @@ func (cp *checkpoint) fileDigests() error {
 
 // digestsOrBlank returns the folder from which a backup takes a file of digests. No count rests on
 // one, so a blank stands in for one that cannot be read. Like that, it bears out no tip.
-func (s *Store) digestsOrBlank(name string) (folder, error) {
-	err := s.folder.verifyBlocks(name)
-	if !isUnreadable(err) {
+func (s *Store) digestsOrBlank(name string) (disk.Folder, error) {
+	err := s.folder.VerifyBlocks(name)
+	if !disk.IsUnreadable(err) {
 		return s.folder, err
 	}
 	s.noteDamage(err)
-	inMemory := folder{vfs.NewMem(), ""}
-	return inMemory, inMemory.writeBlocks(name, func(w *blockWriter) error {
+	inMemory := disk.Folder{FS: vfs.NewMem()}
+	return inMemory, inMemory.WriteBlocks(name, func(w *disk.BlockWriter) error {
 		for range digestsPerFile / digestsPerBlock {
-			w.add(nil)
+			w.Add(nil)
 		}
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
@@ -39,7 +40,7 @@ func TestDigestsExpireOnlyOnceACoordinatorHasBeenHeard(t *testing.T) {
 	s = reopen(t, s)
 	wantHeld(t, s, tips[0], false)
 	wantHeld(t, s, tips[1], true)
-	if names := must(s.opts.FS.List(s.opts.Dir)); slices.Contains(names, fileName(digestsKind, 0)) {
+	if names := must(s.opts.FS.List(s.opts.Dir)); slices.Contains(names, disk.FileName(disk.DigestsKind, 0)) {
 		t.Errorf("the folder has %q", names)
 	}
 }
@@ -47,7 +48,7 @@ func TestDigestsExpireOnlyOnceACoordinatorHasBeenHeard(t *testing.T) {
 func TestALostFileOfDigestsBearsOutNoTipAndSpoilsNoBackup(t *testing.T) {
 	t.Parallel()
 	s, tips := fillDigestFiles(t, newClock(), 1)
-	wantError(t, s.opts.FS.Remove(s.folder.path(fileName(digestsKind, 0))), nil)
+	wantError(t, s.opts.FS.Remove(s.folder.Path(disk.FileName(disk.DigestsKind, 0))), nil)
 	s = reopen(t, s)
 	wantHeld(t, s, tips[0], false)
 	if s.Health().Damage == nil {

@@ -111,7 +111,7 @@ func (w *directoryWalk) readMemory(fresh *freshKeys, first, end int) {
 func (w *directoryWalk) openFile(file *keyFile) func() (more bool, err error) {
 	known, keys := file.stretches.Load(), keyCursor{file: file}
 	if known == nil || known.dirsID != w.dirsID {
-		known, keys.blocks.ahead = &stretches{dirsID: w.dirsID}, 4*len(w.dirs) > file.firstSlotBlock()
+		known, keys.blocks.Ahead = &stretches{dirsID: w.dirsID}, 4*len(w.dirs) > file.firstSlotBlock()
 	}
 	var d coding.Decoder
 	var slots []uint32

@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A disk is a file system of one folder that knows what is synced, can fail any
+// A faultyDisk is a file system of one folder that knows what is synced, can fail any
 // operation that changes it, and can show what a power loss would leave. It is
 // harsher than vfs's own crashes, which keep or drop whole 4 KiB pages and so
 // seldom tear a small write.
-type disk struct {
+type faultyDisk struct {
 	vfs.FS
 	// before is called ahead of each change. If it returns an error the change
 	// fails, though a write gets halfway.
@@ -37,8 +37,8 @@ type image map[string][]byte
 
 const testDir = "/data/b1"
 
-func newDisk(files image) *disk {
-	d := &disk{FS: vfs.NewMem(), before: func(string) error { return nil }, names: map[string]*inode{}}
+func newDisk(files image) *faultyDisk {
+	d := &faultyDisk{FS: vfs.NewMem(), before: func(string) error { return nil }, names: map[string]*inode{}}
 	d.FS.MkdirAll(testDir, 0o700)
 	for name, data := range files {
 		f, _ := d.FS.Create(path.Join(testDir, name), vfs.WriteCategoryUnspecified)
@@ -53,7 +53,7 @@ func newDisk(files image) *disk {
 // powerLoss returns one of the states in which the disk might be found. Each
 // name is as it was at the last sync of the folder or as it is now, and each
 // unsynced write is dropped, kept, cut short, or kept in some sectors only.
-func (d *disk) powerLoss(rng *rand.Rand) image {
+func (d *faultyDisk) powerLoss(rng *rand.Rand) image {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	files := image{}
@@ -87,7 +87,7 @@ func (d *disk) powerLoss(rng *rand.Rand) image {
 }
 
 // files returns the folder as programs see it.
-func (d *disk) files() image {
+func (d *faultyDisk) files() image {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	files := image{}
@@ -103,7 +103,7 @@ func put(data []byte, at int, b []byte) []byte {
 	return data
 }
 
-func (d *disk) change(op string, do func() error) error {
+func (d *faultyDisk) change(op string, do func() error) error {
 	if err := d.before(op); err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (d *disk) change(op string, do func() error) error {
 	return do()
 }
 
-func (d *disk) Create(name string, c vfs.DiskWriteCategory) (file vfs.File, err error) {
+func (d *faultyDisk) Create(name string, c vfs.DiskWriteCategory) (file vfs.File, err error) {
 	err = d.change("create", func() error {
 		f, err := d.FS.Create(name, c)
 		d.names[path.Base(name)] = new(inode)
@@ -122,7 +122,7 @@ func (d *disk) Create(name string, c vfs.DiskWriteCategory) (file vfs.File, err 
 	return file, err
 }
 
-func (d *disk) OpenReadWrite(name string, c vfs.DiskWriteCategory, _ ...vfs.OpenOption) (file vfs.File, err error) {
+func (d *faultyDisk) OpenReadWrite(name string, c vfs.DiskWriteCategory, _ ...vfs.OpenOption) (file vfs.File, err error) {
 	err = d.change("open", func() error {
 		f, err := d.FS.OpenReadWrite(name, c)
 		file = &diskFile{File: f, disk: d, inode: d.names[path.Base(name)]}
@@ -131,7 +131,7 @@ func (d *disk) OpenReadWrite(name string, c vfs.DiskWriteCategory, _ ...vfs.Open
 	return file, err
 }
 
-func (d *disk) OpenDir(name string) (vfs.File, error) {
+func (d *faultyDisk) OpenDir(name string) (vfs.File, error) {
 	f, err := d.FS.OpenDir(name)
 	if name != testDir {
 		return f, err
@@ -139,7 +139,7 @@ func (d *disk) OpenDir(name string) (vfs.File, error) {
 	return &diskFile{File: f, disk: d}, err
 }
 
-func (d *disk) Rename(from, to string) error {
+func (d *faultyDisk) Rename(from, to string) error {
 	return d.change("rename", func() error {
 		d.names[path.Base(to)] = d.names[path.Base(from)]
 		delete(d.names, path.Base(from))
@@ -147,7 +147,7 @@ func (d *disk) Rename(from, to string) error {
 	})
 }
 
-func (d *disk) Remove(name string) error {
+func (d *faultyDisk) Remove(name string) error {
 	return d.change("remove", func() error {
 		delete(d.names, path.Base(name))
 		return d.FS.Remove(name)
@@ -156,7 +156,7 @@ func (d *disk) Remove(name string) error {
 
 type diskFile struct {
 	vfs.File
-	disk   *disk
+	disk   *faultyDisk
 	inode  *inode // nil for the folder
 	offset int64
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -45,10 +46,10 @@ type movedInfo struct {
 
 func (info *editionInfo) files() (names []string) {
 	if info.Moved.Number > 0 {
-		names = append(names, fileName(movedKind, info.Moved.Number), fileName(deadKind, info.Dead))
+		names = append(names, disk.FileName(disk.MovedKind, info.Moved.Number), disk.FileName(disk.DeadKind, info.Dead))
 	}
 	for _, run := range info.Runs {
-		names = append(names, fileName(runKind, run.Number))
+		names = append(names, disk.FileName(disk.RunKind, run.Number))
 	}
 	return names
 }
@@ -71,7 +72,7 @@ func (t *edition) movedAfter(since uint64) movedInfo {
 // fileOf returns the run with a name, or nil.
 func (t *edition) fileOf(name string) *runFile {
 	for _, run := range t.Tail.Runs() {
-		if file := run.File().(*runFile); file.name == name {
+		if file := run.File().(*runFile); file.Name == name {
 			return file
 		}
 	}
@@ -131,19 +132,19 @@ func (s *Store) loadEdition() (err error) {
 		}
 	}()
 	for _, part := range info.Runs {
-		run, err := s.folder.openRun(part.RunInfo)
+		run, err := openRun(s.folder, part.RunInfo)
 		if err != nil {
 			return err
 		}
 		runs = append(runs, run)
 	}
-	dead, err := s.folder.openBlocks(fileName(deadKind, info.Dead))
+	dead, err := s.folder.OpenBlocks(disk.FileName(disk.DeadKind, info.Dead))
 	if err != nil {
 		return err
 	}
-	defer dead.close()
+	defer dead.Close()
 	t := &edition{editionInfo: info}
-	t.Tail, err = tail.Open(&s.editions.config, info.Runs, runs, &runFile{blockFile: dead})
+	t.Tail, err = tail.Open(&s.editions.config, info.Runs, runs, &runFile{BlockFile: dead})
 	if err == nil {
 		s.editions.now.Store(t)
 		s.editions.open, s.editions.last = []*edition{t}, info.Last
@@ -223,7 +224,7 @@ func (s *Store) openMoved(m movedInfo) (*copyReader, error) {
 	if !kept {
 		return nil, ErrSnapshotLost
 	}
-	return s.folder.openCopy(fileName(movedKind, m.Number), baseline{Slots: m.Slots, Counters: m.Counters}, new(manifest))
+	return openCopy(s.folder, disk.FileName(disk.MovedKind, m.Number), baseline{Slots: m.Slots, Counters: m.Counters}, new(manifest))
 }
 
 // beginFiles returns the number for the files of a new edition. They are not tidied away until end is called.
@@ -255,7 +256,7 @@ func (s *Store) takeTurn() (end func(), _ error) {
 // publish makes a tail the store's, and returns once a checkpoint has saved it. The caller has the turn.
 // Fresh is the run that only this tail has, or nil. It is closed after a failure.
 func (s *Store) publish(number uint64, cold *tail.Tail, fresh *tail.Run, moved movedInfo) error {
-	err := s.folder.writeBlocks(fileName(deadKind, number), func(w *blockWriter) error { return cold.WriteDead(w.writer()) })
+	err := s.folder.WriteBlocks(disk.FileName(disk.DeadKind, number), func(w *disk.BlockWriter) error { return cold.WriteDead(tailWriter(w)) })
 	if err != nil {
 		if fresh != nil {
 			fresh.Close()
@@ -288,7 +289,7 @@ func (s *Store) askForCheckpoint() {
 // tidyTail closes the editions that no table uses, and removes the tail's files that no other has.
 func (s *Store) tidyTail() error {
 	// Whatever is listed first is by then being made, or is in an edition, or never will be.
-	names, err := s.folder.fs.List(s.folder.dir)
+	names, err := s.folder.FS.List(s.folder.Dir)
 	var keep []string
 	es := &s.editions
 	s.filesMu.Lock()
@@ -306,10 +307,10 @@ func (s *Store) tidyTail() error {
 	s.mu.Unlock()
 	s.filesMu.Unlock()
 	for _, name := range names {
-		kind, number, ours := parseName(strings.TrimSuffix(name, tempSuffix))
-		if ours && isTailKind(kind) && !slices.Contains(keep, name) && !slices.Contains(making, number) {
+		kind, number, ours := disk.ParseName(strings.TrimSuffix(name, disk.TempSuffix))
+		if ours && disk.IsTailKind(kind) && !slices.Contains(keep, name) && !slices.Contains(making, number) {
 			// The name may be that of a temporary file which has been renamed since.
-			if failure := s.folder.fs.Remove(s.folder.path(name)); !errors.Is(failure, fs.ErrNotExist) {
+			if failure := s.folder.FS.Remove(s.folder.Path(name)); !errors.Is(failure, fs.ErrNotExist) {
 				err = errors.Join(err, failure)
 			}
 		}
@@ -348,7 +349,7 @@ func (s *Store) distinctKeys() int {
 
 // A runFile is a block file as the tail reads it.
 type runFile struct {
-	*blockFile
+	*disk.BlockFile
 	// mu is held to read, and held for writing to close.
 	mu     sync.RWMutex
 	closed bool
@@ -356,15 +357,15 @@ type runFile struct {
 	patch atomic.Pointer[patch]
 }
 
-func (f folder) openRun(info tail.RunInfo) (*tail.Run, error) {
-	file, err := f.openBlocks(fileName(runKind, info.Number))
+func openRun(f disk.Folder, info tail.RunInfo) (*tail.Run, error) {
+	file, err := f.OpenBlocks(disk.FileName(disk.RunKind, info.Number))
 	if err != nil {
 		return nil, err
 	}
-	vfs.RandomReadsOption.Apply(file.file)
-	run, err := tail.OpenRun(info, &runFile{blockFile: file})
+	vfs.RandomReadsOption.Apply(file.File)
+	run, err := tail.OpenRun(info, &runFile{BlockFile: file})
 	if err != nil {
-		file.close()
+		file.Close()
 	}
 	return run, err
 }
@@ -373,7 +374,7 @@ func (f folder) openRun(info tail.RunInfo) (*tail.Run, error) {
 const longStretch = 512 << 10
 
 func (f *runFile) Reader(ahead bool) func(int) ([]byte, error) {
-	blocks := blockBuffer{blockFile: f.blockFile, ahead: ahead}
+	blocks := disk.BlockBuffer{BlockFile: f.BlockFile, Ahead: ahead}
 	var start, asked int64 // of the stretch that is being read, and the end of what the kernel has been asked for
 	return func(block int) ([]byte, error) {
 		f.mu.RLock()
@@ -381,35 +382,33 @@ func (f *runFile) Reader(ahead bool) func(int) ([]byte, error) {
 		if f.closed {
 			return nil, ErrSnapshotLost
 		}
-		end := blocks.end
-		b, err := blocks.get(block)
-		if at := f.offsets[blocks.end]; blocks.first != end && blocks.end != end {
+		end := blocks.End
+		b, err := blocks.Get(block)
+		if at := f.Offsets[blocks.End]; blocks.First != end && blocks.End != end {
 			start, asked = at, at
 		} else if at-start > longStretch && asked-at < longStretch {
 			asked = max(asked, at) + 2*longStretch
-			_ = f.file.Prefetch(asked-2*longStretch, 2*longStretch) // only a hint
+			_ = f.File.Prefetch(asked-2*longStretch, 2*longStretch) // only a hint
 		}
 		if err == nil && isFiller(b) {
-			return nil, f.malformed(block)
+			return nil, f.Malformed(block)
 		}
 		return b, err
 	}
 }
 
-func (f *runFile) Malformed(block int) error { return f.malformed(block) }
-
-func (f *runFile) Size() int64 { return f.size }
+func (f *runFile) Size() int64 { return f.BlockFile.Size }
 
 func (f *runFile) Close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.closed {
 		f.closed = true
-		f.close()
+		f.BlockFile.Close()
 	}
 }
 
-func (f *runFile) member() (member, error) { return f.memberWith(f.patch.Load()) }
+func (f *runFile) member() (member, error) { return memberOf(f.BlockFile, f.patch.Load()) }
 
 // findBadRuns gives each run the patch with which later backups will copy it (salvage.go).
 func (s *Store) findBadRuns() {
@@ -420,27 +419,27 @@ func (s *Store) findBadRuns() {
 	defer p.Close()
 	for _, run := range e.Tail.Runs() {
 		f := run.File().(*runFile)
-		again, err := f.openAgain(true)
+		again, err := f.OpenAgain(true)
 		if err != nil {
 			continue
 		}
 		patch := s.findBadBlocks(again)
-		again.close()
+		again.Close()
 		if block, contents := run.Index(); patch.isBad(block) {
 			patch.remade[block] = contents
 		}
 		f.patch.Store(patch)
 		if len(patch.bad) > 0 {
-			s.opts.Logger.Warn("a file of the tail is damaged; the next backups may lack the counts of some keys", "file", f.name, "blocks", len(patch.bad))
+			s.opts.Logger.Warn("a file of the tail is damaged; the next backups may lack the counts of some keys", "file", f.Name, "blocks", len(patch.bad))
 		}
 	}
 }
 
-// writer returns w as the tail writes to it.
-func (w *blockWriter) writer() tail.Writer {
+// tailWriter returns w as the tail writes to it.
+func tailWriter(w *disk.BlockWriter) tail.Writer {
 	var buf []byte
 	return func(block []byte) error {
-		buf = w.add(append(buf, block...))
-		return w.err
+		buf = w.Add(append(buf, block...))
+		return w.Err
 	}
 }

@@ -3,9 +3,9 @@ package store
 import (
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
@@ -106,8 +106,6 @@ func (e *event) encode() []byte {
 	return append([]byte{eventEntry}, text...)
 }
 
-var errMalformed = errors.New("malformed contents")
-
 // readBatchHeader reads an entry that is no event, up to its updates.
 func readBatchHeader(d *coding.Decoder, first byte) (batchHeader, error) {
 	var both uint64
@@ -141,7 +139,7 @@ func readBatchHeader(d *coding.Decoder, first byte) (batchHeader, error) {
 // recovery as in service. It consumes the entry. The caller holds s.mu.
 func (s *Store) apply(entry []byte) error {
 	if len(entry) == 0 {
-		return errMalformed
+		return disk.ErrMalformed
 	}
 	d := coding.Decoder{Rest: entry[1:]}
 	if entry[0] == eventEntry {
@@ -184,7 +182,7 @@ func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
 		}
 	}
 	if d.Bad {
-		return errMalformed
+		return disk.ErrMalformed
 	}
 	return nil
 }

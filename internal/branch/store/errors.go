@@ -64,15 +64,3 @@ type OverflowError struct{ Key string }
 
 func (e *OverflowError) Error() string { return ErrOverflow.Error() }
 func (e *OverflowError) Unwrap() error { return ErrOverflow }
-
-// A DamageError says where the data folder differs from what was written.
-type DamageError struct {
-	File   string
-	Offset int64
-	Detail string
-}
-
-func (e *DamageError) Error() string {
-	return fmt.Sprintf("%s is damaged at offset %d: %s; restore a backup, or empty the folder and have the producers replay",
-		e.File, e.Offset, e.Detail)
-}

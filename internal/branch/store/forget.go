@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync/atomic"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
@@ -59,7 +60,7 @@ func (s *Store) forget() (err error) {
 	}
 
 	var found []idle
-	sums, values, chunks := new(column), new(column), max(m.later.chunks, m.moved.chunks)
+	sums, values, chunks := new(disk.Column), new(disk.Column), max(m.later.chunks, m.moved.chunks)
 	for chunk := f.chunks; chunk < chunks; chunk++ {
 		s.pace.background()
 		clear(sums[:])
@@ -99,7 +100,7 @@ func (s *Store) forget() (err error) {
 // A spentReader reads the part of each slot's counters that is in no window, or is in the tail.
 type spentReader struct {
 	*spanReader
-	scratch column
+	scratch disk.Column
 }
 
 func (p *Snapshot) openSpent(e *edition) (*spentReader, error) {
@@ -108,7 +109,7 @@ func (p *Snapshot) openSpent(e *edition) (*spentReader, error) {
 	return &spentReader{spanReader: r}, err
 }
 
-func (r *spentReader) column(chunk, counter int, values *column) error {
+func (r *spentReader) column(chunk, counter int, values *disk.Column) error {
 	err := cmp.Or(r.later.column(chunk, counter, values), r.moved.column(chunk, counter, &r.scratch))
 	for i, v := range &r.scratch {
 		values[i] = max(values[i], v)

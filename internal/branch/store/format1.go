@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
@@ -100,7 +101,7 @@ func (s *Store) settleSixths() error {
 		doubtful := false
 		if slices.Contains(l.sixths, b.Seq) && previous.Seq > 0 {
 			whole, increase, err := s.possibleReadings(previous, *b)
-			if err != nil && !isDamage(err) {
+			if err != nil && !disk.IsDamage(err) {
 				return err
 			} else if increase && !whole {
 				b.Base = previous.Seq
@@ -122,7 +123,7 @@ func (s *Store) settleSixths() error {
 func (s *Store) possibleReadings(previous, b baseline) (whole, increase bool, _ error) {
 	var files [2]*copyReader
 	for i, each := range []baseline{previous, b} {
-		file, err := s.folder.openCopy(fileName(baselineKind, each.Seq), each, s.saved.Manifest)
+		file, err := openCopy(s.folder, disk.FileName(disk.BaselineKind, each.Seq), each, s.saved.Manifest)
 		if err != nil {
 			return false, false, err
 		}
@@ -130,7 +131,7 @@ func (s *Store) possibleReadings(previous, b baseline) (whole, increase bool, _ 
 		files[i] = file
 	}
 	whole, increase = true, true
-	before, values := new(column), new(column)
+	before, values := new(disk.Column), new(disk.Column)
 	for chunk := range files[0].chunks {
 		first := uint32(chunk * rows.ChunkSlots)
 		for counter := range b.Counters {

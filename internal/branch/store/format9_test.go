@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/lineage"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -53,7 +54,7 @@ func TestAFolderOfFormat9KeepsItsEvidence(t *testing.T) {
 			wantHeld(t, s, tip, false)
 		}
 	}
-	if format := d.files()[stateName][len(magic)]; format <= 9 {
+	if format := d.files()[disk.StateName][len(disk.Magic)]; format <= 9 {
 		t.Errorf("files of digests are named in a state of format %d", format)
 	}
 }

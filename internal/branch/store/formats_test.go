@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -223,8 +224,8 @@ func TestAFolderOfFormat8OpensAndIsThenOfALaterOne(t *testing.T) {
 	opts.limits = defaultLimits
 	s := mustOpen(t, opts)
 	wantError(t, s.Keep("feeds", "nginx"), nil)
-	newest := d.files()[fileName(logKind, s.logEnd.segment)]
-	if format := newest[len(magic)]; format <= 8 {
+	newest := d.files()[disk.FileName(disk.LogKind, s.logEnd.Segment)]
+	if format := newest[len(disk.Magic)]; format <= 8 {
 		t.Errorf("a text is in a log of format %d", format)
 	}
 	s = reopen(t, s)

@@ -73,7 +73,7 @@ func (s *Store) used() int {
 
 // room returns how many bytes the disk has free, or a great many if it does not say.
 func (s *Store) room() int64 {
-	usage, err := s.folder.fs.GetDiskUsage(s.folder.dir)
+	usage, err := s.folder.FS.GetDiskUsage(s.folder.Dir)
 	if err != nil {
 		return math.MaxInt64
 	}
@@ -94,7 +94,7 @@ func (s *Store) watchRoom() {
 func (s *Store) weighKeyFiles() {
 	var sum int64
 	for _, k := range s.keyFiles {
-		sum += k.size
+		sum += k.Size
 	}
 	s.keyFileBytes.Store(sum)
 }

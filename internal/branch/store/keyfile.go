@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
@@ -91,7 +92,7 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 	slots := scratch[uint32](info.Keys) // by rank
 	defer freeScratch(&slots)
 	pace := p.store.pace.background
-	err := p.store.folder.writeBlocks(fileName(keysKind, info.Number), func(w *blockWriter) error {
+	err := p.store.folder.WriteBlocks(disk.FileName(disk.KeysKind, info.Number), func(w *disk.BlockWriter) error {
 		var block, previous []byte
 		for rank := range slots {
 			key, slot, err := next()
@@ -99,13 +100,13 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 				return err
 			}
 			if key == nil {
-				return errMalformed
+				return disk.ErrMalformed
 			}
 			shared := coding.SharedPrefix(previous, key)
 			block = coding.AppendFrontCoded(block, key, shared)
 			previous, slots[rank] = append(previous[:shared], key[shared:]...), slot
 			if (rank+1)%keysPerBlock == 0 || rank+1 == len(slots) {
-				block, previous = w.add(block), previous[:0]
+				block, previous = w.Add(block), previous[:0]
 				pace()
 			}
 		}
@@ -113,7 +114,7 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 			for _, slot := range chunk {
 				block = binary.LittleEndian.AppendUint32(block, slot)
 			}
-			block = w.add(block)
+			block = w.Add(block)
 			pace()
 		}
 		return p.writeBindings(w, slots)
@@ -121,12 +122,12 @@ func (p *Snapshot) writeKeyFile(info keyFileInfo, next keySource) (*keyFile, err
 	if err != nil {
 		return nil, err
 	}
-	return p.store.folder.openKeyFile(info)
+	return openKeyFile(p.store.folder, info)
 }
 
 // writeBindings writes the last two runs of a key file's blocks. It has the slot of each rank,
 // and inverts that for one range of slots at a time, which takes far less memory than sorting.
-func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
+func (p *Snapshot) writeBindings(w *disk.BlockWriter, slots []uint32) (err error) {
 	s := p.store
 	var block, firstSlots []byte
 	var pending [][2]uint32 // slot and rank
@@ -139,7 +140,7 @@ func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
 				block, last = s.rows.ID(b[0]).Append(block), b[0]
 			}
 		}))
-		block, pending = w.add(block), pending[:0]
+		block, pending = w.Add(block), pending[:0]
 		s.pace.background()
 	}
 	first, end := slices.Min(slots), slices.Max(slots)+1
@@ -168,13 +169,13 @@ func (p *Snapshot) writeBindings(w *blockWriter, slots []uint32) (err error) {
 	if len(pending) > 0 {
 		flush()
 	}
-	w.add(firstSlots)
+	w.Add(firstSlots)
 	return err
 }
 
 type keyFile struct {
 	keyFileInfo
-	*blockFile
+	*disk.BlockFile
 	firstSlots []uint32 // of each block of bindings
 	// unmergeable is set by a checkpoint that has met damage in it. Only checkpoints read it.
 	unmergeable bool
@@ -185,16 +186,16 @@ type keyFile struct {
 	stretches atomic.Pointer[stretches]
 }
 
-func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {
-	blocks, err := f.openBlocks(fileName(keysKind, info.Number))
+func openKeyFile(f disk.Folder, info keyFileInfo) (*keyFile, error) {
+	blocks, err := f.OpenBlocks(disk.FileName(disk.KeysKind, info.Number))
 	if err != nil {
 		return nil, err
 	}
-	k := &keyFile{keyFileInfo: info, blockFile: blocks}
+	k := &keyFile{keyFileInfo: info, BlockFile: blocks}
 	n := blocksFor(info.Keys, bindingsPerBlock)
 	k.firstSlots, err = k.readSlots(info.firstBindingBlock()+n, n, nil, new([]byte))
 	if err != nil {
-		k.close()
+		k.Close()
 		return nil, err
 	}
 	return k, nil
@@ -202,12 +203,12 @@ func (f folder) openKeyFile(info keyFileInfo) (*keyFile, error) {
 
 // readSlots reads a block of n slots, reusing slots and buf.
 func (k *keyFile) readSlots(block, n int, slots []uint32, buf *[]byte) ([]uint32, error) {
-	b, err := k.read(block, buf)
+	b, err := k.Read(block, buf)
 	if err != nil {
 		return nil, err
 	}
 	if len(b) != 4*n || isFiller(b) {
-		return nil, k.malformed(block)
+		return nil, k.Malformed(block)
 	}
 	slots = slices.Grow(slots[:0], n)[:n]
 	for i := range slots {
@@ -225,7 +226,7 @@ func (k *keyFile) slotsAround(rank int, slots []uint32, buf *[]byte) ([]uint32, 
 // eachBinding decodes one block of bindings. A rank of k.Keys is one that was lost to damage.
 func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, id item.ID)) error {
 	block := k.firstBindingBlock() + i
-	b, err := k.read(block, buf)
+	b, err := k.Read(block, buf)
 	if err != nil {
 		return err
 	}
@@ -234,7 +235,7 @@ func (k *keyFile) eachBinding(i int, buf *[]byte, f func(slot uint32, rank int, 
 		slot += uint32(d.Uvarint())
 		rank, id := d.Uvarint(), d.ID()
 		if d.Bad || rank > uint64(k.Keys) {
-			return k.malformed(block)
+			return k.Malformed(block)
 		}
 		f(slot, int(rank), id)
 	}
@@ -258,18 +259,18 @@ var keyBuffers = make(chan []byte, 4)
 func (k *keyFile) keyOf(slot uint32) ([]byte, error) {
 	c := keyCursor{file: k}
 	select {
-	case c.blocks.buf = <-keyBuffers:
+	case c.blocks.Buf = <-keyBuffers:
 	default:
 	}
 	defer func() {
 		select {
-		case keyBuffers <- c.blocks.buf:
+		case keyBuffers <- c.blocks.Buf:
 		default:
 		}
 	}()
 	i := max(sort.Search(len(k.firstSlots), func(i int) bool { return k.firstSlots[i] > slot })-1, 0)
 	found := -1
-	err := k.eachBinding(i, &c.blocks.buf, func(other uint32, rank int, _ item.ID) {
+	err := k.eachBinding(i, &c.blocks.Buf, func(other uint32, rank int, _ item.ID) {
 		if other == slot {
 			found = rank
 		}
@@ -278,7 +279,7 @@ func (k *keyFile) keyOf(slot uint32) ([]byte, error) {
 		return nil, err
 	}
 	if found < 0 || found == k.Keys {
-		return nil, k.malformed(k.firstBindingBlock() + i)
+		return nil, k.Malformed(k.firstBindingBlock() + i)
 	}
 	return c.at(found)
 }
@@ -286,7 +287,7 @@ func (k *keyFile) keyOf(slot uint32) ([]byte, error) {
 // A keyCursor reads keys by rank, fastest in rising order.
 type keyCursor struct {
 	file   *keyFile
-	blocks blockBuffer
+	blocks disk.BlockBuffer
 	key    []byte
 	block  coding.Decoder
 	next   int // the rank of the key after c.key; 0 before the first read
@@ -295,8 +296,8 @@ type keyCursor struct {
 func (c *keyCursor) at(rank int) (_ []byte, err error) {
 	block := rank / keysPerBlock
 	if c.next == 0 || rank < c.next-1 || block != (c.next-1)/keysPerBlock {
-		c.next, c.blocks.blockFile = 0, c.file.blockFile
-		c.block.Rest, err = c.blocks.get(block)
+		c.next, c.blocks.BlockFile = 0, c.file.BlockFile
+		c.block.Rest, err = c.blocks.Get(block)
 		if err != nil {
 			return nil, err
 		}
@@ -306,7 +307,7 @@ func (c *keyCursor) at(rank int) (_ []byte, err error) {
 		shared, rest := c.block.FrontCoded()
 		if c.block.Bad || shared > uint64(len(c.key)) {
 			c.next = 0 // or c.key would pass for the last of the block before
-			return nil, c.file.malformed(block)
+			return nil, c.file.Malformed(block)
 		}
 		c.key = append(c.key[:shared], rest...)
 	}
@@ -314,8 +315,8 @@ func (c *keyCursor) at(rank int) (_ []byte, err error) {
 }
 
 // readKeys replaces some keys by those of a block.
-func (k *keyFile) readKeys(blocks *blockBuffer, block int, keys *item.Keys) error {
-	b, err := blocks.get(block)
+func (k *keyFile) readKeys(blocks *disk.BlockBuffer, block int, keys *item.Keys) error {
+	b, err := blocks.Get(block)
 	if err != nil {
 		return err
 	}
@@ -323,7 +324,7 @@ func (k *keyFile) readKeys(blocks *blockBuffer, block int, keys *item.Keys) erro
 	at, previous := 0, 0
 	for range min(keysPerBlock, k.Keys-block*keysPerBlock) {
 		if at+2 > len(b) {
-			return k.malformed(block)
+			return k.Malformed(block)
 		}
 		shared, start := int(b[at]), at+2
 		end := start + int(b[at+1])
@@ -331,13 +332,13 @@ func (k *keyFile) readKeys(blocks *blockBuffer, block int, keys *item.Keys) erro
 			d := coding.Decoder{Rest: b[at:]}
 			long, rest := d.FrontCoded()
 			if d.Bad {
-				return k.malformed(block)
+				return k.Malformed(block)
 			}
 			end = len(b) - len(d.Rest)
 			shared, start = int(min(long, item.MaxKeyBytes+1)), end-len(rest)
 		}
 		if shared > previous || end > len(b) {
-			return k.malformed(block)
+			return k.Malformed(block)
 		}
 		keys.Add(shared, start, end)
 		at, previous = end, shared+end-start
@@ -403,7 +404,7 @@ const unwanted = math.MaxUint32
 // source returns some of the file's keys. It shows choose each block of slots, to replace each by the
 // number that its key is to come with, or by unwanted. A loop that short waits for many cache lines at once.
 func (k *keyFile) source(choose func(slots []uint32) error) keySource {
-	c, rank := keyCursor{file: k, blocks: blockBuffer{ahead: true, early: true}}, -1
+	c, rank := keyCursor{file: k, blocks: disk.BlockBuffer{Ahead: true, Early: true}}, -1
 	var slots []uint32
 	var buf []byte
 	return func() (key []byte, slot uint32, err error) {

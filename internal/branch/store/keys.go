@@ -195,7 +195,7 @@ func (p *Snapshot) key(choose func(*rows.Rows) (slot uint32, found bool)) (key s
 		if f.Home == home {
 			text, err := f.keyOf(slot)
 			if err == nil && s.opts.Secret.ID(text) != id {
-				return "", s.folder.damage(f.name, 0, "the key of slot %d does not have its id", slot)
+				return "", s.folder.Damage(f.Name, 0, "the key of slot %d does not have its id", slot)
 			}
 			return string(text), err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -40,8 +41,8 @@ func TestADamagedKeyStopsNoUpdates(t *testing.T) {
 	wantError(t, s.Close(), nil)
 	files, harmed := d.files(), 0
 	for name, data := range files {
-		if strings.HasPrefix(name, keysKind) {
-			data[headerBytes+5] ^= 1
+		if strings.HasPrefix(name, disk.KeysKind) {
+			data[disk.HeaderBytes+5] ^= 1
 			harmed++
 		}
 	}
@@ -67,8 +68,8 @@ func TestADamagedKeyStopsNoBackups(t *testing.T) {
 	wantError(t, s.Close(), nil)
 	files := d.files()
 	for name, data := range files {
-		if strings.HasPrefix(name, keysKind) {
-			data[headerBytes+5] ^= 1
+		if strings.HasPrefix(name, disk.KeysKind) {
+			data[disk.HeaderBytes+5] ^= 1
 		}
 	}
 	s = mustOpen(t, testOptions(newDisk(files), c))
@@ -94,10 +95,10 @@ func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 		var sound, salvaged bytes.Buffer
 		wantError(t, s.Backup(t.Context(), &sound), nil)
 		k := s.keyFiles[0]
-		file := must(opts.FS.OpenReadWrite(s.folder.path(k.name), vfs.WriteCategoryUnspecified))
-		must(file.WriteAt([]byte("bad"), k.offsets[block]+1))
+		file := must(opts.FS.OpenReadWrite(s.folder.Path(k.Name), vfs.WriteCategoryUnspecified))
+		must(file.WriteAt([]byte("bad"), k.Offsets[block]+1))
 		wantError(t, file.Close(), nil)
-		if err := s.Backup(t.Context(), io.Discard); !isDamage(err) {
+		if err := s.Backup(t.Context(), io.Discard); !disk.IsDamage(err) {
 			t.Fatalf("block %d: the first backup gave %v", block, err)
 		}
 		wantError(t, s.Backup(t.Context(), &salvaged), nil)
@@ -123,7 +124,7 @@ func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 			if got := table.Value(id); got != l.values[0] {
 				t.Fatalf("block %d: %s has %d", block, l.key, got)
 			}
-			if key, _ := table.Key(id); isDamage(table.Err()) {
+			if key, _ := table.Key(id); disk.IsDamage(table.Err()) {
 				unnamed++
 			} else if key != l.key {
 				t.Fatalf("block %d: %s is called %q", block, l.key, key)
@@ -155,7 +156,7 @@ func toSpoil(t *testing.T) spoiled {
 
 // flip spoils a byte, or puts it right again.
 func (x spoiled) flip(at int64) {
-	file, b := must(x.s.opts.FS.OpenReadWrite(x.s.folder.path(x.k.name), vfs.WriteCategoryUnspecified)), make([]byte, 1)
+	file, b := must(x.s.opts.FS.OpenReadWrite(x.s.folder.Path(x.k.Name), vfs.WriteCategoryUnspecified)), make([]byte, 1)
 	must(file.ReadAt(b, at))
 	must(file.WriteAt([]byte{^b[0]}, at))
 	wantError(x.T, file.Close(), nil)
@@ -184,12 +185,12 @@ func mustReadArchive(backup []byte) *Archive {
 // A failing disk reads one block again, and loses another. Each backup has text that the other lacks.
 func TestABackupThatLacksOtherTextReplacesNone(t *testing.T) {
 	x := toSpoil(t)
-	x.flip(x.k.offsets[0])
+	x.flip(x.k.Offsets[0])
 	older := mustReadArchive(x.backup())
 	wantError(t, mustReadArchive(x.backup()).Lacks(older), nil)
-	x.flip(x.k.offsets[0])
+	x.flip(x.k.Offsets[0])
 	wantError(t, mustReadArchive(x.backup()).Lacks(older), nil)
-	x.flip(x.k.offsets[1])
+	x.flip(x.k.Offsets[1])
 	if mustReadArchive(x.backup()).Lacks(older) == nil {
 		t.Error("it may replace the only copy of the second block")
 	}
@@ -198,7 +199,7 @@ func TestABackupThatLacksOtherTextReplacesNone(t *testing.T) {
 func TestDamageAroundAKeyFilesBlocksCostsABackupNothing(t *testing.T) {
 	for _, part := range []string{"header", "index", "trailer"} {
 		x := toSpoil(t)
-		x.flip(map[string]int64{"header": 9, "index": x.k.offsets[x.k.blocks()], "trailer": x.k.size - 1}[part])
+		x.flip(map[string]int64{"header": 9, "index": x.k.Offsets[x.k.Blocks()], "trailer": x.k.Size - 1}[part])
 		if _, report := x.restore(x.backup()); report.Keys != 300 || report.KeysWithoutText != 0 {
 			t.Errorf("with a bad %s: %+v", part, report)
 		}
@@ -207,8 +208,8 @@ func TestDamageAroundAKeyFilesBlocksCostsABackupNothing(t *testing.T) {
 
 func TestDamageToTwoRunsOfAKeyFileStopsNoBackups(t *testing.T) {
 	x := toSpoil(t)
-	x.flip(x.k.offsets[0])
-	x.flip(x.k.offsets[x.k.firstBindingBlock()])
+	x.flip(x.k.Offsets[0])
+	x.flip(x.k.Offsets[x.k.firstBindingBlock()])
 	x.restore(x.backup())
 }
 
@@ -217,7 +218,7 @@ func TestABranchThatWasRestoredWithoutSomeTextGivesNoWrongKey(t *testing.T) {
 	t.Parallel()
 	for block := range 5 {
 		x := toSpoil(t)
-		x.flip(x.k.offsets[block])
+		x.flip(x.k.Offsets[block])
 		s, _ := x.restore(x.backup())
 		lines := x.lines
 		for i := range 12 {
@@ -250,7 +251,7 @@ func TestABranchThatWasRestoredWithoutSomeTextGivesNoWrongKey(t *testing.T) {
 				switch {
 				case err == nil:
 					answered++
-				case isDamage(err):
+				case disk.IsDamage(err):
 					failed++
 				default:
 					t.Fatal(err)
@@ -276,8 +277,8 @@ func TestDamageToTheHorizonsBaselineStopsNoBackups(t *testing.T) {
 	if m.s.published().Horizon == 0 {
 		t.Fatal("it has no horizon")
 	}
-	x := spoiled{T: t, s: m.s, k: &keyFile{blockFile: &blockFile{name: fileName(baselineKind, m.s.published().Horizon)}}}
-	x.flip(headerBytes)
+	x := spoiled{T: t, s: m.s, k: &keyFile{BlockFile: &disk.BlockFile{Name: disk.FileName(disk.BaselineKind, m.s.published().Horizon)}}}
+	x.flip(disk.HeaderBytes)
 	x.backup()
 }
 
@@ -298,7 +299,7 @@ func (fs deadBlockFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error
 }
 
 func (f deadBlockFile) ReadAt(b []byte, at int64) (int, error) {
-	if f.isBad() && at <= headerBytes && headerBytes < at+int64(len(b)) {
+	if f.isBad() && at <= disk.HeaderBytes && disk.HeaderBytes < at+int64(len(b)) {
 		return 0, syscall.EIO
 	}
 	return f.File.ReadAt(b, at)
@@ -319,7 +320,7 @@ func TestABadSectorInAKeyFileStopsNoUpdates(t *testing.T) {
 		wantError(t, err, nil)
 		if number == 1 {
 			settle(s)
-			fs.name.Store(s.keyFiles[0].name)
+			fs.name.Store(s.keyFiles[0].Name)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"testing"
+
+	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
 func TestNewKeysAreFoundAndSortedWhateverTheirSlots(t *testing.T) {
@@ -27,6 +29,6 @@ func TestNewKeysAreFoundAndSortedWhateverTheirSlots(t *testing.T) {
 
 func TestAMergeStopsAtTheErrorOfAnySource(t *testing.T) {
 	endless := func() ([]byte, uint32, error) { return []byte("/a"), 0, nil }
-	_, _, err := mergeKeys([]keySource{endless, func() ([]byte, uint32, error) { return nil, 0, errMalformed }})()
-	wantError(t, err, errMalformed)
+	_, _, err := mergeKeys([]keySource{endless, func() ([]byte, uint32, error) { return nil, 0, disk.ErrMalformed }})()
+	wantError(t, err, disk.ErrMalformed)
 }

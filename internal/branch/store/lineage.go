@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
@@ -68,7 +69,7 @@ func (t series[T]) MarshalText() ([]byte, error) {
 func (t *series[T]) UnmarshalText(text []byte) error {
 	raw, err := base64.StdEncoding.AppendDecode(nil, text)
 	if err != nil || len(raw)%sizeOf[T]() != 0 {
-		return errMalformed
+		return disk.ErrMalformed
 	}
 	*t = make(series[T], len(raw)/sizeOf[T]())
 	_, err = binary.Decode(raw, binary.LittleEndian, []T(*t))

@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/record"
+
+	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
 // tearAtABlocksEnd lets a group of entries start 12 bytes before the end of one of the log's 32 KiB blocks, and
@@ -47,11 +49,11 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 	fill(1000)
 	var segment string
 	for name := range d.files() {
-		if strings.HasPrefix(name, logKind) {
+		if strings.HasPrefix(name, disk.LogKind) {
 			segment = max(segment, name)
 		}
 	}
-	const start = logHeadBytes + 32<<10 - 12
+	const start = disk.LogHeadBytes + 32<<10 - 12
 	size := func() int { return len(d.files()[segment]) }
 	overhead := 0
 	for start-size() > 2000 {
@@ -122,10 +124,10 @@ func TestEntryEndIsWhereTheWriterEnds(t *testing.T) {
 	for first := block - 30; first < block+5; first++ {
 		for _, length := range []int{1, 2, 3, 5, 9, block - 8, block - 7, block - 6, 2*block - 14, 3 * block} {
 			records := record.NewWriter(io.Discard)
-			wantError(t, writeEntries(records, [][]byte{make([]byte, first)}), nil)
+			wantError(t, disk.WriteEntries(records, [][]byte{make([]byte, first)}), nil)
 			start := records.Size()
-			wantError(t, writeEntries(records, [][]byte{make([]byte, length)}), nil)
-			if got := entryEnd(start, int64(length)); got != records.Size() {
+			wantError(t, disk.WriteEntries(records, [][]byte{make([]byte, length)}), nil)
+			if got := disk.EntryEnd(start, int64(length)); got != records.Size() {
 				t.Fatalf("%d bytes after %d end at %d, not %d", length, start, records.Size(), got)
 			}
 		}

@@ -5,54 +5,32 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
-	"io/fs"
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
-// openAgain opens the file for a reader that may outlive k. Its header and index were read before, and may have gone bad since.
-// With borrow, one that has been deleted is read through k's own handle, which fails once k is closed.
-func (k *blockFile) openAgain(borrow bool) (*blockFile, error) {
-	again := *k
-	file, err := k.folder.fs.Open(k.folder.path(k.name))
-	if errors.Is(err, fs.ErrNotExist) && borrow {
-		file, err = borrowedFile{k.file}, nil
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return nil, k.folder.damage(k.name, 0, "the file is missing")
-	}
-	again.file = file
-	return &again, err
+// through returns the key file as it is read through what OpenAgain gave.
+func (k *keyFile) through(again *disk.BlockFile) *keyFile {
+	return &keyFile{keyFileInfo: k.keyFileInfo, BlockFile: again, firstSlots: k.firstSlots}
 }
-
-// through returns the key file as it is read through what openAgain gave.
-func (k *keyFile) through(again *blockFile) *keyFile {
-	return &keyFile{keyFileInfo: k.keyFileInfo, blockFile: again, firstSlots: k.firstSlots}
-}
-
-// A borrowedFile is closed by its owner.
-type borrowedFile struct{ vfs.File }
-
-func (borrowedFile) Close() error { return nil }
 
 // member opens the file for a backup. The first that finds it missing fails, so that the damage is reported.
-func (k *keyFile) member() (member, error) { return k.memberWith(k.patch.Load()) }
+func (k *keyFile) member() (member, error) { return memberOf(k.BlockFile, k.patch.Load()) }
 
-// memberWith takes the file's patch, or nil.
-func (k *blockFile) memberWith(p *patch) (member, error) {
-	again, err := k.openAgain(p != nil)
+// memberOf takes the file's patch, or nil.
+func memberOf(k *disk.BlockFile, p *patch) (member, error) {
+	again, err := k.OpenAgain(p != nil)
 	if err != nil {
 		return member{}, err
 	}
 	if p != nil {
-		return p.member(again, again.file), nil
+		return p.member(again, again.File), nil
 	}
-	return member{k.name, again.size, again.file, again.copyTo}, nil
+	return member{k.Name, again.Size, again.File, again.CopyTo}, nil
 }
 
 // findBadKeys gives each key file the patch with which later backups will copy it.
@@ -61,11 +39,11 @@ func (s *Store) findBadKeys() {
 	files := slices.Clone(s.keyFiles)
 	s.filesMu.RUnlock()
 	for _, k := range files {
-		var file *blockFile
+		var file *disk.BlockFile
 		err := ErrClosed
 		s.filesMu.RLock()
 		if slices.Contains(s.keyFiles, k) { // or its handle has been closed, and cannot be borrowed
-			file, err = k.openAgain(true)
+			file, err = k.OpenAgain(true)
 		}
 		s.filesMu.RUnlock()
 		if err != nil {
@@ -81,9 +59,9 @@ func (s *Store) findBadKeys() {
 			k.patch.Store(r.patch)
 		}
 		s.filesMu.RUnlock()
-		file.close()
+		file.Close()
 		if bad := r.patch.bad; len(bad) > 0 {
-			s.opts.Logger.Warn("a file of keys is damaged; the next backups will have every count, but may lack the text of some keys", "file", k.name, "blocks", len(bad))
+			s.opts.Logger.Warn("a file of keys is damaged; the next backups will have every count, but may lack the text of some keys", "file", k.Name, "blocks", len(bad))
 		}
 	}
 }

@@ -6,15 +6,13 @@ import (
 	"errors"
 	"slices"
 	"syscall"
-)
 
-func isDamage(err error) bool { return err != nil && errors.As(err, new(*DamageError)) }
+	"github.com/fernway/treetop/internal/branch/store/disk"
+)
 
 func lacksRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
-
-func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, syscall.EIO) }
 
 // mend drops the baselines that are damaged, and those that build on them, and has the counts saved again.
 // It reads each baseline afresh, so that one bad read drops nothing. If that would take the horizon's baseline it drops
@@ -30,16 +28,16 @@ func (s *Store) mend() {
 		if b.Seq == 0 {
 			continue
 		}
-		name := fileName(baselineKind, b.Seq)
-		err := s.folder.verifyBlocks(name)
-		if isDamage(err) {
+		name := disk.FileName(disk.BaselineKind, b.Seq)
+		err := s.folder.VerifyBlocks(name)
+		if disk.IsDamage(err) {
 			damaged = append(damaged, b.Seq)
 		}
-		if isUnreadable(err) {
+		if disk.IsUnreadable(err) {
 			spoiled = append(spoiled, name)
 		}
 	}
-	if name := fileName(movedKind, moved); moved > 0 && isUnreadable(s.folder.verifyBlocks(name)) {
+	if name := disk.FileName(disk.MovedKind, moved); moved > 0 && disk.IsUnreadable(s.folder.VerifyBlocks(name)) {
 		spoiled = append(spoiled, name)
 	}
 	s.spoiled.Store(&spoiled)

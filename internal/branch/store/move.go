@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
@@ -64,7 +65,7 @@ func (s *Store) move() error {
 	}
 	m.Free()
 	for _, file := range m.files {
-		file.close()
+		file.Close()
 	}
 	if err == nil {
 		err = s.publish(number, cold, run, moved)
@@ -94,7 +95,7 @@ func (m *move) write(number uint64, want int) (run *tail.Run, moved movedInfo, e
 	if m.hurried() && isLarge[uint64](m.Taken()) { // memory peaks from here on, and a flood leaves the heap full of holes
 		debug.FreeOSMemory()
 	}
-	run, err = m.folder.writeRun(number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, m.chosenKeys()) })
+	run, err = writeRun(m.folder, number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, m.chosenKeys()) })
 	return run, moved, err
 }
 
@@ -113,16 +114,16 @@ func (s *Store) withOldest(f func(*Snapshot) error) error {
 	return f(p)
 }
 
-func (f folder) writeRun(number uint64, write func(tail.Writer) (tail.RunInfo, error)) (*tail.Run, error) {
+func writeRun(f disk.Folder, number uint64, write func(tail.Writer) (tail.RunInfo, error)) (*tail.Run, error) {
 	var info tail.RunInfo
-	err := f.writeBlocks(fileName(runKind, number), func(w *blockWriter) (err error) {
-		info, err = write(w.writer())
+	err := f.WriteBlocks(disk.FileName(disk.RunKind, number), func(w *disk.BlockWriter) (err error) {
+		info, err = write(tailWriter(w))
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return f.openRun(info)
+	return openRun(f, info)
 }
 
 // edges returns those of the windows that this snapshot and any later one can be asked for.
@@ -157,7 +158,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 	defer lately.close()
 	var levels [item.MaxCounters]item.Histogram
 	var worths [item.MaxCounters][item.Levels]uint8
-	values, less, before, sums := new(column), new(column), new(column), new(column)
+	values, less, before, sums := new(disk.Column), new(disk.Column), new(disk.Column), new(disk.Column)
 	// each gives f the parts in memory of one chunk's counters in turn, and leaves their sums.
 	each := func(chunk int, f func(counter int)) error {
 		clear(sums[:])
@@ -224,12 +225,12 @@ func (m *move) choose(p *Snapshot, want int) error {
 		if k.unmovable.Load() {
 			continue
 		}
-		again, err := k.openAgain(false)
+		again, err := k.OpenAgain(false)
 		if err != nil {
-			k.unmovable.Store(isDamage(err))
+			k.unmovable.Store(disk.IsDamage(err))
 			return err
 		}
-		vfs.RandomReadsOption.Apply(again.file) // reading far ahead in all at once would overfill a small cache
+		vfs.RandomReadsOption.Apply(again.File) // reading far ahead in all at once would overfill a small cache
 		m.files, movable[k.Home] = append(m.files, k.through(again)), true
 	}
 	eachSlot := func(f func(slot uint32, home uint8)) (err error) {
@@ -307,7 +308,7 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 		copies = append(copies, r)
 	}
 	taken := make([]uint64, blocksFor(int(p.slots), rows.ChunkSlots)*rows.ChunkSlots/64)
-	last, values := new(column), new(column)
+	last, values := new(disk.Column), new(disk.Column)
 	var places []int
 	var ids []item.ID
 	histories := make([][]tail.Piece, min(rows.ChunkSlots, p.slots))
@@ -354,12 +355,12 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 	if m.Taken() == 0 {
 		return moved, errNothingMoves
 	}
-	return moved, m.folder.writeBlocks(fileName(movedKind, number), func(w *blockWriter) error {
+	return moved, m.folder.WriteBlocks(disk.FileName(disk.MovedKind, number), func(w *disk.BlockWriter) error {
 		var block []byte
 		spent.readAhead()
 		for counter := range moved.Counters {
 			for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
-				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.err, m.editions.config.Moving()); err != nil {
+				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.Err, m.editions.config.Moving()); err != nil {
 					return err
 				}
 				for i, v := range values {
@@ -367,17 +368,17 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 						last[i] = v
 					}
 				}
-				block = w.add(last.append(block))
+				block = w.Add(last.Append(block))
 			}
 		}
-		w.add([]byte{0}) // it has no base
+		w.Add([]byte{0}) // it has no base
 		return nil
 	})
 }
 
 // mendAfter drops the baselines that are damaged, if err may come of one, since each of them stops every move.
 func (m *move) mendAfter(err error) error {
-	if isDamage(err) {
+	if disk.IsDamage(err) {
 		m.mend()
 	}
 	return err
@@ -398,7 +399,7 @@ func (m *move) chosenKeys() func() ([]byte, int, error) {
 		})
 		sources = append(sources, func() ([]byte, uint32, error) {
 			key, number, err := next()
-			if isDamage(err) {
+			if disk.IsDamage(err) {
 				m.markUnmovable(k.Number)
 			}
 			return key, number, err

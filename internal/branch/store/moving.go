@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -148,7 +149,7 @@ func (s *Store) shedPinsFor(newKeys int) {
 
 // isLasting reports whether a move has failed for what the store holds, and not for the state of its disk.
 func isLasting(err error) bool {
-	return isDamage(err) || errors.Is(err, errNothingMoves) || errors.Is(err, tail.ErrNoText)
+	return disk.IsDamage(err) || errors.Is(err, errNothingMoves) || errors.Is(err, tail.ErrNoText)
 }
 
 var errNoRoom = fmt.Errorf("the disk has too little room for a new file of the tail: %w", syscall.ENOSPC)
@@ -291,7 +292,7 @@ func (s *Store) mergeIfDue() (err error) {
 	defer endFiles()
 	var run *tail.Run
 	if m != nil && m.Keys > 0 {
-		run, err = s.folder.writeRun(number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, isDamage) })
+		run, err = writeRun(s.folder, number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, disk.IsDamage) })
 		if err != nil {
 			return err
 		}

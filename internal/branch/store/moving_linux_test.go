@@ -31,6 +31,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
@@ -313,7 +314,7 @@ func BenchmarkDaysOfNewKeys(b *testing.B) {
 				runtime.GC() // which empties the pools
 				runtime.ReadMemStats(&memory)
 				report(fmt.Sprintf("%d new keys a day, day %d", daily, (n+1)/6), "%d keys, %d slots, %.1f MB of heap, %d runs; %.0f MB, of which the tail has %.0f; %.1f written a day",
-					s.Health().Keys, s.rows.Slots(), float64(memory.HeapAlloc)/1e6, len(s.editions.now.Load().editionInfo.Runs), folderMB(opts.Dir, ""), folderMB(opts.Dir, runKind), (writtenMB()-written)/7)
+					s.Health().Keys, s.rows.Slots(), float64(memory.HeapAlloc)/1e6, len(s.editions.now.Load().editionInfo.Runs), folderMB(opts.Dir, ""), folderMB(opts.Dir, disk.RunKind), (writtenMB()-written)/7)
 				written = writtenMB()
 			}
 		}

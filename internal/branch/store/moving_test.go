@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
@@ -100,7 +101,7 @@ func TestATableStaysRightWhileItsKeysMove(t *testing.T) {
 func TestTidyingSparesTheFilesOfAMove(t *testing.T) {
 	var running atomic.Pointer[Store]
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if s := running.Load(); s != nil && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, deadKind) {
+		if s := running.Load(); s != nil && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, disk.DeadKind) {
 			return s.tidyTail()
 		}
 		return nil
@@ -180,7 +181,7 @@ func TestMemoryAndDiskLevelOffAndExpiryGivesSpaceBack(t *testing.T) {
 		mustSend(t, s, "", 0, one("/large", 1<<20))
 		settle(s)
 	}
-	if names := must(fs.List(testDir)); s.Health().Keys != 1 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, runKind) }) {
+	if names := must(fs.List(testDir)); s.Health().Keys != 1 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, disk.RunKind) }) {
 		t.Errorf("it still has %d keys in %q", s.Health().Keys, names)
 	}
 }
@@ -324,16 +325,16 @@ func TestABackupSavesWhatIsLeftOfATail(t *testing.T) {
 	s.Close()
 	good := d.files()
 	for _, name := range s.saved.Tail.files() {
-		file := must(s.folder.openBlocks(name))
-		for _, offset := range append(file.offsets, 0) {
-			if offset > file.offsets[0] && offset < file.offsets[max(file.blocks()-1, 0)] && rng.IntN(tier.Size(40, 4)) > 0 {
+		file := must(s.folder.OpenBlocks(name))
+		for _, offset := range append(file.Offsets, 0) {
+			if offset > file.Offsets[0] && offset < file.Offsets[max(file.Blocks()-1, 0)] && rng.IntN(tier.Size(40, 4)) > 0 {
 				continue
 			}
 			d := newDisk(good)
 			s := mustOpen(t, testOptions(d, c))
 			f := must(d.FS.OpenReadWrite(testDir+"/"+name, vfs.WriteCategoryUnspecified))
 			must(f.WriteAt([]byte{^good[name][offset]}, offset))
-			if err := s.Backup(t.Context(), io.Discard); err == nil && offset >= file.offsets[0] && offset < file.offsets[file.blocks()] {
+			if err := s.Backup(t.Context(), io.Discard); err == nil && offset >= file.Offsets[0] && offset < file.Offsets[file.Blocks()] {
 				t.Fatalf("%s harmed at %d: the first backup succeeds", name, offset)
 			}
 			for settle(s); s.mover.rewrite.Load(); {
@@ -341,7 +342,7 @@ func TestABackupSavesWhatIsLeftOfATail(t *testing.T) {
 			}
 			backup, fs := backupOf(t, s), vfs.NewMem()
 			report := must(Restore(fs, testDir, bytes.NewReader(backup)))
-			if lacks := mustReadArchive(backup).Lacks(sound); report.LacksCounts != (lacks != nil) || report.LacksCounts && strings.HasPrefix(name, deadKind) {
+			if lacks := mustReadArchive(backup).Lacks(sound); report.LacksCounts != (lacks != nil) || report.LacksCounts && strings.HasPrefix(name, disk.DeadKind) {
 				t.Fatalf("%s harmed at %d: %+v; beside a sound backup: %v", name, offset, report, lacks)
 			}
 			if err := CheckBackup(bytes.NewReader(backup)); (report.LacksCounts || report.LacksBaseline) && err == nil {
@@ -367,7 +368,7 @@ func TestTheKeysOfAnOlderFolderMove(t *testing.T) {
 			continue
 		}
 		files, c := readImage("testdata/"+entry.Name()), newClock()
-		st := must(folder{newDisk(files), testDir}.readState())
+		st := must(readState(disk.Folder{FS: newDisk(files), Dir: testDir}))
 		c.Store(st.Manifest.LastBatch.unix + 2*hour)
 		read := func(memoryKeys int) (all []string) {
 			opts := smallMemory(newDisk(files), c, memoryKeys)

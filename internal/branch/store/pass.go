@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -237,7 +238,7 @@ func (ps *pass) readFile(file *keyFile, readers keyReaders) error {
 
 // steps returns a function that gives some readers a file's keys with the prefix: at each call, those of one block of slots.
 func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err error) {
-	blocks, ends := blockBuffer{blockFile: file.blockFile, ahead: true}, keyCursor{file: file}
+	blocks, ends := disk.BlockBuffer{BlockFile: file.BlockFile, Ahead: true}, keyCursor{file: file}
 	var rank, end int // of the keys that are left; end is 0 before the first step
 	var buf []byte
 	return func() (more bool, err error) {

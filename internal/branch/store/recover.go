@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -18,19 +19,19 @@ var errPastWatermark = errors.New("no room for the entries after the watermark")
 
 func (s *Store) open() (err error) {
 	began := time.Now()
-	if err := s.folder.make(); err != nil {
+	if err := s.folder.Create(); err != nil {
 		return err
 	}
-	s.folder, s.lock, err = s.folder.hold(syscall.LOCK_EX)
+	s.folder, s.lock, err = s.folder.Lock(syscall.LOCK_EX)
 	if err != nil {
 		return err
 	}
 	check := s.opts.Secret.ID([]byte("\x00whose folder"))
 	s.owner = owner{s.opts.Branch, fmt.Sprintf("%016x", check.Hi), s.opts.Counters}
-	if err := s.folder.initialize(s.owner, s.ownPolicy()); err != nil {
+	if err := initialize(s.folder, s.owner, s.ownPolicy()); err != nil {
 		return err
 	}
-	s.saved, err = s.folder.readState()
+	s.saved, err = readState(s.folder)
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,7 @@ func (s *Store) open() (err error) {
 		return s.otherCounters()
 	}
 	// The last run may have died between renaming a file and syncing the folder.
-	if err := s.folder.sync(); err != nil {
+	if err := s.folder.Sync(); err != nil {
 		return err
 	}
 	newest, err := s.recover()
@@ -56,10 +57,10 @@ func (s *Store) open() (err error) {
 	// After a boot, all that can be read is on the disk.
 	now := s.opts.Uptime()
 	sameBoot := s.manifest.Timeline.Boot == now.Boot || now.OfProcess
-	unsure := newest.renewWatermark() != nil && sameBoot
-	s.committer.log = newest.resume(s.saved.Segment)
-	err = s.committer.log.moveStranded()
-	if lacksRoom(err) && newest.conclusive {
+	unsure := newest.RenewWatermark() != nil && sameBoot
+	s.committer.log = newest.Resume(s.saved.Segment)
+	err = s.committer.log.MoveStranded()
+	if lacksRoom(err) && newest.Conclusive {
 		return errPastWatermark
 	} else if lacksRoom(err) {
 		// They may have been acknowledged, so they stay. Until they are sure to last, nothing is acknowledged, and no answer counts them.
@@ -69,13 +70,13 @@ func (s *Store) open() (err error) {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	// The head of a next segment does as well as the watermark. Without either, the folder can be backed up, but not counted.
-	if unsure && s.committer.log.end.segment == newest.number {
-		if err := s.committer.log.rotate(); err != nil {
+	if unsure && s.committer.log.End.Segment == newest.Number {
+		if err := s.committer.log.Rotate(); err != nil {
 			_ = s.logFailed(nil, err) // s.logErr has it
 			s.unsure = true
 		}
 	}
-	s.logEnd = s.committer.log.end
+	s.logEnd = s.committer.log.End
 	sweep := func() {
 		if err := errors.Join(s.sweep(), s.tidyTail()); err != nil {
 			s.opts.Logger.Warn("could not remove old files", "error", err)
@@ -97,34 +98,34 @@ func (s *Store) open() (err error) {
 }
 
 // initialize starts a store in a folder that has never held a batch.
-func (f folder) initialize(o owner, first policy) error {
-	names, err := f.fs.List(f.dir)
-	if err != nil || slices.Contains(names, stateName) {
+func initialize(f disk.Folder, o owner, first policy) error {
+	names, err := f.FS.List(f.Dir)
+	if err != nil || slices.Contains(names, disk.StateName) {
 		return err
 	}
 	for _, name := range names {
-		if _, _, ours := parseName(name); !ours {
+		if _, _, ours := disk.ParseName(name); !ours {
 			continue
 		}
-		info, err := f.fs.Stat(f.path(name))
+		info, err := f.FS.Stat(f.Path(name))
 		if err != nil {
 			return err
 		}
-		if name != fileName(logKind, 1) || info.Size() > logHeadBytes {
-			return f.damage(stateName, 0, "the file is missing")
+		if name != disk.FileName(disk.LogKind, 1) || info.Size() > disk.LogHeadBytes {
+			return f.Damage(disk.StateName, 0, "the file is missing")
 		}
 	}
-	log := &logWriter{folder: f}
-	defer log.close()
-	if err := log.rotate(); err != nil {
+	log := &disk.LogWriter{Folder: f}
+	defer log.Close()
+	if err := log.Rotate(); err != nil {
 		return err
 	}
-	return f.writeState(&state{owner: o, Segment: 1, Manifest: &manifest{FirstPolicy: first}})
+	return writeState(f, &state{owner: o, Segment: 1, Manifest: &manifest{FirstPolicy: first}})
 }
 
 // recover loads the checkpoint s.saved and replays the log. It writes nothing,
 // and returns the newest segment, closed.
-func (s *Store) recover() (*segment, error) {
+func (s *Store) recover() (*disk.Segment, error) {
 	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
 	s.filed.folder, s.filed.failed, s.manifest.filed = s.folder, s.noteDamage, &s.filed
 	s.filed.saved.Store(new(s.saved.Digests))
@@ -147,8 +148,8 @@ func (s *Store) recover() (*segment, error) {
 	}
 	for _, name := range baselineFiles(s.saved.Tail.files(), s.manifest) {
 		// One that is damaged costs only its windows. One that is missing may have been moved, and can be put back.
-		if _, err := s.folder.fs.Stat(s.folder.path(name)); errors.Is(err, fs.ErrNotExist) {
-			return nil, s.folder.damage(name, 0, "the file is missing")
+		if _, err := s.folder.FS.Stat(s.folder.Path(name)); errors.Is(err, fs.ErrNotExist) {
+			return nil, s.folder.Damage(name, 0, "the file is missing")
 		}
 	}
 	if err := s.settleSixths(); err != nil {
@@ -167,12 +168,12 @@ func (s *Store) loadValues() (free []bool, _ error) {
 		return nil, nil
 	}
 	counters := len(st.Counters)
-	saved, err := s.folder.openCopy(fileName(valuesKind, st.Number), baseline{Slots: st.Slots, Counters: counters}, st.Manifest)
+	saved, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, st.Number), baseline{Slots: st.Slots, Counters: counters}, st.Manifest)
 	if err != nil {
 		return nil, err
 	}
 	defer saved.close()
-	file, values := &saved.files[0].blockBuffer, new(column)
+	file, values := &saved.files[0].BlockBuffer, new(disk.Column)
 	free = make([]bool, 0, st.Slots)
 	for chunk := range saved.chunks {
 		first := uint32(chunk * rows.ChunkSlots)
@@ -190,7 +191,7 @@ func (s *Store) loadValues() (free []bool, _ error) {
 			}
 		}
 		if r.Largest > maxCounter {
-			return nil, file.malformed(0)
+			return nil, file.Malformed(0)
 		}
 		if err := readFreeSlots(file, saved.chunks*counters+chunk, values); err != nil {
 			return nil, err
@@ -204,12 +205,12 @@ func (s *Store) loadValues() (free []bool, _ error) {
 }
 
 // readFreeSlots reads a block of a values file that says which slots are free. Formats 1 to 3 have a byte for each slot, which is 0 if it is.
-func readFreeSlots(f *blockBuffer, block int, isFree *column) error {
+func readFreeSlots(f *disk.BlockBuffer, block int, isFree *disk.Column) error {
 	clear(isFree[:])
-	if f.format >= basedFormat {
-		return isFree.add(f, block)
+	if f.Format >= disk.BasedFormat {
+		return isFree.Add(f, block)
 	}
-	homes, err := f.get(block)
+	homes, err := f.Get(block)
 	for i, home := range homes[:min(len(homes), rows.ChunkSlots)] {
 		if home == 0 {
 			isFree[i] = 1
@@ -223,7 +224,7 @@ func (s *Store) loadIDs(free []bool) error {
 	r := s.rows
 	var buf []byte
 	for _, info := range slices.SortedFunc(slices.Values(s.saved.KeyFiles), func(a, b keyFileInfo) int { return cmp.Compare(a.Number, b.Number) }) {
-		k, err := s.folder.openKeyFile(info)
+		k, err := openKeyFile(s.folder, info)
 		if err != nil {
 			return err
 		}
@@ -244,7 +245,7 @@ func (s *Store) loadIDs(free []bool) error {
 		if home != 0 {
 			r.Keys++
 		} else if !free[slot] {
-			return s.folder.damage(stateName, headerBytes, "its key files lack the key of slot %d", slot)
+			return s.folder.Damage(disk.StateName, disk.HeaderBytes, "its key files lack the key of slot %d", slot)
 		}
 	}
 	r.RebuildIndex(0)
@@ -252,60 +253,15 @@ func (s *Store) loadIDs(free []bool) error {
 	return nil
 }
 
-// lastSegment returns the number of the newest segment, which is at least first.
-func (f folder) lastSegment(first uint64) (uint64, error) {
-	names, err := f.fs.List(f.dir)
-	for _, name := range names {
-		if kind, number, ok := parseName(name); ok && kind == logKind {
-			first = max(first, number)
-		}
-	}
-	return first, err
-}
-
 // A checkpoint is due once the log has mostSegments segments. Each start may add one, so a branch that takes no
 // batches would otherwise collect them for ever.
 const mostSegments = 4
 
-func (s *Store) replay() (*segment, error) {
-	newest, bytes, err := s.folder.replay(s.saved.Segment, s.toWatermark, s.apply)
-	if err == nil && newest.number-s.saved.Segment >= mostSegments {
+func (s *Store) replay() (*disk.Segment, error) {
+	newest, bytes, err := s.folder.ReplayLog(s.saved.Segment, s.toWatermark, s.apply)
+	if err == nil && newest.Number-s.saved.Segment >= mostSegments {
 		s.committer.changes++
 	}
 	s.committer.logged += bytes
 	return newest, err
-}
-
-// replay passes on the entries of the log from a segment on. It returns the newest segment, closed, and the size of the log.
-func (f folder) replay(first uint64, toWatermark bool, apply func([]byte) error) (_ *segment, bytes int64, _ error) {
-	newest, err := f.lastSegment(first)
-	if err != nil {
-		return nil, 0, err
-	}
-	current, err := f.openSegment(first)
-	if err != nil {
-		return nil, 0, err
-	}
-	defer func() { current.file.Close() }()
-	for number := first; number < newest; number++ {
-		next, err := f.openSegment(number + 1)
-		if err != nil {
-			return nil, 0, err
-		}
-		_, err = current.replay(next.previous, next.previous, apply)
-		current.file.Close()
-		current = next
-		if err != nil {
-			return nil, 0, err
-		}
-		bytes += next.previous
-	}
-	if current.followed {
-		return nil, 0, f.damage(fileName(logKind, newest+1), 0, "the file is missing")
-	}
-	if toWatermark && current.conclusive {
-		current.size = current.synced
-	}
-	current.end, err = current.replay(current.synced, current.size, apply)
-	return current, bytes + current.end, err
 }

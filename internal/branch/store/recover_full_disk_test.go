@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
@@ -217,7 +218,7 @@ func TestABatchThatMayBeOnlyInThePageCacheIsNotCountedOnAFullDisk(t *testing.T) 
 		failing.Store("sync create")
 		_, err := send(m.s, "p", 2, one("/a", 10))
 		wantError(t, err, ErrDisk)
-		path, older := m.s.folder.path(fileName(logKind, m.s.logEnd.segment)), watermarkAt*(2-m.s.committer.log.syncs%2)
+		path, older := m.s.folder.Path(disk.FileName(disk.LogKind, m.s.logEnd.Segment)), disk.WatermarkAt*(2-m.s.committer.log.Syncs%2)
 		wantError(t, m.s.Close(), nil)
 		failing.Store("create")
 		file := must(d.OpenReadWrite(path, vfs.WriteCategoryUnspecified))

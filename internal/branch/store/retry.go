@@ -60,7 +60,7 @@ func backOffFor(failure error) int {
 // awaitRetry waits after a failure that has followed some earlier ones, and returns false if the store closes.
 // A try that fills the disk every second would wear it out, so after one the pause is long, but ends once there is more room.
 func (s *Store) awaitRetry(failure error, earlier, backOff int) bool {
-	had, err := s.folder.fs.GetDiskUsage(s.folder.dir)
+	had, err := s.folder.FS.GetDiskUsage(s.folder.Dir)
 	if err != nil || !filledDisk(failure) {
 		return s.rest(s.opts.limits.retry << min(earlier, backOff))
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -46,7 +47,7 @@ func (fs *smallFS) sizes() (used, baseline int64) {
 			continue
 		}
 		used += info.Size()
-		if strings.HasPrefix(name, baselineKind) {
+		if strings.HasPrefix(name, disk.BaselineKind) {
 			baseline = max(baseline, info.Size())
 		}
 	}
@@ -54,7 +55,7 @@ func (fs *smallFS) sizes() (used, baseline int64) {
 }
 
 func (fs *smallFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if most := fs.mostFiles.Load(); most < math.MaxInt64 && !strings.Contains(name, logKind) && fs.files() >= most {
+	if most := fs.mostFiles.Load(); most < math.MaxInt64 && !strings.Contains(name, disk.LogKind) && fs.files() >= most {
 		return nil, &os.PathError{Op: "open", Path: name, Err: syscall.ENOSPC}
 	}
 	f, err := fs.FS.Create(name, category)
@@ -196,7 +197,7 @@ func TestADamagedBaselineStopsNoCheckpointAndSpoilsNoLaterWindow(t *testing.T) {
 		mustSend(t, s, "", 0, one("/a", 1))
 		settle(s)
 		if n == 0 {
-			file := must(fs.OpenReadWrite(s.folder.path(fileName(baselineKind, 1)), vfs.WriteCategoryUnspecified))
+			file := must(fs.OpenReadWrite(s.folder.Path(disk.FileName(disk.BaselineKind, 1)), vfs.WriteCategoryUnspecified))
 			must(file.WriteAt([]byte("damage"), 100))
 			file.Close()
 		}
@@ -233,16 +234,16 @@ func TestABaselineBuildsOnOneWithFewerChunksFromBeforeARestart(t *testing.T) {
 }
 
 func TestBlocksThatAreReadAheadMayBeAskedForInAnyOrder(t *testing.T) {
-	f := folder{vfs.NewMem(), ""}
-	wantError(t, f.writeBlocks("blocks", func(w *blockWriter) error {
+	f := disk.Folder{FS: vfs.NewMem()}
+	wantError(t, f.WriteBlocks("blocks", func(w *disk.BlockWriter) error {
 		for i := range 10 {
-			w.add(append(make([]byte, aheadBytes/4), byte(i)))
+			w.Add(append(make([]byte, disk.AheadBytes/4), byte(i)))
 		}
 		return nil
 	}), nil)
-	b := blockBuffer{blockFile: must(f.openBlocks("blocks")), ahead: true}
+	b := disk.BlockBuffer{BlockFile: must(f.OpenBlocks("blocks")), Ahead: true}
 	for _, i := range []int{4, 5, 3, 9, 0, 1} {
-		if got := must(b.get(i))[aheadBytes/4]; int(got) != i {
+		if got := must(b.Get(i))[disk.AheadBytes/4]; int(got) != i {
 			t.Errorf("block %d is given for %d", got, i)
 		}
 	}
@@ -295,10 +296,10 @@ func TestABranchStartsOnAFullDisk(t *testing.T) {
 		before := s.logEnd
 		mustSend(t, s, "p", 2, one("/a", 10))
 		s.Close()
-		name := fileName(logKind, before.segment)
-		log := must(fs.OpenReadWrite(s.folder.path(name), vfs.WriteCategoryUnspecified))
-		must(log.WriteAt(logHead(name, must(s.folder.openSegment(before.segment)).previous, before.length), 0))
-		must(log.WriteAt([]byte("spoilt"), watermarkAt)) // the copy that had the second batch
+		name := disk.FileName(disk.LogKind, before.Segment)
+		log := must(fs.OpenReadWrite(s.folder.Path(name), vfs.WriteCategoryUnspecified))
+		must(log.WriteAt(disk.LogHead(name, must(s.folder.OpenSegment(before.Segment)).Previous, before.Length), 0))
+		must(log.WriteAt([]byte("spoilt"), disk.WatermarkAt)) // the copy that had the second batch
 		log.Close()
 
 		fs.mostBytes.Store(0)

@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+
+	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
 // fillerByte starts no uvarint that ends, is no width of a run, and is in no slot four times. So no sound block consists of it.
@@ -35,32 +37,32 @@ func keysOf(fillers []filler) (keys int) {
 // lacksBaseline reports whether any of the fillers is in a baseline.
 func lacksBaseline(fillers []filler) bool {
 	return slices.ContainsFunc(fillers, func(f filler) bool {
-		kind, _, _ := parseName(f.file)
-		return kind == baselineKind
+		kind, _, _ := disk.ParseName(f.file)
+		return kind == disk.BaselineKind
 	})
 }
 
 // lacksCounts reports whether any of the fillers is in the tail.
 func lacksCounts(fillers []filler) bool {
 	return slices.ContainsFunc(fillers, func(f filler) bool {
-		kind, _, _ := parseName(f.file)
-		return isTailKind(kind)
+		kind, _, _ := disk.ParseName(f.file)
+		return disk.IsTailKind(kind)
 	})
 }
 
 // findFillers reads every block of a file, and returns the fillers. The file starts with the text of so many keys.
-func (f folder) findFillers(name string, keys int) (lost []filler, _ error) {
-	file, err := f.openBlocks(name)
+func findFillers(f disk.Folder, name string, keys int) (lost []filler, _ error) {
+	file, err := f.OpenBlocks(name)
 	if err != nil {
 		return nil, err
 	}
-	defer file.close()
-	if file.blocks() == 0 && file.format >= basedFormat { // see salvageBaseline
+	defer file.Close()
+	if file.Blocks() == 0 && file.Format >= disk.BasedFormat { // see salvageBaseline
 		return []filler{{file: name, block: -1}}, nil
 	}
 	var buf []byte
-	for block := range file.blocks() {
-		b, err := file.read(block, &buf)
+	for block := range file.Blocks() {
+		b, err := file.Read(block, &buf)
 		if err != nil {
 			return lost, err
 		}
@@ -80,12 +82,12 @@ type patch struct {
 }
 
 // findBadBlocks returns the patch of a file in which nothing is made again.
-func (s *Store) findBadBlocks(file *blockFile) *patch {
+func (s *Store) findBadBlocks(file *disk.BlockFile) *patch {
 	p := &patch{remade: map[int][]byte{}}
 	var buf []byte
-	for block := range file.blocks() {
+	for block := range file.Blocks() {
 		s.pace.background()
-		if _, err := file.read(block, &buf); err != nil {
+		if _, err := file.Read(block, &buf); err != nil {
 			p.bad = append(p.bad, block)
 		}
 	}
@@ -109,11 +111,11 @@ func noteFiller(w io.Writer) {
 }
 
 // member returns a file as a backup has it. Its header, index and trailer are made anew.
-func (p *patch) member(file *blockFile, closer io.Closer) member {
+func (p *patch) member(file *disk.BlockFile, closer io.Closer) member {
 	var index []byte
-	indexAt := int64(headerBytes)
-	for block := range file.blocks() {
-		length := file.length(block)
+	indexAt := int64(disk.HeaderBytes)
+	for block := range file.Blocks() {
+		length := file.Length(block)
 		if remade, found := p.remade[block]; found {
 			length = len(remade)
 		}
@@ -124,19 +126,19 @@ func (p *patch) member(file *blockFile, closer io.Closer) member {
 		var sealed, buf []byte
 		write := func(part []byte) {
 			if err == nil {
-				sealed = seal(file.name, at, append(sealed[:0], part...))
+				sealed = disk.Seal(file.Name, at, append(sealed[:0], part...))
 				_, err = w.Write(sealed)
 				at += int64(len(sealed))
 			}
 		}
-		write(binary.LittleEndian.AppendUint32([]byte(magic), file.format))
-		for block := 0; block < file.blocks() && err == nil; block++ {
+		write(binary.LittleEndian.AppendUint32([]byte(disk.Magic), file.Format))
+		for block := 0; block < file.Blocks() && err == nil; block++ {
 			b, found := p.remade[block]
 			if !found {
-				b, err = file.read(block, &buf)
+				b, err = file.Read(block, &buf)
 			}
 			if err != nil && p.isBad(block) {
-				b, err = bytes.Repeat([]byte{fillerByte}, file.length(block)), nil
+				b, err = bytes.Repeat([]byte{fillerByte}, file.Length(block)), nil
 				noteFiller(w)
 			}
 			write(b)
@@ -145,30 +147,30 @@ func (p *patch) member(file *blockFile, closer io.Closer) member {
 		write(binary.LittleEndian.AppendUint64(nil, uint64(indexAt)))
 		return err
 	}
-	return member{file.name, indexAt + int64(len(index)) + 4 + trailerBytes, closer, copyTo}
+	return member{file.Name, indexAt + int64(len(index)) + 4 + disk.TrailerBytes, closer, copyTo}
 }
 
 // salvageBaseline returns what can be read of a damaged baseline that had to stay. If it cannot be opened, or has lost
 // the name of its base, that is a file of no blocks. The caller holds filesMu.
 func (s *Store) salvageBaseline(name string) (member, error) {
-	nothing := (&patch{}).member(&blockFile{name: name, format: formatVersion, offsets: []int64{headerBytes}}, io.NopCloser(nil))
+	nothing := (&patch{}).member(&disk.BlockFile{Name: name, Format: disk.Format, Offsets: []int64{disk.HeaderBytes}}, io.NopCloser(nil))
 	copyEmpty := nothing.copyTo
 	nothing.copyTo = func(w io.Writer) error {
 		noteFiller(w)
 		return copyEmpty(w)
 	}
-	file, err := s.folder.openBlocks(name)
-	if isUnreadable(err) {
+	file, err := s.folder.OpenBlocks(name)
+	if disk.IsUnreadable(err) {
 		return nothing, nil
 	} else if err != nil {
 		return member{}, err
 	}
 	p := s.findBadBlocks(file)
-	if file.format >= basedFormat && p.isBad(file.blocks()-1) {
-		file.close()
+	if file.Format >= disk.BasedFormat && p.isBad(file.Blocks()-1) {
+		file.Close()
 		return nothing, nil
 	}
-	return p.member(file, file.file), nil
+	return p.member(file, file.File), nil
 }
 
 // salvageable returns the damaged baselines that a backup can do without. A restore needs those on which the checkpoint's
@@ -178,12 +180,12 @@ func (s *Store) salvageable() []string {
 	if spoiled == nil {
 		return nil
 	}
-	values, err := s.folder.openCopy(fileName(valuesKind, st.Number), baseline{}, st.Manifest)
+	values, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, st.Number), baseline{}, st.Manifest)
 	if err != nil {
 		return nil
 	}
 	defer values.close()
 	return slices.DeleteFunc(slices.Clone(*spoiled), func(name string) bool {
-		return slices.ContainsFunc(values.files, func(f *copyFile) bool { return f.name == name })
+		return slices.ContainsFunc(values.files, func(f *copyFile) bool { return f.Name == name })
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -20,7 +21,7 @@ func wantCounts(t *testing.T, s *Store, lines []line) (unnamed int) {
 		if got := table.Value(id); got != l.values[0] {
 			t.Fatalf("%s has %d, want %d", l.key, got, l.values[0])
 		}
-		if key, _ := table.Key(id); isDamage(table.Err()) {
+		if key, _ := table.Key(id); disk.IsDamage(table.Err()) {
 			unnamed++
 		} else if key != l.key {
 			t.Fatalf("%s is called %q", l.key, key)
@@ -42,7 +43,7 @@ func wantCounts(t *testing.T, s *Store, lines []line) (unnamed int) {
 			}
 			err = table.Err()
 		}
-		if err != nil && !isDamage(err) {
+		if err != nil && !disk.IsDamage(err) {
 			t.Fatal(err)
 		}
 		p.Close()
@@ -58,7 +59,7 @@ func TestABackupHasEveryCountWhicheverBlocksOfAKeyFileAreBad(t *testing.T) {
 			x := toSpoil(t)
 			for i, block := range []int{0, 2, 5, 6, 7, 8} {
 				if set&(1<<i) != 0 {
-					x.flip(x.k.offsets[block])
+					x.flip(x.k.Offsets[block])
 				}
 			}
 			lost := keysPerBlock * (set&1 + set>>1&1)
@@ -70,8 +71,8 @@ func TestABackupHasEveryCountWhicheverBlocksOfAKeyFileAreBad(t *testing.T) {
 			// The restored branch's disk fails too, in what was made again.
 			settle(s)
 			x.s, x.k = s, s.keyFiles[0]
-			x.flip(x.k.offsets[5])
-			x.flip(x.k.offsets[6])
+			x.flip(x.k.Offsets[5])
+			x.flip(x.k.Offsets[6])
 			s, _ = x.restore(x.backup())
 			if unnamed := wantCounts(t, s, x.lines); unnamed != lost {
 				t.Fatalf("the second time %d keys have no text, want %d", unnamed, lost)
@@ -91,7 +92,7 @@ func TestBindingsAreMadeAgainAfterKeysWereForgotten(t *testing.T) {
 	wantError(t, x.s.alone(func(g *group) { g.addEvent(event{Forget: slots}) }), nil)
 	mustSend(t, x.s, "p", 2, one("/new", 1), one(x.lines[7].key, 1))
 	for _, block := range []int{5, 6} {
-		x.flip(x.k.offsets[block])
+		x.flip(x.k.Offsets[block])
 	}
 	x.s.findBadKeys() // a failed backup would bring on a checkpoint too
 	for _, checkpoint := range []bool{false, true} {
@@ -132,11 +133,11 @@ func TestABackupOfADamagedHorizonHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 				}
 				var sound bytes.Buffer
 				wantError(t, m.s.Backup(t.Context(), &sound), nil)
-				file := must(m.s.folder.openBlocks(fileName(baselineKind, m.s.published().Horizon)))
-				file.close()
-				x := spoiled{T: t, s: m.s, k: &keyFile{blockFile: file}}
-				x.flip(map[string]int64{"header": 9, "column": headerBytes, "base": file.offsets[file.blocks()-1], "trailer": file.size - 1}[part])
-				if err := m.s.Backup(t.Context(), io.Discard); !isDamage(err) {
+				file := must(m.s.folder.OpenBlocks(disk.FileName(disk.BaselineKind, m.s.published().Horizon)))
+				file.Close()
+				x := spoiled{T: t, s: m.s, k: &keyFile{BlockFile: file}}
+				x.flip(map[string]int64{"header": 9, "column": disk.HeaderBytes, "base": file.Offsets[file.Blocks()-1], "trailer": file.Size - 1}[part])
+				if err := m.s.Backup(t.Context(), io.Discard); !disk.IsDamage(err) {
 					t.Fatalf("the first backup gave %v", err)
 				}
 				settle(m.s)
@@ -159,7 +160,7 @@ func TestABackupOfADamagedHorizonHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 					t.Errorf("the count is %d", got)
 				}
 				if !quiet {
-					if got, err := m.value(at(5), at(6)); !isDamage(err) {
+					if got, err := m.value(at(5), at(6)); !disk.IsDamage(err) {
 						t.Errorf("the hour after the horizon has %d (%v)", got, err)
 					}
 				}
@@ -179,7 +180,7 @@ func TestABackupOfADamagedHorizonHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 
 func TestAKeyFileThatWasDeletedStopsNoBackups(t *testing.T) {
 	x := toSpoil(t)
-	wantError(t, x.s.opts.FS.Remove(x.s.folder.path(x.k.name)), nil)
+	wantError(t, x.s.opts.FS.Remove(x.s.folder.Path(x.k.Name)), nil)
 	s, report := x.restore(x.backup())
 	if unnamed := wantCounts(t, s, x.lines); unnamed != 0 || report.KeysWithoutText != 0 || x.s.Health().Damage == nil {
 		t.Errorf("%d keys have no text: %+v, %+v", unnamed, report, x.s.Health())

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -51,7 +52,7 @@ type chunkReader struct {
 	grouping  *grouping
 	// Of the last chunk: the selected slots, less some that have no value; their groups, if the tally has any; and their values.
 	slots, groups []uint32
-	values, fixed column
+	values, fixed disk.Column
 }
 
 func (t *tally) openChunks(p *Snapshot) (*chunkReader, error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -155,7 +156,7 @@ func TestGroupsThatCannotBeServedAreRefused(t *testing.T) {
 // manyDirectories returns a store with 10,000 keys in 100 directories, each in a directory of its own.
 func manyDirectories(t *testing.T, c *clock, cacheBytes int) (_ *scanned, keyReads *atomic.Int64) {
 	keyReads = new(atomic.Int64)
-	opts := testOptions(readsFS{vfs.NewMem(), keysKind, keyReads}, c)
+	opts := testOptions(readsFS{vfs.NewMem(), disk.KeysKind, keyReads}, c)
 	opts.limits.cacheBytes, opts.limits.tallies, opts.limits.keptDirectories = cacheBytes, 20, 1000
 	s := &scanned{T: t, Store: mustOpen(t, opts)}
 	var lines []line

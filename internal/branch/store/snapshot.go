@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -471,7 +472,7 @@ func (p *Snapshot) lacks(chunk, counter int) (lacks bool) {
 }
 
 // column fills values with a counter of the slots in one chunk.
-func (p *Snapshot) column(chunk, counter int, values *column) error {
+func (p *Snapshot) column(chunk, counter int, values *disk.Column) error {
 	first := uint32(chunk * rows.ChunkSlots)
 	n := min(p.slots-min(first, p.slots), rows.ChunkSlots)
 	clear(values[n:])

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
@@ -66,7 +67,7 @@ type windowed struct {
 
 func newWindowed(t *testing.T) *windowed {
 	w := &windowed{clock: newClock(), rng: rand.New(rand.NewPCG(1, 2))}
-	opts := testOptions(readsFS{newDisk(nil), baselineKind, &w.reads}, w.clock)
+	opts := testOptions(readsFS{newDisk(nil), disk.BaselineKind, &w.reads}, w.clock)
 	opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 1<<20, 1<<20, 1<<20
 	opts.limits.tallies, opts.limits.knownSlots = 20, 4000
 	w.scanned = &scanned{T: t, Store: mustOpen(t, opts)}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
@@ -87,7 +88,7 @@ func (s *Store) spillUndo() {
 		pages := h.pages[first-h.firstPage() : h.made/pageEntries-h.firstPage()]          // those that are full
 		pages = slices.Clone(pages[:min(len(pages), 1+limits.undoEntries/pageEntries/4)]) // sealing takes a copy
 		s.mu.RUnlock()
-		words, err := s.folder.mapCopy(first, pages, 8*length*uint64(h.width))
+		words, err := mapCopy(s.folder, first, pages, 8*length*uint64(h.width))
 		s.mu.Lock()
 		if err != nil {
 			s.shedPins(most)
@@ -116,20 +117,20 @@ func (h *undoLog) adoptSpill(sp spill) {
 
 // mapCopy seals pages, writes them to a file, and maps it. Updates must not run out of room for a snapshot's sake, so it leaves
 // a gigabyte of the disk free, and as much again as the whole undo log takes.
-func (f folder) mapCopy(first uint64, pages [][]uint64, undoBytes uint64) (words []uint64, err error) {
+func mapCopy(f disk.Folder, first uint64, pages [][]uint64, undoBytes uint64) (words []uint64, err error) {
 	if len(pages) == 0 {
 		return nil, errors.New("no page is full")
 	}
-	if usage, err := f.fs.GetDiskUsage(f.dir); err == nil && usage.AvailBytes < 1<<30+undoBytes {
+	if usage, err := f.FS.GetDiskUsage(f.Dir); err == nil && usage.AvailBytes < 1<<30+undoBytes {
 		return nil, errNoRoomToSpill
 	}
-	path := f.path(fileName(valuesKind, 0) + tempSuffix)
-	file, err := f.fs.Create(path, vfs.WriteCategoryUnspecified)
+	path := f.Path(disk.FileName(disk.ValuesKind, 0) + disk.TempSuffix)
+	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	_ = f.fs.Remove(path) // or else a sweep will
+	_ = f.FS.Remove(path) // or else a sweep will
 	words = allocate[uint64](len(pages) * len(pages[0]))
 	width := len(pages[0]) / pageEntries
 	for i, page := range pages {

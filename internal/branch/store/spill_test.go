@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -52,7 +53,7 @@ func TestADamagedSpillLosesOnlyTheSnapshotsThatNeedIt(t *testing.T) {
 			s.mu.Unlock()
 			wantError(t, err, nil)
 
-			wantError(t, pins[0].column(0, 0, new(column)), ErrSnapshotLost)
+			wantError(t, pins[0].column(0, 0, new(disk.Column)), ErrSnapshotLost)
 			pins[0].Close()
 			add(everyKey(2000))
 			for _, p := range pins[1:] {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -50,7 +51,7 @@ func BenchmarkSteps(b *testing.B) {
 			}
 		})
 		report(what, "%.0f MB written an hour, %.2f%% of a core with the generator, %.0f MB resident, %.0f MB of baselines",
-			(writtenMB()-written)*hour/float64(seconds), 100*(cpuTime()-cpu).Seconds()/float64(seconds), resident, folderMB(dir, baselineKind))
+			(writtenMB()-written)*hour/float64(seconds), 100*(cpuTime()-cpu).Seconds()/float64(seconds), resident, folderMB(dir, disk.BaselineKind))
 	}
 	c.Store(at(1))
 	live("an hour with one baseline", hour, func() {})

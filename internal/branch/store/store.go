@@ -52,6 +52,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/anonymous"
@@ -179,7 +180,7 @@ func (o *Options) complete() error {
 // A Store is one branch's counters. Its methods are safe for concurrent use.
 type Store struct {
 	opts    Options
-	folder  folder
+	folder  disk.Folder
 	lock    io.Closer
 	owner   owner
 	otherID item.ID // of item.OtherKey
@@ -241,7 +242,7 @@ type Store struct {
 	// epoch, too, is changed only by the committer.
 	epoch    uint64
 	manifest *manifest
-	logEnd   logEnd // of the entries that have applied
+	logEnd   disk.LogEnd // of the entries that have applied
 	rows     *rows.Rows
 	fresh    *freshKeys // bound since the last checkpoint began
 	frozen   *freshKeys // being written by a checkpoint, or nil
@@ -306,7 +307,7 @@ func Open(opts Options) (*Store, error) {
 func newStore(opts Options) *Store {
 	s := &Store{
 		opts:      opts,
-		folder:    folder{opts.FS, opts.Dir},
+		folder:    disk.Folder{FS: opts.FS, Dir: opts.Dir},
 		otherID:   opts.Secret.ID(otherKey),
 		stop:      make(chan struct{}),
 		unsaved:   map[uint64]*Snapshot{},
@@ -349,10 +350,10 @@ func (s *Store) release() error {
 	s.fresh.free()
 	s.frozen.free()
 	for _, f := range s.keyFiles {
-		f.close()
+		f.Close()
 	}
 	s.editions.keepOnly(nil)
-	s.committer.log.close()
+	s.committer.log.Close()
 	if s.lock == nil {
 		return nil
 	}
@@ -437,7 +438,7 @@ func (s *Store) Health() Health {
 
 // noteDamage makes damage that one reader met known to the operator.
 func (s *Store) noteDamage(err error) {
-	if !isDamage(err) {
+	if !disk.IsDamage(err) {
 		return
 	}
 	s.mu.Lock()

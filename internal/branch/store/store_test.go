@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
@@ -305,7 +306,7 @@ type noKeyFiles struct {
 }
 
 func (f noKeyFiles) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	if f.full.Load() && strings.Contains(name, keysKind) {
+	if f.full.Load() && strings.Contains(name, disk.KeysKind) {
 		return nil, syscall.ENOSPC
 	}
 	return f.FS.Create(name, c)
@@ -409,10 +410,10 @@ func (m *model) replayBesideReaders(t *testing.T, s *Store, c *clock, seed uint6
 
 func TestAFailingDiskDoesNotFillWithSegments(t *testing.T) {
 	d := newDisk(nil)
-	w := &logWriter{folder: folder{d, testDir}}
-	defer w.close()
+	w := &disk.LogWriter{Folder: disk.Folder{FS: d, Dir: testDir}}
+	defer w.Close()
 	for range 5 {
-		wantError(t, w.rotate(), nil)
+		wantError(t, w.Rotate(), nil)
 	}
 	if files := d.files(); len(files) != 1 {
 		t.Errorf("%d segments hold nothing", len(files))

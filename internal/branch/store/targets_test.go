@@ -26,6 +26,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -232,7 +233,7 @@ func withErrors(fill func(adder)) func(adder) {
 		var all [6]uint64
 		fill(func(key []byte, values []uint64) error {
 			all = [6]uint64{values[0], values[1], values[2], values[3]}
-			if n := crc32.Checksum(key, castagnoli) % 1000; n <= 10 {
+			if n := crc32.Checksum(key, disk.Castagnoli) % 1000; n <= 10 {
 				all[4+n/10] = (values[0] + 9) / 10
 			}
 			must(0, add(key, all[:]))
@@ -382,7 +383,7 @@ func BenchmarkWindows(b *testing.B) {
 	now--
 	c.Store(at(now) + 10)
 	settle(s.Store)
-	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, baselineKind), len(s.published().Baselines))
+	report("disk for baselines (≤ 2,000 MB)", "%.0f MB in %d baselines", folderMB(dir, disk.BaselineKind), len(s.published().Baselines))
 
 	s.Close()
 	debug.FreeOSMemory()

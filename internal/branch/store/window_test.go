@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -66,7 +67,7 @@ func TestBaselinesKept(t *testing.T) {
 	wantRefusal(t, s, at(now)+1, 0, ErrWindowNotKept)
 	baselines := 0
 	for name := range d.files() {
-		if strings.HasPrefix(name, baselineKind) {
+		if strings.HasPrefix(name, disk.BaselineKind) {
 			baselines++
 		}
 	}

@@ -29,8 +29,8 @@ var plantedBugs = []struct {
 	edits  []edit
 }{
 	{"recovers without the last entry of the log", Durable, []Kind{kill}, []edit{
-		{"branch/store/log.go", "max(one, two)", "min(one, two)"},
-		{"branch/store/recover.go", "current.replay(current.synced, current.size,", "current.replay(current.synced, current.synced,"},
+		{"branch/store/disk/log.go", "max(one, two)", "min(one, two)"},
+		{"branch/store/disk/log.go", "current.replay(current.Synced, current.size,", "current.replay(current.Synced, current.Synced,"},
 	}},
 	{"applies a resent batch again", Once, []Kind{kill}, []edit{
 		{"branch/repair/offer.go", "case o.Number <= last:", "case o.Number < last:"},

@@ -35,7 +35,7 @@ type Mutation struct {
 	Import string
 }
 
-// CheckTable checks each line of testdata/mutations.tsv against the tests of the calling package.
+// CheckTable checks each line of testdata/mutations.tsv against the tests of the calling package, and of those under it.
 // A line has a part, a file, what it breaks, and the old and the new text quoted as in Go.
 func CheckTable(t *testing.T, skip string) {
 	table, err := os.ReadFile("testdata/mutations.tsv")
@@ -50,7 +50,7 @@ func CheckTable(t *testing.T, skip string) {
 		check(t, err)
 		m.New, err = strconv.Unquote(fields[4])
 		check(t, err)
-		m.Check(t, skip, ".")
+		m.Check(t, skip, ".", "./...")
 	}
 }
 

@@ -1,32 +1,33 @@
-package store
+package disk
 
 import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 )
 
-// A column is one counter of one chunk of slots.
-type column [rows.ChunkSlots]uint64
+// A Column is one counter of one chunk of slots.
+type Column [rows.ChunkSlots]uint64
 
-// In a file a column is packed: each run of packSlots values takes as many bits each as the
+// In a file a column is packed: each run of PackSlots values takes as many bits each as the
 // largest of them needs. Unlike varints, that is read from any slot, and without a branch that
 // depends on the values. A sparse run has a mask of the values that are not 0, and only those.
 const (
-	packSlots = 16
+	PackSlots = 16
 	// packRoom is how far beyond its start the packing or unpacking of a run may reach.
 	packRoom = 128 + 8
 	// Two values of up to pairBits fit one word, at whatever bit of a byte they start.
 	pairBits = 28
 	// sparseRun is added to the width in the first byte of a sparse run.
 	sparseRun = 0x80
-	chunkRuns = rows.ChunkSlots / packSlots
+	chunkRuns = rows.ChunkSlots / PackSlots
 )
 
-type run = [packSlots]uint64
+type run = [PackSlots]uint64
 
 func packedBytes(values int, width uint) int { return int((uint(values)*width + 7) / 8) }
 
@@ -52,7 +53,7 @@ func pack(b []byte, values *run, width uint) {
 		}
 		return
 	}
-	for i := 0; i < packSlots; i += 2 {
+	for i := 0; i < PackSlots; i += 2 {
 		put(values[i]|values[i+1]<<width, 2*width)
 	}
 }
@@ -78,19 +79,19 @@ func unpack(b []byte, values *run, width uint) {
 	pair((*[2]uint64)(values[14:]), get(14*width))
 }
 
-func (c *column) run(i int) *run { return (*run)(c[i*packSlots:]) }
+func (c *Column) run(i int) *run { return (*run)(c[i*PackSlots:]) }
 
-func (c *column) subtract(other *column) {
+func (c *Column) Subtract(other *Column) {
 	for i := range c {
 		c[i] -= other[i]
 	}
 }
 
-// append encodes the column as a block of a file: each run in the shorter of its two forms, up to the last that is not all zeros.
-func (c *column) append(b []byte) []byte {
+// Append encodes the column as a block of a file: each run in the shorter of its two forms, up to the last that is not all zeros.
+func (c *Column) Append(b []byte) []byte {
 	end := len(b)
 	for i := range chunkRuns {
-		b = roomFor(b, 3+packRoom)
+		b = slices.Grow(b, 3+packRoom)
 		values, width := c.run(i), widthOf(c.run(i))
 		if width == 0 {
 			b = append(b, 0)
@@ -101,12 +102,12 @@ func (c *column) append(b []byte) []byte {
 		n := 0
 		for j, v := range values {
 			bit := (v | -v) >> 63
-			nonzero[n%packSlots], mask, n = v, mask|uint16(bit)<<j, n+int(bit)
+			nonzero[n%PackSlots], mask, n = v, mask|uint16(bit)<<j, n+int(bit)
 		}
-		if 2+packedBytes(n, width) < packedBytes(packSlots, width) {
+		if 2+packedBytes(n, width) < packedBytes(PackSlots, width) {
 			b, values = binary.LittleEndian.AppendUint16(append(b, byte(width)|sparseRun), mask), &nonzero
 		} else {
-			b, n = append(b, byte(width)), packSlots
+			b, n = append(b, byte(width)), PackSlots
 		}
 		pack(b[len(b):cap(b)], values, width)
 		b = b[:len(b)+packedBytes(n, width)]
@@ -115,20 +116,20 @@ func (c *column) append(b []byte) []byte {
 	return b[:end]
 }
 
-// A packedColumn is a block of a file, with the place of each run in it.
-type packedColumn struct {
+// A PackedColumn is a block of a file, with the place of each run in it.
+type PackedColumn struct {
 	data []byte // has packRoom beyond the block
-	runs [chunkRuns]packedRun
+	Runs [chunkRuns]packedRun
 }
 
 type packedRun struct {
 	at    uint32 // where its values start in data
-	mask  uint16 // which values it has
-	width uint8
+	Mask  uint16 // which values it has
+	Width uint8
 }
 
 // parse finds the runs of a block, which must have packRoom of capacity after it.
-func (c *packedColumn) parse(b []byte) (ok bool) {
+func (c *PackedColumn) parse(b []byte) (ok bool) {
 	c.data = b[:cap(b)]
 	at, i := 0, 0
 	for ; at < len(b) && i < chunkRuns; i++ {
@@ -138,64 +139,64 @@ func (c *packedColumn) parse(b []byte) (ok bool) {
 		}
 		// Each run starts where the last ends, so a pass over a baseline takes as long as these additions do.
 		if b[at] == width {
-			c.runs[i] = packedRun{uint32(at + 1), math.MaxUint16, width}
-			at += 1 + packSlots/8*int(b[at])
+			c.Runs[i] = packedRun{uint32(at + 1), math.MaxUint16, width}
+			at += 1 + PackSlots/8*int(b[at])
 		} else {
 			mask := binary.LittleEndian.Uint16(c.data[at+1:])
-			c.runs[i] = packedRun{uint32(at + 3), mask, width}
+			c.Runs[i] = packedRun{uint32(at + 3), mask, width}
 			at += 3 + packedBytes(bits.OnesCount16(mask), uint(width))
 		}
 	}
-	clear(c.runs[i:])
+	clear(c.Runs[i:])
 	return at == len(b)
 }
 
-// at returns the value at a place in the chunk.
-func (c *packedColumn) at(i uint32) uint64 {
-	r, bit := c.runs[i/packSlots], uint16(1)<<(i%packSlots)
-	if r.mask&bit == 0 {
+// At returns the value at a place in the chunk.
+func (c *PackedColumn) At(i uint32) uint64 {
+	r, bit := c.Runs[i/PackSlots], uint16(1)<<(i%PackSlots)
+	if r.Mask&bit == 0 {
 		return 0
 	}
-	return readBits(c.data[r.at:], uint32(bits.OnesCount16(r.mask&(bit-1)))*uint32(r.width), uint32(r.width))
+	return readBits(c.data[r.at:], uint32(bits.OnesCount16(r.Mask&(bit-1)))*uint32(r.Width), uint32(r.Width))
 }
 
-func (c *packedColumn) addTo(values *column) {
-	for i, r := range &c.runs {
-		data, out, width := c.data[r.at:], values.run(i), uint32(r.width)
+func (c *PackedColumn) addTo(values *Column) {
+	for i, r := range &c.Runs {
+		data, out, width := c.data[r.at:], values.run(i), uint32(r.Width)
 		switch {
 		case width == 0:
-		case r.mask == math.MaxUint16:
+		case r.Mask == math.MaxUint16:
 			unpack(data, out, uint(width))
 		default:
-			for mask, bit := r.mask, uint32(0); mask != 0; mask, bit = mask&(mask-1), bit+width {
-				out[bits.TrailingZeros16(mask)%packSlots] += readBits(data, bit, width)
+			for mask, bit := r.Mask, uint32(0); mask != 0; mask, bit = mask&(mask-1), bit+width {
+				out[bits.TrailingZeros16(mask)%PackSlots] += readBits(data, bit, width)
 			}
 		}
 	}
 }
 
-// read parses a block of a packed format.
-func (c *packedColumn) read(f *blockBuffer, block int) error {
-	b, err := f.get(block)
+// Read parses a block of a packed format.
+func (c *PackedColumn) Read(f *BlockBuffer, block int) error {
+	b, err := f.Get(block)
 	if err == nil && !c.parse(b) {
-		return f.malformed(block)
+		return f.Malformed(block)
 	}
 	return err
 }
 
-// add adds the column in a block of a file to c.
-func (c *column) add(f *blockBuffer, block int) error {
-	if f.format >= packedFormat {
-		var packed packedColumn
-		err := packed.read(f, block)
+// Add adds the column in a block of a file to c.
+func (c *Column) Add(f *BlockBuffer, block int) error {
+	if f.Format >= PackedFormat {
+		var packed PackedColumn
+		err := packed.Read(f, block)
 		if err == nil {
 			packed.addTo(c)
 		}
 		return err
 	}
-	b, err := f.get(block)
+	b, err := f.Get(block)
 	if err == nil && !c.addVarints(b) {
-		return f.malformed(block)
+		return f.Malformed(block)
 	}
 	return err
 }
@@ -205,7 +206,7 @@ func readBits(b []byte, bit, width uint32) uint64 {
 }
 
 // addVarints reads a column of formats 1 and 2, in which a 0 is followed by the number of further zeros.
-func (c *column) addVarints(b []byte) (ok bool) {
+func (c *Column) addVarints(b []byte) (ok bool) {
 	d, i := coding.Decoder{Rest: b}, uint64(0)
 	for ; i < rows.ChunkSlots && len(d.Rest) > 0; i++ {
 		v := d.Uvarint()

@@ -1,4 +1,4 @@
-package store
+package disk
 
 // The lock is on the directory itself, so nothing that is deleted or linked in it can undo or misdirect it.
 // Files are reached by their paths, though, so a store also checks that its path still leads to that directory.
@@ -15,10 +15,10 @@ import (
 
 var errFolderTaken = errors.New("the data folder has been moved or deleted; put it back, or restart the branch")
 
-// hold locks the folder, as syscall.LOCK_EX or LOCK_SH say, and writes nothing. The folder
+// Lock locks the folder, as syscall.LOCK_EX or LOCK_SH say, and writes nothing. The folder
 // that it returns refuses to be used while its path leads elsewhere.
-func (f folder) hold(how int) (folder, io.Closer, error) {
-	dir, err := f.fs.OpenDir(f.dir)
+func (f Folder) Lock(how int) (Folder, io.Closer, error) {
+	dir, err := f.FS.OpenDir(f.Dir)
 	if err != nil {
 		return f, nil, err
 	}
@@ -27,25 +27,25 @@ func (f folder) hold(how int) (folder, io.Closer, error) {
 	}
 	if dir.Fd() == vfs.InvalidFd { // it is in memory
 		dir.Close()
-		lock, err := f.fs.Lock(f.path(lockName))
+		lock, err := f.FS.Lock(f.Path(LockName))
 		if err != nil {
 			return f, nil, inUse(err)
 		}
 		return f, lock, nil
 	}
-	held := &heldFS{FS: f.fs, path: f.dir, dir: dir}
+	held := &heldFS{FS: f.FS, path: f.Dir, dir: dir}
 	err = syscall.Flock(int(dir.Fd()), how|syscall.LOCK_NB)
 	if err == nil {
 		err = syscall.Fstat(int(dir.Fd()), &held.identity)
 	}
 	if err == nil {
-		err = held.takeOlderLock(f.path(lockName))
+		err = held.takeOlderLock(f.Path(LockName))
 	}
 	if err != nil {
 		dir.Close()
 		return f, nil, inUse(err)
 	}
-	return folder{held, f.dir}, held, nil
+	return Folder{held, f.Dir}, held, nil
 }
 
 // takeOlderLock fails if a release from before format 5 is running on the folder, and keeps one from starting.
