@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
 )
 
@@ -45,14 +46,14 @@ backup and fails if the branch is behind or has lost a baseline to damage, unles
 				return err
 			}
 			defer c.Close()
-			backup, err := c.Backup(cmd.Context())
+			contents, err := c.Backup(cmd.Context())
 			if err != nil {
 				return err
 			}
-			defer backup.Close()
+			defer contents.Close()
 			copyTo := func(w io.Writer) error {
-				switch err := store.CheckBackup(io.TeeReader(backup, w)); {
-				case !errors.Is(err, store.ErrPartial):
+				switch err := store.CheckBackup(io.TeeReader(contents, w)); {
+				case !errors.Is(err, backup.ErrPartial):
 					return err
 				case args[0] == "-" && !force:
 					return fmt.Errorf("%w; keep the older backup, and add --force to take this one as well", err)
@@ -206,7 +207,7 @@ func mayReplace(folder *os.Root, name string, fresh *store.Archive) error {
 	case err != nil:
 		return err
 	case !info.Mode().IsRegular():
-		return store.ErrNoBackup
+		return backup.ErrNoBackup
 	case info.Size() == 0:
 		return nil
 	}

@@ -3,36 +3,21 @@ package store
 // Reading a backup without restoring it: whether it is sound, and whether it has all that another has.
 
 import (
-	"archive/tar"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash"
-	"hash/crc32"
 	"io"
-	"io/fs"
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
-
-// sumRecord is the field of the state's tar header that has the checksum of the files before it.
-// A block file can only be checked from its end, which a reader of a stream cannot do.
-const sumRecord = "comment"
-
-// lacksRecord is the field of that header which says what the backup lacks. A whole backup has none.
-const lacksRecord = "TREETOP.lacks"
-
-// ErrPartial says that a backup can be restored, but lacks something that its branch once had.
-var ErrPartial = errors.New("the backup is partial")
 
 // shortfall says what a backup with this manifest lacks, or returns "".
 func (l *manifest) shortfall() string {
@@ -48,42 +33,12 @@ func (l *manifest) shortfall() string {
 // Shortfall says what the backup lacks besides what its fields report, or returns "".
 func (a *Archive) Shortfall() string { return a.manifest.shortfall() }
 
-func formatSum(sum hash.Hash32) string { return fmt.Sprintf("crc32c %08x", sum.Sum32()) }
-
-var errCutShort = errors.New("the backup is cut short")
-
-// ErrNoBackup says that a file does not even start as a backup does.
-var ErrNoBackup = errors.New("it is not a backup")
-
-// CheckBackup reads a backup to its end, and says if it is not whole, or not what the branch sent.
-// It returns ErrPartial only for one that is otherwise sound.
-func CheckBackup(backup io.Reader) error {
-	archive, sum := tar.NewReader(backup), crc32.New(disk.Castagnoli)
-	for {
-		header, err := archive.Next()
-		if err != nil {
-			return fmt.Errorf("%w: %w", errCutShort, err)
-		}
-		if header.Name != disk.StateName {
-			if _, err := io.Copy(sum, archive); err != nil {
-				return fmt.Errorf("%w: %w", errCutShort, err)
-			}
-			continue
-		}
-		if sent, found := header.PAXRecords[sumRecord]; found && sent != formatSum(sum) {
-			return errors.New("the backup was damaged on its way")
-		}
-		if _, err := stateFrom(archive); err != nil {
-			return err
-		}
-		if _, err := archive.Next(); err != io.EOF {
-			return errors.Join(errCutShort, err)
-		}
-		if lacks := header.PAXRecords[lacksRecord]; lacks != "" {
-			return fmt.Errorf("%w: %s", ErrPartial, lacks)
-		}
-		return nil
-	}
+// CheckBackup is backup.Check for a backup whose state must also be readable.
+func CheckBackup(contents io.Reader) error {
+	return backup.Check(contents, func(state disk.Folder) error {
+		_, err := readState(state)
+		return err
+	})
 }
 
 // An Archive is what a backup holds.
@@ -99,12 +54,11 @@ type Archive struct {
 
 // ReadArchive checks every block of a backup. If it finds damage, it returns with the error as much
 // as it could learn of the batches, or nil if that is nothing.
-func ReadArchive(backup *io.SectionReader) (*Archive, error) {
-	files, err := listArchive(backup)
+func ReadArchive(contents *io.SectionReader) (*Archive, error) {
+	f, err := backup.Open(contents)
 	if err != nil {
 		return nil, err
 	}
-	f := disk.Folder{FS: files}
 	st, err := readState(f)
 	if err != nil {
 		return nil, err
@@ -195,51 +149,3 @@ func (a *Archive) Lacks(older *Archive) error {
 	}
 	return nil
 }
-
-// An archiveFS lets the files of a backup be read in place. It can do nothing else.
-type archiveFS struct {
-	vfs.FS
-	files map[string]archiveFile
-}
-
-type archiveFile struct {
-	vfs.File
-	header   *tar.Header
-	contents *io.SectionReader
-}
-
-func listArchive(backup *io.SectionReader) (archiveFS, error) {
-	a := archiveFS{vfs.NewMem(), map[string]archiveFile{}}
-	for archive := tar.NewReader(backup); ; {
-		header, err := archive.Next()
-		if errors.As(err, new(*fs.PathError)) {
-			return a, err
-		}
-		if len(a.files) == 0 && (err != nil || !disk.IsStoreFile(header.Name)) {
-			return a, ErrNoBackup
-		}
-		if err != nil {
-			return a, nil // whoever needs the rest will find it missing
-		}
-		at, _ := backup.Seek(0, io.SeekCurrent) // that cannot fail
-		a.files[header.Name] = archiveFile{header: header, contents: io.NewSectionReader(backup, at, header.Size)}
-	}
-}
-
-func (a archiveFS) List(string) ([]string, error) { return slices.Collect(maps.Keys(a.files)), nil }
-
-func (a archiveFS) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
-	file, found := a.files[name]
-	if !found {
-		return nil, fs.ErrNotExist
-	}
-	return file, nil
-}
-
-func (f archiveFile) ReadAt(b []byte, at int64) (int, error) { return f.contents.ReadAt(b, at) }
-func (f archiveFile) Stat() (vfs.FileInfo, error)            { return archiveInfo{f.header.FileInfo()}, nil }
-func (archiveFile) Close() error                             { return nil }
-
-type archiveInfo struct{ fs.FileInfo }
-
-func (archiveInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }

@@ -1,13 +1,10 @@
 package store
 
 import (
-	"archive/tar"
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 	"syscall"
@@ -16,13 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/anonymous"
 )
 
 // Backup writes a tar archive of the store, with every batch acknowledged before the call. Updates and checkpoints
 // go on meanwhile. It fails if it meets a damaged block, and then mends what it can for the next.
-// The state file comes last, so an archive that is cut short cannot be restored.
 func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 	// A repair may end, or a loss be found, while the files are being opened.
 	lacks := s.shortfall()
@@ -30,7 +27,7 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 	lacks = cmp.Or(lacks, s.shortfall())
 	defer func() {
 		for _, m := range members {
-			m.file.Close()
+			m.File.Close()
 		}
 		if disk.IsUnreadable(err) {
 			s.noteDamage(err)
@@ -39,35 +36,10 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 			s.mend()
 		}
 	}()
-	var fillers fillerFinder
-	// The first pass finds damage while the caller can still be told of it.
-	for i := 0; i < len(members) && err == nil; i++ {
-		err = cmp.Or(ctx.Err(), members[i].copyTo(&fillers))
-	}
 	if err != nil {
 		return err
 	}
-	if fillers.found {
-		lacks = cmp.Or(lacks, "the branch has lost part of a file to damage")
-	}
-	out, sum := bufio.NewWriterSize(w, 64<<10), crc32.New(disk.Castagnoli)
-	archive := tar.NewWriter(out)
-	for _, m := range members {
-		header, to := &tar.Header{Name: m.name, Mode: 0o600, Size: m.size, ModTime: s.opts.Now()}, io.MultiWriter(archive, sum)
-		if m.name == disk.StateName {
-			header.PAXRecords = map[string]string{sumRecord: formatSum(sum)}
-			if lacks != "" {
-				header.PAXRecords[lacksRecord] = lacks
-			}
-		}
-		if err := archive.WriteHeader(header); err != nil {
-			return err
-		}
-		if err := m.copyTo(to); err != nil {
-			return fmt.Errorf("copying %s: %w", m.name, err)
-		}
-	}
-	return cmp.Or(archive.Close(), out.Flush())
+	return backup.Write(ctx, w, members, lacks, s.opts.Now)
 }
 
 // shortfall says what a backup would lack now, or returns "".
@@ -77,16 +49,7 @@ func (s *Store) shortfall() string {
 	return s.manifest.shortfall()
 }
 
-// A member is one file of a backup. It is held open, so it can still be read if a checkpoint deletes it.
-type member struct {
-	name string
-	size int64
-	file io.Closer
-	// copyTo checks the very bytes that it writes, since a failing disk need not give the same ones twice.
-	copyTo func(io.Writer) error
-}
-
-func (s *Store) openMembers() (members []member, _ error) {
+func (s *Store) openMembers() (members []backup.Member, _ error) {
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
 	s.mu.RLock()
@@ -96,7 +59,7 @@ func (s *Store) openMembers() (members []member, _ error) {
 		return nil, ErrClosed
 	}
 	salvageable := s.salvageable()
-	open := func(f disk.Folder, name string) (member, error) {
+	open := func(f disk.Folder, name string) (backup.Member, error) {
 		if i := slices.IndexFunc(s.keyFiles, func(k *keyFile) bool { return k.Name == name }); i >= 0 {
 			return s.keyFiles[i].member()
 		}
@@ -109,15 +72,15 @@ func (s *Store) openMembers() (members []member, _ error) {
 		if kind, _, _ := disk.ParseName(name); kind == disk.DigestsKind {
 			from, err := s.digestsOrBlank(name)
 			if err != nil {
-				return member{}, err
+				return backup.Member{}, err
 			}
 			f = from
 		}
 		b, err := f.OpenBlocks(name)
 		if err != nil {
-			return member{}, err
+			return backup.Member{}, err
 		}
-		return member{name, b.Size, b.File, b.CopyTo}, nil
+		return backup.Blocks(b), nil
 	}
 	add := func(f disk.Folder, name string) error {
 		m, err := open(f, name)
@@ -141,7 +104,7 @@ func (s *Store) openMembers() (members []member, _ error) {
 			return members, err
 		}
 		seg.Synced = end.Length
-		members = append(members, member{seg.Name, disk.LogHeadBytes + seg.Synced, seg.File, seg.CopyTo})
+		members = append(members, backup.Segment(seg))
 		end.Length = seg.Previous
 	}
 	// The state file on disk may already be that of the next checkpoint.
@@ -236,17 +199,17 @@ func verifyFiles(f disk.Folder, st *state) (fillers []filler, failures []error) 
 // Restore unpacks a backup into a folder that holds no store, and verifies it. Beside its note, the
 // store then owes just what came after the backup. Otherwise it is behind until a mark has vouched
 // for it and each producer has shown how far it had got, so no producer may have begun since the backup.
-func Restore(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
-	return restore(fs, dir, backup, event{Change: repair.Change{Restored: true}})
+func Restore(fs vfs.FS, dir string, contents io.Reader) (*Report, error) {
+	return restore(fs, dir, contents, event{Change: repair.Change{Restored: true}})
 }
 
 // RestoreUnconfirmed is Restore without that knowledge. A producer may have begun that neither the backup
 // nor any mark knows of, so without its note the store is behind until the loss is accepted.
-func RestoreUnconfirmed(fs vfs.FS, dir string, backup io.Reader) (*Report, error) {
-	return restore(fs, dir, backup, event{Change: repair.Change{Restored: true, Doubt: []string{repair.Unconfirmed}}})
+func RestoreUnconfirmed(fs vfs.FS, dir string, contents io.Reader) (*Report, error) {
+	return restore(fs, dir, contents, event{Change: repair.Change{Restored: true, Doubt: []string{repair.Unconfirmed}}})
 }
 
-func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report, err error) {
+func restore(fs vfs.FS, dir string, contents io.Reader, restored event) (_ *Report, err error) {
 	f := disk.Folder{FS: fs, Dir: dir}
 	if err := f.Create(); err != nil {
 		return nil, err
@@ -268,7 +231,11 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 		}
 	}()
 
-	st, err := unpackArchive(f, tar.NewReader(backup))
+	var st *state
+	inMemory, err := backup.Unpack(f, contents)
+	if err == nil {
+		st, err = readState(inMemory)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("reading the backup: %w", err)
 	}
@@ -280,42 +247,4 @@ func restore(fs vfs.FS, dir string, backup io.Reader, restored event) (_ *Report
 		return nil, err
 	}
 	return report, writeState(f, st)
-}
-
-// unpackArchive writes all of an archive but its state file, which it returns.
-func unpackArchive(f disk.Folder, archive *tar.Reader) (*state, error) {
-	for {
-		header, err := archive.Next()
-		if err == io.EOF {
-			return nil, errCutShort
-		} else if err != nil {
-			return nil, err
-		}
-		if header.Name == disk.StateName {
-			return stateFrom(archive)
-		}
-		kind, _, ours := disk.ParseName(header.Name)
-		if !ours {
-			return nil, fmt.Errorf("%q is not a file of a data folder", header.Name)
-		}
-		var contents io.Reader = archive
-		if kind == disk.LogKind { // the restore adds a segment after all of them
-			contents, err = disk.AsFollowed(header.Name, archive)
-			if err != nil {
-				return nil, err
-			}
-		}
-		if err := f.CopyIn(header.Name, contents); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// stateFrom checks and decodes the contents of a state file.
-func stateFrom(contents io.Reader) (*state, error) {
-	inMemory := disk.Folder{FS: vfs.NewMem()}
-	if err := inMemory.CopyIn(disk.StateName, contents); err != nil {
-		return nil, err
-	}
-	return readState(inMemory)
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
@@ -354,7 +355,7 @@ type runFile struct {
 	mu     sync.RWMutex
 	closed bool
 	// patch is set once a backup has failed.
-	patch atomic.Pointer[patch]
+	patch atomic.Pointer[backup.Patch]
 }
 
 func openRun(f disk.Folder, info tail.RunInfo) (*tail.Run, error) {
@@ -390,7 +391,7 @@ func (f *runFile) Reader(ahead bool) func(int) ([]byte, error) {
 			asked = max(asked, at) + 2*longStretch
 			_ = f.File.Prefetch(asked-2*longStretch, 2*longStretch) // only a hint
 		}
-		if err == nil && isFiller(b) {
+		if err == nil && backup.IsFiller(b) {
 			return nil, f.Malformed(block)
 		}
 		return b, err
@@ -408,7 +409,9 @@ func (f *runFile) Close() {
 	}
 }
 
-func (f *runFile) member() (member, error) { return memberOf(f.BlockFile, f.patch.Load()) }
+func (f *runFile) member() (backup.Member, error) {
+	return backup.MemberOf(f.BlockFile, f.patch.Load())
+}
 
 // findBadRuns gives each run the patch with which later backups will copy it (salvage.go).
 func (s *Store) findBadRuns() {
@@ -425,12 +428,12 @@ func (s *Store) findBadRuns() {
 		}
 		patch := s.findBadBlocks(again)
 		again.Close()
-		if block, contents := run.Index(); patch.isBad(block) {
-			patch.remade[block] = contents
+		if block, contents := run.Index(); patch.IsBad(block) {
+			patch.Remade[block] = contents
 		}
 		f.patch.Store(patch)
-		if len(patch.bad) > 0 {
-			s.opts.Logger.Warn("a file of the tail is damaged; the next backups may lack the counts of some keys", "file", f.Name, "blocks", len(patch.bad))
+		if len(patch.Bad) > 0 {
+			s.opts.Logger.Warn("a file of the tail is damaged; the next backups may lack the counts of some keys", "file", f.Name, "blocks", len(patch.Bad))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
@@ -182,7 +183,7 @@ type keyFile struct {
 	// unmovable is set by a move that has met damage in it.
 	unmovable atomic.Bool
 	// patch is set once a backup has failed.
-	patch     atomic.Pointer[patch]
+	patch     atomic.Pointer[backup.Patch]
 	stretches atomic.Pointer[stretches]
 }
 
@@ -207,7 +208,7 @@ func (k *keyFile) readSlots(block, n int, slots []uint32, buf *[]byte) ([]uint32
 	if err != nil {
 		return nil, err
 	}
-	if len(b) != 4*n || isFiller(b) {
+	if len(b) != 4*n || backup.IsFiller(b) {
 		return nil, k.Malformed(block)
 	}
 	slots = slices.Grow(slots[:0], n)[:n]

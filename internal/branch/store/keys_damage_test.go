@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -103,7 +104,7 @@ func TestABackupOfADamagedKeyFileHasEveryCountAndSaysWhatItLacks(t *testing.T) {
 		}
 		wantError(t, s.Backup(t.Context(), &salvaged), nil)
 		if err := CheckBackup(bytes.NewReader(salvaged.Bytes())); lost > 0 {
-			wantError(t, err, ErrPartial)
+			wantError(t, err, backup.ErrPartial)
 		} else {
 			wantError(t, err, nil)
 		}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
@@ -19,18 +20,8 @@ func (k *keyFile) through(again *disk.BlockFile) *keyFile {
 }
 
 // member opens the file for a backup. The first that finds it missing fails, so that the damage is reported.
-func (k *keyFile) member() (member, error) { return memberOf(k.BlockFile, k.patch.Load()) }
-
-// memberOf takes the file's patch, or nil.
-func memberOf(k *disk.BlockFile, p *patch) (member, error) {
-	again, err := k.OpenAgain(p != nil)
-	if err != nil {
-		return member{}, err
-	}
-	if p != nil {
-		return p.member(again, again.File), nil
-	}
-	return member{k.Name, again.Size, again.File, again.CopyTo}, nil
+func (k *keyFile) member() (backup.Member, error) {
+	return backup.MemberOf(k.BlockFile, k.patch.Load())
 }
 
 // findBadKeys gives each key file the patch with which later backups will copy it.
@@ -60,7 +51,7 @@ func (s *Store) findBadKeys() {
 		}
 		s.filesMu.RUnlock()
 		file.Close()
-		if bad := r.patch.bad; len(bad) > 0 {
+		if bad := r.patch.Bad; len(bad) > 0 {
 			s.opts.Logger.Warn("a file of keys is damaged; the next backups will have every count, but may lack the text of some keys", "file", k.Name, "blocks", len(bad))
 		}
 	}
@@ -73,12 +64,12 @@ const unknownSlot = math.MaxUint32
 type remaking struct {
 	*Store
 	file  *keyFile
-	patch *patch
+	patch *backup.Patch
 	slots []uint32 // by rank
 }
 
 func (r *remaking) remake() {
-	k, bad := r.file, r.patch.bad
+	k, bad := r.file, r.patch.Bad
 	if len(bad) == 0 || bad[len(bad)-1] < k.firstSlotBlock() {
 		return
 	}
@@ -92,12 +83,12 @@ func (r *remaking) remake() {
 		case i < 0:
 			first := (block - k.firstSlotBlock()) * slotsPerBlock
 			if slots := r.slots[first:min(first+slotsPerBlock, k.Keys)]; !slices.Contains(slots, unknownSlot) {
-				r.patch.remade[block] = slotBytes(slots)
+				r.patch.Remade[block] = slotBytes(slots)
 			}
 		case i < len(k.firstSlots):
-			r.patch.remade[block] = r.bindings(i)
+			r.patch.Remade[block] = r.bindings(i)
 		default:
-			r.patch.remade[block] = slotBytes(k.firstSlots)
+			r.patch.Remade[block] = slotBytes(k.firstSlots)
 		}
 	}
 }
@@ -129,7 +120,7 @@ func (r *remaking) findSlots() {
 	}
 	keys := keyCursor{file: k}
 	for rank, slot := range r.slots {
-		if slot != unknownSlot || r.patch.isBad(rank/keysPerBlock) {
+		if slot != unknownSlot || r.patch.IsBad(rank/keysPerBlock) {
 			continue
 		}
 		key, err := keys.at(rank)
