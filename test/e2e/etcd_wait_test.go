@@ -70,6 +70,8 @@ func TestARefusalComesWithinASecondWhileEtcdStalls(t *testing.T) {
 }
 
 // Questions that waited for the coordinator to catch up would only then meet the full queue.
+//
+//test:alone
 func TestAQuestionThatHasWaitedForAcceptRosterIsNotRefused(t *testing.T) {
 	r := newSerialRig(t, 1, "b1", "b2") // beside other tests, the questions may not have arrived by the acceptance
 	loseAnEdit(r)

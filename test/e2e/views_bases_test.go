@@ -18,6 +18,8 @@ import (
 // dashboard's last report out of the branch's memory, and the dashboard's window then moves on by one step.
 // The counts are very skewed, so a coordinator that remembers nothing proves the top 100 with a few kilobytes.
 // This is also why BenchmarkMemory/service in package store fails.
+//
+//test:heavy
 func TestAPanelStaysExactWhenTheBranchHasForgottenItsReportAndItsWindowMoves(t *testing.T) {
 	r := newRig(t, 1, "a")
 	const hour = 2 * time.Second

@@ -91,11 +91,15 @@ func runStages(jobs []job, cores int, results *report) {
 		running.Wait()
 		results.note("the stage %q has ended", s)
 	}
-	var beside sync.WaitGroup
-	beside.Go(func() { run(background, cores/2+1) }) // each may take several cores
-	beside.Go(func() { run(longFleets, cores/8+1) })
+	var spare, long sync.WaitGroup
+	spare.Go(func() { run(background, cores/2+1) }) // each may take several cores
+	long.Go(func() { run(longFleets, cores/8+1) })
 	run(units, cores)
-	run(fleets, cores+2) // these mostly wait
-	beside.Wait()
+	run(fleets, cores*3/2) // these wait for more than half of their time
+	spare.Wait()
+	if cores < 16 { // a larger machine does not notice the two cores of the last long fleet
+		long.Wait()
+	}
 	run(quiet, cores/4+4)
+	long.Wait()
 }
