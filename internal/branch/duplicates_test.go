@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -54,7 +54,7 @@ func TestFlushTakesNoAncientBatchForItsOwn(t *testing.T) {
 		others.Go(func() { apply(fmt.Sprint(i), 1) })
 	}
 	others.Wait()
-	for number := range uint64(store.Comparable + 2) {
+	for number := range uint64(manifest.Comparable + 2) {
 		apply("p", number+1)
 	}
 	requests := 0
@@ -97,7 +97,7 @@ func TestOnlyTheSameContentsGet200UnderAnOldNumber(t *testing.T) {
 	for i := range 100 {
 		want(t, post(t, n, fmt.Sprint("?batch=1&producer=", i), oneUpdate), "200", "")
 	}
-	for number := 1; number <= store.Comparable+2; number++ {
+	for number := 1; number <= manifest.Comparable+2; number++ {
 		want(t, post(t, n, fmt.Sprint("?producer=p&batch=", number), oneUpdate), "200", "")
 	}
 	for _, query := range []string{"?producer=p&batch=3", "?producer=p&batch=1026"} {

@@ -21,6 +21,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch/repair"
 	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/uptime"
 	"github.com/fernway/treetop/internal/transport/httpapi"
@@ -67,7 +68,7 @@ func openFeeds(dir string, st *store.Store, awaited []string, now func() time.Ti
 		snap.Close()
 	}
 	for _, other := range st.KeptBeside(feedsFile) {
-		if other == store.UnknownText {
+		if other == manifest.UnknownText {
 			text, err := os.ReadFile(filepath.Join(dir, feedsFile))
 			other, f.listed = string(text), err == nil
 		}

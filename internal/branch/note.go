@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/sys/durable"
 	"github.com/fernway/treetop/internal/transport/pki"
@@ -45,7 +46,7 @@ type noteLine struct {
 	Serial uint64 `json:"serial"`
 	// Dir is the data folder's absolute path.
 	Dir string `json:"dir"`
-	store.Note
+	manifest.Note
 }
 
 // A noteFile keeps the note and the birthmarks up to date. Only the store's committer calls save.
@@ -193,7 +194,7 @@ func (n *noteFile) parse(raw []byte) (line noteLine, ok bool) {
 
 // save makes a note durable, and then renews the birthmarks. By then the store has logged what
 // the old ones showed.
-func (n *noteFile) save(note store.Note) error {
+func (n *noteFile) save(note manifest.Note) error {
 	if n.saved && reflect.DeepEqual(note, n.last.Note) {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
@@ -34,9 +34,9 @@ func (m *machine) setNoteAside() {
 	check(m, n.open(m.ProgressFile))
 	defer n.close()
 	original, _, serial := n.ofNote.check()
-	last := store.Displaced{Note: n.last.Note, Dir: n.last.Dir, Original: original && n.last.Serial >= serial}
+	last := manifest.Displaced{Note: n.last.Note, Dir: n.last.Dir, Original: original && n.last.Serial >= serial}
 	last.Aside = nil
-	check(m, n.save(store.Note{Aside: append([]store.Displaced{last}, n.last.Aside...)}))
+	check(m, n.save(manifest.Note{Aside: append([]manifest.Displaced{last}, n.last.Aside...)}))
 	m.Dir = n.dir
 }
 

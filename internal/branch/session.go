@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/lineage"
 	"github.com/fernway/treetop/internal/core/outline"
@@ -123,7 +124,7 @@ func (n *Node) hearTime(request *wire.Request) (store.Heard, *wire.Clocks) {
 	if c := request.Correction; c != nil {
 		correction = &store.Correction{Uptime: time.Duration(c.UptimeMillis) * time.Millisecond, Time: time.UnixMilli(c.TimeMillis)}
 	}
-	sender := store.CoordinatorClock{ID: request.ClockId, Steps: request.ClockSteps, Open: request.ClockStepsOpen}
+	sender := manifest.CoordinatorClock{ID: request.ClockId, Steps: request.ClockSteps, Open: request.ClockStepsOpen}
 	heard := n.store.HearRequest(time.UnixMilli(request.SentAtMillis), sender, request.KnownSeq, correction)
 	if heard.WallAgrees {
 		return heard, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
@@ -59,7 +60,7 @@ func TestAnEarlierTipThatIsTooOldToCompareNeedsNoPerson(t *testing.T) {
 	empty := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
 	wantError(t, empty.Owe(nil, tipOf(s)), nil)
 	mustSend(t, empty, "p", 1, one("/a", 1))
-	for n := uint64(2); n <= 2+longestTrail; n++ {
+	for n := uint64(2); n <= 2+manifest.LongestTrail; n++ {
 		mustSend(t, empty, "p", n)
 	}
 	wantError(t, empty.Owe(nil, earlier), nil)
@@ -160,7 +161,7 @@ func TestAReplayOfOneTipOfARunIsNoneOfAnother(t *testing.T) {
 // Coordinators come with marks of any age, in any order, while a lost disk is replayed and restarted. They have more tips than it remembers.
 func TestNoOrderOfOldMarksKeepsAReplayedDiskBehind(t *testing.T) {
 	t.Parallel()
-	const batches = 2 * maxAdopted
+	const batches = 2 * manifest.MaxAdopted
 	for seed := range uint64(8) {
 		rng, c := rand.New(rand.NewPCG(seed, 0)), newClock()
 		lost := mustOpen(t, testOptions(vfs.NewMem(), c))
@@ -189,11 +190,11 @@ func TestNoOrderOfOldMarksKeepsAReplayedDiskBehind(t *testing.T) {
 			if rng.IntN(30) == 0 {
 				// An older release recorded only the point of each tip.
 				wantError(t, s.alone(func(g *group) {
-					g.manifest.Adopted = append([]adopted(nil), g.manifest.Adopted...)
+					g.manifest.Adopted = append([]manifest.Adopted(nil), g.manifest.Adopted...)
 					for i, a := range g.manifest.Adopted {
-						g.manifest.Adopted[i] = adopted{Point: a.Point}
+						g.manifest.Adopted[i] = manifest.Adopted{Point: a.Point}
 					}
-					g.addEvent(event{Run: g.newRun()})
+					g.addEvent(manifest.Event{Run: g.newRun()})
 				}), nil)
 			} else if rng.IntN(30) == 0 {
 				s = reopen(t, s)
@@ -225,11 +226,11 @@ func TestATipOfAnyEarlierRunOfALostDiskIsNoNewLoss(t *testing.T) {
 		restarts, losses int
 		noted            bool
 	}{{2, 1, false}, {12, 1, true}, {5, 3, true}} {
-		var note Note
+		var note manifest.Note
 		var tips []lineage.Tip
 		noting := func(s *Store) *Store {
 			if c.noted {
-				wantError(t, s.KeepNote(Finding{Note: note, Original: true}, func(n Note) error { note = n; return nil }), nil)
+				wantError(t, s.KeepNote(Finding{Note: note, Original: true}, func(n manifest.Note) error { note = n; return nil }), nil)
 			}
 			return s
 		}

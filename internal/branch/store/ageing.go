@@ -9,117 +9,34 @@ package store
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/window"
 )
-
-// maxLeaps bounds the manifest. Further leaps are added to the newest.
-const maxLeaps = 64
-
-// A leap is so many seconds by which the timeline has outrun uptime.
-type leap struct {
-	Seconds int64 `json:"seconds"`
-	// Lived is when it came, by leaping.lived.
-	Lived int64 `json:"lived"`
-}
-
-// leaping is the part of the manifest that tells time which has passed from time which is only said to have.
-type leaping struct {
-	// Leaps are those that are not yet believed, oldest first.
-	Leaps []leap `json:"leaps,omitempty"`
-	// Leapt is the sum of all leaps and steps back that there have been.
-	Leapt int64 `json:"leapt,omitempty"`
-}
-
-// lived turns a known time into one that runs with uptime alone.
-func (l *leaping) lived(now int64) int64 { return now - l.Leapt }
-
-// unproven returns by how many seconds the timeline may be fast.
-func (l *leaping) unproven() (seconds int64) {
-	for _, leap := range l.Leaps {
-		seconds += leap.Seconds
-	}
-	return seconds
-}
-
-// leapOf returns how far an agreement moves the time beyond what uptime accounts for. It may be negative.
-func (l *manifest) leapOf(c *clockChange) int64 {
-	t, booted := l.Timeline, c.OffsetMicros/microsPerSecond
-	if t.Known {
-		return booted - t.OffsetMicros/microsPerSecond
-	}
-	before := t.Agreed
-	if !l.LastBatch.provisional {
-		before = max(before, l.LastBatch.unix)
-	}
-	if before == 0 {
-		return 0
-	}
-	return max(booted-before, min(c.Agreed-before, 0))
-}
-
-// addLeap records a leap. One that is negative undoes the newest.
-func (l *leaping) addLeap(seconds, now, hour int64) {
-	l.Leapt += seconds
-	l.Leaps = slices.Clone(l.Leaps)
-	for seconds < 0 && len(l.Leaps) > 0 {
-		last := len(l.Leaps) - 1
-		seconds += l.Leaps[last].Seconds
-		if seconds > 0 {
-			l.Leaps[last].Seconds = seconds
-			return
-		}
-		l.Leaps = l.Leaps[:last]
-	}
-	switch last, lived := len(l.Leaps)-1, l.lived(now); {
-	case seconds <= 0:
-	case last >= 0 && lived < l.Leaps[last].Lived+hour:
-		l.Leaps[last].Seconds += seconds
-	case last+1 == maxLeaps:
-		l.Leaps[last] = leap{l.Leaps[last].Seconds + seconds, lived}
-	default:
-		l.Leaps = append(l.Leaps, leap{seconds, lived})
-	}
-}
 
 // believeLeaps logs the leaps that have stood for long enough. After a whole retention even a false one
 // can do no harm, since all that came before it is then that old.
 func (g *group) believeLeaps(retention int64) {
 	l, own := g.manifest, g.ownPolicy()
-	day, wallAgrees := hoursPerDay*own.Hour, g.agree(g.readClocks().wallOffset(), l.Timeline.OffsetMicros)
-	var believed []leap
+	day, wallAgrees := manifest.HoursPerDay*own.Hour, g.agree(g.readClocks().wallOffset(), l.Timeline.OffsetMicros)
+	var believed []manifest.Leap
 	for _, leap := range l.Leaps {
-		stood := l.lived(g.now) - leap.Lived - own.Hour // it includes those of the next hour
+		stood := l.Lived(g.now) - leap.Lived - own.Hour // it includes those of the next hour
 		if stood >= max(day, leap.Seconds) && wallAgrees || retention > 0 && stood >= retention+day {
 			believed = append(believed, leap)
 		}
 	}
 	if believed != nil {
-		g.addEvent(event{Believe: believed})
+		g.addEvent(manifest.Event{Believe: believed})
 	}
 }
 
 // unmatchedDays is how many midnights are kept, at the least, by a store that does not know the fleet's retention.
 const unmatchedDays = 400
 
-// A policy has the settings that decide what is forgotten, in seconds.
-type policy struct {
-	Hour      int64 `json:"hour"`
-	Retention int64 `json:"retention,omitempty"`
-}
-
-// days returns how many midnights its windows need.
-func (p policy) days() int64 {
-	if p.Retention == 0 {
-		return dailyBaselines
-	}
-	return p.Retention/p.Hour/hoursPerDay + 2
-}
-
-func (s *Store) ownPolicy() policy {
-	return policy{s.hourSeconds(), int64(s.opts.Retention / time.Second)}
+func (s *Store) ownPolicy() manifest.Policy {
+	return manifest.Policy{Hour: s.hourSeconds(), Retention: int64(s.opts.Retention / time.Second)}
 }
 
 // MatchFleet tells the store that a coordinator has the same hour and retention. The next group logs that, so it outlives a restart.
@@ -134,7 +51,7 @@ func (s *Store) DisputeRetention() { s.disputed.Store(true) }
 // logDispute logs the coordinators' last word on that, if this process has had any.
 func (g *group) logDispute() {
 	if disputed := g.disputed.Load(); disputed != g.manifest.Disputed && (disputed || g.matched.Load()) {
-		g.addEvent(event{Disputed: new(disputed)})
+		g.addEvent(manifest.Event{Disputed: new(disputed)})
 	}
 }
 
@@ -147,10 +64,10 @@ func (g *group) shortens() bool {
 	switch had := cmp.Or(l.Policy, l.FirstPolicy); {
 	case own.Retention == 0 || l.Seq == 0:
 		return false
-	case had == policy{}:
+	case had == manifest.Policy{}:
 		// The folder has recorded no retention, but shows how far back it kept batches when it took
 		// its last. Midnights date those to within a day, and it aged by them a day late.
-		return l.lastBefore(l.LastBatch.unix-own.Retention-2*hoursPerDay*own.Hour, false) > l.Horizon
+		return l.LastBefore(l.LastBatch.Unix-own.Retention-2*manifest.HoursPerDay*own.Hour, false) > l.Horizon
 	default:
 		return had.Retention == 0 || own.Retention < had.Retention
 	}
@@ -162,7 +79,7 @@ func (g *group) adoptPolicy() {
 	switch own := g.ownPolicy(); {
 	case !g.matched.Load() || g.manifest.Policy == own:
 	case g.opts.Shorten || !g.shortens():
-		g.addEvent(event{Policy: &own})
+		g.addEvent(manifest.Event{Policy: &own})
 	case !g.toldOfRetention.Swap(true):
 		g.opts.Logger.Warn("the data folder has kept more than --retention, and goes on doing so; "+
 			"to have it forget the rest, start the branch with --shorten-retention-to", "retention", g.opts.Retention)
@@ -183,12 +100,12 @@ func (g *group) retention() (seconds int64, ages bool) {
 func (g *group) keptDays() (hour, days int64) {
 	own, fleets := g.ownPolicy(), g.manifest.Policy
 	switch {
-	case g.policyMatches(), fleets == policy{} && own.Retention == 0 && g.manifest.Horizon == 0:
-		return own.Hour, own.days()
-	case fleets == policy{}:
-		return own.Hour, max(own.days(), unmatchedDays)
+	case g.policyMatches(), fleets == manifest.Policy{} && own.Retention == 0 && g.manifest.Horizon == 0:
+		return own.Hour, own.Days()
+	case fleets == manifest.Policy{}:
+		return own.Hour, max(own.Days(), unmatchedDays)
 	}
-	return fleets.Hour, max(own.days(), fleets.days())
+	return fleets.Hour, max(own.Days(), fleets.Days())
 }
 
 // age moves the horizon past the batches that are older than the retention. It
@@ -205,12 +122,12 @@ func (g *group) age() {
 	if retention == 0 || l.Disputed {
 		return
 	}
-	now := g.now - l.unproven()
+	now := g.now - l.Unproven()
 	if g.now < l.Timeline.Settles {
 		now = min(now, l.Timeline.Contradicted)
 	}
 	// An hour is spared for a coordinator whose clock is slower.
-	horizon := l.lastBefore(window.OldestKeptSeconds(now-hour, hour, retention), true)
+	horizon := l.LastBefore(window.OldestKeptSeconds(now-hour, hour, retention), true)
 	if horizon == l.Horizon {
 		return
 	}

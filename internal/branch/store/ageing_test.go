@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
 
 const rightRetention, shortRetention = 35 * 24 * time.Hour, 5 * time.Hour
@@ -138,8 +140,8 @@ func TestAnUpgradedFolderTakesOnlyARetentionThatItsBatchesBearOut(t *testing.T) 
 	for had, takes := range map[time.Duration]bool{shortRetention: true, rightRetention: false, 0: false} {
 		m := withOldBatches(t, had)
 		m.live(48, 96)
-		l := m.s.published().clone()
-		l.Policy, l.FirstPolicy = policy{}, policy{}
+		l := m.s.published().Copy()
+		l.Policy, l.FirstPolicy = manifest.Policy{}, manifest.Policy{}
 		g := &group{Store: &Store{opts: Options{Hour: time.Hour, Retention: shortRetention}}, manifest: l}
 		if g.shortens() == takes {
 			t.Errorf("after a retention of %v, that it takes %v is %t", had, shortRetention, !takes)

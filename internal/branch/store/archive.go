@@ -14,24 +14,14 @@ import (
 	"github.com/fernway/treetop/internal/branch/repair"
 	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
-// shortfall says what a backup with this manifest lacks, or returns "".
-func (l *manifest) shortfall() string {
-	switch {
-	case l.behind():
-		return "the branch is behind, so it may lack batches that it has acknowledged"
-	case len(l.lostEdges()) > 0:
-		return "the branch has lost the edges of some windows to damage"
-	}
-	return ""
-}
-
 // Shortfall says what the backup lacks besides what its fields report, or returns "".
-func (a *Archive) Shortfall() string { return a.manifest.shortfall() }
+func (a *Archive) Shortfall() string { return a.manifest.Shortfall() }
 
 // CheckBackup is backup.Check for a backup whose state must also be readable.
 func CheckBackup(contents io.Reader) error {
@@ -44,7 +34,7 @@ func CheckBackup(contents io.Reader) error {
 // An Archive is what a backup holds.
 type Archive struct {
 	owner    owner
-	manifest *manifest
+	manifest *manifest.Manifest
 	// These three are as in a Report.
 	KeysWithoutText int
 	LacksBaseline   bool
@@ -63,7 +53,7 @@ func ReadArchive(contents *io.SectionReader) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{owner: st.owner, manifest: st.Manifest.clone()}
+	a := &Archive{owner: st.owner, manifest: st.Manifest.Copy()}
 	_, _, err = f.ReplayLog(st.Segment, false, a.follow)
 	if err != nil && !disk.IsDamage(err) { // it may have many more batches
 		return nil, err
@@ -80,19 +70,19 @@ func (a *Archive) follow(entry []byte) error {
 		return disk.ErrMalformed
 	}
 	d := coding.Decoder{Rest: entry[1:]}
-	if entry[0] != eventEntry {
-		h, err := readBatchHeader(&d, entry[0])
+	if entry[0] != manifest.EventEntry {
+		h, err := manifest.ReadBatchHeader(&d, entry[0])
 		if err == nil {
-			a.manifest.addBatch(h)
+			a.manifest.AddBatch(h)
 		}
 		return err
 	}
-	var e event
+	var e manifest.Event
 	if err := json.Unmarshal(d.Rest, &e); err != nil {
 		return err
 	}
-	e.upgrade(a.manifest, len(a.owner.Counters))
-	a.manifest.addEvent(&e)
+	e.Upgrade(a.manifest, len(a.owner.Counters))
+	a.manifest.AddEvent(&e)
 	return nil
 }
 
@@ -107,11 +97,11 @@ func (a *Archive) Lacks(older *Archive) error {
 	if a.owner.Branch != older.owner.Branch || a.owner.SecretCheck != older.owner.SecretCheck {
 		return fmt.Errorf("it is the backup of another branch, %q", older.owner.Branch)
 	}
-	tip := lineage.Tip{Point: lineage.Point{Run: cmp.Or(had.Runs.last(), lineage.Root), Seq: had.Seq}, Digest: had.Digests.last()}
+	tip := lineage.Tip{Point: lineage.Point{Run: cmp.Or(had.Runs.Last(), lineage.Root), Seq: had.Seq}, Digest: had.Digests.Last()}
 	if has.Seq >= had.Seq+uint64(len(has.Digests)) {
 		tip.Digest = 0 // an Archive does not read its files of digests
 	}
-	holds := has.leadsThrough(tip)
+	holds := has.LeadsThrough(tip)
 	// All folders of older formats have the same run, and no digests.
 	for producer, last := range had.Producers {
 		now := has.Producers[producer]
@@ -129,14 +119,14 @@ func (a *Archive) Lacks(older *Archive) error {
 	if has.Unheard[repair.Reused] && !had.Unheard[repair.Reused] {
 		return errors.New("the branch has other batches in place of lost ones, " + stillMendable)
 	}
-	for _, edge := range has.lostEdges() {
-		if _, hadBaseline := had.baselineAt(edge.Seq); hadBaseline {
+	for _, edge := range has.LostEdges() {
+		if _, hadBaseline := had.BaselineAt(edge.Seq); hadBaseline {
 			return errors.New("it has a baseline that the branch has lost to damage")
 		}
 	}
 	for _, f := range a.fillers {
 		kind, seq, _ := disk.ParseName(f.file)
-		_, hadBaseline := had.baselineAt(seq)
+		_, hadBaseline := had.BaselineAt(seq)
 		switch {
 		case slices.Contains(older.fillers, f):
 		case kind == disk.KeysKind:

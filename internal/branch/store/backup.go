@@ -15,6 +15,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/repair"
 	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/anonymous"
 )
 
@@ -46,7 +47,7 @@ func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
 func (s *Store) shortfall() string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.manifest.shortfall()
+	return s.manifest.Shortfall()
 }
 
 func (s *Store) openMembers() (members []backup.Member, _ error) {
@@ -167,10 +168,10 @@ func verifyFolder(f disk.Folder, st *state) (*Report, error) {
 		return nil, errors.Join(failures...)
 	}
 	l := s.manifest
-	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.distinctKeys(), Baselines: len(l.Baselines), Behind: l.behind(), KeysWithoutText: keysOf(fillers), NextBatch: map[string]uint64{}}
+	report := &Report{Branch: st.Branch, Counters: st.Counters, Seq: l.Seq, Keys: s.distinctKeys(), Baselines: len(l.Baselines), Behind: l.Behind(), KeysWithoutText: keysOf(fillers), NextBatch: map[string]uint64{}}
 	report.LacksBaseline, report.LacksCounts = lacksBaseline(fillers), lacksCounts(fillers)
 	if l.Seq > 0 {
-		report.LastBatch = time.Unix(l.LastBatch.unix, 0).UTC()
+		report.LastBatch = time.Unix(l.LastBatch.Unix, 0).UTC()
 	}
 	for producer, last := range l.Producers {
 		if !anonymous.Is(producer) {
@@ -200,16 +201,16 @@ func verifyFiles(f disk.Folder, st *state) (fillers []filler, failures []error) 
 // store then owes just what came after the backup. Otherwise it is behind until a mark has vouched
 // for it and each producer has shown how far it had got, so no producer may have begun since the backup.
 func Restore(fs vfs.FS, dir string, contents io.Reader) (*Report, error) {
-	return restore(fs, dir, contents, event{Change: repair.Change{Restored: true}})
+	return restore(fs, dir, contents, manifest.Event{Change: repair.Change{Restored: true}})
 }
 
 // RestoreUnconfirmed is Restore without that knowledge. A producer may have begun that neither the backup
 // nor any mark knows of, so without its note the store is behind until the loss is accepted.
 func RestoreUnconfirmed(fs vfs.FS, dir string, contents io.Reader) (*Report, error) {
-	return restore(fs, dir, contents, event{Change: repair.Change{Restored: true, Doubt: []string{repair.Unconfirmed}}})
+	return restore(fs, dir, contents, manifest.Event{Change: repair.Change{Restored: true, Doubt: []string{repair.Unconfirmed}}})
 }
 
-func restore(fs vfs.FS, dir string, contents io.Reader, restored event) (_ *Report, err error) {
+func restore(fs vfs.FS, dir string, contents io.Reader, restored manifest.Event) (_ *Report, err error) {
 	f := disk.Folder{FS: fs, Dir: dir}
 	if err := f.Create(); err != nil {
 		return nil, err
@@ -239,7 +240,7 @@ func restore(fs vfs.FS, dir string, contents io.Reader, restored event) (_ *Repo
 	if err != nil {
 		return nil, fmt.Errorf("reading the backup: %w", err)
 	}
-	if err := f.AppendSegment(st.Segment, restored.encode()); err != nil {
+	if err := f.AppendSegment(st.Segment, restored.Encode()); err != nil {
 		return nil, err
 	}
 	report, err := verifyFolder(f, st)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/coding"
@@ -49,7 +50,7 @@ type Batch struct {
 	batchBuffers
 	outgrown []byte // the last of packed's arrays in the heap
 	count    int
-	digests  digests
+	digests  manifest.Digests
 	// sum ≥ what the batch adds to any one counter, or else sum > MaxValue.
 	sum     uint64
 	unnamed item.CounterSet
@@ -125,7 +126,7 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 		b.store.paceBatch()
 	}
 	id := b.store.opts.Secret.ID(key)
-	b.digests.add(id, values)
+	b.digests.Add(id, values)
 	if b.count <= hashedAhead {
 		b.ids = append(roomFor(b.ids, 1), id)
 	}

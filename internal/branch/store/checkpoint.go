@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -39,19 +40,19 @@ type state struct {
 	// Number names the values file; 0 means that there is none yet.
 	Number uint64 `json:"number"`
 	// Segment is the first segment of the log that is not in the checkpoint.
-	Segment  uint64        `json:"segment"`
-	Slots    uint32        `json:"slots"`
-	KeyFiles []keyFileInfo `json:"key_files"`
-	Manifest *manifest     `json:"ledger"`
+	Segment  uint64             `json:"segment"`
+	Slots    uint32             `json:"slots"`
+	KeyFiles []keyFileInfo      `json:"key_files"`
+	Manifest *manifest.Manifest `json:"ledger"`
 	// Allowance is Store.allowance.
-	Allowance int64       `json:"allowance,omitempty"`
-	Tail      editionInfo `json:"tail,omitzero"`
-	Digests   digestFiles `json:"digest_files,omitzero"`
+	Allowance int64                `json:"allowance,omitempty"`
+	Tail      editionInfo          `json:"tail,omitzero"`
+	Digests   manifest.DigestFiles `json:"digest_files,omitzero"`
 }
 
 // files lists what the state needs besides itself and the log.
 func (st *state) files() []string {
-	names := append(baselineFiles(st.Tail.files(), st.Manifest), st.Digests.names()...)
+	names := append(baselineFiles(st.Tail.files(), st.Manifest), st.Digests.Names()...)
 	if st.Number > 0 {
 		names = append(names, disk.FileName(disk.ValuesKind, st.Number))
 	}
@@ -61,7 +62,7 @@ func (st *state) files() []string {
 	return names
 }
 
-func baselineFiles(names []string, l *manifest) []string {
+func baselineFiles(names []string, l *manifest.Manifest) []string {
 	for _, m := range l.Baselines {
 		if m.Seq > 0 {
 			names = append(names, disk.FileName(disk.BaselineKind, m.Seq))
@@ -102,7 +103,7 @@ func readState(f disk.Folder) (*state, error) {
 	if json.Unmarshal(text, st) != nil || st.Manifest == nil || st.Slots > rows.MaxSlots {
 		return nil, file.Malformed(0)
 	}
-	st.Manifest.upgrade(len(st.Counters))
+	st.Manifest.Upgrade(len(st.Counters))
 	return st, nil
 }
 
@@ -442,7 +443,7 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	defer cp.filesMu.Unlock()
 	saved := cp.state
 	cp.saved, cp.savedAt = &saved, new(cp.pin.generation)
-	cp.filed.saved.Store(new(saved.Digests))
+	cp.filed.Saved.Store(new(saved.Digests))
 	for _, k := range cp.merging {
 		cp.keyFiles = without(cp.keyFiles, k)
 		k.Close()

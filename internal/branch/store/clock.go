@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/uptime"
 )
@@ -27,7 +28,7 @@ func (s *Store) stepSeconds() int64 { return window.Step(s.hourSeconds()) }
 func (s *Store) tolerance() int64 { return window.ToleranceSeconds(s.hourSeconds()) }
 
 func (s *Store) agree(aMicros, bMicros int64) bool {
-	return abs(aMicros-bMicros) <= microsPerSecond*s.tolerance()
+	return abs(aMicros-bMicros) <= manifest.MicrosPerSecond*s.tolerance()
 }
 
 // A Correction says what time it was at an uptime that the branch reported.
@@ -57,17 +58,9 @@ func (r ClockReading) uptimeMicros() int64 { return r.Uptime.Elapsed.Microsecond
 
 func (r ClockReading) wallOffset() int64 { return r.Wall.UnixMicro() - r.uptimeMicros() }
 
-// An agreement is an offset on which two clocks agreed, at some uptime.
-type agreement struct {
-	boot                       string
-	uptimeMicros, offsetMicros int64
-}
-
-func (a agreement) unix() int64 { return (a.uptimeMicros + a.offsetMicros) / microsPerSecond }
-
 // hearing is what coordinators have said of the time. Store.mu guards it.
 type hearing struct {
-	newest agreement
+	newest manifest.Agreement
 	// measuredAt is the uptime at which its offset was measured, and not just found to be near enough.
 	measuredAt int64
 	// wallAhead is how far the wall clock was ahead at the last agreement. That much is its own error, and no pause.
@@ -77,7 +70,7 @@ type hearing struct {
 	// starts has some of the newest groups, at most one a second.
 	starts []groupStart
 	// coordinators has the clocks that have yet to be logged.
-	coordinators []CoordinatorClock
+	coordinators []manifest.CoordinatorClock
 	// due asks the committer for a group. It was last set at the uptime askedAt.
 	due     bool
 	askedAt int64
@@ -90,7 +83,7 @@ type hearing struct {
 func (h *hearing) heldUp(lead, up, tolerance int64) int64 {
 	if h.leadSince == 0 {
 		h.leadSince = up
-	} else if abs(up-h.leadSince) > 2*microsPerSecond*tolerance {
+	} else if abs(up-h.leadSince) > 2*manifest.MicrosPerSecond*tolerance {
 		h.lead, h.leadBefore, h.leadSince = lead, h.lead, up
 	}
 	h.lead = max(h.lead, lead)
@@ -107,7 +100,7 @@ type groupStart struct {
 const keptStarts = 64
 
 func (h *hearing) noteGroup(start groupStart) {
-	if n := len(h.starts); n == 0 || start.uptimeMicros >= h.starts[n-1].uptimeMicros+microsPerSecond {
+	if n := len(h.starts); n == 0 || start.uptimeMicros >= h.starts[n-1].uptimeMicros+manifest.MicrosPerSecond {
 		h.starts = append(h.starts[max(n+1-keptStarts, 0):], start)
 	}
 }
@@ -117,7 +110,7 @@ func (h *hearing) noteGroup(start groupStart) {
 func (s *Store) unseenSince(seen uint64, r ClockReading, offset int64) groupStart {
 	l := s.manifest
 	seen = max(seen, l.Timeline.BootSeq)
-	if !l.LastBatch.provisional || !s.follows(l, r) {
+	if !l.LastBatch.Provisional || !s.follows(l, r) {
 		seen = max(seen, l.Seq)
 	}
 	if seen > l.Seq || seen == l.Seq && !s.boundary.isOpen() {
@@ -133,16 +126,16 @@ func (s *Store) unseenSince(seen uint64, r ClockReading, offset int64) groupStar
 
 // follows reports whether a manifest's timeline is that of the reading's boot.
 // Uptime goes back only if a virtual machine is reverted, which is as good as a boot.
-func (s *Store) follows(l *manifest, r ClockReading) bool {
+func (s *Store) follows(l *manifest.Manifest, r ClockReading) bool {
 	t := l.Timeline
 	var latest int64
 	if t.Known {
 		latest = t.Agreed
 	}
-	if l.LastBatch.provisional {
-		latest = max(latest, l.LastBatch.unix)
+	if l.LastBatch.Provisional {
+		latest = max(latest, l.LastBatch.Unix)
 	}
-	return t.Boot == r.Uptime.Boot && (r.uptimeMicros()+t.OffsetMicros)/microsPerSecond >= latest-3*s.tolerance()
+	return t.Boot == r.Uptime.Boot && (r.uptimeMicros()+t.OffsetMicros)/manifest.MicrosPerSecond >= latest-3*s.tolerance()
 }
 
 // Heard is what the store made of the time in one request.
@@ -151,28 +144,28 @@ type Heard struct {
 	// WallAgrees is set if the machine's wall clock is right.
 	WallAgrees bool
 	// agreed is zero unless a second clock agreed with the request's.
-	agreed agreement
+	agreed manifest.Agreement
 	sent   time.Time
 }
 
 // HearTime is HearRequest for a request that was surely sent after every batch, and says nothing of steps.
 func (s *Store) HearTime(sent time.Time, c *Correction) Heard {
-	return s.HearRequest(sent, CoordinatorClock{}, math.MaxUint64, c)
+	return s.HearRequest(sent, manifest.CoordinatorClock{}, math.MaxUint64, c)
 }
 
 // HearRequest tells the store when a coordinator sent a request, by that coordinator's clock, and which seq it had seen
 // by then. It passes on its correction if there is one. The request's snapshot is then taken with PinFor.
-func (s *Store) HearRequest(sent time.Time, sender CoordinatorClock, seen uint64, c *Correction) Heard {
+func (s *Store) HearRequest(sent time.Time, sender manifest.CoordinatorClock, seen uint64, c *Correction) Heard {
 	s.mu.Lock()
 	r, l, h := s.readClocks(), s.manifest, &s.hearing
 	up, boot := r.uptimeMicros(), r.Uptime.Boot
-	if h.newest.boot != boot || h.newest.uptimeMicros > up+microsPerSecond*s.tolerance() {
-		h.newest, h.measuredAt = agreement{}, 0
+	if h.newest.Boot != boot || h.newest.UptimeMicros > up+manifest.MicrosPerSecond*s.tolerance() {
+		h.newest, h.measuredAt = manifest.Agreement{}, 0
 	}
 	known := l.Timeline.Known && s.follows(l, r)
 	offset, agreed := l.Timeline.OffsetMicros, known
-	if h.newest.boot != "" {
-		offset, agreed = h.newest.offsetMicros, true
+	if h.newest.Boot != "" {
+		offset, agreed = h.newest.OffsetMicros, true
 	}
 	// Two clocks that agree with the fleet's can be twice the tolerance apart. So the wall clock may not
 	// replace an offset that bears out the timeline by one that contradicts it, which would pass for a pause or a revert.
@@ -186,7 +179,7 @@ func (s *Store) HearRequest(sent time.Time, sender CoordinatorClock, seen uint64
 		if wallFits(offset) {
 			offset = r.wallOffset()
 		}
-		h.newest = agreement{boot, max(h.measuredAt, h.newest.uptimeMicros), offset}
+		h.newest = manifest.Agreement{Boot: boot, UptimeMicros: max(h.measuredAt, h.newest.UptimeMicros), OffsetMicros: offset}
 	}
 	// The wall clock is the more precise, since a request takes time to arrive.
 	wallAgrees := s.agree(r.Wall.UnixMicro(), sent.UnixMicro())
@@ -204,31 +197,31 @@ func (s *Store) HearRequest(sent time.Time, sender CoordinatorClock, seen uint64
 		if !r.Uptime.Steady {
 			// A small change of the offset moves an agreement's time, and no batch's. So earlier instants keep their times.
 			then := func(uptimeMicros, offsetMicros int64) int64 {
-				return max(uptimeMicros-min(abs(offset-offsetMicros), microsPerSecond*s.tolerance()), 0)
+				return max(uptimeMicros-min(abs(offset-offsetMicros), manifest.MicrosPerSecond*s.tolerance()), 0)
 			}
 			unseen := s.unseenSince(seen, r, offset)
 			at = min(then(unseen.uptimeMicros, unseen.offsetMicros), up-h.heldUp(sent.UnixMicro()-up-offset, up, s.tolerance()))
 			if t := l.Timeline; known {
-				at = max(at, then(t.Agreed*microsPerSecond-t.OffsetMicros, t.OffsetMicros))
+				at = max(at, then(t.Agreed*manifest.MicrosPerSecond-t.OffsetMicros, t.OffsetMicros))
 			}
-			at = min(up, max(at, then(h.newest.uptimeMicros, h.newest.offsetMicros)))
+			at = min(up, max(at, then(h.newest.UptimeMicros, h.newest.OffsetMicros)))
 		}
 		// A boot's first agreement cannot be put far back, since drift is measured from it. The next request will have seen more.
-		if agreed || up-at <= keptStarts*microsPerSecond {
-			h.newest = agreement{boot, at, offset}
+		if agreed || up-at <= keptStarts*manifest.MicrosPerSecond {
+			h.newest = manifest.Agreement{Boot: boot, UptimeMicros: at, OffsetMicros: offset}
 			heard.agreed, h.wallAhead = h.newest, max(r.wallOffset()-offset, 0)
 		}
 	}
 
-	news := h.newest.boot != "" && !(known && s.agree(h.newest.offsetMicros, l.Timeline.OffsetMicros))
-	if heard.agreed.boot != "" && sender.ID != 0 && !(known && l.hasClock(sender, s.tolerance())) {
-		h.coordinators = withClock(h.coordinators, sender)
+	news := h.newest.Boot != "" && !(known && s.agree(h.newest.OffsetMicros, l.Timeline.OffsetMicros))
+	if heard.agreed.Boot != "" && sender.ID != 0 && !(known && l.HasClock(sender, s.tolerance())) {
+		h.coordinators = manifest.WithClock(h.coordinators, sender)
 		h.due = true
 		s.queue.signal()
 		// It may show a step that puts windows in doubt.
-		news = news || slices.ContainsFunc(l.EarlierClocks, sender.sameID)
+		news = news || slices.ContainsFunc(l.EarlierClocks, sender.SameID)
 	}
-	if news || !s.agree(up, h.askedAt) || l.isDatedBy(h.newest) {
+	if news || !s.agree(up, h.askedAt) || l.IsDatedBy(h.newest) {
 		h.due, h.askedAt = true, up
 		s.queue.signal()
 	}
@@ -247,22 +240,11 @@ func (s *Store) HearRequest(sent time.Time, sender CoordinatorClock, seen uint64
 	return heard
 }
 
-// isDatedBy reports whether an agreement shows that no pause came before the last batches. That is
-// logged at once, since a boot would otherwise put in doubt all the time for which the machine was off.
-// A request may have been in flight when the pause began, so a whole second must lie between them.
-func (l *manifest) isDatedBy(a agreement) bool {
-	if !l.Timeline.Pausable {
-		return false
-	}
-	last := l.lastUnagreed()
-	return last > 0 && a.unix() > last+1
-}
-
 // AwaitsAgreement reports whether a boot would cost windows that one more request from a coordinator can save.
 func (s *Store) AwaitsAgreement() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.logErr == nil && s.manifest.Timeline.Pausable && s.manifest.lastUnagreed() > 0
+	return s.logErr == nil && s.manifest.Timeline.Pausable && s.manifest.LastUnagreed() > 0
 }
 
 // latestTime is the last that a correction may name. Coordinators refuse a snapshot from after the year 9999, and so could not undo it.
@@ -275,7 +257,7 @@ func (s *Store) isPossible(c *Correction, r ClockReading) bool {
 		return false
 	}
 	l, offset := s.manifest, c.Time.UnixMicro()-c.Uptime.Microseconds()
-	return s.agree(r.wallOffset(), offset) || (r.uptimeMicros()+offset)/microsPerSecond >= l.Timeline.Agreed-l.unproven()
+	return s.agree(r.wallOffset(), offset) || (r.uptimeMicros()+offset)/manifest.MicrosPerSecond >= l.Timeline.Agreed-l.Unproven()
 }
 
 // logTime commits a group that has only the timeline's events, if HearTime has asked for one.
@@ -297,47 +279,47 @@ func (g *group) keepTime() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r, heard, t := g.readClocks(), g.hearing.newest, &g.manifest.Timeline
-	timeBy := func(offset int64) int64 { return max((r.uptimeMicros()+offset)/microsPerSecond, 1) }
-	change := func(c clockChange) {
+	timeBy := func(offset int64) int64 { return max((r.uptimeMicros()+offset)/manifest.MicrosPerSecond, 1) }
+	change := func(c manifest.ClockChange) {
 		g.now, c.Hour, c.Pausable = timeBy(c.OffsetMicros), g.hourSeconds(), !r.Uptime.Steady
-		g.addEvent(event{Clock: &c})
+		g.addEvent(manifest.Event{Clock: &c})
 	}
 	if !g.follows(g.manifest, r) {
 		if t.Boot == r.Uptime.Boot {
 			// Uptime has gone back, and the boot's name cannot tell on which side of that an agreement was.
-			heard, g.hearing.newest, g.hearing.measuredAt = agreement{}, agreement{}, 0
+			heard, g.hearing.newest, g.hearing.measuredAt = manifest.Agreement{}, manifest.Agreement{}, 0
 		}
-		change(clockChange{Boot: r.Uptime.Boot, OffsetMicros: r.wallOffset()})
+		change(manifest.ClockChange{Boot: r.Uptime.Boot, OffsetMicros: r.wallOffset()})
 		g.hearing.starts = nil
 	}
 	switch {
-	case heard.boot == t.Boot && heard.uptimeMicros <= r.uptimeMicros()+microsPerSecond*g.tolerance():
+	case heard.Boot == t.Boot && heard.UptimeMicros <= r.uptimeMicros()+manifest.MicrosPerSecond*g.tolerance():
 		for _, c := range g.hearing.coordinators {
 			g.now = timeBy(t.OffsetMicros)
-			g.addEvent(event{Coordinator: &clockReport{c, heard.offsetMicros, heard.unix(), g.hourSeconds()}})
+			g.addEvent(manifest.Event{Coordinator: &manifest.ClockReport{CoordinatorClock: c, OffsetMicros: heard.OffsetMicros, Agreed: heard.Unix(), Hour: g.hourSeconds()}})
 		}
 		// An idle branch has no provisional times, and so writes nothing, unless it has keys to age.
 		// A boot makes a leap of all the time since the last agreement that was logged.
-		ageing := g.opts.Retention > 0 && g.manifest.Horizon < g.manifest.Seq && heard.unix() > t.Agreed+g.stepSeconds()
-		routine := heard.unix() > t.Agreed+g.tolerance() && (ageing || g.manifest.hasProvisional())
+		ageing := g.opts.Retention > 0 && g.manifest.Horizon < g.manifest.Seq && heard.Unix() > t.Agreed+g.stepSeconds()
+		routine := heard.Unix() > t.Agreed+g.tolerance() && (ageing || g.manifest.HasProvisional())
 		// A batch that is stamped before the newest agreement would pass for one that no pause came before.
-		lags := t.Pausable && heard.unix() > timeBy(t.OffsetMicros)
-		if routine || lags || g.manifest.isDatedBy(heard) || !t.Known || abs(heard.offsetMicros-t.OffsetMicros) > microsPerSecond*g.tolerance()/2 {
-			change(clockChange{OffsetMicros: heard.offsetMicros, Agreed: heard.unix()})
+		lags := t.Pausable && heard.Unix() > timeBy(t.OffsetMicros)
+		if routine || lags || g.manifest.IsDatedBy(heard) || !t.Known || abs(heard.OffsetMicros-t.OffsetMicros) > manifest.MicrosPerSecond*g.tolerance()/2 {
+			change(manifest.ClockChange{OffsetMicros: heard.OffsetMicros, Agreed: heard.Unix()})
 		}
 	case !t.Known && !g.agree(r.wallOffset(), t.OffsetMicros):
 		// The wall clock has been set, and is the best guess at where the hours fall.
-		change(clockChange{OffsetMicros: r.wallOffset()})
+		change(manifest.ClockChange{OffsetMicros: r.wallOffset()})
 	}
 	g.hearing.coordinators = nil // if the group is not logged, the next request brings them again
 	g.hearing.noteGroup(groupStart{g.manifest.Seq, r.uptimeMicros(), t.OffsetMicros})
 	g.now = timeBy(t.OffsetMicros)
-	if last := g.manifest.LastBatch; t.Known || last.provisional {
-		g.now = max(g.now, last.unix) // an agreement may move the offset back a little
+	if last := g.manifest.LastBatch; t.Known || last.Provisional {
+		g.now = max(g.now, last.Unix) // an agreement may move the offset back a little
 	}
 	g.now, g.ended = g.boundary.stamp(g.now, g.tolerance())
-	if t.Known && !t.Outrun && r.wallOffset()-t.OffsetMicros > g.hearing.wallAhead+microsPerSecond*g.tolerance() {
-		g.addEvent(event{Outrun: true})
+	if t.Known && !t.Outrun && r.wallOffset()-t.OffsetMicros > g.hearing.wallAhead+manifest.MicrosPerSecond*g.tolerance() {
+		g.addEvent(manifest.Event{Outrun: true})
 	}
 }
 
@@ -352,9 +334,9 @@ func (s *Store) now() (_ time.Time, known bool) {
 }
 
 // confirms reports whether an agreement bears out the published timeline. The caller holds s.mu.
-func (s *Store) confirms(a agreement) bool {
+func (s *Store) confirms(a manifest.Agreement) bool {
 	t := s.manifest.Timeline
-	return a.boot == t.Boot && s.agree(a.offsetMicros, t.OffsetMicros)
+	return a.Boot == t.Boot && s.agree(a.OffsetMicros, t.OffsetMicros)
 }
 
 // boundaryPatience is how long a pin waits for the last sync of the step before.
@@ -399,3 +381,5 @@ func (b *boundary) isOpen() bool {
 		return b.ended != nil
 	}
 }
+
+func abs(n int64) int64 { return max(n, -n) }

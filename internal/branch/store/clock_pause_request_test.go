@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
 
 // A request is on its way when the machine is paused. It is served after a batch, when both clocks are still those of
@@ -59,7 +61,7 @@ func TestACoordinatorThatIsALittleSlowStillDatesTheLastBatch(t *testing.T) {
 
 // request is one from a coordinator that had seen a seq when it sent it.
 func (m *machine) request(sent time.Time, seen uint64) {
-	m.heard = m.s.HearRequest(sent, CoordinatorClock{}, seen, nil)
+	m.heard = m.s.HearRequest(sent, manifest.CoordinatorClock{}, seen, nil)
 	settle(m.s)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/sys/uptime"
 )
@@ -76,7 +77,7 @@ func (m *machine) pause(seconds int64) {
 // meet has a coordinator poll the branch twice. Its clock, and the fleet's, is off by so many seconds.
 func (m *machine) meet(off int64) {
 	now := time.Unix(m.Load()+off, 0)
-	sender := CoordinatorClock{ID: m.coordinator, Steps: off}
+	sender := manifest.CoordinatorClock{ID: m.coordinator, Steps: off}
 	m.heard = m.s.HearRequest(now, sender, math.MaxUint64, nil)
 	if !m.heard.WallAgrees {
 		m.heard = m.s.HearRequest(now, sender, math.MaxUint64, &Correction{m.heard.Uptime.Elapsed, now})
@@ -570,7 +571,7 @@ func TestOldBaselinesStayWhileOthersBuildOnThemButStartNoWindowBeforeTheHorizon(
 		c.Store(at(8))
 		opts := testOptions(newDisk(readImage("testdata/format2")), c)
 		opts.Retention = retention
-		s, last := mustOpen(t, opts), int64(5+hourlyBaselines)
+		s, last := mustOpen(t, opts), int64(5+manifest.HourlyBaselines)
 		if retention > 0 {
 			last = 8
 		}

@@ -5,7 +5,7 @@ package store
 //
 //  1. plans: decides each request against the state that those before it will
 //     leave, and encodes the accepted ones as entries of the log;
-//  2. writes the entries and syncs them, then the watermark (log.go), and then the note (note.go);
+//  2. writes the entries and syncs them, then the watermark (disk/log.go), and then the note (note.go);
 //  3. applies them, by decoding them as recovery would;
 //  4. replies.
 //
@@ -26,6 +26,7 @@ import (
 
 	"github.com/fernway/treetop/internal/branch/repair"
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -61,7 +62,7 @@ type committer struct {
 	// runs has the ids of the process's runs. The last is for the next batch.
 	runs []uint64
 	// excused has the skips that have passed for mistakes since the time was last confirmed (reverts.go).
-	excused map[string]excusedSkip
+	excused map[string]manifest.ExcusedSkip
 	// doubts has the debts that a failed write kept out of the log.
 	doubts map[string]uint64
 	// Since the last checkpoint began: the log's bytes, and the changes that wait
@@ -196,7 +197,7 @@ func (s *Store) commitLoop() {
 		case <-s.stop:
 		case <-probe:
 			g := s.newGroup(nil)
-			g.addEvent(event{})
+			g.addEvent(manifest.Event{})
 			_ = s.write(g) // s.logErr has it
 		case <-c.checkpointed:
 			c.checkpointed = nil
@@ -294,7 +295,7 @@ func (s *Store) write(g *group) error {
 	}
 	s.mu.Lock()
 	s.shedPinsFor(newKeys)
-	s.manifest = s.manifest.clone()
+	s.manifest = s.manifest.Copy()
 	for _, entry := range g.entries {
 		if err := s.apply(entry); err != nil {
 			panic(fmt.Sprintf("store: an entry that was planned does not apply: %v", err))
@@ -341,7 +342,7 @@ func (s *Store) growIndex(more int) {
 }
 
 // logFailed keeps what a failed write had planned to log of a loss, if planned is not nil.
-func (s *Store) logFailed(planned *manifest, cause error) error {
+func (s *Store) logFailed(planned *manifest.Manifest, cause error) error {
 	err := fmt.Errorf("%w: %w", ErrDisk, cause)
 	planned = cmp.Or(planned, s.manifest)
 	doubts := s.manifest.Lacks(s.manifest, planned.Owed)
@@ -351,7 +352,7 @@ func (s *Store) logFailed(planned *manifest, cause error) error {
 	s.committer.doubts = doubts
 	s.mu.Lock()
 	first := s.logErr == nil
-	s.logErr, s.doubted = err, s.doubted || planned.behind()
+	s.logErr, s.doubted = err, s.doubted || planned.Behind()
 	s.unlogged = doubts
 	s.mu.Unlock()
 	if first {
@@ -363,7 +364,7 @@ func (s *Store) logFailed(planned *manifest, cause error) error {
 // A group is the requests that share one sync of the log (a group commit), and the entries planned for them.
 type group struct {
 	*Store
-	manifest   *manifest // as the entries will leave it
+	manifest   *manifest.Manifest // as the entries will leave it
 	now        int64
 	ended      chan struct{} // closed once it has applied or failed
 	refusal    error         // if set, no batch is taken
@@ -388,7 +389,7 @@ type group struct {
 }
 
 func (s *Store) newGroup(refusal error) *group {
-	g := &group{Store: s, refusal: refusal, manifest: s.manifest.clone(), usedBefore: s.used()}
+	g := &group{Store: s, refusal: refusal, manifest: s.manifest.Copy(), usedBefore: s.used()}
 	g.keepTime()
 	g.age()
 	g.heed()
@@ -400,26 +401,26 @@ func (s *Store) newGroup(refusal error) *group {
 	return g
 }
 
-func (g *group) addEvent(e event) {
+func (g *group) addEvent(e manifest.Event) {
 	e.At = g.now
-	g.manifest.addEvent(&e)
-	g.entries = append(g.entries, e.encode())
+	g.manifest.AddEvent(&e)
+	g.entries = append(g.entries, e.Encode())
 }
 
 func (g *group) addBatch(b *Batch) (Receipt, error) {
-	h := batchHeader{seq: g.manifest.Seq + 1, at: g.now, producer: b.producer, number: b.number, digests: b.digests, digested: true, trimmed: true}
-	offer := g.manifest.offer(b)
+	h := manifest.BatchHeader{Seq: g.manifest.Seq + 1, At: g.now, Producer: b.producer, Number: b.number, Digests: b.digests, Digested: true, Trimmed: true}
+	offer := offerOf(g.manifest, b)
 	if b.producer == "" {
-		h.producer, h.number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
+		h.Producer, h.Number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
 		// No other batch may pass for this one, even with the same contents.
-		h.digests = digests{leading: mix(b.digests.leading+b.digests.rest+uint64(g.now), g.epoch)}
+		h.Digests = manifest.Digests{Leading: manifest.Mix(b.digests.Leading+b.digests.Rest+uint64(g.now), g.epoch)}
 	} else if receipt, err := g.checkNumber(offer); receipt.Duplicate || err != nil {
 		g.duplicates = g.duplicates || receipt.Duplicate
 		return receipt, err
-	} else if b.condition != nil && !b.condition(g.manifest.possibleShippers) {
+	} else if b.condition != nil && !b.condition(g.manifest.PossibleShippers) {
 		return Receipt{}, ErrCondition
 	} else {
-		h.laterCounters = max(b.counters-leadingCounters, 0)
+		h.LaterCounters = max(b.counters-manifest.LeadingCounters, 0)
 	}
 	if g.refusal != nil {
 		return Receipt{}, g.refusal
@@ -437,23 +438,23 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	g.enterRun()
 	g.noteReplay(offer)
 	slots := g.nextSlot
-	h.origin, h.placement = g.originOf(offer), g.place(b)
+	h.Origin, h.Placement = g.originOf(offer), g.place(b)
 	if !offer.Empty && offer.Producer != "" {
-		h.id = b.id
+		h.ID = b.id
 	}
 	if source != nil {
-		h.placement.Source, h.placement.Gaps = source, append(h.placement.Gaps, g.dateGaps(stopped, 0)...)
+		h.Placement.Source, h.Placement.Gaps = source, append(h.Placement.Gaps, g.dateGaps(stopped, 0)...)
 	}
 	entry := g.encode(h, b)
 	g.noteNaming(b)
-	g.cutBeforeBatch(max(slots, g.rows.Slots()), h.placement)
-	g.manifest.addBatch(h)
+	g.cutBeforeBatch(max(slots, g.rows.Slots()), h.Placement)
+	g.manifest.AddBatch(h)
 	g.entries, g.batches = append(g.entries, entry), append(g.batches, b)
 	g.offers = append(g.offers, offer)
 	g.noteBookmark(b)
 	g.updates += b.Len()
 	g.sum = min(g.sum+b.sum, item.MaxValue+1)
-	return Receipt{Epoch: g.epoch, Seq: h.seq}, nil
+	return Receipt{Epoch: g.epoch, Seq: h.Seq}, nil
 }
 
 func (g *group) find(id item.ID) (uint32, bool) {
@@ -464,9 +465,9 @@ func (g *group) find(id item.ID) (uint32, bool) {
 }
 
 // encode finds or assigns a slot for each update.
-func (g *group) encode(h batchHeader, b *Batch) []byte {
+func (g *group) encode(h manifest.BatchHeader, b *Batch) []byte {
 	var entry []byte
-	header := h.append(nil)
+	header := h.Append(nil)
 	// Room for every key to be new costs nothing until it is written, and growing would leave copies.
 	most := len(header) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes
 	switch room := g.committer.arena[g.arenaUsed:]; {

@@ -14,6 +14,7 @@ import (
 	"errors"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 )
@@ -67,7 +68,7 @@ func (r *copyReader) readAhead() {
 }
 
 // openCopy opens a file that has the slots and counters of b, and the baselines of l that it builds on.
-func openCopy(f disk.Folder, name string, b baseline, l *manifest) (_ *copyReader, err error) {
+func openCopy(f disk.Folder, name string, b manifest.Baseline, l *manifest.Manifest) (_ *copyReader, err error) {
 	r := &copyReader{chunks: blocksFor(int(b.Slots), rows.ChunkSlots)}
 	defer func() {
 		if err != nil {
@@ -99,7 +100,7 @@ func openCopy(f disk.Folder, name string, b baseline, l *manifest) (_ *copyReade
 		}
 		r.files[len(r.files)-1].base = base
 		var found bool
-		b, found = l.baselineAt(base)
+		b, found = l.BaselineAt(base)
 		if !found {
 			return nil, file.Malformed(last)
 		}
@@ -113,7 +114,7 @@ func (p *Snapshot) openBaseline(seq uint64) (r *copyReader, err error) {
 	if seq == 0 {
 		return &copyReader{}, nil
 	}
-	b, found := p.manifest.baselineAt(seq)
+	b, found := p.manifest.BaselineAt(seq)
 	if !found {
 		return nil, ErrWindowNotKept
 	}
@@ -227,7 +228,7 @@ func (r *copyReader) pick(slots []uint32, counter int, values []uint64) error {
 
 // saveBaseline writes the file of the baseline at which p is pinned.
 func (p *Snapshot) saveBaseline() error {
-	b, _ := p.manifest.baselineAt(p.Seq())
+	b, _ := p.manifest.BaselineAt(p.Seq())
 	size, base, err := p.saveCopy(disk.FileName(disk.BaselineKind, b.Seq), b.Counters, b.Base, nil, func(*disk.BlockWriter) {})
 	switch allowance := &p.store.allowance; {
 	case err != nil:
@@ -247,14 +248,14 @@ func (p *Snapshot) saveValues(name string, more func(*disk.BlockWriter)) error {
 	s, counters := p.store, len(p.store.opts.Counters)
 	var last *copyFile
 	if s.savedAt != nil {
-		r, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, s.saved.Number), baseline{Slots: s.saved.Slots, Counters: counters}, s.saved.Manifest)
+		r, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, s.saved.Number), manifest.Baseline{Slots: s.saved.Slots, Counters: counters}, s.saved.Manifest)
 		if err == nil { // else all is written anew
 			defer r.close()
 			r.readAhead()
 			last = r.files[0]
 		}
 	}
-	_, _, err := p.saveCopy(name, counters, p.manifest.newestBaseline().Seq, last, more)
+	_, _, err := p.saveCopy(name, counters, p.manifest.NewestBaseline().Seq, last, more)
 	return err
 }
 

@@ -14,50 +14,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 )
-
-// A naming says which counters a batch counts and which it leaves out. A counter may be in neither set, if another
-// producer counts it. A batch that overflows has its counters in both, since it leaves them out for its new keys.
-type naming struct {
-	Named   item.CounterSet `json:"named,omitempty"`
-	LeftOut item.CounterSet `json:"left_out,omitempty"`
-	// MayOverflow means that it overflowed. Some older builds set it whenever the producer allowed that.
-	MayOverflow bool `json:"may_overflow,omitempty"`
-	// LacksKeys means that its producer took keys out of it, because their counters were full.
-	LacksKeys bool `json:"lacks_keys,omitempty"`
-	// LackedKeys means that any batch before it may have lacked keys too. Only format 5 has it.
-	LackedKeys bool `json:"lacked_keys,omitempty"`
-}
-
-// counting is the part of the manifest from which a snapshot's Coverage is made.
-type counting struct {
-	// Naming is that of the last batch, and of the next unless an event changes it.
-	// It is nil until the first such event, which came after Unrecorded batches of an older release.
-	Naming     *naming `json:"naming,omitempty"`
-	Unrecorded uint64  `json:"unrecorded,omitempty"`
-	// Counted is by counter.
-	Counted [item.MaxCounters]counted `json:"counted,omitzero"`
-	// OverflowAllowed means that some batch had MayOverflow.
-	OverflowAllowed bool `json:"overflow_allowed,omitempty"`
-	// LackedKeys spans the batches that had LacksKeys.
-	LackedKeys item.Span `json:"lacked_keys,omitzero"`
-	// EarlyJudged means that it allows for the batches from before format 5 (lacked.go).
-	EarlyJudged bool `json:"early_judged,omitempty"`
-
-	// This is all that format 3 recorded. For each counter it has the last batch that came before the counter was
-	// added, or that named only the other of its ratio. Unpairing has the counters for which its next batch did so.
-	LastUnpaired [item.MaxCounters]uint64 `json:"last_unpaired,omitzero"`
-	Unpairing    item.CounterSet          `json:"unpairing,omitempty"`
-}
-
-// counted is one counter's record: see item.Omission.
-type counted struct {
-	Named   item.Span `json:"named,omitzero"`
-	LeftOut item.Span `json:"left_out,omitzero"`
-	// Since is the latest that the first naming batch after LeftOut can have arrived, or zero.
-	Since moment `json:"since,omitzero"`
-}
 
 // Names says which counters the batch's producer gave. Without it, it gave all.
 func (b *Batch) Names(named item.CounterSet) { b.unnamed = ^named }
@@ -68,7 +27,7 @@ func (b *Batch) Partial(partial item.CounterSet) { b.partial = partial }
 // noteNaming logs the naming of the group's next batch, unless it is that of the last.
 func (g *group) noteNaming(b *Batch) {
 	// A batch that adds nothing may still stand for traffic that it could not count.
-	next := naming{LeftOut: b.partial, MayOverflow: b.overflows, LacksKeys: b.lacksKeys}
+	next := manifest.Naming{LeftOut: b.partial, MayOverflow: b.overflows, LacksKeys: b.lacksKeys}
 	if b.lacksKeys {
 		next.LeftOut = 1<<len(g.opts.Counters) - 1
 	}
@@ -78,7 +37,7 @@ func (g *group) noteNaming(b *Batch) {
 			if !b.unnamed.Has(counter) {
 				next.Named = next.Named.With(counter)
 			}
-			if g.manifest.counted(counter, name).Named != (item.Span{}) {
+			if g.manifest.CountedOf(counter, name).Named != (item.Span{}) {
 				everNamed = everNamed.With(counter)
 			}
 		}
@@ -89,71 +48,8 @@ func (g *group) noteNaming(b *Batch) {
 		}
 	}
 	if last := g.manifest.Naming; last == nil || *last != next {
-		g.addEvent(event{Naming: &next})
+		g.addEvent(manifest.Event{Naming: &next})
 	}
-}
-
-func (l *manifest) setNaming(next *naming) {
-	if l.Naming == nil {
-		l.Unrecorded = l.Seq
-	}
-	l.Naming = next
-}
-
-// countLastBatch adds the batch that has just been applied to the record.
-func (l *manifest) countLastBatch() {
-	if l.Naming == nil {
-		for _, counter := range l.Unpairing.All() {
-			l.LastUnpaired[counter] = l.Seq
-		}
-		return
-	}
-	l.OverflowAllowed = l.OverflowAllowed || l.Naming.MayOverflow
-	batch := item.Span{l.Seq, l.Seq}
-	if l.Naming.LackedKeys {
-		l.lackKeysUpTo(l.Seq, l.Naming.LeftOut)
-	}
-	if l.Naming.LacksKeys {
-		l.LackedKeys = l.LackedKeys.Join(batch)
-	}
-	for _, counter := range l.Naming.LeftOut.All() {
-		c := &l.Counted[counter]
-		c.LeftOut, c.Since = c.LeftOut.Join(batch), moment{}
-	}
-	for _, counter := range l.Naming.Named.All() {
-		c := &l.Counted[counter]
-		if c.Since.unix == 0 && !l.Naming.LeftOut.Has(counter) {
-			c.Since = l.LastBatch
-		}
-		c.Named = c.Named.Join(batch)
-	}
-}
-
-// unrecorded returns how many batches are from before format 4.
-func (l *manifest) unrecorded() uint64 {
-	if l.Naming == nil {
-		return l.Seq
-	}
-	return l.Unrecorded
-}
-
-// counted returns a counter's record, extended over the batches from before format 4, which recorded none. Those
-// batches count as naming every counter that the folder had, and as leaving it out up to LastUnpaired. They all
-// count as leaving out the counters of misses, because their shipper counted a line without a cache status as a
-// miss.
-func (l *manifest) counted(counter int, name string) counted {
-	c, unrecorded := l.Counted[counter], item.Span{1, l.unrecorded()}
-	if addedLater := c.LeftOut[0] == 1; unrecorded[1] == 0 || addedLater {
-		return c
-	}
-	c.Named = c.Named.Join(unrecorded)
-	if name == "misses" || name == "bytes_missed" {
-		c.LeftOut = c.LeftOut.Join(unrecorded)
-	}
-	if last := l.LastUnpaired[counter]; last > 0 {
-		c.LeftOut = c.LeftOut.Join(item.Span{1, last})
-	}
-	return c
 }
 
 // Coverage says what the snapshot's batches have counted. It gives only the times that a window could rest on.
@@ -161,25 +57,25 @@ func (p *Snapshot) Coverage() *item.Coverage {
 	l, names := p.manifest, p.store.opts.Counters
 	coverage := &item.Coverage{Seq: l.Seq, Counters: len(names), BytesServed: l.BytesServed}
 	for counter, name := range names {
-		c := l.counted(counter, name)
+		c := l.CountedOf(counter, name)
 		if c.LeftOut == (item.Span{}) {
 			continue
 		}
 		omission := item.Omission{LeftOut: c.LeftOut, Named: c.Named}
-		if p.confirmed || !c.Since.provisional {
-			omission.Since = c.Since.unix
+		if p.confirmed || !c.Since.Provisional {
+			omission.Since = c.Since.Unix
 		}
 		coverage.AddOmission(counter, omission)
 	}
 	if forgotten := p.keptSince(); forgotten > 0 {
 		last, step := l.LastBatch, p.store.stepSeconds()
-		if b, found := l.baselineAt(forgotten); found {
+		if b, found := l.BaselineAt(forgotten); found {
 			last = b.After
 		}
-		if last.provisional {
-			last.unix += p.lag
+		if last.Provisional {
+			last.Unix += p.lag
 		}
-		coverage.KeptSince = (last.unix/step + 1) * step
+		coverage.KeptSince = (last.Unix/step + 1) * step
 	}
 	return coverage
 }
@@ -198,7 +94,7 @@ func (s *Store) checkRenamed() error {
 		if slices.Contains(s.opts.Counters, name) || slices.Contains(s.savedCounters, s.opts.Counters[c]) || slices.Contains(item.DefaultCounters(), name) {
 			return s.otherCounters() // it is out of place or left out, and not mistyped
 		}
-		used := c == 0 || s.manifest.counted(c, name).Named != item.Span{}
+		used := c == 0 || s.manifest.CountedOf(c, name).Named != item.Span{}
 		// A batch that has a counter for part of its traffic adds to it without naming it.
 		for slot := uint32(0); slot < s.rows.Slots() && !used; slot++ {
 			used = s.rows.Value(slot, c) > 0
@@ -227,7 +123,7 @@ func (s *Store) addCounters() error {
 	if !s.addingCounters() {
 		return nil
 	}
-	s.manifest = s.manifest.clone()
+	s.manifest = s.manifest.Copy()
 	for c, name := range s.opts.Counters {
 		if slices.Contains(added, name) && s.manifest.Seq > 0 {
 			s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}

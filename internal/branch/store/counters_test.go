@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -159,16 +160,16 @@ func TestASnapshotKnowsWhichBatchesLeftOutWhichCounters(t *testing.T) {
 }
 
 func TestBatchesFromBeforeTheRecordAreNotTrustedForMisses(t *testing.T) {
-	l := &manifest{Seq: 7}
+	l := &manifest.Manifest{Seq: 7}
 	for _, when := range []string{"before", "after"} {
-		if got := l.counted(1, "bytes_saved").LeftOut; got != (item.Span{}) {
+		if got := l.CountedOf(1, "bytes_saved").LeftOut; got != (item.Span{}) {
 			t.Errorf("%s the first recorded batch, bytes_saved is left out of %v", when, got)
 		}
-		if got := l.counted(2, "misses").LeftOut; got != (item.Span{1, 7}) {
+		if got := l.CountedOf(2, "misses").LeftOut; got != (item.Span{1, 7}) {
 			t.Errorf("%s the first recorded batch, misses are left out of %v", when, got)
 		}
-		l.setNaming(&naming{Named: 0b1111})
+		l.SetNaming(&manifest.Naming{Named: 0b1111})
 		l.Seq++
-		l.countLastBatch()
+		l.CountLastBatch()
 	}
 }

@@ -5,20 +5,11 @@ package store
 
 import (
 	"fmt"
-	"iter"
-	"maps"
 	"slices"
 
 	"github.com/fernway/treetop/internal/branch/repair"
-	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
-)
-
-// Coordinators remember item.MaxProducersBytes of a branch's producers. New ones may take half of
-// that. Most of the rest is for those that a coordinator says the store once had.
-const (
-	newProducersBytes  = item.MaxProducersBytes / 2
-	owedProducersBytes = item.MaxProducersBytes - item.MaxProducersBytes/16
 )
 
 // Numbered passes on what the producer says of the batch's number, and whether it calls it new.
@@ -59,10 +50,10 @@ func (s *Store) Vouch(progress map[string]uint64, tips ...lineage.Tip) error {
 // The names are those of the logs that may not have ended.
 func (s *Store) AcceptLoss(logs ...string) error {
 	return s.alone(func(g *group) {
-		if l := g.manifest; l.behind() {
-			g.accepted = cloneMap(l.Owed)
+		if l := g.manifest; l.Behind() {
+			g.accepted = manifest.CloneMap(l.Owed)
 			// The new run keeps a copy of the disk from before now from passing for this one.
-			g.addEvent(event{Change: repair.Change{Accept: true}, LinesFrom: l.unheardLines(logs), Run: g.newRun()})
+			g.addEvent(manifest.Event{Change: repair.Change{Accept: true}, LinesFrom: l.UnheardLines(logs), Run: g.newRun()})
 		}
 	})
 }
@@ -72,7 +63,7 @@ func (s *Store) AcceptLoss(logs ...string) error {
 func (s *Store) Debts() map[string]uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	debts := cloneMap(s.manifest.Owed)
+	debts := manifest.CloneMap(s.manifest.Owed)
 	for producer, batch := range s.unlogged {
 		debts[producer] = max(debts[producer], batch)
 	}
@@ -85,8 +76,8 @@ func (s *Store) Debts() map[string]uint64 {
 
 // LostBatches returns the last batch of each producer that is owed or written off.
 func (p *Snapshot) LostBatches() map[string]uint64 {
-	lost := cloneMap(p.manifest.Owed)
-	raise(lost, p.manifest.WrittenOff)
+	lost := manifest.CloneMap(p.manifest.Owed)
+	manifest.Raise(lost, p.manifest.WrittenOff)
 	return lost
 }
 
@@ -109,15 +100,15 @@ func (g *group) newRun() uint64 {
 
 // enterRun logs the process's run, unless the lineage ends in it already.
 func (g *group) enterRun() {
-	if run := g.committer.runs[len(g.committer.runs)-1]; g.manifest.Runs.last() != run {
-		g.addEvent(event{Run: run})
+	if run := g.committer.runs[len(g.committer.runs)-1]; g.manifest.Runs.Last() != run {
+		g.addEvent(manifest.Event{Run: run})
 	}
 }
 
 // change logs a change of the repair. The batches that it owes are known to have come after a seq.
 func (g *group) change(c repair.Change, after uint64) {
 	if !c.Empty() {
-		g.addEvent(event{Change: c, OweAfter: after})
+		g.addEvent(manifest.Event{Change: c, OweAfter: after})
 	}
 }
 
@@ -125,20 +116,20 @@ func (g *group) change(c repair.Change, after uint64) {
 func (g *group) owe(progress map[string]uint64, tips []lineage.Tip, after uint64) {
 	l := g.manifest
 	for _, t := range tips {
-		if !l.knows(t) && !g.adoptWithin(t) {
+		if !l.Knows(t) && !g.adoptWithin(t) {
 			g.adopt(t, progress)
 		}
 	}
 	g.change(g.committer.process.Learn(&l.State, l, repair.Evidence{Batches: progress}), after)
 }
 
-// offer describes a numbered batch to package repair.
-func (l *manifest) offer(b *Batch) repair.Offer {
+// offerOf describes a numbered batch to package repair.
+func offerOf(l *manifest.Manifest, b *Batch) repair.Offer {
 	last := l.Producers[b.producer]
 	return repair.Offer{
 		Producer: b.producer, Number: b.number, Numbering: b.numbering, New: b.isNew,
-		Empty: b.digests == digests{}, Match: last.match(b.number, b.digests),
-		NoRoom: last.Batch == 0 && !l.hasRoomFor(b.producer),
+		Empty: b.digests == manifest.Digests{}, Match: last.Match(b.number, b.digests),
+		NoRoom: last.Batch == 0 && !l.HasRoomFor(b.producer),
 	}
 }
 
@@ -147,7 +138,7 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 	l := g.manifest
 	last, owed := l.Producers[o.Producer], l.Owed[o.Producer]
 	verdict, change := g.committer.process.Judge(&l.State, l, o)
-	e := event{Change: change, OweAfter: l.Seq}
+	e := manifest.Event{Change: change, OweAfter: l.Seq}
 	switch verdict {
 	case repair.Reverted:
 		g.beginEpoch()
@@ -157,7 +148,7 @@ func (g *group) checkNumber(o repair.Offer) (Receipt, error) {
 		e.OweAfter, e.Run = 0, g.newRun()
 	case repair.KnownSkip:
 		unmarked := len(l.Due[o.Producer]) == 0 || len(g.committer.lostTips) > 0
-		if owed > 0 && unmarked && !slices.Contains(g.committer.runs, l.Runs.last()) {
+		if owed > 0 && unmarked && !slices.Contains(g.committer.runs, l.Runs.Last()) {
 			e.Run = g.newRun() // a debt that no mark has a tip of needs one for the same reason
 		}
 	case repair.Early:
@@ -195,94 +186,6 @@ func (g *group) noteReplay(o repair.Offer) {
 	case o.New:
 		g.change(repair.Change{Renumbered: o.Producer}, 0)
 	case !o.Empty:
-		g.addEvent(event{Replay: true})
+		g.addEvent(manifest.Event{Replay: true})
 	}
 }
-
-// hasRoomFor reports whether the store may take a producer that it has no batch of.
-func (l *manifest) hasRoomFor(producer string) bool {
-	applied := item.ProducersBytes(l.Producers)
-	if l.Owed[producer] > 0 {
-		return applied <= owedProducersBytes
-	}
-	onlyOwed := maps.Clone(l.Owed)
-	maps.DeleteFunc(onlyOwed, func(name string, _ uint64) bool { return l.Producers[name].Batch > 0 })
-	return applied+item.ProducersBytes(onlyOwed) <= newProducersBytes
-}
-
-func (l *manifest) behind() bool { return l.State.Behind() }
-
-// addRepair makes an event's part in a repair take effect, and spoils the windows that it puts in doubt.
-func (l *manifest) addRepair(e *event) {
-	lacking := slices.Collect(maps.Keys(l.Lacks(l, e.Owe)))
-	for _, producer := range lacking {
-		// What is lost came after the producer's last batch that is not.
-		if reporter, ok := repair.Reporter(producer); ok && l.Owed[reporter] > 0 {
-			producer = reporter
-		}
-		l.findLoss(max(l.Producers[producer].Seq, e.OweAfter))
-	}
-	for producer := range e.WrittenOff {
-		l.findLoss(max(l.Producers[producer].Seq, e.OweAfter))
-	}
-	switch {
-	case e.Adopt != nil:
-		l.addAdoption(e.Adopt)
-	case e.LostAfter != nil:
-		l.findLoss(*e.LostAfter)
-	case e.Accept:
-		l.forgive()
-	}
-	for _, debt := range slices.AppendSeq(lacking, maps.Keys(e.Due)) {
-		producer := debt
-		if reporter, ok := repair.Reporter(debt); ok {
-			producer = reporter
-		}
-		l.loseLines(debt, l.lineReached(producer))
-	}
-	for producer := range e.WrittenOff {
-		l.loseLines("", l.lineReached(producer))
-	}
-	for producer, claim := range e.Due {
-		if e.Adopt != nil && e.Adopt.Unlisted && claim.Batch > l.Producers[producer].Batch {
-			l.loseLines(producer, 1)
-		}
-		if e.Adopt != nil && !e.Adopt.Listed && !e.Adopt.Within {
-			l.loseHindsight(producer, claim)
-		}
-	}
-	if lost := l.lastLoss(); lost.Ongoing {
-		lost.Moved, lost.LinesFrom = lost.Moved.Join(e.Moved), earlierOf(lost.LinesFrom, e.LinesFrom)
-		lost.Replayed = lost.Replayed && !e.Accept && len(e.WrittenOff) == 0
-		lost.Late = lost.Late && lost.Replayed && !e.Restored && (e.Adopt != nil || !e.ShowsLoss())
-		if e.Accept {
-			l.passOnWriteOff()
-		}
-	}
-	l.Apply(l, e.Change)
-	if ongoing := l.lastLoss().Ongoing; l.behind() && !ongoing {
-		l.findLoss(l.Seq)
-	} else if !l.behind() && ongoing && e.Whole {
-		l.dropBareLoss()
-	}
-}
-
-// Batches implements repair.Disk.
-func (l *manifest) Batches() iter.Seq2[string, uint64] {
-	return func(yield func(string, uint64) bool) {
-		for producer, last := range l.Producers {
-			if !yield(producer, last.Batch) {
-				return
-			}
-		}
-	}
-}
-
-// Last implements repair.Disk.
-func (l *manifest) Last(producer string) (number, seq uint64) {
-	last := l.Producers[producer]
-	return last.Batch, last.Seq
-}
-
-// Applied implements repair.Disk.
-func (l *manifest) Applied() uint64 { return l.Seq }

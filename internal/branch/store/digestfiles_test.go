@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
@@ -17,11 +18,11 @@ func fillDigestFiles(t *testing.T, c *clock, files uint64) (s *Store, tips []lin
 	opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.checkpointUndo, opts.limits.digestFiles = 64<<10, 64<<10, 1<<20, 1
 	s = mustOpen(t, opts)
 	for n := range files {
-		runJob(t, s, false, n*digestsPerFile+1, n*digestsPerFile+1)
+		runJob(t, s, false, n*manifest.DigestsPerFile+1, n*manifest.DigestsPerFile+1)
 		tips = append(tips, tipOf(s))
-		runJob(t, s, false, n*digestsPerFile+2, (n+1)*digestsPerFile)
+		runJob(t, s, false, n*manifest.DigestsPerFile+2, (n+1)*manifest.DigestsPerFile)
 	}
-	runJob(t, s, false, files*digestsPerFile+1, files*digestsPerFile+4000)
+	runJob(t, s, false, files*manifest.DigestsPerFile+1, files*manifest.DigestsPerFile+4000)
 	settle(s)
 	return s, tips
 }
@@ -60,5 +61,5 @@ func TestALostFileOfDigestsBearsOutNoTipAndSpoilsNoBackup(t *testing.T) {
 	must(Restore(restored.FS, restored.Dir, bytes.NewReader(backup)))
 	s = mustOpen(t, restored)
 	wantHeld(t, s, tips[0], false)
-	wantValue(t, s, "/a", 0, 0, digestsPerFile+4000)
+	wantValue(t, s, "/a", 0, 0, manifest.DigestsPerFile+4000)
 }

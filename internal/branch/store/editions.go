@@ -22,6 +22,7 @@ import (
 
 	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -225,7 +226,7 @@ func (s *Store) openMoved(m movedInfo) (*copyReader, error) {
 	if !kept {
 		return nil, ErrSnapshotLost
 	}
-	return openCopy(s.folder, disk.FileName(disk.MovedKind, m.Number), baseline{Slots: m.Slots, Counters: m.Counters}, new(manifest))
+	return openCopy(s.folder, disk.FileName(disk.MovedKind, m.Number), manifest.Baseline{Slots: m.Slots, Counters: m.Counters}, new(manifest.Manifest))
 }
 
 // beginFiles returns the number for the files of a new edition. They are not tidied away until end is called.

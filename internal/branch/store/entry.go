@@ -6,58 +6,11 @@ import (
 	"fmt"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
 )
-
-// The first byte of an entry of the log.
-const (
-	plainBatchEntry = 1 // without a digest, as before format 5
-	eventEntry      = 2
-	batchEntry      = 3
-	wideBatchEntry  = 4  // with a digest for each counter after the leading ones
-	trimmedEntry    = 8  // added to one of those two, since format 8: updates leave out the zeros at their ends
-	placedEntry     = 16 // a placement, and then a batch's entry
-	originEntry     = 17 // an origin and an id, and then a batch's entry or its placement
-)
-
-type batchHeader struct {
-	seq               uint64
-	at                int64
-	producer          string
-	number            uint64
-	digests           digests
-	digested, trimmed bool
-	// laterCounters is how many of digests.later it has.
-	laterCounters int
-	// placement is nil unless the batch is of a log.
-	placement  *placement
-	origin, id uint32 // see origins.go
-}
-
-func (h batchHeader) append(b []byte) []byte {
-	kind := byte(batchEntry)
-	if h.laterCounters > 0 {
-		kind = wideBatchEntry
-	}
-	if both := uint64(h.id)<<32 | uint64(h.origin); both != 0 {
-		b = binary.AppendUvarint(append(b, originEntry), both)
-	}
-	b = binary.AppendUvarint(append(h.placement.append(b), kind+trimmedEntry), h.seq)
-	b = binary.AppendUvarint(b, uint64(h.at))
-	b = coding.AppendBytes(b, []byte(h.producer))
-	b = binary.AppendUvarint(b, h.number)
-	b = binary.AppendUvarint(b, h.digests.leading)
-	if kind == batchEntry {
-		return binary.AppendUvarint(b, h.digests.rest)
-	}
-	b = binary.AppendUvarint(b, uint64(h.laterCounters))
-	for _, digest := range h.digests.later[:h.laterCounters] {
-		b = binary.AppendUvarint(b, digest)
-	}
-	return b
-}
 
 // An update starts with a uvarint: its slot, then two bits for its pairs of increments less one, then a bit if it binds a key.
 const updateFlags = 3
@@ -101,39 +54,6 @@ func readUpdate(u *rows.SlotUpdate, d *coding.Decoder, counters int, trimmed boo
 	}
 }
 
-func (e *event) encode() []byte {
-	text, _ := json.Marshal(e) // numbers and strings cannot fail
-	return append([]byte{eventEntry}, text...)
-}
-
-// readBatchHeader reads an entry that is no event, up to its updates.
-func readBatchHeader(d *coding.Decoder, first byte) (batchHeader, error) {
-	var both uint64
-	if first == originEntry {
-		both, first = d.Uvarint(), byte(d.Uvarint())
-	}
-	placement, kind := readPlacement(d, first)
-	h := batchHeader{
-		seq: d.Uvarint(), at: int64(d.Uvarint()), producer: string(d.Bytes()), number: d.Uvarint(),
-		digested: kind != plainBatchEntry, trimmed: kind > trimmedEntry, placement: placement, origin: uint32(both), id: uint32(both >> 32),
-	}
-	switch kind {
-	case plainBatchEntry:
-	case batchEntry, batchEntry + trimmedEntry:
-		h.digests = digests{leading: d.Uvarint(), rest: d.Uvarint()}
-	case wideBatchEntry, wideBatchEntry + trimmedEntry:
-		h.digests.leading = d.Uvarint()
-		h.laterCounters = int(min(d.Uvarint(), uint64(len(h.digests.later))))
-		for i := range h.laterCounters {
-			h.digests.later[i] = d.Uvarint()
-			h.digests.rest += h.digests.later[i]
-		}
-	default:
-		return h, fmt.Errorf("unknown kind of entry %d", first)
-	}
-	return h, nil
-}
-
 // apply makes one entry of the log take effect on the rows and on s.manifest,
 // which must be unpublished. It is the only way in which either changes, in
 // recovery as in service. It consumes the entry. The caller holds s.mu.
@@ -142,22 +62,22 @@ func (s *Store) apply(entry []byte) error {
 		return disk.ErrMalformed
 	}
 	d := coding.Decoder{Rest: entry[1:]}
-	if entry[0] == eventEntry {
-		var e event
+	if entry[0] == manifest.EventEntry {
+		var e manifest.Event
 		if err := json.Unmarshal(d.Rest, &e); err != nil {
 			return err
 		}
 		return s.applyEvent(&e)
 	}
-	h, err := readBatchHeader(&d, entry[0])
+	h, err := manifest.ReadBatchHeader(&d, entry[0])
 	if err != nil {
 		return err
 	}
-	if h.seq != s.manifest.Seq+1 {
-		return fmt.Errorf("batch %d follows batch %d", h.seq, s.manifest.Seq)
+	if h.Seq != s.manifest.Seq+1 {
+		return fmt.Errorf("batch %d follows batch %d", h.Seq, s.manifest.Seq)
 	}
-	s.manifest.addBatch(h)
-	return s.applyUpdates(&d, h.trimmed)
+	s.manifest.AddBatch(h)
+	return s.applyUpdates(&d, h.Trimmed)
 }
 
 func (s *Store) applyUpdates(d *coding.Decoder, trimmed bool) error {
@@ -242,7 +162,7 @@ func (s *Store) bind(slot uint32, id item.ID, key []byte) {
 	}
 }
 
-func (s *Store) applyEvent(e *event) error {
+func (s *Store) applyEvent(e *manifest.Event) error {
 	for i, slot := range e.Forget {
 		if i%rows.PrefetchUpdates == 0 {
 			s.committer.prefetched += s.rows.PrefetchUnbinding(e.Forget[i:min(i+rows.PrefetchUpdates, len(e.Forget))])
@@ -252,17 +172,17 @@ func (s *Store) applyEvent(e *event) error {
 		}
 		s.rows.Unbind(slot)
 	}
-	e.upgrade(s.manifest, s.loggedCounters)
+	e.Upgrade(s.manifest, s.loggedCounters)
 	if e.Retire != nil && e.Retire.Horizon > s.manifest.Horizon {
 		s.committer.changes++
 	}
-	s.manifest.addEvent(e)
+	s.manifest.AddEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {
 		s.recapper.meter.Cut(s.manifest.Seq)
 		s.rows.Touched.Cut(s.manifest.Seq)
 		// The rest of this group of entries must not change what is pinned.
 		s.unsaved[s.manifest.Seq] = s.pinLocked(s.opts.Now(), true)
-		s.manifest = s.manifest.clone()
+		s.manifest = s.manifest.Copy()
 		s.committer.changes++
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -79,7 +80,7 @@ func TestASlotThatPassesToANewKeyWhileAPrefixLoadsIsNotInIt(t *testing.T) {
 	p, members := s.Pin(), make([]uint64, 1)
 	f := must(p.Select(item.Selection{Prefix: "/old"})).tally.filter
 	wantError(t, errors.Join(f.takeCode(p), p.findInFiles(f.prefix, members)), nil)
-	wantError(t, s.alone(func(g *group) { g.addEvent(event{Forget: []uint32{0}}) }), nil)
+	wantError(t, s.alone(func(g *group) { g.addEvent(manifest.Event{Forget: []uint32{0}}) }), nil)
 	mustSend(t, s, "", 0, one("/new", 1))
 	wantError(t, f.assignCode(p, members), nil)
 	if members[0] != 1 || f.has(0) {

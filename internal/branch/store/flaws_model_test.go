@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
@@ -56,7 +57,7 @@ func TestNoRowOfStartsForgetsAFlaw(t *testing.T) {
 					start, keepsNote := st.rng.IntN(len(starts)), st.rng.IntN(3) > 0
 					t.Log("start on backup", start, "with its note:", keepsNote)
 					if !keepsNote {
-						n.note = Note{}
+						n.note = manifest.Note{}
 					}
 					starts[start]()
 					meet()
@@ -113,7 +114,7 @@ func TestABackupThatIsFoundLateDoesNotUndoTheWriteOffOfLateLines(t *testing.T) {
 	restore := n.backUp()
 	shipAs(t, n.s, "p", 7, endedAt(at(3)+30), one("/late", 99))
 	mark := tipOf(n.s)
-	n.note = Note{}
+	n.note = manifest.Note{}
 	n.start(mustOpen(t, testOptions(vfs.NewMem(), n.clock)))
 	wantError(t, n.s.Owe(nil, mark), nil)
 	wantError(t, n.s.AcceptLoss(), nil)
@@ -130,8 +131,8 @@ func TestAKillBeforeTheNoteMakesNoGapOfLateLines(t *testing.T) {
 	n := newNotedStore(t)
 	n.clock.Store(at(4) + 20)
 	shipAs(t, n.s, "p", 1, endedAt(at(4)+20), one("/a", 1))
-	var before Note
-	for i := range int64(maxLogRecords + 1) {
+	var before manifest.Note
+	for i := range int64(manifest.MaxLogRecords + 1) {
 		before = n.note
 		shipAs(t, n.s, "p", uint64(i+2), endedAt(at(1)+20*i), one("/late", 1))
 	}
@@ -154,7 +155,7 @@ func TestAnEmptyFolderThatWroteOffItsPastMayHaveLinesOfAnyTime(t *testing.T) {
 	}
 	shipAs(t, n.s, "p", 5, endedAt(at(1)+30), one("/late", 99))
 	restore()
-	if lost := n.s.published().lastLoss(); lost.FromSeq > 2 {
+	if lost := n.s.published().LastLoss(); lost.FromSeq > 2 {
 		t.Errorf("its loss is %+v", *lost)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
@@ -20,7 +21,7 @@ type notedStore struct {
 	*testing.T
 	clock *clock
 	s     *Store
-	note  Note
+	note  manifest.Note
 }
 
 func newNotedStore(t *testing.T) *notedStore {
@@ -31,7 +32,7 @@ func newNotedStore(t *testing.T) *notedStore {
 
 func (n *notedStore) start(s *Store) {
 	n.s = s
-	wantError(n.T, s.KeepNote(Finding{Note: n.note, Original: true}, func(note Note) error { n.note = note; return nil }), nil)
+	wantError(n.T, s.KeepNote(Finding{Note: n.note, Original: true}, func(note manifest.Note) error { n.note = note; return nil }), nil)
 }
 
 // backUp returns what restores the backup, any number of times.
@@ -51,7 +52,7 @@ func (n *notedStore) wantExact(since, until int64, want bool) {
 	defer p.Close()
 	_, _, lost, err := p.window(sel)
 	if exact := err == nil && !lost.Any() && must(p.Unnamed(sel))[0] == 0; exact != want {
-		n.Errorf("the window from hour %d is exact: %t (%v, %v, %+v)", (since-at(0))/hour, exact, err, lost, p.manifest.flaws())
+		n.Errorf("the window from hour %d is exact: %t (%v, %v, %+v)", (since-at(0))/hour, exact, err, lost, p.manifest.Flaws())
 	}
 }
 
@@ -135,7 +136,7 @@ func TestAnInterimFolderSpoilsNoTimeBeforeItsFirstBatch(t *testing.T) {
 		m.Store(at(4))
 		m.reboot(0)
 		m.meet(0)
-		n.note, n.clock = Note{}, m.clock
+		n.note, n.clock = manifest.Note{}, m.clock
 		n.start(m.s)
 		if replays { // the batch first came at any time
 			wantError(t, m.s.Owe(map[string]uint64{"q": 1}), nil)
@@ -202,14 +203,14 @@ func TestWindowsHoldTheirOwnRequestsThroughAnyRestores(t *testing.T) {
 }
 
 func BenchmarkFlaws(b *testing.B) {
-	for _, records := range []int64{0, 8, maxLogRecords} {
+	for _, records := range []int64{0, 8, manifest.MaxLogRecords} {
 		b.Run(fmt.Sprint(records), func(b *testing.B) {
-			l := new(manifest)
+			l := new(manifest.Manifest)
 			for i := range records {
-				l.LogGaps = append(l.LogGaps, logGap{Since: i * i * 60, Until: moment{unix: i*i*60 + 9}})
+				l.LogGaps = append(l.LogGaps, manifest.LogGap{Since: i * i * 60, Until: manifest.Moment{Unix: i*i*60 + 9}})
 			}
 			for b.Loop() {
-				must(json.Marshal(l.flaws()))
+				must(json.Marshal(l.Flaws()))
 			}
 		})
 	}
@@ -258,12 +259,12 @@ func TestARestoreAmongManyGapsSpoilsOnlyTheLostOnesTime(t *testing.T) {
 }
 
 func TestAnInheritedGapAcceptsNoOtherByAJoin(t *testing.T) {
-	l := new(manifest)
-	for i := range int64(maxLogRecords) {
-		l.LogGaps = append(l.LogGaps, logGap{Since: i * hour, Until: moment{unix: i * hour}, Accepted: i < maxLogRecords-1})
+	l := new(manifest.Manifest)
+	for i := range int64(manifest.MaxLogRecords) {
+		l.LogGaps = append(l.LogGaps, manifest.LogGap{Since: i * hour, Until: manifest.Moment{Unix: i * hour}, Accepted: i < manifest.MaxLogRecords-1})
 	}
-	next := l.LogGaps[maxLogRecords-1].Since + 5
-	l.addFlaws(&Flaws{Lines: []window.Period{{next, next}}})
+	next := l.LogGaps[manifest.MaxLogRecords-1].Since + 5
+	l.AddFlaws(&manifest.Flaws{Lines: []window.Period{{next, next}}})
 	if last := l.LogGaps[len(l.LogGaps)-1]; last.Accepted {
 		t.Errorf("nobody accepted all of %+v", last)
 	}
@@ -308,7 +309,7 @@ func TestAnOldNoteDoesNotPassForOneWithNoFlaws(t *testing.T) {
 				n.note.Flaws = nil
 			}
 			text := must(json.Marshal(n.note))
-			n.note = Note{}
+			n.note = manifest.Note{}
 			wantError(t, json.Unmarshal(text, &n.note), nil)
 			restore()
 			if form == "old and replayed" {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
@@ -135,7 +136,7 @@ func (s *Store) forgetIfStillIdle(found []idle) error {
 		if g.full() { // long keys take room until a checkpoint has rewritten their files
 			g.committer.changes++
 		}
-		g.addEvent(event{Forget: slots})
+		g.addEvent(manifest.Event{Forget: slots})
 		s.metrics.forgotten.Add(float64(len(slots)))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -38,8 +39,8 @@ func TestAFolderOfFormat9KeepsItsEvidence(t *testing.T) {
 	opts := testOptions(d, c)
 	opts.limits = defaultLimits
 	s := mustOpen(t, opts)
-	const had = longestTrail + 102
-	for _, last := range []uint64{had, had + 2*longestTrail} {
+	const had = manifest.LongestTrail + 102
+	for _, last := range []uint64{had, had + 2*manifest.LongestTrail} {
 		for n := s.NextBatch("p"); n <= last; n++ {
 			mustSend(t, s, "p", n, one("/b", 1))
 		}

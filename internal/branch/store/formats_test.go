@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -124,11 +125,11 @@ func TestKeysThatFormat5SaysEarlierBatchesLackedAreInNoExactWindow(t *testing.T)
 	mustSend(t, m.s, "p", 1, one("/a", 1))
 	m.wait(6)
 	wantError(t, m.s.alone(func(g *group) {
-		var e event
+		var e manifest.Event
 		wantError(t, json.Unmarshal([]byte(`{"naming":{"left_out":3,"lacks_keys":true,"lacked_keys":true}}`), &e), nil)
 		g.addEvent(e)
 		g.cutBeforeBatch(g.rows.Slots(), nil)
-		g.entries = append(g.entries, batchHeader{seq: 2, at: g.now, producer: "p", number: 2}.append(nil))
+		g.entries = append(g.entries, manifest.BatchHeader{Seq: 2, At: g.now, Producer: "p", Number: 2}.Append(nil))
 	}), nil)
 	m.restart()
 	m.wait(11)

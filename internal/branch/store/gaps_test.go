@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -82,20 +83,20 @@ func TestAGapEndsWithTheRetention(t *testing.T) {
 
 func TestManyGapsAreJoinedAndNoneIsLost(t *testing.T) {
 	t.Parallel()
-	var r logRecords
-	const gaps = 3 * maxLogRecords
+	var r manifest.LogRecords
+	const gaps = 3 * manifest.MaxLogRecords
 	for n := range int64(gaps) {
 		at := n * n * minute
-		r.addLogBatch(uint64(n+1), &placement{Gaps: []logGap{{Since: at, Until: moment{unix: at}}}, Misplaced: []window.Period{{at + 1, at + 1}}})
+		r.AddLogBatch(uint64(n+1), &manifest.Placement{Gaps: []manifest.LogGap{{Since: at, Until: manifest.Moment{Unix: at}}}, Misplaced: []window.Period{{at + 1, at + 1}}})
 	}
-	if len(r.LogGaps) != maxLogRecords || len(r.Misplaced) != maxLogRecords {
+	if len(r.LogGaps) != manifest.MaxLogRecords || len(r.Misplaced) != manifest.MaxLogRecords {
 		t.Fatalf("there are %d and %d records", len(r.LogGaps), len(r.Misplaced))
 	}
 	for n := range int64(gaps) {
 		var lost, late bool
-		for i := range maxLogRecords {
-			lost = lost || r.LogGaps[i].period().Touches(n*n*minute, n*n*minute+1)
-			late = late || r.Misplaced[i].eludes(item.Selection{Since: n*n*minute + 1, Until: n*n*minute + 2}, 0, 0)
+		for i := range manifest.MaxLogRecords {
+			lost = lost || r.LogGaps[i].Period().Touches(n*n*minute, n*n*minute+1)
+			late = late || r.Misplaced[i].Eludes(item.Selection{Since: n*n*minute + 1, Until: n*n*minute + 2}, 0, 0)
 		}
 		if !lost || !late {
 			t.Fatalf("of the records number %d, the gap is kept: %v, and the late lines: %v", n, lost, late)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -18,7 +19,7 @@ func TestAForgottenKeysDirectoryGainsNothingFromItsSlot(t *testing.T) {
 	}
 	mustSend(t, s, "p", 1, lines...)
 	settle(s)
-	wantError(t, s.alone(func(g *group) { g.addEvent(event{Forget: []uint32{0}}) }), nil)
+	wantError(t, s.alone(func(g *group) { g.addEvent(manifest.Event{Forget: []uint32{0}}) }), nil)
 	mustSend(t, s, "p", 2, one("/new", 1000))
 	p := s.Pin()
 	defer p.Close()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
@@ -121,7 +122,7 @@ func TestALaterCounterIsComparedOverAReplayThatIsLongerThanItsTrail(t *testing.T
 		}
 		return s
 	}
-	long := strings.Repeat("1111 ", Comparable+10)
+	long := strings.Repeat("1111 ", manifest.Comparable+10)
 	lost := tell(t, nil, "11 11 1111 "+long)
 	earlier := tipOf(lost)
 	tip := tipOf(tell(t, lost, "1111"))
@@ -168,7 +169,7 @@ func TestBatchesWithNoLaterDigestAreNotTakenForZeros(t *testing.T) {
 		wantError(t, s.alone(func(*group) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.manifest = s.manifest.clone()
+			s.manifest = s.manifest.Copy()
 			p := s.manifest.Producers["p"]
 			p.Later = nil
 			s.manifest.Producers["p"] = p

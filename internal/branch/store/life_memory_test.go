@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
 
 // A store's memory may follow its keys, and not its age. A key has a row of 33 bytes, its part of
@@ -12,10 +14,10 @@ import (
 const fixedBytes, bytesPerKey = 64 << 10, 80
 
 // weighTrails checks that each trail has at most one value for each batch or run, and no more than its limit. It then empties them.
-func (l *life) weighTrails(m *manifest) {
+func (l *life) weighTrails(m *manifest.Manifest) {
 	check := func(length, capacity int, most uint64) {
 		// An array doubles as it grows, and is then rounded up.
-		most = min(most, longestTrail)
+		most = min(most, manifest.LongestTrail)
 		if uint64(length) > most || uint64(capacity) > 3*most+16 {
 			l.Fatalf("a trail has %d values and room for %d, where %d are allowed", length, capacity, most)
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -22,7 +23,7 @@ func (l *life) someQuestions() []question {
 	last := time.Duration(1+l.rng.Int64N(3*l.hour())) * time.Second
 	questions := []question{{item.Selection{Since: window.At(l.trueTime(), l.hour()).Floor(l.trueTime().Add(-last))}, true}}
 	step := window.Step(l.hour())
-	for _, kept := range []struct{ step, count int64 }{{step, window.StepHours * l.hour() / step}, {l.hour(), hourlyBaselines}, {hoursPerDay * l.hour(), dailyBaselines}} {
+	for _, kept := range []struct{ step, count int64 }{{step, window.StepHours * l.hour() / step}, {l.hour(), manifest.HourlyBaselines}, {manifest.HoursPerDay * l.hour(), manifest.DailyBaselines}} {
 		// Some are from further back than is kept.
 		back := l.rng.Int64N(pick(l.rng, 4, kept.count, 2*kept.count))
 		sel := item.Selection{Since: (l.Load()/kept.step - back) * kept.step}
@@ -181,10 +182,10 @@ func (l *life) checkSize() {
 	baselines, files := len(l.s.published().Baselines), len(must(l.opts.FS.List(l.opts.Dir)))
 	l.noteMost("baselines", baselines)
 	l.noteMost("files", files)
-	retention, day := int64(l.opts.Retention/time.Second), hoursPerDay*l.hour()
+	retention, day := int64(l.opts.Retention/time.Second), manifest.HoursPerDay*l.hour()
 	// Beside those there are the monthly ones, and after a fault some that stand for no time.
-	most := hourlyBaselines + max(dailyBaselines, int(retention/day)) + 36
-	if baselines > most || files > most+l.opts.limits.keyFiles+10 || len(l.s.published().Losses) > maxLosses {
+	most := manifest.HourlyBaselines + max(manifest.DailyBaselines, int(retention/day)) + 36
+	if baselines > most || files > most+l.opts.limits.keyFiles+10 || len(l.s.published().Losses) > manifest.MaxLosses {
 		l.Fatalf("%d baselines and %d files\n%+v", baselines, files, l.s.published())
 	}
 	if retention == 0 {
@@ -200,7 +201,7 @@ func (l *life) checkSize() {
 		oldest -= 3 * day
 	}
 	// Time that uptime has not shown to pass ages nothing until it is believed. If that takes long, the horizon moves in strides as long.
-	unproven := l.s.published().unproven()
+	unproven := l.s.published().Unproven()
 	l.mostUnproven = max(l.mostUnproven, unproven)
 	oldest -= unproven
 	if l.mostUnproven > day {

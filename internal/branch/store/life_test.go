@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -24,7 +25,7 @@ var (
 	lifeSeed = flag.Uint64("life", 1, "the seed of the first")
 )
 
-const day = hoursPerDay * hour
+const day = manifest.HoursPerDay * hour
 
 // edgeError is how near to an edge a batch may fall on either side of it: the
 // tolerance once for an agreement, and once for drift.
@@ -239,7 +240,7 @@ func (l *life) contact() bool {
 	// One that comes before the batch's stamp, which drift has put ahead, does not count.
 	quiet := int64(math.MaxInt64)
 	if len(l.disk) > 0 {
-		quiet = l.Load() - l.disk[len(l.disk)-1].last - max(l.driftPPM, 0)*(l.Load()-l.agreedBefore)/microsPerSecond
+		quiet = l.Load() - l.disk[len(l.disk)-1].last - max(l.driftPPM, 0)*(l.Load()-l.agreedBefore)/manifest.MicrosPerSecond
 	}
 	if logged := quiet > 2 || l.Load() > l.lastContact+edgeError/2+1; logged {
 		l.agreedBefore, l.unagreed = l.Load(), quiet <= 0

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
@@ -33,7 +34,7 @@ func TestARevertIsNoticedAfterAnyNumberOfBatches(t *testing.T) {
 	lost := tipOf(s)
 	lost.Digest++
 	wantHeld(t, s, lost, false)
-	runJob(t, s, true, 6, 6+longestTrail)
+	runJob(t, s, true, 6, 6+manifest.LongestTrail)
 	p := s.Pin()
 	defer p.Close()
 	if p.Holds(lost) {
@@ -80,7 +81,7 @@ func TestNewBatchesOfAMachineThatWentBackAreNoReplay(t *testing.T) {
 		"it is reverted with its memory, and the batches come in the same second": func(t *testing.T, s *Store) *Store {
 			lost := copyOf(t, s)
 			wantError(t, lost.alone(func(g *group) {
-				g.committer.runs = []uint64{g.manifest.Runs.last()}
+				g.committer.runs = []uint64{g.manifest.Runs.Last()}
 			}), nil)
 			runJob(t, lost, true, 3, 4)
 			runJob(t, s, true, 3, 4)
@@ -116,7 +117,7 @@ func TestOnlyTipsThatWereShownAreHeldAfterALongTimeOutOfContact(t *testing.T) {
 	runJob(t, s, true, 2001, 4000)
 	lost := tipOf(s)
 	lost.Digest++
-	runJob(t, s, true, 4001, 4001+longestTrail)
+	runJob(t, s, true, 4001, 4001+manifest.LongestTrail)
 	s = reopen(t, s)
 	for _, tip := range shown {
 		wantHeld(t, s, tip, true)
@@ -132,10 +133,10 @@ func TestAnUpgradedClaimAllowsForTheLateLinesOfBefore(t *testing.T) {
 	m.meet(0)
 	shipAs(t, m.s, "p", 1, endedAt(at(4)+20), one("/a", 1))
 	shipAs(t, m.s, "p", 2, endedAt(at(1)+20), one("/late", 99))
-	old := m.s.published().clone()
+	old := m.s.published().Copy()
 	want := old.Producers["p"].Hindsight
-	old.Producers["p"] = progress{Batch: 2, Seq: 2}
-	old.assumeHindsight()
+	old.Producers["p"] = manifest.Progress{Batch: 2, Seq: 2}
+	old.AssumeHindsight()
 	if got := old.Producers["p"].Hindsight; got != want || want.Back == 0 {
 		t.Errorf("its hindsight is %+v, want %+v", got, want)
 	}
@@ -149,8 +150,8 @@ func TestARevertIsNoticedThoughAnotherCoordinatorHasSeenTheBatchesSince(t *testi
 	lost.Digest++
 	runJob(t, s, true, 6, 1000)
 	seen := tipOf(s)
-	runJob(t, s, true, 1001, 2000+longestTrail)
-	if kept := len(s.published().Digests); kept > longestTrail {
+	runJob(t, s, true, 1001, 2000+manifest.LongestTrail)
+	if kept := len(s.published().Digests); kept > manifest.LongestTrail {
 		t.Fatalf("the manifest has %d digests", kept)
 	}
 	restored := s.opts
@@ -170,7 +171,7 @@ func TestARestartForgetsNoTipThatWasShown(t *testing.T) {
 	runJob(t, s, true, 1, 1500)
 	shown := tipOf(s)
 	s = reopen(t, s)
-	runJob(t, s, true, 1501, 1600+longestTrail)
+	runJob(t, s, true, 1501, 1600+manifest.LongestTrail)
 	wantHeld(t, s, shown, true)
 }
 

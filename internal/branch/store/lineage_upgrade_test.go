@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
@@ -15,9 +16,9 @@ func undigested(t *testing.T, s *Store) *Store {
 	wantError(t, s.alone(func(*group) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.manifest = s.manifest.clone()
+		s.manifest = s.manifest.Copy()
 		p := s.manifest.Producers["p"]
-		s.manifest.Producers["p"] = progress{Batch: p.Batch, Seq: p.Seq}
+		s.manifest.Producers["p"] = manifest.Progress{Batch: p.Batch, Seq: p.Seq}
 		s.manifest.Digests = nil
 	}), nil)
 	if claims := tipOf(s).Claims; len(claims) > 0 {
@@ -58,7 +59,7 @@ func TestAReplayIsComparedFromTheLostDisksUpgradeThoughItIsLongerThanItsTrail(t 
 		}
 		return s
 	}
-	rest := strings.Repeat("22 ", Comparable+10)
+	rest := strings.Repeat("22 ", manifest.Comparable+10)
 	tip := tipOf(tell(t, undigested(t, tell(t, nil, "11 11")), rest+"33"))
 	for last, pays := range map[string]bool{"33": true, "34": false} {
 		s := crowded()

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/record"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
 
 // tearAtABlocksEnd lets a group of entries start 12 bytes before the end of one of the log's 32 KiB blocks, and
@@ -37,10 +38,10 @@ func tearAtABlocksEnd(t *testing.T, c *clock, group ...func(*Store)) (image, uin
 		key := fmt.Sprintf("/%03d", acknowledged) + strings.Repeat("x", keyBytes-4)
 		// The value is chosen so that every filler's digest takes the same room.
 		for value := uint64(1); ; value++ {
-			var d digests
+			var d manifest.Digests
 			filler := one(key, value)
-			d.add(testSecret.ID([]byte(key)), filler.values[:])
-			if d.leading>>63 == 1 || value == 127 {
+			d.Add(testSecret.ID([]byte(key)), filler.values[:])
+			if d.Leading>>63 == 1 || value == 127 {
 				mustSend(t, s, "filler", acknowledged, filler)
 				return
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -113,8 +114,8 @@ func TestARestoreBesideItsNoteSpoilsOnlyWhatItLost(t *testing.T) {
 	for _, loses := range []bool{false, true} {
 		c := newClock()
 		s := mustOpen(t, testOptions(vfs.NewMem(), c))
-		var note Note
-		save := func(n Note) error { note = n; return nil }
+		var note manifest.Note
+		save := func(n manifest.Note) error { note = n; return nil }
 		wantError(t, s.KeepNote(Finding{}, save), nil)
 		c.Store(at(1) + 10)
 		mustSend(t, s, "p", 1, one("/a", 1000))
@@ -275,11 +276,11 @@ func TestAReplayFromAnEarlierLossCountsInNoWindowOfALaterOne(t *testing.T) {
 func TestAProducerOfFormat8MayHaveLostABacklog(t *testing.T) {
 	const state = `{"seq":3,"producers":{"p":{"batch":1,"seq":1},"nginx.a":{"batch":2,"seq":3}},"sources":[{"name":"nginx","last_line":77}]}`
 	for producer, want := range map[string]int64{"p": 1, "nginx.a": 77} {
-		l := new(manifest)
+		l := new(manifest.Manifest)
 		wantError(t, json.Unmarshal([]byte(state), l), nil)
-		l = l.clone()
-		l.addEvent(&event{Change: repair.Change{Owe: map[string]uint64{producer: 9}}})
-		if got := l.lastLoss().LinesFrom; got != want {
+		l = l.Copy()
+		l.AddEvent(&manifest.Event{Change: repair.Change{Owe: map[string]uint64{producer: 9}}})
+		if got := l.LastLoss().LinesFrom; got != want {
 			t.Errorf("the lost lines of %s are taken to be from %d on, want %d", producer, got, want)
 		}
 	}

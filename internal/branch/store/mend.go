@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
 
 func lacksRoom(err error) bool {
@@ -45,31 +46,17 @@ func (s *Store) mend() {
 	wake(s.mover.mergeDue)
 	_ = s.alone(func(g *group) { // if that fails, the next backup tries again
 		g.committer.changes++
-		r := retirement{Horizon: g.manifest.Horizon}
-		var lost []lostEdge
+		r := manifest.Retirement{Horizon: g.manifest.Horizon}
+		var lost []manifest.LostEdge
 		for _, b := range g.manifest.Baselines {
 			if slices.Contains(damaged, b.Seq) || slices.Contains(r.Drop, b.Base) {
-				r.Drop, lost = append(r.Drop, b.Seq), append(lost, lostEdge{b.Seq, g.keptUntil(b)})
+				r.Drop, lost = append(r.Drop, b.Seq), append(lost, manifest.LostEdge{Seq: b.Seq, Until: g.keptUntil(b)})
 			}
 		}
 		if len(r.Drop) > 0 && !slices.Contains(r.Drop, r.Horizon) {
 			s.opts.Logger.Warn("dropping damaged baselines; windows that start or end at them will be refused", "seqs", r.Drop)
-			g.addEvent(event{Retire: &r, Damaged: lost})
+			g.addEvent(manifest.Event{Retire: &r, Damaged: lost})
 		}
 	})
 	s.queue.signal()
-}
-
-// A lostEdge is a baseline that was dropped for damage, and would have been kept until a Unix time.
-type lostEdge struct {
-	Seq   uint64 `json:"seq"`
-	Until int64  `json:"until"`
-}
-
-// lostEdges returns the baselines that were dropped for damage, and at which a window could otherwise still start.
-func (l *manifest) lostEdges() []lostEdge {
-	return slices.DeleteFunc(slices.Clone(l.Damaged), func(edge lostEdge) bool {
-		_, madeAgain := l.baselineAt(edge.Seq)
-		return madeAgain || edge.Seq < l.Horizon || edge.Until < l.LastBatch.unix
-	})
 }

@@ -55,7 +55,7 @@ func newMetrics(s *Store) *metrics {
 	gauge("baselines", "Records of the counters at the edges of windows.", func() int { return len(s.manifest.Baselines) })
 	gauge("snapshots", "Snapshots pinned.", func() int { return len(s.undo.pins) })
 	gauge("cache_bytes", "Memory kept for recent selections and windows.", func() int { return s.tallies.bytes() + s.editions.now.Load().CacheBytes() })
-	flag("behind", "1 while acknowledged batches are missing.", func() bool { return s.doubted || s.manifest.behind() })
+	flag("behind", "1 while acknowledged batches are missing.", func() bool { return s.doubted || s.manifest.Behind() })
 	flag("disk_failing", "1 while the disk refuses writes.", func() bool { return s.logErr != nil || s.checkpointErr != nil })
 	flag("disk_low", "1 while the disk has little room left.", s.diskLow.Load)
 	flag("damaged", "1 once damage has been found in the data folder.", func() bool { return s.damage != nil })

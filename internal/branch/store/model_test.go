@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
@@ -470,7 +471,7 @@ func againstModel(t *testing.T, memoryKeys int) {
 }
 
 // published returns the manifest, which the committer may be replacing: it logs an agreement without being waited for.
-func (s *Store) published() *manifest {
+func (s *Store) published() *manifest.Manifest {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.manifest

@@ -151,7 +151,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 		return err
 	}
 	defer spent.close()
-	lately, err := p.openBaseline(p.manifest.lastBefore(p.takenAt.Unix()-window.StepHours*m.hourSeconds(), true))
+	lately, err := p.openBaseline(p.manifest.LastBefore(p.takenAt.Unix()-window.StepHours*m.hourSeconds(), true))
 	if err != nil { // there is no baseline at the present seq, and this is only a guide
 		lately = &copyReader{}
 	}

@@ -32,6 +32,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
@@ -176,7 +177,7 @@ func (l *longTail) truth(b *testing.B, questions []client.Question) [][]valuedKe
 		mu.Lock()
 		defer mu.Unlock()
 		for i := range questions {
-			all[i] = cloneMap(all[i])
+			all[i] = manifest.CloneMap(all[i])
 			for key, value := range sums[i] {
 				all[i][key] += value
 			}

@@ -369,7 +369,7 @@ func TestTheKeysOfAnOlderFolderMove(t *testing.T) {
 		}
 		files, c := readImage("testdata/"+entry.Name()), newClock()
 		st := must(readState(disk.Folder{FS: newDisk(files), Dir: testDir}))
-		c.Store(st.Manifest.LastBatch.unix + 2*hour)
+		c.Store(st.Manifest.LastBatch.Unix + 2*hour)
 		read := func(memoryKeys int) (all []string) {
 			opts := smallMemory(newDisk(files), c, memoryKeys)
 			opts.Counters, opts.limits.tail.MoveBytes = st.Counters, 1<<20

@@ -6,15 +6,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/window"
 )
 
 // The loss of batches 2 to 4 is accepted, and so many are replayed. Then the folder goes back again.
 func TestTheNoteRemembersWhichBatchesWereWrittenOff(t *testing.T) {
 	for _, replayed := range []uint64{0, 1} {
-		c, note := newClock(), Note{}
+		c, note := newClock(), manifest.Note{}
 		noted := func(s *Store) *Store {
-			wantError(t, s.KeepNote(Finding{Note: note, Original: true}, func(n Note) error { note = n; return nil }), nil)
+			wantError(t, s.KeepNote(Finding{Note: note, Original: true}, func(n manifest.Note) error { note = n; return nil }), nil)
 			return s
 		}
 		give := func(s *Store, first, last uint64) {

@@ -169,6 +169,6 @@ func BenchmarkNewBatches(b *testing.B) {
 			b.Fatal(err)
 		}
 		must(s.Apply(b.Context(), batch))
-		s.published().tip(0)
+		s.published().Tip(0)
 	}
 }

@@ -15,45 +15,19 @@ package store
 // no time in a log can move the clock or have a key forgotten. Doubt about an arrival carries over to its place.
 
 import (
-	"encoding/json"
-	"iter"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/fernway/treetop/internal/core/coding"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/window"
 )
-
-// placing is the part of the manifest that says where the last batch was placed. It is zero if that was at its arrival.
-type placing struct {
-	// Blank is how many of the last batches are blank.
-	Blank uint64 `json:"blank,omitempty"`
-	// The batch before those had arrived by Arrived, and was placed Late seconds earlier.
-	Arrived moment `json:"arrived,omitzero"`
-	Late    int64  `json:"late,omitempty"`
-}
-
-// A placement is what the committer has made of a log's batch. It is in the batch's own entry of the log, so a crash keeps both or neither.
-type placement struct {
-	Blank bool `json:"blank,omitempty"`
-	// The batch's place starts StartLate seconds before its arrival, and ends Late seconds before it.
-	StartLate   int64           `json:"start_late,omitempty"`
-	Late        int64           `json:"late,omitempty"`
-	Misplaced   []window.Period `json:"misplaced,omitempty"`
-	Gaps        []logGap        `json:"gaps,omitempty"`
-	BytesServed bool            `json:"bytes_served,omitempty"`
-
-	Imported []window.ImportedFile `json:"imported,omitempty"`
-	Source   *source               `json:"source,omitempty"`
-}
 
 // OfLog says that the batch was made from a log. What it says of that is part of its contents, which a replay must match.
 func (b *Batch) OfLog(lines *window.Lines) {
 	b.lines = lines
 	if !lines.Ended.IsZero() && !lines.DatedLater || len(lines.Gaps) > 0 {
-		b.digests.leading += xxh3.HashString(lines.String())
+		b.digests.Leading += xxh3.HashString(lines.String())
 	}
 }
 
@@ -85,7 +59,7 @@ func (s *Store) Now() time.Time {
 func (s *Store) LastPlaced() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.manifest.lastPlaced().unix
+	return s.manifest.LastPlaced().Unix
 }
 
 // passedAt returns the time of PassLogs as of now, and whether there are shippers. The caller holds s.mu.
@@ -100,7 +74,7 @@ func (s *Store) passedAt(now int64) (passed int64, shipped bool) {
 const bootSlack = 10 * time.Second
 
 // place decides where the group's next batch goes. It returns nil for one that is not of a log.
-func (g *group) place(b *Batch) *placement {
+func (g *group) place(b *Batch) *manifest.Placement {
 	if b.lines == nil {
 		return nil
 	}
@@ -110,7 +84,7 @@ func (g *group) place(b *Batch) *placement {
 		wallAhead = ahead
 	}
 	uncounted := b.lacksKeys || b.partial != 0 && !b.lines.Ended.IsZero()
-	p := &placement{Blank: b.Len() == 0 && !uncounted, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed, Imported: b.lines.Imported}
+	p := &manifest.Placement{Blank: b.Len() == 0 && !uncounted, Gaps: g.dateGaps(b.lines.Gaps, wallAhead), BytesServed: b.lines.BytesServed, Imported: b.lines.Imported}
 	ended, strays := b.lines.Ended, b.lines.Strays
 	if p.Blank || ended.IsZero() {
 		return p
@@ -127,7 +101,7 @@ func (g *group) place(b *Batch) *placement {
 	passed, shipped := g.passedAt(g.now)
 	g.mu.RUnlock()
 	l, grid := g.manifest, window.At(time.Unix(g.now, 0), g.hourSeconds())
-	earliest := min(l.lastPlaced().unix, g.now)
+	earliest := min(l.LastPlaced().Unix, g.now)
 
 	if ended[1] > g.now+window.Grace {
 		// One of the clocks is wrong. If it is the log's, the lines are from any time since its shipper last caught up.
@@ -165,103 +139,4 @@ func (g *group) place(b *Batch) *placement {
 		p.Misplaced = append(p.Misplaced, strays)
 	}
 	return p
-}
-
-// append starts the entry of a batch that has this placement, which may be nil.
-func (p *placement) append(entry []byte) []byte {
-	if p == nil {
-		return entry
-	}
-	text, _ := json.Marshal(p) // numbers and strings cannot fail
-	return coding.AppendBytes(append(entry, placedEntry), text)
-}
-
-// readPlacement reads the start of an entry of some kind. It returns the placement, if there is one, and the kind of the rest.
-func readPlacement(d *coding.Decoder, kind byte) (*placement, byte) {
-	if kind != placedEntry {
-		return nil, kind
-	}
-	p := new(placement)
-	if json.Unmarshal(d.Bytes(), p) != nil || len(d.Rest) == 0 {
-		return nil, kind
-	}
-	return p, d.Take(1)[0]
-}
-
-// earlier returns the moment so many seconds before m.
-func (m moment) earlier(seconds int64) moment { return moment{m.unix - seconds, m.provisional} }
-
-// lastArrival is the latest that the last batch which is not blank can have arrived.
-func (l *manifest) lastArrival() moment {
-	if l.placing == (placing{}) {
-		return l.LastBatch
-	}
-	return l.Arrived
-}
-
-// lastPlaced is the latest that the same batch can have been placed.
-func (l *manifest) lastPlaced() moment { return l.lastArrival().earlier(l.Late) }
-
-// unendedBaseline returns the baseline that only blank batches have followed, or nil. The next batch to be placed ends it.
-func (l *manifest) unendedBaseline() *baseline {
-	if n := len(l.Baselines); n > 0 && l.Baselines[n-1].Seq >= l.Seq-l.Blank {
-		return &l.Baselines[n-1]
-	}
-	return nil
-}
-
-// placeBatch records where the next batch goes.
-func (l *manifest) placeBatch(h batchHeader) {
-	var p placement
-	if h.placement != nil {
-		p = *h.placement
-		l.addLogBatch(h.seq, &p)
-	}
-	if p.Blank {
-		l.placing = placing{l.Blank + 1, l.lastArrival(), l.Late}
-		return
-	}
-	// The baseline may be much older than its batch, as when a crash came between them.
-	if b := l.unendedBaseline(); b != nil {
-		b.Through, b.ThroughLate, b.Blank = l.stamp(h.at), p.StartLate, uint32(l.Seq-b.Seq)
-	}
-	l.placing = placing{}
-	if p.Late > 0 {
-		l.placing = placing{Arrived: l.stamp(h.at), Late: p.Late}
-	}
-}
-
-// A place is a time in an unpublished manifest that is kept as so many seconds before an arrival.
-type place struct {
-	arrival *moment
-	late    *int64
-	latest  bool
-}
-
-// places yields those that are not at their arrivals.
-func (l *manifest) places() iter.Seq[place] {
-	return func(yield func(place) bool) {
-		offer := func(p place) bool { return *p.late == 0 || yield(p) }
-		more := offer(place{&l.Arrived, &l.Late, true})
-		for i := range l.Baselines {
-			b := &l.Baselines[i]
-			more = more && offer(place{&b.After, &b.AfterLate, true}) && offer(place{&b.Through, &b.ThroughLate, false})
-		}
-	}
-}
-
-// changeClockUnderPlaces is changeClock, but no place becomes narrower. When arrivals are corrected,
-// the log's clock may have shared their error or not, so a place must allow for both.
-func (l *manifest) changeClockUnderPlaces(c *clockChange, now int64) {
-	before := map[place]int64{}
-	for p := range l.places() {
-		before[p] = p.arrival.unix
-	}
-	l.LogGaps = slices.Clone(l.LogGaps) // their ends are among the moments
-	l.changeClock(c, now)
-	for p, was := range before {
-		if moved := p.arrival.unix - was; p.latest == (moved < 0) {
-			*p.late = max(*p.late+moved, 0)
-		}
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/lineage"
 	"github.com/fernway/treetop/internal/core/window"
@@ -46,7 +47,7 @@ func (p *Snapshot) Recap() item.Recap {
 		}
 	}
 	for i, roof := range r.Roofs {
-		overflowed := func(c counted) bool { return c.LeftOut.Overlaps(roof.SinceSeq, l.Seq) }
+		overflowed := func(c manifest.Counted) bool { return c.LeftOut.Overlaps(roof.SinceSeq, l.Seq) }
 		r.Roofs[i].Full = l.OverflowAllowed && slices.ContainsFunc(l.Counted[:len(p.store.opts.Counters)], overflowed)
 	}
 	return r
@@ -88,12 +89,12 @@ func (p *Snapshot) roofOfAll(step int64) *item.Roof {
 // End returns the point and the digest at which the snapshot's lineage ends.
 func (p *Snapshot) End() lineage.Tip {
 	l := p.manifest
-	end := lineage.Tip{Point: lineage.Point{Run: lineage.Root, Seq: l.Seq}, Digest: l.Digests.last()}
+	end := lineage.Tip{Point: lineage.Point{Run: lineage.Root, Seq: l.Seq}, Digest: l.Digests.Last()}
 	if l.RunCount > 0 {
-		end.Run = l.Runs.last()
+		end.Run = l.Runs.Last()
 	}
 	return end
 }
 
 // LeadsThrough reports whether the snapshot has the very batches of an End, under the same numbers.
-func (p *Snapshot) LeadsThrough(end lineage.Tip) bool { return p.manifest.leadsThrough(end) }
+func (p *Snapshot) LeadsThrough(end lineage.Tip) bool { return p.manifest.LeadsThrough(end) }

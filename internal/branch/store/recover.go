@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -93,12 +94,12 @@ func (s *Store) open() (err error) {
 	}
 	s.mover.base.Store(int64(s.rows.Keys))
 	s.opts.Logger.Info("opened the data folder", "dir", s.opts.Dir, "keys", s.keys(), "seq", s.manifest.Seq,
-		"behind", s.manifest.behind(), "took", time.Since(began).Round(time.Millisecond))
+		"behind", s.manifest.Behind(), "took", time.Since(began).Round(time.Millisecond))
 	return nil
 }
 
 // initialize starts a store in a folder that has never held a batch.
-func initialize(f disk.Folder, o owner, first policy) error {
+func initialize(f disk.Folder, o owner, first manifest.Policy) error {
 	names, err := f.FS.List(f.Dir)
 	if err != nil || slices.Contains(names, disk.StateName) {
 		return err
@@ -120,17 +121,17 @@ func initialize(f disk.Folder, o owner, first policy) error {
 	if err := log.Rotate(); err != nil {
 		return err
 	}
-	return writeState(f, &state{owner: o, Segment: 1, Manifest: &manifest{FirstPolicy: first}})
+	return writeState(f, &state{owner: o, Segment: 1, Manifest: &manifest.Manifest{FirstPolicy: first}})
 }
 
 // recover loads the checkpoint s.saved and replays the log. It writes nothing,
 // and returns the newest segment, closed.
 func (s *Store) recover() (*disk.Segment, error) {
-	s.manifest, s.loggedCounters = s.saved.Manifest.clone(), len(s.saved.Counters)
-	s.filed.folder, s.filed.failed, s.manifest.filed = s.folder, s.noteDamage, &s.filed
-	s.filed.saved.Store(new(s.saved.Digests))
-	s.manifest.upgrade5()
-	s.manifest.assumeHindsight()
+	s.manifest, s.loggedCounters = s.saved.Manifest.Copy(), len(s.saved.Counters)
+	s.filed.Folder, s.filed.Failed, s.manifest.Filed = s.folder, s.noteDamage, &s.filed
+	s.filed.Saved.Store(new(s.saved.Digests))
+	s.manifest.Upgrade5()
+	s.manifest.AssumeHindsight()
 	s.savedCounters = s.saved.Counters
 	s.rows = rows.New(len(s.opts.Counters), min(len(s.opts.Counters), s.opts.limits.denseCounters))
 	s.recapper.meter = item.NewMeter(len(s.opts.Counters), s.manifest.Seq)
@@ -168,7 +169,7 @@ func (s *Store) loadValues() (free []bool, _ error) {
 		return nil, nil
 	}
 	counters := len(st.Counters)
-	saved, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, st.Number), baseline{Slots: st.Slots, Counters: counters}, st.Manifest)
+	saved, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, st.Number), manifest.Baseline{Slots: st.Slots, Counters: counters}, st.Manifest)
 	if err != nil {
 		return nil, err
 	}

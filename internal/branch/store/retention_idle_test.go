@@ -28,7 +28,7 @@ func TestABranchThatTakesNoBatchesAndIsOffEveryNightStillForgets(t *testing.T) {
 				}
 			}
 			if m.s.Health().Keys != 0 {
-				t.Errorf("the key is still held, and ageing lags by %d hours", m.s.published().unproven()/hour)
+				t.Errorf("the key is still held, and ageing lags by %d hours", m.s.published().Unproven()/hour)
 			}
 			mustSend(t, m.s, "", 0, one("/new", 1))
 		})

@@ -12,25 +12,17 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
-
-// An excusedSkip is a request for a batch of some number, at some uptime, that was taken for its producer's mistake.
-type excusedSkip struct {
-	Producer     string `json:"producer"`
-	Number       uint64 `json:"batch"`
-	UptimeMicros int64  `json:"uptime_micros"`
-	// Repeat means that the batch itself may have been acknowledged before.
-	Repeat bool `json:"repeat,omitempty"`
-}
 
 func (g *group) excuseSkip(o repair.Offer) {
 	if g.committer.excused == nil {
-		g.committer.excused = map[string]excusedSkip{}
+		g.committer.excused = map[string]manifest.ExcusedSkip{}
 	}
-	skip := excusedSkip{o.Producer, o.Number, g.readClocks().uptimeMicros(), !o.New && !o.Empty}
+	skip := manifest.ExcusedSkip{Producer: o.Producer, Number: o.Number, UptimeMicros: g.readClocks().uptimeMicros(), Repeat: !o.New && !o.Empty}
 	g.committer.excused[o.Producer] = skip
 	if g.manifest.Timeline.Pausable && g.logErr == nil && g.manifest.Excused[o.Producer].Number != o.Number {
-		g.addEvent(event{Excused: &skip})
+		g.addEvent(manifest.Event{Excused: &skip})
 	}
 }
 
@@ -47,14 +39,14 @@ func (g *group) dropJudgedSkips() {
 		return g.committer.excused[producer].Number != 0
 	})
 	if len(judged) > 0 && g.logErr == nil {
-		g.addEvent(event{Judged: judged})
+		g.addEvent(manifest.Event{Judged: judged})
 	}
 }
 
 // woke reports whether the group has learned that the uptime of a machine that may be virtual stood still.
 func (g *group) woke() bool {
 	was, is := g.Store.manifest.Timeline, g.manifest.Timeline
-	return was.Known && is.Pausable && is.Boot == was.Boot && is.OffsetMicros-was.OffsetMicros > microsPerSecond*g.tolerance()
+	return was.Known && is.Pausable && is.Boot == was.Boot && is.OffsetMicros-was.OffsetMicros > manifest.MicrosPerSecond*g.tolerance()
 }
 
 // judgeExcusedSkips owes the excused skips that are still open if the machine has stood still, and otherwise forgets those that an agreement has followed.
@@ -65,13 +57,15 @@ func (g *group) judgeExcusedSkips() {
 			g.mu.RLock()
 			defer g.mu.RUnlock()
 			agreed := g.hearing.newest
-			maps.DeleteFunc(c.excused, func(_ string, skip excusedSkip) bool {
-				return g.confirms(agreed) && skip.UptimeMicros < agreed.uptimeMicros
+			maps.DeleteFunc(c.excused, func(_ string, skip manifest.ExcusedSkip) bool {
+				return g.confirms(agreed) && skip.UptimeMicros < agreed.UptimeMicros
 			})
 		}
 		return
 	}
-	maps.DeleteFunc(c.excused, func(producer string, skip excusedSkip) bool { return l.Producers[producer].Batch >= skip.Number-1 })
+	maps.DeleteFunc(c.excused, func(producer string, skip manifest.ExcusedSkip) bool {
+		return l.Producers[producer].Batch >= skip.Number-1
+	})
 	c.process.Wake(l)
 	if len(c.excused) > 0 {
 		g.beginEpoch()

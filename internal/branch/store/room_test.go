@@ -202,8 +202,8 @@ func TestADamagedBaselineStopsNoCheckpointAndSpoilsNoLaterWindow(t *testing.T) {
 			file.Close()
 		}
 	}
-	if health := s.Health(); health.Damage == nil || health.DiskError != nil || s.published().newestBaseline().Base <= 1 {
-		t.Errorf("it says %+v, and its newest baseline is %+v", health, s.published().newestBaseline())
+	if health := s.Health(); health.Damage == nil || health.DiskError != nil || s.published().NewestBaseline().Base <= 1 {
+		t.Errorf("it says %+v, and its newest baseline is %+v", health, s.published().NewestBaseline())
 	}
 	s = reopen(t, s)
 	for n := range int64(4) {
@@ -225,7 +225,7 @@ func TestABaselineBuildsOnOneWithFewerChunksFromBeforeARestart(t *testing.T) {
 		wantError(t, s.Health().Damage, nil)
 		s = reopen(t, s)
 	}
-	if b := s.published().newestBaseline(); b.Seq != 2 || b.Base != 1 {
+	if b := s.published().NewestBaseline(); b.Seq != 2 || b.Base != 1 {
 		t.Errorf("the newest baseline is %+v", b)
 	}
 	for counter := range 2 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/fernway/treetop/internal/branch/store/backup"
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
 
 // A filler names a block that is lost, and says how many keys had their text in it. A damaged file keeps its name for as long as it is used.
@@ -99,7 +100,7 @@ func (s *Store) salvageable() []string {
 	if spoiled == nil {
 		return nil
 	}
-	values, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, st.Number), baseline{}, st.Manifest)
+	values, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, st.Number), manifest.Baseline{}, st.Manifest)
 	if err != nil {
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -89,7 +90,7 @@ func TestBindingsAreMadeAgainAfterKeysWereForgotten(t *testing.T) {
 		slot, _ := x.s.rows.Find(testSecret.ID([]byte(l.key)))
 		slots = append(slots, slot)
 	}
-	wantError(t, x.s.alone(func(g *group) { g.addEvent(event{Forget: slots}) }), nil)
+	wantError(t, x.s.alone(func(g *group) { g.addEvent(manifest.Event{Forget: slots}) }), nil)
 	mustSend(t, x.s, "p", 2, one("/new", 1), one(x.lines[7].key, 1))
 	for _, block := range []int{5, 6} {
 		x.flip(x.k.Offsets[block])

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -263,7 +264,7 @@ func (s *Store) shedPins(most uint64) {
 type Snapshot struct {
 	epoch     uint64
 	store     *Store
-	manifest  *manifest
+	manifest  *manifest.Manifest
 	takenAt   time.Time
 	known     bool // takenAt is by a known timeline
 	confirmed bool // the asker has agreed with the timeline, so its provisional times hold
@@ -368,7 +369,7 @@ func (p *Snapshot) Seq() uint64 { return p.manifest.Seq }
 func (p *Snapshot) TakenAt() time.Time { return p.takenAt }
 
 // Behind reports whether acknowledged batches are, or may be, missing from it.
-func (p *Snapshot) Behind() bool { return p.doubted || p.manifest.behind() }
+func (p *Snapshot) Behind() bool { return p.doubted || p.manifest.Behind() }
 
 // Progress returns the last batch of each producer that has one after afterSeq.
 // Anonymous batches count as those of anonymous.Producer.

@@ -23,24 +23,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/window"
 )
-
-// A source has what the shippers of one name have claimed, in Unix seconds by the wall clock, which dates a log's lines too.
-type source struct {
-	Name      string        `json:"name"`
-	ApartFrom []string      `json:"apart_from,omitempty"`
-	Spooled   window.Period `json:"spooled,omitzero"`
-	Followed  window.Period `json:"followed,omitzero"`
-	// NeedsApart is that of the batch that first claimed Followed, so a lost outbox does not change it.
-	NeedsApart bool `json:"needs_apart,omitempty"`
-	// LastLine is the time of the newest line that was counted.
-	LastLine int64 `json:"last_line,omitempty"`
-	// Counted spans the lines of those batches that gave a SkipsImport, which like ImportBytes is that of the last.
-	Counted     window.Period `json:"counted,omitzero"`
-	SkipsImport int64         `json:"skips_import,omitempty"`
-	ImportBytes int64         `json:"import_bytes,omitempty"`
-}
 
 // A RivalError refuses a batch whose requests may have been counted from the log of another shipper.
 type RivalError struct{ Rival string }
@@ -51,17 +36,6 @@ func (e *RivalError) Error() string {
 
 // From says which log the batch was made from. feeds names the shippers that the branch still expects.
 func (b *Batch) From(source window.Source, feeds []string) { b.source, b.feeds = &source, feeds }
-
-func (s source) isRival(other source) bool {
-	return s.Name != other.Name && !slices.Contains(s.ApartFrom, other.Name) && !slices.Contains(other.ApartFrom, s.Name)
-}
-
-func (s *source) claimed(ofSpool bool) *window.Period {
-	if ofSpool {
-		return &s.Spooled
-	}
-	return &s.Followed
-}
 
 // claim returns the seconds in which the batch's requests may have ended. They reach the present if its shipper is live.
 func (b *Batch) claim(now int64) (seconds window.Period) {
@@ -84,15 +58,15 @@ func (b *Batch) claim(now int64) (seconds window.Period) {
 
 // admit returns a batch's source as the batch leaves it, and the gaps of the followers that it stops.
 // It returns nil for a batch that names no source.
-func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
+func (g *group) admit(b *Batch) (_ *manifest.Source, gaps []window.Gap, _ error) {
 	if b.lines == nil {
 		return nil, nil, nil
 	} else if err := g.checkImports(b); err != nil || b.source == nil {
 		return nil, nil, err
 	}
 	now, sources := g.opts.Now().Unix(), g.manifest.Sources
-	own, seconds := source{Name: b.source.Name}, b.claim(now)
-	if i := slices.IndexFunc(sources, func(s source) bool { return s.Name == own.Name }); i >= 0 {
+	own, seconds := manifest.Source{Name: b.source.Name}, b.claim(now)
+	if i := slices.IndexFunc(sources, func(s manifest.Source) bool { return s.Name == own.Name }); i >= 0 {
 		own = sources[i]
 	} else if b.number > 1 { // an earlier build took its batches, and kept no claims
 		seconds = seconds.Join(window.Period{1, now})
@@ -100,9 +74,9 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 	own.ApartFrom = b.source.ApartFrom
 	startsSpool := b.source.Spool && own.Spooled.IsZero() && !seconds.IsZero()
 	for _, other := range sources {
-		theirs := *other.claimed(!b.source.Spool)
+		theirs := *other.Claimed(!b.source.Spool)
 		switch {
-		case theirs.IsZero() || !own.isRival(other):
+		case theirs.IsZero() || !own.IsRival(other):
 		case b.Len() > 0 && theirs.Touches(seconds[0], seconds[1]+1):
 			return nil, nil, &RivalError{other.Name}
 		case startsSpool && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name):
@@ -114,11 +88,11 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 		if own.Followed.IsZero() {
 			own.NeedsApart = b.source.NeedsApart
 		}
-		if rival := cmp.Or(own.followedRival(b, seconds, sources, now), own.replayingRival(b, g.manifest.Owed)); rival != "" {
+		if rival := cmp.Or(followedRival(own, b, seconds, sources, now), replayingRival(own, b, g.manifest.Owed)); rival != "" {
 			return nil, nil, &RivalError{rival}
 		}
 	}
-	claimed := own.claimed(b.source.Spool)
+	claimed := own.Claimed(b.source.Spool)
 	*claimed, own.LastLine = claimed.Join(seconds), max(own.LastLine, min(b.lines.Ended[1], now))
 	if skips := b.source.SkipsImport; skips != nil && b.Len() > 0 {
 		own.Counted, own.SkipsImport, own.ImportBytes = own.Counted.Join(b.lines.Ended), *skips, b.source.ImportBytes
@@ -127,10 +101,10 @@ func (g *group) admit(b *Batch) (_ *source, gaps []window.Gap, _ error) {
 }
 
 // followedRival returns the name of another followed log that may have the requests of a batch, or "".
-func (s source) followedRival(b *Batch, seconds window.Period, sources []source, now int64) string {
+func followedRival(s manifest.Source, b *Batch, seconds window.Period, sources []manifest.Source, now int64) string {
 	for _, other := range sources {
 		theirs := other.Followed
-		if b.Len() == 0 || theirs.IsZero() || !s.isRival(other) || !s.NeedsApart && !other.NeedsApart {
+		if b.Len() == 0 || theirs.IsZero() || !s.IsRival(other) || !s.NeedsApart && !other.NeedsApart {
 			continue
 		}
 		if s.Followed.IsZero() && other.Spooled.IsZero() && slices.Contains(b.feeds, other.Name) {
@@ -145,12 +119,12 @@ func (s source) followedRival(b *Batch, seconds window.Period, sources []source,
 
 // replayingRival returns the name of a shipper that has yet to replay, and so to claim its seconds again, or "".
 // A followed log that has never counted must not take those first.
-func (s source) replayingRival(b *Batch, owed map[string]uint64) string {
+func replayingRival(s manifest.Source, b *Batch, owed map[string]uint64) string {
 	if b.Len() == 0 || !s.Followed.IsZero() || b.number <= owed[b.producer] {
 		return ""
 	}
 	for _, producer := range slices.Sorted(maps.Keys(owed)) {
-		if name, _ := window.ShipperOf(producer); owed[producer] > 1 && slices.Contains(b.feeds, name) && s.isRival(source{Name: name}) {
+		if name, _ := window.ShipperOf(producer); owed[producer] > 1 && slices.Contains(b.feeds, name) && s.IsRival(manifest.Source{Name: name}) {
 			return name
 		}
 	}
@@ -182,16 +156,11 @@ func (g *group) checkImports(b *Batch) error {
 	return nil
 }
 
-// withSource returns a copy of a list, in which s takes the place of any that has its name.
-func withSource(list []source, s source) []source {
-	return append(slices.DeleteFunc(slices.Clone(list), func(old source) bool { return old.Name == s.Name }), s)
-}
-
 // LastLineOf returns the Unix time of the newest line that was counted from a shipper, or 0.
 func (s *Store) LastLineOf(shipper string) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if i := slices.IndexFunc(s.manifest.Sources, func(one source) bool { return one.Name == shipper }); i >= 0 {
+	if i := slices.IndexFunc(s.manifest.Sources, func(one manifest.Source) bool { return one.Name == shipper }); i >= 0 {
 		return s.manifest.Sources[i].LastLine
 	}
 	return 0

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
@@ -24,9 +25,9 @@ type spill struct {
 // sealEntry returns the first word of a spilled entry: its slot, under a checksum.
 func sealEntry(position uint64, entry []uint64) uint64 {
 	slot := uint64(uint32(entry[0]))
-	sum := mix(position, slot)
+	sum := manifest.Mix(position, slot)
 	for _, word := range entry[1:] {
-		sum = mix(sum, word)
+		sum = manifest.Mix(sum, word)
 	}
 	return sum<<32 | slot
 }

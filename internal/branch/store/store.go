@@ -6,6 +6,9 @@
 // keys themselves stay on disk, sorted, since only prefixes and winners need
 // them. docs/format.md describes the files.
 //
+// Under it are the packages rows (that memory), manifest (all else that the store knows), disk (the
+// folder, its log and its files of blocks), tail (the keys that have left memory) and backup.
+//
 // One fact carries most of the design: a slot's counters only ever rise.
 //
 //   - A snapshot is the live rows, less the changes in an undo log (snapshot.go).
@@ -29,7 +32,7 @@
 // adoption.go). It keeps a note of how far it has got outside its folder (note.go).
 //
 // Times come from the machine's uptime, and count only once two clocks have agreed
-// on what it stands for (timeline.go, clock.go). Keys age only by time that has surely passed (ageing.go).
+// on what it stands for (manifest/timeline.go, clock.go). Keys age only by time that has surely passed (ageing.go).
 //
 // One goroutine writes the log and changes the rows (commit.go), another writes
 // checkpoints (checkpoint.go), and two get ready for the next questions (upkeep.go).
@@ -53,6 +56,7 @@ import (
 
 	"github.com/fernway/treetop/internal/branch/repair"
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/anonymous"
@@ -232,7 +236,7 @@ type Store struct {
 	// allowance is how many more bytes baselines may take as increases, before one is whole again.
 	allowance atomic.Int64
 	// filed has the digests that have left the manifest's trail.
-	filed filedDigests
+	filed manifest.FiledDigests
 
 	// mu guards the rest. Nobody holds it over I/O, and readers let go of it
 	// every few thousand rows. Only the committer changes the manifest, the rows'
@@ -241,7 +245,7 @@ type Store struct {
 	closed bool
 	// epoch, too, is changed only by the committer.
 	epoch    uint64
-	manifest *manifest
+	manifest *manifest.Manifest
 	logEnd   disk.LogEnd // of the entries that have applied
 	rows     *rows.Rows
 	fresh    *freshKeys // bound since the last checkpoint began
@@ -431,7 +435,7 @@ func (s *Store) Health() Health {
 	return Health{
 		Keys: s.keys(), DiskLow: s.diskLow.Load(), Used: s.used(), KeyLimit: s.opts.KeyLimit,
 		DiskError: cmp.Or(s.logErr, s.checkpointErr), Damage: s.damage, Disputed: s.disputed.Load(),
-		Behind: s.doubted || s.unsure || s.manifest.behind(),
+		Behind: s.doubted || s.unsure || s.manifest.Behind(),
 		Owed:   maps.Clone(s.manifest.Owed), Unheard: slices.Sorted(maps.Keys(s.manifest.Unheard)),
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -372,9 +373,9 @@ func BenchmarkWindows(b *testing.B) {
 	s := openSubject(dir, c)
 	defer func() { s.Close() }()
 	now := int64(0)
-	for ; now < (dailyBaselines+1)*24+23; c.Store(at(now) + 10) {
+	for ; now < (manifest.DailyBaselines+1)*24+23; c.Store(at(now) + 10) {
 		hours := int64(1)
-		if now < (dailyBaselines-1)*24 {
+		if now < (manifest.DailyBaselines-1)*24 {
 			hours = 24
 		}
 		t.pass(b, s.apply, float64(hours), 0)

@@ -1,48 +1,18 @@
 package store
 
-// Texts. Answers rest on more than counts: on which shippers the branch waits for, and on the fleet's settings.
-// The store keeps such texts without reading them, so that they are checksummed, verified and backed up as the counts are.
-// The note has them too, which gives a restored or emptied folder the newest. A text replaces only those that it was
-// made from. Any other is kept beside it, since a folder that began empty or old knows nothing of what it lacks.
+// The store's part of manifest/texts.go.
 
 import (
 	"slices"
 
-	"github.com/zeebo/xxh3"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
-
-// keptAncestors is how many of the texts that it was made from a text remembers.
-const keptAncestors = 32
-
-// A Text is what the store keeps under one name.
-type Text struct {
-	Value string `json:"value"`
-	// Version rises with each change. It is at least the time of that, so a note from a former machine loses.
-	Version int64 `json:"version"`
-	// From has the ids of the texts that it was made from, oldest first.
-	From []uint32 `json:"from,omitempty"`
-	// Beside has the values of older texts that Value was not made from.
-	Beside []string `json:"beside,omitempty"`
-}
-
-func (t Text) id() uint32 { return uint32(xxh3.HashStringSeed(t.Value, uint64(t.Version))) }
-
-func (t Text) covers(other Text) bool {
-	return other.Version == 0 || t.id() == other.id() || slices.Contains(t.From, other.id())
-}
-
-// madeFrom returns t as the successor of another text.
-func (t Text) madeFrom(old Text) Text {
-	all := slices.Concat(t.From, old.From, []uint32{old.id()})
-	t.From, t.Version = all[max(len(all)-keptAncestors, 0):], max(t.Version, old.Version+1)
-	return t
-}
 
 // Keep replaces the text of a name and any beside it, and returns once that is durable.
 func (s *Store) Keep(name, value string) error {
 	return s.alone(func(g *group) {
 		if old, kept := g.manifest.Texts[name]; !kept || old.Value != value || len(old.Beside) > 0 {
-			g.keepNewer(map[string]Text{name: Text{Value: value, Version: g.now}.madeFrom(old)})
+			g.keepNewer(map[string]manifest.Text{name: manifest.Text{Value: value, Version: g.now}.MadeFrom(old)})
 		}
 	})
 }
@@ -63,37 +33,22 @@ func (s *Store) KeptBeside(name string) []string {
 }
 
 // keepNewer logs what some texts add to the store's.
-func (g *group) keepNewer(texts map[string]Text) {
+func (g *group) keepNewer(texts map[string]manifest.Text) {
 	for name, text := range texts {
 		other := g.manifest.Texts[name]
-		if other.covers(text) {
+		if other.Covers(text) {
 			continue
 		}
-		if !text.covers(other) {
+		if !text.Covers(other) {
 			if text.Version < other.Version {
 				text, other = other, text
 			}
 			beside := slices.Concat(text.Beside, []string{other.Value}, other.Beside)
 			slices.Sort(beside)
-			text = Text{Value: text.Value, Beside: slices.Compact(beside)}.madeFrom(other).madeFrom(text)
+			text = manifest.Text{Value: text.Value, Beside: slices.Compact(beside)}.MadeFrom(other).MadeFrom(text)
 		}
-		all := cloneMap(g.manifest.Texts)
+		all := manifest.CloneMap(g.manifest.Texts)
 		all[name] = text
-		g.addEvent(event{Texts: all})
+		g.addEvent(manifest.Event{Texts: all})
 	}
-}
-
-// UnknownText is kept beside a text in place of one that the folder may have had outside its store, as before format 9.
-const UnknownText = "?"
-
-// textsOf returns a note's texts. They know nothing of a folder that the note was never beside.
-func (l *manifest) textsOf(n Note) map[string]Text {
-	texts := cloneMap(n.Texts)
-	for name, text := range texts {
-		if _, kept := l.Texts[name]; !kept && l.Seq > 0 && !l.hasAnyRun(n.Followed) {
-			text.Beside = append(slices.Clip(text.Beside), UnknownText)
-			texts[name] = text
-		}
-	}
-	return texts
 }

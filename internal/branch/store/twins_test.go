@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
@@ -23,7 +24,7 @@ func wantTwins(t *testing.T, play func(t *testing.T, harmful bool) (*Store, []li
 	t.Helper()
 	type survivors struct {
 		Manifest string
-		Note     Note
+		Note     manifest.Note
 		Marks    []lineage.Tip
 	}
 	var got [2]survivors
@@ -32,7 +33,7 @@ func wantTwins(t *testing.T, play func(t *testing.T, harmful bool) (*Store, []li
 		s, marks := play(t, i == 1)
 		settle(s)
 		got[i] = survivors{Manifest: string(must(json.Marshal(s.published()))), Marks: marks}
-		keeper := noting{save: func(note Note) error { got[i].Note = note; return nil }}
+		keeper := noting{save: func(note manifest.Note) error { got[i].Note = note; return nil }}
 		wantError(t, keeper.saveNote(s.published()), nil)
 		wantBehind(t, s, false)
 	}
@@ -83,7 +84,7 @@ func TestAnUnknownProducersBacklogIsTheTwinOfNone(t *testing.T) {
 			shipAs(t, n.s, "late", 1, endedAt(at(1)), one("/lost", 1))
 		}
 		reseed(t, 2)
-		n.note = Note{}
+		n.note = manifest.Note{}
 		restore()
 		wantError(t, n.s.Vouch(nil, seen), nil)
 		wantError(t, n.s.AcceptLoss(), nil)
@@ -216,7 +217,7 @@ func TestAStepThatIsUndoneWhileAllIsOffIsTheTwinOfAPause(t *testing.T) {
 		for range 3 {
 			m.Add(hour)
 			// In both histories the coordinator's wall clock has gained two hours on its uptime.
-			now, sender := time.Unix(m.Load()+wrong, 0), CoordinatorClock{ID: 1, Steps: 2 * hour}
+			now, sender := time.Unix(m.Load()+wrong, 0), manifest.CoordinatorClock{ID: 1, Steps: 2 * hour}
 			m.s.HearRequest(now, sender, math.MaxUint64, &Correction{m.opts.Uptime().Elapsed, now})
 			mustSend(t, m.s, "", 0, one("/a", 1))
 			settle(m.s)
@@ -225,7 +226,7 @@ func TestAStepThatIsUndoneWhileAllIsOffIsTheTwinOfAPause(t *testing.T) {
 		wantError(t, m.s.Close(), nil)
 		m.wallError.Store(0)
 		m.reboot(off)
-		m.s.HearRequest(m.trueTime(), CoordinatorClock{ID: 1, Steps: 2 * hour}, math.MaxUint64, nil)
+		m.s.HearRequest(m.trueTime(), manifest.CoordinatorClock{ID: 1, Steps: 2 * hour}, math.MaxUint64, nil)
 		return m.s, []lineage.Tip{seen}
 	})
 }

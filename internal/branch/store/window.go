@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -35,7 +36,7 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff i
 		return 0, 0, writtenOff, err
 	}
 	// No count of such a window is a lower bound, since the store cannot tell which keys those lines had.
-	if slices.ContainsFunc(l.Misplaced, func(m misplaced) bool { return m.intrudes(sel, since, until) }) {
+	if slices.ContainsFunc(l.Misplaced, func(m manifest.Misplaced) bool { return m.Intrudes(sel, since, until) }) {
 		return 0, 0, writtenOff, ErrWindowMisplaced
 	}
 	return min(since, until), until, writtenOff, nil
@@ -53,37 +54,22 @@ func (p *Snapshot) keptSince() uint64 {
 	if !p.known {
 		now = time.Unix(l.Timeline.Agreed, 0)
 	}
-	return l.lastBefore(window.OldestKept(now, opts.Hour, opts.Retention), p.known)
-}
-
-// lastBefore returns the newest baseline, or else the present seq, that holds only
-// batches from before a time. It is never before the horizon.
-func (l *manifest) lastBefore(t int64, trustProvisional bool) uint64 {
-	before := func(m moment) bool { return m.unix < t && (trustProvisional || !m.provisional) }
-	if before(l.lastArrival()) && (l.Blank == 0 || l.unendedBaseline() == nil) {
-		return l.Seq
-	}
-	for _, b := range slices.Backward(l.Baselines) {
-		if before(b.After) {
-			return max(b.Seq, l.Horizon)
-		}
-	}
-	return l.Horizon
+	return l.LastBefore(window.OldestKept(now, opts.Hour, opts.Retention), p.known)
 }
 
 // seqAt returns how many batches are placed before a time.
 func (p *Snapshot) seqAt(t int64) (uint64, error) {
 	l, step := p.manifest, p.store.stepSeconds()
-	trusted := func(m moment) bool { return p.confirmed || !m.provisional }
+	trusted := func(m manifest.Moment) bool { return p.confirmed || !m.Provisional }
 	if t%step == 0 {
 		// With only blank batches nothing is placed, but the first baseline still says when they began.
-		first, found := l.baselineAt(0)
-		notBegun := l.Seq > 0 && l.Blank == l.Seq && found && t <= first.through().unix
-		if last := l.lastPlaced(); t > last.unix && trusted(last) && !notBegun {
+		first, found := l.BaselineAt(0)
+		notBegun := l.Seq > 0 && l.Blank == l.Seq && found && t <= first.StandsThrough().Unix
+		if last := l.LastPlaced(); t > last.Unix && trusted(last) && !notBegun {
 			return l.Seq, nil
 		}
 		for _, b := range l.Baselines {
-			if b.Seq >= l.Horizon && b.after().unix < t && t <= b.through().unix && trusted(b.After) && trusted(b.Through) {
+			if b.Seq >= l.Horizon && b.StandsAfter().Unix < t && t <= b.StandsThrough().Unix && trusted(b.After) && trusted(b.Through) {
 				return b.Seq, nil
 			}
 		}
@@ -95,16 +81,16 @@ func (p *Snapshot) seqAt(t int64) (uint64, error) {
 func (p *Snapshot) refuseEdge(t int64) error {
 	l, hour, step := p.manifest, p.store.hourSeconds(), p.store.stepSeconds()
 	edge := time.Unix(t, 0).UTC().Format(time.RFC3339)
-	horizon, _ := l.baselineAt(l.Horizon)
-	within := func(hours int64) bool { return t > max(p.takenAt.Unix()-hours*hour, horizon.After.unix) }
+	horizon, _ := l.BaselineAt(l.Horizon)
+	within := func(hours int64) bool { return t > max(p.takenAt.Unix()-hours*hour, horizon.After.Unix) }
 	recentStep := t%hour != 0 && t%step == 0 && within(window.StepHours)
-	switch before, found := l.baselineAt(l.lastBefore(t, true)); {
+	switch before, found := l.BaselineAt(l.LastBefore(t, true)); {
 	case p.confirmed && recentStep && found && before.Step != step:
 		return fmt.Errorf("%w: it has no baseline at %s, when it ran an older release or had another hour", ErrWindowNotKept, edge)
 	// A baseline would be kept for so recent a time, had the branch known where to make it.
-	case !p.confirmed || recentStep || t%hour == 0 && within(hourlyBaselines):
+	case !p.confirmed || recentStep || t%hour == 0 && within(manifest.HourlyBaselines):
 		return fmt.Errorf("%w: it cannot tell which batches came before %s", ErrTimeUnknown, edge)
 	}
 	return fmt.Errorf("%w: it has no baseline at %s; it keeps one each %v for %d hours of %v, one each hour for %d, and those at midnight UTC",
-		ErrWindowNotKept, edge, time.Duration(step)*time.Second, window.StepHours, p.store.opts.Hour, hourlyBaselines)
+		ErrWindowNotKept, edge, time.Duration(step)*time.Second, window.StepHours, p.store.opts.Hour, manifest.HourlyBaselines)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -34,7 +35,7 @@ func TestTheOldestMidnightServesAQuestionFromJustBeforeTheNext(t *testing.T) {
 		mustSend(t, s, "", 0, one("/a", 1))
 	}
 	settle(s)
-	if _, err := valueOf(reopen(t, s), "/a", at(now-(dailyBaselines+1)*24), 0); err != nil {
+	if _, err := valueOf(reopen(t, s), "/a", at(now-(manifest.DailyBaselines+1)*24), 0); err != nil {
 		t.Errorf("the oldest midnight has gone: %v", err)
 	}
 }
@@ -51,14 +52,14 @@ func TestBaselinesKept(t *testing.T) {
 	settle(s)
 	s = reopen(t, s)
 	for h := int64(0); h <= now; h++ {
-		hourly, daily := h >= now-hourlyBaselines-1, h%24 == 0 && h/24 >= now/24-dailyBaselines-1
+		hourly, daily := h >= now-manifest.HourlyBaselines-1, h%24 == 0 && h/24 >= now/24-manifest.DailyBaselines-1
 		got, err := valueOf(s, "/a", at(h), 0)
 		if err == nil && got != uint64(now-h+1) || err != nil && (hourly || daily) {
 			t.Errorf("since hour %d: %d, %v", h, got, err)
 		}
 	}
 	for _, b := range s.published().Baselines {
-		if base, _ := s.published().baselineAt(b.Base); base.Base != 0 {
+		if base, _ := s.published().BaselineAt(b.Base); base.Base != 0 {
 			t.Errorf("the baseline at %d is the sum of more than two files", b.Seq)
 		}
 	}
@@ -71,7 +72,7 @@ func TestBaselinesKept(t *testing.T) {
 			baselines++
 		}
 	}
-	if baselines > hourlyBaselines+2+dailyBaselines+1 {
+	if baselines > manifest.HourlyBaselines+2+manifest.DailyBaselines+1 {
 		t.Errorf("%d files of baselines", baselines)
 	}
 }
@@ -395,7 +396,7 @@ func TestABatchOnTheHourBelongsToThatHour(t *testing.T) {
 	mustSend(t, s, "", 0, one("/a", 2))
 	wantValue(t, s, "/a", at(1), at(2), 1)
 	// With the baseline for that hour gone, the next must not stand in for it.
-	wantError(t, s.alone(func(g *group) { g.addEvent(event{Retire: &retirement{Drop: []uint64{0}}}) }), nil)
+	wantError(t, s.alone(func(g *group) { g.addEvent(manifest.Event{Retire: &manifest.Retirement{Drop: []uint64{0}}}) }), nil)
 	wantRefusal(t, s, at(1), 0, ErrTimeUnknown)
 }
 
@@ -403,7 +404,7 @@ func TestTheOldestOfManyLossesIsNotForgotten(t *testing.T) {
 	c := newClock()
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
 	mustSend(t, s, "p", 1)
-	for n := uint64(2); n <= 2*maxLosses+10; n += 2 {
+	for n := uint64(2); n <= 2*manifest.MaxLosses+10; n += 2 {
 		c.Store(at(int64(min(n, 6))) + int64(n))
 		mustSend(t, s, "p", n)
 		wantError(t, s.Owe(map[string]uint64{"p": n + 1}), nil)
@@ -460,9 +461,9 @@ func TestARetentionKeepsTheLastBaselineOfEachDay(t *testing.T) {
 	for retention, want := range map[time.Duration]int{0: 0, 100 * time.Hour: 1} {
 		opts := testOptions(vfs.NewMem(), newClock())
 		opts.Retention = retention
-		l := manifest{Seq: 9, LastBatch: moment{unix: at(50)}, Timeline: timeline{Known: true}}
-		l.Baselines = []baseline{{Seq: 3, After: moment{unix: at(10)}}, {Seq: 5, After: moment{unix: at(20)}}}
-		g := &group{Store: newStore(opts), manifest: l.clone()}
+		l := manifest.Manifest{Seq: 9, LastBatch: manifest.Moment{Unix: at(50)}, Timeline: manifest.Timeline{Known: true}}
+		l.Baselines = []manifest.Baseline{{Seq: 3, After: manifest.Moment{Unix: at(10)}}, {Seq: 5, After: manifest.Moment{Unix: at(20)}}}
+		g := &group{Store: newStore(opts), manifest: l.Copy()}
 		wantError(t, g.opts.complete(), nil)
 		g.retire(0)
 		if kept := g.manifest.Baselines; len(kept) != want || want > 0 && kept[0].Seq != 5 {
@@ -476,14 +477,14 @@ func TestASpareMidnightIsKept(t *testing.T) {
 	t.Parallel()
 	c := newClock()
 	s := mustOpen(t, testOptions(newDisk(nil), c))
-	for day := range int64(dailyBaselines + 10) {
+	for day := range int64(manifest.DailyBaselines + 10) {
 		for h := int64(0); h < 24; h += 6 {
 			c.Store(at(24*day+h) + 10)
 			mustSend(t, s, "", 0, one("/a", 1))
 		}
 		settle(s)
-		if spare := day - dailyBaselines - 1; spare >= 0 {
-			if got, err := valueOf(s, "/a", at(24*spare), 0); err != nil || got != 4*(dailyBaselines+2) {
+		if spare := day - manifest.DailyBaselines - 1; spare >= 0 {
+			if got, err := valueOf(s, "/a", at(24*spare), 0); err != nil || got != 4*(manifest.DailyBaselines+2) {
 				t.Errorf("since day %d: %d, %v", spare, got, err)
 			}
 		}

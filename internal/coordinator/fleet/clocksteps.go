@@ -1,7 +1,7 @@
 package fleet
 
 // How far the coordinator's wall clock has been set. A branch that was off cannot see that in its
-// own clocks, so each request tells it: see store.CoordinatorClock.
+// own clocks, so each request tells it: see manifest.CoordinatorClock.
 //
 // Within a boot, the sum of the steps is the change in the wall clock less the uptime. A file
 // carries the sum over to the next boot. That goes on from it only once a branch has agreed with

@@ -134,7 +134,7 @@ var plantedBugs = []struct {
 		{"branch/store/losses.go", "			return item.Loss{}, ErrWindowLost\n", ""},
 	}},
 	{"begins each hour late", Windows, []Kind{kill}, []edit{
-		{"branch/store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
+		{"branch/store/clock.go", "max((r.uptimeMicros()+offset)/manifest.MicrosPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/manifest.MicrosPerSecond, 1)"},
 	}},
 	{"takes a step for the hour that it is in", Windows, []Kind{kill}, []edit{
 		{"branch/store/window.go", "\tif t%step == 0 {\n", "t -= t % p.store.hourSeconds()\nif t%step == 0 {\n"},

@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/core/outline"},
 	{"internal/transport/httpapi", "internal/transport/link", "internal/coordinator/roster", "internal/lab/etcdtest", "internal/core/report", "internal/branch/store"},
 	{"internal/coordinator/fleetstate", "internal/transport/httpapi/signin", "internal/branch/store/tail", "internal/transport/link/udp"},
-	{"internal/branch/store/backup"},
+	{"internal/branch/store/backup", "internal/branch/store/manifest"},
 	{"internal/branch/store/disk"},
 	{"internal/branch/store/rows"},
 	{"client", "internal/transport/link/protocol", "internal/transport/pki", "internal/core/proof", "internal/core/wire"},

@@ -1,4 +1,4 @@
-package store
+package manifest
 
 // The timeline. A batch's time is never read from the wall clock, which anyone
 // can set. It is the machine's uptime plus an offset, and the manifest records
@@ -26,33 +26,33 @@ import (
 // driftRatio bounds the error of uptime: one second in so many, which is twice what a cheap crystal makes.
 const driftRatio = 10_000
 
-const microsPerSecond = 1_000_000
+const MicrosPerSecond = 1_000_000
 
-// A moment is a time in Unix seconds.
-type moment struct {
-	unix        int64
-	provisional bool
+// A Moment is a time in Unix seconds.
+type Moment struct {
+	Unix        int64
+	Provisional bool
 }
 
 // MarshalJSON writes a number, or for a provisional moment a string with "~" before the number.
-func (m moment) MarshalJSON() ([]byte, error) {
-	text := strconv.FormatInt(m.unix, 10)
-	if m.provisional {
+func (m Moment) MarshalJSON() ([]byte, error) {
+	text := strconv.FormatInt(m.Unix, 10)
+	if m.Provisional {
 		text = `"~` + text + `"`
 	}
 	return []byte(text), nil
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
-func (m *moment) UnmarshalJSON(text []byte) (err error) {
+func (m *Moment) UnmarshalJSON(text []byte) (err error) {
 	digits, provisional := strings.CutPrefix(strings.Trim(string(text), `"`), "~")
-	m.unix, err = strconv.ParseInt(digits, 10, 64)
-	m.provisional = provisional
+	m.Unix, err = strconv.ParseInt(digits, 10, 64)
+	m.Provisional = provisional
 	return err
 }
 
-// A timeline turns the uptime of one boot into times.
-type timeline struct {
+// A Timeline turns the uptime of one boot into times.
+type Timeline struct {
 	// Boot is empty only before the first event of format 2.
 	Boot         string `json:"boot"`
 	OffsetMicros int64  `json:"offset_micros"`
@@ -82,8 +82,8 @@ type timeline struct {
 	SetBackTo int64 `json:"set_back_to,omitempty"`
 }
 
-// A clockChange gives the timeline a new offset.
-type clockChange struct {
+// A ClockChange gives the timeline a new offset.
+type ClockChange struct {
 	// Boot is set if the machine has started again.
 	Boot         string `json:"boot,omitempty"`
 	OffsetMicros int64  `json:"offset_micros"`
@@ -95,12 +95,12 @@ type clockChange struct {
 	Pausable bool `json:"pausable,omitempty"`
 }
 
-// stamp returns the moment of an entry that was logged at a time.
-func (l *manifest) stamp(at int64) moment { return moment{at, l.Timeline.Boot != ""} }
+// Stamp returns the moment of an entry that was logged at a time.
+func (l *Manifest) Stamp(at int64) Moment { return Moment{at, l.Timeline.Boot != ""} }
 
 // moments yields each time in an unpublished manifest, and whether it is a latest time or an earliest.
-func (l *manifest) moments() iter.Seq2[*moment, bool] {
-	return func(yield func(*moment, bool) bool) {
+func (l *Manifest) moments() iter.Seq2[*Moment, bool] {
+	return func(yield func(*Moment, bool) bool) {
 		more := yield(&l.LastBatch, true)
 		for i := range l.Baselines {
 			more = more && yield(&l.Baselines[i].After, true) && yield(&l.Baselines[i].Through, false)
@@ -120,37 +120,37 @@ func (l *manifest) moments() iter.Seq2[*moment, bool] {
 	}
 }
 
-func (l *manifest) hasProvisional() bool {
+func (l *Manifest) HasProvisional() bool {
 	for m := range l.moments() {
-		if m.provisional {
+		if m.Provisional {
 			return true
 		}
 	}
 	return false
 }
 
-// lastUnagreed returns the last time that a pause since the last agreement would have made too early, or 0 if there is none.
-func (l *manifest) lastUnagreed() (last int64) {
+// LastUnagreed returns the last time that a pause since the last agreement would have made too early, or 0 if there is none.
+func (l *Manifest) LastUnagreed() (last int64) {
 	for m, latest := range l.moments() {
-		if m.provisional && latest && m.unix >= l.Timeline.Agreed {
-			last = max(last, m.unix)
+		if m.Provisional && latest && m.Unix >= l.Timeline.Agreed {
+			last = max(last, m.Unix)
 		}
 	}
 	return last
 }
 
 // widen moves a bound outwards.
-func (m *moment) widen(latest bool, seconds int64) {
+func (m *Moment) widen(latest bool, seconds int64) {
 	if latest {
-		m.unix += seconds
+		m.Unix += seconds
 	} else {
-		m.unix -= seconds
+		m.Unix -= seconds
 	}
 }
 
 // allowForDrift widens a time that was read so long before or after an agreement that uptime may have strayed.
-func (m *moment) allowForDrift(latest bool, agreed, tolerance int64) {
-	if drift := abs(m.unix-agreed) / driftRatio; drift > tolerance {
+func (m *Moment) allowForDrift(latest bool, agreed, tolerance int64) {
+	if drift := abs(m.Unix-agreed) / driftRatio; drift > tolerance {
 		m.widen(latest, drift)
 	}
 }
@@ -159,28 +159,28 @@ func abs(n int64) int64 { return max(n, -n) }
 
 // endBoot makes the provisional times of an earlier boot final, as wide bounds, since no agreement can correct
 // them now.
-func (l *manifest) endBoot(now, tolerance int64) {
+func (l *Manifest) endBoot(now, tolerance int64) {
 	t := l.Timeline
 	for m, latest := range l.moments() {
 		switch {
-		case !m.provisional:
-		case (t.Outrun || t.Pausable) && latest && m.unix >= t.Agreed: // nobody can say now whether there was a pause
-			m.unix = now
+		case !m.Provisional:
+		case (t.Outrun || t.Pausable) && latest && m.Unix >= t.Agreed: // nobody can say now whether there was a pause
+			m.Unix = now
 		case t.Agreed < t.SetBackUntil && latest: // nor whether a step back was undone while the machine was off
-			m.unix = now
+			m.Unix = now
 		case t.Known:
-			m.provisional = false
+			m.Provisional = false
 			m.allowForDrift(latest, t.Agreed, tolerance)
 		case latest: // all that is known is that it was before this boot, and after the last agreement
-			m.unix = now
+			m.Unix = now
 		default:
-			*m = moment{unix: t.Agreed}
+			*m = Moment{Unix: t.Agreed}
 		}
 	}
 }
 
 // changeClock applies a change that was logged at the time now, by the new offset.
-func (l *manifest) changeClock(c *clockChange, now int64) {
+func (l *Manifest) changeClock(c *ClockChange, now int64) {
 	t, tolerance := &l.Timeline, window.ToleranceSeconds(c.Hour)
 	t.Pausable = t.Pausable || c.Pausable
 	if c.Boot != "" {
@@ -193,8 +193,8 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 		l.addLeap(l.leapOf(c), now, c.Hour)
 	}
 	var step int64
-	if change := c.OffsetMicros - t.OffsetMicros; abs(change) > microsPerSecond*tolerance {
-		step = change / microsPerSecond
+	if change := c.OffsetMicros - t.OffsetMicros; abs(change) > MicrosPerSecond*tolerance {
+		step = change / MicrosPerSecond
 	}
 	// A pause puts in doubt only the times since the last agreement. Any other step may be undoing an earlier one.
 	paused := step > 0 && t.Agreed >= t.SetBackUntil
@@ -203,26 +203,26 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 	undoes := t.Known && t.SetBackBy > 0 && step > t.SetBackBy/2
 	for m, latest := range l.moments() {
 		switch {
-		case undoes && latest && m.unix >= t.SetBackTo:
-			m.unix += step
-		case !m.provisional && (!unsettled || m.unix < t.Contradicted):
+		case undoes && latest && m.Unix >= t.SetBackTo:
+			m.Unix += step
+		case !m.Provisional && (!unsettled || m.Unix < t.Contradicted):
 		case !t.Known && t.Pausable && step != 0 && !latest: // any part of the step may be a pause that came after it
-			*m = moment{unix: t.Agreed}
+			*m = Moment{Unix: t.Agreed}
 		case !t.Known:
-			m.unix += step
+			m.Unix += step
 			if c.Agreed != 0 {
 				m.allowForDrift(latest, c.Agreed, tolerance)
 			}
-		case paused && m.unix < t.Agreed:
+		case paused && m.Unix < t.Agreed:
 		case step < 0 && !latest && t.Pausable && t.Agreed < t.Settles: // a pause may hide part of a step back
-			m.unix -= max(-step, t.Gained)
+			m.Unix -= max(-step, t.Gained)
 		case latest == (step > 0):
-			m.unix += step
+			m.Unix += step
 		}
 	}
 	if undoes {
 		t.SetBackBy, t.SetBackTo = 0, 0
-	} else if t.Known && step < -hoursPerDay*c.Hour {
+	} else if t.Known && step < -HoursPerDay*c.Hour {
 		t.SetBackBy, t.SetBackTo = -step, now
 	}
 	t.OffsetMicros = c.OffsetMicros
@@ -232,22 +232,22 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 
 	setForward, setBack := t.Known && step > 0, t.Known && step < 0
 	for m, latest := range l.moments() {
-		if m.unix <= now+tolerance {
+		if m.Unix <= now+tolerance {
 			continue
 		}
 		// A time in the future was wrong by an unknown amount.
-		setBack = setBack || !m.provisional
+		setBack = setBack || !m.Provisional
 		if latest {
-			*m = moment{now, true}
+			*m = Moment{now, true}
 		} else {
-			*m = moment{}
+			*m = Moment{}
 		}
 	}
 	if t.Agreed >= t.Settles {
 		t.Gained = 0
 	}
 	if setForward || setBack {
-		t.Settles, t.Contradicted = now+hoursPerDay*c.Hour, now
+		t.Settles, t.Contradicted = now+HoursPerDay*c.Hour, now
 	}
 	if setForward {
 		t.Contradicted, t.Gained = t.Contradicted-step, t.Gained+step
@@ -258,9 +258,28 @@ func (l *manifest) changeClock(c *clockChange, now int64) {
 	t.Known, t.Agreed, t.Outrun = true, c.Agreed, false
 	finalBefore := c.Agreed
 	if c.Agreed < t.Settles {
-		finalBefore -= hoursPerDay * c.Hour
+		finalBefore -= HoursPerDay * c.Hour
 	}
 	for m := range l.moments() {
-		m.provisional = m.provisional && m.unix >= finalBefore
+		m.Provisional = m.Provisional && m.Unix >= finalBefore
 	}
+}
+
+// An Agreement is an offset on which two clocks agreed, at some uptime.
+type Agreement struct {
+	Boot                       string
+	UptimeMicros, OffsetMicros int64
+}
+
+func (a Agreement) Unix() int64 { return (a.UptimeMicros + a.OffsetMicros) / MicrosPerSecond }
+
+// IsDatedBy reports whether an agreement shows that no pause came before the last batches. That is
+// logged at once, since a boot would otherwise put in doubt all the time for which the machine was off.
+// A request may have been in flight when the pause began, so a whole second must lie between them.
+func (l *Manifest) IsDatedBy(a Agreement) bool {
+	if !l.Timeline.Pausable {
+		return false
+	}
+	last := l.LastUnagreed()
+	return last > 0 && a.Unix() > last+1
 }

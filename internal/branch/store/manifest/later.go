@@ -1,4 +1,4 @@
-package store
+package manifest
 
 // The digests of the counters after the leading ones. A shipper replays with the counters that the branch has by then,
 // which may be more or fewer than the lost disk had. So each of these counters has a digest of its own, and is compared
@@ -41,28 +41,28 @@ func laterTerm(number, digest uint64) uint32 {
 	if digest == 0 {
 		return 0
 	}
-	return uint32(mix(number, digest))
+	return uint32(Mix(number, digest))
 }
 
 // nextLater returns the records after the producer's next batch.
-func (p progress) nextLater(h batchHeader, named item.CounterSet, most int) (next []laterSums) {
-	for i, digest := range h.digests.later[:h.laterCounters] {
+func (p Progress) nextLater(h BatchHeader, named item.CounterSet, most int) (next []laterSums) {
+	for i, digest := range h.Digests.later[:h.LaterCounters] {
 		sums := laterSums{Lacked: p.Batch, After: p.Batch}
 		if i < len(p.Later) {
 			sums = p.Later[i]
 		}
-		if len(sums.Sums) > 0 || digest != 0 || named.Has(leadingCounters+i) {
-			sums.Sums = sums.Sums.add(sums.Sums.last()+laterTerm(h.number, digest), most)
+		if len(sums.Sums) > 0 || digest != 0 || named.Has(LeadingCounters+i) {
+			sums.Sums = sums.Sums.add(sums.Sums.Last()+laterTerm(h.Number, digest), most)
 		} else {
-			sums.After = h.number
+			sums.After = h.Number
 		}
 		next = append(next, sums)
 	}
 	return next
 }
 
-// laterAt returns a counter's sum after a batch that the producer has reached, unless that is no longer kept.
-func (p progress) laterAt(i int, number uint64) (_ uint32, kept bool) {
+// LaterAt returns a counter's sum after a batch that the producer has reached, unless that is no longer kept.
+func (p Progress) LaterAt(i int, number uint64) (_ uint32, kept bool) {
 	sums := p.Later[i]
 	if number <= sums.After {
 		return 0, true
@@ -72,19 +72,19 @@ func (p progress) laterAt(i int, number uint64) (_ uint32, kept bool) {
 			return start.Sum, true
 		}
 	}
-	return sums.Sums.back(p.Batch - number)
+	return sums.Sums.Back(p.Batch - number)
 }
 
 // laterBetween returns a counter's digest of the batches from after+1 to last, if the store can tell.
-func (p progress) laterBetween(i int, after, last uint64) (_ uint32, known bool) {
-	before, keptBefore := p.laterAt(i, after)
-	sum, kept := p.laterAt(i, last)
+func (p Progress) laterBetween(i int, after, last uint64) (_ uint32, known bool) {
+	before, keptBefore := p.LaterAt(i, after)
+	sum, kept := p.LaterAt(i, last)
 	return sum - before, keptBefore && kept
 }
 
 // matchLater compares a batch in these counters with the producer's batch of the same number.
 // A counter that the folder did not have then was 0.
-func (p progress) matchLater(number uint64, d digests) repair.Match {
+func (p Progress) matchLater(number uint64, d Digests) repair.Match {
 	for i, digest := range d.later {
 		term, known := uint32(0), true
 		if i < len(p.Later) {
@@ -101,7 +101,7 @@ func (p progress) matchLater(number uint64, d digests) repair.Match {
 
 // laterClaim returns a claim's Later. For each counter that is the uvarint 0 if it was never named, or else After+1 and the sum.
 // Extras may follow, where coordinators pass it on unread and older stores do not look.
-func (p progress) laterClaim() string {
+func (p Progress) laterClaim() string {
 	var raw []byte
 	used := 0
 	for _, sums := range p.Later {
@@ -109,7 +109,7 @@ func (p progress) laterClaim() string {
 			raw = append(raw, 0)
 			continue
 		}
-		raw = binary.LittleEndian.AppendUint32(binary.AppendUvarint(raw, sums.After+1), sums.Sums.last())
+		raw = binary.LittleEndian.AppendUint32(binary.AppendUvarint(raw, sums.After+1), sums.Sums.Last())
 		used = len(raw)
 	}
 	if len(p.Origins)+len(p.IDs) > 0 || p.Hindsight.Batch > 0 || p.LastLine > 0 {
@@ -127,7 +127,7 @@ type claimedSum struct {
 }
 
 // claimedSums yields those of the counters that both the claim and the store have.
-func (p progress) claimedSums(c lineage.Claim) iter.Seq2[int, claimedSum] {
+func (p Progress) claimedSums(c lineage.Claim) iter.Seq2[int, claimedSum] {
 	return func(yield func(int, claimedSum) bool) {
 		raw, _ := base64.RawStdEncoding.DecodeString(c.Later) // what is malformed claims nothing
 		d := coding.Decoder{Rest: raw}
@@ -145,17 +145,17 @@ func (p progress) claimedSums(c lineage.Claim) iter.Seq2[int, claimedSum] {
 }
 
 // keepStarts has the store keep the sums from which a producer's due claims will be compared.
-func (l *manifest) keepStarts(producer string) {
+func (l *Manifest) keepStarts(producer string) {
 	p := l.Producers[producer]
 	for _, c := range l.Due[producer] {
-		if sum, kept := p.sumAt(c.After); kept && c.After > p.after() {
+		if sum, kept := p.SumAt(c.After); kept && c.After > p.Undigested() {
 			p.Start.Batch, p.Start.Sum = c.After, sum
 			l.Producers[producer] = p
 		}
 		for i, claimed := range p.claimedSums(c) {
 			starts := p.Later[i].Starts
 			isNew := !slices.ContainsFunc(starts, func(s laterStart) bool { return s.Batch == claimed.after })
-			if sum, kept := p.laterAt(i, claimed.after); kept && isNew && claimed.after > p.Later[i].After {
+			if sum, kept := p.LaterAt(i, claimed.after); kept && isNew && claimed.after > p.Later[i].After {
 				p.Later = slices.Clone(p.Later)
 				p.Later[i].Starts = append(slices.Clip(starts[max(len(starts)+1-lineage.MaxTips, 0):]), laterStart{claimed.after, sum})
 				l.Producers[producer] = p
@@ -167,12 +167,12 @@ func (l *manifest) keepStarts(producer string) {
 // laterFails reports whether the producer's batches may differ from a claim's in one of these counters. The batches
 // from before the folder had a counter added nothing to it. If those are all of the claim's, none has another value.
 // If the folder has always had it, those batches have values but no digest, and a claim that covers some is not compared.
-func (l *manifest) laterFails(p progress, c lineage.Claim) bool {
+func (l *Manifest) laterFails(p Progress, c lineage.Claim) bool {
 	if c.Later == lineage.LaterDropped {
 		return len(p.Later) > 0
 	}
 	for i, claimed := range p.claimedSums(c) {
-		lacked, counted := p.Later[i].Lacked, l.Counted[leadingCounters+i]
+		lacked, counted := p.Later[i].Lacked, l.Counted[LeadingCounters+i]
 		if alwaysHad := counted.LeftOut[0] != 1 || counted.Named[0] == 1; c.Batch <= lacked || alwaysHad && claimed.after < lacked {
 			continue
 		}

@@ -1,4 +1,4 @@
-package store
+package manifest
 
 // Up to format 9 a digest was dropped once it had left the trail. The manifest said instead which
 // of those batches no coordinator had seen, since a tip from among them must be another lineage's.
@@ -20,12 +20,12 @@ type manifest9 struct {
 }
 
 // contradicts9 reports whether that shows a tip to be of another lineage.
-func (l *manifest) contradicts9(t lineage.Tip) bool {
+func (l *Manifest) contradicts9(t lineage.Tip) bool {
 	if t.Seq < l.Unseen9[0] || t.Seq > l.Unseen9[1] {
 		return false
 	} else if i := t.Seq - l.Unseen9[0]; i < uint64(len(l.Parting9)) {
 		return l.Parting9[i] != t.Digest
 	}
-	_, end, _ := l.findRun(t.Run)
+	_, end, _ := l.FindRun(t.Run)
 	return t.Seq+unseenMargin9 <= end
 }

@@ -1,4 +1,4 @@
-package store
+package manifest
 
 // A log of format 5 or earlier is read as the events of format 6 that leave a branch as far behind.
 
@@ -25,22 +25,22 @@ type event5 struct {
 	Restored5 bool      `json:"restored,omitempty"`
 }
 
-// upgrade5 converts a manifest that has just been read.
-func (l *manifest) upgrade5() {
+// Upgrade5 converts a manifest that has just been read.
+func (l *Manifest) Upgrade5() {
 	for _, r := range l.Refused5 {
 		l.oweRefused5(r)
 	}
 	l.Refused5 = nil
 }
 
-func (l *manifest) oweRefused5(r refused5) {
+func (l *Manifest) oweRefused5(r refused5) {
 	if owed := l.Owed[r.Producer]; r.Repeat && owed > 0 && r.Number == owed+1 {
 		l.Owed[r.Producer] = r.Number
 	}
 }
 
 // addEvent5 converts an event that is about to take effect.
-func (l *manifest) addEvent5(e *event) {
+func (l *Manifest) addEvent5(e *Event) {
 	switch {
 	case e.Refused5 != nil:
 		l.oweRefused5(*e.Refused5)
@@ -61,8 +61,8 @@ func (l *manifest) addEvent5(e *event) {
 }
 
 // addBatch5 ends the wait for a producer. Before format 5 any batch did that, with no event.
-func (l *manifest) addBatch5(h batchHeader) {
-	if !h.digested {
-		delete(l.Unheard, h.producer)
+func (l *Manifest) addBatch5(h BatchHeader) {
+	if !h.Digested {
+		delete(l.Unheard, h.Producer)
 	}
 }

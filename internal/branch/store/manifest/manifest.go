@@ -1,4 +1,6 @@
-package store
+// Package manifest has all that a store knows besides its rows, and how each batch and event of the
+// log changes that. It takes no lock and writes no file. Its JSON is stored: see docs/format.md.
+package manifest
 
 import (
 	"maps"
@@ -10,18 +12,18 @@ import (
 	"github.com/fernway/treetop/internal/core/window"
 )
 
-// A manifest is all that a store knows besides its rows. A published manifest never
+// A Manifest is all that a store knows besides its rows. A published manifest never
 // changes, so a snapshot just points to one.
-type manifest struct {
+type Manifest struct {
 	Seq uint64 `json:"seq"`
 	// LastBatch is the latest that batch Seq can have arrived.
-	LastBatch moment              `json:"clock"`
-	Timeline  timeline            `json:"timeline,omitzero"`
-	Producers map[string]progress `json:"producers"`
+	LastBatch Moment              `json:"clock"`
+	Timeline  Timeline            `json:"timeline,omitzero"`
+	Producers map[string]Progress `json:"producers"`
 
 	repair.State
 	// Excused has the skips that have passed for their producers' mistakes, until the time shows whether they were (reverts.go).
-	Excused map[string]excusedSkip `json:"excused,omitempty"`
+	Excused map[string]ExcusedSkip `json:"excused,omitempty"`
 	// Losses are in order of their ends. The last is ongoing iff behind().
 	Losses    []loss `json:"lost,omitempty"`
 	LossCount uint64 `json:"loss_count,omitempty"`
@@ -30,21 +32,21 @@ type manifest struct {
 	// EarlierLosses has the times of those that other disks wrote off (flaws.go). It is replaced and never changed.
 	EarlierLosses []window.Period `json:"earlier_losses,omitempty"`
 	// Unlisted is as in Flaws. It is replaced and never changed.
-	Unlisted map[string]hindsight `json:"unlisted,omitempty"`
+	Unlisted map[string]Hindsight `json:"unlisted,omitempty"`
 
 	// Baselines are in order of Seq.
-	Baselines []baseline `json:"baselines,omitempty"`
+	Baselines []Baseline `json:"baselines,omitempty"`
 	// Damaged has the baselines that were dropped for damage. It is replaced and never changed.
-	Damaged []lostEdge `json:"lost_edges,omitempty"`
+	Damaged []LostEdge `json:"lost_edges,omitempty"`
 	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
 	// that have not changed since then may have been forgotten.
 	Horizon uint64 `json:"horizon,omitempty"`
 	// Policy is the one by which the folder forgets (ageing.go).
-	Policy policy `json:"policy,omitzero"`
+	Policy Policy `json:"policy,omitzero"`
 	// Disputed means that a coordinator has since been seen to keep more.
 	Disputed bool `json:"disputed,omitempty"`
 	// FirstPolicy is the one that the folder was made with, unless that was before format 6.
-	FirstPolicy policy `json:"first_policy,omitzero"`
+	FirstPolicy Policy `json:"first_policy,omitzero"`
 	// Texts is replaced and never changed (texts.go).
 	Texts map[string]Text `json:"texts,omitempty"`
 
@@ -53,14 +55,14 @@ type manifest struct {
 	clockRecords
 	counting
 	placing
-	logRecords
+	LogRecords
 	manifest1
 	manifest5
 	manifest9
 }
 
-// progress is a producer's last batch.
-type progress struct {
+// Progress is a producer's last batch.
+type Progress struct {
 	Batch uint64 `json:"batch"`
 	Seq   uint64 `json:"seq"`
 	// Sums has the digest of the batches from After+1 to each of the newest.
@@ -80,7 +82,7 @@ type progress struct {
 	// Plain means that it sends counts that are of no log. No shipper has done so since format 8.
 	Plain bool `json:"plain,omitempty"`
 	// Hindsight is that of its batches with gaps or misplaced lines (flaws.go).
-	Hindsight hindsight `json:"hindsight,omitzero"`
+	Hindsight Hindsight `json:"hindsight,omitzero"`
 	// Origins has that of each of the newest batches, from the first that had one (origins.go).
 	Origins series[uint32] `json:"origins,omitempty"`
 	// Arrivals has the Unix times of the newest of those batches.
@@ -91,33 +93,33 @@ type progress struct {
 	Bookmark string `json:"bookmark,omitempty"`
 }
 
-// An event is any entry of the log but a batch. It has At and at most one other field,
+// An Event is any entry of the log but a batch. It has At and at most one other field,
 // besides Run and those of a repair.
-type event struct {
+type Event struct {
 	At       int64        `json:"at"`
-	Adopt    *adoption    `json:"adopt,omitempty"`
+	Adopt    *Adoption    `json:"adopt,omitempty"`
 	Replay   bool         `json:"replay,omitempty"`
-	Excused  *excusedSkip `json:"excused,omitempty"`
+	Excused  *ExcusedSkip `json:"excused,omitempty"`
 	Judged   []string     `json:"judged,omitempty"`
 	Run      uint64       `json:"run,omitempty"`
-	Clock    *clockChange `json:"clock,omitempty"`
-	Baseline *baseline    `json:"baseline,omitempty"`
-	Retire   *retirement  `json:"retire,omitempty"`
+	Clock    *ClockChange `json:"clock,omitempty"`
+	Baseline *Baseline    `json:"baseline,omitempty"`
+	Retire   *Retirement  `json:"retire,omitempty"`
 	Forget   []uint32     `json:"forget,omitempty"`
-	Believe  []leap       `json:"believe,omitempty"`
+	Believe  []Leap       `json:"believe,omitempty"`
 	Outrun   bool         `json:"outrun,omitempty"`
-	Policy   *policy      `json:"policy,omitempty"`
+	Policy   *Policy      `json:"policy,omitempty"`
 	Disputed *bool        `json:"disputed,omitempty"`
-	Naming   *naming      `json:"naming,omitempty"`
-	Bookmark *bookmark    `json:"bookmark,omitempty"`
+	Naming   *Naming      `json:"naming,omitempty"`
+	Bookmark *Bookmark    `json:"bookmark,omitempty"`
 
 	// Damaged has those of Retire's baselines that are dropped for damage.
-	Damaged []lostEdge `json:"lost_edges,omitempty"`
+	Damaged []LostEdge `json:"lost_edges,omitempty"`
 
 	Texts map[string]Text `json:"texts,omitempty"`
 	Flaws *Flaws          `json:"flaws,omitempty"`
 
-	Coordinator *clockReport `json:"coordinator,omitempty"`
+	Coordinator *ClockReport `json:"coordinator,omitempty"`
 
 	AcceptGaps bool `json:"accept_gaps,omitempty"`
 
@@ -139,47 +141,47 @@ type event struct {
 	event5
 }
 
-func (l *manifest) clone() *manifest {
+func (l *Manifest) Copy() *Manifest {
 	c := *l
-	c.Producers, c.Excused, c.State = cloneMap(l.Producers), cloneMap(l.Excused), l.Clone()
+	c.Producers, c.Excused, c.State = CloneMap(l.Producers), CloneMap(l.Excused), l.Clone()
 	c.Losses, c.Baselines = slices.Clone(l.Losses), slices.Clone(l.Baselines)
 	return &c
 }
 
-func cloneMap[V any](m map[string]V) map[string]V {
+func CloneMap[V any](m map[string]V) map[string]V {
 	if m == nil {
 		return map[string]V{}
 	}
 	return maps.Clone(m)
 }
 
-func (l *manifest) addBatch(h batchHeader) {
+func (l *Manifest) AddBatch(h BatchHeader) {
 	hindsight := l.hindsightAfter(h)
 	l.placeBatch(h)
-	l.Seq, l.LastBatch = h.seq, l.stamp(h.at)
-	l.countLastBatch()
+	l.Seq, l.LastBatch = h.Seq, l.Stamp(h.At)
+	l.CountLastBatch()
 	l.noteMoved(h)
 	l.noteRepeat(h)
 	next := l.addDigest(h)
 	next.Hindsight = hindsight
-	l.Producers[h.producer] = next
-	if h.number == 1 && anonymous.Is(h.producer) {
+	l.Producers[h.Producer] = next
+	if h.Number == 1 && anonymous.Is(h.Producer) {
 		anonymous.DropExpired(l.Producers)
 	}
 	l.addBatch5(h)
-	l.keepStarts(h.producer)
-	l.inheritOrigins(h.producer)
-	l.Pay(l, h.producer)
-	l.regainLines(h.producer)
-	l.settle(h.at)
+	l.keepStarts(h.Producer)
+	l.inheritOrigins(h.Producer)
+	l.Pay(l, h.Producer)
+	l.regainLines(h.Producer)
+	l.settle(h.At)
 }
 
-func (l *manifest) addEvent(e *event) {
+func (l *Manifest) AddEvent(e *Event) {
 	l.addEvent5(e)
 	l.addRepair(e)
 	switch {
 	case e.Replay && len(l.Losses) > 0:
-		l.lastLoss().Ongoing, l.lastLoss().Late = true, false // so that it ends now
+		l.LastLoss().Ongoing, l.LastLoss().Late = true, false // so that it ends now
 	case e.Excused != nil:
 		l.Excused[e.Excused.Producer] = *e.Excused
 	case e.Judged != nil:
@@ -187,13 +189,13 @@ func (l *manifest) addEvent(e *event) {
 			delete(l.Excused, producer)
 		}
 	case e.Naming != nil:
-		l.setNaming(e.Naming)
+		l.SetNaming(e.Naming)
 	case e.Bookmark != nil:
 		l.setBookmark(e.Bookmark)
 	case e.Coordinator != nil:
 		l.addClockReport(e.Coordinator)
 	case e.Believe != nil:
-		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l leap) bool { return slices.Contains(e.Believe, l) })
+		l.Leaps = slices.DeleteFunc(slices.Clone(l.Leaps), func(l Leap) bool { return slices.Contains(e.Believe, l) })
 	case e.Outrun:
 		l.Timeline.Outrun = true
 	case e.Policy != nil:
@@ -207,7 +209,7 @@ func (l *manifest) addEvent(e *event) {
 	case e.Texts != nil:
 		l.Texts = e.Texts
 	case e.Flaws != nil:
-		l.addFlaws(e.Flaws)
+		l.AddFlaws(e.Flaws)
 	case e.AcceptGaps:
 		l.acceptGaps()
 	}
@@ -215,14 +217,28 @@ func (l *manifest) addEvent(e *event) {
 		l.startRun(e.Run)
 	}
 	if e.Damaged != nil {
-		l.Damaged = slices.Concat(l.lostEdges(), e.Damaged)
+		l.Damaged = slices.Concat(l.LostEdges(), e.Damaged)
 	}
 	if e.Baseline != nil {
 		l.Baselines = append(l.Baselines, *e.Baseline)
 	}
 	if r := e.Retire; r != nil {
-		l.Baselines = slices.DeleteFunc(l.Baselines, func(b baseline) bool { return slices.Contains(r.Drop, b.Seq) })
+		l.Baselines = slices.DeleteFunc(l.Baselines, func(b Baseline) bool { return slices.Contains(r.Drop, b.Seq) })
 		l.Horizon = r.Horizon
 	}
 	l.settle(e.At)
+}
+
+// A Bookmark is a producer's own word for how far in its source a batch reaches. The store keeps that of each producer's
+// last batch, so a backup says where it ends. It is logged after its batch: a crash between the two leaves none, never a stale one.
+type Bookmark struct {
+	Producer string `json:"producer"`
+	Text     string `json:"text"`
+}
+
+func (l *Manifest) setBookmark(b *Bookmark) {
+	if last, known := l.Producers[b.Producer]; known {
+		last.Bookmark = b.Text
+		l.Producers[b.Producer] = last
+	}
 }

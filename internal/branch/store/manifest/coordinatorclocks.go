@@ -1,4 +1,4 @@
-package store
+package manifest
 
 // Steps of the fleet's time that the branch did not see, because its machine was off. Its own
 // clocks cannot tell those from a longer or a shorter night. But a coordinator that was up has seen
@@ -34,33 +34,33 @@ type clockRecords struct {
 	UnsettledSince int64 `json:"unsettled_since,omitempty"`
 }
 
-// A clockReport is the event of a coordinator's clock that is news.
-type clockReport struct {
+// A ClockReport is the event of a coordinator's clock that is news.
+type ClockReport struct {
 	CoordinatorClock
-	// These are those of the agreement with which it was heard, as in a clockChange.
+	// These are those of the agreement with which it was heard, as in a ClockChange.
 	OffsetMicros int64 `json:"offset_micros"`
 	Agreed       int64 `json:"agreed"`
 	Hour         int64 `json:"hour"`
 }
 
-func (c CoordinatorClock) sameID(other CoordinatorClock) bool { return c.ID == other.ID }
+func (c CoordinatorClock) SameID(other CoordinatorClock) bool { return c.ID == other.ID }
 
-// withClock returns a copy of a list in which a clock is the newest.
-func withClock(list []CoordinatorClock, c CoordinatorClock) []CoordinatorClock {
-	list = append(slices.DeleteFunc(slices.Clone(list), c.sameID), c)
+// WithClock returns a copy of a list in which a clock is the newest.
+func WithClock(list []CoordinatorClock, c CoordinatorClock) []CoordinatorClock {
+	list = append(slices.DeleteFunc(slices.Clone(list), c.SameID), c)
 	return list[max(len(list)-maxCoordinatorClocks, 0):]
 }
 
-// hasClock reports whether this boot has heard a clock, and it has hardly moved since.
-func (r *clockRecords) hasClock(c CoordinatorClock, tolerance int64) bool {
-	i := slices.IndexFunc(r.CoordinatorClocks, c.sameID)
+// HasClock reports whether this boot has heard a clock, and it has hardly moved since.
+func (r *clockRecords) HasClock(c CoordinatorClock, tolerance int64) bool {
+	i := slices.IndexFunc(r.CoordinatorClocks, c.SameID)
 	return i >= 0 && c.Open == r.CoordinatorClocks[i].Open && abs(c.Steps-r.CoordinatorClocks[i].Steps) <= (tolerance+1)/2
 }
 
 // setClocksAside comes before the end of a boot makes the provisional times final.
-func (l *manifest) setClocksAside() {
+func (l *Manifest) setClocksAside() {
 	for _, c := range l.CoordinatorClocks {
-		l.EarlierClocks = withClock(l.EarlierClocks, c)
+		l.EarlierClocks = WithClock(l.EarlierClocks, c)
 	}
 	l.CoordinatorClocks = nil
 	t := l.Timeline
@@ -70,23 +70,23 @@ func (l *manifest) setClocksAside() {
 	}
 	l.UnsettledSince = earlierOf(l.UnsettledSince, t.Contradicted)
 	for m := range l.moments() {
-		if m.provisional && t.Known {
-			l.UnsettledSince = earlierOf(l.UnsettledSince, m.unix)
+		if m.Provisional && t.Known {
+			l.UnsettledSince = earlierOf(l.UnsettledSince, m.Unix)
 		}
 	}
 }
 
 // addClockReport comes before the event of its agreement.
-func (l *manifest) addClockReport(c *clockReport) {
-	l.CoordinatorClocks = withClock(l.CoordinatorClocks, c.CoordinatorClock)
-	i := slices.IndexFunc(l.EarlierClocks, c.sameID)
+func (l *Manifest) addClockReport(c *ClockReport) {
+	l.CoordinatorClocks = WithClock(l.CoordinatorClocks, c.CoordinatorClock)
+	i := slices.IndexFunc(l.EarlierClocks, c.SameID)
 	if i < 0 {
 		return // the branch has seen any step for itself, or nobody has
 	}
 	step := c.Steps - l.EarlierClocks[i].Steps
-	l.EarlierClocks = slices.DeleteFunc(slices.Clone(l.EarlierClocks), c.sameID)
+	l.EarlierClocks = slices.DeleteFunc(slices.Clone(l.EarlierClocks), c.SameID)
 	if c.Open { // a later step may then be from before this boot too
-		l.EarlierClocks = withClock(l.EarlierClocks, c.CoordinatorClock)
+		l.EarlierClocks = WithClock(l.EarlierClocks, c.CoordinatorClock)
 	}
 	if abs(step) <= window.ToleranceSeconds(c.Hour) {
 		return
@@ -96,7 +96,7 @@ func (l *manifest) addClockReport(c *clockReport) {
 	if t.Agreed >= t.Settles {
 		t.Gained = 0
 	}
-	t.Settles, t.Contradicted = c.Agreed+hoursPerDay*c.Hour, c.OffsetMicros/microsPerSecond
+	t.Settles, t.Contradicted = c.Agreed+HoursPerDay*c.Hour, c.OffsetMicros/MicrosPerSecond
 	if step > 0 { // or the coordinator's machine was paused
 		t.Gained += step
 		return
@@ -105,8 +105,8 @@ func (l *manifest) addClockReport(c *clockReport) {
 	// Other coordinators would only tell of the same step again.
 	t.SetBackUntil, l.EarlierClocks = t.Settles, nil
 	for i := range l.Baselines {
-		if b := &l.Baselines[i]; l.UnsettledSince > 0 && b.Seq < t.BootSeq && b.Through.unix >= l.UnsettledSince {
-			b.Through.unix = max(b.Through.unix+step, 0)
+		if b := &l.Baselines[i]; l.UnsettledSince > 0 && b.Seq < t.BootSeq && b.Through.Unix >= l.UnsettledSince {
+			b.Through.Unix = max(b.Through.Unix+step, 0)
 		}
 	}
 }
