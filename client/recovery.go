@@ -39,12 +39,6 @@ func (c *Client) PreviewAcceptRoster(ctx context.Context) (*AcceptedRoster, erro
 	return c.acceptRoster(ctx, http.MethodGet, nil)
 }
 
-// AcceptDeadCoordinators ends an upgrade that is waiting for coordinators from before 0.1.0 which do not reach etcd.
-// One that is only cut off may then answer without later changes. It needs the right to administer.
-func (c *Client) AcceptDeadCoordinators(ctx context.Context, reason string) (*AcceptedRoster, error) {
-	return decode[AcceptedRoster](c.postJSON(ctx, "/v1/roster/accept", map[string]any{"reason": reason, "dead_coordinators": true}))
-}
-
 // BackupFleet returns a coordinator's fleet.db: the roster, revocations, invitations and marks. It needs the right to administer.
 func (c *Client) BackupFleet(ctx context.Context) ([]byte, error) {
 	data, _, err := c.offer(ctx, http.MethodGet, "/v1/fleet/backup", nil, nil)

@@ -17,7 +17,7 @@ import (
 func newAcceptRosterCommand() *cobra.Command {
 	server := serverFlags{patience: time.Minute}
 	var reason string
-	var dead, dryRun bool
+	var dryRun bool
 	cmd := &cobra.Command{
 		Use:   "accept-roster",
 		Short: "Go on after the fleet's store was lost or has gone back",
@@ -41,23 +41,12 @@ It is also the last step in leaving etcd, or in moving to another etcd.`,
 				return err
 			}
 			defer c.Close()
-			if !dead {
-				return acceptRoster(cmd, c, reason, dryRun)
-			}
-			if _, err := c.AcceptDeadCoordinators(cmd.Context(), reason); err != nil {
-				return err
-			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), "The upgrade no longer waits for the coordinators that gave no sign of life.")
-			return err
+			return acceptRoster(cmd, c, reason, dryRun)
 		},
 	}
 	cmd.Flags().StringVar(&reason, "reason", "", "`TEXT` for the log: why the newer state cannot be put back")
 	// This shows what would be lost, so that a person can look for a newer copy first. It is off because a terminal is asked anyway. Give it in a script (journal 301).
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only say what would be kept and written off")
-	// This lets an upgrade end without a coordinator from before 0.1.0 that was killed. It is off because one that is only cut off
-	// looks the same, and would go on answering without later changes. Give it when you know that it is gone for good (journal 303).
-	cmd.Flags().BoolVar(&dead, "dead-coordinators", false, "in an upgrade, write off the coordinators from before 0.1.0 that do not reach etcd")
-	cmd.MarkFlagsMutuallyExclusive("dry-run", "dead-coordinators")
 	server.register(cmd, defaultCoordinator)
 	return cmd
 }

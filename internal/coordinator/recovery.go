@@ -5,15 +5,13 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
-		Reason           string `json:"reason"`
-		DeadCoordinators bool   `json:"dead_coordinators"`
+		Reason string `json:"reason"`
 	}
 	if err := readJSON(r, &request); err != nil {
 		return err
@@ -22,9 +20,6 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	dryRun := r.Method != http.MethodPost
-	if request.DeadCoordinators && !dryRun {
-		return n.acceptDeaths(w, r, request.Reason)
-	}
 	// Otherwise a slower branch could show a later change, and the command would be needed again.
 	for n.fleet.AwaitsWitnesses() && r.Context().Err() == nil {
 		time.Sleep(checkEvery)
@@ -48,24 +43,11 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, report)
 }
 
-// acceptDeaths ends an upgrade that is waiting for coordinators which give no sign of life.
-func (n *Node) acceptDeaths(w http.ResponseWriter, r *http.Request, reason string) error {
-	ended, err := n.ledger.EndSeats(r.Context())
-	if err != nil {
-		return n.unsaved(err)
-	}
-	n.log.Warn("an administrator has declared the silent coordinators dead", "by", n.http.Caller(r), "reason", reason, "seats", ended)
-	now := n.ledger.Roster()
-	return httpapi.WriteJSON(w, client.AcceptedRoster{Version: now.Version, Branches: len(now.Entries), Revocations: len(n.ledger.Revocations())})
-}
-
 // unsaved explains why the ledger has not confirmed a change. A write that timed out may still have happened.
 func (n *Node) unsaved(err error) error {
 	switch {
 	case errors.Is(err, roster.ErrOutdated):
 		return outdated(err)
-	case errors.Is(err, roster.ErrUpgrading):
-		return httpapi.Laterf(http.StatusServiceUnavailable, "%v", err)
 	case errors.Is(err, roster.ErrNothingToAccept):
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	}

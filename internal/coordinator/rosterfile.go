@@ -132,7 +132,7 @@ func (n *Node) applyRosterFile(ctx context.Context, askedAt int64, earlier *puts
 		// Otherwise the next start would take the file for an edit of the version in force.
 		n.noteRosterFile(ctx, file.Roster, matched)
 		return err
-	case !asked && (errors.Is(err, roster.ErrOutdated) || errors.Is(err, roster.ErrUpgrading)):
+	case !asked && errors.Is(err, roster.ErrOutdated):
 		if stored.Digest() != file.Roster.Digest() {
 			n.log.Warn("the stored roster differs from the file and stays in force", "file", n.config.RosterFile, "roster_version", stored.Version, "why", err)
 		}

@@ -130,51 +130,20 @@ func (s *State) fromV1(rosterRecord []byte, now time.Time) (*State, error) {
 	return s, nil
 }
 
-type seats struct {
-	Seats  map[string]seat `json:"seats,omitempty"`
-	Voters json.RawMessage `json:"voters,omitempty"`
-	// Each coordinator that runs copies Call to its seat's Heard or Alive.
-	Call int64 `json:"call,omitempty"`
-}
-
-type seat struct {
-	Renewed int64  `json:"renewed"`
-	Ran     int64  `json:"ran,omitempty"`
-	Heard   int64  `json:"heard"`
-	Alive   int64  `json:"alive,omitempty"`
-	Voters  uint64 `json:"voters"`
-	Saved   int64  `json:"saved,omitempty"`
-	Left    bool   `json:"left,omitempty"`
-}
-
-func (s *State) decodeSeats() (all seats) {
+// Seats returns the ids of the coordinators of format 1 that were running when the store was saved.
+func (s *State) Seats() (held []string) {
+	var all struct {
+		Seats map[string]struct{ Left bool }
+	}
 	if s.IsV1() {
 		_ = json.Unmarshal(s.seats, &all) // no coordinator of format 1 runs on a damaged record
 	}
-	return all
-}
-
-// Seats returns the seats of the coordinators of format 1 that may be running, and for each whether
-// it has answered the last call. They change the store without a head, so it must get none until they have left.
-func (s *State) Seats() map[string]bool {
-	all, held := s.decodeSeats(), map[string]bool{}
 	for id, seat := range all.Seats {
 		if !seat.Left {
-			held[id] = max(seat.Heard, seat.Alive) >= all.Call
+			held = append(held, id)
 		}
 	}
 	return held
-}
-
-// EndSeats returns the transaction that ends some seats, and calls on the holders of the others to answer.
-func (s *State) EndSeats(ids ...string) Txn {
-	all := s.decodeSeats()
-	all.Call++
-	for id, seat := range all.Seats {
-		seat.Left = seat.Left || slices.Contains(ids, id)
-		all.Seats[id], all.Call = seat, max(all.Call, seat.Heard+1, seat.Alive+1)
-	}
-	return Txn{If: Records{seatsKey: s.seats}, Put: Records{seatsKey: encode(all)}}
 }
 
 // A fenced record stops the earliest coordinators of format 1, which took no seat. They want an object in Marks.

@@ -28,8 +28,6 @@ func (l *Ledger) change(ctx context.Context, edit func(*view) (*fleetstate.State
 			next, err := edit(l.view.Load())
 			if err != nil || next == l.state() {
 				return err
-			} else if err := l.frozen(); err != nil {
-				return err
 			}
 			// What a machine has shown until its revocation must not be retracted with it.
 			if before := l.stored; len(next.Revocations) > len(before.Revocations) {
@@ -60,7 +58,7 @@ func (l *Ledger) Revoke(ctx context.Context, r client.Revocation) (client.Revoca
 	err := l.change(ctx, func(v *view) (*fleetstate.State, error) { return v.state.Revoke(r, rand.Uint64), nil })
 	if errors.Is(err, ErrOutdated) {
 		_ = l.inTurn(ctx, func() (err error) {
-			for err == nil && !l.stored.Revoked(r.Serial) && l.frozen() == nil {
+			for err == nil && !l.stored.Revoked(r.Serial) {
 				switch {
 				case len(l.stored.Vetoes) > 0 || l.isCopy || l.awaitsFormer(l.stored):
 					_, err = l.replace(ctx, l.stored.RevokeUnstamped(r))

@@ -91,9 +91,6 @@ func (l *Ledger) loadFolder(ctx context.Context) error {
 	if err := l.read(ctx); err != nil {
 		return err
 	}
-	if err := l.endV1Seat(ctx, string(folder[lastSeatKey])); err != nil {
-		return err
-	}
 	wasLone := role != isACopy && !ours.IsEmpty()
 	awaited := l.stored.Stamp.Number == 0 && ours.Answers(l.stored.Vetoes)
 	if wasLone && !awaited && !l.stored.Knows(ours.Evidence()) {

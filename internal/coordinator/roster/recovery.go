@@ -104,8 +104,6 @@ func (l *Ledger) tryRecovery(ctx context.Context, stolen []string, dryRun bool) 
 		return report, false, err
 	} else if l.view.Load().outdated == nil {
 		return report, false, fmt.Errorf("%w: the fleet's store has all that this coordinator and its branches have seen", ErrNothingToAccept)
-	} else if err := l.frozen(); err != nil {
-		return report, false, err
 	}
 	offers, err := l.store.Read(ctx, offersKey)
 	if err != nil {

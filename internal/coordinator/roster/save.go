@@ -136,11 +136,6 @@ func (l *Ledger) writeMarks(ctx context.Context) (rest time.Duration, err error)
 // putMarks writes those of some records that the store lacks, and returns their size. It deletes a ticket with them, if there is one.
 // The caller has the turn.
 func (l *Ledger) putMarks(ctx context.Context, packed records, ticket string) (size int, applied bool, err error) {
-	if l.frozen() != nil && l.view.Load().outdated == nil {
-		if applied, err := l.putV1Marks(ctx); !applied {
-			return 0, false, err
-		}
-	}
 	groups := writeOrder(packed, l.storedMarks)
 	if !l.stored.IsV1() {
 		for key := range fleetstate.Under(l.storedMarks, v1MarksKey) {

@@ -38,7 +38,7 @@ func (l *Ledger) sync(ctx context.Context) error {
 			return errFilling
 		}
 		next := l.judge(shown, receipt)
-		if next == l.stored && !next.IsV1() || l.frozen() != nil {
+		if next == l.stored && !next.IsV1() {
 			defer l.offerCopy(ctx)
 			return l.adopt(next)
 		}
@@ -55,9 +55,7 @@ func (l *Ledger) judge(shown []fleetstate.Veto, receipt fleetstate.Receipt) *fle
 	if len(next.Vetoes) == 0 {
 		next = next.Salvage(l.state(), time.Now(), rand.Uint64)
 	}
-	if l.frozen() != nil {
-		return next
-	} else if !l.isCopy {
+	if !l.isCopy {
 		next = next.TakeSettings(receipt, rand.Uint64).TakeJoins(receipt, rand.Uint64)
 	}
 	return next.RevokeAgain(receipt, time.Now(), rand.Uint64)

@@ -116,31 +116,17 @@ func TestWhichStampsOfFormat1AnUpgradedStoreKnows(t *testing.T) {
 	}
 }
 
-func TestEtcdIsUpgradedOnceNoCoordinatorOfFormat1HasASeat(t *testing.T) {
+func TestAnEtcdOfFormat1IsUpgradedWholeAndClosedToItsCoordinators(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		etcd, folder := fixtureEtcd(t)
 		wantAnswer(t, "without etcd", ask(t, live(t, folder, ""), "p", 1), "refused")
+		// The other coordinator confirms a change, and is then killed, so its seat stays.
+		etcd.records["revocations"] = bytes.Replace(etcd.records["revocations"], []byte(`{"abc"`), []byte(`{"abd":{"serial":"abd"},"abc"`), 1)
 		l := started(t, folder, etcd)
 		wantWholeFixture(t, l)
-		_, err := l.SetRoster(t.Context(), rosterOf(t, "z"), anyEdit)
-		if _, current := l.Stamp(); current || !errors.Is(err, ErrUpgrading) || len(l.stored.Seats()) != 1 {
-			t.Errorf("beside the seats %v, current=%t and an edit gave %v", l.stored.Seats(), current, err)
-		}
-		// The other coordinator confirms a change, and is then killed for good.
-		etcd.records["revocations"] = bytes.Replace(etcd.records["revocations"], []byte(`{"abc"`), []byte(`{"abd":{"serial":"abd"},"abc"`), 1)
-		wantAnswer(t, "during the upgrade", ask(t, l, "q", 1), "exact")
-		var theirs marks
-		check(t, theirs.absorbV1(nil, etcd.records))
-		for branch, mark := range l.Marks() {
-			if !theirs.placeOf(branch).get().Covers(mark) {
-				t.Errorf("the other cannot read the mark of %s", branch)
-			}
-		}
+		wantAnswer(t, "at once", ask(t, l, "q", 1), "exact")
 		if !l.Revoked("abd") {
 			t.Error("it has missed the other's change")
-		}
-		if ended, err := l.EndSeats(t.Context()); ended != 1 || err != nil {
-			t.Fatalf("it ended %d seats, with %v", ended, err)
 		}
 		revoke(t, l, "abe")
 		wantAnswer(t, "after the upgrade", ask(t, l, "q", 2), "exact")

@@ -346,7 +346,6 @@ paths:
               type: object
               properties:
                 reason: {type: string, description: For the log.}
-                dead_coordinators: {type: boolean, description: "Write off no roster, but end an upgrade that waits for coordinators from before 0.1.0 which do not reach etcd."}
       responses:
         "200":
           description: What is now in force.
