@@ -1,4 +1,4 @@
-// This package starts no goroutine, so `make test` runs it without the race detector.
-//test:sequential
+// These tests only compute, on virtual time, and the race detector makes them ten times as slow.
+//test:heavy
 
 package schedule
