@@ -19,7 +19,7 @@ const module = "github.com/fernway/treetop/"
 // layers lists every package. One may import only those on later lines, so the
 // product never imports the lab. Tests may import anything.
 var layers = [][]string{
-	{"cmd/treetop", "cmd/treetop-plot", "test/e2e", "test/shipping"},
+	{"cmd/treetop", "cmd/treetop-plot", "internal/lab/testkit/testall", "test/e2e", "test/shipping"},
 	{"internal/lab/cachetest", "internal/lab/targets"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
 	{"internal/lab/sim"},
@@ -38,6 +38,9 @@ var layers = [][]string{
 	{"internal/core/outline"},
 	{"internal/transport/httpapi", "internal/transport/link", "internal/coordinator/roster", "internal/lab/etcdtest", "internal/core/report", "internal/branch/store"},
 	{"internal/coordinator/fleetstate", "internal/transport/httpapi/signin", "internal/branch/store/tail", "internal/transport/link/udp"},
+	{"internal/branch/store/backup", "internal/branch/store/manifest"},
+	{"internal/branch/store/disk"},
+	{"internal/branch/store/rows"},
 	{"client", "internal/transport/link/protocol", "internal/transport/pki", "internal/core/proof", "internal/core/wire"},
 	{"internal/core/branchmark", "internal/branch/repair", "internal/core/coding", "internal/branch/store/sparse"},
 	{"internal/core/lineage"},
