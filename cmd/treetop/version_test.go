@@ -33,7 +33,7 @@ func TestTheChangelogStartsWithThisRelease(t *testing.T) {
 func TestAMistypedCommandGetsAPlainSuggestion(t *testing.T) {
 	var out strings.Builder
 	root := newRootCommand()
-	root.SetArgs([]string{"tpo"})
+	root.SetArgs([]string{"otp"})
 	root.SetErr(&out)
 	if code := execute(t.Context(), root); code != exitUsage || !strings.Contains(out.String(), "Did you mean this?\n  top\n") {
 		t.Errorf("it exits with %d, and says:\n%s", code, &out)
