@@ -39,7 +39,8 @@ func newCoordinatorCommand() *cobra.Command {
 		Short: "Run a coordinator: answer questions over the fleet",
 		Long: `Run a coordinator: answer questions over the fleet.
 
-One coordinator keeps the fleet's state in its data folder. Several share it through --etcd.
+One coordinator keeps the fleet's state in its data folder. Several share it through --etcd,
+and find each other there. One of them then asks the branches, and the others mirror it.
 
 The stored roster is the one in force. The --roster file replaces it when none is stored, at a
 start if the file was edited from the version in force, and on SIGHUP; 'treetop roster' replaces
@@ -108,6 +109,8 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	f.register(cmd, "127.0.0.1:7070")
 	flags := cmd.Flags()
 	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
+	flags.StringVar(&config.CoordinatorAddr, "listen-coordinators", "", "the TCP `HOST:PORT` that the other coordinators of --etcd dial (default: any free port on the host of --listen-branches)")
+	flags.StringVar(&config.Advertise, "advertise-coordinator", "", "the `HOST:PORT` at which they reach that, if a NAT stands between (default: this host's addresses)")
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
 	flags.StringVar(&config.Note, "note", "", "the `FILE`, outside --data, by which it notices that the fleet's store has gone back (default: the identity's path and "+branch.ProgressSuffix+")")
 	// Standing questions put answers into Prometheus. They are off because each loads every link on a timer, though nobody may look. Turn them on
@@ -131,7 +134,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	// The lab turns it on, so that its comparisons cannot favour our own plan.
 	flags.BoolVar(&config.TPUTWholeLink, "tput-whole-link", false, "let the plan tput take all of each link; only for comparisons in a lab")
 	flags.Float64Var(&config.LinkShare, "link-share", link.DefaultShare, "the part of each branch's link that Treetop may take over time")
-	flags.IntVar(&config.PortPackets, "port-pps", 0, "the packets a second, each way, that this host's own line carries (default 125 a branch, up to 75000 a core, and at least 100000)")
+	flags.IntVar(&config.PortPackets, "port-pps", 0, "the packets a second, each way, that this host's own line carries (default 125 a branch, up to 100000 for each core but one, and at least 100000)")
 	flags.IntVar(&config.PortKbps, "port-kbps", 0, "the Kb/s, each way, that this host's own line carries (default 400 a branch, up to the interface's rate, and at least 1000000)")
 	flags.IntVar(&memoryMiB, "memory", 0, "the most memory to take, in `MiB` (default 2560 and 2.25 a branch, up to four fifths of the host's)")
 	flags.DurationVar(&config.CertificateLifetime, "certificate-lifetime", pki.RenewedLifetime, "how long the certificates that it signs for branches are valid, to test a fleet")

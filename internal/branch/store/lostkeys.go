@@ -5,53 +5,23 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
-	"io/fs"
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/fernway/treetop/internal/branch/store/backup"
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
-// openAgain opens the file for a reader that may outlive k. Its header and index were read before, and may have gone bad since.
-// With borrow, one that has been deleted is read through k's own handle, which fails once k is closed.
-func (k *blockFile) openAgain(borrow bool) (*blockFile, error) {
-	again := *k
-	file, err := k.folder.fs.Open(k.folder.path(k.name))
-	if errors.Is(err, fs.ErrNotExist) && borrow {
-		file, err = borrowedFile{k.file}, nil
-	} else if errors.Is(err, fs.ErrNotExist) {
-		return nil, k.folder.damage(k.name, 0, "the file is missing")
-	}
-	again.file = file
-	return &again, err
+// through returns the key file as it is read through what OpenAgain gave.
+func (k *keyFile) through(again *disk.BlockFile) *keyFile {
+	return &keyFile{keyFileInfo: k.keyFileInfo, BlockFile: again, firstSlots: k.firstSlots}
 }
-
-// through returns the key file as it is read through what openAgain gave.
-func (k *keyFile) through(again *blockFile) *keyFile {
-	return &keyFile{keyFileInfo: k.keyFileInfo, blockFile: again, firstSlots: k.firstSlots}
-}
-
-// A borrowedFile is closed by its owner.
-type borrowedFile struct{ vfs.File }
-
-func (borrowedFile) Close() error { return nil }
 
 // member opens the file for a backup. The first that finds it missing fails, so that the damage is reported.
-func (k *keyFile) member() (member, error) { return k.memberWith(k.patch.Load()) }
-
-// memberWith takes the file's patch, or nil.
-func (k *blockFile) memberWith(p *patch) (member, error) {
-	again, err := k.openAgain(p != nil)
-	if err != nil {
-		return member{}, err
-	}
-	if p != nil {
-		return p.member(again, again.file), nil
-	}
-	return member{k.name, again.size, again.file, again.copyTo}, nil
+func (k *keyFile) member() (backup.Member, error) {
+	return backup.MemberOf(k.BlockFile, k.patch.Load())
 }
 
 // findBadKeys gives each key file the patch with which later backups will copy it.
@@ -60,11 +30,11 @@ func (s *Store) findBadKeys() {
 	files := slices.Clone(s.keyFiles)
 	s.filesMu.RUnlock()
 	for _, k := range files {
-		var file *blockFile
+		var file *disk.BlockFile
 		err := ErrClosed
 		s.filesMu.RLock()
 		if slices.Contains(s.keyFiles, k) { // or its handle has been closed, and cannot be borrowed
-			file, err = k.openAgain(true)
+			file, err = k.OpenAgain(true)
 		}
 		s.filesMu.RUnlock()
 		if err != nil {
@@ -80,9 +50,9 @@ func (s *Store) findBadKeys() {
 			k.patch.Store(r.patch)
 		}
 		s.filesMu.RUnlock()
-		file.close()
-		if bad := r.patch.bad; len(bad) > 0 {
-			s.opts.Logger.Warn("a file of keys is damaged; the next backups will have every count, but may lack the text of some keys", "file", k.name, "blocks", len(bad))
+		file.Close()
+		if bad := r.patch.Bad; len(bad) > 0 {
+			s.opts.Logger.Warn("a file of keys is damaged; the next backups will have every count, but may lack the text of some keys", "file", k.Name, "blocks", len(bad))
 		}
 	}
 }
@@ -94,12 +64,12 @@ const unknownSlot = math.MaxUint32
 type remaking struct {
 	*Store
 	file  *keyFile
-	patch *patch
+	patch *backup.Patch
 	slots []uint32 // by rank
 }
 
 func (r *remaking) remake() {
-	k, bad := r.file, r.patch.bad
+	k, bad := r.file, r.patch.Bad
 	if len(bad) == 0 || bad[len(bad)-1] < k.firstSlotBlock() {
 		return
 	}
@@ -113,12 +83,12 @@ func (r *remaking) remake() {
 		case i < 0:
 			first := (block - k.firstSlotBlock()) * slotsPerBlock
 			if slots := r.slots[first:min(first+slotsPerBlock, k.Keys)]; !slices.Contains(slots, unknownSlot) {
-				r.patch.remade[block] = slotBytes(slots)
+				r.patch.Remade[block] = slotBytes(slots)
 			}
 		case i < len(k.firstSlots):
-			r.patch.remade[block] = r.bindings(i)
+			r.patch.Remade[block] = r.bindings(i)
 		default:
-			r.patch.remade[block] = slotBytes(k.firstSlots)
+			r.patch.Remade[block] = slotBytes(k.firstSlots)
 		}
 	}
 }
@@ -150,7 +120,7 @@ func (r *remaking) findSlots() {
 	}
 	keys := keyCursor{file: k}
 	for rank, slot := range r.slots {
-		if slot != unknownSlot || r.patch.isBad(rank/keysPerBlock) {
+		if slot != unknownSlot || r.patch.IsBad(rank/keysPerBlock) {
 			continue
 		}
 		key, err := keys.at(rank)
@@ -159,7 +129,7 @@ func (r *remaking) findSlots() {
 			continue
 		}
 		r.mu.RLock()
-		if slot, found := r.rows.find(r.opts.Secret.ID(key)); found && r.rows.isAt(slot, k.Home) {
+		if slot, found := r.rows.Find(r.opts.Secret.ID(key)); found && r.rows.IsAt(slot, k.Home) {
 			r.slots[rank] = slot
 		}
 		r.mu.RUnlock()
@@ -186,11 +156,11 @@ func (r *remaking) bindings(i int) (b []byte) {
 	for _, other := range r.keyFiles {
 		isFile[other.Home] = true
 	}
-	for first := last; first < end; first += chunkSlots {
+	for first := last; first < end; first += rows.ChunkSlots {
 		r.mu.RLock()
-		for slot := first; slot < min(first+chunkSlots, end); slot++ {
-			id := r.rows.id(slot)
-			if home := r.rows.home[slot]; !isFile[home] {
+		for slot := first; slot < min(first+rows.ChunkSlots, end); slot++ {
+			id := r.rows.ID(slot)
+			if home := r.rows.Home[slot]; !isFile[home] {
 				id = item.ID{Hi: randomID(), Lo: randomID()}
 			} else if home != k.Home {
 				continue

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
@@ -41,7 +43,7 @@ func (m *move) numberOf(slot uint32) (number int, chosen bool) {
 func (s *Store) move() error {
 	began := time.Now()
 	s.mu.RLock()
-	keys, slots := s.rows.keys, s.rows.slots()
+	keys, slots := s.rows.Keys, s.rows.Slots()
 	staying := keys - s.leaving()
 	s.mu.RUnlock()
 	want := min(max(staying-s.aim()+s.opts.MemoryKeys/4, 1), s.opts.limits.moveKeys)
@@ -63,7 +65,7 @@ func (s *Store) move() error {
 	}
 	m.Free()
 	for _, file := range m.files {
-		file.close()
+		file.Close()
 	}
 	if err == nil {
 		err = s.publish(number, cold, run, moved)
@@ -93,7 +95,7 @@ func (m *move) write(number uint64, want int) (run *tail.Run, moved movedInfo, e
 	if m.hurried() && isLarge[uint64](m.Taken()) { // memory peaks from here on, and a flood leaves the heap full of holes
 		debug.FreeOSMemory()
 	}
-	run, err = m.folder.writeRun(number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, m.chosenKeys()) })
+	run, err = writeRun(m.folder, number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, m.chosenKeys()) })
 	return run, moved, err
 }
 
@@ -112,16 +114,16 @@ func (s *Store) withOldest(f func(*Snapshot) error) error {
 	return f(p)
 }
 
-func (f folder) writeRun(number uint64, write func(tail.Writer) (tail.RunInfo, error)) (*tail.Run, error) {
+func writeRun(f disk.Folder, number uint64, write func(tail.Writer) (tail.RunInfo, error)) (*tail.Run, error) {
 	var info tail.RunInfo
-	err := f.writeBlocks(fileName(runKind, number), func(w *blockWriter) (err error) {
-		info, err = write(w.writer())
+	err := f.WriteBlocks(disk.FileName(disk.RunKind, number), func(w *disk.BlockWriter) (err error) {
+		info, err = write(tailWriter(w))
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return f.openRun(info)
+	return openRun(f, info)
 }
 
 // edges returns those of the windows that this snapshot and any later one can be asked for.
@@ -149,14 +151,14 @@ func (m *move) choose(p *Snapshot, want int) error {
 		return err
 	}
 	defer spent.close()
-	lately, err := p.openBaseline(p.manifest.lastBefore(p.takenAt.Unix()-window.StepHours*m.hourSeconds(), true))
+	lately, err := p.openBaseline(p.manifest.LastBefore(p.takenAt.Unix()-window.StepHours*m.hourSeconds(), true))
 	if err != nil { // there is no baseline at the present seq, and this is only a guide
 		lately = &copyReader{}
 	}
 	defer lately.close()
 	var levels [item.MaxCounters]item.Histogram
 	var worths [item.MaxCounters][item.Levels]uint8
-	values, less, before, sums := new(column), new(column), new(column), new(column)
+	values, less, before, sums := new(disk.Column), new(disk.Column), new(disk.Column), new(disk.Column)
 	// each gives f the parts in memory of one chunk's counters in turn, and leaves their sums.
 	each := func(chunk int, f func(counter int)) error {
 		clear(sums[:])
@@ -174,7 +176,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 		}
 		return m.editions.config.Moving()
 	}
-	chunks := blocksFor(int(p.slots), chunkSlots)
+	chunks := blocksFor(int(p.slots), rows.ChunkSlots)
 	for chunk := range chunks {
 		err := each(chunk, func(counter int) {
 			for i, v := range values {
@@ -192,11 +194,11 @@ func (m *move) choose(p *Snapshot, want int) error {
 			worths[counter][level] = uint8(1 + 4*math.Log2(float64(p.slots+1)/float64(levels[counter].Above(level-1)+1)))
 		}
 	}
-	worthOf := scratch[uint8](chunks * chunkSlots) // 0 for a key that cannot move
+	worthOf := scratch[uint8](chunks * rows.ChunkSlots) // 0 for a key that cannot move
 	defer freeScratch(&worthOf)
 	var counts [256]int
 	for chunk := range chunks {
-		worth, busy := worthOf[chunk*chunkSlots:][:chunkSlots], [chunkSlots]uint8{}
+		worth, busy := worthOf[chunk*rows.ChunkSlots:][:rows.ChunkSlots], [rows.ChunkSlots]uint8{}
 		err := each(chunk, func(counter int) {
 			_ = lately.column(chunk, counter, before) // only a guide
 			for i, v := range values {
@@ -223,20 +225,20 @@ func (m *move) choose(p *Snapshot, want int) error {
 		if k.unmovable.Load() {
 			continue
 		}
-		again, err := k.openAgain(false)
+		again, err := k.OpenAgain(false)
 		if err != nil {
-			k.unmovable.Store(isDamage(err))
+			k.unmovable.Store(disk.IsDamage(err))
 			return err
 		}
-		vfs.RandomReadsOption.Apply(again.file) // reading far ahead in all at once would overfill a small cache
+		vfs.RandomReadsOption.Apply(again.File) // reading far ahead in all at once would overfill a small cache
 		m.files, movable[k.Home] = append(m.files, k.through(again)), true
 	}
 	eachSlot := func(f func(slot uint32, home uint8)) (err error) {
-		for first := uint32(0); first < p.slots && err == nil; first += chunkSlots {
+		for first := uint32(0); first < p.slots && err == nil; first += rows.ChunkSlots {
 			m.pace.step()
 			err = p.read(func() {
-				for slot := first; slot < min(first+chunkSlots, p.slots); slot++ {
-					f(slot, m.rows.home[slot])
+				for slot := first; slot < min(first+rows.ChunkSlots, p.slots); slot++ {
+					f(slot, m.rows.Home[slot])
 				}
 			})
 		}
@@ -273,7 +275,7 @@ func (m *move) choose(p *Snapshot, want int) error {
 		if worth == limit {
 			ties--
 		}
-		if (worth < limit || ties >= 0) && m.Offer(m.rows.id(slot)) {
+		if (worth < limit || ties >= 0) && m.Offer(m.rows.ID(slot)) {
 			m.chosen[slot/64] |= 1 << (slot % 64)
 			m.homes = append(m.homes, home)
 		}
@@ -305,15 +307,15 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 		}
 		copies = append(copies, r)
 	}
-	taken := make([]uint64, blocksFor(int(p.slots), chunkSlots)*chunkSlots/64)
-	last, values := new(column), new(column)
+	taken := make([]uint64, blocksFor(int(p.slots), rows.ChunkSlots)*rows.ChunkSlots/64)
+	last, values := new(disk.Column), new(disk.Column)
 	var places []int
 	var ids []item.ID
-	histories := make([][]tail.Piece, min(chunkSlots, p.slots))
-	for chunk := range 64 * len(m.chosen) / chunkSlots {
+	histories := make([][]tail.Piece, min(rows.ChunkSlots, p.slots))
+	for chunk := range 64 * len(m.chosen) / rows.ChunkSlots {
 		places, ids = places[:0], ids[:0]
-		for i := range chunkSlots {
-			if _, chosen := m.numberOf(uint32(chunk*chunkSlots + i)); chosen {
+		for i := range rows.ChunkSlots {
+			if _, chosen := m.numberOf(uint32(chunk*rows.ChunkSlots + i)); chosen {
 				places, histories[i] = append(places, i), histories[i][:0]
 			}
 		}
@@ -337,14 +339,14 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 		}
 		err := p.read(func() {
 			for _, i := range places {
-				ids = append(ids, m.rows.id(uint32(chunk*chunkSlots+i)))
+				ids = append(ids, m.rows.ID(uint32(chunk*rows.ChunkSlots+i)))
 			}
 		})
 		if err != nil {
 			return moved, err
 		}
 		for n, i := range places {
-			if slot := chunk*chunkSlots + i; m.Take(int(m.before[chunk*chunkSlots/64])+n, ids[n], histories[i]) {
+			if slot := chunk*rows.ChunkSlots + i; m.Take(int(m.before[chunk*rows.ChunkSlots/64])+n, ids[n], histories[i]) {
 				taken[slot/64] |= 1 << (slot % 64)
 			}
 		}
@@ -353,30 +355,30 @@ func (m *move) take(p *Snapshot, number uint64) (movedInfo, error) {
 	if m.Taken() == 0 {
 		return moved, errNothingMoves
 	}
-	return moved, m.folder.writeBlocks(fileName(movedKind, number), func(w *blockWriter) error {
+	return moved, m.folder.WriteBlocks(disk.FileName(disk.MovedKind, number), func(w *disk.BlockWriter) error {
 		var block []byte
 		spent.readAhead()
 		for counter := range moved.Counters {
-			for chunk := range blocksFor(int(p.slots), chunkSlots) {
-				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.err, m.editions.config.Moving()); err != nil {
+			for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
+				if err := cmp.Or(p.column(chunk, counter, values), spent.moved.column(chunk, counter, last), w.Err, m.editions.config.Moving()); err != nil {
 					return err
 				}
 				for i, v := range values {
-					if slot := chunk*chunkSlots + i; taken[slot/64]>>(slot%64)&1 == 1 {
+					if slot := chunk*rows.ChunkSlots + i; taken[slot/64]>>(slot%64)&1 == 1 {
 						last[i] = v
 					}
 				}
-				block = w.add(last.append(block))
+				block = w.Add(last.Append(block))
 			}
 		}
-		w.add([]byte{0}) // it has no base
+		w.Add([]byte{0}) // it has no base
 		return nil
 	})
 }
 
 // mendAfter drops the baselines that are damaged, if err may come of one, since each of them stops every move.
 func (m *move) mendAfter(err error) error {
-	if isDamage(err) {
+	if disk.IsDamage(err) {
 		m.mend()
 	}
 	return err
@@ -397,7 +399,7 @@ func (m *move) chosenKeys() func() ([]byte, int, error) {
 		})
 		sources = append(sources, func() ([]byte, uint32, error) {
 			key, number, err := next()
-			if isDamage(err) {
+			if disk.IsDamage(err) {
 				m.markUnmovable(k.Number)
 			}
 			return key, number, err

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
@@ -43,7 +44,7 @@ func crowdOut(t *testing.T, s *Store, prefix string, keys int, value uint64) (li
 func inMemory(s *Store, key string) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	_, found := s.rows.find(testSecret.ID([]byte(key)))
+	_, found := s.rows.Find(testSecret.ID([]byte(key)))
 	return found
 }
 
@@ -92,15 +93,15 @@ func TestATableStaysRightWhileItsKeysMove(t *testing.T) {
 	wantError(t, m.check(rng, p, item.Selection{Prefix: "/a/1"}), nil)
 	p.Close()
 	settle(s)
-	if s.rows.keys > 100 {
-		t.Errorf("memory has %d keys after the snapshot has closed", s.rows.keys)
+	if s.rows.Keys > 100 {
+		t.Errorf("memory has %d keys after the snapshot has closed", s.rows.Keys)
 	}
 }
 
 func TestTidyingSparesTheFilesOfAMove(t *testing.T) {
 	var running atomic.Pointer[Store]
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if s := running.Load(); s != nil && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, deadKind) {
+		if s := running.Load(); s != nil && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, disk.DeadKind) {
 			return s.tidyTail()
 		}
 		return nil
@@ -113,9 +114,13 @@ func TestTidyingSparesTheFilesOfAMove(t *testing.T) {
 }
 
 // Readers, batches and moves all run at once here.
+//
+//test:heavy
+//test:onheap
+//test:seed 4573159779277036355
 func TestReadsWhileKeysMove(t *testing.T) {
 	t.Parallel()
-	seed := rand.Uint64()
+	seed := tier.Seed(t)
 	t.Logf("seed %d", seed)
 	rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 	s := mustOpen(t, smallMemory(vfs.NewMem(), c, 120))
@@ -164,8 +169,8 @@ func TestMemoryAndDiskLevelOffAndExpiryGivesSpaceBack(t *testing.T) {
 		crowdOut(t, s, fmt.Sprintf("/%03d/", n), 100, 1)
 		used, _ := fs.sizes()
 		sizes = append(sizes, used)
-		if h := s.Health(); s.rows.slots() > 300 || h.Keys > 3900 {
-			t.Fatalf("on day %d it has %d slots and %d keys", n, s.rows.slots(), h.Keys)
+		if h := s.Health(); s.rows.Slots() > 300 || h.Keys > 3900 {
+			t.Fatalf("on day %d it has %d slots and %d keys", n, s.rows.Slots(), h.Keys)
 		}
 	}
 	if early, late := slices.Max(sizes[38:60]), slices.Max(sizes[98:]); late > early+early/8 {
@@ -176,7 +181,7 @@ func TestMemoryAndDiskLevelOffAndExpiryGivesSpaceBack(t *testing.T) {
 		mustSend(t, s, "", 0, one("/large", 1<<20))
 		settle(s)
 	}
-	if names := must(fs.List(testDir)); s.Health().Keys != 1 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, runKind) }) {
+	if names := must(fs.List(testDir)); s.Health().Keys != 1 || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, disk.RunKind) }) {
 		t.Errorf("it still has %d keys in %q", s.Health().Keys, names)
 	}
 }
@@ -320,16 +325,16 @@ func TestABackupSavesWhatIsLeftOfATail(t *testing.T) {
 	s.Close()
 	good := d.files()
 	for _, name := range s.saved.Tail.files() {
-		file := must(s.folder.openBlocks(name))
-		for _, offset := range append(file.offsets, 0) {
-			if offset > file.offsets[0] && offset < file.offsets[max(file.blocks()-1, 0)] && rng.IntN(tier.Size(40, 4)) > 0 {
+		file := must(s.folder.OpenBlocks(name))
+		for _, offset := range append(file.Offsets, 0) {
+			if offset > file.Offsets[0] && offset < file.Offsets[max(file.Blocks()-1, 0)] && rng.IntN(tier.Size(40, 4)) > 0 {
 				continue
 			}
 			d := newDisk(good)
 			s := mustOpen(t, testOptions(d, c))
 			f := must(d.FS.OpenReadWrite(testDir+"/"+name, vfs.WriteCategoryUnspecified))
 			must(f.WriteAt([]byte{^good[name][offset]}, offset))
-			if err := s.Backup(t.Context(), io.Discard); err == nil && offset >= file.offsets[0] && offset < file.offsets[file.blocks()] {
+			if err := s.Backup(t.Context(), io.Discard); err == nil && offset >= file.Offsets[0] && offset < file.Offsets[file.Blocks()] {
 				t.Fatalf("%s harmed at %d: the first backup succeeds", name, offset)
 			}
 			for settle(s); s.mover.rewrite.Load(); {
@@ -337,7 +342,7 @@ func TestABackupSavesWhatIsLeftOfATail(t *testing.T) {
 			}
 			backup, fs := backupOf(t, s), vfs.NewMem()
 			report := must(Restore(fs, testDir, bytes.NewReader(backup)))
-			if lacks := mustReadArchive(backup).Lacks(sound); report.LacksCounts != (lacks != nil) || report.LacksCounts && strings.HasPrefix(name, deadKind) {
+			if lacks := mustReadArchive(backup).Lacks(sound); report.LacksCounts != (lacks != nil) || report.LacksCounts && strings.HasPrefix(name, disk.DeadKind) {
 				t.Fatalf("%s harmed at %d: %+v; beside a sound backup: %v", name, offset, report, lacks)
 			}
 			if err := CheckBackup(bytes.NewReader(backup)); (report.LacksCounts || report.LacksBaseline) && err == nil {
@@ -363,8 +368,8 @@ func TestTheKeysOfAnOlderFolderMove(t *testing.T) {
 			continue
 		}
 		files, c := readImage("testdata/"+entry.Name()), newClock()
-		st := must(folder{newDisk(files), testDir}.readState())
-		c.Store(st.Manifest.LastBatch.unix + 2*hour)
+		st := must(readState(disk.Folder{FS: newDisk(files), Dir: testDir}))
+		c.Store(st.Manifest.LastBatch.Unix + 2*hour)
 		read := func(memoryKeys int) (all []string) {
 			opts := smallMemory(newDisk(files), c, memoryKeys)
 			opts.Counters, opts.limits.tail.MoveBytes = st.Counters, 1<<20

@@ -2,7 +2,7 @@ package plan
 
 // An object's bytes are mostly multiples of its size, at every branch. So the common divisor of a few
 // branches' values, or of their increments, is a unit in which all branches can send theirs
-// (report/units.go). Nothing says which counters are bytes: the others just show no such divisor.
+// (report/encoding.go). Nothing says which counters are bytes: the others just show no such divisor.
 
 import (
 	"math/bits"
@@ -64,8 +64,7 @@ func gcd(a, b uint64) uint64 {
 
 // A unitSearch improves the units of some names.
 type unitSearch struct {
-	units   []uint64
-	changed bool
+	units []uint64
 	// failures counts the names that have shown no unit, less those that have.
 	failures int
 }
@@ -79,7 +78,7 @@ func (s *unitSearch) consider(place int, samples []uint64) {
 	if divided < len(samples) {
 		unit := commonUnit(samples)
 		if better, _ := savedBits(unit, samples); 4*better > 5*saved {
-			s.units[place], s.changed, saved = unit, true, better
+			s.units[place], saved = unit, better
 		}
 	}
 	if saved > 0 {
@@ -100,7 +99,7 @@ func (s *unitSearch) run(sample func(place int, to []uint64) []uint64) {
 
 // firstUnits returns the units for a new guess's names, which were chosen from some candidates.
 // They come from earlier guesses, and then from the first round's leaders and the catalogue.
-func (q *Query) firstUnits(names *proof.Names, candidates []candidate) *report.Units {
+func (q *Query) firstUnits(names *proof.Names, candidates []candidate) *report.Encoding {
 	s := unitSearch{units: q.Guess.unitsFor(names)}
 	for place, unit := range q.Lender.Guess.unitsFor(names) {
 		if s.units[place] == 0 {
@@ -129,14 +128,14 @@ func (q *Query) firstUnits(names *proof.Names, candidates []candidate) *report.U
 		}
 		return q.Catalogue.appendValues(samples, id)
 	})
-	return report.NewUnits(names, s.units)
+	return &report.Encoding{Names: names, Units: s.units}
 }
 
 func (g *Guess) unitsFor(names *proof.Names) []uint64 {
 	if g == nil {
 		return make([]uint64, names.Len())
 	}
-	return g.units.For(names)
+	return g.encoding.For(names).Units
 }
 
 // longestLeaders returns the entries of the few longest lists of leaders.
@@ -178,44 +177,66 @@ func (q *Query) sampleBases() {
 	}
 }
 
-// nextUnits returns the units for the view's next query, as a few of the reports show them.
-func (q *Query) nextUnits(g *Guess) *report.Units {
-	var now, before []*report.Report
-	for b := 0; b < len(q.reports) && len(now) < unitSamples; b++ {
-		if r := q.reports[b]; r != nil && r.Names == q.names && !q.members[b].Absent {
-			now, before = append(now, r), append(before, q.sampled[b])
+// A sample is a branch's report on the query's names, and the one before it or nil.
+type sample struct {
+	now, before *report.Report
+	match       *proof.Match
+}
+
+// samples returns those of the first few present branches.
+func (q *Query) samples() (all []sample) {
+	matches := map[*proof.Names]*proof.Match{}
+	for b := 0; b < len(q.reports) && len(all) < unitSamples; b++ {
+		s := sample{now: q.reports[b], before: q.sampled[b]}
+		if s.now == nil || s.now.Names != q.names || q.members[b].Absent {
+			continue
 		}
+		if s.before != nil {
+			if matches[s.before.Names] == nil {
+				matches[s.before.Names] = proof.NewMatch(s.before.Names, q.names)
+			}
+			s.match = matches[s.before.Names]
+		}
+		all = append(all, s)
 	}
-	s := unitSearch{units: g.units.For(q.names)}
+	return all
+}
+
+// earlier returns what the names had in one counter of the report before, or nil if there was none.
+func (s sample) earlier(counter func(*report.Report) proof.Values) []uint64 {
+	if s.before == nil {
+		return nil
+	}
+	values := make([]uint64, s.now.Names.Len())
+	s.match.Copy(values, counter(s.before).Unpack())
+	return values
+}
+
+// nextUnits follows an encoding, which may be nil, by one with the units that a few of the reports show.
+func (q *Query) nextUnits(old *report.Encoding) *report.Encoding {
+	samples := q.samples()
+	next := old.For(q.names)
+	s := unitSearch{units: next.Units}
 	// A branch's first value for a name has long been added up, so it may be no multiple where most increments are.
-	s.runOn(now, before, func(r *report.Report) proof.Values { return r.Values })
+	s.runOn(samples, func(r *report.Report) proof.Values { return r.Values })
 	for _, counter := range q.also.All() {
 		if !slices.ContainsFunc(s.units, func(unit uint64) bool { return unit > 0 }) {
-			s.runOn(now, before, func(r *report.Report) proof.Values { return r.AlsoOf(counter) })
+			s.runOn(samples, func(r *report.Report) proof.Values { return r.AlsoOf(counter) })
 		}
 	}
-	if !s.changed {
-		return g.units
-	}
-	return report.NewUnits(q.names, s.units)
+	return next
 }
 
 // runOn considers one counter of some reports: its values, and then how far those are from the branches' earlier ones.
-func (s *unitSearch) runOn(now, before []*report.Report, counter func(*report.Report) proof.Values) {
+func (s *unitSearch) runOn(samples []sample, counter func(*report.Report) proof.Values) {
 	var values, steps [][]uint64
-	matches := map[*proof.Names]*proof.Match{}
-	for i, r := range now {
-		if counter(r).Len() == 0 {
+	for _, sampled := range samples {
+		if counter(sampled.now).Len() == 0 {
 			continue
 		}
-		list := counter(r).Unpack()
+		list := counter(sampled.now).Unpack()
 		values = append(values, list)
-		if old := before[i]; old != nil && counter(old).Len() > 0 {
-			if matches[old.Names] == nil {
-				matches[old.Names] = proof.NewMatch(old.Names, r.Names)
-			}
-			step := make([]uint64, len(list))
-			matches[old.Names].AddValues(step, counter(old))
+		if step := sampled.earlier(counter); step != nil {
 			for place, value := range list {
 				step[place] = max(value, step[place]) - min(value, step[place])
 			}

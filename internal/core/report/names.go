@@ -26,7 +26,7 @@ type Form struct {
 }
 
 const (
-	leastPrefix, mostHash = 10, 26
+	leastPrefix, leastHash, mostHash = 10, 6, 26
 	// A branch finds the names' items under their prefixes if those have searchedPrefix bits. Shorter ones
 	// cover too much of its index, so it goes through all the selected items, which should be at most listedItems.
 	searchedPrefix, listedItems = 18, 1 << 13
@@ -39,18 +39,20 @@ const (
 // NewForm returns the form that takes the fewest bytes for so many names, at a branch with so many selected items.
 // With also, its other counters must be found too, and nobody has counted their items.
 func NewForm(names int, items float64, also, sure bool) Form {
-	if also {
+	if also && sure {
 		items = max(items, 1<<item.FingerprintBits)
+	} else if also {
+		items = max(items, 1<<searchedPrefix-1)
 	}
 	f := Form{Prefix: min(max(bits.Len64(uint64(items)), leastPrefix), item.FingerprintBits)}
 	if items > listedItems {
 		f.Prefix = max(f.Prefix, searchedPrefix)
 	}
 	best, least := f, math.Inf(1)
-	for f.Hash = mostHash; f.Hash > 0 && f.strangers(names, items) <= tolerableStrangers/4; f.Hash-- {
+	for f.Hash = mostHash; f.Hash >= leastHash && f.strangers(names, items) <= tolerableStrangers/4; f.Hash-- {
 		// The way up is the busier.
-		strangers := f.strangers(names, items)
-		if bytes := f.Bytes(names) + 2*locatorBytes*float64(roomFor(strangers, sure)) + strangerBytes*strangers; bytes < least {
+		room := f.roomFor(f.misses(names, items), sure)
+		if bytes := f.Bytes(names) + 2*locatorBytes*float64(room) + strangerBytes*f.strangers(names, items); bytes < least {
 			best, least = f, bytes
 		}
 	}
@@ -60,9 +62,14 @@ func NewForm(names int, items float64, also, sure bool) Form {
 // Unlisted is so many items that their form never has a branch list them all. It is for a branch that has not said how many it has.
 const Unlisted = listedItems + 1
 
-// strangers estimates how many of some names a branch takes for other items. Half are taken to be its own.
+// misses estimates how often some names have the prefix of another of a branch's items.
+func (f Form) misses(names int, items float64) float64 {
+	return math.Ldexp(float64(names)*items, -f.Prefix)
+}
+
+// strangers estimates how many of some names a branch takes for other items.
 func (f Form) strangers(names int, items float64) float64 {
-	return math.Ldexp(float64(names)*(0.5+math.Ldexp(items, -f.Prefix)), -f.Hash)
+	return math.Ldexp(f.misses(names, items), -f.Hash)
 }
 
 // Suits reports whether the form can still serve for so many names and items.
@@ -205,10 +212,11 @@ func (m match) unmatched(n int) (places []uint64) {
 // A Renaming says how to get from one set of short names to another. The
 // requests of a round share one for each set that their bases have.
 type Renaming struct {
-	to        *ShortNames
-	drop, add []byte
-	added     int
-	whole     bool
+	to *ShortNames
+	// Only one of drop and keep travels.
+	drop, keep, add []byte
+	added           int
+	whole           bool
 	// matches has, for the names of each base that it was asked with, how they differ from the new ones.
 	matches map[*ShortNames]match
 }
@@ -230,7 +238,7 @@ func Whole(names *ShortNames) *Renaming {
 }
 
 // Bytes is the renaming's length on the wire.
-func (r *Renaming) Bytes() int { return len(r.drop) + len(r.add) }
+func (r *Renaming) Bytes() int { return len(r.drop) + len(r.keep) + len(r.add) }
 
 // Form is that of the new names.
 func (r *Renaming) Form() Form { return r.to.form }
@@ -292,7 +300,32 @@ func (r *Renamer) newRenaming(from *ShortNames) *Renaming {
 		added[i] = to.short[slot]
 	}
 	renaming.drop, renaming.add, renaming.added = wire.PackSet(dropped), wire.PackSet(added), len(added)
+	if kept := len(from.short) - len(dropped); 0 < kept && kept < len(dropped) {
+		renaming.drop, renaming.keep = nil, wire.PackSet(otherSlots(dropped, len(from.short)))
+	}
 	return renaming
+}
+
+// otherSlots returns those of n slots that are not in a set.
+func otherSlots(set []uint64, n int) []uint64 {
+	others := make([]uint64, 0, n-len(set))
+	for slot := range uint64(n) {
+		if len(set) > 0 && set[0] == slot {
+			set = set[1:]
+		} else {
+			others = append(others, slot)
+		}
+	}
+	return others
+}
+
+// keptSlots returns those of a base's n slots that an ask still names.
+func keptSlots(ask *wire.ReportAsk, n int) ([]uint64, error) {
+	if len(ask.Keep) > 0 {
+		return wire.UnpackSet(ask.Keep, uint64(n), n)
+	}
+	dropped, err := wire.UnpackSet(ask.Drop, uint64(n), n)
+	return otherSlots(dropped, n), err
 }
 
 // rename is the branch's side of a Renaming. Base is nil if it has none.
@@ -301,27 +334,23 @@ func rename(base *Report, ask *wire.ReportAsk) (*ShortNames, error) {
 	form := Form{int(ask.PrefixBits), int(ask.HashBits), ask.Salt}
 	if form.Prefix == 0 {
 		from, form = base.names.short, base.names.form
-		if len(ask.Drop)+len(ask.Add) == 0 {
+		if len(ask.Drop)+len(ask.Keep)+len(ask.Add) == 0 {
 			return base.names, nil
 		}
 	}
 	if form.Prefix > item.FingerprintBits || form.Hash > mostHash {
 		return nil, errMalformed
 	}
-	dropped, err := wire.UnpackSet(ask.Drop, uint64(len(from)), len(from))
+	kept, err := keptSlots(ask, len(from))
 	if err != nil {
 		return nil, errMalformed
 	}
-	short, err := wire.UnpackSet(ask.Add, 1<<(form.Prefix+form.Hash), MaxNames-len(from)+len(dropped))
+	short, err := wire.UnpackSet(ask.Add, 1<<(form.Prefix+form.Hash), MaxNames-len(kept))
 	if err != nil {
 		return nil, errMalformed
 	}
-	for slot, name := range from {
-		if len(dropped) > 0 && dropped[0] == uint64(slot) {
-			dropped = dropped[1:]
-		} else {
-			short = append(short, name)
-		}
+	for _, slot := range kept {
+		short = append(short, from[slot])
 	}
 	slices.Sort(short)
 	return newShortNames(slices.Compact(short), form), nil

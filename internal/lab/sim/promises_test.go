@@ -39,6 +39,8 @@ var (
 
 // TestPromises holds promises 2 to 5, and the scheduler's own invariants, over
 // random fleets under random faults. docs/lab.md has the flags for a long run.
+//
+//test:heavy
 func TestPromises(t *testing.T) {
 	// The fleets are small and make much garbage, so a long run would collect it all the time.
 	if *leastAnswers > 0 {
@@ -442,6 +444,7 @@ func (tr *trial) calm() {
 			return len(p.askers) == 0 && len(p.scheduler.Underway(tr.Now())) == 0 && (oldest.IsZero() || oldest.After(quiet)) &&
 				!slices.ContainsFunc(slices.Collect(maps.Values(p.calls)), func(c *call) bool { return !origin.Add(c.started).After(quiet) })
 		})
+		tr.active = p // so that it asks the branches itself
 		last, raised, tries := client.Question{By: "requests", K: 10, Wait: 10 * time.Minute}, false, 0
 		check := func(a *client.Answer) {
 			// On the worst links a proof can need longer still. The wait that the answer names must then be enough.
