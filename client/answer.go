@@ -422,7 +422,7 @@ type CallTimes struct {
 	ShareSeconds     float64 `json:"share_seconds"`
 	RoundTripSeconds float64 `json:"round_trip_seconds"`
 	// SendingSeconds is the rest of the time on the link: for their bytes, for those that went
-	// before them, and for sending a packet again if Repaired.
+	// before them, and for a repair. Repaired means that it waited for one, which takes at least a round trip.
 	SendingSeconds float64 `json:"sending_seconds"`
 	Repaired       bool    `json:"repaired,omitempty"`
 	// BranchSeconds is the branch's work on the reply.

@@ -22,7 +22,7 @@ const (
 	partShare       = "the share"
 	partRoundTrip   = "round trips"
 	partSending     = "sending"
-	partRepair      = "sending with a repair"
+	partRepair      = "a repair"
 	partBranch      = "the branch"
 	partCoordinator = "cores"
 	partUntimed     = "a missing branch, or pages"
@@ -118,13 +118,14 @@ func partsOf(c *client.CallTimes, seconds float64) Parts {
 	if c == nil {
 		return Parts{partUntimed: seconds}
 	}
-	sending := partSending
+	// A repair takes a round trip, and the little more that it may take counts as sending.
+	repair := 0.0
 	if c.Repaired {
-		sending = partRepair
+		repair = min(c.SendingSeconds, c.RoundTripSeconds)
 	}
 	return Parts{
-		partHeld: c.HeldSeconds, partShare: c.ShareSeconds, partRoundTrip: c.RoundTripSeconds, sending: c.SendingSeconds,
-		partBranch: c.BranchSeconds, partCoordinator: c.CoordinatorSeconds,
+		partHeld: c.HeldSeconds, partShare: c.ShareSeconds, partRoundTrip: c.RoundTripSeconds, partSending: c.SendingSeconds - repair,
+		partRepair: repair, partBranch: c.BranchSeconds, partCoordinator: c.CoordinatorSeconds,
 	}
 }
 

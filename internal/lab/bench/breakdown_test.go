@@ -16,7 +16,7 @@ func TestABreakdownDividesTypicalAndSlowestWaits(t *testing.T) {
 		{
 			StartSeconds: 0.25, Seconds: 4, HalfSeconds: 0.5, NinetySeconds: 0.75, WaitedFor: "full",
 			Ninetieth: &client.CallTimes{RoundTripSeconds: 0.5, HeldSeconds: 0.25},
-			Last:      &client.CallTimes{RoundTripSeconds: 0.5, ShareSeconds: 3, SendingSeconds: 0.5, Repaired: true},
+			Last:      &client.CallTimes{RoundTripSeconds: 0.5, ShareSeconds: 2, SendingSeconds: 1.5, Repaired: true},
 		},
 		{StartSeconds: 4.5, Seconds: 3, WaitedFor: "gone"},
 	}}}
@@ -27,7 +27,7 @@ func TestABreakdownDividesTypicalAndSlowestWaits(t *testing.T) {
 	b := breakDown(questions)
 	for _, test := range []struct{ got, want Parts }{
 		{b.Typical.Parts, Parts{partRoundTrip: 0.6, partSending: 0.1}},
-		{b.Slowest.Parts, Parts{partQueue: 1, partPlanning: 0.5, partRoundTrip: 0.5, partShare: 3, partRepair: 0.5, partUntimed: 3, partProof: 0.5}},
+		{b.Slowest.Parts, Parts{partQueue: 1, partPlanning: 0.5, partRoundTrip: 0.5, partShare: 2, partSending: 1, partRepair: 0.5, partUntimed: 3, partProof: 0.5}},
 		{b.Slowest.ToNinety, Parts{partQueue: 1, partPlanning: 0.5, partHeld: 0.25, partRoundTrip: 0.5, partProof: 0.5}},
 	} {
 		for _, part := range waitParts {

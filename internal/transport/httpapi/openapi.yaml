@@ -1318,7 +1318,7 @@ components:
         share_seconds: {type: number, description: The wait for room in the share of the link.}
         round_trip_seconds: {type: number}
         sending_seconds: {type: number, description: The rest of the time on the link.}
-        repaired: {type: boolean, description: A packet was sent again.}
+        repaired: {type: boolean, description: It waited for a lost packet to be sent again.}
         branch_seconds: {type: number}
         coordinator_seconds: {type: number, description: Starting the call and reading the reply.}
 

@@ -35,10 +35,11 @@ The simulation of the rush on 2,400 stand-ins, seed 770113, to 76 s. It had the 
 | all | 0.88 | 3.21 |
 | the same if rounds ended at 90% of the branches | 0.72 | 2.49 |
 
-A repair ended six of the slowest questions' nine rounds. That is why a long message's parity is now priced by the packets that it protects.
+**That table misled us.** It put a call's whole sending under its repair, even an early one that had delayed nothing, so repairs looked like the bottleneck. A replay without losses gained only 0.2 s.
+Now a call counts as repaired only if a piece was sent again after all others had left, and only one round trip is put down to that.
 
 ## Limits
 
-- *Sending* is what is left of the time on the link. It does not tell a message's own bytes from those that passed it, nor from the repair.
+- *Sending* is what is left of the time on the link. It does not tell a message's own bytes from those that passed it.
 - A reply in pages is not timed.
 - The wait for the share includes the time in which the packet before was still leaving, so it is up to a tenth too long.

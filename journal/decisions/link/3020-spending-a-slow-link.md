@@ -45,6 +45,11 @@ Upkeep's steady traffic had taken the room, and a dashboard's reply of three pac
 
 The price of that change is near the cliff: *B* × 0.85 had 2.3 s, but × 0.9 has 4.3. A reserve that grows over 14 packets, not 6, took *C* × 1.15 from 24 long waits to 8.
 
+The whole simulation, with the faster rate test and scheduler of that day too, then had a p99 of 2.9 s and 9 waits over 2.5 s. Familiar panels had a median of 1.00 s and a p90 of 1.06, where they had had 0.84 and 1.10.
+In the rush, familiar small questions had a p99 of 1.7 s, where they had had 1.2: that is what the thrift costs. The fullest link carried 129 KB up, and a mean one 106, of which 23 were parity.
+
+**What is left to gain.** On links that lose nothing, the 20 longest waits of *C* have a mean of 2.17 s. With losses, in three runs, it is 2.34 to 2.43. So no parity and no faster repair can gain more than 0.2 s. The rest is the bytes' own time on the line.
+
 **The slope.** Beyond the allowance something must wait. In `TestALinkNearItsAllowanceSlowsGently`, small replies take under 0.8 s throughout. Large ones take 1.0, 1.7, 2.0 and 9.1 s when the messages and their headers come to 76, 108, 118 and 140 KB in 15 s.
 Past the bend that is a second for each 3 KB, the rate at which the reserve is released.
 
@@ -63,6 +68,7 @@ A short packet number and short lengths would save 4 bytes of 67, or 0.8 KB. The
 | Twice the parity for familiar questions | No difference. Their messages are short already. |
 | A short packet after an unprotected one, so that its loss shows at once ([the patch](3020-a-short-packet-after-the-last.patch)) | 2.49 and 2.38 s became 2.35 and 2.36, which is noise. In a rush another packet follows soon anyway. A repair costs a round trip and up to 0.3 s, and only parity saves the round trip. |
 | The reserve by the bytes that are left, not by size | A little better beyond the cliff (the worst wait 6.5 s, not 8.4), but a stream of three-packet messages then took the reserve of single packets. |
+| Parity for every message of five packets or more | The 20 longest waits of *C* grew from 2.4 to 2.6 s. |
 | No reserve for dials on the way down | No wait changed. |
 
 ## Wrong guesses

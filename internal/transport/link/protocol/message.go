@@ -189,7 +189,7 @@ func (m *outgoing) lose(index int) bool {
 		m.spare--
 		return false
 	}
-	m.repairs, m.delay.repaired = append(m.repairs, index), m.delay.repaired || !m.stopped
+	m.repairs, m.delay.repaired = append(m.repairs, index), m.delay.repaired || !m.stopped && m.next >= m.shards()
 	return !m.stopped
 }
 

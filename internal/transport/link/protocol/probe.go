@@ -80,7 +80,7 @@ func (e *End) probe(now time.Duration) {
 	}
 	if again, ok := f.(*cargo); ok {
 		for _, p := range *again {
-			p.message.delay.repaired = true
+			p.message.delay.repaired = p.message.next >= p.message.shards()
 		}
 	}
 	e.probes, e.lastProbe = e.probes+1, now

@@ -13,7 +13,7 @@ type Timing struct {
 	Share time.Duration
 	// Work is how long the branch took to make the reply.
 	Work time.Duration
-	// Repaired means that a piece of either was sent again.
+	// Repaired means that a piece of either was sent again after all others had left. An earlier repair delays nothing.
 	Repaired bool
 }
 

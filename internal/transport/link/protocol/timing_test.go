@@ -43,6 +43,18 @@ func TestACallsTimingSaysWhatHeldItUp(t *testing.T) {
 		t.Errorf("with 2 s of work: %+v", got)
 	}
 
+	// The first pieces of a long reply are repaired while the rest is still being sent.
+	r = worstLink(t, 1)
+	loseSome := func() {
+		r.run(400 * time.Millisecond)
+		r.link.Up.Cut = true
+		r.run(200 * time.Millisecond)
+		r.link.Up.Cut = false
+	}
+	if got := r.timed(50, 40e3, loseSome); got.Repaired || r.ends[1].Repairs == 0 {
+		t.Errorf("after %d early repairs: %+v", r.ends[1].Repairs, got)
+	}
+
 	for way := range 2 {
 		r := worstLink(t, 1)
 		line := []*netmodel.Line{&r.link.Down, &r.link.Up}[way]
