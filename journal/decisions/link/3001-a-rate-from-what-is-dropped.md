@@ -27,7 +27,7 @@ Believed over real rate, on the 2,400 links of seed 770113 (`go test ./internal/
 | the simulation, on two cores | before | 0.11 | 0.16 | | 1.00 | **1.88** |
 | | after | 0.33 | 0.46 | | 1.00 | 1.00 |
 | a real start | before | 0.50 | 0.80 | | 1.00 | 1.02 |
-| | after | 0.73 | 0.81 | | 1.00 | 1.04 |
+| | after | 0.76 | 0.81 | | 1.00 | 1.02 |
 
 In that simulation 361 links were under 0.75, and now 61. Results near the roster's rate are rounded to it, and those under 160 Kb/s to 128, which explains 1.02 and most of the lowest.
 
