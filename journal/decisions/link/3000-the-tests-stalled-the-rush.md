@@ -38,3 +38,7 @@ We did not delete the check, which would be simpler. A link that is throttled du
 
 - **Rates from real traffic.** A rate is proved only by bytes beyond a bucket of 64 KB, sent faster than the believed rate. A link at 128 Kb/s may send 160 KB in 20 s, and never has 64 KB ready at once. So real traffic can lower a rate, as it does, but cannot raise one. The padded test stays, and with it [bug 124](../../bugs/link/124-the-first-test-drops-packets.md).
 - **A test of the way down.** A quarter of the reference links are faster that way than is believed. But all slow links are sent much the same, and the worst are slow both ways, so no round would end sooner. This is reasoning, and was not measured.
+
+## Afterwards
+
+In a real rush with these changes, and the smaller messages of the same day, no sender held a message for over 1.5 s. No rate fell, and no link was tested twice. That machine was too busy to judge the p99.

@@ -27,6 +27,8 @@ const (
 	longTestBurst, longGain, leastLongPace = largestBucket * 3 / 2, 2, 8 * slowestRate
 	// No test tries to prove more than fastestTest. A link that has as much is taken to have the roster's rate.
 	fastestTest = 4000 * BytesPerKbit
+	// A result of nearRoster, which is after headroom, is rounded up to the roster's rate. The quotas leave room for that.
+	nearRoster = 0.955
 	// No test takes more than testPart of what the share allows in a window, at the roster's rate.
 	testPart = 0.6
 	// A test that overflows a link loses more than one packet in fewLost.
@@ -243,7 +245,7 @@ func (e *End) endTest(now time.Duration) {
 func (w *way) measured(now time.Duration, shown float64) {
 	usual := shown
 	switch {
-	case shown >= keptUp*min(w.roster, fastestTest):
+	case shown >= min(nearRoster*w.roster, keptUp*fastestTest):
 		usual = w.roster
 	case shown < leastGain*slowestRate:
 		usual = max(min(shown, slowestRate), min(w.roster, slowestRate))

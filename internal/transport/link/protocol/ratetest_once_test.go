@@ -46,12 +46,13 @@ func TestAWrongFallLastsOnlySeconds(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, netmodel.Shape{Kbps: 500, RTT: 400 * time.Millisecond}, 500, 1)
 	r.run(time.Minute)
+	before := r.site.up.rate
 	for range strikes {
 		r.ends[1].observe(r.now, sample{bytes: maxWire, took: 200 * time.Millisecond})
 	}
 	fallen := r.site.up.rate
 	r.run(5 * time.Second)
-	if fallen > slowestRate || r.site.up.rate != 500*BytesPerKbit {
+	if fallen > slowestRate || r.site.up.rate != before {
 		t.Errorf("the rate fell to %.0f Kb/s, and 5 s later is %.0f", fallen/BytesPerKbit, r.site.up.rate/BytesPerKbit)
 	}
 }

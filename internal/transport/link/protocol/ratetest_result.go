@@ -103,7 +103,7 @@ func (t *test) shown() float64 {
 	if s := t.admitted(); s.bytes > 0 && s.took >= leastOverflow {
 		// The drops may not have been the link's. Then it delivered more slowly, one stall apart.
 		delivered := sample{bytes: t.timed.bytes, took: t.timed.took - t.longest}
-		return max(rate, min(s.provenRate(), delivered.rate()))
+		return max(rate, min(s.provenRate(), delivered.provenRate()))
 	}
 	if t.lag.bytes == 0 {
 		return rate
@@ -116,7 +116,8 @@ func (t *test) shown() float64 {
 		return rate // so fast a link would have overflowed steadily, had the sender kept its pace
 	default:
 		// A receiver that is catching up times the queue too fast, but no packet came before it left.
-		drained = min(drained, sample{bytes: all.bytes - t.lead.arrived, took: all.took - t.lead.left}.provenRate())
+		queue := sample{bytes: all.bytes - t.lead.arrived, took: all.took - t.lead.left}
+		drained = min(t.lag.provenRate(), all.provenRate(), queue.provenRate())
 	}
 	return max(rate, drained)
 }

@@ -67,3 +67,24 @@ func TestALinkWithAVeryLongQueueIsRated(t *testing.T) {
 		}
 	}
 }
+
+// A roster often gives the rate that was bought, of which the provider's own headers take a little.
+func TestALinkJustShortOfItsRosterKeepsItsShare(t *testing.T) {
+	t.Parallel()
+	for _, roster := range []int{300, 1000} {
+		for percent := 90; percent < 100; percent++ {
+			shape := netmodel.Shape{Kbps: roster * percent / 100, RTT: 400 * time.Millisecond, Bucket: 16 << 10, Policed: percent%2 == 0}
+			r := newRig(t, shape, roster, 1)
+			r.run(25 * time.Second)
+			for r.now < 70*time.Second {
+				for len(r.callers[0].calls) < 200 {
+					r.call(r.callers[0], Urgent, 80, 900)
+				}
+				r.run(500 * time.Millisecond)
+			}
+			if used := r.busiest(); used > 0.5 {
+				t.Errorf("%.1f%% of %s was used, with %d Kb/s in the roster", 100*used, shape.Describe(), roster)
+			}
+		}
+	}
+}
