@@ -244,7 +244,7 @@ func (e *End) transmit(now time.Duration, s sentPacket, f frame) {
 	case s.bulk && !s.tested && e.seemsToQueue():
 		s.wire = e.role.escort(now, escortEvery) // a full queue may take only one packet in several, and none must go without
 	case s.tested || s.bulk && !e.way.tested:
-		s.wire = e.role.escort(now, maxWire)
+		s.wire = e.role.escort(now, e.test.escortWeight())
 	}
 	s.wire += e.write(now, packetType, f)
 	s.number, s.at, e.trackedUntil = e.tracked, now, max(e.trackedUntil, now)+airtime(s.wire, paceGain*s.pace)

@@ -18,6 +18,9 @@ const (
 
 	// An escort goes with every so many bytes, which take 0.7 s at 32 Kb/s.
 	escortEvery = 2700
+	// After a long test's burst one goes only so often. A slow link drops most of those bytes, but
+	// would let all the escorts in, and have no room left to show its rate.
+	testEscortEvery = 100 * time.Millisecond
 
 	// signalPart is how much of the share any other repeated signal may take.
 	signalPart = 0.11
@@ -105,6 +108,14 @@ func (s *Site) escort(now time.Duration, wire int, sender *Server) (sent int) {
 		}
 	}
 	return sent
+}
+
+// escortWeight returns how many bytes the next packet counts for, towards an escort.
+func (t *test) escortWeight() int {
+	if !t.long || t.sent < t.burst || t.sent >= t.size {
+		return maxWire
+	}
+	return int(escortEvery * airtime(maxWire, t.pace) / testEscortEvery)
 }
 
 func (s *Server) escort(now time.Duration, wire int) int {

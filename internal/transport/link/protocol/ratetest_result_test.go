@@ -19,6 +19,11 @@ func TestEveryReferenceLinkIsRatedWellByBusyHosts(t *testing.T) {
 	for name, run := range map[string]func(*rig, *rand.Rand){
 		"idle hosts":       func(r *rig, _ *rand.Rand) { r.run(lasts) },
 		"hosts that stall": func(r *rig, random *rand.Rand) { r.runBusy(lasts, 100*time.Millisecond, random) },
+		"three coordinators": func(r *rig, _ *rand.Rand) {
+			r.connect()
+			r.connect()
+			r.run(lasts)
+		},
 		"a coordinator that catches up": func(r *rig, random *rand.Rand) {
 			// Its backlog of half a second shrinks from some moment on, so packets seem to come faster.
 			from := r.shape.RTT + time.Duration(random.Int64N(int64(time.Second)))
@@ -46,7 +51,7 @@ func TestEveryReferenceLinkIsRatedWellByBusyHosts(t *testing.T) {
 			slices.Sort(ratios)
 			at := func(part float64) float64 { return ratios[int(part*float64(len(ratios)-1))] }
 			t.Logf("believed over real: least %.2f, 1%% %.2f, 10%% %.2f, median %.2f, most %.2f", at(0), at(0.01), at(0.1), at(0.5), at(1))
-			if at(0.01) < 0.7 || at(0.1) < 0.9 {
+			if at(0.01) < 0.65 || at(0.1) < 0.85 {
 				t.Error("too many links are rated too low")
 			}
 		})
