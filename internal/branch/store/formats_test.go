@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -54,7 +57,7 @@ func TestAFolderOfFormat3WithTwoChunksOpens(t *testing.T) {
 	rng, c, m := rand.New(rand.NewPCG(1, 2)), newClock(), new(model)
 	for n := range 3 {
 		var lines []line
-		for i := n * 2000; i < chunkSlots+10; i++ {
+		for i := n * 2000; i < rows.ChunkSlots+10; i++ {
 			lines = append(lines, line{fmt.Sprint(i), [2]uint64{uint64(1 + i%3), uint64(1 + i%5 + n)}})
 		}
 		c.Store(at(int64(n)) + 10)
@@ -122,11 +125,11 @@ func TestKeysThatFormat5SaysEarlierBatchesLackedAreInNoExactWindow(t *testing.T)
 	mustSend(t, m.s, "p", 1, one("/a", 1))
 	m.wait(6)
 	wantError(t, m.s.alone(func(g *group) {
-		var e event
+		var e manifest.Event
 		wantError(t, json.Unmarshal([]byte(`{"naming":{"left_out":3,"lacks_keys":true,"lacked_keys":true}}`), &e), nil)
 		g.addEvent(e)
-		g.cutBeforeBatch(g.rows.slots(), nil)
-		g.entries = append(g.entries, batchHeader{seq: 2, at: g.now, producer: "p", number: 2}.append(nil))
+		g.cutBeforeBatch(g.rows.Slots(), nil)
+		g.entries = append(g.entries, manifest.BatchHeader{Seq: 2, At: g.now, Producer: "p", Number: 2}.Append(nil))
 	}), nil)
 	m.restart()
 	m.wait(11)
@@ -222,8 +225,8 @@ func TestAFolderOfFormat8OpensAndIsThenOfALaterOne(t *testing.T) {
 	opts.limits = defaultLimits
 	s := mustOpen(t, opts)
 	wantError(t, s.Keep("feeds", "nginx"), nil)
-	newest := d.files()[fileName(logKind, s.logEnd.segment)]
-	if format := newest[len(magic)]; format <= 8 {
+	newest := d.files()[disk.FileName(disk.LogKind, s.logEnd.Segment)]
+	if format := newest[len(disk.Magic)]; format <= 8 {
 		t.Errorf("a text is in a log of format %d", format)
 	}
 	s = reopen(t, s)

@@ -6,15 +6,14 @@ import (
 	"errors"
 	"slices"
 	"syscall"
-)
 
-func isDamage(err error) bool { return err != nil && errors.As(err, new(*DamageError)) }
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
+)
 
 func lacksRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
-
-func isUnreadable(err error) bool { return isDamage(err) || errors.Is(err, syscall.EIO) }
 
 // mend drops the baselines that are damaged, and those that build on them, and has the counts saved again.
 // It reads each baseline afresh, so that one bad read drops nothing. If that would take the horizon's baseline it drops
@@ -30,16 +29,16 @@ func (s *Store) mend() {
 		if b.Seq == 0 {
 			continue
 		}
-		name := fileName(baselineKind, b.Seq)
-		err := s.folder.verifyBlocks(name)
-		if isDamage(err) {
+		name := disk.FileName(disk.BaselineKind, b.Seq)
+		err := s.folder.VerifyBlocks(name)
+		if disk.IsDamage(err) {
 			damaged = append(damaged, b.Seq)
 		}
-		if isUnreadable(err) {
+		if disk.IsUnreadable(err) {
 			spoiled = append(spoiled, name)
 		}
 	}
-	if name := fileName(movedKind, moved); moved > 0 && isUnreadable(s.folder.verifyBlocks(name)) {
+	if name := disk.FileName(disk.MovedKind, moved); moved > 0 && disk.IsUnreadable(s.folder.VerifyBlocks(name)) {
 		spoiled = append(spoiled, name)
 	}
 	s.spoiled.Store(&spoiled)
@@ -47,31 +46,17 @@ func (s *Store) mend() {
 	wake(s.mover.mergeDue)
 	_ = s.alone(func(g *group) { // if that fails, the next backup tries again
 		g.committer.changes++
-		r := retirement{Horizon: g.manifest.Horizon}
-		var lost []lostEdge
+		r := manifest.Retirement{Horizon: g.manifest.Horizon}
+		var lost []manifest.LostEdge
 		for _, b := range g.manifest.Baselines {
 			if slices.Contains(damaged, b.Seq) || slices.Contains(r.Drop, b.Base) {
-				r.Drop, lost = append(r.Drop, b.Seq), append(lost, lostEdge{b.Seq, g.keptUntil(b)})
+				r.Drop, lost = append(r.Drop, b.Seq), append(lost, manifest.LostEdge{Seq: b.Seq, Until: g.keptUntil(b)})
 			}
 		}
 		if len(r.Drop) > 0 && !slices.Contains(r.Drop, r.Horizon) {
 			s.opts.Logger.Warn("dropping damaged baselines; windows that start or end at them will be refused", "seqs", r.Drop)
-			g.addEvent(event{Retire: &r, Damaged: lost})
+			g.addEvent(manifest.Event{Retire: &r, Damaged: lost})
 		}
 	})
 	s.queue.signal()
-}
-
-// A lostEdge is a baseline that was dropped for damage, and would have been kept until a Unix time.
-type lostEdge struct {
-	Seq   uint64 `json:"seq"`
-	Until int64  `json:"until"`
-}
-
-// lostEdges returns the baselines that were dropped for damage, and at which a window could otherwise still start.
-func (l *manifest) lostEdges() []lostEdge {
-	return slices.DeleteFunc(slices.Clone(l.Damaged), func(edge lostEdge) bool {
-		_, madeAgain := l.baselineAt(edge.Seq)
-		return madeAgain || edge.Seq < l.Horizon || edge.Until < l.LastBatch.unix
-	})
 }

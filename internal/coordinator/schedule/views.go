@@ -60,11 +60,14 @@ type view struct {
 	asked   time.Time
 	// standing views are in use whether anyone asks or not.
 	standing bool
+	// lends means that upkeep keeps it for the sake of other views (lender.go).
+	lends bool
 	// hinted means that only other coordinators have been asked for it.
 	hinted bool
 
 	freshness
 	hardness
+	mirrorState
 	// unsaved means that it has changed since it was saved, and gained that it now bounds a branch that it did not.
 	unsaved, gained bool
 	saved           time.Time
@@ -81,10 +84,12 @@ type kept struct {
 	// These are the report's snapshot and memory. To read them there would be a miss of the processor's cache.
 	at    outline.Point
 	bytes int
+	// base is nil, or is newer than the report and has come from another coordinator. It bounds nothing.
+	base *report.Report
 }
 
 // keptBytes is about what a view takes for each branch, without the report.
-const keptBytes = 40
+const keptBytes = 48
 
 type views struct {
 	all map[viewKey]*view
@@ -232,7 +237,7 @@ func (s *Scheduler) expire(now time.Time) {
 	for _, v := range s.all {
 		if !v.standing && now.Sub(v.asked) > viewLife && !slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v }) {
 			// It gets no more upkeep, and is the first to give way.
-			v.asks, v.hinted = 0, false
+			v.asks, v.hinted, v.lends = 0, false, false
 			if !s.hasLastWord(v, away) {
 				s.forget(v)
 			}
@@ -309,7 +314,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			}
 			prefetch.Of(ahead.record)
 			prefetch.Of(&ahead.forgotten[kind])
-			b.Last = cmp.Or(guide.report(b.Number), j.view.report(b.Number))
+			b.Last = cmp.Or(guide.base(b.Number), j.view.base(b.Number))
 			b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
 			b.Record, b.Forgotten = j.members[i].remembered(kind)
 		}
@@ -394,7 +399,7 @@ func lenderFor(j *job, covering []*view) (lender plan.Lender) {
 	if best != nil {
 		lender = plan.Lender{Guess: best.guess}
 		for _, b := range j.members {
-			lender.Reports = append(lender.Reports, best.report(b.number))
+			lender.Reports = append(lender.Reports, best.base(b.number))
 		}
 	}
 	return lender
@@ -411,7 +416,7 @@ func (v *view) keep(number int, r *report.Report, pin uint64) (displaced *report
 		newer = r.Snapshot.Seq > old.Snapshot.Seq
 	}
 	if old.Report == nil || newer {
-		v.reports[number] = kept{r, pin, outline.Point{Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq}, r.Bytes()}
+		v.reports[number] = kept{r, pin, outline.Point{Epoch: r.Snapshot.Epoch, Seq: r.Snapshot.Seq}, r.Bytes(), nil}
 		v.halved, v.unsaved, v.gained = 0, true, v.gained || old.Report == nil
 	}
 	switch {
@@ -440,6 +445,9 @@ func (v *view) measure() {
 			v.bytes += r.bytes
 			slabs[r.Slab()]++
 		}
+		if r.base != nil {
+			v.bytes += r.base.Bytes()
+		}
 	}
 	for slab, held := range slabs {
 		if slab != nil && held < slab.Len()-slab.Len()/slabWaste {
@@ -458,14 +466,18 @@ func (v *view) measure() {
 }
 
 // regular views have been asked for again, and so probably will be.
-func (v *view) regular() bool { return v.standing || v.asks > 1 }
+func (v *view) regular() bool { return v.standing || v.lends || v.asks > 1 }
 
 // worth is the questions that the view has had, discounted by the time since the last.
 func (v *view) worth(now time.Time) float64 {
 	if v.standing {
 		return math.MaxFloat32
 	}
-	return float64(v.asks) / (now.Sub(v.asked).Minutes() + 5)
+	asks := v.asks
+	if v.lends {
+		asks = max(asks, lenderAsks)
+	}
+	return float64(asks) / (now.Sub(v.asked).Minutes() + 5)
 }
 
 // byWorth returns all views, by falling worth.
