@@ -205,6 +205,7 @@ func (e *End) startTest(now time.Duration) {
 // endTest takes the rate that a test has shown, and pays for the test.
 func (e *End) endTest(now time.Duration) {
 	w, t, shown, first := e.way, e.test, e.test.shown(), !e.way.tested
+	again := false
 	// A test that could not outlast a bucket leaves the roster's word, unless the link has fallen behind.
 	if t.long && t.cut && t.lag.bytes == 0 && t.sent-t.arrived <= t.sent/fewLost {
 		shown = w.roster
@@ -215,7 +216,7 @@ func (e *End) endTest(now time.Duration) {
 	case t.long || first:
 		w.measured(now, shown)
 	case t.passed():
-		w.correct(w.usual, w.usual)
+		again = w.regain(t.pace)
 	}
 	// Few losses were by chance, and say how much parity the link needs. More were the test's own doing.
 	if lost := t.sent - t.arrived; lost < t.sent/fewLost {
@@ -238,6 +239,21 @@ func (e *End) endTest(now time.Duration) {
 		}
 	}
 	w.planShortTest(now)
+	if again {
+		w.shortTestAt = now
+	}
+}
+
+// regain takes the pace of a short test that has passed, and reports whether the link may have more.
+func (w *way) regain(pace float64) (more bool) {
+	if pace >= min(w.usual, fastestTest) {
+		w.correct(w.usual, w.usual)
+		return false
+	}
+	before := w.before
+	w.correct(pace, w.usual)
+	w.before = before
+	return true
 }
 
 // measured makes a test's result the usual rate. A result near the roster's rate, or a little above slowestRate, is rounded to that.

@@ -86,10 +86,12 @@ func (t *test) admitted() (s sample) {
 			s = sample{bytes: bytes - max(f.wire, next.wire), took: t.fates[last].at - f.at}
 		}
 	}
+	// The room came between the drop and the next packet. That gap is left out as far as the headroom covers it.
+	s.took -= min(airtime(testPadding, t.pace), s.took/50)
 	return s
 }
 
-// provenRate is the rate of a sample that errs only downwards, and so needs little headroom.
+// provenRate is the rate of a sample that errs little upwards, and so needs little headroom.
 func (s sample) provenRate() float64 { return s.rate() / headroom * paceGain }
 
 // shown returns the rate that the test has shown, or 0. What has arrived beyond a bucketful proves

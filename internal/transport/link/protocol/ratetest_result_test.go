@@ -76,7 +76,7 @@ func TestALinkWithAVeryLongQueueIsRated(t *testing.T) {
 // A roster often gives the rate that was bought, of which the provider's own headers take a little.
 func TestALinkJustShortOfItsRosterKeepsItsShare(t *testing.T) {
 	t.Parallel()
-	for _, roster := range []int{300, 1000} {
+	for _, roster := range []int{300, 512, 1000} {
 		for percent := 90; percent < 100; percent++ {
 			shape := netmodel.Shape{Kbps: roster * percent / 100, RTT: 400 * time.Millisecond, Bucket: 16 << 10, Policed: percent%2 == 0}
 			r := newRig(t, shape, roster, 1)
