@@ -7,7 +7,7 @@ import (
 
 // A test sends faster than the link is believed to go, for about half a second. Messages that are
 // ready go in it, and padding fills the rest. It is judged when all of it has arrived or been lost
-// (ratetest_result.go), and the share then pays for what has arrived.
+// (ratetest_result.go), and the share then pays for what the link has carried.
 //
 // A long test finds a link's usual rate. It begins with a burst that empties any bucket, and goes
 // on at twice the roster's rate. A slow link drops most of it, and pays for little more than its
@@ -222,15 +222,16 @@ func (e *End) endTest(now time.Duration) {
 	if lost := t.sent - t.arrived; lost < t.sent/fewLost {
 		e.path.count(t.sent/testPadding, lost/testPadding)
 	}
-	w.charge(now, t.arrived)
+	carried := t.carried(now, w.usual)
+	w.charge(now, carried)
 	w.tester, e.test, e.lag = nil, test{}, lag{}
 	switch {
 	case t.long && shown == 0:
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
-		w.books = first && w.longTestAt != Never && t.arrived < largestBucket/8
+		w.books = first && w.longTestAt != Never && carried < largestBucket/8
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
-		size := t.hidden(w.usual)*3/2 + shortTestSize(w.usual)
+		size := (t.hidden(w.usual)+carried-t.arrived)*3/2 + shortTestSize(w.usual)
 		w.checkSize = size * bit(first && w.roster >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
 	case t.check:
 		w.checkSize = 0

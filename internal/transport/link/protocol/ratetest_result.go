@@ -124,6 +124,16 @@ func (t *test) shown() float64 {
 	return max(rate, drained)
 }
 
+// carried returns the most bytes of the test that a link of some rate may have carried by now.
+// The acknowledgements may have left packets out, or the receiver refused some that were overtaken.
+func (t *test) carried(now time.Duration, rate float64) int {
+	bytes := 0
+	for _, f := range t.fates {
+		bytes += f.wire * bit(!f.dropped || t.overtaken && f.after < t.burst)
+	}
+	return max(min(bytes, largestBucket+int(rate*(now-t.began).Seconds())), t.arrived)
+}
+
 // hidden returns how many bytes the link has delivered beyond what some rate explains, which is about its bucket.
 // It errs upwards, since the time is the shorter of the two hosts', less the longest stall.
 func (t *test) hidden(rate float64) int {
