@@ -7,7 +7,7 @@ import (
 
 // A test sends faster than the link is believed to go, for about half a second. Messages that are
 // ready go in it, and padding fills the rest. It is judged when all of it has arrived or been lost
-// (ratetest_result.go), and the share then pays for what has arrived.
+// (ratetest_result.go), and the share then pays for what the link has carried.
 //
 // A long test finds a link's usual rate. It begins with a burst that empties any bucket, and goes
 // on at twice the roster's rate. A slow link drops most of it, and pays for little more than its
@@ -27,6 +27,8 @@ const (
 	longTestBurst, longGain, leastLongPace = largestBucket * 3 / 2, 2, 8 * slowestRate
 	// No test tries to prove more than fastestTest. A link that has as much is taken to have the roster's rate.
 	fastestTest = 4000 * BytesPerKbit
+	// A result of nearRoster, which is after headroom, is rounded up to the roster's rate. The quotas leave room for that.
+	nearRoster = 0.955
 	// No test takes more than testPart of what the share allows in a window, at the roster's rate.
 	testPart = 0.6
 	// A test that overflows a link loses more than one packet in fewLost.
@@ -203,6 +205,7 @@ func (e *End) startTest(now time.Duration) {
 // endTest takes the rate that a test has shown, and pays for the test.
 func (e *End) endTest(now time.Duration) {
 	w, t, shown, first := e.way, e.test, e.test.shown(), !e.way.tested
+	again := false
 	// A test that could not outlast a bucket leaves the roster's word, unless the link has fallen behind.
 	if t.long && t.cut && t.lag.bytes == 0 && t.sent-t.arrived <= t.sent/fewLost {
 		shown = w.roster
@@ -213,21 +216,22 @@ func (e *End) endTest(now time.Duration) {
 	case t.long || first:
 		w.measured(now, shown)
 	case t.passed():
-		w.correct(w.usual, w.usual)
+		again = w.regain(t.pace)
 	}
 	// Few losses were by chance, and say how much parity the link needs. More were the test's own doing.
 	if lost := t.sent - t.arrived; lost < t.sent/fewLost {
 		e.path.count(t.sent/testPadding, lost/testPadding)
 	}
-	w.charge(now, t.arrived)
+	carried := t.carried(now, w.usual)
+	w.charge(now, carried)
 	w.tester, e.test, e.lag = nil, test{}, lag{}
 	switch {
 	case t.long && shown == 0:
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
-		w.books = first && w.longTestAt != Never && t.arrived < largestBucket/8
+		w.books = first && w.longTestAt != Never && carried < largestBucket/8
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
-		size := t.hidden(w.usual)*3/2 + shortTestSize(w.usual)
+		size := (t.hidden(w.usual)+carried-t.arrived)*3/2 + shortTestSize(w.usual)
 		w.checkSize = size * bit(first && w.roster >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
 	case t.check:
 		w.checkSize = 0
@@ -236,6 +240,21 @@ func (e *End) endTest(now time.Duration) {
 		}
 	}
 	w.planShortTest(now)
+	if again {
+		w.shortTestAt = now
+	}
+}
+
+// regain takes the pace of a short test that has passed, and reports whether the link may have more.
+func (w *way) regain(pace float64) (more bool) {
+	if pace >= min(w.usual, fastestTest) {
+		w.correct(w.usual, w.usual)
+		return false
+	}
+	before := w.before
+	w.correct(pace, w.usual)
+	w.before = before
+	return true
 }
 
 // measured makes a test's result the usual rate. A result near the roster's rate, or a little above slowestRate, is rounded to that.
@@ -243,7 +262,7 @@ func (e *End) endTest(now time.Duration) {
 func (w *way) measured(now time.Duration, shown float64) {
 	usual := shown
 	switch {
-	case shown >= keptUp*min(w.roster, fastestTest):
+	case shown >= min(nearRoster*w.roster, keptUp*fastestTest):
 		usual = w.roster
 	case shown < leastGain*slowestRate:
 		usual = max(min(shown, slowestRate), min(w.roster, slowestRate))

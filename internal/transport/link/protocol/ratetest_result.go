@@ -86,10 +86,12 @@ func (t *test) admitted() (s sample) {
 			s = sample{bytes: bytes - max(f.wire, next.wire), took: t.fates[last].at - f.at}
 		}
 	}
+	// The room came between the drop and the next packet. That gap is left out as far as the headroom covers it.
+	s.took -= min(airtime(testPadding, t.pace), s.took/50)
 	return s
 }
 
-// provenRate is the rate of a sample that errs only downwards, and so needs little headroom.
+// provenRate is the rate of a sample that errs little upwards, and so needs little headroom.
 func (s sample) provenRate() float64 { return s.rate() / headroom * paceGain }
 
 // shown returns the rate that the test has shown, or 0. What has arrived beyond a bucketful proves
@@ -103,7 +105,7 @@ func (t *test) shown() float64 {
 	if s := t.admitted(); s.bytes > 0 && s.took >= leastOverflow {
 		// The drops may not have been the link's. Then it delivered more slowly, one stall apart.
 		delivered := sample{bytes: t.timed.bytes, took: t.timed.took - t.longest}
-		return max(rate, min(s.provenRate(), delivered.rate()))
+		return max(rate, min(s.provenRate(), delivered.provenRate()))
 	}
 	if t.lag.bytes == 0 {
 		return rate
@@ -116,9 +118,20 @@ func (t *test) shown() float64 {
 		return rate // so fast a link would have overflowed steadily, had the sender kept its pace
 	default:
 		// A receiver that is catching up times the queue too fast, but no packet came before it left.
-		drained = min(drained, sample{bytes: all.bytes - t.lead.arrived, took: all.took - t.lead.left}.provenRate())
+		queue := sample{bytes: all.bytes - t.lead.arrived, took: all.took - t.lead.left}
+		drained = min(t.lag.provenRate(), all.provenRate(), queue.provenRate())
 	}
 	return max(rate, drained)
+}
+
+// carried returns the most bytes of the test that a link of some rate may have carried by now.
+// The acknowledgements may have left packets out, or the receiver refused some that were overtaken.
+func (t *test) carried(now time.Duration, rate float64) int {
+	bytes := 0
+	for _, f := range t.fates {
+		bytes += f.wire * bit(!f.dropped || t.overtaken && f.after < t.burst)
+	}
+	return max(min(bytes, largestBucket+int(rate*(now-t.began).Seconds())), t.arrived)
 }
 
 // hidden returns how many bytes the link has delivered beyond what some rate explains, which is about its bucket.
