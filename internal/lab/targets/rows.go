@@ -76,7 +76,10 @@ var fleets = []fleet{
 		// About one key in a hundred has had no request in a day, and so has no counter.
 		s.Traffic.Counters, s.Traffic.Rate, s.Traffic.Interval = int(5_100_000*c.FullScale), 3000*c.FullScale, time.Second
 		// Hosts load at different speeds, so an edge within the load would leave each branch another part of it.
-		s.Traffic.Backdate, s.Prelude = cmp.Or(s.Traffic.Backdate, 3*s.Hour), cmp.Or(s.Prelude, s.Hour/4)
+		s.Traffic.Backdate = cmp.Or(s.Traffic.Backdate, 3*s.Hour)
+		if c.Simulation == nil { // a simulation has a prelude only with stand-ins
+			s.Prelude = cmp.Or(s.Prelude, s.Hour/4)
+		}
 		s.Fleet.Coordinators, s.Fleet.EtcdMembers, s.Fleet.Cores = 2, 3, cmp.Or(s.Fleet.Cores, 2)
 	}, []row{
 		{"full", "branches of 5M counters and 3,000 updates/s, two coordinators of 2 cores and etcd; 400 operators, 40 analysts and rushes",
