@@ -48,6 +48,8 @@ The price of that change is near the cliff: *B* × 0.85 had 2.3 s, but × 0.9 ha
 The whole simulation, with the faster rate test and scheduler of that day too, then had a p99 of 2.9 s and 9 waits over 2.5 s. Familiar panels had a median of 1.00 s and a p90 of 1.06, where they had had 0.84 and 1.10.
 In the rush, familiar small questions had a p99 of 1.7 s, where they had had 1.2: that is what the thrift costs. The fullest link carried 129 KB up, and a mean one 106, of which 23 were parity.
 
+On seeds that nothing was tuned on, 80 branches with heavy dashboards (690100) went from a p99 of 2.1 s to 1.9. Sixty branches of `compound`, at 1% loss in bursts of three, went from a p90 of 3.3 s to 3.0, with one refusal in each.
+
 **What is left to gain.** On links that lose nothing, the 20 longest waits of *C* have a mean of 2.17 s. With losses, in three runs, it is 2.34 to 2.43. So no parity and no faster repair can gain more than 0.2 s. The rest is the bytes' own time on the line.
 
 **The slope.** Beyond the allowance something must wait. In `TestALinkNearItsAllowanceSlowsGently`, small replies take under 0.8 s throughout. Large ones take 1.0, 1.7, 2.0 and 9.1 s when the messages and their headers come to 76, 108, 118 and 140 KB in 15 s.
@@ -70,6 +72,8 @@ A short packet number and short lengths would save 4 bytes of 67, or 0.8 KB. The
 | The reserve by the bytes that are left, not by size | A little better beyond the cliff (the worst wait 6.5 s, not 8.4), but a stream of three-packet messages then took the reserve of single packets. |
 | Parity for every message of five packets or more | The 20 longest waits of *C* grew from 2.4 to 2.6 s. |
 | No reserve for dials on the way down | No wait changed. |
+
+[Bug 540](../../bugs/scheduling/540-a-rush-that-outlasts-two-minutes.md) stays: its questions are refused for 244 s, because they are that much work for the link in any order.
 
 ## Wrong guesses
 
