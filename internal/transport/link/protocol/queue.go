@@ -146,7 +146,11 @@ func (e *End) starved(now time.Duration) (*outgoing, time.Duration) {
 	}
 	if other != nil {
 		due := max(other.stillSince()+starvedAfter, e.lastStarved+airtime(other.wire(), leastPart*e.refill()))
-		otherAt = e.starvedAt(now, other, due, quotas[briefQuota])
+		q := quotas[briefQuota]
+		if question != nil && e.passed < question.wire() {
+			q = question.quota() // it is that question which has the link, so the reserve is not needed
+		}
+		otherAt = e.starvedAt(now, other, due, q)
 	}
 	if otherAt <= max(questionAt, now) {
 		return other, otherAt
@@ -237,6 +241,8 @@ func (e *End) load(now time.Duration, s *sentPacket, m *outgoing, wire int, star
 		e.lastStarved = now
 	case m.rank() == questionRank && slices.ContainsFunc(e.queue, m.passes):
 		e.passed, e.passedQuota = min(e.passed+wire, 2*maxWire), m.quota()
+	case m.rank() == questionRank && !m.dataSent():
+		e.passed = 0 // the oldest question has had a turn of its own
 	}
 	m.servedAt = now
 	if m.flags.priority() == Exempt {
