@@ -80,4 +80,5 @@ A short packet number and short lengths would save 4 bytes of 67, or 0.8 KB. The
 - We expected the order of service to matter most. It only decides who suffers, and parity decides whether anyone does.
 - A starved question first matched all bytes that had been sent, its own included. A long transfer could then take the room that a small reply's copy needed.
 - Order goes by the bytes left, and the reserve by size. So the end of a long message, without room, stood ahead of short ones that had room. It now borrows their quota.
+- We let a starved message pass a single packet at any time. With two coordinators it could then wait 0.4 s for the branch's pacer, and the single packet with it. The link's tests showed that in one run of ten.
 - Fuller windows showed that a rate's check began with too little room, and passed the share. A check is now shorter.

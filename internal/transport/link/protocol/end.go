@@ -83,6 +83,8 @@ type End struct {
 	// passed is the bytes that have passed an older question, and that a starved one has yet to match. The last had passedQuota.
 	passed      int
 	passedQuota quota
+	// singleBytes is how much single packets have sent in a row. Until that is briefRun, none waits while a starved message waits for the pacer.
+	singleBytes int
 	// shareWait runs while messages wait for room in the share.
 	shareWait stopwatch
 	// trackedUntil is when the link should have finished sending the last tracked packet.

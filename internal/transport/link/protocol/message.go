@@ -157,6 +157,9 @@ func (m *outgoing) quota() quota {
 	return quota{brief.limit + long*(ordinary.limit-brief.limit), brief.keep + long*(ordinary.keep-brief.keep)}
 }
 
+// isSingle reports whether the message is a question's, and of one packet.
+func (m *outgoing) isSingle() bool { return m.shards() == 1 && m.rank() == questionRank }
+
 // mayRide reports whether the message may share another's packet.
 func (m *outgoing) mayRide() bool { return m.size <= longestRider && m.flags.priority() != Exempt }
 

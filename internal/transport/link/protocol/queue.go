@@ -73,6 +73,8 @@ func (e *End) choose(now time.Duration) (m *outgoing, at time.Duration, starved 
 	firstAt := e.roomAt(now, first, e.quotaAhead(first))
 	oldest, oldestAt := e.starved(now)
 	switch {
+	case firstAt <= now && first.isSingle() && e.singleBytes < briefRun && now < e.way.pacer.readyAt(maxWire, e.pace()):
+		return first, now, false // a starved message's long packet may wait long for the pacer, which a branch's connections share
 	case oldestAt <= now && (oldest != first || firstAt > now):
 		return oldest, now, true
 	case firstAt <= now:
@@ -244,7 +246,7 @@ func (e *End) load(now time.Duration, s *sentPacket, m *outgoing, wire int, star
 	case m.rank() == questionRank && !m.dataSent():
 		e.passed = 0 // the oldest question has had a turn of its own
 	}
-	m.servedAt = now
+	m.servedAt, e.singleBytes = now, (e.singleBytes+wire)*bit(m.isSingle())
 	if m.flags.priority() == Exempt {
 		for _, other := range e.queue {
 			if other.call == m.call {
