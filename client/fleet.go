@@ -47,6 +47,8 @@ type Branch struct {
 	Version      string     `json:"version,omitempty"`
 	Epoch        string     `json:"epoch,omitempty"`
 	Seq          uint64     `json:"seq"`
+	// Transport is how a connected branch's packets travel: "udp", "udp-split" or "tcp".
+	Transport string `json:"transport,omitempty"`
 	// Serial is that of the certificate with which the branch last connected.
 	Serial   string    `json:"certificate_serial,omitempty"`
 	Warnings []Warning `json:"warnings,omitempty"`

@@ -107,7 +107,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	}
 	f.register(cmd, "127.0.0.1:7070")
 	flags := cmd.Flags()
-	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
+	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the `HOST:PORT` that branches dial, by UDP or else TCP; --listen may have the same")
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")
 	flags.StringVar(&config.Note, "note", "", "the `FILE`, outside --data, by which it notices that the fleet's store has gone back (default: the identity's path and "+branch.ProgressSuffix+")")
 	// Standing questions put answers into Prometheus. They are off because each loads every link on a timer, though nobody may look. Turn them on

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/net/http/httpproxy"
 
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/cli/doctor"
@@ -33,7 +34,7 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check this machine's nodes and shippers, and say what to do",
 		Long: `Check this machine's nodes and shippers, and say what to do.
 
-It checks certificates, the disk, the clock, UDP to each coordinator, a coordinator's socket buffers,
+It checks certificates, the disk, the clock, the way to each coordinator, a coordinator's socket buffers,
 each spool, whether each log's last lines are understood, and whether any block of nginx's settings
 bypasses the log. It changes nothing.
 
@@ -135,6 +136,9 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 	node := doctor.Node{Dir: text("data"), Identity: text("identity"), Listen: text("listen"), TLSCert: text("tls-cert"), Tokens: text("tokens")}
 	if cmd.Name() == "branch" {
 		node.UDP, node.Token = list("coordinator"), packagedBranch.tokenFor("http://"+node.Listen)
+		node.Proxy = (&httpproxy.Config{
+			HTTPSProxy: cmp.Or(getenv("HTTPS_PROXY"), getenv("https_proxy")), NoProxy: cmp.Or(getenv("NO_PROXY"), getenv("no_proxy")),
+		}).ProxyFunc()
 		return doctor.Branch(ctx, node), nil
 	}
 	node.UDP = []string{text("listen-branches")}

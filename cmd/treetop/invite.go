@@ -65,7 +65,7 @@ identity is revoked when the new invitation is used.`,
 		},
 	}
 	cmd.Flags().DurationVar(&life, "expires-in", 24*time.Hour, "how long the invitations can be used")
-	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "the UDP `HOST:PORT` at which branches reach each coordinator (default: the hosts of --server)")
+	cmd.Flags().StringSliceVar(&coordinators, "coordinator", nil, "the `HOST:PORT` at which branches reach each coordinator (default: the hosts of --server)")
 	server.register(cmd, defaultCoordinator)
 	return cmd
 }

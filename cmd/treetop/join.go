@@ -54,7 +54,8 @@ branch renews by itself from then on. The same machine can safely run this comma
 it keeps the counters, the hour and the retention that it has, and says if the coordinator's differ.
 
 Run as root where the package is installed, it also writes the fleet's settings to
-` + packagedBranch.settings + ` and starts the services. A new branch then needs tokens, even on loopback:
+` + packagedBranch.settings + ` and starts the services, with any HTTPS_PROXY and NO_PROXY.
+A new branch then needs tokens, even on loopback:
 its shippers have one, and so have root's commands. With --identity it writes only that file,
 and beside it the settings, in FILE.joined.`,
 		Example: "  treetop join --coordinator hq.example:7070 --ship nginx leeds:SECRET:PIN\n  treetop join --coordinator hq.example:7070 --identity leeds.pem leeds:SECRET:PIN",
@@ -225,6 +226,12 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 			return err
 		}
 		settings["TREETOP_TOKENS"] = s.beside(branchTokensFile)
+	}
+	// A service does not see the shell's variables, and the branch needs any proxy that the join has had.
+	for _, name := range []string{"HTTPS_PROXY", "NO_PROXY"} {
+		if value := cmp.Or(os.Getenv(name), os.Getenv(strings.ToLower(name))); value != "" {
+			settings[name] = `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(value) + `"`
+		}
 	}
 	err = errors.Join(giveTo(owner, s.identity), renameio.WriteFile(s.settings, []byte(withSettings(string(old), settings)), 0o600))
 	if err != nil {

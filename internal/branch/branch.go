@@ -38,7 +38,7 @@ type Config struct {
 	HTTP     httpapi.Config
 	// ProgressFile, if set, is a path outside Dir at which the branch notes how far each producer has got. See note.go.
 	ProgressFile string
-	// Coordinators are UDP addresses, as HOST:PORT.
+	// Coordinators are addresses, as HOST:PORT.
 	Coordinators []string
 	// Hour and Retention must be the same on every node of the fleet, and Counters but for any that are being added.
 	// Their zero values mean the default counters, an hour, and forget nothing.
@@ -201,7 +201,8 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return link.Dial(linked, link.DialConfig{
 			Identity: n.config.Identity, Coordinators: n.config.Coordinators, TrafficFile: filepath.Join(n.config.Dir, "traffic"),
-			Learned: n.settings.learned, LearnedChanged: n.settings.changed, InReserve: &n.inReserve,
+			AddressFile: filepath.Join(n.config.Dir, "addresses.json"),
+			Learned:     n.settings.learned, LearnedChanged: n.settings.changed, InReserve: &n.inReserve,
 			Renew:      func(ctx context.Context) { enrol.KeepRenewed(ctx, n.config.Identity, n.settings.coordinators, n.log) },
 			NewHandler: n.newSession, Witness: n.witness, Logger: n.log, Registerer: n.config.Registry,
 		})

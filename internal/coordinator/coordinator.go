@@ -39,7 +39,7 @@ type Config struct {
 	HTTP     httpapi.Config
 	// Note is a file outside Dir that keeps the last stamp, or "" for none.
 	Note string
-	// BranchAddr is the UDP address that branches dial.
+	// BranchAddr is the address that branches dial, by UDP or TCP.
 	BranchAddr string
 	// RosterFile may be empty once a roster is stored. See Node.ReloadRoster.
 	RosterFile string
@@ -187,6 +187,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.acceptStreams()
 	n.keepRetention(false)
 	n.engine, err = engine.New(engine.Config{
 		Fleet: n.fleet, Dir: config.Dir, Shared: n.updateShared(), Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,

@@ -34,14 +34,14 @@ func (p Page) Branches(list *client.Branches) string {
 			advice[w.Code] = cmp.Or(advice[w.Code], fmt.Sprintf("%s, as at %s: %s", w.Code, b.Name, w.Advice))
 		}
 		rows = append(rows, slices.Concat(
-			[]string{b.Name, string(b.State), contact, rate(float64(b.Kbps)), measured, rtt, loss, cmp.Or(b.Version, "-")},
+			[]string{b.Name, string(b.State), contact, rate(float64(b.Kbps)), measured, rtt, loss, cmp.Or(b.Transport, "-"), cmp.Or(b.Version, "-")},
 			labelValues(b.Labels, labels), []string{warningCodes(b)}))
 	}
-	header := []string{"NAME", "STATE", "LAST CONTACT", "LINK", "MEASURED", "RTT", "LOSS", "VERSION"}
+	header := []string{"NAME", "STATE", "LAST CONTACT", "LINK", "MEASURED", "RTT", "LOSS", "TRANSPORT", "VERSION"}
 	for _, label := range labels {
 		header = append(header, strings.ToUpper(label))
 	}
-	s := p.table("llrrrrrl"+strings.Repeat("l", len(labels)), append(header, "WARNINGS"), rows) + "\n"
+	s := p.table("llrrrrrll"+strings.Repeat("l", len(labels)), append(header, "WARNINGS"), rows) + "\n"
 	for _, code := range slices.Sorted(maps.Keys(advice)) {
 		s += p.paragraph(plain, advice[code])
 	}
@@ -61,15 +61,15 @@ func RosterDoubt(list *client.Branches, now time.Time) string {
 	return strings.TrimSpace(unverifiedNote(list.Unverified, now))
 }
 
-// BranchRows returns the branches for CSV, header first.
+// BranchRows returns the branches for CSV, header first. The transport is last, so that the older columns keep their places.
 func BranchRows(list *client.Branches) [][]string {
 	labels := labelNames(list.Branches, func(b client.Branch) map[string]string { return b.Labels })
-	rows := [][]string{append([]string{"name", "state", "last_contact", "kbps", "measured_kbps", "rtt_ms", "loss", "version", "warnings"}, labels...)}
+	rows := [][]string{slices.Concat([]string{"name", "state", "last_contact", "kbps", "measured_kbps", "rtt_ms", "loss", "version", "warnings"}, labels, []string{"transport"})}
 	for _, b := range list.Branches {
-		rows = append(rows, append([]string{
+		rows = append(rows, slices.Concat([]string{
 			b.Name, string(b.State), stamp(b.LastContact), strconv.Itoa(b.Kbps), fmt.Sprintf("%.0f", b.MeasuredKbps),
 			fmt.Sprintf("%.0f", b.RTTMillis), fmt.Sprintf("%.4f", b.Loss), b.Version, warningCodes(b),
-		}, labelValues(b.Labels, labels)...))
+		}, labelValues(b.Labels, labels), []string{b.Transport}))
 	}
 	return rows
 }

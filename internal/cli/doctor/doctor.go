@@ -6,6 +6,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"time"
 )
@@ -50,6 +51,8 @@ type Node struct {
 	Tokens, Token string
 	// UDP has the coordinators that a branch dials, or a coordinator's own port.
 	UDP []string
+	// Proxy returns the proxy that a branch has for an https URL, if any. It may be nil.
+	Proxy func(*url.URL) (*url.URL, error)
 }
 
 // Branch checks a branch.
@@ -60,7 +63,7 @@ func Branch(ctx context.Context, n Node) []Finding {
 		n.UDP = slices.Concat(n.UDP, slices.DeleteFunc(state.Dialled, func(addr string) bool { return slices.Contains(n.UDP, addr) }))
 	}
 	for _, addr := range n.UDP {
-		findings = append(findings, checkUDP(ctx, addr))
+		findings = append(findings, checkTransports(ctx, addr, n.Proxy)...)
 	}
 	findings = append(findings, running...)
 	if state != nil {
@@ -73,7 +76,7 @@ func Branch(ctx context.Context, n Node) []Finding {
 func Coordinator(ctx context.Context, n Node) []Finding {
 	findings := []Finding{checkIdentity(n.Identity, true), checkDisk(n.Dir), checkClockIsSet(), checkBuffers(), checkTokens(n.Tokens)}
 	for _, addr := range n.UDP {
-		findings = append(findings, checkOwnPort(ctx, addr))
+		findings = append(findings, checkOwnPort(ctx, addr), checkOwnTCP(ctx, addr))
 	}
 	_, running := checkRunning(ctx, n)
 	return append(findings, running...)

@@ -159,7 +159,7 @@ func (s *state) findings(dialled int) (findings []Finding) {
 		return append(findings, connected.warn("a branch with tokens tells its state only for one", "Run the doctor as root, or use 'treetop branches' at headquarters."))
 	}
 
-	const whyNot = "If UDP gets through, the coordinator has refused it, and the branch's log says why: it may be off the roster, revoked, of another fleet or of another version."
+	const whyNot = "If UDP or TCP gets through, the coordinator has refused it, and the branch's log says why: it may be off the roster, revoked, of another fleet or of another version."
 	held, expected := min(*s.Coordinators, dialled), dialled-s.InReserve
 	found := fmt.Sprintf("it is connected to %d of %d coordinators", held, max(held, expected))
 	switch {

@@ -27,7 +27,7 @@ func checkUDP(ctx context.Context, addr string) Finding {
 		return c.fail(addr+" refuses UDP", "Start the coordinator, or check the port: it must be that of its --listen-branches. A firewall can also refuse it.")
 	}
 	return c.fail(fmt.Sprintf("%s does not answer: %v", addr, err),
-		"If the coordinator is up, a firewall is dropping UDP. Let it out to that port and let replies back, here and at headquarters. Opening TCP is not enough.")
+		"If the coordinator is up, a firewall is dropping UDP. Let it out to that port and let replies back, here and at headquarters.")
 }
 
 func checkOwnPort(ctx context.Context, listen string) Finding {

@@ -74,6 +74,7 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	if v.session != nil {
 		known = &v.session.facts
 		d.MeasuredKbps, d.Loss = v.session.conn.Measured()
+		d.Transport = v.session.conn.Transport()
 		d.RTTMillis = v.session.conn.Stats().RTT.Seconds() * 1000
 	}
 	if known == nil {

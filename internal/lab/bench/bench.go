@@ -178,7 +178,7 @@ func (b *bench) describe(w *workload.Workload) FleetReport {
 	return FleetReport{
 		Traffic: w.Spec, Links: spec.Links, Loss: spec.Loss, Burst: spec.Burst, TBF: spec.TBF,
 		Bucket: spec.Bucket, Policed: spec.Policed, Uplink: spec.Uplink, CrossTraffic: spec.CrossTraffic, Port: spec.Port,
-		Coordinators: spec.Coordinators, Cores: runtime.NumCPU(),
+		NoUDP: spec.NoUDP, SmallMTU: spec.SmallMTU, Coordinators: spec.Coordinators, Cores: runtime.NumCPU(),
 	}
 }
 

@@ -26,6 +26,8 @@ type FleetReport struct {
 	Policed      bool    `json:"policed,omitempty"`
 	Uplink       float64 `json:"uplink,omitempty"`
 	CrossTraffic float64 `json:"cross_traffic,omitempty"`
+	NoUDP        float64 `json:"no_udp,omitempty"`
+	SmallMTU     float64 `json:"small_mtu,omitempty"`
 	Port         string  `json:"coordinator_port,omitempty"`
 	TBF          bool    `json:"tbf,omitempty"`
 	Coordinators int     `json:"coordinators"`

@@ -32,6 +32,9 @@ func (f FleetReport) print(w io.Writer) {
 	if f.CrossTraffic > 0 {
 		links += fmt.Sprintf(", %g%% cross traffic", 100*f.CrossTraffic)
 	}
+	if f.NoUDP > 0 || f.SmallMTU > 0 {
+		links += fmt.Sprintf(", %g%% without UDP, %g%% with a small MTU", 100*f.NoUDP, 100*f.SmallMTU)
+	}
 	if f.Port != "" {
 		links += ", coordinator's port " + f.Port
 	}

@@ -138,6 +138,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	}
 	defer os.Remove(standing)
 	spec.CoordinatorArgs = append(spec.CoordinatorArgs, "--standing", standing, "--standing-every", standingEvery.String())
+	spec.TCP = config.draws(noUDP)
 	fleet, err := launch.Start(ctx, spec)
 	if err != nil {
 		return nil, err

@@ -46,6 +46,10 @@ const (
 	relabel    Kind = "relabel"     // a new roster moves every branch to another region
 	rerate     Kind = "rerate"      // for a while the roster gives the links other rates than they have
 
+	// These stay until the branch is struck by either again. They are recorded for as long as it may take to fall back.
+	noUDP    Kind = "no-udp"    // the link drops all UDP, but carries TCP
+	smallMTU Kind = "small-mtu" // the link drops long packets without a word
+
 	// blindStart is recorded as a cut and a kill.
 	blindStart Kind = "blind-start" // a coordinator restarts while a branch is cut off, and so knows it only from its own disk
 
@@ -69,13 +73,13 @@ func Kinds() []Kind {
 	for _, kind := range fault.Kinds() {
 		kinds = append(kinds, Kind(kind))
 	}
-	kinds = append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, rerate, blindStart, amnesia, blindRestore, addCounters)
+	kinds = append(kinds, regional, wipe, rollBack, restore, twin, wrongClock, relabel, rerate, blindStart, amnesia, blindRestore, addCounters, noUDP, smallMTU)
 	return append(kinds, sequences...)
 }
 
 // silences reports whether a branch cannot answer anything while the fault has struck.
 func (k Kind) silences() bool {
-	return !slices.Contains([]Kind{hangDisk, slow, throttle, lossy, congest, twin, acceptLoss}, k)
+	return !slices.Contains([]Kind{hangDisk, slow, throttle, lossy, congest, twin, acceptLoss, noUDP, smallMTU}, k)
 }
 
 // Storms alternate with calms, or a question about the whole fleet would never be exact.
@@ -130,6 +134,7 @@ func (r *run) troublemakers() []troublemaker {
 	}
 	// These come last, so that the others draw the same random numbers with them as without.
 	add(5*time.Second, r.playSequence, sequencesFor(len(r.coordinators), hasTimeOfBirth(r.fleet.Roster))...)
+	add(4*time.Second, r.changeFirewall, noUDP, noUDP, smallMTU)
 	return all
 }
 

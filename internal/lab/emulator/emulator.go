@@ -14,6 +14,7 @@
 package emulator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -36,6 +37,9 @@ const (
 type Emulator struct {
 	seed  uint64
 	start time.Time // all times are durations since this
+	// ctx ends when the emulator is closed.
+	ctx    context.Context
+	cancel func()
 
 	mu     sync.Mutex
 	relays []*relay
@@ -47,7 +51,8 @@ type Emulator struct {
 // New returns an emulator with no links. The seed decides which of each link's
 // packets are lost.
 func New(seed uint64) *Emulator {
-	return &Emulator{seed: seed, start: time.Now(), ports: map[netip.AddrPort]*port{}}
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Emulator{ctx: ctx, cancel: cancel, seed: seed, start: time.Now(), ports: map[netip.AddrPort]*port{}}
 }
 
 // Limit gives a target a port of that shape. Only links added later pass through it.
@@ -87,6 +92,15 @@ func resolve(target string) (netip.AddrPort, error) {
 // Add makes a link to the targets, which are IPv4 HOST:PORT addresses. The
 // link lasts until the emulator is closed.
 func (e *Emulator) Add(shape netmodel.Shape, targets []string) (*Link, error) {
+	return e.add(shape, targets, false)
+}
+
+// AddWithTCP is Add for a link that also carries TCP to the same addresses (tcp.go).
+func (e *Emulator) AddWithTCP(shape netmodel.Shape, targets []string) (*Link, error) {
+	return e.add(shape, targets, true)
+}
+
+func (e *Emulator) add(shape netmodel.Shape, targets []string, withTCP bool) (*Link, error) {
 	if err := shape.Validate(); err != nil {
 		return nil, err
 	}
@@ -116,6 +130,13 @@ func (e *Emulator) Add(shape netmodel.Shape, targets []string) (*Link, error) {
 	link := &Link{relay: e.relays[n], shape: shape, lines: [2]*netmodel.Line{up: &model.Up, down: &model.Down}}
 	for _, target := range addrs {
 		addr, err := e.relays[n].open(link, target, e.ports[target])
+		// The kernel picks a port that is free for UDP. One that TCP has taken is left unused.
+		for tries := 0; withTCP && err == nil; tries++ {
+			if err = link.relayTCP(e.ctx, addr, target); err == nil || tries == 20 {
+				break
+			}
+			addr, err = e.relays[n].open(link, target, e.ports[target])
+		}
 		if err != nil {
 			return nil, fmt.Errorf("opening a socket for link %d: %w", e.links, err)
 		}
@@ -144,6 +165,7 @@ func (e *Emulator) Close() {
 		return
 	}
 	e.closed = true
+	e.cancel()
 	for _, r := range e.relays {
 		r.stop()
 	}

@@ -33,9 +33,10 @@ type Link struct {
 	addrs []string
 	relay *relay
 
-	mu    sync.Mutex
-	shape netmodel.Shape
-	lines [2]*netmodel.Line
+	mu       sync.Mutex
+	shape    netmodel.Shape
+	firewall Firewall
+	lines    [2]*netmodel.Line
 }
 
 // Addrs returns the loopback addresses that stand for the targets, in their
@@ -84,6 +85,9 @@ func (l *Link) Counts() Counts {
 func (l *Link) enter(way int, at time.Duration, payload int) (due time.Duration, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.firewall.NoUDP || !l.firewall.fits(payload) {
+		return 0, false
+	}
 	return l.lines[way].Enter(l.shape, at, payload)
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
@@ -25,6 +26,9 @@ const (
 
 // ReferenceLoss is the share of packets that the reference fleet loses, each way.
 const ReferenceLoss = 0.001
+
+// SmallMTU is that of a tunnel which is too narrow for a handshake's packets.
+const SmallMTU = 1200
 
 // The reference links. docs/lab.md gives the reasons.
 const (
@@ -81,6 +85,16 @@ func (s Spec) link(i int) (shape netmodel.Shape, nominalKbps int, err error) {
 		nominal = max(nominal*math.Pow(logUniform(random, leastFactor, mostFactor), float64(1-2*random.IntN(2))), min(nominal, slowestKbps))
 	}
 	return shape, max(1, int(nominal)), shape.Validate()
+}
+
+// firewall returns what the link of the fleet's ith branch drops. It has a stream of its own, so the links are otherwise the same without it.
+func (s Spec) firewall(i int) (f emulator.Firewall) {
+	random := rand.New(rand.NewPCG(s.Seed, uint64(i)<<32|0xf12e))
+	f.NoUDP = random.Float64() < s.NoUDP
+	if random.Float64() < s.SmallMTU {
+		f.MTU = SmallMTU
+	}
+	return f
 }
 
 func fixedLink(i int, random *rand.Rand) netmodel.Shape {

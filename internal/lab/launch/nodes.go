@@ -90,10 +90,15 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	} else if byKernel {
 		shape.Kbps, shape.UpKbps, shape.Bucket = 0, 0, 0
 	}
-	b.Link, err = f.Emulator.Add(shape, f.coordinatorAt)
+	add := f.Emulator.Add
+	if f.spec.TCP || b.Firewall.NoUDP {
+		add = f.Emulator.AddWithTCP
+	}
+	b.Link, err = add(shape, f.coordinatorAt)
 	if err != nil {
 		return err
 	}
+	b.Link.SetFirewall(b.Firewall)
 	if byKernel {
 		if err := f.addTBF(b.Shape, b.Link.Addrs()); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/fernway/treetop/internal/lab/emulator"
 	"github.com/fernway/treetop/internal/lab/netmodel"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
@@ -70,6 +71,11 @@ type Spec struct {
 	// WrongRates is the share of branches whose rate in the roster is two to
 	// eight times too high or too low. 0: as Links has it.
 	WrongRates float64
+	// NoUDP is the share of the links that drop all UDP but carry TCP. SmallMTU is that of the links
+	// that drop packets of over 1,200 bytes without a word.
+	NoUDP, SmallMTU float64
+	// TCP has every link carry TCP, for a run that takes UDP away later. It costs a file for each.
+	TCP bool
 	// Unshaped puts the links' rates in the roster but passes packets at once,
 	// for a comparison that only counts bytes.
 	Unshaped bool
@@ -123,6 +129,8 @@ func (s *Spec) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&s.CrossTraffic, "cross-traffic", s.CrossTraffic, "the share of each link that the site's other traffic asks for, in bursts")
 	flags.StringVar(&s.Port, "coordinator-port", s.Port, "limits on each coordinator's own port, such as pps=140000,kbps=1000000,queue=2000,stall=50ms,every=5s (default: none)")
 	flags.Float64Var(&s.WrongRates, "wrong-rates", s.WrongRates, "the share of branches whose rate in the roster is wrong by a factor of 2 to 8 (default: as --links has it)")
+	flags.Float64Var(&s.NoUDP, "no-udp", s.NoUDP, "the share of links that drop all UDP, so that their branches use TCP; not in a simulation")
+	flags.Float64Var(&s.SmallMTU, "small-mtu", s.SmallMTU, "the share of links that drop packets of over 1,200 bytes; not in a simulation")
 	// This checks the emulator against real token buckets. It is off because it needs a network namespace, and the two agreed: 90.2% of answers
 	// were exact, against 90.4% (journal 120). Turn it on after a change to the emulator, or to confirm a result.
 	flags.BoolVar(&s.TBF, "tbf", s.TBF, "have Linux's tbf set the rates of the links that are not policed; run the command under 'unshare -rn'")
@@ -140,6 +148,7 @@ type Site struct {
 	// Shape is the link as it really is; NominalKbps is what the roster says.
 	Shape       netmodel.Shape
 	NominalKbps int
+	Firewall    emulator.Firewall
 }
 
 // Validate says what is wrong with the spec, if anything.
@@ -160,6 +169,9 @@ func (s Spec) Sites() ([]Site, error) {
 	if !(s.Uplink >= 0 && s.Uplink <= 1) {
 		return nil, fmt.Errorf("--uplink is a share from 0 to 1, not %v", s.Uplink)
 	}
+	if !(s.NoUDP >= 0 && s.NoUDP <= 1 && s.SmallMTU >= 0 && s.SmallMTU <= 1) {
+		return nil, fmt.Errorf("--no-udp and --small-mtu are shares from 0 to 1, not %v and %v", s.NoUDP, s.SmallMTU)
+	}
 	sites, seen := make([]Site, n), make(map[string]bool)
 	for i := range sites {
 		name := fmt.Sprintf("b%04d", i)
@@ -178,7 +190,7 @@ func (s Spec) Sites() ([]Site, error) {
 		if err != nil {
 			return nil, err
 		}
-		sites[i] = Site{Index: i, Name: name, Region: fmt.Sprintf("r%02d", i%Regions), Shape: shape, NominalKbps: nominal}
+		sites[i] = Site{Index: i, Name: name, Region: fmt.Sprintf("r%02d", i%Regions), Shape: shape, NominalKbps: nominal, Firewall: s.firewall(i)}
 		if i < len(s.Regions) {
 			sites[i].Region = s.Regions[i]
 		}
@@ -209,8 +221,8 @@ func (s Spec) layout() (layout, error) {
 	if err != nil {
 		return l, fmt.Errorf("--coordinator-port: %w", err)
 	}
-	if s.TBF && (s.Unshaped || s.CrossTraffic > 0 || len(s.CoordinatorsAt) > 0) {
-		return l, errors.New("--tbf does not go with unshaped links, --cross-traffic or --coordinators-at")
+	if s.TBF && (s.Unshaped || s.CrossTraffic > 0 || s.NoUDP > 0 || len(s.CoordinatorsAt) > 0) {
+		return l, errors.New("--tbf does not go with unshaped links, --cross-traffic, --no-udp or --coordinators-at")
 	}
 	if s.Cores < 0 {
 		return l, fmt.Errorf("--cores must be at least 1, not %d", s.Cores)

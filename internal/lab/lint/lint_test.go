@@ -38,7 +38,7 @@ var layers = [][]string{
 	{"internal/core/outline"},
 	{"internal/transport/httpapi", "internal/transport/link", "internal/coordinator/roster", "internal/lab/etcdtest", "internal/core/report", "internal/branch/store"},
 	{"internal/coordinator/fleetstate", "internal/transport/httpapi/signin", "internal/branch/store/tail", "internal/transport/link/udp"},
-	{"client", "internal/transport/link/protocol", "internal/transport/pki", "internal/core/proof", "internal/core/wire"},
+	{"client", "internal/transport/link/protocol", "internal/transport/link/stream", "internal/transport/pki", "internal/core/proof", "internal/core/wire"},
 	{"internal/core/branchmark", "internal/branch/repair", "internal/core/coding", "internal/branch/store/sparse"},
 	{"internal/core/lineage"},
 	{"internal/core/anonymous", "internal/core/item", "internal/lab/testkit/knownbug", "internal/lab/testkit/mutation", "internal/transport/peeraddr", "internal/sys/prefetch", "internal/lab/testkit/poison", "internal/lab/testkit/testlog", "internal/core/window"},

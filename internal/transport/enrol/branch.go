@@ -74,7 +74,7 @@ func Join(ctx context.Context, in Invitation, coordinators []string, path string
 		select {
 		case <-time.After(pause(began)):
 		case <-ctx.Done():
-			return Settings{}, fmt.Errorf("no coordinator has decided; see that UDP gets through to them, and run this again:\n%w", errors.Join(failures...))
+			return Settings{}, fmt.Errorf("no coordinator has decided; see that UDP or TCP gets through to them, and run this again:\n%w", errors.Join(failures...))
 		}
 	}
 }

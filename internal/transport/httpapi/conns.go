@@ -57,6 +57,8 @@ type listener struct {
 	// cores limits how many TLS handshakes compute at once. It is nil without TLS.
 	cores   chan struct{}
 	evicted prometheus.Counter
+	// streams, if set, takes the connections that are not HTTP's.
+	streams *streams
 
 	// mu also guards the accounts in each conn and source.
 	mu        sync.Mutex
@@ -81,10 +83,7 @@ func newListener(inner net.Listener, withTLS bool, memory int, registry promethe
 	if memory > 0 {
 		l.anonymousLimit, l.knownLimit = min(anonymousLimit, memory/anonymousPart), min(knownLimit, memory/knownPart)
 	}
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/2 < uint64(l.anonymousLimit/connCost) {
-		l.connCost = l.anonymousLimit / int(files.Cur/2)
-	}
+	l.setAnonymousLimit(l.anonymousLimit, 2)
 	if withTLS {
 		l.cores = make(chan struct{}, max(cores.Count()/2, 1))
 	}
@@ -92,6 +91,15 @@ func newListener(inner net.Listener, withTLS bool, memory int, registry promethe
 		Name: "treetop_http_connections_evicted_total", Help: "Connections that had shown no token, closed to make room for others.",
 	})
 	return l
+}
+
+// setAnonymousLimit keeps anonymous connections to so many bytes, and to one in so many of the process's files.
+func (l *listener) setAnonymousLimit(bytes int, filesPart uint64) {
+	l.anonymousLimit, l.connCost = bytes, connCost
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur/filesPart < uint64(bytes/connCost) {
+		l.connCost = bytes / int(files.Cur/filesPart)
+	}
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -160,6 +168,11 @@ type conn struct {
 	// secured is set once the server has read a request, and so the handshake is over.
 	secured                     atomic.Bool
 	heard, hasCore, hasDeadline atomic.Bool
+	// unread has been read from the socket, but not yet from the conn. released means that the socket is closed, or a stream's.
+	unread   []byte
+	released atomic.Bool
+	// isStream is the reader's note of the latter.
+	isStream bool
 	// user is the one at the other end, once that is known not to be a proxy's.
 	user atomic.Pointer[uint32]
 
@@ -280,7 +293,7 @@ func costOf(r *http.Request) int {
 
 func (c *conn) Read(p []byte) (int, error) {
 	c.releaseCore()
-	n, err := c.Conn.Read(p)
+	n, err := c.readInner(p)
 	if n == 0 {
 		return n, err
 	}
@@ -370,5 +383,8 @@ func (c *conn) Close() error {
 	c.end()
 	c.releaseCore()
 	c.account(func(*listener) {}) // takes it off the books
+	if c.released.Swap(true) {
+		return nil
+	}
 	return c.Conn.Close()
 }

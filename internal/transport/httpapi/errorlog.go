@@ -28,6 +28,9 @@ func (e *errorLog) Write(line []byte) (int, error) {
 		e.log.Warn(text)
 		return len(line), nil
 	}
+	if strings.HasSuffix(failure, errStream.Error()) {
+		return len(line), nil
+	}
 	e.failures.Add(1)
 	e.sometimes.Do(func() {
 		// The error may quote what the peer offered, at any length.

@@ -1298,6 +1298,7 @@ components:
         state: {type: string, enum: [up, down, behind]}
         labels: {$ref: "#/components/schemas/Labels"}
         kbps: {type: integer, description: The roster's rate.}
+        transport: {type: string, enum: [udp, udp-split, tcp], description: "How its packets travel, while it is connected."}
         measured_kbps: {type: number, description: 0 until known.}
         rtt_ms: {type: number}
         loss: {type: number, minimum: 0, maximum: 1}
@@ -1348,7 +1349,7 @@ components:
         on_roster: {type: boolean}
         serial: {type: string, description: That of the identity that last joined under this name.}
         text: {type: string, description: The secret for `treetop join`. It is given only when the invitation is made.}
-        port: {type: string, description: The coordinator's UDP port. It comes with `text`.}
+        port: {type: string, description: The port that branches dial. It comes with `text`.}
         unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 
     Settings:

@@ -60,6 +60,9 @@ type Server struct {
 	listener *listener
 	mux      *http.ServeMux
 	log      *slog.Logger
+	memory   int
+	// streams is nil unless AcceptStreams was called.
+	streams *streams
 	// These four are nil when not in use.
 	certificate *watched[*tls.Certificate]
 	tokens      *watched[tokenSet]
@@ -79,7 +82,7 @@ type Server struct {
 
 // Listen opens the address, with /healthz, /metrics and /debug/ in place.
 func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Server, error) {
-	s := &Server{mux: http.NewServeMux(), log: log}
+	s := &Server{mux: http.NewServeMux(), log: log, memory: config.Memory}
 	addr, err := net.ResolveTCPAddr("tcp", config.Addr)
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
@@ -312,6 +315,9 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) Close() error {
 	if s.socket != nil {
 		_ = s.socket.Close()
+	}
+	if s.streams != nil && s.streams.port != nil {
+		_ = s.streams.port.Close()
 	}
 	return s.listener.Close()
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/transport/link/protocol"
+	"github.com/fernway/treetop/internal/transport/link/stream"
 	"github.com/fernway/treetop/internal/transport/link/udp"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
@@ -59,17 +61,17 @@ func (l *Listener) answerApplication(q *quic.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, applicationTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { q.CloseWithError(protocol.CodeClosed, "") })()
-	stream, err := q.AcceptStream(ctx)
+	exchange, err := q.AcceptStream(ctx)
 	if err != nil {
 		return
 	}
-	request, err := io.ReadAll(io.LimitReader(stream, maxRequest))
+	request, err := io.ReadAll(io.LimitReader(exchange, maxRequest))
 	if err != nil {
 		return
 	}
 	reply, granted := l.config.Applications(ctx, q.RemoteAddr().String(), q.ConnectionState().TLS.PeerCertificates, request)
-	_, _ = stream.Write(reply) // a branch that misses it applies again
-	_ = stream.Close()
+	_, _ = exchange.Write(reply) // a branch that misses it applies again
+	_ = exchange.Close()
 	// The branch closes the connection once it has the reply.
 	<-q.Context().Done()
 	if granted {
@@ -77,9 +79,10 @@ func (l *Listener) answerApplication(q *quic.Conn) {
 	}
 }
 
-// Apply sends one request to the coordinator at HOST:PORT, and returns its reply. It tries each of the host's addresses in turn.
+// Apply sends one request to the coordinator at HOST:PORT, and returns its reply. It tries each of the
+// host's addresses in turn and, if none answers, the other transports.
 func Apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openSocket: udp.OpenAnyPort}.apply(ctx, addr, config, request)
+	return applicant{openSocket: udp.OpenAnyPort, streams: &stream.Dialer{Proxy: http.ProxyFromEnvironment}}.apply(ctx, addr, config, request)
 }
 
 // ApplyInEnvelopes is Apply for a branch that has the fleet's secret. A stranger who sees the packets cannot spoil it.
@@ -97,35 +100,84 @@ type applicant struct {
 	openSocket func() (net.PacketConn, error)
 	// keys, if set, seal the envelopes.
 	keys *envelopeKeys
+	// streams, if set, lets it use the other transports.
+	streams *stream.Dialer
+	// payer, if set, has the share that it keeps to.
+	payer *target
+}
+
+func (a applicant) pay(wire int) {
+	if a.payer != nil {
+		a.payer.pay(wire)
+	}
 }
 
 func (a applicant) apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	addrs, err := resolve(ctx, addr)
+	var book *addressBook
+	if payer, ok := ctx.Value(payerKey{}).(*target); ok {
+		a.payer, book = payer, payer.addresses
+	}
+	addrs, err := book.resolve(ctx, addr)
 	for _, to := range addrs {
-		reply, err = a.applyAt(ctx, to, config, request)
+		reply, err = a.applyAt(ctx, udp.Route{Remote: to}, config, request)
 		if err == nil || ctx.Err() != nil {
-			break
+			return reply, err
 		}
 	}
-	return reply, err
+	if e, ok := errors.AsType[net.Error](err); a.streams == nil || len(addrs) > 0 && !(ok && e.Timeout()) {
+		return nil, err
+	}
+	to, failure := a.findFallback(ctx, addr, addrs)
+	if failure != nil || to.Transport() == udp.TransportUDP {
+		return nil, errors.Join(err, failure)
+	}
+	if to.Stream != nil {
+		defer to.Stream.Close()
+	}
+	return a.applyAt(ctx, to, config, request)
+}
+
+// findFallback returns the best route after a failure of whole UDP, which may be that again.
+func (a applicant) findFallback(ctx context.Context, addr string, addrs []netip.AddrPort) (udp.Route, error) {
+	to, err := a.findRoute(ctx, addrs)
+	if !errors.Is(err, ErrNoUDP) {
+		return to, err
+	}
+	s, _, err := stream.Dialer{Proxy: a.streams.Proxy, Pay: a.pay}.Dial(ctx, addr, addrs)
+	if err != nil {
+		return to, err
+	}
+	return streamRoute(s), nil
 }
 
 // dial returns a connection, and what closes its socket.
-func (a applicant) dial(ctx context.Context, to netip.AddrPort, config *tls.Config) (q *quic.Conn, closeSocket func(), err error) {
+func (a applicant) dial(ctx context.Context, to udp.Route, config *tls.Config) (q *quic.Conn, closeSocket func(), err error) {
 	socket, err := a.openSocket()
 	if err != nil {
 		return nil, func() {}, err
 	}
-	if a.keys == nil {
-		q, err = quic.Dial(ctx, smallSocket{socket}, net.UDPAddrFromAddrPort(to), config, quicConfig())
+	if a.keys == nil && to.Transport() == udp.TransportUDP {
+		q, err = quic.Dial(ctx, smallSocket{socket}, net.UDPAddrFromAddrPort(to.Remote), config, quicConfig())
 		return q, func() { socket.Close() }, err
 	}
-	m := newMux(udp.Plain{PacketConn: socket}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), func(int, bool) bool { return true }, nil)
-	m.envelopes.begin(to, strictDial)
+	// The socket pays for datagrams, but a stream's packets do not pass it.
+	dialled, drew := func(int, bool) bool { return true }, func(int) {}
+	if to.Stream != nil && a.payer != nil {
+		dialled, drew = func(wire int, _ bool) bool { a.pay(wire); return true }, a.payer.drew
+	}
+	m := newMux(&carrier{Socket: udp.Plain{PacketConn: socket}}, newEnvelopes(a.keys, nil), branchQueue, time.Now(), dialled, drew)
+	kind := strictDial
+	if a.keys == nil {
+		kind = plainDial
+	}
+	m.envelopes.begin(to.Remote, kind)
+	if to.Stream != nil {
+		go m.readStream(to.Stream)
+	}
 	m.helloAt.Store(unsent)
 	transport := newTransport(m)
-	q, err = transport.Dial(ctx, udp.Route{Remote: to}, config, quicConfig())
-	if err == nil {
+	q, err = transport.Dial(ctx, to, config, quicConfig())
+	if err == nil && a.keys != nil {
 		go remind(q, m)
 	}
 	return q, func() { _ = errors.Join(m.close(""), transport.Close()) }, err
@@ -142,15 +194,15 @@ func remind(q *quic.Conn, m *mux) {
 	}
 }
 
-func (a applicant) applyAt(ctx context.Context, to netip.AddrPort, config *tls.Config, request []byte) ([]byte, error) {
-	if payer, ok := ctx.Value(payerKey{}).(*target); ok {
+func (a applicant) applyAt(ctx context.Context, to udp.Route, config *tls.Config, request []byte) ([]byte, error) {
+	if payer := a.payer; payer != nil {
 		if err := payer.awaitRoom(ctx); err != nil {
 			return nil, err
 		}
 		open := a.openSocket
 		a.openSocket = func() (net.PacketConn, error) {
 			socket, err := open()
-			return paidSocket{socket, payer.dialer, udp.Route{Remote: to}.HeaderBytes()}, err
+			return paidSocket{socket, payer.dialer, udp.Route{Remote: to.Remote}.HeaderBytes()}, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, applicationTimeout)
@@ -163,15 +215,15 @@ func (a applicant) applyAt(ctx context.Context, to netip.AddrPort, config *tls.C
 	}
 	defer q.CloseWithError(protocol.CodeClosed, "")
 	defer context.AfterFunc(ctx, func() { q.CloseWithError(protocol.CodeClosed, "") })()
-	stream, err := q.OpenStream()
+	exchange, err := q.OpenStream()
 	if err != nil {
 		return nil, err
 	}
-	_, err = stream.Write(request)
-	if err := errors.Join(err, stream.Close()); err != nil {
+	_, err = exchange.Write(request)
+	if err := errors.Join(err, exchange.Close()); err != nil {
 		return nil, err
 	}
-	return io.ReadAll(io.LimitReader(stream, maxApplication))
+	return io.ReadAll(io.LimitReader(exchange, maxApplication))
 }
 
 // A smallSocket keeps the system's buffers. QUIC would otherwise ask for megabytes, and complain of not getting them.
@@ -199,9 +251,7 @@ type paidSocket struct {
 }
 
 func (s paidSocket) WriteTo(packet []byte, to net.Addr) (int, error) {
-	s.payer.siteMu.Lock()
-	s.payer.payDial(time.Since(s.payer.origin), len(packet)+s.headerBytes)
-	s.payer.siteMu.Unlock()
+	s.payer.pay(len(packet) + s.headerBytes)
 	return s.PacketConn.WriteTo(packet, to)
 }
 

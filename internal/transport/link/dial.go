@@ -10,7 +10,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/netip"
+	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,7 @@ const (
 // DialConfig sets up a branch's end of its link.
 type DialConfig struct {
 	Identity *pki.Identity
-	// Coordinators are UDP addresses, as HOST:PORT.
+	// Coordinators are addresses, as HOST:PORT.
 	Coordinators []string
 	// Learned, if set, returns more of them. It is called again whenever LearnedChanged has a value.
 	Learned        func() []string
@@ -59,6 +60,10 @@ type DialConfig struct {
 	NewHandler func() Handler
 	// TrafficFile, if set, is the path of a small file in which the branch notes what its link has lately carried, so that restarts keep to the share.
 	TrafficFile string
+	// AddressFile, if set, keeps the addresses that the coordinators' names had, for when DNS is down.
+	AddressFile string
+	// Proxy is as in stream.Dialer. nil means http.ProxyFromEnvironment.
+	Proxy func(*http.Request) (*url.URL, error)
 	// Renew, if set, runs until its context ends. Applications that are made under that are paid from the share, as dials are.
 	Renew func(context.Context)
 	// InReserve, if set, is kept at the number of addresses that are not dialled because another leads to their coordinator.
@@ -72,6 +77,9 @@ type DialConfig struct {
 // Dial keeps one connection to each coordinator until ctx ends, and returns nil
 // once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
+	if config.Proxy == nil {
+		config.Proxy = http.ProxyFromEnvironment
+	}
 	return dial(ctx, udp.OpenAnyPort, config)
 }
 
@@ -81,6 +89,7 @@ type dialer struct {
 	tls        *tls.Config
 	origin     time.Time
 	metrics    *metrics
+	addresses  *addressBook
 	running    sync.WaitGroup
 
 	// siteMu is the lock of all the branch's connections.
@@ -115,7 +124,10 @@ func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*d
 	// The odometers of all processes have the wall clock's seconds, so that one can take over another's without rounding.
 	now := time.Now()
 	origin := now.Add(-time.Duration(now.Nanosecond()))
-	return &dialer{config: config, openSocket: openSocket, tls: tls, origin: origin, metrics: newMetrics(config.Registerer), dialsChanged: make(chan struct{}, 1)}, nil
+	return &dialer{
+		config: config, openSocket: openSocket, tls: tls, origin: origin, metrics: newMetrics(config.Registerer),
+		addresses: openAddressBook(config.AddressFile, config.Logger), dialsChanged: make(chan struct{}, 1),
+	}, nil
 }
 
 func dial(ctx context.Context, openSocket func() (net.PacketConn, error), config DialConfig) error {
@@ -164,6 +176,8 @@ type target struct {
 	first bool
 	// applies means that it only pays for applications, which draw more than they send.
 	applies bool
+	choice  choice
+	prober  *prober
 	// mux and transport are nil until a dial needs them.
 	mux       *mux
 	transport *quic.Transport
@@ -171,6 +185,7 @@ type target struct {
 
 func (t *target) closeSocket() {
 	if t.mux != nil {
+		t.choice.setSocket(nil)
 		_ = errors.Join(t.mux.close("the branch is stopping"), t.transport.Close())
 		t.mux, t.transport = nil, nil
 	}
@@ -180,40 +195,48 @@ func (t *target) closeSocket() {
 func (d *dialer) maintain(ctx context.Context, addr string) {
 	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr, first: slices.Index(d.config.Coordinators, addr) == 0}
 	defer t.closeSocket()
+	t.choice.transport, t.prober = d.addresses.transport(addr), newProber(t.sendEcho)
+	if d.config.Proxy != nil { // a network in memory has only UDP
+		d.running.Go(func() { t.keepBestTransport(ctx, log) })
+	}
 	var current *server
 	// renewal means that current was made while an earlier connection to this address was still open.
 	renewal := false
 	outage, began, complaint := time.Now(), time.Now(), ""
+	var turn context.Context
 	pause := func(err error) {
-		if text := err.Error(); text != complaint && ctx.Err() == nil {
+		if text := err.Error(); text != complaint && turn.Err() == nil {
 			complaint = text
 			log.Warn("not connected; will keep dialling", "error", err)
 		}
-		t.rest(ctx, backoff(time.Since(outage), err))
+		t.rest(turn, backoff(time.Since(outage), err))
 	}
 	for ctx.Err() == nil {
-		s, err := t.connect(ctx, current)
+		turn = t.choice.nextTurn(ctx)
+		s, err := t.connect(turn, current)
 		switch {
 		case err != nil:
 			d.metrics.failures.Inc()
 			t.failures++
 			pause(err)
 		case current != nil:
-			log.Info("renewed the connection")
+			log.Info("renewed the connection", "transport", s.route.Transport())
 			go retire(current)
 		default:
-			log.Info("connected")
+			log.Info("connected", "transport", s.route.Transport())
 			d.gained()
 		}
 		if err == nil {
 			renewal = current != nil
 			current, began, complaint = s, time.Now(), ""
+			d.running.Go(func() { d.addresses.remember(addr, s.route) })
 		} else if current == nil {
 			// A NAT or a router may send one flow nowhere for as long as it is used, so the next dial has a new port.
 			t.closeSocket()
 			continue
 		}
-		ended := d.hold(ctx, current)
+		t.choice.hold(current)
+		ended := d.hold(ctx, turn.Done(), current)
 		if ended != nil && err != nil {
 			// The coordinator may have replaced the connection with the dial that just failed. Report that
 			// failure, or lost would take the replacement for the work of another address.
@@ -230,6 +253,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 		}
 		direct := current.wasDirect()
 		current = nil
+		t.choice.hold(nil)
 		if needed := t.lost(ended, renewal, direct); needed != nil {
 			log.Warn("another address leads to the same coordinator; keeping this one in reserve")
 			d.config.InReserve.Add(1)
@@ -268,6 +292,9 @@ func backoff(outage time.Duration, err error) time.Duration {
 		return 0
 	}
 	mean := min(max(outage/4, minBackoff), maxBackoff)
+	if errors.Is(err, errNoStream) {
+		mean = min(mean, streamRetry)
+	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == connectionRefused {
 		mean = max(mean, 2*refusalStands)
 	}
@@ -311,35 +338,10 @@ func (t *target) lost(why error, renewal, direct bool) (needed chan struct{}) {
 	return nil
 }
 
-// resolve returns the addresses of HOST:PORT, likeliest first. There is at least one.
-func resolve(ctx context.Context, hostPort string) (addrs []netip.AddrPort, err error) {
-	host, service, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return nil, err
-	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
-	if err != nil {
-		return nil, err
-	}
-	literal, err := netip.ParseAddr(cmp.Or(host, "127.0.0.1"))
-	ips := []netip.Addr{literal}
-	if err != nil {
-		ips, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	}
-	for _, ip := range ips {
-		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
-	}
-	return addrs, err
-}
-
 // connect returns an admitted connection. Old is the one that it is to replace, or nil.
 func (t *target) connect(ctx context.Context, old *server) (_ *server, err error) {
 	t.unanswered = udp.Route{}
 	if err := t.awaitRoom(ctx); err != nil {
-		return nil, err
-	}
-	addrs, err := resolve(ctx, t.addr)
-	if err != nil {
 		return nil, err
 	}
 	if t.mux == nil {
@@ -347,8 +349,24 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		if err != nil {
 			return nil, err
 		}
-		t.mux = newMux(udp.Plain{PacketConn: socket}, newEnvelopes(fleetKeys(t.config.Identity), nil), branchQueue, t.origin, t.dialled, t.drew)
+		carrier := &carrier{Socket: udp.Plain{PacketConn: socket}, echoed: t.prober.echoed}
+		t.choice.setSocket(carrier)
+		t.mux = newMux(carrier, newEnvelopes(fleetKeys(t.config.Identity), nil), branchQueue, t.origin, t.dialled, t.drew)
 		t.transport = newTransport(t.mux)
+	}
+	to, addresses, err := t.nextRoute(ctx)
+	if err != nil {
+		return nil, err
+	}
+	kind := t.nextKind(addresses)
+	if to.Stream != nil {
+		kind = plainDial
+		go t.mux.readStream(to.Stream)
+		defer func() {
+			if err != nil {
+				to.Stream.Close()
+			}
+		}()
 	}
 	config, ours, began := t.tls.Clone(), t.config.Identity.Certificate(), time.Now()
 	config.ServerName = t.config.Identity.ServerName()
@@ -357,12 +375,11 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	if old != nil && old.quiet() {
 		config = unlessRevived(config, old)
 	}
-	to, kind := udp.Route{Remote: addrs[t.failures%len(addrs)]}, t.nextKind(len(addrs))
 	t.mux.envelopes.begin(to.Remote, kind)
 	t.mux.helloAt.Store(unsent)
 	t.finishing.Store(0)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
-	if t.mux.helloAt.Load() != answered {
+	if t.mux.helloAt.Load() != answered && to.Stream == nil {
 		t.unanswered = to
 	} else {
 		t.answersPings = false
@@ -471,6 +488,13 @@ func (d *dialer) payDial(now time.Duration, wire int) {
 	}
 }
 
+// pay counts bytes that have been sent for a dial, whether or not the share had room.
+func (d *dialer) pay(wire int) {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	d.payDial(time.Since(d.origin), wire)
+}
+
 func (d *dialer) drew(wire int) {
 	d.siteMu.Lock()
 	defer d.siteMu.Unlock()
@@ -524,8 +548,9 @@ func (t *target) room() int {
 }
 
 // hold returns why a connection has ended, or nil if it should be renewed: because the coordinator seems to have
-// restarted, the branch has a new certificate, the coordinator's is about to expire, or the keys are half used up.
-func (d *dialer) hold(ctx context.Context, s *server) error {
+// restarted, the branch has a new certificate, the coordinator's is about to expire, the keys are half used
+// up, or the transport has changed.
+func (d *dialer) hold(ctx context.Context, changed <-chan struct{}, s *server) error {
 	life := min(time.Until(s.ours.NotAfter), time.Until(s.theirs.NotAfter))
 	every := max(min(life/renewalLooks, renewalEvery), minBackoff)
 	for {
@@ -534,6 +559,8 @@ func (d *dialer) hold(ctx context.Context, s *server) error {
 			return ctx.Err()
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
+		case <-changed:
+			return ctx.Err()
 		case <-s.doubted:
 			if s.quiet() {
 				return nil

@@ -61,7 +61,7 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 		e.write(p, e.route)
 		e.role.sent(p)
 	}
-	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.HeaderBytes(), HandshakeSent: sent, HandshakeReceived: received, Send: send, Backlog: e.mux.socket.Backlog}, err
+	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.HeaderBytes(), Stream: e.protocolStream(), HandshakeSent: sent, HandshakeReceived: received, Send: send, Backlog: e.mux.socket.Backlog}, err
 }
 
 // start puts an end to work. The caller has entered.
@@ -73,6 +73,7 @@ func (e *endpoint) start(end *protocol.End) error {
 		e.leave(now)
 	}, e.footprint())
 	e.metrics.connections.Inc()
+	e.followTransport()
 	err := e.mux.add(e)
 	if err != nil {
 		end.Stop(err)

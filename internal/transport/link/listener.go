@@ -18,6 +18,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/transport/link/protocol"
+	"github.com/fernway/treetop/internal/transport/link/stream"
 	"github.com/fernway/treetop/internal/transport/link/udp"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
@@ -58,6 +59,7 @@ type Listener struct {
 	mux        *mux
 	transport  *quic.Transport
 	quic       *quic.Listener
+	streams    *stream.Acceptor
 	metrics    *metrics
 	handshakes *handshakeLimit
 	fleet      *protocol.Fleet
@@ -71,7 +73,7 @@ type Listener struct {
 	running  sync.WaitGroup
 }
 
-// Listen opens a UDP address to branches.
+// Listen opens a UDP address to branches. ServeStream takes those that come by TCP.
 func Listen(addr string, config ListenConfig) (*Listener, error) {
 	socket, err := udp.Open(addr)
 	if err != nil {
@@ -97,6 +99,10 @@ func listen(socket udp.Socket, config ListenConfig) (*Listener, error) {
 	server.NextProtos = protocols
 
 	l := &Listener{config: config, metrics: newMetrics(config.Registerer), admitted: make(chan *Conn)}
+	l.streams, err = stream.NewAcceptor()
+	if err != nil {
+		return nil, err
+	}
 	applications := applicationTLS(config.Identity)
 	server.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if config.Applications != nil && slices.Contains(hello.SupportedProtos, applicationProtocol) {
@@ -106,7 +112,7 @@ func listen(socket udp.Socket, config ListenConfig) (*Listener, error) {
 		return nil, nil
 	}
 	slots := mostHandshakes(config.Memory)
-	l.mux = newMux(socket, newEnvelopes(fleetKeys(config.Identity), config.Invitations), handshakeQueue*slots, time.Now(), nil, nil)
+	l.mux = newMux(coordinatorsCarrier(socket), newEnvelopes(fleetKeys(config.Identity), config.Invitations), handshakeQueue*slots, time.Now(), nil, nil)
 	l.fleet = protocol.NewFleet(config.Share, config.PortPackets, config.PortKbps)
 	l.transport = newTransport(l.mux)
 	l.registerMetrics()

@@ -8,19 +8,23 @@ import (
 // metrics are a node's, over all of its connections.
 type metrics struct {
 	connections                       prometheus.Gauge
+	transports                        *prometheus.GaugeVec
 	sent, received, repairs, failures prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	with := promauto.With(registerer)
 	bytes := with.NewCounterVec(prometheus.CounterOpts{
-		Name: "treetop_link_wire_bytes_total", Help: "Bytes on links, with IP and UDP headers.",
+		Name: "treetop_link_wire_bytes_total", Help: "Bytes on links, with the headers of IP and of UDP or TCP.",
 	}, []string{"direction"})
 	return &metrics{
 		sent: bytes.WithLabelValues("sent"), received: bytes.WithLabelValues("received"),
 		connections: with.NewGauge(prometheus.GaugeOpts{
 			Name: "treetop_link_connections", Help: "Admitted connections between branches and coordinators.",
 		}),
+		transports: with.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "treetop_link_transport_connections", Help: "Those connections, by transport: udp, udp-split or tcp.",
+		}, []string{"transport"}),
 		repairs: with.NewCounter(prometheus.CounterOpts{
 			Name: "treetop_link_repairs_total", Help: "Packets sent again because copies and parity were not enough.",
 		}),

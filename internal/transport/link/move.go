@@ -90,6 +90,9 @@ func (c *Conn) takes(_ time.Duration, from udp.Route) bool {
 }
 
 func (c *Conn) arrived(now time.Duration, from udp.Route, p protocol.Packet, fresh bool) {
+	if from.Stream != c.route.Stream {
+		return // a connection neither leaves a stream nor moves to one
+	}
 	m, unanswered := &c.moves, c.caller.Unanswered(now)
 	switch from {
 	case c.route:
@@ -165,6 +168,8 @@ func (c *Conn) move(now time.Duration) {
 // takes lets packets come from another address only while none come from the one dialled, since some relays answer so.
 func (s *server) takes(now time.Duration, from udp.Route) bool {
 	switch {
+	case from.Stream != s.route.Stream:
+		return false
 	case from.Remote == s.route.Remote:
 		s.directUntil = now + directLasts
 	case now < s.directUntil:

@@ -45,7 +45,7 @@ func TestANATMayMoveTheBranchAgainAndAgain(t *testing.T) {
 func TestARelayMayChangeTheAddressThatItAnswersFrom(t *testing.T) {
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c := bed.connect(supply)
-		coordinator := c.mux.socket.(udp.Plain).PacketConn.(*socket)
+		coordinator := c.mux.socket.(*carrier).Socket.(udp.Plain).PacketConn.(*socket)
 		for _, port := range []int{2, 1, 3, 2, 1} {
 			bed.move(coordinator, port)
 			bed.mu.Lock()

@@ -150,7 +150,7 @@ func TestAForgerWhoHastensSomePacketsDoesNotSlowALink(t *testing.T) {
 	}
 	simulate(t, fastest, func(t *testing.T, bed *testbed) {
 		c, n := bed.connect(supply), 0
-		coordinator, from := c.mux.socket.(udp.Plain).PacketConn.(*socket), bed.branch.LocalAddr()
+		coordinator, from := c.mux.socket.(*carrier).Socket.(udp.Plain).PacketConn.(*socket), bed.branch.LocalAddr()
 		bed.branch.watch(func(data []byte) {
 			n++
 			if n%8 == 0 {

@@ -277,7 +277,7 @@ func TestABranchThatHasMissedManyRotationsRenewsOverASlowLink(t *testing.T) {
 			},
 		}))
 		defer l.Close()
-		a, renewal := applicant{fixed(bed.open(branchPort+1, &bed.up)), fleetKeys(identity)}, identity.Renewal()
+		a, renewal := applicant{openSocket: fixed(bed.open(branchPort+1, &bed.up)), keys: fleetKeys(identity)}, identity.Renewal()
 		must(a.apply(t.Context(), "127.0.0.1:1", renewal.TLS, nil))
 		must(0, renewal.Accept(*grant.Load()))
 		must(bed.newTarget(identity, bed.open(branchPort, &bed.up), supply).connect(t.Context(), nil))

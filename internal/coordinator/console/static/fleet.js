@@ -249,7 +249,7 @@ function drawList(again = false) {
   const sortBy = ([value, { title }]) => set(el("th.number", set(el("button.quiet", title), { onclick: () => choose(value) })), { ariaSort: value === colour.value ? "other" : null });
   const head = el("thead", el("tr",
     ["Name", "State", "Labels"].map((name) => el("th", name)),
-    chosen ? Object.entries(figures).map(sortBy) : [["Last contact", "Link", "Measured", "Round trip", "Loss"].map((name) => el("th.number", name)), el("th", "Version"), el("th", "Warnings")]));
+    chosen ? Object.entries(figures).map(sortBy) : [["Last contact", "Link", "Measured", "Round trip", "Loss"].map((name) => el("th.number", name)), el("th", "Transport"), el("th", "Version"), el("th", "Warnings")]));
   byId("branches").classList.toggle("traffic", Boolean(chosen));
   fill(byId("list-title"), counted(found.length, "branch", "branches"));
   (again ? refill : fill)(byId("branches"), head, paged(el("tbody"), byId("branches-more"), found, row, rowsPerPage));
@@ -262,6 +262,7 @@ function healthCells(b) {
     el("td.number", b.measured_kbps ? rate(b.measured_kbps) : "-"),
     el("td.number", b.rtt_ms ? `${b.rtt_ms.toFixed(0)} ms` : "-"),
     el("td.number", b.rtt_ms ? `${(100 * b.loss).toFixed(1)}%` : "-"),
+    el("td.soft", b.transport ?? "-"),
     el("td.soft", b.version ?? "-"),
     el("td", (b.warnings ?? []).map((w) => el("div", el("span.tag", w.code), " ", el("span.note", w.advice)))),
   ];

@@ -16,8 +16,10 @@ var errIdle = errors.New("the other end has not answered for " + IdleTimeout.Str
 type Config struct {
 	// RTT is the round trip as far as the handshake has shown it.
 	RTT time.Duration
-	// HeaderBytes is IPv4Bytes or IPv6Bytes.
+	// HeaderBytes is IPv4Bytes or IPv6Bytes, or more with another transport.
 	HeaderBytes int
+	// Stream, if not nil, is what carries the packets.
+	Stream Stream
 	// At a coordinator, the handshake has taken so many wire bytes.
 	HandshakeSent, HandshakeReceived int
 	// Send puts a packet on the link. It must not keep the body.
@@ -168,6 +170,7 @@ func (e *End) Stop(why error) {
 
 // Advance sends what is due, and returns when it must next be called.
 func (e *End) Advance(now time.Duration) time.Duration {
+	e.payForStream(now)
 	idleAt := e.idleAt()
 	if now >= idleAt {
 		e.Stop(errIdle)

@@ -57,7 +57,7 @@ func (e *End) usualProbeAt() time.Duration {
 
 // signTakes returns how long after a packet the other end has had time to answer it twice.
 func (e *End) signTakes() time.Duration {
-	return max(e.path.rtt(), e.path.latestRTT) + 2*ackDelay + jitter + airtime(maxWire, e.way.rate) + airtime(maxWire, e.peerRate)
+	return max(e.path.rtt(), e.path.latestRTT) + 2*ackDelay + jitter + airtime(maxWire, e.way.rate) + airtime(maxWire, e.peerRate) + e.streamStall()
 }
 
 // unanswered counts the packets whose answer is overdue, from the oldest that is owed one.
@@ -73,7 +73,7 @@ func (e *End) unanswered(now time.Duration) (count int) {
 // repeats the newest packet of pieces in flight, which saves a round trip if only that was.
 func (e *End) probe(now time.Duration) {
 	var f frame = padding(1)
-	for i := 0; i < len(e.path.flight) && e.probes == 0; i++ {
+	for i := 0; i < len(e.path.flight) && e.probes == 0 && !e.onStream(); i++ {
 		if slices.ContainsFunc(e.path.flight[i].pieces, func(p sentPiece) bool { return !p.message.stopped }) {
 			f = &e.path.flight[i].pieces
 		}

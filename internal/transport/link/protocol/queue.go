@@ -23,8 +23,8 @@ func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + t
 // send makes m a new message, and queues it.
 func (e *End) send(now time.Duration, m *outgoing, h header, body []byte, paged bool) {
 	*m = *newOutgoing(h, body, e.loss)
-	if paged || h.flags.priority() == Background {
-		m.parity = 0 // nobody would notice a repair
+	if paged || h.flags.priority() == Background || e.onStream() {
+		m.parity = 0 // nobody would notice a repair, or the stream makes it
 	}
 	m.queuedAt, m.paged, m.awaited = now, paged, m.awaited || paged
 	m.aloneAt = e.copyAt(now, m)
@@ -162,7 +162,7 @@ func (e *End) turn(m *outgoing) time.Duration {
 
 // windowIsFull reports whether so much is in flight that the link must have slowed or stopped.
 func (e *End) windowIsFull() bool {
-	return e.waitingSince != Never && float64(e.path.inFlight) > e.window(e.pace())
+	return e.waitingSince != Never && (float64(e.path.inFlight) > e.window(e.pace()) || e.onStream() && e.config.Stream.Backlogged())
 }
 
 // window returns how many bytes may be in flight at some pace.

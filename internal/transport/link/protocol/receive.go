@@ -166,7 +166,7 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 	}
 	p.closeFates(now, a)
 	// A long delay means that nothing new has reached the other end. The packets that should have by now are lost.
-	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) {
+	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) || e.onStream() {
 		return
 	}
 	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {

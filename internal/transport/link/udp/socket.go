@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/transport/link/protocol"
+	"github.com/fernway/treetop/internal/transport/link/stream"
 )
 
 // A Route is a peer's address, and the one of ours that the peer sends to. A host
@@ -15,6 +16,27 @@ import (
 type Route struct {
 	Remote netip.AddrPort
 	Local  netip.Addr // zero if the socket has no choice
+	// Stream, if set, carries the route's packets in UDP's place. Split means that long ones go in
+	// two datagrams. A Socket ignores both: package link sees to them.
+	Stream *stream.Conn
+	Split  bool
+}
+
+// The transports of routes, as users see them.
+const TransportUDP, TransportSplit, TransportTCP = "udp", "udp-split", "tcp"
+
+// SplitBytes begin each datagram of a split route.
+const SplitBytes = 3
+
+// Transport returns how the route's packets travel.
+func (r Route) Transport() string {
+	switch {
+	case r.Stream != nil:
+		return TransportTCP
+	case r.Split:
+		return TransportSplit
+	}
+	return TransportUDP
 }
 
 func RouteTo(addr net.Addr) Route {
@@ -26,12 +48,19 @@ func (Route) Network() string            { return "udp" }
 func (r Route) String() string           { return r.Remote.String() }
 func (r Route) AddrPort() netip.AddrPort { return r.Remote }
 
-// HeaderBytes returns what IP and UDP add to each packet.
+// HeaderBytes returns the most that the transport adds to each packet.
 func (r Route) HeaderBytes() int {
+	header := protocol.IPv4Bytes
 	if r.Remote.Addr().Is6() {
-		return protocol.IPv6Bytes
+		header = protocol.IPv6Bytes
 	}
-	return protocol.IPv4Bytes
+	switch {
+	case r.Stream != nil:
+		return r.Stream.HeaderBytes()
+	case r.Split:
+		return 2 * (header + SplitBytes)
+	}
+	return header
 }
 
 // A Datagram is a packet, and where it comes from or goes to.

@@ -1,0 +1,34 @@
+package check
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/emulator"
+	"github.com/fernway/treetop/internal/lab/launch"
+)
+
+// A branch must have fallen back to another transport within 30 s. That is fallbackTakes and then a fault's usual aftermath.
+const fallbackTakes = 20 * time.Second
+
+// changeFirewall gives a branch's link a firewall, or takes away the one that it has. The firewall
+// outlasts the fault's record, so the branch meets the other faults on its new transport. Taking it
+// away is not recorded, since the return to UDP must cost nothing.
+func (r *run) changeFirewall(ctx context.Context, rng *rand.Rand, kind Kind) {
+	s := oneOf(rng, r.sites...)
+	if s.Link.Firewall() != (emulator.Firewall{}) {
+		s.Link.SetFirewall(emulator.Firewall{})
+		return
+	}
+	firewall := emulator.Firewall{NoUDP: true}
+	if kind == smallMTU {
+		firewall = emulator.Firewall{MTU: launch.SmallMTU}
+	}
+	f := &Fault{Part: branchPart, Index: s.Index, Kind: kind, Began: now()}
+	s.Link.SetFirewall(firewall)
+	f.Struck = now()
+	f.Lifted, f.Ended = f.Struck.Add(fallbackTakes), f.Struck.Add(fallbackTakes)
+	r.write(func(record *Record) { record.Faults = append(record.Faults, f) })
+	sleep(ctx, outage(rng))
+}

@@ -1,0 +1,228 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/fernway/treetop/internal/transport/link/stream"
+	"github.com/fernway/treetop/internal/transport/link/udp"
+)
+
+// A branch dials each coordinator by the transport that last worked, and at first by whole UDP.
+// Beside that it looks for the best one whenever it has reason to doubt the present one. One rule
+// decides: UDP is used if an echo of the longest packet comes back, whole or else split, and a stream
+// is used if it opens while no such echo does. So a line that is cut, or a coordinator that is down,
+// changes nothing. A change is a renewal, which makes the new connection before it lets go of the old.
+const (
+	// The reasons for a look are checked so often.
+	lookEvery = time.Second
+	// It looks when it has wanted a connection for doubtAfter, or when a new one is that old.
+	doubtAfter = 2 * time.Second
+	// It looks when a connection has heard nothing for quietAfter, which spans a lost beat.
+	quietAfter = 6 * time.Second
+	// A look that confirms the transport costs a full packet each way. It stands for so long.
+	confirmationStands = 20 * time.Second
+	// A connection that is not on whole UDP looks for that after a time as long as its age, within these limits.
+	leastReturnWait, mostReturnWait = 10 * time.Second, time.Minute
+	// A stream that fails to open has cost little, so the next try comes within streamRetry.
+	streamRetry = 3 * time.Second
+)
+
+var errNoStream = errors.New("no stream opens")
+
+// A choice is the transport of a target's dials. Its maintain and its keepBestTransport share it.
+type choice struct {
+	mu        sync.Mutex
+	transport string
+	// found, unless it is zero, is the route on which the last change rests. The next dial takes it.
+	found udp.Route
+	// interrupt ends the present dial, or the wait for the next.
+	interrupt context.CancelFunc
+	// socket is the target's, or nil between dials.
+	socket *carrier
+	// current is the connection, which was made at since. If it is nil, one has been wanted since then,
+	// unless that is zero too.
+	current *server
+	since   time.Time
+}
+
+// nextTurn returns a context for one dial and what follows it, which ends when the transport changes.
+func (c *choice) nextTurn(ctx context.Context) context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.interrupt != nil {
+		c.interrupt()
+	}
+	if c.since.IsZero() {
+		c.since = time.Now()
+	}
+	ctx, c.interrupt = context.WithCancel(ctx)
+	return ctx
+}
+
+// hold notes the target's connection, or that it has none.
+func (c *choice) hold(s *server) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s != c.current {
+		c.current, c.since = s, time.Time{}
+	}
+	if s == nil {
+		return
+	}
+	if c.since.IsZero() {
+		c.since = time.Now()
+	}
+	if c.found == (udp.Route{}) {
+		c.transport = s.route.Transport() // also after a change whose dial has failed
+	}
+}
+
+func (c *choice) setSocket(socket *carrier) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.socket = socket
+}
+
+// change has the next dial take a route, and begin at once. A zero route only drops the last.
+func (c *choice) change(to udp.Route) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.found.Stream != nil {
+		c.found.Stream.Close()
+	}
+	c.found, c.transport = to, to.Transport()
+	if c.interrupt != nil {
+		c.interrupt()
+	}
+}
+
+// nextRoute returns the route of a dial, and how many addresses the coordinator's name has.
+func (t *target) nextRoute(ctx context.Context) (to udp.Route, addresses int, err error) {
+	c := &t.choice
+	c.mu.Lock()
+	to, transport := c.found, c.transport
+	if err = ctx.Err(); err == nil {
+		c.found = udp.Route{}
+	}
+	c.mu.Unlock()
+	switch {
+	case err != nil || to != udp.Route{}:
+		return to, 1, err
+	case transport == udp.TransportTCP:
+		to, err = t.openStream(ctx)
+		return to, 1, err
+	}
+	addrs, err := t.addresses.resolve(ctx, t.addr)
+	if err != nil {
+		return to, 0, err
+	}
+	return udp.Route{Remote: addrs[t.failures%len(addrs)], Split: transport == udp.TransportSplit}, len(addrs), nil
+}
+
+func (t *target) openStream(ctx context.Context) (udp.Route, error) {
+	addrs, noAddress := t.addresses.resolve(ctx, t.addr) // a proxy needs none
+	s, _, err := stream.Dialer{Proxy: t.config.Proxy, Pay: t.pay}.Dial(ctx, t.addr, addrs)
+	if err != nil {
+		return udp.Route{}, errors.Join(errNoStream, noAddress, err)
+	}
+	return streamRoute(s), nil
+}
+
+// sendEcho uses the socket of the target's dials, since a NAT or a relay may treat another differently.
+func (t *target) sendEcho(packet []byte, to udp.Route) bool {
+	t.choice.mu.Lock()
+	socket := t.choice.socket
+	t.choice.mu.Unlock()
+	if socket == nil || !t.dialled(len(packet)+to.HeaderBytes(), false) {
+		return false
+	}
+	socket.Send(packet, to)
+	return true
+}
+
+// keepBestTransport changes the target's transport whenever a look finds a better one, until ctx ends.
+func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
+	defer t.choice.change(udp.Route{})
+	// The last look ended at looked. confirmed means that it found the transport in use to work.
+	looked, confirmed, complaint := time.Now(), false, ""
+	for {
+		select {
+		case <-time.After(lookEvery):
+		case <-ctx.Done():
+			return
+		}
+		t.choice.mu.Lock()
+		current, since, transport := t.choice.current, t.choice.since, t.choice.transport
+		t.choice.mu.Unlock()
+		if since.IsZero() || !needsLook(current, since, looked, confirmed) {
+			continue
+		}
+		best, err := t.look(ctx, current, transport)
+		looked, confirmed = time.Now(), err == nil && best.Transport() == transport
+		switch {
+		case err == nil && !confirmed:
+			log.Info("changing the transport", "from", transport, "to", best.Transport())
+			t.choice.change(best)
+		case errors.Is(err, errNoStream) && err.Error() != complaint && ctx.Err() == nil:
+			complaint = err.Error()
+			log.Warn("neither UDP nor TCP gets through", "error", err)
+		}
+	}
+}
+
+// needsLook reports whether there is reason to doubt the transport. The arguments are as in choice and keepBestTransport.
+func needsLook(current *server, since, looked time.Time, confirmed bool) bool {
+	age, rested := time.Since(since), time.Since(looked)
+	switch {
+	case age < doubtAfter:
+		return false
+	case current == nil && confirmed && looked.After(since):
+		return rested >= confirmationStands // it is being refused
+	case current == nil:
+		return rested >= min(age/4, maxBackoff)
+	}
+	now := current.enter()
+	quiet, losing := now-current.end.LastHeard() >= quietAfter, current.end.Losing(now)
+	current.mu.Unlock()
+	switch {
+	case quiet:
+		return true
+	case current.route.Transport() != udp.TransportUDP:
+		return min(age, rested) >= min(max(age-rested, leastReturnWait), mostReturnWait)
+	}
+	// A handshake's packets are not quite the longest, so a new connection has one look.
+	return looked.Before(since) || (losing || !confirmed) && rested >= confirmationStands
+}
+
+// look returns the best route to the coordinator. It opens no stream if the transport is one already.
+func (t *target) look(ctx context.Context, current *server, transport string) (udp.Route, error) {
+	var addrs []netip.AddrPort
+	if current != nil && current.route.Stream == nil {
+		addrs = append(addrs, current.route.Remote)
+	} else {
+		addrs, _ = t.addresses.resolve(ctx, t.addr) // with none, only a proxy can help
+	}
+	best, err := t.prober.findRoute(ctx, addrs)
+	if !errors.Is(err, ErrNoUDP) || transport == udp.TransportTCP {
+		return best, err
+	}
+	if err := t.awaitRoom(ctx); err != nil {
+		return best, err
+	}
+	tcp, err := t.openStream(ctx)
+	if err != nil {
+		return best, err
+	}
+	// The line or the coordinator may only just have come back, or the name may lead elsewhere by now.
+	addrs, _ = t.addresses.resolve(ctx, t.addr)
+	if best, err = t.prober.findRoute(ctx, addrs); !errors.Is(err, ErrNoUDP) {
+		tcp.Stream.Close()
+		return best, err
+	}
+	return tcp, nil
+}

@@ -1,0 +1,40 @@
+package protocol
+
+import "time"
+
+// A Stream delivers packets in order, and itself repairs those that the network loses, as TCP does.
+// An End on one sends no parity, and repairs only what an acknowledgement shows to be missing,
+// which the stream's own queue must have dropped.
+type Stream interface {
+	// Overhead returns the wire bytes that the stream has sent of its own since the last call.
+	Overhead() int
+	// Backlogged reports whether the stream is holding packets back.
+	Backlogged() bool
+}
+
+// leastRepairTime is the least that TCP waits for an acknowledgement, beyond the round trip.
+const leastRepairTime = 200 * time.Millisecond
+
+func (e *End) onStream() bool { return e.config.Stream != nil }
+
+// payForStream enters a stream's own bytes in the account.
+func (e *End) payForStream(now time.Duration) {
+	if !e.onStream() {
+		return
+	}
+	if wire := e.config.Stream.Overhead(); wire > 0 {
+		e.spend(now, wire)
+		e.past.add(now, wire, 0)
+	}
+}
+
+// streamStall returns how long one lost segment can hold up every packet behind it.
+func (e *End) streamStall() time.Duration {
+	if !e.onStream() {
+		return 0
+	}
+	return 2*e.path.rtt() + leastRepairTime
+}
+
+// Losing reports whether several packets at once have lately been missed, either way.
+func (e *End) Losing(now time.Duration) bool { return now-e.manyLostAt < troubleLasts }
