@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
-	"golang.org/x/net/http/httpproxy"
 
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/cli/doctor"
@@ -136,9 +135,7 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 	node := doctor.Node{Dir: text("data"), Identity: text("identity"), Listen: text("listen"), TLSCert: text("tls-cert"), Tokens: text("tokens")}
 	if cmd.Name() == "branch" {
 		node.UDP, node.Token = list("coordinator"), packagedBranch.tokenFor("http://"+node.Listen)
-		node.Proxy = (&httpproxy.Config{
-			HTTPSProxy: cmp.Or(getenv("HTTPS_PROXY"), getenv("https_proxy")), NoProxy: cmp.Or(getenv("NO_PROXY"), getenv("no_proxy")),
-		}).ProxyFunc()
+		node.Getenv = getenv
 		return doctor.Branch(ctx, node), nil
 	}
 	node.UDP = []string{text("listen-branches")}

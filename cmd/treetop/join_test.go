@@ -27,6 +27,9 @@ func TestJoiningSetsUpTheServices(t *testing.T) {
 	// This systemctl fails once, and then notes what it is asked.
 	check(os.WriteFile("systemctl", []byte("#!/bin/sh\n[ -e asked ] || { : >asked; exit 1; }\necho \"$@\" >>asked\n"), 0o700))
 	t.Setenv("PATH", dir)
+	t.Setenv("HTTPS_PROXY", "http://shop:secret@proxy.example:3128")
+	t.Setenv("NO_PROXY", "")
+	t.Setenv("no_proxy", ".example")
 	check(os.WriteFile("roster.csv", []byte("name,kbps\nleeds,128\n"), 0o600))
 	check(os.WriteFile("branch.env", []byte("TREETOP_COORDINATOR=old:1\nTREETOP_HOUR=1m\nTREETOP_LOG_LEVEL=warn"), 0o600))
 	_, err := pki.Init("pki")
@@ -59,7 +62,7 @@ func TestJoiningSetsUpTheServices(t *testing.T) {
 	check(service.join(ctx, invitation, []string{hq}, []string{"haproxy"}))
 	for name, want := range map[string]string{
 		"asked":      "enable treetop-branch\nrestart treetop-branch\nenable treetop-ship@haproxy\nrestart treetop-ship@haproxy\n",
-		"branch.env": "TREETOP_LOG_LEVEL=warn\nTREETOP_COORDINATOR=" + hq + "\nTREETOP_COUNTERS=hits\nTREETOP_IDENTITY=" + service.identity + "\nTREETOP_RETENTION=48h0m0s\n",
+		"branch.env": "TREETOP_LOG_LEVEL=warn\nHTTPS_PROXY=\"http://shop:secret@proxy.example:3128\"\nNO_PROXY=\".example\"\nTREETOP_COORDINATOR=" + hq + "\nTREETOP_COUNTERS=hits\nTREETOP_IDENTITY=" + service.identity + "\nTREETOP_RETENTION=48h0m0s\n",
 	} {
 		if got, _ := os.ReadFile(name); string(got) != want {
 			t.Errorf("%s holds:\n%swant:\n%s", name, got, want)

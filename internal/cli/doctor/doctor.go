@@ -6,9 +6,10 @@ package doctor
 import (
 	"context"
 	"fmt"
-	"net/url"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/internal/transport/link/stream"
 )
 
 // patience is how long a node has to answer. The slowest links take under a second.
@@ -51,8 +52,8 @@ type Node struct {
 	Tokens, Token string
 	// UDP has the coordinators that a branch dials, or a coordinator's own port.
 	UDP []string
-	// Proxy returns the proxy that a branch has for an https URL, if any. It may be nil.
-	Proxy func(*url.URL) (*url.URL, error)
+	// Getenv gives a branch's variables, which may name a proxy.
+	Getenv func(string) string
 }
 
 // Branch checks a branch.
@@ -63,7 +64,7 @@ func Branch(ctx context.Context, n Node) []Finding {
 		n.UDP = slices.Concat(n.UDP, slices.DeleteFunc(state.Dialled, func(addr string) bool { return slices.Contains(n.UDP, addr) }))
 	}
 	for _, addr := range n.UDP {
-		findings = append(findings, checkTransports(ctx, addr, n.Proxy)...)
+		findings = append(findings, checkTransports(ctx, addr, stream.FromEnvironment(n.Getenv))...)
 	}
 	findings = append(findings, running...)
 	if state != nil {

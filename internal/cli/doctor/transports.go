@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 
 	"github.com/fernway/treetop/internal/transport/link"
 	"github.com/fernway/treetop/internal/transport/link/stream"
@@ -13,7 +12,7 @@ import (
 )
 
 // checkTransports tries the ways to a coordinator in the order in which a branch does, until one works.
-func checkTransports(ctx context.Context, addr string, proxy func(*url.URL) (*url.URL, error)) []Finding {
+func checkTransports(ctx context.Context, addr string, streams *stream.Dialer) []Finding {
 	// QUIC's probe can tell a refusal from silence, and a coordinator of any release answers it.
 	quic := make(chan Finding, 1)
 	go func() { quic <- checkUDP(ctx, addr) }()
@@ -29,11 +28,7 @@ func checkTransports(ctx context.Context, addr string, proxy func(*url.URL) (*ur
 	} else if err == nil {
 		return []Finding{check("udp").warn(addr+" answers UDP, but not QUIC's first packet, so the branch is slow to connect", "Let the firewall pass QUIC to that port.")}
 	}
-	var dialer stream.Dialer
-	if proxy != nil {
-		dialer.Proxy = func(r *http.Request) (*url.URL, error) { return proxy(r.URL) }
-	}
-	way, err := link.ProbeTCP(ctx, addr, dialer)
+	way, err := link.ProbeTCP(ctx, addr, streams)
 	switch {
 	case err != nil && ofUDP.Level == OK:
 		return []Finding{check("udp").fail(addr+" answers QUIC, but no other UDP", "Upgrade the coordinator, or let the firewall pass all UDP to that port."), judgeTCP(err)}
@@ -70,7 +65,7 @@ func judgeTCP(err error) Finding {
 // checkOwnTCP checks that a coordinator takes branches that have no UDP.
 func checkOwnTCP(ctx context.Context, listen string) Finding {
 	const c = check("tcp")
-	if _, err := link.ProbeTCP(ctx, local(listen), stream.Dialer{}); err != nil {
+	if _, err := link.ProbeTCP(ctx, local(listen), new(stream.Dialer)); err != nil {
 		return c.warn("branches without UDP cannot connect: "+err.Error(), "If the coordinator is running, its log says why. Another program may have that TCP port.")
 	}
 	return c.ok("%s takes branches without UDP too", listen)

@@ -127,6 +127,9 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	if err := cmp.Or(badSites, badPort); err != nil {
 		return Report{}, err
 	}
+	if spec.NoUDP > 0 || spec.SmallMTU > 0 {
+		return Report{}, errors.New("a simulation has only whole UDP: use --no-udp and --small-mtu with 'lab bench'")
+	}
 	settings.Cores = cmp.Or(spec.Cores, settings.Cores)
 	if settings.Cores < 1 {
 		return Report{}, errors.New("a coordinator needs at least one core")

@@ -132,7 +132,8 @@ func (e *Emulator) add(shape netmodel.Shape, targets []string, withTCP bool) (*L
 		addr, err := e.relays[n].open(link, target, e.ports[target])
 		// The kernel picks a port that is free for UDP. One that TCP has taken is left unused.
 		for tries := 0; withTCP && err == nil; tries++ {
-			if err = link.relayTCP(e.ctx, addr, target); err == nil || tries == 20 {
+			err = link.relayTCP(e.ctx, addr, target)
+			if err == nil || tries == 20 {
 				break
 			}
 			addr, err = e.relays[n].open(link, target, e.ports[target])

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/http"
 	"net/netip"
+	"os"
 	"slices"
 	"time"
 
@@ -82,7 +82,7 @@ func (l *Listener) answerApplication(q *quic.Conn) {
 // Apply sends one request to the coordinator at HOST:PORT, and returns its reply. It tries each of the
 // host's addresses in turn and, if none answers, the other transports.
 func Apply(ctx context.Context, addr string, config *tls.Config, request []byte) (reply []byte, err error) {
-	return applicant{openSocket: udp.OpenAnyPort, streams: &stream.Dialer{Proxy: http.ProxyFromEnvironment}}.apply(ctx, addr, config, request)
+	return applicant{openSocket: udp.OpenAnyPort, streams: stream.FromEnvironment(os.Getenv)}.apply(ctx, addr, config, request)
 }
 
 // ApplyInEnvelopes is Apply for a branch that has the fleet's secret. A stranger who sees the packets cannot spoil it.
@@ -143,11 +143,7 @@ func (a applicant) findFallback(ctx context.Context, addr string, addrs []netip.
 	if !errors.Is(err, ErrNoUDP) {
 		return to, err
 	}
-	s, _, err := stream.Dialer{Proxy: a.streams.Proxy, Pay: a.pay}.Dial(ctx, addr, addrs)
-	if err != nil {
-		return to, err
-	}
-	return streamRoute(s), nil
+	return dialStream(ctx, a.streams, a.pay, addr, addrs)
 }
 
 // dial returns a connection, and what closes its socket.

@@ -10,8 +10,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
-	"net/url"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/fernway/treetop/internal/transport/link/protocol"
+	"github.com/fernway/treetop/internal/transport/link/stream"
 	"github.com/fernway/treetop/internal/transport/link/udp"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
@@ -62,8 +62,6 @@ type DialConfig struct {
 	TrafficFile string
 	// AddressFile, if set, keeps the addresses that the coordinators' names had, for when DNS is down.
 	AddressFile string
-	// Proxy is as in stream.Dialer. nil means http.ProxyFromEnvironment.
-	Proxy func(*http.Request) (*url.URL, error)
 	// Renew, if set, runs until its context ends. Applications that are made under that are paid from the share, as dials are.
 	Renew func(context.Context)
 	// InReserve, if set, is kept at the number of addresses that are not dialled because another leads to their coordinator.
@@ -72,14 +70,15 @@ type DialConfig struct {
 	Witness    Witness
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+
+	// streams is nil on a network that has no TCP.
+	streams *stream.Dialer
 }
 
 // Dial keeps one connection to each coordinator until ctx ends, and returns nil
 // once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
-	if config.Proxy == nil {
-		config.Proxy = http.ProxyFromEnvironment
-	}
+	config.streams = stream.FromEnvironment(os.Getenv)
 	return dial(ctx, udp.OpenAnyPort, config)
 }
 
@@ -196,9 +195,7 @@ func (d *dialer) maintain(ctx context.Context, addr string) {
 	log, t := d.config.Logger.With("coordinator", addr), &target{dialer: d, addr: addr, first: slices.Index(d.config.Coordinators, addr) == 0}
 	defer t.closeSocket()
 	t.choice.transport, t.prober = d.addresses.transport(addr), newProber(t.sendEcho)
-	if d.config.Proxy != nil { // a network in memory has only UDP
-		d.running.Go(func() { t.keepBestTransport(ctx, log) })
-	}
+	d.running.Go(func() { t.keepBestTransport(ctx, log) })
 	var current *server
 	// renewal means that current was made while an earlier connection to this address was still open.
 	renewal := false

@@ -21,16 +21,12 @@ const (
 	echoTries            = 3
 )
 
-var (
-	// ErrNoUDP means that no echo came back, or none of full length even in halves.
-	ErrNoUDP = errors.New("UDP gets no answer")
-	// errNoRoom means that the share has kept an echo from being sent, so nothing is known.
-	errNoRoom = errors.New("the link's share has no room")
-)
+// ErrNoUDP means that no echo came back, or none of full length even in halves.
+var ErrNoUDP = errors.New("UDP gets no answer")
 
 // A prober finds out what UDP carries. It makes one search at a time.
 type prober struct {
-	// send reports whether the packet could go.
+	// send reports whether the packet could go. If not, it is offered again.
 	send func(packet []byte, to udp.Route) bool
 	// replies has the ids of the echoes that have come back.
 	replies chan uint64
@@ -82,8 +78,12 @@ func (p *prober) echo(ctx context.Context, length int, routes ...udp.Route) (udp
 	for try := 0; try < echoTries && len(routes) > 0; try++ {
 		for i, to := range routes {
 			binary.BigEndian.PutUint64(packet[1:], first+uint64(i))
-			if !p.send(packet, to) {
-				return udp.Route{}, errNoRoom
+			for !p.send(packet, to) {
+				select {
+				case <-time.After(minBackoff):
+				case <-ctx.Done():
+					return udp.Route{}, ctx.Err()
+				}
 			}
 		}
 		wait := echoEvery
@@ -117,7 +117,7 @@ func ProbeUDP(ctx context.Context, addr string) (transport string, err error) {
 }
 
 // ProbeTCP opens and closes a stream to the coordinator at HOST:PORT, and says which way it went.
-func ProbeTCP(ctx context.Context, addr string, dialer stream.Dialer) (way string, err error) {
+func ProbeTCP(ctx context.Context, addr string, dialer *stream.Dialer) (way string, err error) {
 	addrs, _ := resolve(ctx, addr) // a proxy needs none
 	s, way, err := dialer.Dial(ctx, addr, addrs)
 	if err == nil {

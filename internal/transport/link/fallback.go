@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fernway/treetop/internal/transport/link/stream"
 	"github.com/fernway/treetop/internal/transport/link/udp"
 )
 
@@ -106,7 +105,8 @@ func (t *target) nextRoute(ctx context.Context) (to udp.Route, addresses int, er
 	c := &t.choice
 	c.mu.Lock()
 	to, transport := c.found, c.transport
-	if err = ctx.Err(); err == nil {
+	err = ctx.Err()
+	if err == nil {
 		c.found = udp.Route{}
 	}
 	c.mu.Unlock()
@@ -126,11 +126,11 @@ func (t *target) nextRoute(ctx context.Context) (to udp.Route, addresses int, er
 
 func (t *target) openStream(ctx context.Context) (udp.Route, error) {
 	addrs, noAddress := t.addresses.resolve(ctx, t.addr) // a proxy needs none
-	s, _, err := stream.Dialer{Proxy: t.config.Proxy, Pay: t.pay}.Dial(ctx, t.addr, addrs)
+	to, err := dialStream(ctx, t.config.streams, t.pay, t.addr, addrs)
 	if err != nil {
-		return udp.Route{}, errors.Join(errNoStream, noAddress, err)
+		err = errors.Join(errNoStream, noAddress, err)
 	}
-	return streamRoute(s), nil
+	return to, err
 }
 
 // sendEcho uses the socket of the target's dials, since a NAT or a relay may treat another differently.
@@ -220,7 +220,8 @@ func (t *target) look(ctx context.Context, current *server, transport string) (u
 	}
 	// The line or the coordinator may only just have come back, or the name may lead elsewhere by now.
 	addrs, _ = t.addresses.resolve(ctx, t.addr)
-	if best, err = t.prober.findRoute(ctx, addrs); !errors.Is(err, ErrNoUDP) {
+	best, err = t.prober.findRoute(ctx, addrs)
+	if !errors.Is(err, ErrNoUDP) {
 		tcp.Stream.Close()
 		return best, err
 	}

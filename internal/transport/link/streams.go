@@ -2,11 +2,14 @@ package link
 
 import (
 	"context"
+	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/fernway/treetop/internal/transport/link/protocol"
 	"github.com/fernway/treetop/internal/transport/link/stream"
+	"github.com/fernway/treetop/internal/transport/link/udp"
 )
 
 // StreamProtocol is the name in ALPN of the connections that ServeStream takes.
@@ -38,6 +41,20 @@ func (l *Listener) ServeStream(tcp net.Conn, secured, admitted func()) {
 		}
 	}()
 	l.mux.readStream(s)
+}
+
+// dialStream returns the route of a new stream, whose dial it tells pay of. The dialer may be nil.
+func dialStream(ctx context.Context, dialer *stream.Dialer, pay func(wire int), addr string, addrs []netip.AddrPort) (udp.Route, error) {
+	if dialer == nil {
+		return udp.Route{}, errors.ErrUnsupported
+	}
+	paying := *dialer
+	paying.Pay = pay
+	s, _, err := paying.Dial(ctx, addr, addrs)
+	if err != nil {
+		return udp.Route{}, err
+	}
+	return streamRoute(s), nil
 }
 
 // Transport returns how the connection's packets travel: "udp", "udp-split" or "tcp".

@@ -16,6 +16,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/net/http/httpproxy"
 )
 
 const (
@@ -47,10 +49,21 @@ func (r ProxyRefusal) Error() string {
 
 // A Dialer opens streams.
 type Dialer struct {
-	// Proxy is as in http.Transport, and is asked about an https URL. nil means no proxy.
-	Proxy func(*http.Request) (*url.URL, error)
+	// Proxy returns the proxy for an https URL, if it has one. It may be nil.
+	Proxy func(*url.URL) (*url.URL, error)
+	// Connect, if set, takes the place of the system's TCP.
+	Connect func(ctx context.Context, addr string) (net.Conn, error)
 	// Pay, if set, is told of the wire bytes that a dial sends.
 	Pay func(wire int)
+}
+
+// FromEnvironment returns a dialer that follows HTTPS_PROXY and NO_PROXY, or those names in lower case.
+func FromEnvironment(getenv func(string) string) *Dialer {
+	config := httpproxy.Config{
+		HTTPSProxy: cmp.Or(getenv("HTTPS_PROXY"), getenv("https_proxy")),
+		NoProxy:    cmp.Or(getenv("NO_PROXY"), getenv("no_proxy")),
+	}
+	return &Dialer{Proxy: config.ProxyFunc()}
 }
 
 // A path is one way to a coordinator: the address to connect to, and the proxy to ask for that.
@@ -72,7 +85,7 @@ func (d Dialer) Dial(ctx context.Context, hostPort string, addrs []netip.AddrPor
 	var paths []path
 	var failures []error
 	if d.Proxy != nil {
-		proxy, err := d.Proxy(&http.Request{URL: &url.URL{Scheme: "https", Host: hostPort}})
+		proxy, err := d.Proxy(&url.URL{Scheme: "https", Host: hostPort})
 		if err != nil {
 			failures = append(failures, errors.New("HTTPS_PROXY is not a URL")) // the error would quote a password
 		} else if proxy != nil {
@@ -122,10 +135,7 @@ func (d Dialer) dialWith(ctx context.Context, p path, serverName string, segment
 		}
 		first = net.JoinHostPort(p.proxy.Hostname(), cmp.Or(p.proxy.Port(), port))
 	}
-	// The link has its own heartbeats, so TCP needs none.
-	dialer := net.Dialer{Timeout: stepTimeout, KeepAlive: -1, Control: limitSegments(segment)}
-	d.pay(connectBytes)
-	tcp, err := dialer.DialContext(ctx, "tcp", first)
+	tcp, err := d.connect(ctx, first, segment)
 	if err != nil {
 		return nil, err
 	}
@@ -164,6 +174,17 @@ func (d Dialer) dialWith(ctx context.Context, p path, serverName string, segment
 	c := newConn(secure, tcp, nil)
 	c.Admit()
 	return c, nil
+}
+
+func (d Dialer) connect(ctx context.Context, addr string, segment int) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	d.pay(connectBytes)
+	if d.Connect != nil {
+		return d.Connect(ctx, addr)
+	}
+	// The link has its own heartbeats, so TCP needs none.
+	return (&net.Dialer{KeepAlive: -1, Control: limitSegments(segment)}).DialContext(ctx, "tcp", addr)
 }
 
 func (d Dialer) pay(wire int) {
