@@ -88,12 +88,12 @@ func TestOverTheKernelsTCP(t *testing.T) {
 }
 
 func (s *streamTrial) run(ctx context.Context, n *tunnel, index byte, authority *pki.Authority, identity *pki.Identity, own, remote string) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	l := must(Listen(own+":0", ListenConfig{
 		Identity: must(pki.Load(authority.Path(pki.Coordinator))), Admit: func(string, *x509.Certificate) (int, error) { return s.roster, nil },
 	}))
 	defer l.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	port := must(net.Listen("tcp", l.Addr().String()))
 	defer port.Close()
 	go func() {
