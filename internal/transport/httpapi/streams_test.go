@@ -42,7 +42,7 @@ func startStreamsNode(t *testing.T, memory int, streamsHost string) streamsNode 
 	}
 	n := streamsNode{s, addrPort(s.listener.Addr()).Port(), make(chan heldStream, 1000)}
 	err = s.AcceptStreams(netip.AddrPortFrom(netip.MustParseAddr(streamsHost), n.port), "test/1", func(conn net.Conn, secured, admitted func()) {
-		if hello := readHello(conn); len(hello) < 100 {
+		if hello := readHello(conn); len(hello) < 100 || hello[0] != handshakeRecord {
 			conn.Close()
 			return
 		}

@@ -261,6 +261,25 @@ func TestAStreamKeepsToTheShareWithItsOwnBytes(t *testing.T) {
 	}
 }
 
+// A long test would all be delivered, and on a link that the roster overrates it would pass the share.
+func TestAStreamMakesNoLongTest(t *testing.T) {
+	behindFirewall(t, fastest, func(t *testing.T, f *firewalled) {
+		f.limit(0, 0)
+		f.start()
+		began, c := time.Now(), f.expect(udp.TransportTCP, fallsBackWithin)
+		time.Sleep(2 * time.Minute)
+		if kbps, _ := c.Measured(); kbps != float64(slowest.kbps) || c.Stats().Untested || f.tcpUp.busiest(began, time.Hour) > 40<<10 {
+			t.Errorf("it has %v Kb/s and %+v after %d bytes", kbps, c.Stats(), f.tcpUp.busiest(began, time.Hour))
+		}
+		f.limit(1500, 1500)
+		c = f.expect(udp.TransportUDP, 2*mostReturnWait)
+		time.Sleep(time.Minute)
+		if kbps, _ := c.Measured(); kbps != float64(fastest.kbps) {
+			t.Errorf("back on UDP it has %v Kb/s", kbps)
+		}
+	})
+}
+
 func TestAStreamCarriesNoParity(t *testing.T) {
 	behindFirewall(t, slowest, func(t *testing.T, f *firewalled) {
 		f.limit(0, 0)

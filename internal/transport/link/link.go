@@ -1,10 +1,12 @@
-// Package link carries calls from coordinators to branches, over UDP. Branches
+// Package link carries calls from coordinators to branches. Branches
 // dial out (dial.go), and coordinators accept them (listener.go) and call.
 //
 // A QUIC handshake with mutual TLS opens a connection (quic.go), and its keys seal
 // the packets that follow (seal.go). What those say, and when, is decided by package
 // protocol. This package gives that its sockets, timers and goroutines: conn.go at a
-// coordinator, serve.go at a branch, and endpoint.go at both. docs/link.md explains the whole.
+// coordinator, serve.go at a branch, and endpoint.go at both. Where UDP does not carry
+// whole packets, they take another transport (carrier.go, fallback.go).
+// docs/link.md explains the whole.
 package link
 
 import (

@@ -233,7 +233,7 @@ func (e *End) startTest(now time.Duration) {
 	}
 	t := test{began: now, rtt: e.path.rtt()}
 	switch {
-	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
+	case now >= w.longTestAt && e.mayTestLong(now) && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
 		t.long, t.size = true, longTestSize(w.roster)
 		t.pace = float64(t.size) / testTime.Seconds()
 	case now < w.shortTestAt:

@@ -28,6 +28,16 @@ func (e *End) payForStream(now time.Duration) {
 	}
 }
 
+// mayTestLong reports whether this end can make the long test that is due. One on a stream cannot:
+// a slow link would have to deliver all that it should drop, and TCP's slow start would pass for the
+// link's rate. The way keeps the rate that is assumed or remembered, and a short test checks that.
+func (e *End) mayTestLong(now time.Duration) bool {
+	if e.onStream() && !e.way.tested {
+		e.way.shortTestAt = min(e.way.shortTestAt, now)
+	}
+	return !e.onStream()
+}
+
 // streamStall returns how long one lost segment can hold up every packet behind it.
 func (e *End) streamStall() time.Duration {
 	if !e.onStream() {
