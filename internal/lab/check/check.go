@@ -241,6 +241,7 @@ func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 	for i, worker := range r.troublemakers() {
 		faults.Go(func() { worker.run(ctx, r.random("faults", i), over, &strikes) })
 	}
+	faults.Go(func() { r.changeFirewalls(ctx, over, &strikes) })
 	asking, stopAsking := context.WithCancel(ctx)
 	defer stopAsking()
 	for i := range max(6, len(r.sites)/2) {

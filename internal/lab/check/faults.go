@@ -134,7 +134,6 @@ func (r *run) troublemakers() []troublemaker {
 	}
 	// These come last, so that the others draw the same random numbers with them as without.
 	add(5*time.Second, r.playSequence, sequencesFor(len(r.coordinators), hasTimeOfBirth(r.fleet.Roster))...)
-	add(4*time.Second, r.changeFirewall, noUDP, noUDP, smallMTU)
 	return all
 }
 

@@ -3,6 +3,8 @@ package check
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/emulator"
@@ -11,6 +13,15 @@ import (
 
 // A branch must have fallen back to another transport within 30 s. That is fallbackTakes and then a fault's usual aftermath.
 const fallbackTakes = 20 * time.Second
+
+// changeFirewalls does so until over is closed. It has its own random numbers, so a seed has the
+// same other faults with it as without.
+func (r *run) changeFirewalls(ctx context.Context, over <-chan struct{}, struck *atomic.Int64) {
+	deck := slices.DeleteFunc([]Kind{noUDP, noUDP, smallMTU}, func(k Kind) bool { return !r.draws(k) })
+	if len(deck) > 0 {
+		troublemaker{deck, 4 * time.Second, r.changeFirewall}.run(ctx, r.random("firewalls", 0), over, struck)
+	}
+}
 
 // changeFirewall gives a branch's link a firewall, or takes away the one that it has. The firewall
 // outlasts the fault's record, so the branch meets the other faults on its new transport. Taking it

@@ -165,7 +165,7 @@ func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 		best, err := t.look(ctx, current, transport)
 		looked, confirmed = time.Now(), err == nil && best.Transport() == transport
 		switch {
-		case err == nil && !confirmed:
+		case err == nil && (!confirmed || best.Stream != nil):
 			log.Info("changing the transport", "from", transport, "to", best.Transport())
 			t.choice.change(best)
 		case errors.Is(err, errNoStream) && err.Error() != complaint && ctx.Err() == nil:
@@ -186,21 +186,33 @@ func needsLook(current *server, since, looked time.Time, confirmed bool) bool {
 	case current == nil:
 		return rested >= min(age/4, maxBackoff)
 	}
-	now := current.enter()
-	quiet, losing := now-current.end.LastHeard() >= quietAfter, current.end.Losing(now)
-	current.mu.Unlock()
 	switch {
-	case quiet:
+	case current.unheardFor() >= quietAfter:
 		return true
 	case current.route.Transport() != udp.TransportUDP:
 		return min(age, rested) >= min(max(age-rested, leastReturnWait), mostReturnWait)
 	}
 	// A handshake's packets are not quite the longest, so a new connection has one look.
-	return looked.Before(since) || (losing || !confirmed) && rested >= confirmationStands
+	return looked.Before(since) || (current.losing() || !confirmed) && rested >= confirmationStands
 }
 
-// look returns the best route to the coordinator. It opens no stream if the transport is one already.
+func (s *server) unheardFor() time.Duration {
+	now := s.enter()
+	defer s.mu.Unlock()
+	return now - s.end.LastHeard()
+}
+
+func (s *server) losing() bool {
+	now := s.enter()
+	defer s.mu.Unlock()
+	return s.end.Losing(now)
+}
+
+// look returns the best route to the coordinator. If that is a stream, it is a new one.
 func (t *target) look(ctx context.Context, current *server, transport string) (udp.Route, error) {
+	if current != nil && current.route.Split && !current.quiet() && !current.losing() {
+		return t.prober.echo(ctx, maxPacket, udp.Route{Remote: current.route.Remote}) // the halves need no proof
+	}
 	var addrs []netip.AddrPort
 	if current != nil && current.route.Stream == nil {
 		addrs = append(addrs, current.route.Remote)
@@ -208,7 +220,12 @@ func (t *target) look(ctx context.Context, current *server, transport string) (u
 		addrs, _ = t.addresses.resolve(ctx, t.addr) // with none, only a proxy can help
 	}
 	best, err := t.prober.findRoute(ctx, addrs)
-	if !errors.Is(err, ErrNoUDP) || transport == udp.TransportTCP {
+	// A stream that has gone quiet is replaced: a NAT may have dropped it, and after a cut TCP is slow to try again.
+	// If there is none, the dials open their own.
+	wanted := func() bool {
+		return transport != udp.TransportTCP || current != nil && current.quiet() && current.ctx.Err() == nil
+	}
+	if !errors.Is(err, ErrNoUDP) || !wanted() {
 		return best, err
 	}
 	if err := t.awaitRoom(ctx); err != nil {
@@ -218,10 +235,13 @@ func (t *target) look(ctx context.Context, current *server, transport string) (u
 	if err != nil {
 		return best, err
 	}
-	// The line or the coordinator may only just have come back, or the name may lead elsewhere by now.
-	addrs, _ = t.addresses.resolve(ctx, t.addr)
-	best, err = t.prober.findRoute(ctx, addrs)
-	if !errors.Is(err, ErrNoUDP) {
+	err = ErrNoUDP
+	if transport != udp.TransportTCP {
+		// The line or the coordinator may only just have come back, or the name may lead elsewhere by now.
+		addrs, _ = t.addresses.resolve(ctx, t.addr)
+		best, err = t.prober.findRoute(ctx, addrs)
+	}
+	if !errors.Is(err, ErrNoUDP) || !wanted() {
 		tcp.Stream.Close()
 		return best, err
 	}

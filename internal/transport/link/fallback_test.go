@@ -32,8 +32,9 @@ type firewalled struct {
 	identity *pki.Identity
 	// tcp is the two ways of the same link as TCP has them.
 	tcpUp, tcpDown line
-	streams        atomic.Int32
 	noTCP          atomic.Bool
+	// forgotten is set to make the newest TCP connection carry nothing more.
+	forgotten atomic.Pointer[atomic.Bool]
 }
 
 func behindFirewall(t *testing.T, s shape, test func(*testing.T, *firewalled)) {
@@ -63,7 +64,7 @@ type tcpEnd struct{ net.Conn }
 func (tcpEnd) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
 
 // pump carries one way of a TCP connection over a line, with TCP's headers, and its acknowledgements over the other.
-func pump(from, to net.Conn, over, back *line) {
+func pump(from, to net.Conn, over, back *line, forgotten *atomic.Bool) {
 	const tcpHeaders = 52
 	arrived := make(chan []byte, 1<<12)
 	go func() {
@@ -77,6 +78,9 @@ func pump(from, to net.Conn, over, back *line) {
 		data := make([]byte, 1448)
 		n, _ = from.Read(data)
 		data = data[:n]
+		if n > 0 && forgotten.Load() {
+			continue
+		}
 		over.carry(n+tcpHeaders, func() { arrived <- data })
 	}
 }
@@ -87,11 +91,12 @@ func (f *firewalled) connectTCP(ctx context.Context, _ string) (net.Conn, error)
 		return nil, ctx.Err()
 	}
 	time.Sleep(2 * f.shape.delay)
-	f.streams.Add(1)
+	forgotten := new(atomic.Bool)
+	f.forgotten.Store(forgotten)
 	branch, near := net.Pipe()
 	far, coordinator := net.Pipe()
-	go pump(near, far, &f.tcpUp, &f.tcpDown)
-	go pump(far, near, &f.tcpDown, &f.tcpUp)
+	go pump(near, far, &f.tcpUp, &f.tcpDown, forgotten)
+	go pump(far, near, &f.tcpDown, &f.tcpUp, forgotten)
 	go f.listener.Load().ServeStream(tcpEnd{coordinator}, func() {}, func() {})
 	return tcpEnd{branch}, nil
 }
@@ -305,6 +310,18 @@ func TestABranchOnAStreamComesBackAfterItsCoordinatorsRestart(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.listener.Store(f.listen(1))
 		fetch(t, f.expect(udp.TransportTCP, 10*time.Second), familiar())
+	})
+}
+
+func TestAStreamThatANATHasForgottenIsReplacedBeforeItTimesOut(t *testing.T) {
+	behindFirewall(t, slowest, func(t *testing.T, f *firewalled) {
+		f.limit(0, 0)
+		f.start()
+		f.expect(udp.TransportTCP, fallsBackWithin)
+		time.Sleep(time.Minute)
+		f.forgotten.Load().Store(true)
+		fetch(t, f.expect(udp.TransportTCP, 15*time.Second), familiar())
+		f.expectNoOther(5 * time.Minute)
 	})
 }
 
