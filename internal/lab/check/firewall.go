@@ -18,6 +18,9 @@ const fallbackTakes = 20 * time.Second
 // same other faults with it as without.
 func (r *run) changeFirewalls(ctx context.Context, over <-chan struct{}, struck *atomic.Int64) {
 	deck := slices.DeleteFunc([]Kind{noUDP, noUDP, smallMTU}, func(k Kind) bool { return !r.draws(k) })
+	if len(r.troublemakers()) > 0 {
+		struck = new(atomic.Int64) // nor fewer of them
+	}
 	if len(deck) > 0 {
 		troublemaker{deck, 4 * time.Second, r.changeFirewall}.run(ctx, r.random("firewalls", 0), over, struck)
 	}
