@@ -230,7 +230,7 @@ func (s branchService) join(ctx context.Context, invitation enrol.Invitation, co
 	// A service does not see the shell's variables, and the branch needs any proxy that the join has had.
 	for _, name := range []string{"HTTPS_PROXY", "NO_PROXY"} {
 		if value := cmp.Or(os.Getenv(name), os.Getenv(strings.ToLower(name))); value != "" {
-			settings[name] = `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`).Replace(value) + `"`
+			settings[name] = strings.NewReplacer(`\`, `\\`, `"`, `\"`, `'`, `\'`).Replace(value)
 		}
 	}
 	err = errors.Join(giveTo(owner, s.identity), renameio.WriteFile(s.settings, []byte(withSettings(string(old), settings)), 0o600))

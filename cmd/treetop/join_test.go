@@ -62,7 +62,7 @@ func TestJoiningSetsUpTheServices(t *testing.T) {
 	check(service.join(ctx, invitation, []string{hq}, []string{"haproxy"}))
 	for name, want := range map[string]string{
 		"asked":      "enable treetop-branch\nrestart treetop-branch\nenable treetop-ship@haproxy\nrestart treetop-ship@haproxy\n",
-		"branch.env": "TREETOP_LOG_LEVEL=warn\nHTTPS_PROXY=\"http://shop:secret@proxy.example:3128\"\nNO_PROXY=\".example\"\nTREETOP_COORDINATOR=" + hq + "\nTREETOP_COUNTERS=hits\nTREETOP_IDENTITY=" + service.identity + "\nTREETOP_RETENTION=48h0m0s\n",
+		"branch.env": "TREETOP_LOG_LEVEL=warn\nHTTPS_PROXY=http://shop:secret@proxy.example:3128\nNO_PROXY=.example\nTREETOP_COORDINATOR=" + hq + "\nTREETOP_COUNTERS=hits\nTREETOP_IDENTITY=" + service.identity + "\nTREETOP_RETENTION=48h0m0s\n",
 	} {
 		if got, _ := os.ReadFile(name); string(got) != want {
 			t.Errorf("%s holds:\n%swant:\n%s", name, got, want)
