@@ -165,5 +165,5 @@ func readHello(tcp net.Conn) []byte {
 		fill(recordHeader)
 		fill(recordHeader + int(binary.BigEndian.Uint16(first[3:])))
 	}
-	return first[:n]
+	return bytes.Clone(first[:n])
 }

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -28,15 +29,15 @@ type heldStream struct {
 	admitted func()
 }
 
-func startStreamsNode(t *testing.T, memory int, streamsHost string) streamsNode {
+func startStreamsNode(t *testing.T, config Config, streamsHost string) streamsNode {
 	// The port must be free at every address.
 	free, err := net.Listen("tcp", ":0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	addr := fmt.Sprint("127.0.0.1:", addrPort(free.Addr()).Port())
+	config.Addr = fmt.Sprint("127.0.0.1:", addrPort(free.Addr()).Port())
 	free.Close()
-	s, err := Listen(Config{Addr: addr, Memory: memory}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	s, err := Listen(config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -105,17 +106,28 @@ func isClosed(conn net.Conn) bool { return errors.Is(conn.SetDeadline(time.Time{
 
 func TestStreamsShareThePortOfHTTP(t *testing.T) {
 	t.Parallel()
-	n := startStreamsNode(t, 0, "127.0.0.1")
+	n := startStreamsNode(t, Config{}, "127.0.0.1")
 	s := n.open(t, "127.0.0.1")
 	if !n.servesHTTP("127.0.0.1") || isClosed(s) {
 		t.Error("HTTP is not served, or the stream was closed")
 	}
 }
 
+func TestStreamsShareThePortOfHTTPS(t *testing.T) {
+	t.Parallel()
+	config := Config{TLSCert: filepath.Join(t.TempDir(), "cert"), TLSKey: filepath.Join(t.TempDir(), "key")}
+	client := writeCertificate(t, config)
+	n := startStreamsNode(t, config, "127.0.0.1")
+	s := n.open(t, "127.0.0.1")
+	if status, _ := call(t, client, "GET", n.URL()+"/healthz"); status != http.StatusOK || isClosed(s) {
+		t.Errorf("HTTPS gives %d, or the stream was closed", status)
+	}
+}
+
 // These are the defaults: HTTP on loopback, and branches at every address.
 func TestStreamsAtEveryAddressLeaveHTTPAtItsOwn(t *testing.T) {
 	t.Parallel()
-	n := startStreamsNode(t, 0, "::")
+	n := startStreamsNode(t, Config{}, "::")
 	n.open(t, "127.0.0.1")
 	n.open(t, "127.0.0.2")
 	if !n.servesHTTP("127.0.0.1") || n.servesHTTP("127.0.0.2") {
@@ -132,7 +144,7 @@ func TestStreamsAtEveryAddressLeaveHTTPAtItsOwn(t *testing.T) {
 func TestAFloodOfStreamsEvictsOnlyStrangers(t *testing.T) {
 	t.Parallel()
 	const memory, flood = 16 << 20, 100
-	n := startStreamsNode(t, memory, "127.0.0.1")
+	n := startStreamsNode(t, Config{Memory: memory}, "127.0.0.1")
 	branch := n.open(t, "127.0.0.1")
 	branch.admitted()
 	var strangers []heldStream
