@@ -22,15 +22,16 @@ func (r *run) changeFirewalls(ctx context.Context, over <-chan struct{}, struck 
 		struck = new(atomic.Int64) // nor fewer of them
 	}
 	if len(deck) > 0 {
-		troublemaker{deck, 4 * time.Second, r.changeFirewall}.run(ctx, r.random("firewalls", 0), over, struck)
+		troublemaker{deck, 15 * time.Second, r.changeFirewall}.run(ctx, r.random("firewalls", 0), over, struck)
 	}
 }
 
 // changeFirewall gives a branch's link a firewall, or takes away the one that it has. The firewall
 // outlasts the fault's record, so the branch meets the other faults on its new transport. Taking it
 // away is not recorded, since the return to UDP must cost nothing.
-func (r *run) changeFirewall(ctx context.Context, rng *rand.Rand, kind Kind) {
-	s := oneOf(rng, r.sites...)
+func (r *run) changeFirewall(_ context.Context, rng *rand.Rand, kind Kind) {
+	// Most branches are spared, so that the other faults still mostly meet UDP.
+	s := oneOf(rng, r.sites[len(r.sites)*3/4:]...)
 	if s.Link.Firewall() != (emulator.Firewall{}) {
 		s.Link.SetFirewall(emulator.Firewall{})
 		return
@@ -44,5 +45,4 @@ func (r *run) changeFirewall(ctx context.Context, rng *rand.Rand, kind Kind) {
 	f.Struck = now()
 	f.Lifted, f.Ended = f.Struck.Add(fallbackTakes), f.Struck.Add(fallbackTakes)
 	r.write(func(record *Record) { record.Faults = append(record.Faults, f) })
-	sleep(ctx, outage(rng))
 }

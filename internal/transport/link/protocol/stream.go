@@ -46,5 +46,8 @@ func (e *End) streamStall() time.Duration {
 	return 2*e.path.rtt() + leastRepairTime
 }
 
-// Losing reports whether several packets at once have lately been missed, either way.
-func (e *End) Losing(now time.Duration) bool { return now-e.manyLostAt < troubleLasts }
+// Losing reports whether several packets at once are being missed, either way, for a reason other
+// than the coordinator's own port.
+func (e *End) Losing(now time.Duration) bool {
+	return now-e.manyLostAt < time.Second+e.path.rtt() && !e.congested
+}
