@@ -141,9 +141,10 @@ type candidate struct {
 	low, high float64
 	// spread is the fraction of the branches at which it is large.
 	spread float64
-	// doubt falls from 1 with the root of the number of lists that have it. It is 0 if the total is known.
-	doubt float32
-	// lent means that another view has named it, and knows its total. Such an item is named if it only might survive.
+	// beside is what has been seen of other items with its fingerprint. Among the thousands
+	// that come near a large k's cut, some two usually share one, and would survive together.
+	beside float32
+	// lent means that another view has named it, and knows its total.
 	lent bool
 	// nameless means that it is only a runner-up, so that its id has just the fingerprint, and lower is its value at one branch.
 	nameless bool
@@ -153,6 +154,9 @@ func knownCandidate(id item.ID, total uint64) candidate {
 	return candidate{id: id, lower: total, low: float64(total), high: float64(total), spread: 1}
 }
 
+// margin is by what factor the total may yet be above high: among thousands of rough estimates, some are far out.
+func (c candidate) margin() float64 { return 1 + 0.7*(c.high-c.low)/max(c.high, 1) }
+
 func (c candidate) proven() uint64 { return c.lower }
 
 // candidate leaves out what the largest value stands for, so that an item which
@@ -160,7 +164,7 @@ func (c candidate) proven() uint64 { return c.lower }
 func (e *estimator) candidate(o *observed, id item.ID) candidate {
 	hidden, doubt := float64(max(0, o.hidden-o.most)), 1/math.Sqrt(float64(o.holders))
 	seen := max(float64(o.lower), float64(o.seen))
-	c := candidate{id: id, doubt: float32(doubt), lower: o.lower, low: seen + hidden*(1-doubt/2), high: seen + hidden*(1+1.5*doubt)}
+	c := candidate{id: id, lower: o.lower, low: seen + hidden*(1-doubt/2), high: seen + hidden*(1+1.5*doubt)}
 	if o.holders > 1 {
 		c.spread = min(1, float64(o.spread))
 	}
@@ -186,19 +190,29 @@ func (t *tally) of(id item.ID) *observed {
 	return &t.observed[number]
 }
 
+// steadyTotal returns about the sum of a histogram's items, if the few largest count only as the next does.
+// Under a narrow prefix one huge object can be most of a branch's bytes, and says nothing of its other items.
+func steadyTotal(h *item.Histogram) (total float64) {
+	highest := h.Leaving(min(leastLeaders, h.Above(0)/4), 0)
+	for level, n := range h {
+		total += float64(n) * float64(min(item.Level(level), highest).Ceiling())
+	}
+	return total
+}
+
 // leadingCandidates returns the n best of the present members' leaders.
 func (r *rounds) leadingCandidates(n int) []candidate {
 	lists, rest, count := make([]list, 0, len(r.members)), make([]report.Leaders, 0, len(r.members)), 0
 	for _, b := range r.present() {
 		if l := r.members[b].leaders(); l != nil {
-			lists, rest = append(lists, list{r.members[b].said.Total, float64(l.Beyond), r.members[b].Region}), append(rest, *l)
+			lists, rest = append(lists, list{steadyTotal(l.Histogram), float64(l.Beyond), r.members[b].Region}), append(rest, *l)
 			count += len(l.Entries) + len(l.Runners)
 		}
 	}
 	e, best, bits := newEstimator(lists), shortlist{n: n}, r.bits()
 	idOf := func(fp item.Fingerprint) item.ID { return item.ID{Hi: uint64(fp) << (64 - bits)} }
 	// The lists are in order of id, and are taken one range at a time.
-	var seen, runners tally
+	var seen, runners, together tally
 	rangeBits := min(rangeBitsFor(count), bits)
 	for part := range item.Fingerprint(1) << rangeBits {
 		seen.reset()
@@ -218,13 +232,21 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 			rest[i].Entries, rest[i].Runners = entries, ups
 		}
 		named := make([]bool, len(runners.ids))
+		together.reset()
 		for number, id := range seen.ids {
-			o := seen.observed[number]
-			if up, found := runners.find(idOf(id.Fingerprint(bits))); found {
+			if o := &seen.observed[number]; e.mayReach(o, best.floor/4) {
+				together.of(idOf(id.Fingerprint(bits))).seen += o.seen
+			}
+		}
+		for number, id := range seen.ids {
+			o, fp := seen.observed[number], idOf(id.Fingerprint(bits))
+			if up, found := runners.find(fp); found {
 				o, named[up] = o.with(runners.observed[up]), true
 			}
 			if e.mayReach(&o, best.floor) {
-				best.add(e.candidate(&o, id))
+				c := e.candidate(&o, id)
+				c.beside = max(0, together.of(fp).seen-seen.observed[number].seen)
+				best.add(c)
 			}
 		}
 		for number, id := range runners.ids {

@@ -60,7 +60,9 @@ type Server struct {
 	listener *listener
 	mux      *http.ServeMux
 	log      *slog.Logger
-	memory   int
+	// forwardable has the routes that other nodes may forward to.
+	forwardable http.ServeMux
+	memory      int
 	// streams is nil unless AcceptStreams was called.
 	streams *streams
 	// These four are nil when not in use.
