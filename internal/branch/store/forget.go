@@ -3,6 +3,10 @@ package store
 import (
 	"cmp"
 	"sync/atomic"
+
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 )
 
 // A slot is reused only if its counters are at most maxInherited. They are not reset, so the next key's
@@ -10,7 +14,7 @@ import (
 const maxInherited = 1 << 40
 
 // forgetSlots is how many slots one event frees.
-const forgetSlots = 8 * chunkSlots
+const forgetSlots = 8 * rows.ChunkSlots
 
 // forgetting says how far forget has got.
 type forgetting struct {
@@ -57,7 +61,7 @@ func (s *Store) forget() (err error) {
 	}
 
 	var found []idle
-	sums, values, chunks := new(column), new(column), max(m.later.chunks, m.moved.chunks)
+	sums, values, chunks := new(disk.Column), new(disk.Column), max(m.later.chunks, m.moved.chunks)
 	for chunk := f.chunks; chunk < chunks; chunk++ {
 		s.pace.background()
 		clear(sums[:])
@@ -71,7 +75,7 @@ func (s *Store) forget() (err error) {
 		}
 		err := p.read(func() {
 			for i, sum := range sums {
-				if slot := uint32(chunk*chunkSlots + i); s.forgettable(slot, sum) {
+				if slot := uint32(chunk*rows.ChunkSlots + i); s.forgettable(slot, sum) {
 					found = append(found, idle{slot, sum})
 				}
 			}
@@ -97,7 +101,7 @@ func (s *Store) forget() (err error) {
 // A spentReader reads the part of each slot's counters that is in no window, or is in the tail.
 type spentReader struct {
 	*spanReader
-	scratch column
+	scratch disk.Column
 }
 
 func (p *Snapshot) openSpent(e *edition) (*spentReader, error) {
@@ -106,7 +110,7 @@ func (p *Snapshot) openSpent(e *edition) (*spentReader, error) {
 	return &spentReader{spanReader: r}, err
 }
 
-func (r *spentReader) column(chunk, counter int, values *column) error {
+func (r *spentReader) column(chunk, counter int, values *disk.Column) error {
 	err := cmp.Or(r.later.column(chunk, counter, values), r.moved.column(chunk, counter, &r.scratch))
 	for i, v := range &r.scratch {
 		values[i] = max(values[i], v)
@@ -132,7 +136,7 @@ func (s *Store) forgetIfStillIdle(found []idle) error {
 		if g.full() { // long keys take room until a checkpoint has rewritten their files
 			g.committer.changes++
 		}
-		g.addEvent(event{Forget: slots})
+		g.addEvent(manifest.Event{Forget: slots})
 		s.metrics.forgotten.Add(float64(len(slots)))
 	})
 }
@@ -141,11 +145,11 @@ func (s *Store) forgetIfStillIdle(found []idle) error {
 // still have this sum.
 func (s *Store) forgettable(slot uint32, sum uint64) bool {
 	r := s.rows
-	if slot >= r.slots() || r.home[slot] == 0 || r.home[slot] == s.fresh.home || sum > maxInherited {
+	if slot >= r.Slots() || r.Home[slot] == 0 || r.Home[slot] == s.fresh.home || sum > maxInherited {
 		return false
 	}
-	for counter := range r.counters {
-		sum -= r.value(slot, counter)
+	for counter := range r.Counters {
+		sum -= r.Value(slot, counter)
 	}
 	return sum == 0
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -71,9 +72,9 @@ func (s *Store) aim() int {
 
 // excess returns by how many keys memory is over MemoryKeys. The caller may read the rows.
 func (s *Store) excess() int {
-	base := min(s.mover.base.Load(), int64(s.rows.keys))
+	base := min(s.mover.base.Load(), int64(s.rows.Keys))
 	s.mover.base.Store(base)
-	return s.rows.keys - max(s.opts.MemoryKeys, int(base))
+	return s.rows.Keys - max(s.opts.MemoryKeys, int(base))
 }
 
 // hurried reports whether batches have lately waited for a move. Merges are then fewer and larger.
@@ -81,7 +82,7 @@ func (s *Store) hurried() bool { return s.pace.hurried() }
 
 // memoryFull says why memory takes no more keys, or returns nil.
 func (g *group) memoryFull() error {
-	if g.excess()+g.bound.keys < g.opts.limits.spareKeys && g.rows.keys+g.bound.keys < mostBound {
+	if g.excess()+g.bound.keys < g.opts.limits.spareKeys && g.rows.Keys+g.bound.keys < mostBound {
 		return nil
 	}
 	g.mu.RLock()
@@ -92,7 +93,7 @@ func (g *group) memoryFull() error {
 		return ErrOverloaded
 	case !isLasting(err):
 		return fmt.Errorf("%w: moving keys out of memory: %w", ErrDisk, err)
-	case g.rows.keys+g.bound.keys < mostBound: // waiting would not help
+	case g.rows.Keys+g.bound.keys < mostBound: // waiting would not help
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrFull, err)
@@ -101,7 +102,7 @@ func (g *group) memoryFull() error {
 // makeRoomFor refuses a batch of very many new keys until enough others have moved to the disk. Memory's usual limit
 // is checked between batches, and one batch can have several times the spare room.
 func (g *group) makeRoomFor(b *Batch) error {
-	keys, most := g.rows.keys+g.bound.keys, g.opts.MemoryKeys+g.opts.limits.spareKeys
+	keys, most := g.rows.Keys+g.bound.keys, g.opts.MemoryKeys+g.opts.limits.spareKeys
 	if b.Len() <= g.opts.limits.manyKeys {
 		return nil
 	}
@@ -111,7 +112,7 @@ func (g *group) makeRoomFor(b *Batch) error {
 	for run := range b.runs {
 		g.pace.step()
 		for i := range run {
-			if id := run[i].id; id.Lo%sampled == 0 {
+			if id := run[i].ID; id.Lo%sampled == 0 {
 				if _, known := g.find(id); !known {
 					sample[id] = true
 				}
@@ -135,7 +136,7 @@ func (g *group) makeRoomFor(b *Batch) error {
 // shedPinsFor closes the questions' snapshots if very many new keys are about to take freed slots. Each would need an entry
 // of the undo log, which cannot be spilled in the middle of a batch. The caller holds s.mu.
 func (s *Store) shedPinsFor(newKeys int) {
-	if min(newKeys, int(s.rows.slots())-s.rows.keys) <= 2*s.opts.limits.manyKeys {
+	if min(newKeys, int(s.rows.Slots())-s.rows.Keys) <= 2*s.opts.limits.manyKeys {
 		return
 	}
 	for _, p := range slices.Clone(s.undo.pins) {
@@ -148,7 +149,7 @@ func (s *Store) shedPinsFor(newKeys int) {
 
 // isLasting reports whether a move has failed for what the store holds, and not for the state of its disk.
 func isLasting(err error) bool {
-	return isDamage(err) || errors.Is(err, errNothingMoves) || errors.Is(err, tail.ErrNoText)
+	return disk.IsDamage(err) || errors.Is(err, errNothingMoves) || errors.Is(err, tail.ErrNoText)
 }
 
 var errNoRoom = fmt.Errorf("the disk has too little room for a new file of the tail: %w", syscall.ENOSPC)
@@ -163,14 +164,14 @@ func (s *Store) leaving() int {
 func (s *Store) moveDue() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.rows.keys-s.leaving() > s.aim() && (s.mover.blocker == nil || s.mover.blocker.closed)
+	return s.rows.Keys-s.leaving() > s.aim() && (s.mover.blocker == nil || s.mover.blocker.closed)
 }
 
 func (s *Store) moveLoop() {
 	s.retrying(s.mover.moveDue, "moving keys to the disk", func() (bool, error) {
 		wake(s.mover.freeDue)
 		s.mu.RLock()
-		crowded := s.rows.keys > s.aim()
+		crowded := s.rows.Keys > s.aim()
 		s.mu.RUnlock()
 		return crowded, s.moveIfDue()
 	})
@@ -208,7 +209,7 @@ func (s *Store) freeable() (crowded bool, moved int64) {
 			s.metrics.snapshotsShed.Inc()
 		}
 	}
-	return s.rows.keys > s.aim(), s.oldestEdition().Moved.Keys
+	return s.rows.Keys > s.aim(), s.oldestEdition().Moved.Keys
 }
 
 func (s *Store) moveIfDue() error {
@@ -291,7 +292,7 @@ func (s *Store) mergeIfDue() (err error) {
 	defer endFiles()
 	var run *tail.Run
 	if m != nil && m.Keys > 0 {
-		run, err = s.folder.writeRun(number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, isDamage) })
+		run, err = writeRun(s.folder, number, func(add tail.Writer) (tail.RunInfo, error) { return m.Write(number, add, disk.IsDamage) })
 		if err != nil {
 			return err
 		}

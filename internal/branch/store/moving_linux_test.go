@@ -31,6 +31,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
@@ -175,7 +177,7 @@ func (l *longTail) truth(b *testing.B, questions []client.Question) [][]valuedKe
 		mu.Lock()
 		defer mu.Unlock()
 		for i := range questions {
-			all[i] = cloneMap(all[i])
+			all[i] = manifest.CloneMap(all[i])
 			for key, value := range sums[i] {
 				all[i][key] += value
 			}
@@ -313,7 +315,7 @@ func BenchmarkDaysOfNewKeys(b *testing.B) {
 				runtime.GC() // which empties the pools
 				runtime.ReadMemStats(&memory)
 				report(fmt.Sprintf("%d new keys a day, day %d", daily, (n+1)/6), "%d keys, %d slots, %.1f MB of heap, %d runs; %.0f MB, of which the tail has %.0f; %.1f written a day",
-					s.Health().Keys, s.rows.slots(), float64(memory.HeapAlloc)/1e6, len(s.editions.now.Load().editionInfo.Runs), folderMB(opts.Dir, ""), folderMB(opts.Dir, runKind), (writtenMB()-written)/7)
+					s.Health().Keys, s.rows.Slots(), float64(memory.HeapAlloc)/1e6, len(s.editions.now.Load().editionInfo.Runs), folderMB(opts.Dir, ""), folderMB(opts.Dir, disk.RunKind), (writtenMB()-written)/7)
 				written = writtenMB()
 			}
 		}

@@ -1,23 +1,15 @@
 package store
 
 // Backups of damaged files. Memory has every count and id, but a key's text, and the counts at the horizon, are nowhere else.
-//
-// Such a backup has a filler in place of each block that is lost. A filler has a good checksum, so damage to the backup
-// itself still shows, but reads as damage: the restored branch fails the questions that the original failed.
+// backup/filler.go has what takes the place of a lost block.
 
 import (
-	"bytes"
-	"encoding/binary"
-	"io"
 	"slices"
+
+	"github.com/fernway/treetop/internal/branch/store/backup"
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 )
-
-// fillerByte starts no uvarint that ends, is no width of a run, and is in no slot four times. So no sound block consists of it.
-const fillerByte = 0xff
-
-func isFiller(block []byte) bool {
-	return len(block) > 0 && block[0] == fillerByte && bytes.Count(block, []byte{fillerByte}) == len(block)
-}
 
 // A filler names a block that is lost, and says how many keys had their text in it. A damaged file keeps its name for as long as it is used.
 type filler struct {
@@ -35,140 +27,70 @@ func keysOf(fillers []filler) (keys int) {
 // lacksBaseline reports whether any of the fillers is in a baseline.
 func lacksBaseline(fillers []filler) bool {
 	return slices.ContainsFunc(fillers, func(f filler) bool {
-		kind, _, _ := parseName(f.file)
-		return kind == baselineKind
+		kind, _, _ := disk.ParseName(f.file)
+		return kind == disk.BaselineKind
 	})
 }
 
 // lacksCounts reports whether any of the fillers is in the tail.
 func lacksCounts(fillers []filler) bool {
 	return slices.ContainsFunc(fillers, func(f filler) bool {
-		kind, _, _ := parseName(f.file)
-		return isTailKind(kind)
+		kind, _, _ := disk.ParseName(f.file)
+		return disk.IsTailKind(kind)
 	})
 }
 
 // findFillers reads every block of a file, and returns the fillers. The file starts with the text of so many keys.
-func (f folder) findFillers(name string, keys int) (lost []filler, _ error) {
-	file, err := f.openBlocks(name)
+func findFillers(f disk.Folder, name string, keys int) (lost []filler, _ error) {
+	file, err := f.OpenBlocks(name)
 	if err != nil {
 		return nil, err
 	}
-	defer file.close()
-	if file.blocks() == 0 && file.format >= basedFormat { // see salvageBaseline
+	defer file.Close()
+	if file.Blocks() == 0 && file.Format >= disk.BasedFormat { // see backup.Empty
 		return []filler{{file: name, block: -1}}, nil
 	}
 	var buf []byte
-	for block := range file.blocks() {
-		b, err := file.read(block, &buf)
+	for block := range file.Blocks() {
+		b, err := file.Read(block, &buf)
 		if err != nil {
 			return lost, err
 		}
-		if isFiller(b) {
+		if backup.IsFiller(b) {
 			lost = append(lost, filler{name, block, max(min(keysPerBlock, keys-block*keysPerBlock), 0)})
 		}
 	}
 	return lost, nil
 }
 
-// A patch says what a backup does about the bad blocks of one file. It is never changed once a backup can see it.
-type patch struct {
-	// bad lists, in order, the blocks that get a filler if they still cannot be read.
-	bad []int
-	// remade has the blocks that have been made again. They need not be as long as they were.
-	remade map[int][]byte
-}
-
 // findBadBlocks returns the patch of a file in which nothing is made again.
-func (s *Store) findBadBlocks(file *blockFile) *patch {
-	p := &patch{remade: map[int][]byte{}}
+func (s *Store) findBadBlocks(file *disk.BlockFile) *backup.Patch {
+	p := &backup.Patch{Remade: map[int][]byte{}}
 	var buf []byte
-	for block := range file.blocks() {
+	for block := range file.Blocks() {
 		s.pace.background()
-		if _, err := file.read(block, &buf); err != nil {
-			p.bad = append(p.bad, block)
+		if _, err := file.Read(block, &buf); err != nil {
+			p.Bad = append(p.Bad, block)
 		}
 	}
 	return p
 }
 
-func (p *patch) isBad(block int) bool {
-	_, found := slices.BinarySearch(p.bad, block)
-	return found
-}
-
-// A fillerFinder discards the members that are copied to it, and is told of any filler in them.
-type fillerFinder struct{ found bool }
-
-func (*fillerFinder) Write(p []byte) (int, error) { return len(p), nil }
-
-func noteFiller(w io.Writer) {
-	if finder, ok := w.(*fillerFinder); ok {
-		finder.found = true
-	}
-}
-
-// member returns a file as a backup has it. Its header, index and trailer are made anew.
-func (p *patch) member(file *blockFile, closer io.Closer) member {
-	var index []byte
-	indexAt := int64(headerBytes)
-	for block := range file.blocks() {
-		length := file.length(block)
-		if remade, found := p.remade[block]; found {
-			length = len(remade)
-		}
-		index, indexAt = binary.AppendUvarint(index, uint64(length)), indexAt+int64(length)+4
-	}
-	copyTo := func(w io.Writer) (err error) {
-		var at int64
-		var sealed, buf []byte
-		write := func(part []byte) {
-			if err == nil {
-				sealed = seal(file.name, at, append(sealed[:0], part...))
-				_, err = w.Write(sealed)
-				at += int64(len(sealed))
-			}
-		}
-		write(binary.LittleEndian.AppendUint32([]byte(magic), file.format))
-		for block := 0; block < file.blocks() && err == nil; block++ {
-			b, found := p.remade[block]
-			if !found {
-				b, err = file.read(block, &buf)
-			}
-			if err != nil && p.isBad(block) {
-				b, err = bytes.Repeat([]byte{fillerByte}, file.length(block)), nil
-				noteFiller(w)
-			}
-			write(b)
-		}
-		write(index)
-		write(binary.LittleEndian.AppendUint64(nil, uint64(indexAt)))
-		return err
-	}
-	return member{file.name, indexAt + int64(len(index)) + 4 + trailerBytes, closer, copyTo}
-}
-
 // salvageBaseline returns what can be read of a damaged baseline that had to stay. If it cannot be opened, or has lost
 // the name of its base, that is a file of no blocks. The caller holds filesMu.
-func (s *Store) salvageBaseline(name string) (member, error) {
-	nothing := (&patch{}).member(&blockFile{name: name, format: formatVersion, offsets: []int64{headerBytes}}, io.NopCloser(nil))
-	copyEmpty := nothing.copyTo
-	nothing.copyTo = func(w io.Writer) error {
-		noteFiller(w)
-		return copyEmpty(w)
-	}
-	file, err := s.folder.openBlocks(name)
-	if isUnreadable(err) {
-		return nothing, nil
+func (s *Store) salvageBaseline(name string) (backup.Member, error) {
+	file, err := s.folder.OpenBlocks(name)
+	if disk.IsUnreadable(err) {
+		return backup.Empty(name), nil
 	} else if err != nil {
-		return member{}, err
+		return backup.Member{}, err
 	}
 	p := s.findBadBlocks(file)
-	if file.format >= basedFormat && p.isBad(file.blocks()-1) {
-		file.close()
-		return nothing, nil
+	if file.Format >= disk.BasedFormat && p.IsBad(file.Blocks()-1) {
+		file.Close()
+		return backup.Empty(name), nil
 	}
-	return p.member(file, file.file), nil
+	return p.Member(file, file.File), nil
 }
 
 // salvageable returns the damaged baselines that a backup can do without. A restore needs those on which the checkpoint's
@@ -178,12 +100,12 @@ func (s *Store) salvageable() []string {
 	if spoiled == nil {
 		return nil
 	}
-	values, err := s.folder.openCopy(fileName(valuesKind, st.Number), baseline{}, st.Manifest)
+	values, err := openCopy(s.folder, disk.FileName(disk.ValuesKind, st.Number), manifest.Baseline{}, st.Manifest)
 	if err != nil {
 		return nil
 	}
 	defer values.close()
 	return slices.DeleteFunc(slices.Clone(*spoiled), func(name string) bool {
-		return slices.ContainsFunc(values.files, func(f *copyFile) bool { return f.name == name })
+		return slices.ContainsFunc(values.files, func(f *copyFile) bool { return f.Name == name })
 	})
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
@@ -65,14 +67,14 @@ type windowed struct {
 
 func newWindowed(t *testing.T) *windowed {
 	w := &windowed{clock: newClock(), rng: rand.New(rand.NewPCG(1, 2))}
-	opts := testOptions(readsFS{newDisk(nil), baselineKind, &w.reads}, w.clock)
+	opts := testOptions(readsFS{newDisk(nil), disk.BaselineKind, &w.reads}, w.clock)
 	opts.limits.minLogBytes, opts.limits.maxLogBytes, opts.limits.freshBytes = 1<<20, 1<<20, 1<<20
 	opts.limits.tallies, opts.limits.knownSlots = 20, 4000
 	w.scanned = &scanned{T: t, Store: mustOpen(t, opts)}
 	for range 4 {
 		w.clock.Add(hour)
 		var lines []line
-		for i := range chunkSlots + 1000 {
+		for i := range rows.ChunkSlots + 1000 {
 			lines = append(lines, one(fmt.Sprint("/", i), w.rng.Uint64N(1<<(28+i%13))))
 		}
 		w.send(lines)
@@ -90,7 +92,7 @@ func (w *windowed) send(lines []line) {
 func (w *windowed) update(keys int) {
 	var lines []line
 	for range keys {
-		lines = append(lines, one(fmt.Sprint("/", w.rng.IntN(chunkSlots+1200)), 1<<(30+w.rng.IntN(12))))
+		lines = append(lines, one(fmt.Sprint("/", w.rng.IntN(rows.ChunkSlots+1200)), 1<<(30+w.rng.IntN(12))))
 	}
 	w.send(lines)
 }
@@ -251,8 +253,8 @@ func TestASlidingWindowIsScannedBeforeItMoves(t *testing.T) {
 func TestWindowsUnderLoad(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for _, retention := range []time.Duration{0, 3 * time.Hour} {
-		seed := rand.Uint64()
+	for run, retention := range []time.Duration{0, 3 * time.Hour} {
+		seed := tier.Seed(t) + uint64(run)
 		t.Logf("seed %d", seed)
 		rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 		for i := range 500 {

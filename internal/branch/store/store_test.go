@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
@@ -305,7 +306,7 @@ type noKeyFiles struct {
 }
 
 func (f noKeyFiles) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	if f.full.Load() && strings.Contains(name, keysKind) {
+	if f.full.Load() && strings.Contains(name, disk.KeysKind) {
 		return nil, syscall.ENOSPC
 	}
 	return f.FS.Create(name, c)
@@ -347,13 +348,15 @@ func TestSnapshotOutlivesStamps(t *testing.T) {
 
 // TestConcurrentReaders has readers build tallies and heads in the midst of
 // updates, baselines, checkpoints and forgetting.
+//
+//test:onheap
 func TestConcurrentReaders(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
-	for _, retention := range []time.Duration{0, 3 * time.Hour} {
+	for run, retention := range []time.Duration{0, 3 * time.Hour} {
 		t.Run(retention.String(), func(t *testing.T) {
 			t.Parallel()
-			seed := rand.Uint64()
+			seed := tier.Seed(t) + uint64(run)
 			t.Logf("seed %d", seed)
 			rng, c, m := rand.New(rand.NewPCG(seed, 0)), newClock(), new(model)
 			for i := range 400 {
@@ -407,10 +410,10 @@ func (m *model) replayBesideReaders(t *testing.T, s *Store, c *clock, seed uint6
 
 func TestAFailingDiskDoesNotFillWithSegments(t *testing.T) {
 	d := newDisk(nil)
-	w := &logWriter{folder: folder{d, testDir}}
-	defer w.close()
+	w := &disk.LogWriter{Folder: disk.Folder{FS: d, Dir: testDir}}
+	defer w.Close()
 	for range 5 {
-		wantError(t, w.rotate(), nil)
+		wantError(t, w.Rotate(), nil)
 	}
 	if files := d.files(); len(files) != 1 {
 		t.Errorf("%d segments hold nothing", len(files))

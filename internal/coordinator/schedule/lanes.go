@@ -73,18 +73,25 @@ const usualKinds = 4 * item.ReadyCounters
 
 // prefetchUnsent asks for what the round's next few calls will need. Each step needs what the one before has fetched.
 func (r *round) prefetchUnsent() {
-	if len(r.unsent) > 2*lookAhead {
-		member := r.unsent[2*lookAhead]
-		r.job.members[member].prefetch()
-		prefetch.Of(r.reads[member])
+	if p, ok := r.unsentAt(2 * lookAhead); ok {
+		r.job.members[p.member].prefetch()
+		prefetch.Of(p.read)
 	}
-	if len(r.unsent) > lookAhead && r.reads[r.unsent[lookAhead]] != nil {
-		member := r.unsent[lookAhead]
-		b := r.job.members[member]
+	if p, ok := r.unsentAt(lookAhead); ok {
+		b := r.job.members[p.member]
 		prefetch.Slice(b.sharing)
 		prefetch.Of(b.record)
-		prefetch.Of(r.reads[member].Ask)
+		prefetch.Of(p.read.Ask)
 	}
+}
+
+// unsentAt returns the read at some place in the line, unless there is none or it has left in another's call.
+func (r *round) unsentAt(place int) (p part, ok bool) {
+	if place >= len(r.unsent) {
+		return p, false
+	}
+	p = part{r, r.unsent[place], r.reads[r.unsent[place]]}
+	return p, p.isUnsent()
 }
 
 // Expect asks the processor for what Replied will need for some calls, which have those parts in all. It changes nothing.
@@ -92,20 +99,19 @@ func (s *Scheduler) Expect(calls []*Call, parts []Part) {
 	for _, c := range calls {
 		prefetch.Of(c)
 	}
-	for _, got := range parts {
-		prefetch.Of(got.Reply)
+	for i := range parts {
+		prefetch.Of(parts[i].Reply)
 	}
 	for _, c := range calls {
 		c.branch.prefetch()
 		prefetch.Slice(c.parts)
 	}
-	for _, got := range parts {
-		if got.Reply != nil {
-			prefetch.Of(got.Reply.Report)
+	for i := range parts {
+		if reply := parts[i].Reply; reply != nil {
+			prefetch.Of(reply.Report)
 		}
 	}
 	for _, c := range calls {
-		prefetch.Of(c.branch.record)
 		for _, p := range c.parts {
 			r, j := p.round, p.round.job
 			if r.calls[p.member] != c {
@@ -123,10 +129,6 @@ func (s *Scheduler) Expect(calls []*Call, parts []Part) {
 		}
 	}
 	for _, c := range calls {
-		if record := c.branch.record; record != nil {
-			prefetch.Of(record.Head.Coverage)
-			prefetch.Slice(record.Edges)
-		}
 		for _, p := range c.parts {
 			if old := p.round.job.view.report(c.branch.number); old != nil {
 				prefetch.Of(&old.Selection)
