@@ -36,9 +36,9 @@ const (
 // A carrier is a node's socket with the transports on top.
 type carrier struct {
 	udp.Socket
-	// A coordinator limits its echoes. A branch is told the id of each that comes back.
+	// A coordinator limits its echoes. A branch is told the id and wire bytes of each that comes back.
 	echoes *rate.Limiter
-	echoed func(id uint64)
+	echoed func(id uint64, wire int)
 
 	splits atomic.Uint32
 	// mu guards the halves that wait for their others.
@@ -86,7 +86,7 @@ func (c *carrier) Receive(take func(packet []byte, from udp.Route)) error {
 		case len(packet) < leastEcho || packet[0] != typeEcho && packet[0] != typeEchoReply:
 			take(packet, from)
 		case packet[0] == typeEchoReply && c.echoed != nil:
-			c.echoed(binary.BigEndian.Uint64(packet[1:]))
+			c.echoed(binary.BigEndian.Uint64(packet[1:]), len(packet)+from.HeaderBytes())
 		case packet[0] == typeEcho && c.echoes != nil && c.echoes.Allow():
 			// The reply is no longer and draws none, so it can neither amplify nor loop.
 			packet[0] = typeEchoReply

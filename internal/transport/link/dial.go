@@ -346,7 +346,7 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		if err != nil {
 			return nil, err
 		}
-		carrier := &carrier{Socket: udp.Plain{PacketConn: socket}, echoed: t.prober.echoed}
+		carrier := &carrier{Socket: udp.Plain{PacketConn: socket}, echoed: t.echoed}
 		t.choice.setSocket(carrier)
 		t.mux = newMux(carrier, newEnvelopes(fleetKeys(t.config.Identity), nil), branchQueue, t.origin, t.dialled, t.drew)
 		t.transport = newTransport(t.mux)

@@ -37,7 +37,7 @@ func newProber(send func(packet []byte, to udp.Route) bool) *prober {
 }
 
 // echoed is for a carrier.
-func (p *prober) echoed(id uint64) {
+func (p *prober) echoed(id uint64, _ int) {
 	select {
 	case p.replies <- id:
 	default:

@@ -19,7 +19,7 @@ import (
 const (
 	// The reasons for a look are checked so often.
 	lookEvery = time.Second
-	// It looks when it has wanted a connection for doubtAfter, or when a new one is that old.
+	// It looks when it has dialled in vain for doubtAfter, or when a new one is that old.
 	doubtAfter = 2 * time.Second
 	// It looks when a connection has heard nothing for quietAfter, which spans a lost beat.
 	quietAfter = 6 * time.Second
@@ -43,7 +43,7 @@ type choice struct {
 	interrupt context.CancelFunc
 	// socket is the target's, or nil between dials.
 	socket *carrier
-	// current is the connection, which was made at since. If it is nil, one has been wanted since then,
+	// current is the connection, which was made at since. If it is nil, one has been dialled for since then,
 	// unless that is zero too.
 	current *server
 	since   time.Time
@@ -55,9 +55,6 @@ func (c *choice) nextTurn(ctx context.Context) context.Context {
 	defer c.mu.Unlock()
 	if c.interrupt != nil {
 		c.interrupt()
-	}
-	if c.since.IsZero() {
-		c.since = time.Now()
 	}
 	ctx, c.interrupt = context.WithCancel(ctx)
 	return ctx
@@ -104,6 +101,9 @@ func (c *choice) change(to udp.Route) {
 func (t *target) nextRoute(ctx context.Context) (to udp.Route, addresses int, err error) {
 	c := &t.choice
 	c.mu.Lock()
+	if c.since.IsZero() {
+		c.since = time.Now() // a dial that was waiting for room in the share was no reason for doubt
+	}
 	to, transport := c.found, c.transport
 	err = ctx.Err()
 	if err == nil {
@@ -145,6 +145,11 @@ func (t *target) sendEcho(packet []byte, to udp.Route) bool {
 	return true
 }
 
+func (t *target) echoed(id uint64, wire int) {
+	t.drew(wire)
+	t.prober.echoed(id, wire)
+}
+
 // keepBestTransport changes the target's transport whenever a look finds a better one, until ctx ends.
 func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 	defer t.choice.change(udp.Route{})
@@ -159,7 +164,7 @@ func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 		t.choice.mu.Lock()
 		current, since, transport := t.choice.current, t.choice.since, t.choice.transport
 		t.choice.mu.Unlock()
-		if since.IsZero() || !needsLook(current, since, looked, confirmed) {
+		if since.IsZero() || !t.needsLook(current, since, looked, confirmed) {
 			continue
 		}
 		best, err := t.look(ctx, current, transport)
@@ -176,7 +181,7 @@ func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 }
 
 // needsLook reports whether there is reason to doubt the transport. The arguments are as in choice and keepBestTransport.
-func needsLook(current *server, since, looked time.Time, confirmed bool) bool {
+func (t *target) needsLook(current *server, since, looked time.Time, confirmed bool) bool {
 	age, rested := time.Since(since), time.Since(looked)
 	switch {
 	case age < doubtAfter:
@@ -192,8 +197,16 @@ func needsLook(current *server, since, looked time.Time, confirmed bool) bool {
 	case current.route.Transport() != udp.TransportUDP:
 		return min(age, rested) >= min(max(age-rested, leastReturnWait), mostReturnWait)
 	}
-	// A handshake's packets are not quite the longest, so a new connection has one look.
-	return looked.Before(since) || (current.losing() || !confirmed) && rested >= confirmationStands
+	// A handshake's packets are not quite the longest, so a new connection has one look. That waits
+	// while the link is busy: the share may have no room for it, and long packets that are lost show anyway.
+	unproven := looked.Before(since) || !confirmed && rested >= confirmationStands
+	return unproven && !t.busy() || current.losing() && (rested >= confirmationStands || looked.Before(since))
+}
+
+func (d *dialer) busy() bool {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	return d.site.RecentTraffic(time.Since(d.origin)).Busy()
 }
 
 func (s *server) unheardFor() time.Duration {
