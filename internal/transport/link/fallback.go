@@ -186,6 +186,8 @@ func (t *target) needsLook(current *server, since, looked time.Time, confirmed b
 	switch {
 	case age < doubtAfter:
 		return false
+	case current == nil && age < quietAfter && t.busy():
+		return false // the dial may be waiting behind others
 	case current == nil && confirmed && looked.After(since):
 		return rested >= confirmationStands // it is being refused
 	case current == nil:

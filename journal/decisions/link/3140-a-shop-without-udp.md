@@ -27,6 +27,8 @@ Seconds until connected, at 128 Kb/s and 600 ms (`link.TestABranchGetsPast…`, 
 
 The last case at first never fell back. Its repairs filled the share, a search needs 9 KB, and dials are sure of only 8. Each search gave up half-way. An echo now waits for room.
 
+Echoes cost 1,260 bytes each way, and two older tests showed where that matters. When a coordinator's port overflowed, every branch took the losses for its own and sent one, so losses now count only while the port is sound. And five dials at once take over 2 s at 128 Kb/s, so each drew a search, and one crash loop in six reached 50.8% of the link. We first blamed the look after connecting, and then dials that wait for room. Both now wait, but only holding the search back on a busy link cured it: 0 of 110 runs.
+
 ## The rate of a stream
 
 We first kept the long test, behind a queue that drops packets after 2 s as a router would. That was wrong. TCP's slow start looks like a link that has fallen behind, while the bucket is still passing everything. And all that the kernel has taken must be delivered, however slow the link.
