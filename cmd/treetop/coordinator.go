@@ -108,7 +108,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 	}
 	f.register(cmd, "127.0.0.1:7070")
 	flags := cmd.Flags()
-	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the UDP `HOST:PORT` that branches dial")
+	flags.StringVar(&config.BranchAddr, "listen-branches", ":7070", "the `HOST:PORT` that branches dial, by UDP or else TCP; --listen may have the same")
 	flags.StringVar(&config.CoordinatorAddr, "listen-coordinators", "", "the TCP `HOST:PORT` that the other coordinators of --etcd dial (default: any free port on the host of --listen-branches)")
 	flags.StringVar(&config.Advertise, "advertise-coordinator", "", "the `HOST:PORT` at which they reach that, if a NAT stands between (default: this host's addresses)")
 	flags.StringVar(&config.RosterFile, "roster", "", "the CSV `FILE` of branches: name, kbps, then labels (required until one is stored)")

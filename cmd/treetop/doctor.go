@@ -33,7 +33,7 @@ func newDoctorCommand() *cobra.Command {
 		Short: "Check this machine's nodes and shippers, and say what to do",
 		Long: `Check this machine's nodes and shippers, and say what to do.
 
-It checks certificates, the disk, the clock, UDP to each coordinator, a coordinator's socket buffers,
+It checks certificates, the disk, the clock, the way to each coordinator, a coordinator's socket buffers,
 each spool, whether each log's last lines are understood, and whether any block of nginx's settings
 bypasses the log. It changes nothing.
 
@@ -135,6 +135,7 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 	node := doctor.Node{Dir: text("data"), Identity: text("identity"), Listen: text("listen"), TLSCert: text("tls-cert"), Tokens: text("tokens")}
 	if cmd.Name() == "branch" {
 		node.UDP, node.Token = list("coordinator"), packagedBranch.tokenFor("http://"+node.Listen)
+		node.Getenv = getenv
 		return doctor.Branch(ctx, node), nil
 	}
 	node.UDP = []string{text("listen-branches")}

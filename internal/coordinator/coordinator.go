@@ -39,7 +39,7 @@ type Config struct {
 	HTTP     httpapi.Config
 	// Note is a file outside Dir that keeps the last stamp, or "" for none.
 	Note string
-	// BranchAddr is the UDP address that branches dial.
+	// BranchAddr is the address that branches dial, by UDP or TCP.
 	BranchAddr string
 	// CoordinatorAddr is the TCP address that other coordinators dial, if there is an etcd; "" means any port of BranchAddr's host.
 	// They are told Advertise in its place, unless that is "".
@@ -191,6 +191,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	n.acceptStreams()
 	n.keepRetention(false)
 	n.engine, err = engine.New(engine.Config{
 		Fleet: n.fleet, Dir: config.Dir, Shared: n.updateShared(), Secret: secret, Counters: config.Counters, Hour: config.Hour, Plan: config.Plan, Alpha: config.Alpha,

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/internal/transport/link/stream"
 )
 
 // patience is how long a node has to answer. The slowest links take under a second.
@@ -50,6 +52,8 @@ type Node struct {
 	Tokens, Token string
 	// UDP has the coordinators that a branch dials, or a coordinator's own port.
 	UDP []string
+	// Getenv gives a branch's variables, which may name a proxy.
+	Getenv func(string) string
 }
 
 // Branch checks a branch.
@@ -60,7 +64,7 @@ func Branch(ctx context.Context, n Node) []Finding {
 		n.UDP = slices.Concat(n.UDP, slices.DeleteFunc(state.Dialled, func(addr string) bool { return slices.Contains(n.UDP, addr) }))
 	}
 	for _, addr := range n.UDP {
-		findings = append(findings, checkUDP(ctx, addr))
+		findings = append(findings, checkTransports(ctx, addr, stream.FromEnvironment(n.Getenv))...)
 	}
 	findings = append(findings, running...)
 	if state != nil {
@@ -73,7 +77,7 @@ func Branch(ctx context.Context, n Node) []Finding {
 func Coordinator(ctx context.Context, n Node) []Finding {
 	findings := []Finding{checkIdentity(n.Identity, true), checkDisk(n.Dir), checkClockIsSet(), checkBuffers(), checkTokens(n.Tokens)}
 	for _, addr := range n.UDP {
-		findings = append(findings, checkOwnPort(ctx, addr))
+		findings = append(findings, checkOwnPort(ctx, addr), checkOwnTCP(ctx, addr))
 	}
 	state, running := checkRunning(ctx, n)
 	if state != nil {

@@ -138,6 +138,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	}
 	defer os.Remove(standing)
 	spec.CoordinatorArgs = append(spec.CoordinatorArgs, "--standing", standing, "--standing-every", standingEvery.String())
+	spec.TCP = config.draws(noUDP)
 	spec.Tokens = spec.Coordinators > 1
 	fleet, err := launch.Start(ctx, spec)
 	if err != nil {
@@ -247,6 +248,7 @@ func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 	for i, worker := range r.troublemakers() {
 		faults.Go(func() { worker.run(ctx, r.random("faults", i), over, &strikes) })
 	}
+	faults.Go(func() { r.changeFirewalls(ctx, over, &strikes) })
 	// These have their own random numbers, and count towards the run's faults only if it has no others.
 	mirrorFaults := slices.DeleteFunc([]Kind{staleMirror, damagedMirror, splitMirror}, func(k Kind) bool { return !r.draws(k) })
 	if len(r.coordinators) > 1 && len(mirrorFaults) > 0 {

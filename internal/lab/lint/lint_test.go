@@ -41,7 +41,7 @@ var layers = [][]string{
 	{"internal/branch/store/backup", "internal/branch/store/manifest"},
 	{"internal/branch/store/disk"},
 	{"internal/branch/store/rows"},
-	{"client", "internal/transport/link/protocol", "internal/transport/pki", "internal/core/proof", "internal/core/wire"},
+	{"client", "internal/transport/link/protocol", "internal/transport/link/stream", "internal/transport/pki", "internal/core/proof", "internal/core/wire"},
 	{"internal/core/branchmark", "internal/branch/repair", "internal/core/coding", "internal/branch/store/sparse"},
 	{"internal/core/lineage"},
 	{"internal/core/anonymous", "internal/core/item", "internal/lab/testkit/knownbug", "internal/lab/testkit/mutation", "internal/transport/peeraddr", "internal/sys/prefetch", "internal/lab/testkit/poison", "internal/lab/testkit/testlog", "internal/core/window"},

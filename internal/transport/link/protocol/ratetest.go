@@ -181,7 +181,7 @@ func (e *End) startTest(now time.Duration) {
 	}
 	var t test
 	switch {
-	case now >= w.longTestAt && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
+	case now >= w.longTestAt && e.mayTestLong(now) && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
 		t = newLongTest(w.roster)
 	case now < w.shortTestAt:
 		return
