@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"github.com/fernway/treetop/internal/core/wire"
@@ -19,6 +20,9 @@ const (
 	packetBytes, headerBytes = 1200, 80
 	// A message is charged for at most mostCharged bytes. The rest of a longer one follows slowly, at its link's share.
 	mostCharged = 256 << 10
+	// Plans overrate replies two or three times. The port is charged for what those of about the last fillBytes
+	// have really filled of their estimates, with fillMargin for parity, but for at least leastFill.
+	fillBytes, fillMargin, leastFill = 32 << 20, 1.3, 0.5
 )
 
 // A Port is what the coordinator can send in a second, and as much receive. The zero Port has no limit.
@@ -35,6 +39,28 @@ func (p Port) seconds(down, up float64) float64 {
 	return max(packets/p.Packets, (longer+spare+(packets+1)*headerBytes)/p.Bytes)
 }
 
+// A fill holds replies against their plans' estimates. The zero fill believes the estimates.
+type fill struct {
+	// unused is the part of those that the replies have lately fallen short by.
+	unused float64
+}
+
+// add takes a round's bytes.
+func (f *fill) add(planned, got float64) {
+	f.unused += (1 - math.Exp(-planned/fillBytes)) * (1 - min(got/max(planned, 1), 2) - f.unused)
+}
+
+// part returns how much of an estimate to charge.
+func (f *fill) part() float64 { return min(max(fillMargin*(1-f.unused), leastFill), 1) }
+
+// fillOf returns the fill of a round's kind. Differences are overrated far more than other replies.
+func (s *Scheduler) fillOf(r *round) *fill {
+	if r.job.familiar && len(r.job.rounds) == 1 {
+		return &s.familiarFill
+	}
+	return &s.otherFill
+}
+
 // sendCalls sends as many of the reads that have not left as the port has room for.
 func (s *Scheduler) sendCalls(now time.Time) {
 	var pins *wire.Reads
@@ -44,6 +70,11 @@ func (s *Scheduler) sendCalls(now time.Time) {
 			continue
 		}
 		var passed []int
+		// Upkeep leaves half of each slot to the questions that have yet to come.
+		room := replySlot.Seconds()
+		if j.isUpkeep() && j.priority == Background {
+			room /= 2
+		}
 		for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
 			member := r.unsent[0]
 			p := part{r, member, r.reads[member]}
@@ -55,7 +86,7 @@ func (s *Scheduler) sendCalls(now time.Time) {
 			r.prefetchUnsent()
 			switch {
 			case !p.isUnsent():
-			case s.repliesDue[s.slotOf(now, j.members[member])] >= replySlot.Seconds():
+			case s.repliesDue[s.slotOf(now, j.members[member])] >= room:
 				passed = append(passed, member)
 			default:
 				if pins == nil {
@@ -97,7 +128,11 @@ func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.call
 func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	var down, up float64
 	for _, p := range c.parts {
-		down, up = down+p.read.Down, up+p.read.Up
+		part := 1.0
+		if !p.round.job.isUpkeep() {
+			part = s.fillOf(p.round).part()
+		}
+		down, up = down+p.read.Down, up+part*p.read.Up
 	}
 	pause := s.Port.seconds(down, up)
 	for _, p := range c.parts {

@@ -55,6 +55,8 @@ type round struct {
 	// port has those that the calls have taken of the port.
 	links []float64
 	port  float64
+	// plannedUp adds up the estimates of the replies that have come whole.
+	plannedUp float64
 	// drains means that its reads count in their branches' drains, and services has what they have shown.
 	drains   bool
 	services []service
@@ -242,6 +244,7 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	if got.Absence == nil {
 		// Reads that share a call share its headers.
 		n := float64(len(c.parts))
+		r.plannedUp += p.read.Up
 		r.links[p.member] = s.linkCost(c.branch, n*p.read.Down, n*float64(c.paged+got.Bytes)) / n
 	}
 	s.settle(now, r, p.member, got.Absence)
@@ -289,6 +292,9 @@ func (s *Scheduler) endRound(now time.Time, r *round) {
 	r.unsent, r.holds, r.stillOpen = nil, nil, nil
 	r.links = nil
 	s.spend(now, j, used)
+	if !j.isUpkeep() && !r.paged {
+		s.fillOf(r).add(r.plannedUp, float64(r.describe().BytesReceived))
+	}
 	// A first-time question mostly takes two rounds.
 	r.learnDrains(now, used.atLeast(j.searching(usualRead/2)).seconds())
 	// Warming and refreshing are charged to upkeep. Reading ahead, whose view is under no key, is not.

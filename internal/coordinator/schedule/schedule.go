@@ -164,6 +164,8 @@ type Scheduler struct {
 	portFree time.Time
 	// repliesDue has the seconds of the port that are booked in each replySlot.
 	repliesDue map[int64]float64
+	// These are of questions' replies: see fillOf.
+	familiarFill, otherFill fill
 	// resumed is when the process last ran again after standing still.
 	resumed time.Time
 	used    Used

@@ -25,6 +25,7 @@ All runs here are of real coordinators and stand-ins, one each, on a machine so 
 - **A writer for every three cores.** Writing is 9% of the work, so one writer is full at eleven cores.
 - **No reader waits for a slab.** In a profile of locks, readers waited 5.6 s in a minute for their round's slab, while one of them cleared a new piece. They waited 4.5 s for the scheduler.
 
+With all of that the lock was held for 7 µs a read, with our logging, and took 8% of the processor time, a sixth of it in lanes.
 With 4,800 branches and five cores, before the reviews were mended, the lock had 9% of the processor time and was held 30 to 55% of a rush. The port was planned at 10 to 35%. With 200 operators that run took 3.3 cores in its rush, and 9.9 GB.
 
 ## What was not built
@@ -36,7 +37,7 @@ Marks already have shards, and the sums are made outside the lock. What is left 
 
 ## A read's cost did not fall
 
-The aim was 25 µs a read and 80 ms an answer. An answer took 188 ms before and 186 after, since fewer reads shared a call once nothing held them up. Garbage stayed at 11 KB a read. Each planned step is worth under a tenth, so none was built:
+The aim was 25 µs a read and 80 ms an answer. Over those 105 s an answer took 184 ms before and 166 after, with other changes too, and a read 76 µs on that busy machine. Garbage stayed at about 12 KB a read. Each planned step is worth under a tenth, so none was built:
 
 | Step | All of the work that it touches | Its garbage |
 | --- | --- | --- |

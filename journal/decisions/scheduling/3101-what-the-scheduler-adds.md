@@ -16,7 +16,7 @@ Each figure is of one run. The real ones were on a busy machine, and the emulato
 - **The stretch.** A wait of 20 ms for a core multiplied each pause at the port by five, bytes included. So it held up most the calls that many reads shared, which is what it is there to bring about. Now it multiplies only the pause of an empty call.
 - **The port's wait outlived its cause.** It ran down for as long as it had lasted, as evidence of silence needs. After one stall of 1.6 s, calls were held back for 1.4 s more beside idle cores. The scheduler now gets the present wait.
 - **The collector** takes a quarter of Go's processors, which with [the spare ones](750-the-kernel-chooses.md) was 2.5 of four cores. All three stalls of a real run, of 0.14 to 0.74 s, were collections. They now run with one spare processor.
-  Taking turns in one run, the longest wait of a reply during a collection averaged 86 ms that way and 200 ms the old way, over six of each. A collection took no longer. One stall of 1.6 s was still seen at 4,800 branches.
+  Taking turns in one run, the longest wait of a reply during a collection averaged 86 ms that way and 200 ms the old way, over six of each. A collection took no longer. One stall of 1.6 s was still seen at 4,800 branches. In the last run at 2,400, a collection in the rush held up no packet for over 10 ms.
 - **A question that waited for an earlier job's calls to leave** was looked at again only at the next event, and lost up to 1.1 s. It is now looked at every 50 ms.
 - **A small question's plan** waited for those of large ones, which had both of the two cores for plans. It may now take a third.
 
@@ -29,6 +29,20 @@ On two full cores, in [761](761-full-cores-and-a-stuck-link.md)'s model, the new
 | before | 3.1, 6.4, 3.3 | 8.2, 10.6, 10.1 |
 | **after** | | **7.2, 11.4, 5.5** |
 | after, with half as many packets again | 2.8, 5.6, 2.7 | 8.7, 11.6, 6.3, and one refused |
+
+## The port was charged for bytes that never came
+
+In a later real rush, the calls of two large first-time questions took 1.3 and 1.4 s to leave, behind a dashboard and a survey. Plans overrated first-time replies 1.4 to 3 times, and familiar ones 2 to 7 times.
+The port is now charged by what replies have lately filled of their estimates, and upkeep books only half of each slot. The two were not measured apart. Here the model's port has `queue=125`, which is to scale:
+
+| Seeds 770113, 783217, 5151 | p99 | The slowest large first-time question | Packets that the port dropped, of 140,000 |
+| --- | --- | --- | --- |
+| by the estimates | 2.56, 2.64, 3.68 | 4.8, 3.9, 5.9 | 0, 0, 0 |
+| one figure for all replies; the first two with a long queue | 2.58, 1.97, 3.09 | 4.1, 3.6, 4.2 | -, -, 491 |
+| **one for differences, and one for the rest** | **2.53, 2.55, 3.20** | 4.2, 3.6, 5.4 | 336, 0, 6 |
+
+The gain is small, but the slowest question gained in every run. The cost is that a line which carries just what is planned now overflows now and then, which those waits include.
+One figure for all discounts a large reply by what differences fall short, so we took the more cautious rule.
 
 ## What stayed
 
