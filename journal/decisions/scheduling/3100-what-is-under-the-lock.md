@@ -28,6 +28,19 @@ All runs here are of real coordinators and stand-ins, one each, on a machine so 
 With all of that the lock was held for 7 µs a read, with our logging, and took 8% of the processor time, a sixth of it in lanes.
 With 4,800 branches and five cores, before the reviews were mended, the lock had 9% of the processor time and was held 30 to 55% of a rush. The port was planned at 10 to 35%. With 200 operators that run took 3.3 cores in its rush, and 9.9 GB.
 
+## At 9,600 branches
+
+With only the first step, three real rushes on a quiet host had a p99 of 21.7, 8.5 and 9.1 s, on 3.8 of ten cores. Large questions waited 5 to 9 s for the port, which the benchmark sets to 300,000 packets a second, and the emulator was late. So the target of 4 s is not shown.
+A model with a hundredth of the branches and the port, and a hundred times the costs, has no lock and agrees about the port (seed 770113, one run each):
+
+| The port's packets a second | p99 | Over 2.5 s | The slowest large first-time question |
+| --- | --- | --- | --- |
+| 300,000 | 3.7 | 31 | 9.1 |
+| the same, with [the cores' pause beside the port's](3100-two-pauses.patch), and not added to it | 4.1 | 29 | 8.4 |
+| that, with the default on ten cores, 900,000 | 3.5 | 17 | 3.9 |
+
+Separate pauses gained nothing on two full cores either, and were not kept.
+
 ## What was not built
 
 **A lock for each lane,** with its own calls and sums. A round's end, memory and the port's order are decisions about all branches, so each would need every lane's lock, a thousand times a second.
