@@ -9,7 +9,7 @@ import (
 
 const (
 	// Another view's base must cut a read to borrowedFraction of its bytes. The branch may have forgotten it, which costs a round.
-	borrowedFraction = 0.6
+	borrowedFraction = 0.85
 	// changedFraction of a base's values are expected to have changed, and a quarter as many of its ceilings.
 	changedFraction = 0.25
 	// Any branch may have chanceCeilings more than were expected.
@@ -88,7 +88,8 @@ func (r reportReads) read(b int) *Read {
 func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming) *Read {
 	m := &r.members[b]
 	planned, wider := r.Guess.forBranch(m.Number), base != nil && base.Selection.Prefix != r.Selection.Prefix
-	wider = wider || m.startsLift(base, r.Guess.lift)
+	namesOnly := base != nil && base != m.Last && (base.Selection.Since != r.Selection.Since || base.Selection.Until != r.Selection.Until)
+	wider = wider || namesOnly || m.startsLift(base, r.Guess.lift)
 	// The branch holds some ceilings already, and if it lags it is to send more.
 	var held, wanted float64
 	if base != nil && !wider {
@@ -124,6 +125,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		wire.Ask
 		report wire.ReportAsk
 	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
+	both.report.NamesOnly = namesOnly
 	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
 	read.AskForReport(&both.report, base, renaming)
 	read.Down += float64(r.units.AddTo(&read.Request))

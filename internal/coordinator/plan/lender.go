@@ -14,7 +14,7 @@ import (
 // more branches has usually named them already. Its reports give their totals, and the
 // branches still hold those reports as bases, so that the names need not be sent again.
 
-// A Lender is another view, whose keys and branches include the question's.
+// A Lender is another view, whose keys and branches include the question's. For a question on a window it may have another, or none.
 type Lender struct {
 	Guess *Guess
 	// Reports has one for each of the job's branches, or nil.

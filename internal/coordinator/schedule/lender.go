@@ -1,8 +1,10 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/fernway/treetop/internal/coordinator/plan"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -42,4 +44,38 @@ func (s *Scheduler) affordsLender(counter int) bool {
 		}
 	}
 	return slowest(seconds) <= lenderSeconds
+}
+
+// lenderFor returns the view that has named the most of a job's keys, among its own and those of the whole
+// roster. A job on a window can also take names from another window, or from all time, which is worth half.
+func (s *Scheduler) lenderFor(j *job) (lender plan.Lender) {
+	var best *view
+	most := 0
+	for _, w := range s.all {
+		if w.reports == nil || w.halved > 0 || w.selection.Filter != j.selection.Filter || w.key.Where != "" && w != j.view {
+			continue
+		}
+		worth, moved := 0, w.selection
+		moved.Since, moved.Until = j.selection.Since, j.selection.Until
+		if w.selection.Includes(j.selection) {
+			worth = 2 * w.guess.KeysUnder(j.selection.Prefix)
+		} else if j.selection.Windowed() && moved.Includes(j.selection) {
+			worth = w.guess.KeysUnder(j.selection.Prefix)
+		}
+		if worth > most || worth == most && best != nil && isCloser(w, best) {
+			best, most = w, worth
+		}
+	}
+	if best != nil {
+		lender = plan.Lender{Guess: best.guess}
+		for _, b := range j.members {
+			lender.Reports = append(lender.Reports, best.report(b.number))
+		}
+	}
+	return lender
+}
+
+// isCloser reports whether a view has a longer prefix than another, or else newer reports.
+func isCloser(v, other *view) bool {
+	return cmp.Or(len(other.selection.Prefix)-len(v.selection.Prefix), other.read.Compare(v.read), cmp.Compare(v.tag, other.tag)) < 0
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // settledWorld has run for a minute with so many keys at each branch.
@@ -67,5 +68,15 @@ func TestTheDeepListsDoNotWaitForTheOutlinesOfSlowLinks(t *testing.T) {
 	w.run(time.Minute)
 	if len(outlined) != 2 || !slices.Equal(slices.Sorted(slices.Values(outlined[0])), []int{18, 19}) || len(outlined[1]) != 18 {
 		t.Errorf("the surveys with outlines asked %v", outlined)
+	}
+}
+
+func TestAFirstQuestionOnAWindowBorrowsNamesFromAllTime(t *testing.T) {
+	t.Parallel()
+	w := settledWorld(Config{}, 4500)
+	since := w.now.Truncate(time.Hour).Unix()
+	a, _ := w.await(t, &Question{Selection: item.Selection{Since: since}, K: 500, Explain: true})
+	if round := a.Explain.Rounds[0]; a.Status != client.Exact || round.Purpose != "guess" || round.BytesSent/6 > int64(round.Candidates) {
+		t.Errorf("the answer is %s after %+v", a.Status, a.Explain)
 	}
 }

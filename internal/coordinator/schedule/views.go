@@ -321,21 +321,8 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 		s.addStandings(branches)
 	}
 	if lacking || !guide.guess.Covers(j.k) {
-		options.Lender = lenderFor(j, s.covering(j))
+		options.Lender = s.lenderFor(j)
 	}
-}
-
-// covering returns the views whose selections include a job's, with the longest prefixes first.
-func (s *Scheduler) covering(j *job) (views []*view) {
-	for _, v := range s.all {
-		if v.reports != nil && v.selection.Includes(j.selection) {
-			views = append(views, v)
-		}
-	}
-	slices.SortFunc(views, func(a, b *view) int {
-		return cmp.Or(len(b.selection.Prefix)-len(a.selection.Prefix), b.read.Compare(a.read), cmp.Compare(a.tag, b.tag))
-	})
-	return views
 }
 
 // bounding returns the views whose reports may bound a job's values. A view whose window has slid on still has
@@ -380,26 +367,6 @@ func (s *Scheduler) newestBounds(views []*view, selection *item.Selection, numbe
 // isBefore reports whether r is known to have fewer batches than another of its branch, and so cannot supersede it.
 func (r *kept) isBefore(other *kept) bool {
 	return r.at.Epoch == other.at.Epoch && r.at.Seq < other.at.Seq
-}
-
-// lenderFor returns the view that has named the most of a job's keys, among its own and those of the whole roster.
-func lenderFor(j *job, covering []*view) (lender plan.Lender) {
-	var best *view
-	most := 0
-	for _, w := range covering {
-		if w.halved == 0 && w.selection.Filter == j.selection.Filter && (w.key.Where == "" || w == j.view) {
-			if n := w.guess.KeysUnder(j.selection.Prefix); n > most {
-				best, most = w, n
-			}
-		}
-	}
-	if best != nil {
-		lender = plan.Lender{Guess: best.guess}
-		for _, b := range j.members {
-			lender.Reports = append(lender.Reports, best.report(b.number))
-		}
-	}
-	return lender
 }
 
 // keep takes a report that came in the job with that pin, even if it came late. If the view had

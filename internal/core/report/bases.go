@@ -48,18 +48,23 @@ func newBase(r *Report) base {
 
 // find returns the report with that digest, or nil. A coordinator never goes
 // back to an older base of a view, so those are forgotten. A view may start from
-// the report of another.
+// the report of another, which counts as a use of that one.
 func (c *bases) find(tag uint32, digest uint64) (found *Report) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, v := range slices.Backward(c.views) {
+	lender := -1
+	for at, v := range slices.Backward(c.views) {
 		if i := slices.IndexFunc(v.reports, func(r base) bool { return r.digest == digest }); i >= 0 {
-			found = v.reports[i].Report
+			found, lender = v.reports[i].Report, at
 			if v.tag == tag {
 				v.reports = slices.Delete(v.reports, 0, max(0, i-1))
-				break
+				return found
 			}
 		}
+	}
+	if lender >= 0 {
+		v := c.views[lender]
+		c.views = append(slices.Delete(c.views, lender, lender+1), v)
 	}
 	return found
 }

@@ -306,6 +306,14 @@ func (r *Renamer) newRenaming(from *ShortNames) *Renaming {
 	return renaming
 }
 
+// asBaseFor returns what an ask takes of a report: all of it, or only its names and what goes with those.
+func (r *Report) asBaseFor(ask *wire.ReportAsk) *Report {
+	if r == nil || !ask.NamesOnly {
+		return r
+	}
+	return &Report{Bounds: nothing.Bounds, names: r.names, digest: r.digest, units: r.units}
+}
+
 // otherSlots returns those of n slots that are not in a set.
 func otherSlots(set []uint64, n int) []uint64 {
 	others := make([]uint64, 0, n-len(set))

@@ -104,3 +104,32 @@ func TestADictionaryFindsTheItemsThatShareAFingerprint(t *testing.T) {
 		t.Error("no keys share a fingerprint")
 	}
 }
+
+func TestAWindowTakesOnlyTheNamesOfAReportOnAllTime(t *testing.T) {
+	t.Parallel()
+	branch, names, window := NewReporter(secret, PageBytes), namesOf(300, 1), harmonic(200, 1000)
+	base := checkedReport(t, branch, harmonic(3000, 1e9), &wire.ReportAsk{}, nil, NewRenamer(names).Whole(Form{Prefix: 10, Hash: 6}))
+	r := &Request{Ask: &wire.Ask{}}
+	r.AskForReport(&wire.ReportAsk{View: 2, WiderBase: true, NamesOnly: true, MostCeilings: 100}, base, NewRenamer(names).From(base))
+	var told *wire.Tell
+	if err := branch.Answer(reporttest.NewTable(window), r.Ask, func(tell *wire.Tell) error { told = tell; return nil }); err != nil {
+		t.Fatal(err)
+	}
+	reply, err := read(r, Snapshot{}, told)
+	if err != nil || !reply.Reported || len(base.strays) == 0 || len(told.Report.Increments) > 2*len(window) {
+		t.Fatalf("got %+v, %v after %d bytes of values", reply, err, len(told.Report.Increments))
+	}
+	wantTrue(t, "the report", reply.Report.Bounds, window)
+}
+
+func TestABranchKeepsABaseThatOtherViewsStartFrom(t *testing.T) {
+	t.Parallel()
+	var c bases
+	c.add(1, base{Report: &Report{digest: 1}, bytes: basesBytes / 4})
+	for tag := uint32(2); tag < 10; tag++ {
+		if c.find(tag, 1) == nil {
+			t.Fatalf("it is gone after %d views", tag)
+		}
+		c.add(tag, base{Report: &Report{digest: uint64(tag)}, bytes: basesBytes / 4})
+	}
+}

@@ -160,7 +160,7 @@ func mostLeaders(ask *wire.Ask) uint32 {
 // tellReport makes the report that ask describes, unless that needs a base which is gone. Things are not as the coordinator
 // expects if there is none, if the total has doubled since the base, or if the names are too short for so many items.
 func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *lotList, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
-	base := bases.find(ask.View, ask.Base)
+	base := bases.find(ask.View, ask.Base).asBaseFor(ask)
 	if base == nil && ask.PrefixBits == 0 {
 		return nothing, nil, false, nil
 	}

@@ -41,6 +41,7 @@ type Request struct {
 
 // AskForReport adds to the request a report on the renaming's names. Base may be nil if the renaming is whole.
 func (r *Request) AskForReport(ask *wire.ReportAsk, base *Report, renaming *Renaming) {
+	base = base.asBaseFor(ask)
 	r.Ask.Report, r.base, r.names = ask, base, renaming.to
 	ask.Drop, ask.Keep, ask.Add = renaming.drop, renaming.keep, renaming.add
 	if renaming.whole {

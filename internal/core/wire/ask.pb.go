@@ -730,6 +730,8 @@ type ReportAsk struct {
 	FallbackLeaders uint32 `protobuf:"varint,8,opt,name=fallback_leaders,json=fallbackLeaders,proto3" json:"fallback_leaders,omitempty"`
 	// The base is a report on more keys. Only its names and their values are carried, and its total says nothing.
 	WiderBase bool `protobuf:"varint,9,opt,name=wider_base,json=widerBase,proto3" json:"wider_base,omitempty"`
+	// The wider base is on another window, so its values are not carried either.
+	NamesOnly bool `protobuf:"varint,20,opt,name=names_only,json=namesOnly,proto3" json:"names_only,omitempty"`
 	// An item needs no ceiling if it is at most lift above the threshold, and in a lot that is permitted under this number.
 	Permit uint64 `protobuf:"fixed64,95,opt,name=permit,proto3" json:"permit,omitempty"`
 	Lift   uint64 `protobuf:"varint,96,opt,name=lift,proto3" json:"lift,omitempty"`
@@ -858,6 +860,13 @@ func (x *ReportAsk) GetFallbackLeaders() uint32 {
 func (x *ReportAsk) GetWiderBase() bool {
 	if x != nil {
 		return x.WiderBase
+	}
+	return false
+}
+
+func (x *ReportAsk) GetNamesOnly() bool {
+	if x != nil {
+		return x.NamesOnly
 	}
 	return false
 }
@@ -1547,7 +1556,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xc9\x03\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xe8\x03\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1563,7 +1572,9 @@ const file_ask_proto_rawDesc = "" +
 	"\rmost_ceilings\x18\a \x01(\rR\fmostCeilings\x12)\n" +
 	"\x10fallback_leaders\x18\b \x01(\rR\x0ffallbackLeaders\x12\x1d\n" +
 	"\n" +
-	"wider_base\x18\t \x01(\bR\twiderBase\x12\x16\n" +
+	"wider_base\x18\t \x01(\bR\twiderBase\x12\x1d\n" +
+	"\n" +
+	"names_only\x18\x14 \x01(\bR\tnamesOnly\x12\x16\n" +
 	"\x06permit\x18_ \x01(\x06R\x06permit\x12\x12\n" +
 	"\x04lift\x18` \x01(\x04R\x04lift\x12\x19\n" +
 	"\bcell_cap\x18\x05 \x01(\rR\acellCap\x12\x14\n" +
