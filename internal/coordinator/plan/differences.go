@@ -108,7 +108,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		most += liftDoubt * float64(planned.ceilings)
 	}
 	if r.byCount && planned.level > 0 {
-		planned.level, planned.cap, wanted = 0, 0, float64(planned.ceilings)+chanceCeilings
+		planned.level, planned.cap, wanted = 0, 0, r.windowCeilings(b, float64(planned.ceilings))
 		most = wanted
 	}
 	values := float64(r.names.Len())

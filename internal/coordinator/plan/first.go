@@ -16,6 +16,8 @@ const (
 	// A round waits for the longest round trip anyway. A branch may fill that wait, plus spareSeconds, with more than
 	// it must send. That is capped at politeSeconds, since other questions need its link too.
 	spareSeconds, politeSeconds = 0.05, 0.15
+	// A window's first report may take chanceSeconds for more ceilings than it is expected to need.
+	chanceSeconds = 0.005
 	// longestGuess is the most seconds that a guess may be expected to take, however large the budget.
 	longestGuess = 20
 	// Where every link could list all its items in listAllSeconds at its spare rate, that is cheaper
@@ -97,6 +99,16 @@ func (q *Query) askAsGuessed(g *Guess, spare []float64) *Round {
 	round := q.askAll("guess", func(b int, _ *member) *Read { return withLeaders(reads.read(b), 0, depths[b]) })
 	round.Alpha = q.Guess.alpha
 	return round
+}
+
+// windowCeilings returns how many ceilings branch b is to send for a window, if its threshold left so many
+// elsewhere. A listing's count includes the winners, which need none. Only a fast link sends as many all the same.
+func (q *Query) windowCeilings(b int, planned float64) float64 {
+	most := planned + chanceCeilings
+	if q.Guess.since != q.Selection.Since {
+		return most
+	}
+	return min(most, max(planned-float64(q.depth), planned/2)+q.ceilingsIn(chanceSeconds*q.spareRates()[b]))
 }
 
 // askForDifferences is the first round of a familiar question.
