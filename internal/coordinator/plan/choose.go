@@ -11,8 +11,9 @@ import (
 
 const (
 	// A candidate's reach is its estimate, as a fraction of what it takes to survive. From likelyReach it may well do so.
-	// carefulReach is for a window, whose counts stray from those of all time, and for a round that only the third can follow.
-	likelyReach, carefulReach = 0.87, 0.8
+	// carefulReach is for a small k, whose names cost little, for a window, whose counts stray
+	// from those of all time, and for a round that only the third can follow.
+	likelyReach, carefulReach = 0.87, 0.78
 	// An item that all branches hold is still under some high thresholds, which add heldPart of their sum to its bound.
 	heldPart = 0.25
 	// Thresholds are lowered by this factor, up to so many times.
@@ -114,7 +115,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
 	ch, width, tied := choice{split: s, candidates: candidates}, q.nameBytes(2*q.depth), 0
 	least := likelyReach
-	if q.Selection.Windowed() || q.count > 0 {
+	if q.depth <= firstTierK || q.Selection.Windowed() || q.count > 0 {
 		least = carefulReach
 	}
 	var savingARound []item.ID

@@ -27,6 +27,8 @@ const (
 	fleetKeyBytes = 2 << 20
 	// A branch may send fewKeys keys unasked. One with at most listedItems items lists them all when it has an unnamed one.
 	fewKeys, listedItems = 6, 200
+	// Without a guess, the slower half send only ownKeys more than their part of the winners.
+	ownKeys = 2
 	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
 	// Those only save a round, which is worth ownSeconds.
 	leastLeaders, ownLeaders, ownSeconds = 8, 8, 0.4
@@ -156,7 +158,6 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	likely := found.sizes != nil && q.listingSeconds(found.sizes) <= sizeDoubt*listAllSeconds
 	if found.sizes != nil || q.Selection.Depth != 0 {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
-		// The slower half send no more than may be winners of their own.
 		fastest := q.byRate()
 		for i, b := range fastest {
 			room := listAllSeconds * rates[b] / report.EntryBytes
@@ -167,7 +168,7 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 			part := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), fleetKeyBytes/keyBytes/len(fastest))
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
 			if i > len(fastest)/2 {
-				keys[b] = min(keys[b], ownLeaders*q.k/len(fastest))
+				keys[b] = min(keys[b], ownKeys+ownLeaders*q.k/len(fastest))
 			}
 		}
 	}
@@ -246,7 +247,9 @@ func (q *Query) guessFrom(found search) *Guess {
 	candidates := found.candidates
 	// The catalogue counts all time, so its estimates cannot be ranked beside a window's totals.
 	if !q.Selection.Windowed() {
-		candidates = merged(candidates, q.lentCandidates(), maxNames(q.depth))
+		lent := q.lentCandidates()
+		calibrate(candidates, lent)
+		candidates = merged(candidates, lent, maxNames(q.depth))
 	}
 	if q.Guess.Covers(q.k) {
 		candidates = merged(candidates, q.Guess.best, maxNames(q.depth))

@@ -9,7 +9,7 @@ import (
 )
 
 // Each branch has 120 keys under the prefix, far below the end of its listing. A quarter of the links are slow.
-func TestSlowLinksSendNoLongListAndNoKeyUnasked(t *testing.T) {
+func TestSlowLinksSendNoLongListAndFewKeysUnasked(t *testing.T) {
 	t.Parallel()
 	sites := tabulate(120, 120, "/0/%d", func(i, b int) uint64 { return uint64(1 + (1000+b)/(i+1)) })
 	d := newDesk(sites, Link{RTT: .3, Up: 250e3, Down: 250e3, Share: 1})
@@ -21,7 +21,7 @@ func TestSlowLinksSendNoLongListAndNoKeyUnasked(t *testing.T) {
 	q := NewQuery(d.Fleet, 10, branches, d.options(1, 60))
 	round := q.askForLeaders(q.Catalogue.search(q.Selection, q.members, 10), q.spareBytes())
 	slow, fast := round.Reads[0].Ask, round.Reads[len(branches)/3].Ask
-	if slow.AllLeaders >= 120 || slow.LeaderKeys > 0 || fast.AllLeaders < 120 || fast.LeaderKeys < 10 {
+	if slow.AllLeaders >= 120 || slow.LeaderKeys > ownKeys || fast.AllLeaders < 120 || fast.LeaderKeys < 10 {
 		t.Errorf("a slow link is asked %v, and a fast one %v", slow, fast)
 	}
 }
@@ -53,6 +53,26 @@ func TestLosersThatShareAFingerprintCostNoRound(t *testing.T) {
 		}
 		if result, run := d.ask(t, 0, 10, 60); !result.Exact() || len(run.rounds) != rounds {
 			t.Errorf("it took %s", run.story())
+		}
+	}
+}
+
+func TestEstimatesRiseToMatchALendersTotals(t *testing.T) {
+	t.Parallel()
+	var estimates, known []candidate
+	for i := range 200 {
+		c := knownCandidate(item.ID{Hi: uint64(i)}, uint64(1e6/(i+1)))
+		c.spread = float64(i % 2)
+		if i < 100 {
+			known = append(known, c)
+		}
+		c.high /= 1 + c.spread
+		estimates = append(estimates, c)
+	}
+	calibrate(estimates, known)
+	for i, c := range estimates {
+		if want := float64(1e6 / uint64(i+1)); c.high != want {
+			t.Fatalf("item %d is estimated at %v, not %v", i, c.high, want)
 		}
 	}
 }

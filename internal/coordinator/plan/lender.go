@@ -73,6 +73,33 @@ func (q *Query) lentCandidates() (candidates []candidate) {
 	return candidates
 }
 
+// calibrationItems is how many of the smallest known totals show by how much estimates are out.
+const calibrationItems = 24
+
+// calibrate raises some estimates, which have the best first, by as much as the last of those with known totals fall short.
+// Near the catalogue's reach all are too low, and counters have grown since. That does no harm until τ comes from the totals.
+func calibrate(estimates, known []candidate) {
+	var places numbering
+	for _, c := range known {
+		places.number(c.id)
+	}
+	// Items that many hold are estimated from a few lists, and the others mostly seen whole.
+	for _, wide := range []bool{false, true} {
+		var ratios []float64
+		for _, c := range slices.Backward(estimates) {
+			if i, found := places.find(c.id); found && c.spread >= wideSpread == wide && len(ratios) < calibrationItems {
+				ratios = append(ratios, known[i].high/max(c.high, 1))
+			}
+		}
+		ratio := min(kth(ratios, len(ratios)/2+1), mostGrowth)
+		for i := range estimates {
+			if c := &estimates[i]; c.spread >= wideSpread == wide {
+				c.low, c.high = ratio*c.low, ratio*c.high
+			}
+		}
+	}
+}
+
 // commonNames returns the names that most of the reports have, and those reports.
 func commonNames(all []*report.Report) (names *proof.Names, reports []*report.Report) {
 	names, counts := proof.NoNames, map[*proof.Names]int{}
