@@ -14,8 +14,8 @@ const (
 	// carefulReach is for a small k, whose names cost little, for a window, whose counts stray
 	// from those of all time, and for a round that only the third can follow.
 	likelyReach, carefulReach = 0.87, 0.78
-	// An item that all branches hold is still under some high thresholds, which add heldPart of their sum to its bound.
-	heldPart = 0.25
+	// An item that all branches hold may survive from about sharedCut of τ. Their tastes alone put it under leastAbove of the thresholds' sum.
+	sharedCut, leastAbove = 0.6, 0.2
 	// Thresholds are lowered by this factor, up to so many times.
 	lowering, lowerings = 0.75, 2
 	// To save a round, a query sends up to roundBytes of names.
@@ -114,7 +114,7 @@ func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choic
 // survivor that many hold is cheaper named. Any other is named only to save a round, which is worth only so many bytes.
 func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest float64) choice {
 	ch, width, tied := choice{split: s, candidates: candidates}, q.nameBytes(2*q.depth), 0
-	least := likelyReach
+	least, above := likelyReach, s.partAbove(sharedCut*likeliest, q.depth)
 	if q.depth <= firstTierK || q.Selection.Windowed() || q.count > 0 {
 		least = carefulReach
 	}
@@ -126,7 +126,7 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 		}
 		needed := c.lower > proven || c.lower == proven && tied <= q.depth || i < q.depth+q.depth/8+8
 		// Each branch at which an item is small adds its threshold to the item's bound.
-		reach := (c.high + float64(c.beside)) * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread*(1-heldPart)))
+		reach := (c.high + float64(c.beside)) * usualLooseness / max(1, likeliest-float64(ch.thresholdSum)*(1-c.spread*(1-above)))
 		switch {
 		case !needed && reach*c.margin() < least:
 			// Its ceilings will do.
@@ -155,6 +155,22 @@ func (q *Query) take(s split, candidates []candidate, proven uint64, likeliest f
 		ch.left += len(doubtful)
 	}
 	return ch
+}
+
+// partAbove estimates what part of the thresholds' sum lies above the values of an item
+// that has some total, if each branch holds it in proportion to its own k-th largest.
+func (s split) partAbove(total float64, k int) float64 {
+	sizes, sum, above := make([]float64, len(s.curves)), 1.0, 0.0
+	for b, c := range s.curves {
+		if c != nil {
+			sizes[b] = float64(c.leaving(float64(k)).Ceiling())
+			sum += sizes[b]
+		}
+	}
+	for b, size := range sizes {
+		above += max(0, float64(s.levels[b].Ceiling())-total*size/sum)
+	}
+	return min(1, leastAbove+above/float64(s.thresholdSum+1))
 }
 
 // likeliestTau estimates the k-th largest total of some candidates.
