@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"math/bits"
+
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/report"
 	"github.com/fernway/treetop/internal/core/wire"
@@ -14,14 +16,20 @@ const (
 	changedFraction = 0.25
 	// Any branch may have chanceCeilings more than were expected.
 	chanceCeilings = 32
+	// Predicted increments are slower to read, so they must spare their link savedSeconds.
+	savedSeconds = 0.0035
 )
+
+// leastSaved returns that in bytes, as a power of 2 so that asks seldom differ in it.
+func leastSaved(l Link) uint32 { return 1 << bits.Len32(uint32(l.Up*savedSeconds)) / 2 }
 
 // reportReads makes the reads of a first round, which asks for reports as the guess says.
 type reportReads struct {
 	*Query
 	renamer *report.Renamer
-	units   *report.UnitSender
-	forms   func(items float64) report.Form
+	// exact asks for every value exactly, and rough only for those of the likely winners.
+	exact, rough *report.EncodingSender
+	forms        func(items float64) report.Form
 	// spare has the bytes that each branch may spend on more ceilings than the guess expects.
 	// A branch that lags (see isLagging) may spend up to seconds on the expected ones.
 	spare   []float64
@@ -35,7 +43,9 @@ func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	q.sampleBases()
 	return reportReads{
 		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
-		units: report.NewUnitSender(q.Guess.units), byCount: q.Guess.since != q.Selection.Since,
+		exact:   report.NewEncodingSender(q.Guess.encoding, q.names, 0),
+		rough:   report.NewEncodingSender(q.Guess.encoding, q.names, q.Guess.exactFrom(q.k)),
+		byCount: q.Guess.since != q.Selection.Since,
 	}
 }
 
@@ -127,8 +137,13 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
 	both.report.NamesOnly = namesOnly
 	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
+	both.report.LeastSaved = leastSaved(m.Link)
 	read.AskForReport(&both.report, base, renaming)
-	read.Down += float64(r.units.AddTo(&read.Request))
+	encoding := r.exact
+	if r.Guess.isWorthPriorities(base, m.Link) {
+		encoding = r.rough
+	}
+	read.Down += float64(encoding.AddTo(&read.Request))
 	m.addLift(read, r.Guess.lift)
 	return read
 }

@@ -69,7 +69,7 @@ func (s *Scheduler) lenderFor(j *job) (lender plan.Lender) {
 	if best != nil {
 		lender = plan.Lender{Guess: best.guess}
 		for _, b := range j.members {
-			lender.Reports = append(lender.Reports, best.report(b.number))
+			lender.Reports = append(lender.Reports, best.base(b.number))
 		}
 	}
 	return lender

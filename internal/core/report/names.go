@@ -215,8 +215,8 @@ type Renaming struct {
 	to *ShortNames
 	// Only one of drop and keep travels.
 	drop, keep, add []byte
-	added     int
-	whole     bool
+	added           int
+	whole           bool
 	// matches has, for the names of each base that it was asked with, how they differ from the new ones.
 	matches map[*ShortNames]match
 }
@@ -311,7 +311,7 @@ func (r *Report) asBaseFor(ask *wire.ReportAsk) *Report {
 	if r == nil || !ask.NamesOnly {
 		return r
 	}
-	return &Report{Bounds: nothing.Bounds, names: r.names, digest: r.digest, units: r.units}
+	return &Report{Bounds: nothing.Bounds, names: r.names, digest: r.digest, encoding: r.encoding}
 }
 
 // otherSlots returns those of n slots that are not in a set.

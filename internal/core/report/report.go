@@ -39,12 +39,15 @@ type Report struct {
 	// a base: it is the one that travelled, which shorthand expects. Both are zero if the branch has no copy.
 	names  *ShortNames
 	digest uint64
-	units  *slotUnits
-	// ceilingsDigest is that of the ceilings of the branch's copy.
-	ceilingsDigest uint64
+	// encoding is set if names is.
+	encoding *slotEncoding
+	// ceilingsDigest is that of the ceilings of the branch's copy, and lots is as in a draft.
+	ceilingsDigest, lots uint64
 	// The branch's copy differs in the strays, and has the ceilings of sent unless that is nil.
 	strays []stray
 	sent   *proof.Ceilings
+	// incrementBytes is what the values of it and of its bases have taken, but for the first.
+	incrementBytes float32
 	// size is the level of the number of selected items.
 	size item.Level
 	// ownsNames means that the memory of the Names counts for this report, since it shares them with no other or was the first to have them.
@@ -194,9 +197,12 @@ type columns struct {
 // A draft is a report as its branch sees it. The branch makes one from its table, and the coordinator from a base and a difference.
 type draft struct {
 	*workspace
-	slab  *Slab
-	names *ShortNames
-	units *slotUnits
+	slab     *Slab
+	names    *ShortNames
+	encoding *slotEncoding
+	// These are the ask's.
+	exactFrom  uint32
+	leastSaved int
 	// The columns and the witnesses of the items that they are of are by slot.
 	columns
 	witnesses []uint64
@@ -224,7 +230,8 @@ func (d *draft) seal() *Report {
 		d.packed, d.ceilingsDigest = proof.PackCeilings(d.ceilings), xxh3.Hash(littleEndian(d.ceilings))
 	}
 	r := d.slab.newReport()
-	r.names, r.units, r.size, r.ceilingsDigest = d.names, d.units, d.size, d.ceilingsDigest
+	r.names, r.encoding, r.size, r.ceilingsDigest = d.names, d.encoding, d.size, d.ceilingsDigest
+	r.lots = d.lots
 	r.Names, r.Bits, r.Cover = proof.NoNames, d.bits, proof.Cover{Threshold: d.threshold.Ceiling(), Ceilings: d.packed, Cells: d.cells}
 	parts := append(make([]uint64, 0, 8), d.names.digest+d.lots, uint64(d.size), r.Threshold, uint64(d.cells.Cap)<<16|uint64(d.cells.Shift)<<8|uint64(d.bits))
 	parts = append(parts, xxh3.Hash(littleEndian(d.values)))
@@ -234,8 +241,8 @@ func (d *draft) seal() *Report {
 			parts = append(parts, uint64(counter), xxh3.Hash(littleEndian(column)))
 		}
 	}
-	if d.units != nil {
-		parts = append(parts, d.units.digest)
+	if d.encoding.digest != 0 {
+		parts = append(parts, d.encoding.digest)
 	}
 	r.digest = xxh3.Hash(littleEndian(parts)) | 1
 	return r
