@@ -128,6 +128,7 @@ func New(config Config) (*Fleet, error) {
 	if config.Workload.Spec.Models > 0 {
 		f.liveAt = f.liveAt.Add(-config.Prelude)
 		shared = f.loadModels(f.time(), max(config.Workers, 1))
+		shared.hello.Counters = shared.hello.Counters[:counters] // a simulated coordinator has no others
 	}
 	for i, site := range config.Sites {
 		b := &branch{Site: site, fleet: f, labels: map[string]string{"region": site.Region}, state: fault.StateOf(site.Shape), link: netmodel.NewLink(config.Seed, i)}
