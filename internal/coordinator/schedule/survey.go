@@ -109,15 +109,22 @@ func (s *Scheduler) lacksCatalogue(c *counter) bool {
 // dueDeepLists returns those of the fastest tenth of the branches that are due a full listing, if most are, and else nil.
 // The catalogue reaches only as far as their lists do. So they go first, and do not wait for the outlines of slow links.
 func (s *Scheduler) dueDeepLists(now time.Time, c *counter) map[*branch]bool {
-	fastest := slices.SortedStableFunc(slices.Values(s.roster), func(a, b *branch) int { return cmp.Compare(b.Link.Up, a.Link.Up) })
-	fastest = fastest[:len(fastest)/10]
-	due := map[*branch]bool{}
-	for _, b := range fastest {
-		if b.Absence == nil && !b.Slowed && s.isStale(now, c, b.number, surveyGrowth) && c.worthOutlining(now, b.number) {
+	deep := len(s.roster) / 10
+	if !c.inUse || deep == 0 {
+		return nil
+	}
+	rates := make([]float64, len(s.roster))
+	for i, b := range s.roster {
+		rates[i] = b.Link.Up
+	}
+	slices.Sort(rates)
+	due, others := map[*branch]bool{}, rates[len(rates)-deep-1]
+	for _, b := range s.roster {
+		if b.Link.Up > others && b.Absence == nil && !b.Slowed && s.isStale(now, c, b.number, surveyGrowth) && c.worthOutlining(now, b.number) {
 			due[b] = true
 		}
 	}
-	if 2*len(due) <= len(fastest) {
+	if 2*len(due) <= deep {
 		return nil
 	}
 	return due
@@ -138,11 +145,13 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	needed := c.inUse && s.lacksCatalogue(c)
 	var deep map[*branch]bool
 	if !needed {
+		if s.isPressed(now) {
+			return
+		}
 		deep = s.dueDeepLists(now, c)
-	}
-	waits := deep == nil && slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying })
-	if (waits || s.isPressed(now)) && !needed {
-		return
+		if deep == nil && slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) {
+			return
+		}
 	}
 	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
 	full := make([]bool, len(j.members))
