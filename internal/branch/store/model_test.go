@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/branch/repair"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
@@ -253,7 +255,7 @@ func checkTable(rng *rand.Rand, table *Table, sums map[string]uint64) error {
 			return err
 		}
 		fps := []item.Fingerprint{some.id.Fingerprint(bits)}
-		for range rng.IntN(2) * min(len(all), 2*prefetchUpdates) {
+		for range rng.IntN(2) * min(len(all), 2*rows.PrefetchUpdates) {
 			fps = append(fps, all[rng.IntN(len(all))].id.Fingerprint(bits))
 		}
 		fps = slices.Compact(slices.Sorted(slices.Values(fps)))
@@ -396,12 +398,14 @@ func randomSelection(rng *rand.Rand, p *Snapshot, hours int64) item.Selection {
 func TestAgainstModel(t *testing.T) { againstModel(t, 0) }
 
 // With so little memory, keys move to the tail and come back all the time.
+//
+//test:heavy
 func TestATailAgainstModel(t *testing.T) { againstModel(t, 80) }
 
 func againstModel(t *testing.T, memoryKeys int) {
 	t.Parallel()
 	for run := range tier.Size(4, 16) {
-		seed := rand.Uint64()
+		seed := tier.Seed(t) + uint64(run)
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()
 			t.Logf("seed %d", seed)
@@ -467,7 +471,7 @@ func againstModel(t *testing.T, memoryKeys int) {
 }
 
 // published returns the manifest, which the committer may be replacing: it logs an agreement without being waited for.
-func (s *Store) published() *manifest {
+func (s *Store) published() *manifest.Manifest {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.manifest
