@@ -80,3 +80,22 @@ func TestAFirstQuestionOnAWindowBorrowsNamesFromAllTime(t *testing.T) {
 		t.Errorf("the answer is %s after %+v", a.Status, a.Explain)
 	}
 }
+
+func TestOnlyTheFirstSurveyStartsWhileMostLinksAreUntested(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 20 {
+		w.add(200*time.Millisecond, 128, "west", 20)
+	}
+	got := w.surveys()
+	for _, step := range []struct{ tested, surveys int }{{4, 0}, {5, 1}, {18, 1}, {20, 2}} {
+		for b, s := range w.sites {
+			s.Untested = b >= step.tested
+		}
+		w.observe()
+		w.run(20 * time.Second)
+		if len(*got) != step.surveys {
+			t.Fatalf("with %d links tested the surveys were %v", step.tested, *got)
+		}
+	}
+}

@@ -79,6 +79,24 @@ func (s *Scheduler) awaitsLinkTests(now time.Time) bool {
 	return now.Sub(s.untestedSince) <= mostTestWait
 }
 
+// cannotAwaitTests reports whether a counter's first survey should start while links are still being tested. Until it has
+// ended every question takes two rounds. A quarter of the links are enough for the deep lists, and the next survey soon follows.
+func (s *Scheduler) cannotAwaitTests(c *counter) bool {
+	if !c.inUse || c.catalogue != nil {
+		return false
+	}
+	up, tested := 0, 0
+	for _, b := range s.roster {
+		if b.Absence == nil {
+			up++
+			if !b.Untested {
+				tested++
+			}
+		}
+	}
+	return 20*up >= 19*len(s.roster) && 4*tested >= len(s.roster)
+}
+
 // isSurveyDue reports whether over a tenth of a counter's listings are out of date, and more than one. A
 // branch with no listing, or no full outline, would be poorly bounded if it went away. It waits only a minute for others to join it.
 func (s *Scheduler) isSurveyDue(now time.Time, c *counter) bool {

@@ -90,8 +90,9 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.chooseCounters(now)
 	s.expire(now)
 	s.watch(now)
-	if !s.awaitsLinkTests(now) {
-		for i := range s.counters {
+	awaits := s.awaitsLinkTests(now)
+	for i := range s.counters {
+		if !awaits || s.cannotAwaitTests(&s.counters[i]) {
 			s.survey(now, i)
 		}
 	}
