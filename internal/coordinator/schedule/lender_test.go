@@ -81,14 +81,14 @@ func TestAFirstQuestionOnAWindowBorrowsNamesFromAllTime(t *testing.T) {
 	}
 }
 
-func TestOnlyTheFirstSurveyStartsWhileMostLinksAreUntested(t *testing.T) {
+func TestOnlyTheFirstSurveyStartsWhileManyLinksAreUntested(t *testing.T) {
 	t.Parallel()
 	w := newWorld(Config{})
-	for range 20 {
+	for range 120 {
 		w.add(200*time.Millisecond, 128, "west", 20)
 	}
 	got := w.surveys()
-	for _, step := range []struct{ tested, surveys int }{{4, 0}, {5, 1}, {18, 1}, {20, 2}} {
+	for _, step := range []struct{ tested, surveys int }{{99, 0}, {100, 1}, {110, 1}, {120, 2}} {
 		for b, s := range w.sites {
 			s.Untested = b >= step.tested
 		}
@@ -97,5 +97,22 @@ func TestOnlyTheFirstSurveyStartsWhileMostLinksAreUntested(t *testing.T) {
 		if len(*got) != step.surveys {
 			t.Fatalf("with %d links tested the surveys were %v", step.tested, *got)
 		}
+	}
+}
+
+func TestACheapQuestionDoesNotWaitForTheJobThatMakesItsView(t *testing.T) {
+	t.Parallel()
+	w := slowWorld()
+	w.record()
+	w.put(Question{K: 100})
+	for range 4 {
+		w.put(Question{K: 10, Cold: true})
+	}
+	w.run(100 * time.Millisecond)
+	second := w.put(Question{K: 20})
+	w.run(100 * time.Millisecond)
+	third := w.put(Question{K: 10})
+	if work := w.workFor(second.job); work < busyBacklog || second.job.forerunner != nil || third.job.forerunner == nil {
+		t.Errorf("with %.1f s of work, the second follows: %v, and the third: %v", work, second.job.forerunner != nil, third.job.forerunner != nil)
 	}
 }

@@ -29,7 +29,7 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 	}
 	s.place(now, j)
 	// While its links are busy, a first-time question follows a job that is making its view, and is then familiar.
-	if i := slices.IndexFunc(s.jobs, j.canFollow); i >= 0 && s.isBusyFor(j) {
+	if i := slices.IndexFunc(s.jobs, j.canFollow); i >= 0 && s.shouldFollow(j, i) {
 		j.forerunner, j.familiar = s.jobs[i], true
 		s.place(now, j)
 	}
@@ -77,6 +77,17 @@ func (j *job) canFollow(other *job) bool {
 		return false
 	}
 	return j.questions[0].learns() && other.questions[0].learns() && j.selection == other.selection && j.where == other.where && j.k <= other.k
+}
+
+// aloneSeconds is the most of its links' share that a job takes to save itself the wait for another.
+const aloneSeconds = 0.5
+
+// shouldFollow reports whether a job should follow the one at some place in the queue. That costs it the rest of that
+// job and then a round, so a cheap one goes alone, unless it would have to queue anyway or is the third of a crowd.
+func (s *Scheduler) shouldFollow(j *job, place int) bool {
+	work := s.workFor(j)
+	cheap := j.reserved.links <= aloneSeconds && !s.jobs[place].isLong()
+	return work >= busyBacklog && (!cheap || work >= startBacklog || slices.ContainsFunc(s.jobs[place+1:], j.canFollow))
 }
 
 // releaseFollowers places anew the jobs that have waited for one that is over. It may have left no guess.

@@ -310,13 +310,13 @@ func (s *Scheduler) backlogOf(j *job) float64 {
 	return ahead.of(j)
 }
 
-// isBusyFor reports whether the whole queue has much work for a job's links, be it ahead of the job or not.
-func (s *Scheduler) isBusyFor(j *job) bool {
+// workFor returns the seconds of work that the whole queue has for a job's links, be it ahead of the job or not.
+func (s *Scheduler) workFor(j *job) float64 {
 	var all backlog
 	for _, other := range s.jobs {
 		all.add(other)
 	}
-	return all.of(j) >= busyBacklog
+	return all.of(j)
 }
 
 // maySlipIn reports whether a short job on few branches may start behind a long queue. While the cores are pressed, that queue is

@@ -28,7 +28,9 @@ const (
 	outlineEvery = 20 * time.Minute
 	// mostTestWait is how long surveys wait for links to be tested. Only a branch can say that its own has been.
 	mostTestWait = 2 * time.Minute
-	formerPart   = 32
+	// A first survey may start once leastTested links have been.
+	leastTested = 100
+	formerPart  = 32
 )
 
 // change returns by what factor a branch's total has risen or fallen since it was surveyed, or 0 if that is not known.
@@ -80,7 +82,7 @@ func (s *Scheduler) awaitsLinkTests(now time.Time) bool {
 }
 
 // cannotAwaitTests reports whether a counter's first survey should start while links are still being tested. Until it has
-// ended every question takes two rounds. A quarter of the links are enough for the deep lists, and the next survey soon follows.
+// ended every question takes two rounds. In a large fleet an eighth of the links are enough for the deep lists, and the next survey soon follows.
 func (s *Scheduler) cannotAwaitTests(c *counter) bool {
 	if !c.inUse || c.catalogue != nil {
 		return false
@@ -94,7 +96,7 @@ func (s *Scheduler) cannotAwaitTests(c *counter) bool {
 			}
 		}
 	}
-	return 20*up >= 19*len(s.roster) && 4*tested >= len(s.roster)
+	return 20*up >= 19*len(s.roster) && tested >= max(len(s.roster)/8, leastTested)
 }
 
 // isSurveyDue reports whether over a tenth of a counter's listings are out of date, and more than one. A
