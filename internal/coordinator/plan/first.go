@@ -16,6 +16,8 @@ const (
 	// A round waits for the longest round trip anyway. A branch may fill that wait, plus spareSeconds, with more than
 	// it must send. That is capped at politeSeconds, since other questions need its link too.
 	spareSeconds, politeSeconds = 0.05, 0.15
+	// A window's first report may take chanceSeconds for more ceilings than it is expected to need.
+	chanceSeconds = 0.005
 	// longestGuess is the most seconds that a guess may be expected to take, however large the budget.
 	longestGuess = 20
 	// Where every link could list all its items in listAllSeconds at its spare rate, that is cheaper
@@ -25,6 +27,8 @@ const (
 	fleetKeyBytes = 2 << 20
 	// A branch may send fewKeys keys unasked. One with at most listedItems items lists them all when it has an unnamed one.
 	fewKeys, listedItems = 6, 200
+	// Without a guess, the slower half send only ownKeys more than their part of the winners.
+	ownKeys = 2
 	// Without a guess even the slowest branch sends leastLeaders, and ownLeaders times its even share of k, for the winners that are its own.
 	// Those only save a round, which is worth ownSeconds.
 	leastLeaders, ownLeaders, ownSeconds = 8, 8, 0.4
@@ -99,6 +103,16 @@ func (q *Query) askAsGuessed(g *Guess, spare []float64) *Round {
 	return round
 }
 
+// windowCeilings returns how many ceilings branch b is to send for a window, if its threshold left so many
+// elsewhere. A listing's count includes the winners, which need none. Only a fast link sends as many all the same.
+func (q *Query) windowCeilings(b int, planned float64) float64 {
+	most := planned + chanceCeilings
+	if q.Guess.since != q.Selection.Since {
+		return most
+	}
+	return min(most, max(planned-float64(q.depth), planned/2)+q.ceilingsIn(chanceSeconds*q.spareRates()[b]))
+}
+
 // askForDifferences is the first round of a familiar question.
 func (q *Query) askForDifferences(spare []float64) *Round {
 	q.startFrom(q.Guess)
@@ -144,7 +158,6 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 	likely := found.sizes != nil && q.listingSeconds(found.sizes) <= sizeDoubt*listAllSeconds
 	if found.sizes != nil || q.Selection.Depth != 0 {
 		// A key need come from only one of its holders, so in a large fleet only the faster links send many.
-		// The slower half send no more than may be winners of their own.
 		fastest := q.byRate()
 		for i, b := range fastest {
 			room := listAllSeconds * rates[b] / report.EntryBytes
@@ -155,7 +168,7 @@ func (q *Query) askForLeaders(found search, spare []float64) *Round {
 			part := max(listDepth(float64(q.k)*math.Sqrt(float64(len(fastest))), i), fleetKeyBytes/keyBytes/len(fastest))
 			keys[b] = min(q.k+q.k/8, max(fewKeys, min(part, int(2*spare[b]/keyBytes))))
 			if i > len(fastest)/2 {
-				keys[b] = min(keys[b], ownLeaders*q.k/len(fastest))
+				keys[b] = min(keys[b], ownKeys+ownLeaders*q.k/len(fastest))
 			}
 		}
 	}
@@ -234,7 +247,9 @@ func (q *Query) guessFrom(found search) *Guess {
 	candidates := found.candidates
 	// The catalogue counts all time, so its estimates cannot be ranked beside a window's totals.
 	if !q.Selection.Windowed() {
-		candidates = merged(candidates, q.lentCandidates(), maxNames(q.depth))
+		lent := q.lentCandidates()
+		calibrate(candidates, lent)
+		candidates = merged(candidates, lent, maxNames(q.depth))
 	}
 	if q.Guess.Covers(q.k) {
 		candidates = merged(candidates, q.Guess.best, maxNames(q.depth))

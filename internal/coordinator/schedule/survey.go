@@ -28,7 +28,9 @@ const (
 	outlineEvery = 20 * time.Minute
 	// mostTestWait is how long surveys wait for links to be tested. Only a branch can say that its own has been.
 	mostTestWait = 2 * time.Minute
-	formerPart   = 32
+	// A first survey may start once leastTested links have been.
+	leastTested = 100
+	formerPart  = 32
 )
 
 // change returns by what factor a branch's total has risen or fallen since it was surveyed, or 0 if that is not known.
@@ -79,6 +81,24 @@ func (s *Scheduler) awaitsLinkTests(now time.Time) bool {
 	return now.Sub(s.untestedSince) <= mostTestWait
 }
 
+// cannotAwaitTests reports whether a counter's first survey should start while links are still being tested. Until it has
+// ended every question takes two rounds. In a large fleet an eighth of the links are enough for the deep lists, and the next survey soon follows.
+func (s *Scheduler) cannotAwaitTests(c *counter) bool {
+	if !c.inUse || c.catalogue != nil {
+		return false
+	}
+	up, tested := 0, 0
+	for _, b := range s.roster {
+		if b.Absence == nil {
+			up++
+			if !b.Untested {
+				tested++
+			}
+		}
+	}
+	return 20*up >= 19*len(s.roster) && tested >= max(len(s.roster)/8, leastTested)
+}
+
 // isSurveyDue reports whether over a tenth of a counter's listings are out of date, and more than one. A
 // branch with no listing, or no full outline, would be poorly bounded if it went away. It waits only a minute for others to join it.
 func (s *Scheduler) isSurveyDue(now time.Time, c *counter) bool {
@@ -109,15 +129,22 @@ func (s *Scheduler) lacksCatalogue(c *counter) bool {
 // dueDeepLists returns those of the fastest tenth of the branches that are due a full listing, if most are, and else nil.
 // The catalogue reaches only as far as their lists do. So they go first, and do not wait for the outlines of slow links.
 func (s *Scheduler) dueDeepLists(now time.Time, c *counter) map[*branch]bool {
-	fastest := slices.SortedStableFunc(slices.Values(s.roster), func(a, b *branch) int { return cmp.Compare(b.Link.Up, a.Link.Up) })
-	fastest = fastest[:len(fastest)/10]
-	due := map[*branch]bool{}
-	for _, b := range fastest {
-		if b.Absence == nil && !b.Slowed && s.isStale(now, c, b.number, surveyGrowth) && c.worthOutlining(now, b.number) {
+	deep := len(s.roster) / 10
+	if !c.inUse || deep == 0 {
+		return nil
+	}
+	rates := make([]float64, len(s.roster))
+	for i, b := range s.roster {
+		rates[i] = b.Link.Up
+	}
+	slices.Sort(rates)
+	due, others := map[*branch]bool{}, rates[len(rates)-deep-1]
+	for _, b := range s.roster {
+		if b.Link.Up > others && b.Absence == nil && !b.Slowed && s.isStale(now, c, b.number, surveyGrowth) && c.worthOutlining(now, b.number) {
 			due[b] = true
 		}
 	}
-	if 2*len(due) <= len(fastest) {
+	if 2*len(due) <= deep {
 		return nil
 	}
 	return due
@@ -138,11 +165,13 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	needed := c.inUse && s.lacksCatalogue(c)
 	var deep map[*branch]bool
 	if !needed {
+		if s.isPressed(now) {
+			return
+		}
 		deep = s.dueDeepLists(now, c)
-	}
-	waits := deep == nil && slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying })
-	if (waits || s.isPressed(now)) && !needed {
-		return
+		if deep == nil && slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) {
+			return
+		}
 	}
 	j := s.startUpkeepJob(now, item.Selection{Counter: i}, 0, s.roster, surveyBudget)
 	full := make([]bool, len(j.members))
