@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // settledWorld has run for a minute with so many keys at each branch.
@@ -67,5 +68,51 @@ func TestTheDeepListsDoNotWaitForTheOutlinesOfSlowLinks(t *testing.T) {
 	w.run(time.Minute)
 	if len(outlined) != 2 || !slices.Equal(slices.Sorted(slices.Values(outlined[0])), []int{18, 19}) || len(outlined[1]) != 18 {
 		t.Errorf("the surveys with outlines asked %v", outlined)
+	}
+}
+
+func TestAFirstQuestionOnAWindowBorrowsNamesFromAllTime(t *testing.T) {
+	t.Parallel()
+	w := settledWorld(Config{}, 4500)
+	since := w.now.Truncate(time.Hour).Unix()
+	a, _ := w.await(t, &Question{Selection: item.Selection{Since: since}, K: 500, Explain: true})
+	if round := a.Explain.Rounds[0]; a.Status != client.Exact || round.Purpose != "guess" || round.BytesSent/6 > int64(round.Candidates) {
+		t.Errorf("the answer is %s after %+v", a.Status, a.Explain)
+	}
+}
+
+func TestOnlyTheFirstSurveyStartsWhileManyLinksAreUntested(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 120 {
+		w.add(200*time.Millisecond, 128, "west", 20)
+	}
+	got := w.surveys()
+	for _, step := range []struct{ tested, surveys int }{{99, 0}, {100, 1}, {110, 1}, {120, 2}} {
+		for b, s := range w.sites {
+			s.Untested = b >= step.tested
+		}
+		w.observe()
+		w.run(20 * time.Second)
+		if len(*got) != step.surveys {
+			t.Fatalf("with %d links tested the surveys were %v", step.tested, *got)
+		}
+	}
+}
+
+func TestACheapQuestionDoesNotWaitForTheJobThatMakesItsView(t *testing.T) {
+	t.Parallel()
+	w := slowWorld()
+	w.record()
+	w.put(Question{K: 100})
+	for range 4 {
+		w.put(Question{K: 10, Cold: true})
+	}
+	w.run(100 * time.Millisecond)
+	second := w.put(Question{K: 20})
+	w.run(100 * time.Millisecond)
+	third := w.put(Question{K: 10})
+	if work := w.workFor(second.job); work < busyBacklog || second.job.forerunner != nil || third.job.forerunner == nil {
+		t.Errorf("with %.1f s of work, the second follows: %v, and the third: %v", work, second.job.forerunner != nil, third.job.forerunner != nil)
 	}
 }
