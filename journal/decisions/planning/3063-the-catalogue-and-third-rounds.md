@@ -20,6 +20,30 @@ We did not run these changes one by one. The deep lists turned the top 500 under
 - A short window by bytes has winners that no count of all time shows. One such panel in six takes a second round.
 - A deeper catalogue is bounded by the fastest links' share: a list of 50,000 takes 13 s in the background.
 
-## Not done
+## The first survey
 
-**Starting the first survey before the slow links' tests have ended.** It cannot finish until they answer, so it would gain about half a second.
+On real links the tests of 2,400 rates took 8 s, and the survey waited for them and then took 3.5 s. Every question until then took two rounds, and a dashboard that opened then took over 3 s.
+We first thought that an earlier survey would only wait for the slow links' tests. But most untested links are waiting for their turn, and answer at once.
+So the first survey of a large fleet now starts when an eighth of the links are tested, and takes the others for slow. Later surveys still wait.
+
+| Simulated from a cold start, questions from 5 s after connecting, for 16 s | The survey begins | Over 2.5 s, of 81 | Worst |
+| --- | --- | --- | --- |
+| it waits for the tests | 9.1 s after connecting | 42 | 17.3 s |
+| it waits for a quarter of them | 4.1 s | 12 | 6.5 s |
+
+We did not run the limit of an eighth, nor either on real links. Until its second survey, a fast link that was untested has listed 200 items and 40 keys.
+
+## Following another job
+
+A first-time question waited for any job that was making its view, and then took a round of its own. So a top 200 behind a top 500 took 3.4 to 3.6 s, and two of the three waits over 2.5 s on seed 690100 were such.
+A job that takes under 0.5 s of a slow link's share now goes alone, unless the other is long, the queue is full, or it is the third of a crowd. That top 200 then took 1.9 s, and 3 KB more each way.
+
+## The whole
+
+With the same day's changes to values, the link and the scheduler. The first column has only bytes as multiples. Runs end at 72 s, after the rush.
+
+| Seed | Before: p99; worst; over 2.5 s | Since | The coordinator's core-seconds |
+| --- | --- | --- | --- |
+| 770113, which we tuned on | 10.1; 14.1; 24 | 2.36; 2.97; 2 | 92.8 to 95.5 |
+| 690100, without the last two changes | 2.68; 3.8; 12 | 2.26; 3.5; 3 | 91.1 to 90.0 |
+| `drifting`, 100 branches, 110 s | 1.72; 2.4; 0 | 1.47; 2.5; 1 | 6.9 to 7.2 |
