@@ -47,3 +47,8 @@ With the same day's changes to values, the link and the scheduler. The first col
 | 770113, which we tuned on | 10.1; 14.1; 24 | 2.36; 2.97; 2 | 92.8 to 95.5 |
 | 690100, without the last two changes | 2.68; 3.8; 12 | 2.26; 3.5; 3 | 91.1 to 90.0 |
 | `drifting`, 100 branches, 110 s | 1.72; 2.4; 0 | 1.47; 2.5; 1 | 6.9 to 7.2 |
+| `compound`, 100 branches, 110 s, seed 4101 | 19.0; 24.0; 87 | 21.2; 31.3; 111 | 8.1 to 8.3 |
+| the same, seed 4102 | 11.7; 19.8; 43, one of them lost | 9.5; 21.3; 45 | about the same |
+
+**`compound` is worse on one seed.** Its waits are those of a cold start, which fetches 50 KB of ceilings for a view, and it gets no lender.
+Two builds in between gave p99s of 16.5 and 24.5 s on that seed, so one run cannot tell whether these changes are to blame.
