@@ -37,7 +37,7 @@ On a quiet host the real rush's p99 fell from 11.7, 11.7 and 9.5 s to 7.4, 4.3 a
 ## What it costs, and a wrong guess
 
 **For a first value, a unit only moves bits from the way up to the way down:** 23 bits down, and 15 up in place of 35. That helps since over three times as many links are slow upwards, and every later increment gains outright.
-On a link that is slow both ways, a view that is asked once gains nothing. We had hoped for two thirds off all values, and have that only on the fullest link of the small fleet. The large fleet's rush is mostly first values, which are now within a bit of their entropy.
+On a link that is slow both ways, a view that is asked once gains nothing. We had hoped for two thirds off all values, and have that only on the fullest link of the small fleet. The large fleet's rush is mostly first values, which we estimate to be within a bit of their entropy.
 Only borrowing a base saves those.
 
 Finding and sending units takes 0.4% of a real coordinator's time.
