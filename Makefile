@@ -20,10 +20,10 @@ demo: build
 test: test-packages
 	$(MAKE) --no-print-directory -j3 lint test-programs
 	PATH="$(CURDIR)/bin/test:$$PATH" TREETOP_TEST_ALL=1 TREETOP_TEST_BINARY="$(CURDIR)/bin/test/treetop" \
-		go run ./internal/lab/testkit/testall $(TESTFLAGS)
+		go run ./internal/lab/testkit/testall $(SEEDS) $(TESTFLAGS)
 
 # The same, with a fresh seed for each property test.
-soak: TESTFLAGS += -fresh
+soak: SEEDS := -fresh
 soak: test
 
 test-programs: bin/test/etcd

@@ -43,7 +43,7 @@ We marked `schedule` as sequential, and the program's check refused that: it pla
 ## What it costs
 
 All 3,066 tests still run at full size: we compared the lists. The tests of `plan`, `proof`, `repair` and `link/protocol` no longer meet the detector, and nor does the test of the panel.
-Those of `schedule`, and 17 more searches, meet it only at their quick sizes.
+Those of `schedule`, and 17 more searches, meet it only at their quick sizes. Five of those searches, and about ten tests of `schedule`, are not in the quick tier, and so never do.
 Tests of one package no longer share a process, so the detector cannot see a race between two of them.
 
 ## Seeds

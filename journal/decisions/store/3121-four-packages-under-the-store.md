@@ -21,7 +21,7 @@ The files of keys stayed too, since writing one needs a snapshot. `manifest` exp
 ## What nearly went wrong
 
 - Exporting a field puts it into the JSON. Two of the manifest's needed `json:"-"`. We compared the 642 stored paths of the state, an event, a note and a placement before and after, and they are the same.
-- Exporting a method can hide another, or be hidden. `runFile.Close` would have called itself, and it compiles. After that the program looked for such pairs, and found five in the manifest.
+- Exporting a method can hide another, or be hidden. `runFile.Close` would have called itself, and it compiles. After that the program looked for such pairs, and found six in the manifest.
 
 ## What stayed
 
