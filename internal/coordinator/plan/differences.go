@@ -14,14 +14,17 @@ const (
 	changedFraction = 0.25
 	// Any branch may have chanceCeilings more than were expected.
 	chanceCeilings = 32
+	// Predicted increments take longer to read, so only links of under predictingRate bytes a second send them.
+	predictingRate = 36_000
 )
 
 // reportReads makes the reads of a first round, which asks for reports as the guess says.
 type reportReads struct {
 	*Query
 	renamer *report.Renamer
-	units   *report.UnitSender
-	forms   func(items float64) report.Form
+	// exact asks for every value exactly, and rough only for those of the likely winners.
+	exact, rough *report.EncodingSender
+	forms        func(items float64) report.Form
 	// spare has the bytes that each branch may spend on more ceilings than the guess expects.
 	// A branch that lags (see isLagging) may spend up to seconds on the expected ones.
 	spare   []float64
@@ -35,7 +38,9 @@ func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 	q.sampleBases()
 	return reportReads{
 		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
-		units: report.NewUnitSender(q.Guess.units), byCount: q.Guess.since != q.Selection.Since,
+		exact:   report.NewEncodingSender(q.Guess.encoding, q.names, 0),
+		rough:   report.NewEncodingSender(q.Guess.encoding, q.names, q.Guess.exactFrom(q.k)),
+		byCount: q.Guess.since != q.Selection.Since,
 	}
 }
 
@@ -58,7 +63,9 @@ func (r reportReads) read(b int) *Read {
 		}
 	}
 	items, known := m.Last.Items()
-	if !known {
+	if !known && r.sizes != nil && r.sizes[b] > 0 {
+		items = max(r.sizes[b], report.Unlisted)
+	} else if !known {
 		items = max(sizeDoubt*r.Guess.items/float64(len(r.members)), report.Unlisted)
 	}
 	// renaming keeps a base's form for as long as that serves.
@@ -123,8 +130,13 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		report wire.ReportAsk
 	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
 	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
+	both.report.Predict = m.Link.Up < predictingRate
 	read.AskForReport(&both.report, base, renaming)
-	read.Down += float64(r.units.AddTo(&read.Request))
+	encoding := r.exact
+	if r.Guess.isWorthPriorities(base, m.Link) {
+		encoding = r.rough
+	}
+	read.Down += float64(encoding.AddTo(&read.Request))
 	m.addLift(read, r.Guess.lift)
 	return read
 }
