@@ -19,6 +19,7 @@ We ran each test in a process of its own, and read its processor time. Other wor
 | `store` | over 500, of which five tests take three quarters | 474, and 426 more without it |
 
 So the detector's time went to code without goroutines, and to about 25 searches.
+The test of the tail was slow for another reason: its file in memory joined all its blocks to tell its size. Adding up their lengths took one seed from 219 processor seconds to 27, with the detector.
 
 The 488 tests of `test/e2e` took 2,200 processor seconds and 5,600 s of waiting and working, with the detector. That is 155 s for the 36 that ran at once, yet the package took 620.
 We had expected 16 tests that are not parallel, and found two. One test, of a panel on 300,000 keys, took over 220 processor seconds with the detector and 31 without.
@@ -37,7 +38,7 @@ The rest of the difference is probably that of one process, with one collector a
 Unmarked tests and then fleets run in turn, as before. Heavy and sequential ones run beside both under `SCHED_IDLE`, and the judge runs last.
 We marked `schedule` as sequential, and the program's check refused that: it plans on several goroutines. It is heavy instead.
 
-`TestPowerLoss` and its twin now make their first eight runs side by side, with the same seeds and the same rule for stopping. The twin takes over 220 processor seconds.
+`TestPowerLoss` and its twin now make their first eight runs side by side, with the same seeds and the same rule for stopping. The twin takes 330 processor seconds.
 `TestAFloodOfDistinctURLsDoesNotStopAllCounting` takes 430 s, in which a branch on two cores moves 20 million keys to its disk. It keeps its size, starts first, and is the floor.
 
 ## What it costs

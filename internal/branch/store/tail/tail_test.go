@@ -50,8 +50,14 @@ func (f *memoryFile) Reader(bool) func(int) ([]byte, error) {
 }
 
 func (f *memoryFile) Malformed(int) error { return errMalformed }
-func (f *memoryFile) Size() int64         { return int64(len(slices.Concat(f.blocks...))) }
 func (f *memoryFile) Close()              {}
+
+func (f *memoryFile) Size() (size int64) {
+	for _, block := range f.blocks {
+		size += int64(len(block))
+	}
+	return size
+}
 
 func testConfig(grain int) *Config {
 	goOn := func() error { return nil }
