@@ -58,4 +58,4 @@ All others are of fault tests, which keep their own way: `lab/check`, the power 
 | Failure | Cause | Mend |
 | --- | --- | --- |
 | Varnish finds its address in use | probably a child of another test, which held the socket with which the address had been tried | the address is not tried, and its port is one that the kernel never hands out |
-| `TestAWayUpOfAFifthOfTheSlowestIsNotSilence` sees 2.15 or 2.39 s of silence | not known; it runs on virtual time, and failed once in 150 runs without the detector | none yet |
+| `TestAWayUpOfAFifthOfTheSlowestIsNotSilence` sees 2.15 or 2.39 s of silence | a fault of the link, on virtual time: a short test of the rate gave a link of 24 Kb/s its usual 128. It failed once in 150 runs, and later 22 times in 400 | in the link, by `36b7044e` |
