@@ -41,8 +41,8 @@ func WriteView(w io.Writer, g *Guess, reports []*report.Report) error {
 	if g != nil {
 		a.K, a.Items, a.Tau, a.Alpha, a.Names, a.Keys = g.K, g.items, g.Tau, g.alpha, g.names.IDs(), g.keys
 		a.Since = g.since
-		if g.units != nil {
-			a.Units = g.units.For(g.names)
+		if g.encoding != nil {
+			a.Units = g.unitsFor(g.names)
 		}
 		for number, t := range g.branches {
 			if t.set {
@@ -64,7 +64,7 @@ func ReadView(r io.Reader, numbers []int) (g *Guess, reports map[int]*report.Rep
 	if a.K > 0 {
 		g = &Guess{K: a.K, Tau: a.Tau, names: proof.NewNames(a.Names), keys: a.Keys, items: a.Items, alpha: a.Alpha, since: a.Since}
 		if len(a.Units) == g.names.Len() && !slices.ContainsFunc(a.Units, func(unit uint64) bool { return unit > item.MaxValue }) {
-			g.units = report.NewUnits(g.names, a.Units)
+			g.encoding = &report.Encoding{Names: g.names, Units: a.Units}
 		}
 	}
 	for number, t := range a.Thresholds {

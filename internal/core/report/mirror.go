@@ -38,8 +38,8 @@ type basesHead struct {
 type sharedByBases struct {
 	Selection item.Selection
 	Form      Form
-	// Units are by slot, or nil.
-	Units []uint64
+	// These are by slot, or nil.
+	Units, Priorities []uint64
 	// IDs is nil if they are those of the entry at SameIDs.
 	IDs     []item.ID
 	SameIDs int
@@ -49,7 +49,7 @@ type sharedByBases struct {
 func WriteBases(w io.Writer, reports []*Report) error {
 	type key struct {
 		names     *ShortNames
-		units     *slotUnits
+		encoding  *slotEncoding
 		selection item.Selection
 	}
 	var head basesHead
@@ -58,11 +58,11 @@ func WriteBases(w io.Writer, reports []*Report) error {
 		if r == nil || r.digest == 0 {
 			continue
 		}
-		place, known := places[key{r.names, r.units, r.Selection}]
+		place, known := places[key{r.names, r.encoding, r.Selection}]
 		if !known {
 			place = len(head.Shared)
-			places[key{r.names, r.units, r.Selection}] = place
-			entry := sharedByBases{Selection: r.Selection, Form: r.names.form, Units: r.units.list()}
+			places[key{r.names, r.encoding, r.Selection}] = place
+			entry := sharedByBases{Selection: r.Selection, Form: r.names.form, Units: r.encoding.units, Priorities: r.encoding.priorities}
 			entry.SameIDs, known = firstWith[r.Names]
 			if !known {
 				entry.IDs, entry.SameIDs, firstWith[r.Names] = r.Names.IDs(), place, place
@@ -117,7 +117,7 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 	if err := gob.NewDecoder(from).Decode(&head); err != nil {
 		return nil, err
 	}
-	names, units := make([]*ShortNames, len(head.Shared)), make([]*slotUnits, len(head.Shared))
+	names, encodings := make([]*ShortNames, len(head.Shared)), make([]*slotEncoding, len(head.Shared))
 	for i, s := range head.Shared {
 		f := s.Form
 		if s.SameIDs < 0 || s.SameIDs > i || len(s.IDs) > MaxNames || f.Prefix < 1 || f.Prefix > item.FingerprintBits || f.Hash < 0 || f.Hash > mostHash {
@@ -128,10 +128,10 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 		} else {
 			names[i] = Shorten(names[s.SameIDs].Names, f)
 		}
-		if s.Units != nil && len(s.Units) != len(names[i].short) {
+		if s.Units != nil && len(s.Units) != len(names[i].short) || s.Priorities != nil && len(s.Priorities) != len(names[i].short) {
 			return nil, errBase
 		}
-		units[i] = newSlotUnits(s.Units, nil)
+		encodings[i] = newSlotEncoding(s.Units, s.Priorities, nil)
 	}
 	bases, owned := make([]*Report, n), map[*proof.Names]bool{}
 	var record []byte
@@ -157,7 +157,7 @@ func ReadBases(from *bufio.Reader, n int) ([]*Report, error) {
 		if d.Bad {
 			return nil, errBase
 		}
-		r.Selection, r.units = head.Shared[shared].Selection, units[shared]
+		r.Selection, r.encoding = head.Shared[shared].Selection, encodings[shared]
 		if r.matchesItsDigest() {
 			r.ownsNames = !owned[r.Names]
 			bases[index], owned[r.Names] = r, true
@@ -178,7 +178,7 @@ func (r *Report) matchesItsDigest() bool {
 	}
 	same := r.names.match(r.names)
 	d := &draft{
-		workspace: w, names: r.names, units: r.units, threshold: item.LevelOf(r.Threshold), cells: r.Cells, bits: r.Bits, size: r.size, lots: r.lots,
+		workspace: w, names: r.names, encoding: r.encoding, threshold: item.LevelOf(r.Threshold), cells: r.Cells, bits: r.Bits, size: r.size, lots: r.lots,
 		packed: r.Ceilings, ceilingsDigest: r.ceilingsDigest,
 	}
 	d.columns, _ = w.carry(r, false, same, len(r.names.short), counters)

@@ -86,7 +86,8 @@ func TestADamagedBaseNeverSpoilsAReport(t *testing.T) {
 			r := &Request{Ask: &wire.Ask{}}
 			// A branch keeps no report of view 0, so the base stays its newest.
 			r.AskForReport(&wire.ReportAsk{View: view, Sure: true, Threshold: 10, MostCeilings: 400}, base, renaming)
-			NewUnitSender(NewUnits(names, slices.Repeat([]uint64{2}, names.Len()))).AddTo(r)
+			twos := slices.Repeat([]uint64{2}, names.Len())
+			NewEncodingSender(&Encoding{names, twos, twos}, names, 3).AddTo(r)
 			var page *wire.Tell
 			keep := func(told *wire.Tell) error { page = reporttest.Recode(told); return nil }
 			if err := w.branch.Answer(reporttest.NewTable(w.counts[0]), reporttest.Recode(r.Ask), keep); err != nil {

@@ -215,8 +215,8 @@ type Renaming struct {
 	to *ShortNames
 	// Only one of drop and keep travels.
 	drop, keep, add []byte
-	added     int
-	whole     bool
+	added           int
+	whole           bool
 	// matches has, for the names of each base that it was asked with, how they differ from the new ones.
 	matches map[*ShortNames]match
 }
