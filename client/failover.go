@@ -25,6 +25,8 @@ const (
 	// A standby takes over within 0.3 s, so a client that has another server is quicker. It probes every
 	// quickEvery, and allows quickTimeout and twice what its last probe took, up to probeTimeout.
 	quickEvery, quickTimeout = 200 * time.Millisecond, 350 * time.Millisecond
+	// stopPatience outlasts the time for which a server that is told to stop goes on with its questions.
+	stopPatience = 11 * time.Second
 	// firstPause and longestPause bound the back-off when no server names a Retry-After.
 	firstPause   = 200 * time.Millisecond
 	longestPause = 2 * time.Second
@@ -222,8 +224,12 @@ func isDown(err error) bool {
 	if p, ok := errors.AsType[*Problem](err); ok {
 		return p.Status == http.StatusBadGateway
 	}
-	causes := []error{syscall.ECONNREFUSED, syscall.ECONNRESET, syscall.EHOSTUNREACH, syscall.ENETUNREACH, io.EOF}
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+	return isClosed(err) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+}
+
+// isClosed reports whether a server's machine has refused or ended the connection.
+func isClosed(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF)
 }
 
 // retryAfter says when the first server that was busy or not ready is worth asking again.
@@ -335,7 +341,9 @@ func (c *Client) fetch(ctx context.Context, server string, target resource, doub
 				heard = time.Now()
 				c.probeTook.Store(int64(heard.Sub(sent)))
 			}
-			if trusted && (err != nil || time.Now().After(due)) {
+			// A server that is stopping takes no connection, but finishes its questions. One that has died resets them too.
+			stopping := isClosed(err) && time.Since(heard) < stopPatience
+			if trusted && (err != nil && !stopping || time.Now().After(due)) {
 				trusted = false
 				doubt()
 			}

@@ -56,6 +56,12 @@ func (s *stage) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, io.EOF
 	case host == "dead", host == "rebooting" && early:
 		return nil, syscall.ECONNREFUSED
+	case (host == "stopping" || host == "replaced") && probe:
+		return nil, syscall.ECONNREFUSED
+	case host == "stopping":
+		return reply(8*time.Second, 200, answer)
+	case host == "replaced":
+		return reply(24*time.Hour, 200, answer)
 	case host == "unknown":
 		return nil, errors.New("no such host")
 	case host == "hung":
@@ -127,6 +133,8 @@ func TestFailOver(t *testing.T) {
 		{"dead swamped good", "good", "dead swamped swamped swamped good", 8 * time.Second, 10 * time.Second},
 		{"hung good", "good", "hung good", 550 * time.Millisecond, 550 * time.Millisecond},
 		{"stuck good", "good", "stuck good", 200 * time.Millisecond, 200 * time.Millisecond},
+		{"stopping good", "stopping", "stopping", 8 * time.Second, 8 * time.Second},
+		{"replaced good", "good", "replaced good", 11 * time.Second, 11 * time.Second},
 		{"slow good", "slow", "slow", 10 * time.Minute, 10 * time.Minute},
 		{"swallowing good", "good", "swallowing good", 13 * time.Minute, 13*time.Minute + time.Second},
 		{"far", "far", "far", time.Minute, time.Minute},
