@@ -260,15 +260,26 @@ func (c *Client) tryEach(ctx context.Context, target resource, first int32, stay
 	n := int32(len(c.servers))
 	outcomes, doubted := make(chan outcome, n), make(chan int32, n)
 	var started int32
-	start := func() {
-		server := (first + started) % n
-		started++
-		go func() {
-			body, err := c.fetch(ctx, c.servers[server], target, func() { doubted <- server })
-			outcomes <- outcome{server, body, err}
-		}()
+	ask := func(server int32, after time.Duration) {
+		if after > 0 {
+			select {
+			case <-time.After(after):
+			case <-ctx.Done():
+			}
+		}
+		body, err := c.fetch(ctx, c.servers[server], target, func() {
+			select {
+			case doubted <- server:
+			case <-ctx.Done():
+			}
+		})
+		outcomes <- outcome{server, body, err}
 	}
-	moved := false
+	start := func() {
+		go ask((first+started)%n, 0)
+		started++
+	}
+	moved, began := false, time.Now()
 	moveOnFrom := func(server int32) {
 		moved = true
 		c.preferred.CompareAndSwap(server, (server+1)%n)
@@ -293,6 +304,10 @@ func (c *Client) tryEach(ctx context.Context, target resource, first int32, stay
 				return nil, 0, []error{ctx.Err()}
 			case refused && !p.Temporary() && !p.Unverified:
 				return nil, 0, []error{o.err}
+			case refused && p.Status == http.StatusTooManyRequests && len(failures)+1 < int(started) && stay(p) && time.Since(began) < c.patience:
+				// The other server may be frozen, so this one is not left until that has had all its time.
+				go ask(o.server, max(p.RetryAfter, firstPause))
+				continue
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", c.servers[o.server], o.err))
 			if !(refused && p.Status == http.StatusTooManyRequests && stay(p)) {

@@ -135,6 +135,7 @@ func TestFailOver(t *testing.T) {
 		{"stuck good", "good", "stuck good", 200 * time.Millisecond, 200 * time.Millisecond},
 		{"stopping good", "stopping", "stopping", 8 * time.Second, 8 * time.Second},
 		{"replaced good", "good", "replaced good", 11 * time.Second, 11 * time.Second},
+		{"hung busy", "busy", "hung busy busy", 4550 * time.Millisecond, 4550 * time.Millisecond},
 		{"slow good", "slow", "slow", 10 * time.Minute, 10 * time.Minute},
 		{"swallowing good", "good", "swallowing good", 13 * time.Minute, 13*time.Minute + time.Second},
 		{"far", "far", "far", time.Minute, time.Minute},
