@@ -10,6 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/branch/store/disk"
+	"github.com/fernway/treetop/internal/branch/store/manifest"
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -37,70 +40,70 @@ type state struct {
 	// Number names the values file; 0 means that there is none yet.
 	Number uint64 `json:"number"`
 	// Segment is the first segment of the log that is not in the checkpoint.
-	Segment  uint64        `json:"segment"`
-	Slots    uint32        `json:"slots"`
-	KeyFiles []keyFileInfo `json:"key_files"`
-	Manifest *manifest     `json:"ledger"`
+	Segment  uint64             `json:"segment"`
+	Slots    uint32             `json:"slots"`
+	KeyFiles []keyFileInfo      `json:"key_files"`
+	Manifest *manifest.Manifest `json:"ledger"`
 	// Allowance is Store.allowance.
-	Allowance int64       `json:"allowance,omitempty"`
-	Tail      editionInfo `json:"tail,omitzero"`
-	Digests   digestFiles `json:"digest_files,omitzero"`
+	Allowance int64                `json:"allowance,omitempty"`
+	Tail      editionInfo          `json:"tail,omitzero"`
+	Digests   manifest.DigestFiles `json:"digest_files,omitzero"`
 }
 
 // files lists what the state needs besides itself and the log.
 func (st *state) files() []string {
-	names := append(baselineFiles(st.Tail.files(), st.Manifest), st.Digests.names()...)
+	names := append(baselineFiles(st.Tail.files(), st.Manifest), st.Digests.Names()...)
 	if st.Number > 0 {
-		names = append(names, fileName(valuesKind, st.Number))
+		names = append(names, disk.FileName(disk.ValuesKind, st.Number))
 	}
 	for _, k := range st.KeyFiles {
-		names = append(names, fileName(keysKind, k.Number))
+		names = append(names, disk.FileName(disk.KeysKind, k.Number))
 	}
 	return names
 }
 
-func baselineFiles(names []string, l *manifest) []string {
+func baselineFiles(names []string, l *manifest.Manifest) []string {
 	for _, m := range l.Baselines {
 		if m.Seq > 0 {
-			names = append(names, fileName(baselineKind, m.Seq))
+			names = append(names, disk.FileName(disk.BaselineKind, m.Seq))
 		}
 	}
 	return names
 }
 
 // writeState makes a checkpoint the one from which recovery starts.
-func (f folder) writeState(st *state) error {
+func writeState(f disk.Folder, st *state) error {
 	text, err := json.Marshal(st)
 	if err == nil {
-		err = f.sync() // the files that it names come first
+		err = f.Sync() // the files that it names come first
 	}
 	if err == nil {
-		err = f.writeBlocks(stateName, func(w *blockWriter) error {
-			w.add(text)
+		err = f.WriteBlocks(disk.StateName, func(w *disk.BlockWriter) error {
+			w.Add(text)
 			return nil
 		})
 	}
 	if err == nil {
-		err = f.sync()
+		err = f.Sync()
 	}
 	return err
 }
 
-func (f folder) readState() (*state, error) {
-	file, err := f.openBlocks(stateName)
+func readState(f disk.Folder) (*state, error) {
+	file, err := f.OpenBlocks(disk.StateName)
 	if err != nil {
 		return nil, err
 	}
-	defer file.close()
-	text, err := file.read(0, new([]byte))
+	defer file.Close()
+	text, err := file.Read(0, new([]byte))
 	if err != nil {
 		return nil, err
 	}
 	st := new(state)
-	if json.Unmarshal(text, st) != nil || st.Manifest == nil || st.Slots > maxSlots {
-		return nil, file.malformed(0)
+	if json.Unmarshal(text, st) != nil || st.Manifest == nil || st.Slots > rows.MaxSlots {
+		return nil, file.Malformed(0)
 	}
-	st.Manifest.upgrade(len(st.Counters))
+	st.Manifest.Upgrade(len(st.Counters))
 	return st, nil
 }
 
@@ -111,7 +114,7 @@ func (s *Store) backlog() int64 {
 }
 
 func (s *Store) dueBytes() int64 {
-	return min(max(32*int64(s.rows.keys), s.opts.limits.minLogBytes), s.opts.limits.maxLogBytes)
+	return min(max(32*int64(s.rows.Keys), s.opts.limits.minLogBytes), s.opts.limits.maxLogBytes)
 }
 
 // checkpointLag measures how far batches have run ahead of the checkpoints. From 1 on they are
@@ -195,7 +198,7 @@ func (s *Store) beginCheckpoint() error {
 
 func (s *Store) newCheckpoint() (*checkpoint, error) {
 	c := &s.committer
-	if err := c.log.rotate(); err != nil {
+	if err := c.log.Rotate(); err != nil {
 		return nil, s.logFailed(nil, err)
 	}
 	s.mu.Lock()
@@ -205,7 +208,7 @@ func (s *Store) newCheckpoint() (*checkpoint, error) {
 	}
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
-	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.end.segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
+	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.End.Segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
 	cp.state.Tail = cp.edition.editionInfo
 	c.logged, c.changes = 0, 0
 	return cp, nil
@@ -264,10 +267,10 @@ func (cp *checkpoint) run() {
 func (cp *checkpoint) plan() {
 	cp.merging, cp.state.KeyFiles, cp.homes, cp.planFailed = nil, nil, [256]uint8{}, false
 	var live [256]int
-	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+	for first := uint32(0); first < cp.pin.slots; first += rows.ChunkSlots {
 		cp.pace.background()
 		cp.mu.RLock()
-		for _, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+		for _, home := range cp.rows.Home[first:min(first+rows.ChunkSlots, cp.pin.slots)] {
 			live[home]++
 		}
 		cp.mu.RUnlock()
@@ -312,7 +315,7 @@ func (cp *checkpoint) isWorn(k *keyFile, forgotten int) bool {
 		return 3*forgotten >= 2*k.Keys
 	}
 	full := cp.storedBytes()/keyBytes >= int64(cp.opts.KeyLimit)
-	return 3*forgotten >= k.Keys || full && 3*item.MaxKeyBytes*int64(forgotten) >= k.size
+	return 3*forgotten >= k.Keys || full && 3*item.MaxKeyBytes*int64(forgotten) >= k.Size
 }
 
 // mostAlike chooses mergeWidth key files of similar size to merge. Of the runs of neighbours in order of size, it
@@ -352,7 +355,7 @@ func (cp *checkpoint) write() error {
 		return err
 	}
 	cp.state.Allowance = cp.allowance.Load()
-	err := cp.pin.saveValues(fileName(valuesKind, cp.state.Number), cp.writeFreeSlots)
+	err := cp.pin.saveValues(disk.FileName(disk.ValuesKind, cp.state.Number), cp.writeFreeSlots)
 	if err != nil {
 		return err
 	}
@@ -374,11 +377,11 @@ func (cp *checkpoint) write() error {
 		err = add(cp.merged, cp.mergedKeys)
 	}
 	if err == nil {
-		err = cp.folder.writeState(&cp.state)
+		err = writeState(cp.folder, &cp.state)
 	}
 	if err != nil {
 		for _, k := range added {
-			k.close()
+			k.Close()
 		}
 		return err
 	}
@@ -387,20 +390,20 @@ func (cp *checkpoint) write() error {
 }
 
 // writeFreeSlots writes a column for each chunk, with a 1 for each slot that has no key.
-func (cp *checkpoint) writeFreeSlots(w *blockWriter) {
+func (cp *checkpoint) writeFreeSlots(w *disk.BlockWriter) {
 	var block []byte
-	isFree := new(column)
-	for first := uint32(0); first < cp.pin.slots; first += chunkSlots {
+	isFree := new(disk.Column)
+	for first := uint32(0); first < cp.pin.slots; first += rows.ChunkSlots {
 		cp.pace.background()
 		clear(isFree[:])
 		cp.mu.RLock()
-		for i, home := range cp.rows.home[first:min(first+chunkSlots, cp.pin.slots)] {
+		for i, home := range cp.rows.Home[first:min(first+rows.ChunkSlots, cp.pin.slots)] {
 			if cp.homes[home] == 0 {
 				isFree[i] = 1
 			}
 		}
 		cp.mu.RUnlock()
-		block = w.add(isFree.append(block))
+		block = w.Add(isFree.Append(block))
 	}
 }
 
@@ -416,7 +419,7 @@ func (cp *checkpoint) mergedKeys() keySource {
 			cp.mu.RLock()
 			defer cp.mu.RUnlock()
 			for i, slot := range slots {
-				if !cp.rows.isAt(slot, k.Home) {
+				if !cp.rows.IsAt(slot, k.Home) {
 					slots[i] = unwanted
 				}
 			}
@@ -425,7 +428,7 @@ func (cp *checkpoint) mergedKeys() keySource {
 		sources = append(sources, func() ([]byte, uint32, error) {
 			key, slot, err := next()
 			// A disk that fails every read must not use up the 256 homes.
-			if isDamage(err) || isUnreadable(err) && len(cp.state.KeyFiles) < len(cp.homes)/2 {
+			if disk.IsDamage(err) || disk.IsUnreadable(err) && len(cp.state.KeyFiles) < len(cp.homes)/2 {
 				k.unmergeable, cp.planFailed = true, true
 			}
 			return key, slot, err
@@ -440,18 +443,18 @@ func (cp *checkpoint) adopt(added []*keyFile) {
 	defer cp.filesMu.Unlock()
 	saved := cp.state
 	cp.saved, cp.savedAt = &saved, new(cp.pin.generation)
-	cp.filed.saved.Store(new(saved.Digests))
+	cp.filed.Saved.Store(new(saved.Digests))
 	for _, k := range cp.merging {
 		cp.keyFiles = without(cp.keyFiles, k)
-		k.close()
+		k.Close()
 	}
 	cp.keyFiles = append(cp.keyFiles, added...)
 	cp.weighKeyFiles()
 	// Whoever needs to know which file is a slot's home holds filesMu.
-	for first := uint32(0); cp.merged.Keys > 0 && first < cp.state.Slots; first += chunkSlots {
+	for first := uint32(0); cp.merged.Keys > 0 && first < cp.state.Slots; first += rows.ChunkSlots {
 		cp.pace.step()
 		cp.mu.Lock()
-		homes := cp.rows.home[first:min(first+chunkSlots, cp.state.Slots)]
+		homes := cp.rows.Home[first:min(first+rows.ChunkSlots, cp.state.Slots)]
 		for i, home := range homes {
 			if cp.homes[home] == cp.merged.Home {
 				homes[i] = cp.merged.Home
@@ -476,15 +479,15 @@ func (s *Store) sweep() error {
 	}
 	s.mu.RUnlock()
 	s.filesMu.Unlock()
-	names, err := s.folder.fs.List(s.folder.dir)
+	names, err := s.folder.FS.List(s.folder.Dir)
 	for _, name := range names {
-		base, temporary := strings.CutSuffix(name, tempSuffix)
-		kind, number, ours := parseName(base)
-		if kind == logKind && number >= segment { // the committer may be starting it
+		base, temporary := strings.CutSuffix(name, disk.TempSuffix)
+		kind, number, ours := disk.ParseName(base)
+		if kind == disk.LogKind && number >= segment { // the committer may be starting it
 			continue
 		}
-		if ours && !isTailKind(kind) && (temporary || !slices.Contains(keep, name)) {
-			err = errors.Join(err, s.folder.fs.Remove(s.folder.path(name)))
+		if ours && !disk.IsTailKind(kind) && (temporary || !slices.Contains(keep, name)) {
+			err = errors.Join(err, s.folder.FS.Remove(s.folder.Path(name)))
 		}
 	}
 	return err

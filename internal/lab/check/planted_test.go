@@ -29,8 +29,8 @@ var plantedBugs = []struct {
 	edits  []edit
 }{
 	{"recovers without the last entry of the log", Durable, []Kind{kill}, []edit{
-		{"branch/store/log.go", "max(one, two)", "min(one, two)"},
-		{"branch/store/recover.go", "current.replay(current.synced, current.size,", "current.replay(current.synced, current.synced,"},
+		{"branch/store/disk/log.go", "max(one, two)", "min(one, two)"},
+		{"branch/store/disk/log.go", "current.replay(current.Synced, current.size,", "current.replay(current.Synced, current.Synced,"},
 	}},
 	{"applies a resent batch again", Once, []Kind{kill}, []edit{
 		{"branch/repair/offer.go", "case o.Number <= last:", "case o.Number < last:"},
@@ -134,7 +134,7 @@ var plantedBugs = []struct {
 		{"branch/store/losses.go", "			return item.Loss{}, ErrWindowLost\n", ""},
 	}},
 	{"begins each hour late", Windows, []Kind{kill}, []edit{
-		{"branch/store/clock.go", "max((r.uptimeMicros()+offset)/microsPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/microsPerSecond, 1)"},
+		{"branch/store/clock.go", "max((r.uptimeMicros()+offset)/manifest.MicrosPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/manifest.MicrosPerSecond, 1)"},
 	}},
 	{"takes a step for the hour that it is in", Windows, []Kind{kill}, []edit{
 		{"branch/store/window.go", "\tif t%step == 0 {\n", "t -= t % p.store.hourSeconds()\nif t%step == 0 {\n"},
@@ -203,7 +203,7 @@ var plantedBugs = []struct {
 		{"coordinator/engine/engine.go", "\t\te.metrics.failed(err)\n", "e.metrics.failed(err)\ntime.Sleep(2 * time.Second)\n"},
 	}},
 	{"drops a key that finds no room, in a full fleet", Exact, []Kind{kill}, []edit{
-		{"branch/store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.id {\ncontinue\n}\n"},
+		{"branch/store/commit.go", "\t\t\tkey, id, slot, known := g.countedAs(b, u)\n", "key, id, slot, known := g.countedAs(b, u)\nif id != u.ID {\ncontinue\n}\n"},
 	}},
 	{"leaves what is unnamed out of the bounds, in a full fleet", Bounds, []Kind{kill}, []edit{
 		{"coordinator/answer/answer.go", "\tverdict = verdict.WithUnnamed()\n", ""},
