@@ -51,9 +51,11 @@ func (s *Scheduler) Reached() (reached, of int) {
 	return reached, len(s.roster)
 }
 
+func (s *Scheduler) isStandbysUpkeep(j *job) bool { return s.standby && j.asker == &s.upkeeper }
+
 // noteChange has the view of a job that has ended sent to the other coordinators.
 func (s *Scheduler) noteChange(j *job) {
-	if !s.standby || j.asker != &s.upkeeper {
+	if !s.isStandbysUpkeep(j) {
 		s.changes++
 		j.view.mirrorState = mirrorState{changed: s.changes}
 	}
@@ -164,7 +166,7 @@ func (s *Scheduler) mirrored(h mirrorHeader, write func(io.Writer) error) func(i
 const basesSuffix = "." + report.BasesFormat
 
 // unsavedBases lets the next process ask for differences, if this one is stopping and no other has its views.
-// Only a stop can do that: a branch forgets a base two jobs later, and to name one that is forgotten costs a round.
+// Only a stop can do that: a branch forgets a base a few jobs later, and to name one that is forgotten costs a round.
 func (s *Scheduler) unsavedBases(now time.Time, stopping bool) (files []File) {
 	for _, name := range s.usedBases {
 		files = append(files, File{Name: name})
@@ -247,7 +249,7 @@ func ReadMirrored(r *bufio.Reader, secret item.Secret, counters int, numbers fun
 	return m, err
 }
 
-// Adopt takes what another coordinator has sent, unless this one has better: a catalogue of its own, or a job on that view.
+// Adopt takes what another coordinator has sent, unless this one has better: a catalogue of its own, or a question under way on that view.
 func (s *Scheduler) Adopt(now time.Time, m *Mirrored) {
 	h := &m.Header
 	defer s.makeRoom(now, 0)
@@ -259,7 +261,8 @@ func (s *Scheduler) Adopt(now time.Time, m *Mirrored) {
 	}
 	s.limitViews(now)
 	v := s.view(*h.View)
-	if m.guess == nil || slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v }) {
+	// A standby's own upkeep can take many seconds, in which the branches forget the bases of a busy view.
+	if m.guess == nil || slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v && !s.isStandbysUpkeep(j) }) {
 		return
 	}
 	v.selection, v.slides, v.also, v.before = h.Selection, h.Slides, m.Also, m.Before

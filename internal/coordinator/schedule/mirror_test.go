@@ -66,7 +66,7 @@ func TestASuccessorAsksForDifferencesFromTheMirror(t *testing.T) {
 		missed, rounds, differences int
 	}{
 		"a fresh mirror":     {true, 0, 1, 2},
-		"one two jobs old":   {true, 2, 1, 2},
+		"one five jobs old":  {true, 5, 1, 2},
 		"one far too old":    {true, 20, 2, 0},
 		"one of other bases": {false, 0, 1, 0},
 	} {
@@ -143,6 +143,23 @@ func TestAStandbyNeitherRefreshesNorSendsBackWhatItMirrors(t *testing.T) {
 	standby.run(time.Minute)
 	if !hasRead() {
 		t.Error("it does not refresh the view once it is active")
+	}
+}
+
+func TestAStandbyTakesAViewThatItsOwnUpkeepIsReading(t *testing.T) {
+	t.Parallel()
+	w, south := twoRegions(Config{})
+	standby, cursor := w.beside(), w.NewMirrorCursor(true, nil)
+	standby.SetStandby(true)
+	v := standby.standingView(0)
+	for !slices.ContainsFunc(standby.jobs, func(j *job) bool { return j.view == v }) {
+		standby.run(10 * time.Millisecond)
+	}
+	south.count("/1/1", 1000)
+	w.askCounting(t, Question{K: 10})
+	w.mirrorTo(t, standby, cursor)
+	if base := v.base(standby.numbers[south.Name]); base == nil || base.Snapshot.Seq != south.batches {
+		t.Errorf("its base is %+v", base)
 	}
 }
 

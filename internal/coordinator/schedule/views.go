@@ -302,6 +302,10 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 	if !j.isUpkeep() {
 		options.Shelf = s.shelf
 	}
+	base := (*view).base
+	if s.isStandbysUpkeep(j) {
+		base = (*view).report // its reads may wait so long that the branch forgets a mirrored base
+	}
 	bounding, kind := s.bounding(j), kindOf(j.selection)
 	s.inLanes(len(branches), func(from, to int) {
 		for i := from; i < to; i++ {
@@ -314,7 +318,7 @@ func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options 
 			}
 			prefetch.Of(ahead.record)
 			prefetch.Of(&ahead.forgotten[kind])
-			b.Last = cmp.Or(guide.base(b.Number), j.view.base(b.Number))
+			b.Last = cmp.Or(base(guide, b.Number), base(j.view, b.Number))
 			b.Other, b.Moved = s.newestBounds(bounding, &j.selection, b.Number)
 			b.Record, b.Forgotten = j.members[i].remembered(kind)
 		}

@@ -8,8 +8,11 @@ import (
 const (
 	// basesBytes bounds the reports that a branch keeps.
 	basesBytes = 16 << 20
-	// basesPerView leaves room for that many questions on one view to overlap.
-	basesPerView = 12
+	// olderBases are kept before the one that the coordinator last chose. An earlier request
+	// may arrive late, and a standby's mirror of a busy view is a few jobs behind.
+	olderBases = 4
+	// basesPerView leaves room for ten more questions on one view to overlap.
+	basesPerView = olderBases + 11
 )
 
 // A keeper has a branch's bases.
@@ -29,8 +32,7 @@ type bases struct {
 
 type viewBases struct {
 	tag uint32
-	// reports has the oldest first. Of those before the base that the coordinator last
-	// chose, one is kept, in case an earlier request that uses it arrives late.
+	// reports has the oldest first.
 	reports []base
 	bytes   int
 }
@@ -56,7 +58,7 @@ func (c *bases) find(tag uint32, digest uint64) (found *Report) {
 		if i := slices.IndexFunc(v.reports, func(r base) bool { return r.digest == digest }); i >= 0 {
 			found = v.reports[i].Report
 			if v.tag == tag {
-				v.reports = slices.Delete(v.reports, 0, max(0, i-1))
+				v.reports = slices.Delete(v.reports, 0, max(0, i-olderBases))
 				break
 			}
 		}
@@ -79,7 +81,7 @@ func (c *bases) add(tag uint32, r base) {
 		v.reports = append(v.reports, r)
 	}
 	if len(v.reports) > basesPerView {
-		v.reports = slices.Delete(v.reports, 2, 3)
+		v.reports = slices.Delete(v.reports, olderBases+1, olderBases+2)
 	}
 	c.total -= v.bytes
 	v.bytes = 0
