@@ -155,6 +155,7 @@ func TestAStandbyTakesAViewThatItsOwnUpkeepIsReading(t *testing.T) {
 	for !slices.ContainsFunc(standby.jobs, func(j *job) bool { return j.view == v }) {
 		standby.run(10 * time.Millisecond)
 	}
+	w.askCounting(t, Question{K: 10})
 	south.count("/1/1", 1000)
 	w.askCounting(t, Question{K: 10})
 	w.mirrorTo(t, standby, cursor)

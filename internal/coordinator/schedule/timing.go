@@ -23,7 +23,7 @@ func (s *Scheduler) timeRound(now time.Time, r *round, replied *Call) {
 
 // timeCall divides the time from a round's start until a reply. It returns nil if the link has not timed that.
 func (s *Scheduler) timeCall(now time.Time, r *round, c *Call) *client.CallTimes {
-	if c == nil || r.job.isUpkeep() {
+	if c == nil || r.job.isUpkeep() || s.config.Progress == nil {
 		return nil
 	}
 	link := s.config.Progress(c).Timing
