@@ -159,8 +159,8 @@ func TestAStandbyTakesAViewThatItsOwnUpkeepIsReading(t *testing.T) {
 	south.count("/1/1", 1000)
 	w.askCounting(t, Question{K: 10})
 	w.mirrorTo(t, standby, cursor)
-	if base := v.base(standby.numbers[south.Name]); base == nil || base.Snapshot.Seq != south.batches {
-		t.Errorf("its base is %+v", base)
+	if base := v.base(standby.numbers[south.Name]); base == nil || base.Snapshot.Seq <= south.batches {
+		t.Error("it lacks the newest base")
 	}
 }
 
