@@ -268,6 +268,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 		}
 	}()
 	a.await("/v1/questions", `"held"`)
+	a.await("/v1/coordinators", `"active"`)
 	branch.Resume()
 	<-asking
 
