@@ -40,6 +40,7 @@ const handshakeReserve = 4 << 10
 
 // A branch's dials wait for room on the way up (dials.go), but it cannot see the coordinators' accounts, and dials that keep
 // failing draw more than a question's quota releases. So a coordinator keeps drawnKeep of each window back, or else leaves drawnReserve unused.
+// So does a branch whose rate is untested or has fallen, since its link may prove slower still.
 const drawnKeep, drawnReserve = 0.55, 20 << 10
 
 // usualPart is about how much of the share a long Ordinary transfer gets, once it has made its burst.
@@ -133,7 +134,8 @@ func (e *End) spend(now time.Duration, wire int) {
 
 // room returns how many allowances a quota may send now, and when that is first above zero.
 func (e *End) room(now time.Duration, q quota) (room float64, at time.Duration) {
-	if _, isCaller := e.role.(*Caller); !isCaller || q.keep > quotas[ordinaryQuota].keep {
+	_, isCaller := e.role.(*Caller)
+	if sure := e.way.tested && e.way.rate >= e.way.usual; !isCaller && sure || q.keep > quotas[ordinaryQuota].keep {
 		return e.account.room(now, q)
 	}
 	reserve := min(e.part*drawnReserve/e.allowance(e.way.rate), quotas[briefQuota].keep)
