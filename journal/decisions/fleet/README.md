@@ -21,3 +21,4 @@
 | [700](700-marks-that-another-has-stored.md) | Marks that another coordinator has stored need no write. | |
 | [701](701-settings-ride-with-the-stamp.md) | Settings for the whole fleet go with the hello and the stamp. | |
 | [2720](2720-naming-what-was-written-off.md) | Naming what was written off | |
+| [3080](3080-a-mirrored-standby.md) | A mirrored standby | |

@@ -28,3 +28,5 @@
 | [781](781-a-check-in-two-replays.md) | The whole fleet's answers, checked in about a third of the time. | |
 | [782](782-the-questions-for-many-hosts-again.md) | What the stand-ins left for the whole fleet to show. | |
 | [2766](2766-eight-groups.md) | Eight groups of packages | |
+| [3120](3120-a-process-for-each-test.md) | A process for each test, marks in place of lists, and listed seeds. | |
+| [3021](3021-where-the-time-goes.md) | Measuring where a question's time and a link's bytes go, and a label that misled. | |

@@ -32,3 +32,9 @@
 | [620](620-what-a-packet-costs.md) | A coordinator's time for each packet: batches, one array of alarms, and what did not help its cache misses. | |
 | [621](621-a-near-link-can-wait.md) | A copy waits for a ride as long as the round would wait for the farthest link. Why a call still takes more than two packets. | |
 | [740](740-what-a-call-costs.md) | Shorthand in one pass, reused structs and prefetching. Why cheaper calls make more calls. | |
+| [3020](3020-spending-a-slow-link.md) | Order and reserve by a message's size, and parity from what is spare. The floor of headers, and why faster repairs would gain little. | |
+| [3000](3000-the-tests-stalled-the-rush.md) | The one link that held a rush up was testing itself. Why real traffic cannot replace the test. | |
+| [3001](3001-a-rate-from-what-is-dropped.md) | A link's rate is read from what it drops, by the sender's clock. | |
+| [3002](3002-what-the-first-test-costs.md) | What the first test costs a fleet's first questions, and a pretest that lost. | |
+| [3140](3140-a-shop-without-udp.md) | The same packets on TCP or in halves, chosen by echoes; why a stream makes no long test. | |
+| [3141](3141-a-branch-remembers-addresses.md) | A branch comes back while DNS is down. | |

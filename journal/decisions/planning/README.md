@@ -26,3 +26,9 @@
 | [793](793-a-long-list-of-long-keys.md) | A flake that was no stall: packing keys by the byte, and sifting after every page. | |
 | [730](730-what-a-first-question-costs.md) | A cheaper search and survey, fewer ceilings and leaders from a large fleet, and no guess beyond the catalogue's reach. | |
 | [731](731-better-guesses.md) | Estimates by region, no names for sure losers, and what did not help the hard seed. | |
+| [3060](3060-a-standing-lender.md) | A standing top 1,000 lends its names and values, and windows borrow names. | |
+| [3061](3061-which-names-and-how-long.md) | Which candidates are named, shorter names, and fewer ceilings for a window. | |
+| [3062](3062-lists-on-slow-links.md) | Slow links list all their items only if those are few. | |
+| [3063](3063-the-catalogue-and-third-rounds.md) | Why first-time questions took another round, the first survey, and following another job. | |
+| [3040](3040-bytes-as-multiples-of-a-size.md) | Bytes travel as multiples of an object's size. | |
+| [3042](3042-predicted-increments.md) | Increments are predicted from the base, on slow links. | |

@@ -37,3 +37,6 @@
 | [751](751-what-the-collector-pays-for.md) | The collector pays for objects: slabs, huge pages, and calls that were never let go. | |
 | [760](760-lag.md) | An incomplete answer judges a straggler by what its link has carried, not by an estimate. | |
 | [761](761-full-cores-and-a-stuck-link.md) | Admitted questions starved on full cores, and one link closed the queue. Pacing by processor time lost. | |
+| [3100](3100-what-is-under-the-lock.md) | What is done under the scheduler's lock, what limits 9,600 branches, and why a read's cost did not fall. | |
+| [3101](3101-what-the-scheduler-adds.md) | What each rule adds to a question in a rush: the stretch, the collector, the port's charges, and spacing. | |
+| [3102](3102-defaults-that-fit.md) | Defaults for memory and the port that fit the fleet and the host, and naming the limit. | |

@@ -30,3 +30,4 @@
 | [672](672-outlines-and-sums.md) | Where a branch's CPU went: outlines, sums without a scan, and what is not won back. | |
 | [770](770-familiar-reads-first.md) | Where the whole fleet's branches spent their time: codes in the log of changes, ranks of work, and touched slots. | |
 | [772](772-a-bulk-load-again.md) | A bulk load again: the undo log, watches and smaller moves. | |
+| [3121](3121-four-packages-under-the-store.md) | `rows`, `disk`, `manifest` and `backup`, and why small files keep their frames. | |
