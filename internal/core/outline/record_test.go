@@ -45,6 +45,7 @@ type life struct {
 	reporter *report.Reporter
 	// taken has each snapshot that was pinned, by its time.
 	taken map[int64]Point
+	last  *pinned
 
 	// doubtsFrom, unless it is 0, is the first time whose edge the next request comes too late to confirm.
 	doubtsFrom int64
@@ -146,13 +147,8 @@ func (p *pinned) LeadsThrough(end lineage.Tip) bool {
 
 var testAsk = report.NewOutlineAsk(item.Directories{"", "a/", "a/x/", "b/y/"}, []int{1, 2, 1, 1})
 
-// read has the branch answer a read, and leaves the reply under way. It asks for an outline if the want has a window.
+// read has the branch answer a read of a new snapshot, and leaves the reply under way. It asks for an outline if the want has a window.
 func (l *life) read(want Want) {
-	request, s := &report.Request{Ask: &wire.Ask{}}, want.Selection
-	if s.Windowed() {
-		request.AskForKeptOutline(testAsk, pick(l.Rand, 0, testAsk.Number))
-	}
-	request.Ask.Recap, l.unconfirmed = l.record.Ask(l.epoch, l.unconfirmed, s.Windowed()), false
 	l.millis++
 	p := &pinned{l.batches[l.epoch], item.Recap{Step: l.millis / 1000, Roofs: l.meter.Roofs(), Losses: l.losses}}
 	for _, time := range timesOf(p.recap.Step, testHour) {
@@ -162,7 +158,17 @@ func (l *life) read(want Want) {
 		}
 		*edges = append(*edges, item.Edge{Time: time, Seq: seqAt(p.batches, time)})
 	}
-	l.taken[l.millis] = Point{l.epoch, uint64(len(p.batches))}
+	l.taken[l.millis], l.last = Point{l.epoch, uint64(len(p.batches))}, p
+	l.readAgain(want)
+}
+
+// readAgain is another read of the snapshot that has just been taken.
+func (l *life) readAgain(want Want) {
+	request, s, p := &report.Request{Ask: &wire.Ask{}}, want.Selection, l.last
+	if s.Windowed() {
+		request.AskForKeptOutline(testAsk, pick(l.Rand, 0, testAsk.Number))
+	}
+	request.Ask.Recap, l.unconfirmed = l.record.Ask(l.epoch, l.unconfirmed, s.Windowed()), false
 	since, end := seqAt(p.batches, s.Since), seqAt(p.batches, cmp.Or(s.Until, 1<<40))
 	l.check(l.reporter.Answer(reporttest.NewTable(itemsOf(s, p.batches[since:end])), request.Ask, func(tell *wire.Tell) error {
 		tell.Recap = l.teller.Tell(p, request.Ask.Recap, testHour)
@@ -273,6 +279,9 @@ func TestRecordsAgreeWithBruteForce(t *testing.T) {
 					l.millis += pick[int64](l.Rand, 100, 400, 400, 1000, 30_000)
 				case n < 50:
 					l.read(Want{})
+					for range l.IntN(3) {
+						l.readAgain(Want{})
+					}
 				case n < 65:
 					want, _ := l.wanted()
 					l.read(want)

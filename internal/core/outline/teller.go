@@ -34,29 +34,36 @@ type Snapshot interface {
 //
 // A reply has no recap only if its snapshot's is one that the coordinator has said that it has. Roofs only
 // rise or move on, so the newest recap that has reached the coordinator always holds at the newest snapshot that has.
+// No reply relies on another that is only on its way, even of the same snapshot: that one may be cancelled or refused.
 type Teller struct {
 	mu sync.Mutex
-	// snapshot is the last that was told of, since the reads of one call share it.
-	snapshot Snapshot
+	// last saves making a recap again, since the reads of one call share their snapshot.
+	last madeRecap
 	// sent is the id of the last recap that was, and known that of the one which the coordinator has, or 0.
 	sent, known           uint64
 	sentEdges, knownEdges item.Edges
 }
 
+type madeRecap struct {
+	snapshot Snapshot
+	recap    item.Recap
+	id       uint64
+}
+
 // Tell returns the recap for the reply to a read that has pinned a snapshot, or nil. The ask may be nil. Hour is the fleet's, in seconds.
 func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 	t.mu.Lock()
-	told := t.snapshot == p
+	made := t.last
 	t.mu.Unlock()
-	if told && ask == nil {
-		return nil
+	if made.snapshot != p {
+		made = madeRecap{snapshot: p, recap: p.Recap()}
+		made.id = idOf(&made.recap)
 	}
-	r := p.Recap()
-	id := idOf(&r)
+	r, id := made.recap, made.id
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.snapshot = p
+	t.last = made
 	if ask.GetKnown() == t.sent && t.sent != 0 {
 		t.known, t.knownEdges = t.sent, t.sentEdges
 	}
