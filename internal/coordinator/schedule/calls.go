@@ -110,11 +110,11 @@ func (c *Call) Read(i int, page report.Page, bytes int) Part {
 
 // MostBytes bounds the parts of an honest reply, or of each page. It may be called on any goroutine.
 func (c *Call) MostBytes() (bytes int) {
-	if c.Reads.Take {
-		bytes = outline.MostRecapBytes
-	}
-	for _, p := range c.parts {
+	for i, p := range c.parts {
 		bytes += p.read.MostBytes()
+		if c.Reads.Takes(i) {
+			bytes += outline.MostRecapBytes
+		}
 	}
 	return bytes
 }
@@ -178,14 +178,14 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	if c.ended {
 		return
 	}
-	// The reads that pin share a snapshot, so the record needs only one of them, and any that has a recap.
+	// The reads that pin share a snapshot, so the record needs only one of them.
 	heard := false
 	for i, p := range c.parts {
 		if reply := parts[i].Reply; reply != nil && p.read.Ask.Rising != 0 {
 			s.counters[p.round.job.selection.Counter].observe(c.branch.number, reply.Total)
 		}
 		got := parts[i]
-		if got.Reply != nil && (!heard || got.Reply.Recap != nil) && c.Reads.Takes(i) {
+		if got.Reply != nil && !heard && c.Reads.Takes(i) {
 			err := s.hear(c.branch, p.read.Ask, &got)
 			if err != nil {
 				got = Part{Bytes: got.Bytes, invalid: err}
