@@ -19,7 +19,7 @@ func TestFullBranchesMakeNoAnswerWrong(t *testing.T) {
 	full, away := 0, 0
 	for seed := *firstSeed; seed < *firstSeed+*leastFleets/4; seed++ {
 		tr := &trial{dice: rand.New(rand.NewPCG(seed, 60)), counts: map[string]int{}, hour: 20 * time.Second}
-		if err := tr.build(seed, Config{OwnBases: true}); err != nil {
+		if err := tr.build(ordinary, seed, Config{OwnBases: true}); err != nil {
 			t.Fatal(err)
 		}
 		w := tr.config.Workload

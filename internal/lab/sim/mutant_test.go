@@ -23,7 +23,7 @@ func TestAsAMutant(t *testing.T) {
 	seed := mutation.Scenario(t)
 	*mostBranches = 12
 	tr := &trial{dice: rand.New(rand.NewPCG(seed, 1)), counts: map[string]int{}, hour: 20 * time.Second}
-	if err := tr.build(seed, Config{OwnBases: true}); err != nil {
+	if err := tr.build(ordinary, seed, Config{OwnBases: true}); err != nil {
 		t.Fatal(err)
 	}
 	defer tr.Close()

@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/lab/fault"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/netmodel"
@@ -41,7 +42,19 @@ var (
 // random fleets under random faults. docs/lab.md has the flags for a long run.
 //
 //test:heavy
-func TestPromises(t *testing.T) {
+func TestPromises(t *testing.T) { holdPromises(t, ordinary) }
+
+// A story is a kind of trial.
+type story struct {
+	// adjust, unless it is nil, changes the fleet that was drawn, and returns the length of its hour.
+	adjust func(*trial, *workload.Spec, *launch.Spec) time.Duration
+	// ask schedules the storm's questions.
+	ask func(*trial)
+}
+
+var ordinary = story{ask: (*trial).askAll}
+
+func holdPromises(t *testing.T, s story) {
 	// The fleets are small and make much garbage, so a long run would collect it all the time.
 	if *leastAnswers > 0 {
 		defer debug.SetGCPercent(debug.SetGCPercent(-1))
@@ -61,7 +74,7 @@ func TestPromises(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		running.Go(func() {
 			for seed, more := draw(); more; seed, more = draw() {
-				tr := runTrial(t, seed, Config{OwnBases: true})
+				tr := s.run(t, seed, Config{OwnBases: true})
 				mu.Lock()
 				for name, n := range tr.counts {
 					total[name] += n
@@ -137,27 +150,30 @@ func (tr *trial) breachf(format string, args ...any) {
 }
 
 // runTrial takes from how only the settings that change no result.
-func runTrial(t *testing.T, seed uint64, how Config) *trial {
+func runTrial(t *testing.T, seed uint64, how Config) *trial { return ordinary.run(t, seed, how) }
+
+func (s story) run(t *testing.T, seed uint64, how Config) *trial {
 	tr := &trial{dice: rand.New(rand.NewPCG(seed, 1)), counts: map[string]int{"fleets": 1}, hour: 20 * time.Second}
 	defer func() {
 		if r := recover(); r != nil {
 			panic(fmt.Sprintf("seed %d: %v", seed, r))
 		}
 	}()
-	if err := tr.build(seed, how); err != nil {
+	if err := tr.build(s, seed, how); err != nil {
 		t.Error(err)
 		return tr
 	}
 	defer tr.Close()
 	tr.end = tr.Now().Add(tr.duration(20*time.Second, 3*time.Minute))
 	stormy := tr.dice.IntN(8) > 0
-	tr.askAll()
+	s.ask(tr)
 	if stormy {
 		tr.failBranches()
 		tr.upsetAll()
 	}
 	tr.RunUntil(tr.end)
 	tr.calm()
+	tr.countShortForms()
 	if !stormy {
 		tr.checkRoundTrips()
 	}
@@ -170,7 +186,7 @@ func runTrial(t *testing.T, seed uint64, how Config) *trial {
 	return tr
 }
 
-func (tr *trial) build(seed uint64, how Config) error {
+func (tr *trial) build(s story, seed uint64, how Config) error {
 	dice := tr.dice
 	n := int(spread(dice, 1, float64(*mostBranches+1)))
 	traffic := workload.Spec{
@@ -180,6 +196,10 @@ func (tr *trial) build(seed uint64, how Config) error {
 	spec := launch.Spec{
 		Branches: n, Seed: seed, Links: pick(dice, launch.ReferenceLinks, launch.ReferenceLinks, launch.NoLinks, "32kbps/900ms", "10000kbps/20ms"),
 		Loss: pick(dice, 0, 0.001, 0.001, 0.01, 0.05), Burst: pick(dice, 0.0, 3), Uplink: pick(dice, 0, 0, 0.25), WrongRates: pick(dice, 0, 0.2),
+	}
+	var hour time.Duration
+	if s.adjust != nil {
+		hour = s.adjust(tr, &traffic, &spec)
 	}
 	w, badTraffic := workload.New(traffic)
 	sites, badSites := spec.Sites()
@@ -192,7 +212,7 @@ func (tr *trial) build(seed uint64, how Config) error {
 	}
 	config := Config{
 		Workload: w, Sites: sites, Seed: seed, Workers: how.Workers, OwnBases: how.OwnBases, Coordinators: pick(dice, 1, 1, 1, 2),
-		Cores: pick(dice, 1, 2, 8), Costs: slowCosts, Uncached: seed%2 == 0,
+		Cores: pick(dice, 1, 2, 8), Costs: slowCosts, Uncached: seed%2 == 0, Hour: hour,
 		Memory: pick(dice, schedule.DefaultMemory(n), schedule.LeastMemory, 8<<20+n<<20),
 		Port:   pick(dice, netmodel.PortShape{}, netmodel.PortShape{PacketsPerSecond: 20_000, Queue: 200, Stall: 50 * time.Millisecond, Every: 5 * time.Second}),
 	}
@@ -318,10 +338,14 @@ func (tr *trial) ask(coordinators []*coordinator, asker string, q client.Questio
 		default:
 			tr.counts["answers"]++
 			tr.counts[fmt.Sprintf("answers: %s, in %d rounds", a.Status, a.Rounds)]++
-			tr.cases = append(tr.cases, oracle.Case{
-				By: q.By, K: q.K, Selection: oracle.SelectionOf(q), Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: a,
+			c := oracle.Case{
+				By: q.By, K: q.K, Also: q.Also, Selection: oracle.SelectionOf(q), Since: q.Since, Until: q.Until, Fresh: sent.Add(-q.MaxAge), Answer: a,
 				Branches: slices.DeleteFunc(slices.Clone(tr.rosters[a.RosterVersion]), func(b int) bool { return !operators.Covers(q, tr.branches[b].Region) }),
-			})
+			}
+			if q.Last > 0 {
+				c.Sliding = &oracle.Sliding{Last: q.Last, Step: time.Duration(window.Step(tr.hourSeconds())) * time.Second, Sent: sent, Answered: tr.Now()}
+			}
+			tr.cases = append(tr.cases, c)
 			if answered != nil {
 				answered(a)
 			}
