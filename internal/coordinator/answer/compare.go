@@ -10,7 +10,7 @@ import (
 // column returns the i-th row's bounds in one of the verdict's other counters.
 func column(verdict *proof.Verdict, counter, i int) client.Bounds {
 	amount := verdict.Also(counter, i)
-	return client.Bounds{Lower: client.Count(amount.Lower), Upper: countIf(amount.Exact, amount.Lower)}
+	return client.Bounds{Lower: client.Count(amount.Lower), Upper: countIf(amount.Bounded, amount.Upper)}
 }
 
 // addOthers gives an item the figures that go beside those by which it is ranked.

@@ -366,7 +366,7 @@ func (r *run) refute(v proof.Verdict, k int) error {
 					total += r.sites[b].other(int(part.Source.Snapshot.Seq), r.selection.Prefix, counter).Value(reporttest.Secret.ID([]byte(row.Key)))
 				}
 			}
-			if got := v.Also(counter, i); got.Lower > total || got.Exact && (got.Lower != total || unknown) || v.Exact() && !got.Exact {
+			if got := v.Also(counter, i); got.Lower > total || got.Bounded && (got.Upper < total || unknown) || v.Exact() && !got.Exact() {
 				return fmt.Errorf("counter %d of %s is %d, not %+v", counter, row.Key, total, got)
 			}
 		}

@@ -27,11 +27,19 @@ func (c Columns) Of(counter int) []uint64 {
 	return c[counter]
 }
 
-// An Amount is the sum of the values that branches have given for one counter of one item.
-// It is Exact if every branch has given an exact one. Otherwise nothing bounds the total from above.
+// An Amount bounds one counter of one item. Lower is the sum of the values that branches have given.
+// It is Bounded if every branch has given one, if only roughly. Otherwise Upper means nothing.
 type Amount struct {
-	Lower uint64
-	Exact bool
+	Lower, Upper uint64
+	Bounded      bool
+}
+
+// Exact reports whether Lower is the total.
+func (a Amount) Exact() bool { return a.Bounded && a.Lower == a.Upper }
+
+// plus adds the amount of some other branches.
+func (a Amount) plus(b Amount) Amount {
+	return Amount{a.Lower + b.Lower, saturate(a.Upper, b.Upper), a.Bounded && b.Bounded}
 }
 
 // addAmounts gives each of a verdict's rows the question's other counters.
@@ -112,22 +120,28 @@ func (t *tally) prefetchAfter(b int) {
 	}
 }
 
-func (n named) isExact(i int) bool { return n.unknown[i] == 0 && n.RoughExcess(i) == 0 }
+func (n named) amount(i int) Amount {
+	return Amount{n.given[i], saturate(n.given[i], n.RoughExcess(i)), n.unknown[i] == 0}
+}
 
 // amounts returns the sums so far of its items, in any order.
 func (t *tally) amounts(ids []item.ID) []Amount {
 	amounts := make([]Amount, len(ids))
 	for row, id := range ids {
 		i, _ := t.listed.names.Index(id)
-		unlisted, whole := t.unlisted.given[i], t.unlisted.isExact(i)
-		amounts[row] = Amount{unlisted + t.listed.given[i], whole && t.listed.isExact(i)}
-		if subtotal := t.list.open[id]; subtotal != nil && !amounts[row].Exact && t.list.floor == 0 {
-			listed := subtotal.alsoOf(t.counter)
+		listed := t.listed.amount(i)
+		if subtotal := t.list.open[id]; subtotal != nil && !listed.Exact() && t.list.floor == 0 {
+			value := subtotal.alsoOf(t.counter)
 			if t.isRanked() {
-				listed = subtotal.entry.Value
+				value = subtotal.entry.Value
 			}
-			amounts[row] = Amount{max(amounts[row].Lower, unlisted+listed), whole && t.listsWhole}
+			listed.Lower = max(listed.Lower, value)
+			listed.Upper = max(listed.Upper, listed.Lower)
+			if t.listsWhole {
+				listed.Upper, listed.Bounded = listed.Lower, true
+			}
 		}
+		amounts[row] = listed.plus(t.unlisted.amount(i))
 	}
 	return amounts
 }

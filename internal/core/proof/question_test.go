@@ -72,7 +72,7 @@ func TestHonestEvidenceIsExactAndNamesItsSources(t *testing.T) {
 	if want := []proof.Row{{Key: "/p/x", Lower: 100, Upper: 100}, {Key: "/p/a", Lower: 20, Upper: 20}}; !v.Exact() || !slices.Equal(v.Rows(), want) {
 		t.Fatalf("got %v, and exact is %v", v.Rows(), v.Exact())
 	}
-	if x, a := v.Also(1, 0), v.Also(1, 1); x != (proof.Amount{Lower: 6, Exact: true}) || a != (proof.Amount{Lower: 2, Exact: true}) {
+	if x, a := v.Also(1, 0), v.Also(1, 1); x != (proof.Amount{Lower: 6, Upper: 6, Bounded: true}) || a != (proof.Amount{Lower: 2, Upper: 2, Bounded: true}) {
 		t.Errorf("the other counter is %v and %v", x, a)
 	}
 	for b, p := range v.Parts() {
@@ -140,7 +140,7 @@ func TestEvidenceThatIsNotWhatItIsTakenForIsNotBelieved(t *testing.T) {
 			got = nothing
 		case v.Exact():
 			got = "exact"
-		case v.Parts()[1].Source == nil && !bounded && !v.Also(1, 1).Exact:
+		case v.Parts()[1].Source == nil && !bounded && !v.Also(1, 1).Bounded:
 			got = unknown
 		case v.Parts()[1].Missing && !v.Parts()[0].Missing && bounded:
 			got = missing

@@ -129,5 +129,5 @@ func (v Verdict) answeredTotal(counter, i int) (total uint64, known bool) {
 	} else if v.also[counter] == nil {
 		return 0, false
 	}
-	return v.also[counter][i].Lower, v.also[counter][i].Exact
+	return v.also[counter][i].Lower, v.also[counter][i].Exact()
 }

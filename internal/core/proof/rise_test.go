@@ -98,7 +98,7 @@ func refuteRises(v proof.Verdict, shops []shop) error {
 			return fmt.Errorf("%+v is wrong, or is not in %v: %v", row, top, rises)
 		case share.Lower > answered[row.Key] || share.Upper < answered[row.Key] || among[i] && !slices.Contains(topAnswered, row.Key):
 			return fmt.Errorf("the share %+v is wrong, or is not in %v: %v", share, topAnswered, answered)
-		case earlier.Lower > before[row.Key] || earlier.Exact && earlier.Lower != before[row.Key]:
+		case earlier.Lower > before[row.Key] || earlier.Bounded && earlier.Upper < before[row.Key]:
 			return fmt.Errorf("%s had %d, not %+v", row.Key, before[row.Key], earlier)
 		}
 	}

@@ -88,14 +88,14 @@ func TestRoughValuesAreSummedOnceAndTakenOutAgain(t *testing.T) {
 }
 
 // The ranked counter is too small to be rough, so only the other one keeps the verdict from being exact.
-func TestAnotherCounterOfARoughNameIsNotExact(t *testing.T) {
+func TestAnotherCounterOfARoughNameIsARange(t *testing.T) {
 	t.Parallel()
 	names, q := proof.NewNames([]item.ID{idOf("a")}), anonymous(1, 24)
 	q.Also = 1 << 1
-	for _, rough := range []bool{false, true} {
+	for rough, upper := range map[bool]uint64{false: 1100, true: 1100 + 1100/16} {
 		b := &proof.Bounds{Names: names, Values: values(10), Also: []proof.Values{{}, values(1100)}, Rough: &proof.Rough{ByPlace: []bool{rough}}, Bits: 24}
 		v := proof.Add(q, names, []*proof.Bounds{b}).Judge(1, proof.Evidence{Key: func(item.ID) string { return "a" }})
-		if got := v.Also(1, 0); got != (proof.Amount{Lower: 1100, Exact: !rough}) || v.Exact() == rough {
+		if got := v.Also(1, 0); got != (proof.Amount{Lower: 1100, Upper: upper, Bounded: true}) || v.Exact() == rough {
 			t.Errorf("rough is %v: got %+v, and exact is %v", rough, got, v.Exact())
 		}
 	}

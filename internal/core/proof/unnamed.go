@@ -45,7 +45,7 @@ func (v Verdict) WithUnnamed() Verdict {
 		}
 	}
 	for _, counter := range short.All() {
-		v.also[counter] = inexact(v.also[counter])
+		v.also[counter] = unbounded(v.also[counter])
 	}
 	if slack == 0 {
 		return v
@@ -68,10 +68,10 @@ func (v Verdict) WithUnnamed() Verdict {
 	return v
 }
 
-func inexact(amounts []Amount) []Amount {
+func unbounded(amounts []Amount) []Amount {
 	amounts = slices.Clone(amounts)
 	for i := range amounts {
-		amounts[i].Exact = false
+		amounts[i].Bounded = false
 	}
 	return amounts
 }

@@ -333,17 +333,17 @@ func (v Verdict) K() int { return v.k }
 // Parts returns each branch's part, by place. The caller must not change them.
 func (v Verdict) Parts() []Part { return v.parts }
 
-// Also returns the i-th row's total in one of the question's other counters.
+// Also bounds the i-th row's total in one of the question's other counters.
 func (v Verdict) Also(counter, i int) Amount {
 	amount := v.also[counter][i]
-	amount.Exact = amount.Exact && v.bounded
+	amount.Bounded = amount.Bounded && v.bounded
 	return amount
 }
 
 // Answered returns the i-th row's total in one of the question's counters over just the branches that are
 // not missing, if that is known. It is only for an incomplete verdict on a question with other counters.
 func (v Verdict) Answered(counter, i int) (total uint64, known bool) {
-	if v.alsoAnswered[counter] == nil || !v.alsoAnswered[counter][i].Exact {
+	if v.alsoAnswered[counter] == nil || !v.alsoAnswered[counter][i].Exact() {
 		return 0, false
 	}
 	return v.alsoAnswered[counter][i].Lower, true
@@ -370,7 +370,7 @@ func (v Verdict) Exact() bool {
 		}
 	}
 	for _, amounts := range v.also {
-		if amounts != nil && slices.ContainsFunc(amounts[:len(v.rows)], func(a Amount) bool { return !a.Exact }) {
+		if amounts != nil && slices.ContainsFunc(amounts[:len(v.rows)], func(a Amount) bool { return !a.Exact() }) {
 			return false
 		}
 	}

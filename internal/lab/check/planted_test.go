@@ -51,7 +51,7 @@ var plantedBugs = []struct {
 		{"core/proof/verdict.go", "(row.beats(v.rival) ||", "(true ||"},
 	}},
 	{"bounds another counter without the missing branches", Also, []Kind{kill, cutBoth}, []edit{
-		{"coordinator/answer/compare.go", "countIf(amount.Exact, amount.Lower)", "countIf(true, amount.Lower)"},
+		{"coordinator/answer/compare.go", "countIf(amount.Bounded, amount.Upper)", "countIf(true, amount.Upper)"},
 	}},
 	{"gives a ratio of a counter that was left out", Also, []Kind{kill}, []edit{
 		{"coordinator/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
