@@ -102,28 +102,33 @@ func TestALiarHidesNothingThatTheOthersHaveCounted(t *testing.T) {
 			if len(parts) == 0 || result.Exact() == slices.ContainsFunc(parts, missing) || math.IsInf(budget, 1) && slices.ContainsFunc(parts[1:], missing) {
 				t.Fatalf("%s: exact is %v with %v lost and %v over budget (%v)", run.story(), result.Exact(), run.lost, result.OverBudget, run.refused)
 			}
-			honest := map[string]uint64{}
-			for b, s := range d.sites[1:] {
-				for _, e := range s.table(run.pins[1+b], prefixes[v]) {
-					honest[e.Key] += e.Value
-				}
-			}
-			verdict := result.WithUnnamed()
-			rest, bounded := verdict.Rest()
-			for _, row := range verdict.Rows() {
-				if bounded && row.Upper < honest[row.Key] {
-					t.Fatalf("%s: the others have %d of %+v", run.story(), honest[row.Key], row)
-				}
-				delete(honest, row.Key)
-			}
-			for key, total := range honest {
-				if bounded && total > rest {
-					t.Fatalf("%s: the others have %d of %s, and the rest is at most %d", run.story(), total, key, rest)
-				}
-			}
+			run.wantNothingHidden(t, result)
 			if _, learns := job.(*Query); learns {
 				d.views[v].learn(run, result)
 			}
 		}
 	})
+}
+
+// wantNothingHidden holds the upper bounds against what all branches but the first have counted.
+func (r *run) wantNothingHidden(t failer, result Result) {
+	honest := map[string]uint64{}
+	for b, s := range r.sites[1:] {
+		for _, e := range s.table(r.pins[1+b], r.selection.Prefix) {
+			honest[e.Key] += e.Value
+		}
+	}
+	verdict := result.WithUnnamed()
+	rest, bounded := verdict.Rest()
+	for _, row := range verdict.Rows() {
+		if bounded && row.Upper < honest[row.Key] {
+			t.Fatalf("%s: the others have %d of %+v", r.story(), honest[row.Key], row)
+		}
+		delete(honest, row.Key)
+	}
+	for key, total := range honest {
+		if bounded && total > rest {
+			t.Fatalf("%s: the others have %d of %s, and the rest is at most %d", r.story(), total, key, rest)
+		}
+	}
 }
