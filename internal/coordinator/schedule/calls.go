@@ -191,6 +191,8 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 				got = Part{Bytes: got.Bytes, invalid: err}
 			}
 			heard = err == nil
+		} else if got.Reply != nil && c.Reads.Takes(i) {
+			c.branch.hearAlso(got.Reply)
 		}
 		s.accept(now, c, p, got)
 	}

@@ -102,14 +102,28 @@ type hearing struct {
 
 func newHearing(earlier *outline.Record, ask *wire.Ask, reply *report.Reply, hour int64) hearing {
 	record, err := earlier.Hear(reply, ask.Recap, hour)
-	_, whole := reply.Unnamed.Most(reply.Selection.Counter)
 	return hearing{
 		made: true, earlier: earlier, record: record, err: err,
 		flawed: record.LastFlaw() != earlier.LastFlaw(),
 		// A loss leaves earlier reports and answers true.
 		withdrawn: reply.Recap != nil && record.Withdraws(earlier, hour) && record.Voids == earlier.Voids,
-		unvouched: whole && !record.Vouches(reply.Selection),
+		unvouched: isUnvouched(record, reply),
 	}
+}
+
+// isUnvouched reports whether a reply counts its branch as whole in a window whose edges the record lacks.
+func isUnvouched(record *outline.Record, reply *report.Reply) bool {
+	lacks := func(s item.Selection, unnamed *item.Unnamed) bool {
+		_, whole := unnamed.Most(s.Counter)
+		return whole && !record.Vouches(s)
+	}
+	before := reply.Before
+	return lacks(reply.Selection, &reply.Unnamed) || before != nil && lacks(reply.Selection.In(before.Window), &before.Unnamed)
+}
+
+// hearAlso takes a further reply of the snapshot that has just been heard. Only its windows are news.
+func (b *branch) hearAlso(reply *report.Reply) {
+	b.unvouched = b.unvouched || isUnvouched(b.record, reply)
 }
 
 // hear takes a reply to a read that has pinned a snapshot, whether or not its job still wants it.

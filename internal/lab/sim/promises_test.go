@@ -54,7 +54,8 @@ type story struct {
 
 var ordinary = story{ask: (*trial).askAll}
 
-func holdPromises(t *testing.T, s story) {
+// holdPromises returns the sums of the trials' counts.
+func holdPromises(t *testing.T, s story) map[string]int {
 	// The fleets are small and make much garbage, so a long run would collect it all the time.
 	if *leastAnswers > 0 {
 		defer debug.SetGCPercent(debug.SetGCPercent(-1))
@@ -94,6 +95,7 @@ func holdPromises(t *testing.T, s story) {
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%9d %s", total[name], name)
 	}
+	return total
 }
 
 func TestASeedRepeatsItsRun(t *testing.T) {

@@ -18,7 +18,13 @@ import (
 //
 //test:heavy
 func TestPromisesOnBusyViews(t *testing.T) {
-	holdPromises(t, story{adjust: (*trial).makeBusy, ask: (*trial).askBusyViews})
+	total := holdPromises(t, story{adjust: (*trial).makeBusy, ask: (*trial).askBusyViews})
+	// Over half of such fleets send each of these.
+	for _, field := range []string{"Difference.predicted", "ReportAsk.priorities"} {
+		if total["fleets"] >= 12 && total["fleets that sent "+field] == 0 {
+			t.Errorf("no fleet sent %s, so little was tested", field)
+		}
+	}
 }
 
 // makeBusy gives the fleet many items whose counts change, and windows that slide within the storm.
@@ -91,7 +97,7 @@ func (tr *trial) countRows(a *client.Answer) {
 	}
 }
 
-// shortForms are the fields that only a busy view's reports have.
+// shortForms are the fields by which values and names travel at their shortest.
 var shortForms = []string{"Difference.multiples", "Difference.predicted", "ReportAsk.priorities", "ReportAsk.keep"}
 
 // countShortForms notes which of those the slowest links have carried.
