@@ -208,10 +208,18 @@ func (g *Guess) expecting(rising map[item.ID]string) {
 	}
 }
 
-// roughSurvivors returns the fingerprints of the unopened names that may reach τ, and whose totals are only rough.
+// roughSurvivors returns the fingerprints of the unopened names that may reach τ, and whose totals are only rough in some counter.
 func (q *Query) roughSurvivors() (fps []item.Fingerprint) {
+	// A value that is too small to be rough says nothing of the name's other counters.
+	var inOthers []*proof.Rough
+	for b := 0; q.also != 0 && b < len(q.reports); b++ {
+		if r := q.reports[b]; r != nil && r.Rough != nil && r.Names == q.names && !q.members[b].Absent && !slices.Contains(inOthers, r.Rough) {
+			inOthers = append(inOthers, r.Rough)
+		}
+	}
 	for i, id := range q.names.IDs() {
-		if _, upper := q.sum.Named(i); upper >= q.tau && q.sum.RoughExcess(i) > 0 && (q.list == nil || !q.list.Opened(id.Fingerprint(q.bits()))) {
+		isRough := q.sum.RoughExcess(i) > 0 || slices.ContainsFunc(inOthers, func(r *proof.Rough) bool { return r.Has(i) })
+		if _, upper := q.sum.Named(i); upper >= q.tau && isRough && (q.list == nil || !q.list.Opened(id.Fingerprint(q.bits()))) {
 			fps = append(fps, id.Fingerprint(q.bits()))
 		}
 	}

@@ -74,6 +74,8 @@ func (d busyDesk) mirror(t failer, v int) {
 }
 
 // Rough reports are lent to a narrower view, give their names to a window, are mirrored, and stand in for lost branches.
+//
+//test:seed 15285677138974051462
 func TestLentAndMirroredRoughReportsAgreeWithBruteForce(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -104,6 +106,8 @@ func bendIncrements(r *rand.Rand, told *wire.Difference) {
 }
 
 // Branch 0 spoils its short values, or calls them exact. That leaves no proof open, and gets no other branch listed.
+//
+//test:seed 10965663428528330140
 func TestALiarWithRoughValuesHarmsNoOtherBranch(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
@@ -132,4 +136,26 @@ func TestALiarWithRoughValuesHarmsNoOtherBranch(t *testing.T) {
 			d.views[v].learn(run, result)
 		}
 	})
+}
+
+// The winner has next to nothing at the branches whose reports are rough, so only its other counters are in doubt.
+func TestAWinnerThatIsRoughOnlyInOtherCountersIsOpened(t *testing.T) {
+	t.Parallel()
+	d, r := newSteadyDesk(t)
+	d.also = 0b110
+	for _, s := range d.sites {
+		s.add(map[string]uint64{"/climber": 1})
+	}
+	d.lift("/climber", 100_000)
+	d.askDeep(t, 200) // which names it
+	for range 20 {
+		d.creep(r, 4)
+		d.askDeep(t, 10)
+	}
+	d.creep(r, 4)
+	d.lift("/climber", 5_000_000)
+	d.views[0].reports[0] = nil // so that its own branch reports exactly
+	if rounds, _ := d.askDeep(t, 10); rounds != 2 || !d.isRough() {
+		t.Errorf("it took %d rounds, and rough is %v", rounds, d.isRough())
+	}
 }
