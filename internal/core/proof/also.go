@@ -135,10 +135,9 @@ func (t *tally) amounts(ids []item.ID) []Amount {
 			if t.isRanked() {
 				value = subtotal.entry.Value
 			}
-			listed.Lower = max(listed.Lower, value)
-			listed.Upper = max(listed.Upper, listed.Lower)
-			if t.listsWhole {
-				listed.Upper, listed.Bounded = listed.Lower, true
+			// A list that is not whole may have values of other branches, so it must not narrow a range.
+			if value = max(listed.Lower, value); t.listsWhole || !listed.Bounded {
+				listed = Amount{value, value, t.listsWhole}
 			}
 		}
 		amounts[row] = listed.plus(t.unlisted.amount(i))

@@ -109,3 +109,23 @@ func TestComposedBoundsKeepAReportsValuesRough(t *testing.T) {
 		t.Errorf("got %d to %d", lower, upper)
 	}
 }
+
+// The subtotal has the values of both branches, though only the first has answered.
+func TestAMissingBranchsListLeavesTheOthersRoughValuesARange(t *testing.T) {
+	t.Parallel()
+	h := newHearing()
+	for b, bounds := range h.bounds {
+		bounds.Names, bounds.Values, bounds.Also = proof.NewNames([]item.ID{idOf("/p/x")}), values(49), []proof.Values{{}, values(1600)}
+		bounds.Cover, bounds.Rough, h.pages[b][0].Also = proof.Cover{}, &proof.Rough{ByPlace: []bool{true}}, proof.Columns{nil, {1650}}
+	}
+	h.e.GivenUp, h.pages[1] = []int{1}, h.pages[1][:1]
+	v := h.judge()
+	for counter, want := range []uint64{50, 1650} {
+		if got, known := v.Answered(counter, 0); known && got != want {
+			t.Errorf("counter %d is %d at the branch that answered, not %d", counter, want, got)
+		}
+	}
+	if got := v.Also(1, 0); !got.Bounded || got.Lower > 3300 || got.Upper < 3300 {
+		t.Errorf("3300 is bounded by %+v", got)
+	}
+}

@@ -29,6 +29,8 @@ So an eighth of the rows are a narrow range where they were one number, and have
 ## The tests
 
 `TestPromises` asks no other counter, filter, depth or sliding window. `TestPromisesOnBusyViews` does, of a few views over slow links, with partial replies too. Of 500 such fleets with up to 6 branches, 433 sent predicted increments, 302 priorities, 189 multiples and 117 `keep`.
-In `plan`, rough reports are now also lent, mirrored, spoilt by a liar and near the largest value. None of that found a wrong answer.
+In `plan`, rough reports are now also lent, mirrored, spoilt by a liar and near the largest value. That found [bug 3203](../../bugs/scheduling/3203-a-winner-that-is-rough-only-in-other-counters.md).
+
+**It also found our first version of this change wrong.** That raised a range's lower bound to the list's subtotal. Over the branches that answered, a subtotal may have the values of one that has since gone missing, so the range closed on too high a figure. Only a whole list now narrows a range.
 
 The simulation cannot ask `compare` or a rise. A rise has no rough values, and the earlier window is one more column of a report.
