@@ -74,7 +74,7 @@ type test struct {
 	sinceLeft, sinceAcked time.Duration
 
 	lag lag
-	// lead is the milestone one sample before the lag's own begins. A stall that bunches the lag's first packets comes after it.
+	// lead is the milestone at which the link first fell behind, and so had emptied any bucket.
 	lead milestone
 
 	// fates has the packets that are settled, in the order in which they left. overtaken means that one came after a later one.

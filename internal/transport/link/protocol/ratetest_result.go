@@ -53,10 +53,10 @@ func (t *test) time(sentAt time.Duration, clock uint16, ackedAt time.Duration) {
 	s := sample{to.arrived - from.arrived, time.Duration(to.clock-from.clock) * timeUnit, idle}
 	t.timed, t.longest = t.timed.plus(s), max(t.longest, s.took)
 	t.sinceLeft, t.sinceAcked = max(t.sinceLeft+s.took, to.left), min(t.sinceAcked+s.took, acked)
-	t.lag.add(s, t.pace)
-	if t.lag.bytes == 0 {
-		t.lead = from
+	if t.lag.strikes == 0 {
+		t.lead = to
 	}
+	t.lag.add(s, t.pace)
 }
 
 // cameLate takes a packet that had been taken for lost.

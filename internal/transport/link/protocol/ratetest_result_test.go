@@ -24,17 +24,7 @@ func TestEveryReferenceLinkIsRatedWellByBusyHosts(t *testing.T) {
 			r.connect()
 			r.run(lasts)
 		},
-		"a coordinator that catches up": func(r *rig, random *rand.Rand) {
-			// Its backlog of half a second shrinks from some moment on, so packets seem to come faster.
-			from := r.shape.RTT + time.Duration(random.Int64N(int64(time.Second)))
-			r.ends[1].config.Send = func(p Packet) {
-				if due, ok := r.link.Up.Enter(r.shape, r.now, len(p.Body)+SealBytes); ok {
-					p.Body = slices.Clone(p.Body)
-					r.deliver(due+max(500*time.Millisecond-max(due-from, 0)/2, 0), p, r.ends[0])
-				}
-			}
-			r.run(lasts)
-		},
+		"a coordinator that catches up": func(r *rig, random *rand.Rand) { r.runCatchingUp(lasts, random) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -55,6 +45,38 @@ func TestEveryReferenceLinkIsRatedWellByBusyHosts(t *testing.T) {
 				t.Error("too many links are rated too low")
 			}
 		})
+	}
+}
+
+// runCatchingUp gives the coordinator a backlog of half a second. That shrinks from some moment on, so packets seem to come faster.
+func (r *rig) runCatchingUp(lasts time.Duration, random *rand.Rand) {
+	from := r.shape.RTT + time.Duration(random.Int64N(int64(time.Second)))
+	r.ends[1].config.Send = func(p Packet) {
+		if due, ok := r.link.Up.Enter(r.shape, r.now, len(p.Body)+SealBytes); ok {
+			p.Body = slices.Clone(p.Body)
+			r.deliver(due+max(500*time.Millisecond-max(due-from, 0)/2, 0), p, r.ends[0])
+		}
+	}
+	r.run(lasts)
+}
+
+func TestALongQueueIsNotOverratedByBusyHosts(t *testing.T) {
+	t.Parallel()
+	const lasts = 15 * time.Second
+	for i := range 100 {
+		random := rand.New(rand.NewPCG(*referenceSeed, uint64(i)))
+		shape := netmodel.Shape{
+			Kbps: 200 + random.IntN(2000), RTT: 400 * time.Millisecond, Bucket: random.IntN(largestBucket), Queue: 10 * time.Second,
+		}
+		r := newRig(t, shape, shape.Kbps*5/4, 1)
+		if i%2 == 0 {
+			r.runCatchingUp(lasts, random)
+		} else {
+			r.runBusy(lasts, 100*time.Millisecond, random)
+		}
+		if kbps := r.site.up.rate / BytesPerKbit; kbps > float64(shape.Kbps) {
+			t.Errorf("%s is rated at %.0f Kb/s", shape.Describe(), kbps)
+		}
 	}
 }
 
