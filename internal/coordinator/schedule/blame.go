@@ -1,6 +1,9 @@
 package schedule
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // When the coordinator's own host or line loses packets, some healthy links seem silent or slowed, and a few stay so for a while.
 // So evidence that arises while many links are in trouble is doubted. It does not make its branch suspect, and
@@ -12,6 +15,14 @@ const (
 	doubtedTime, longestDoubt = 10 * time.Second, 40 * time.Second
 	// A branch is suspect for suspectFor after there was evidence against it.
 	suspectFor = 2 * time.Minute
+	// It keeps failing if evidence has come for over a second, and the last within recoveryTime.
+	// For so long after a fault it may owe whole reports.
+	recoveryTime = 20 * time.Second
+	// Lag is evidence only against a branch that has answered keptUpCalls without any.
+	keptUpCalls = 3
+	// Faults begin one at a time. If over one more than a laggardsPart of the fleet begin to lag
+	// within aftermath, the cause is seldom theirs.
+	laggardsPart = 500
 )
 
 // A blame is what has lately been held against a branch.
@@ -20,6 +31,17 @@ type blame struct {
 	first, last time.Time
 	// doubted is when it was last well during widespread trouble, or zero if it has been well since that.
 	doubted time.Time
+}
+
+func (b *blame) believe(now time.Time) {
+	if now.Sub(b.last).Abs() >= suspectFor {
+		b.first = now
+	}
+	b.last = now
+}
+
+func (b *branch) keepsFailing(now time.Time) bool {
+	return now.Sub(b.blame.last).Abs() < recoveryTime && b.blame.last.Sub(b.blame.first) > time.Second
 }
 
 func (b *branch) isSuspect(now time.Time) bool { return now.Sub(b.blame.last).Abs() < suspectFor }
@@ -46,16 +68,49 @@ func (s *Scheduler) noteTrouble(now time.Time) {
 func (s *Scheduler) noteSuspects(now time.Time) {
 	widespread := s.isInAftermath(now)
 	for _, b := range s.roster {
+		if b.lingering != nil {
+			s.noteLag(now, b.lingering)
+		}
 		switch failing := b.Slowed || s.hasStalled(now, b); {
 		case failing && b.isDoubted(now):
-		case failing && b.isSuspect(now):
-			b.blame.last = now
 		case failing:
-			b.blame.first, b.blame.last = now, now
+			b.blame.believe(now)
 		case widespread && !b.isSuspect(now):
 			b.blame.doubted = now
 		default:
 			b.blame.doubted = time.Time{}
+		}
+	}
+}
+
+// noteLag holds a call's lag against its branch. It takes more than one repair's time to make a
+// branch suspect, and a grace to keep it so. Calls in the background have other reasons to lag.
+func (s *Scheduler) noteLag(now time.Time, c *Call) {
+	b, lag := c.branch, s.lagOf(now, c)
+	if lag < leastGrace || c.Priority > Ordinary || c.Paged {
+		return
+	}
+	c.lagged = true
+	if b.isSuspect(now) {
+		b.blame.believe(now)
+		return
+	}
+	// A silent branch is judged by that, and many can fall silent at once.
+	if lag < seconds(b.pace.usualTrip)+repairMargin || b.pace.inTime < keptUpCalls || b.isDoubted(now) || s.isPastRepair(now, c) {
+		return
+	}
+	if s.laggards == nil {
+		s.laggards = map[*branch]time.Time{}
+	}
+	maps.DeleteFunc(s.laggards, func(_ *branch, at time.Time) bool { return now.Sub(at).Abs() > aftermath })
+	s.laggards[b] = now
+	if len(s.laggards) <= 1+len(s.roster)/laggardsPart {
+		b.blame.believe(now)
+		return
+	}
+	for other, at := range s.laggards {
+		if other.blame.first.Equal(at) {
+			other.blame = blame{}
 		}
 	}
 }

@@ -57,6 +57,8 @@ type Call struct {
 	// epoch is that of the process which the branch had as the call left.
 	epoch uint64
 	ended bool
+	// lagged means that it has been seen to lag.
+	lagged bool
 	// paged counts the bytes of the pages so far. If paused, the next is not wanted yet.
 	// A list comes in order of id, so its last id tells what part has been listed.
 	paged  int

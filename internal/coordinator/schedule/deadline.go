@@ -17,7 +17,7 @@ import (
 //   - most branches have answered, and this one has been working on it for too long,
 //     or its link has slowed, or an earlier call to it has stalled; or
 //   - the answer is incomplete anyway, or nobody has asked for it, and the branch has been silent through
-//     one repair, or is one of the last few and lags (straggler.go).
+//     one repair, or is one of the last few and is suspect or far behind (straggler.go).
 //
 // An answer that is incomplete anyway gives no grace to a branch that is known to be failing. Evidence that may be
 // the coordinator's own fault counts only after a while (blame.go).
@@ -166,13 +166,11 @@ func (s *Scheduler) review(now time.Time, r *round) {
 		return
 	}
 	gone := now.Sub(r.merging).Seconds() / r.deadline.Sub(r.merging).Seconds()
-	worthWaiting, lapsed := s.isWorthWaiting(now, r)
+	worthWaiting, unproven := s.isWorthWaiting(now, r)
 	worthWaiting = worthWaiting || r.awaitsDoubted(now)
 	switch {
 	case !worthWaiting && !now.Before(j.waitUntil):
-		for _, b := range lapsed {
-			b.pace.noteLeftOut(now)
-		}
+		j.noteUnproven(now, unproven)
 		s.giveUp(now, r, func(c *Call) bool { return c == nil || !c.paused })
 	case len(r.paused) > 0 && gone > laggingAfter:
 		// A long list yields to every other message.
@@ -191,8 +189,8 @@ func (s *Scheduler) review(now time.Time, r *round) {
 	}
 }
 
-// isWorthWaiting applies the rules at the top of this file. If it is not, lapsed is as from mayGoWithout.
-func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, lapsed []*branch) {
+// isWorthWaiting applies the rules at the top of this file. If it is not, unproven is as from mayGoWithout.
+func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, unproven []*branch) {
 	j := r.job
 	mostAnswered, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
 	var doubtful []*Call
@@ -213,12 +211,17 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, lapsed []*b
 	if len(doubtful) == 0 {
 		return false, nil
 	}
+	if len(doubtful) <= r.asked/stragglers {
+		for _, c := range doubtful {
+			s.noteLag(now, c)
+		}
+	}
 	if !j.isUnwanted() && (!incomplete || j.priority == Exempt || r.paged) {
 		r.waitedFor = doubtful[0].branch
 		return true, nil
 	}
-	done, lapsed := s.mayGoWithout(now, r, doubtful)
-	return !done, lapsed
+	done, unproven := s.mayGoWithout(now, r, doubtful)
+	return !done, unproven
 }
 
 // isSilent reports whether the branch has given no sign of the call for too long. If the coordinator has stood still, that counts from when it ran again.

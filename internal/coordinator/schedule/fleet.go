@@ -102,6 +102,8 @@ type fleet struct {
 	era int
 	// widespread is when so many links were last in trouble that the cause may be at the coordinator.
 	widespread time.Time
+	// laggards has the branches that have lately begun to lag, each with when it last did while not suspect.
+	laggards map[*branch]time.Time
 	// The rest describes the links that are up and have not slowed. share is their mean share.
 	share float64
 	// byteSeconds is the time that one byte takes on the slowest of them, at that share.

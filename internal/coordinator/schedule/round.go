@@ -42,6 +42,8 @@ type round struct {
 	// heard is when the last reply came, not counting those of the last few branches.
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
+	// answered is when the last reply came from one of the last few that neither lagged nor is suspect.
+	answered time.Time
 	// sized is when the sizes of their replies were.
 	sized time.Time
 	// trails means that it is overdue only for its last few branches, and its job is within its budget.
@@ -273,7 +275,12 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 		j.lose(member, absence)
 	} else {
 		r.describe().Answered++
-		j.members[member].pace.noteAnswer(j.isUpkeep())
+		if b := j.members[member]; !replied.lagged {
+			b.pace.inTime++
+			if r.open <= r.asked/stragglers && !b.isSuspect(now) {
+				r.answered = now
+			}
+		}
 	}
 	s.resume(r)
 	if r.open == 0 {

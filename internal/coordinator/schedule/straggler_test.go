@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/plan"
 )
 
 // worldWithOneDown has so many branches that one of them is among the last few. It has answered so many questions.
@@ -45,7 +46,7 @@ func TestARushDoesNotWaitForABranchThatHasBegunToLag(t *testing.T) {
 
 func TestABranchThatHasAlwaysLaggedIsInMostAnswers(t *testing.T) {
 	t.Parallel()
-	if n := leftOutOfARush(worldWithOneDown(t, 1)); n > 1+100/answersPerLapse {
+	if n := leftOutOfARush(worldWithOneDown(t, 1)); n > 1+100/12 {
 		t.Errorf("%d answers lack it", n)
 	}
 }
@@ -63,5 +64,90 @@ func TestAnIncompleteAnswerWaitsIfSeveralBranchesLagAtOnce(t *testing.T) {
 	w.run(time.Minute)
 	if len(all[q].Missing) != 1 {
 		t.Error(all[q])
+	}
+}
+
+func TestLagIsNoEvidenceIfSeveralBranchesThatHadKeptUpBeginToLagAtOnce(t *testing.T) {
+	t.Parallel()
+	w := worldWithOneDown(t, 0)
+	for range 3 * stragglers {
+		w.add(200*time.Millisecond, 512, "west", 5)
+	}
+	for range keptUpCalls {
+		w.await(t, &Question{K: 3})
+	}
+	for _, s := range w.sites[2:4] {
+		s.lagging, s.delay = true, 2*time.Second
+	}
+	for range 10 {
+		if a, _ := w.await(t, &Question{K: 3}); len(a.Missing) != 1 {
+			t.Fatalf("missing: %+v", a.Missing)
+		}
+	}
+}
+
+// A congested link lags for many minutes, and is never seen to have slowed.
+func TestABranchThatKeepsLaggingHoldsUpOnlyAnswersThatCanBeExact(t *testing.T) {
+	t.Parallel()
+	w := worldWithOneDown(t, keptUpCalls)
+	congested := w.sites[0]
+	congested.lagging, congested.delay = true, 2*time.Second
+	for i := range 100 {
+		if a, took := w.await(t, &Question{K: 3}); took > time.Second {
+			t.Fatalf("question %d took %v, and lacks %+v", i, took, a.Missing)
+		}
+		w.run(2 * time.Second)
+	}
+	if a, _ := w.await(t, &Question{K: 3, Wait: 10 * time.Second}); len(a.Missing) != 1 {
+		t.Errorf("with a wait, missing: %+v", a.Missing)
+	}
+	w.sites[1].Absence = nil
+	w.observe()
+	if a, _ := w.await(t, &Question{K: 3}); a.Status != client.Exact {
+		t.Errorf("with all up, missing: %+v", a.Missing)
+	}
+}
+
+// worldWithOneToSpare has one branch down, and so many others that an answer may lack one of them.
+func worldWithOneToSpare(t *testing.T) *world {
+	w := worldWithOneDown(t, 0)
+	for range expendable {
+		w.add(200*time.Millisecond, 512, "west", 1)
+	}
+	w.await(t, &Question{K: 1})
+	return w
+}
+
+// Its reply waits for its link's share, which is no evidence against it.
+func TestOneBranchInAThousandIsLeftOutWithoutEvidenceButNotForLong(t *testing.T) {
+	t.Parallel()
+	w := worldWithOneToSpare(t)
+	w.sites[0].queued, w.sites[0].delay = true, 2*time.Second
+	var lacking []time.Duration
+	for began := w.now; w.now.Sub(began) < 4*lapseTime; w.run(time.Second) {
+		if a, _ := w.await(t, &Question{K: 1}); len(a.Missing) > 1 {
+			lacking = append(lacking, w.now.Sub(began))
+		}
+	}
+	if len(lacking) < 2 || lacking[0] > time.Second || lacking[len(lacking)-1] > lacking[0]+lapseTime {
+		t.Errorf("answers lacked it at %v", lacking)
+	}
+}
+
+func TestAnAnswerLacksNoMoreThanOneHealthyBranchInAThousand(t *testing.T) {
+	t.Parallel()
+	for name, slowInRound := range map[string][]int{"two in one round": {1, 1}, "one in each round": {1, 2}} {
+		w, rounds := worldWithOneToSpare(t), 0
+		w.planned = func(*plan.Round) {
+			rounds++
+			for i, round := range slowInRound {
+				if s := w.sites[2+i]; round == rounds {
+					s.queued, s.delay = true, 2*time.Second
+				}
+			}
+		}
+		if a, _ := w.await(t, &Question{K: 1, Cold: true}); len(a.Missing) > 2 || rounds < 2 {
+			t.Errorf("%s: after %d rounds, missing: %+v", name, rounds, a.Missing)
+		}
 	}
 }
