@@ -192,14 +192,17 @@ func (s *Scheduler) review(now time.Time, r *round) {
 // isWorthWaiting applies the rules at the top of this file. If it is not, unproven is as from mayGoWithout.
 func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, unproven []*branch) {
 	j := r.job
-	mostAnswered, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
+	mostOfRound, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
+	// A later round may ask only a few. With no others to compare, it gives them the time that it should
+	// take, and long work counts only against a suspect.
+	mostAnswered := mostOfRound || r.among > r.asked && r.open <= r.among/2 && now.After(r.allDue.Add(leastGrace))
 	var doubtful []*Call
 	for _, c := range r.openCalls {
 		switch {
 		case c != nil && c.paused:
 		case c == nil:
 			return true, nil
-		case s.isSilent(now, c) || mostAnswered && s.isFailing(now, c):
+		case s.isSilent(now, c) || (mostOfRound || mostAnswered && c.branch.isSuspect(now)) && s.isFailing(now, c):
 			incomplete = true
 		case !mostAnswered:
 			r.waitedFor = c.branch
@@ -211,7 +214,7 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, unproven []
 	if len(doubtful) == 0 {
 		return false, nil
 	}
-	if len(doubtful) <= r.asked/stragglers {
+	if len(doubtful) <= r.among/stragglers {
 		for _, c := range doubtful {
 			s.noteLag(now, c)
 		}

@@ -72,3 +72,28 @@ func TestAnIncompleteAnswerWaitsForABranchThatWorksOffOurQueue(t *testing.T) {
 		}
 	}
 }
+
+// Its disk hangs for some reads. It answers a first round, and is the only branch that the second asks.
+func TestARoundThatAsksOnlyAFailingBranchDoesNotWaitUntilTheDeadline(t *testing.T) {
+	t.Parallel()
+	for name, hasFailed := range map[string]bool{"it has lately hung": true, "it only has much to do": false} {
+		w := rogueWorld(Config{NoUpkeep: true}, 100)
+		busy, rounds := w.sites[0], 0
+		if hasFailed {
+			busy.working, busy.delay = true, 15*time.Second
+			w.await(t, &Question{K: 3})
+			w.run(15 * time.Second)
+			busy.working, busy.delay = false, 0
+		}
+		w.planned = func(r *plan.Round) {
+			if rounds++; rounds == 2 {
+				busy.working, busy.delay = true, 15*time.Second
+				clear(r.Reads[1:])
+			}
+		}
+		a, _ := w.await(t, &Question{K: 3, Cold: true, Explain: true})
+		if r := a.Explain.Rounds[1]; r.Asked != 1 || (r.Answered == 0) != hasFailed || hasFailed && r.Seconds > 7 {
+			t.Errorf("%s: %+v", name, r)
+		}
+	}
+}

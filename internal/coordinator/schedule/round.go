@@ -29,6 +29,8 @@ type round struct {
 	calls   []*Call
 	// asked counts the members that were awaited at the start, and open those that still are.
 	asked, open int
+	// among is asked, but in a question's later round it also counts the members that have nothing more to send.
+	among int
 	// stillOpen has the members that are awaited, and some that no longer are.
 	stillOpen []int
 	// unsent has the members whose reads are to leave, in order. holds has, by member, how long after the start that may be.
@@ -37,8 +39,8 @@ type round struct {
 	// paused has the paged calls whose next page is not wanted yet.
 	paused []*Call
 
-	// If all goes well, its last replies come at due.
-	start, due, deadline time.Time
+	// If all goes well, all but its last few replies come by due, and those by allDue.
+	start, due, allDue, deadline time.Time
 	// heard is when the last reply came, not counting those of the last few branches.
 	// reviewed is when the open calls were last looked at.
 	heard, reviewed time.Time
@@ -125,7 +127,10 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 
 	expected := cost{port: s.lineUp(now, r)}
 	r.asked = len(r.unsent)
-	r.open = len(r.unsent)
+	r.open, r.among = r.asked, r.asked
+	if len(j.rounds) > 1 && !j.isUpkeep() && !r.paged {
+		r.among = n - j.missing
+	}
 	r.describe().Asked = len(r.unsent)
 	if r.open == 0 {
 		s.endRound(now, r)
@@ -168,6 +173,7 @@ func (s *Scheduler) lineUp(now time.Time, r *round) (port float64) {
 	}
 	longest := slowest(slices.Clone(takes))
 	r.holds, r.due = make([]time.Duration, n), now.Add(seconds(longest+s.headway()))
+	r.allDue = now.Add(seconds(slices.Max(takes) + s.headway()))
 	order := make([]uint64, n)
 	s.eachRead(j, r.reads, func(member int, b *branch, read *plan.Read) {
 		if !r.awaited[member] {
@@ -277,7 +283,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 		r.describe().Answered++
 		if b := j.members[member]; !replied.lagged {
 			b.pace.inTime++
-			if r.open <= r.asked/stragglers && !b.isSuspect(now) {
+			if r.open <= r.among/stragglers && !b.isSuspect(now) {
 				r.answered = now
 			}
 		}

@@ -32,7 +32,7 @@ type pace struct {
 // mayGoWithout reports whether a round that need not be whole may end without some calls, whose
 // branches are neither silent nor failing. If so, unproven has the branches that may well be healthy.
 func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool, unproven []*branch) {
-	lastFew := r.asked / stragglers
+	lastFew := r.among / stragglers
 	for _, c := range calls {
 		b := c.branch
 		if b.isDelayed() || s.isPastRepair(now, c) || b.isSuspect(now) && s.lagOf(now, c) >= leastGrace {
