@@ -173,7 +173,9 @@ func (s *Scheduler) lineUp(now time.Time, r *round) (port float64) {
 	}
 	longest := slowest(slices.Clone(takes))
 	r.holds, r.due = make([]time.Duration, n), now.Add(seconds(longest+s.headway()))
-	r.allDue = now.Add(seconds(slices.Max(takes) + s.headway()))
+	if n > 0 {
+		r.allDue = now.Add(seconds(slices.Max(takes) + s.headway()))
+	}
 	order := make([]uint64, n)
 	s.eachRead(j, r.reads, func(member int, b *branch, read *plan.Read) {
 		if !r.awaited[member] {
