@@ -86,7 +86,8 @@ func TestARoundThatAsksOnlyAFailingBranchDoesNotWaitUntilTheDeadline(t *testing.
 			busy.working, busy.delay = false, 0
 		}
 		w.planned = func(r *plan.Round) {
-			if rounds++; rounds == 2 {
+			rounds++
+			if rounds == 2 {
 				busy.working, busy.delay = true, 15*time.Second
 				clear(r.Reads[1:])
 			}

@@ -15,7 +15,8 @@ const (
 	// A branch that is not suspect is left out only in a lapse. That lasts as long as it takes to
 	// show that a branch is overworked, and begins at most once in lapseEvery.
 	lapseTime, lapseEvery = mostWork, time.Minute
-	// A suspect's reply is due suspectMargin after its usual round trip.
+	// The reply of a suspect, or of one that still owes the reply for which it lapsed, is due
+	// suspectMargin after its usual round trip.
 	suspectMargin = 100 * time.Millisecond
 )
 
@@ -38,24 +39,31 @@ func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool
 		if b.isDelayed() || s.isPastRepair(now, c) || b.isSuspect(now) && s.lagOf(now, c) >= leastGrace {
 			continue
 		}
-		if lastFew--; lastFew < 0 {
+		lastFew--
+		if lastFew < 0 || !s.hasHadItsTime(now, r, c) {
+			r.waitedFor = b
 			return false, nil
 		}
-		r.waitedFor = b
-		isDue := b.isSuspect(now) && now.Sub(later(c.sent, s.resumed)) > seconds(b.pace.usualTrip)+suspectMargin
-		switch {
-		case r.job.isUnwanted():
-			if s.lagOf(now, c) < leastGrace {
-				return false, nil
-			}
-		case isDue && b.keepsFailing(now):
-		case isDue || b.pace.mayLapse(now) && !now.Before(later(s.graceEnd(r), r.answered.Add(leastGrace))):
-			unproven = append(unproven, b)
-		default:
-			return false, nil
+		if !r.job.isUnwanted() && !b.keepsFailing(now) {
+			r.waitedFor, unproven = b, append(unproven, b)
 		}
 	}
 	return len(unproven) <= r.job.spareBranches(), unproven
+}
+
+// hasHadItsTime reports whether one of a round's last few calls has been waited for long enough.
+func (s *Scheduler) hasHadItsTime(now time.Time, r *round, c *Call) bool {
+	b := c.branch
+	sinceLapse := now.Sub(b.pace.lapsed).Abs()
+	switch {
+	case r.job.isUnwanted():
+		return s.lagOf(now, c) >= leastGrace
+	case b.isSuspect(now), sinceLapse < lapseTime && b.lingering != nil:
+		return now.Sub(later(c.sent, s.resumed)) > seconds(b.pace.usualTrip)+suspectMargin
+	case sinceLapse < lapseTime, sinceLapse >= lapseEvery:
+		return !now.Before(later(s.graceEnd(r), r.answered.Add(leastGrace)))
+	}
+	return false
 }
 
 // spareBranches returns how many more healthy branches the job's answer may lack. A few of those
@@ -83,9 +91,3 @@ func (s *Scheduler) lagOf(now time.Time, c *Call) time.Duration {
 // isDelayed reports whether the branch's round trip has grown far too long. A link says that it has
 // slowed only while it has nothing of ours to blame.
 func (b *branch) isDelayed() bool { return b.Link.RTT > b.pace.usualTrip+longDelay }
-
-// mayLapse reports whether the branch is in a lapse, or may begin one.
-func (p *pace) mayLapse(now time.Time) bool {
-	since := now.Sub(p.lapsed).Abs()
-	return since < lapseTime || since >= lapseEvery
-}
