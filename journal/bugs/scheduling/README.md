@@ -81,3 +81,5 @@
 | [2303](2303-a-gap-between-compared-windows-open.md) | A gap between compared windows takes bounds away (open) |
 | [2400](2400-an-overrun-named-no-wait.md) | A round that only turned out too long named no wait |
 | [2500](2500-wording-counted-as-slow-reading.md) | The time to word a reply counted as its asker's |
+| [3200](3200-a-head-without-its-recap.md) | A missing branch was bounded by an old roof |
+| [3201](3201-a-kept-answer-outlived-a-flaw.md) | A kept answer outlived a flaw in its window |
