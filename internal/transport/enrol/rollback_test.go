@@ -13,8 +13,6 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-const release010 = "4b159d91"
-
 func (n *node) stop() {
 	n.bed.check(n.process.Process.Signal(syscall.SIGTERM))
 	n.bed.check(n.process.Wait())
@@ -23,10 +21,11 @@ func (n *node) stop() {
 // These are the steps of "Going back" in docs/operating.md.
 func TestAFleetGoesBackAndIsUpgradedAgain(t *testing.T) {
 	t.Parallel()
-	older, newer := launchtest.BinaryAt(t, release010), launchtest.Binary(t)
-	for _, store := range []string{"etcd", "fleet.db"} {
-		t.Run(store, func(t *testing.T) {
+	for _, from := range []string{"4b159d91/etcd", "4b159d91/fleet.db", "e805e1da/etcd", "e805e1da/fleet.db"} {
+		t.Run(from, func(t *testing.T) {
 			t.Parallel()
+			release, store, _ := strings.Cut(from, "/")
+			older, newer := launchtest.BinaryAt(t, release), launchtest.Binary(t)
 			b := newBedOf(t, older, time.Hour, "leeds")
 			if store == "fleet.db" {
 				for _, hq := range b.hq {
@@ -51,11 +50,14 @@ func TestAFleetGoesBackAndIsUpgradedAgain(t *testing.T) {
 			})
 
 			want := map[string]uint64{}
-			serve := func(key string) {
-				t.Helper()
+			logRequests := func(key string) {
 				want[key] = 10
 				line := fmt.Sprintf("192.0.2.1 - - [%s] \"GET %s HTTP/1.1\" 200 100 \"-\" \"-\" HIT\n", time.Now().Format("02/Jan/2006:15:04:05 -0700"), key)
 				must(log.WriteString(strings.Repeat(line, 10)))
+			}
+			serve := func(key string) {
+				t.Helper()
+				logRequests(key)
 				for _, api := range b.api {
 					b.eventually(func() error {
 						answer, err := api.Top(t.Context(), client.Question{By: "requests"})
@@ -102,7 +104,9 @@ func TestAFleetGoesBackAndIsUpgradedAgain(t *testing.T) {
 				b.copy("leeds/fleet-settings", "leeds.newer/fleet-settings")
 				b.copy("leeds/feeds", "leeds.newer/feeds")
 			})
-			serve("/shop-is-back")
+			// The two releases do not talk, so these count only once the coordinators are back too.
+			logRequests("/shop-is-back")
+			branch.awaitLog("upgrade the branch")
 			restartCoordinators()
 			serve("/all-are-back")
 

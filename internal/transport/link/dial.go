@@ -391,7 +391,8 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		t.strangeAuthority = e.Cert.Issuer.CommonName
 	}
 	if e, ok := errors.AsType[*quic.TransportError](err); ok && e.ErrorCode == alertNoProtocol {
-		return nil, fmt.Errorf("the coordinator speaks none of %v, so the two are releases apart: upgrade the older", dialledProtocols)
+		// A newer coordinator agrees to every older name.
+		return nil, fmt.Errorf("the coordinator speaks none of %v: upgrade the coordinator", dialledProtocols)
 	} else if err != nil {
 		return nil, err
 	}
