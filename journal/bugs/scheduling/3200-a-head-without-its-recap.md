@@ -13,3 +13,4 @@ was told and then not taken, as when reading it panics or it is refused. The fau
 **Test.** `outline.TestARoofHoldsWhicheverReplyOfASnapshotIsHeard`. `TestRecordsAgreeWithBruteForce` had one read for each snapshot. It now has up to three, and fails at once without the fix.
 
 **Cost.** For the round trip until a new recap is confirmed, each read of a call carries it, where only the first did.
+In a simulated rush of 240 stand-ins (seed 783217, one run each), a slowest link's 245 KB up and the p99 were the same with and without the fix.
