@@ -135,8 +135,9 @@ func (t *tally) amounts(ids []item.ID) []Amount {
 			if t.isRanked() {
 				value = subtotal.entry.Value
 			}
+			value = max(listed.Lower, value)
 			// A list that is not whole may have values of other branches, so it must not narrow a range.
-			if value = max(listed.Lower, value); t.listsWhole || !listed.Bounded {
+			if t.listsWhole || !listed.Bounded {
 				listed = Amount{value, value, t.listsWhole}
 			}
 		}
