@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -156,25 +157,56 @@ func (q *Query) weigh(choice choice) (listAll, capped bool) {
 	return false, q.shortfall.cutDown
 }
 
-func (q *Query) mostHaveReported() bool { return 2*len(q.lacking) <= len(q.present()) }
-
 // candidates returns the names and the leaders, the best first.
 func (q *Query) candidates() []candidate {
+	leading := q.leadingCandidates(maxNames(q.depth))
 	// Where most branches have reported on a name, its sum is better than any estimate from the leaders.
-	var known []candidate
-	if q.mostHaveReported() {
-		known = q.known
+	if 2*len(q.lacking) <= len(q.present()) {
+		return merged(leading, q.known, maxNames(q.depth))
 	}
-	return merged(q.leadingCandidates(maxNames(q.depth)), known, maxNames(q.depth))
+	// Even a few reports add to the lower bounds, since those branches have sent no leaders.
+	for i := range leading {
+		if place, named := q.names.Index(leading[i].id); named {
+			c, lower := &leading[i], q.known[place].lower
+			c.lower, c.low, c.high = max(c.lower, lower), max(c.low, float64(lower)), max(c.high, float64(lower))
+		}
+	}
+	return merged(leading, nil, maxNames(q.depth))
 }
 
-// askTheLacking asks only the branches that lack a report, if most have sent one. Their thresholds sum to what the guess gave
+// leastTau returns a lower bound on the depth-th total, and for how many present branches it has no report.
+// A branch that has lost its base counts by that base, since its counts have only risen.
+func (q *Query) leastTau() (tau uint64, unknown int) {
+	reports := slices.Clone(q.reports)
+	for _, b := range q.lacking {
+		m := &q.members[b]
+		if base := cmp.Or(m.Last, q.borrowed(b)); base.IsBaseFor(m.Epoch) && q.admits(b, base) {
+			reports[b] = base
+		} else {
+			unknown++
+		}
+	}
+	if unknown == len(q.lacking) {
+		return q.deepTau, unknown
+	}
+	sum, totals := proof.Add(q.question, q.names, boundsOf(reports)).Without(q.absent), make([]uint64, q.names.Len())
+	for i := range totals {
+		totals[i], _ = sum.Named(i)
+	}
+	return max(q.deepTau, kth(totals, q.depth)), unknown
+}
+
+// askTheLacking asks only the branches that lack a report, if most have sent one, now or before. Their thresholds sum to what the guess gave
 // them, or to half of what the others leave if that is less. It returns nil if nothing is left, or if that would take too long.
 func (q *Query) askTheLacking() *Round {
-	if q.Guess == nil || len(q.lacking) == 0 || !q.mostHaveReported() {
+	if q.Guess == nil || len(q.lacking) == 0 {
 		return nil
 	}
-	kept, planned, most := q.thresholdSum, uint64(1), fractionOf(q.deepTau, coarseAlpha)
+	tau, unknown := q.leastTau()
+	if 2*unknown > len(q.present()) {
+		return nil
+	}
+	kept, planned, most := q.thresholdSum, uint64(1), fractionOf(tau, coarseAlpha)
 	for _, b := range q.lacking {
 		planned += q.Guess.forBranch(q.members[b].Number).level.Ceiling()
 		kept -= q.sum.Cover(b).Threshold
@@ -182,7 +214,7 @@ func (q *Query) askTheLacking() *Round {
 	if kept >= most {
 		return nil
 	}
-	c := choice{split: q.split(q.curves(q.lacking), float64(q.deepTau), min(planned, fractionOf(most-kept, 0.5))), names: q.names.IDs()}
+	c := choice{split: q.split(q.curves(q.lacking), float64(tau), min(planned, fractionOf(most-kept, 0.5))), names: q.names.IDs()}
 	if q.slowest(q.reporting(c)) > q.guessSeconds() {
 		return nil
 	}
