@@ -19,7 +19,7 @@ type Alike struct {
 
 // ForAlike returns the Alike of so many branches.
 func (r *Reporter) ForAlike(branches int) *Alike {
-	return &Alike{reporter: r, views: map[uint32][]*Report{}, perView: basesPerView + 2*branches}
+	return &Alike{reporter: r, views: map[uint32][]*Report{}, perView: mostBases + 2*branches}
 }
 
 // Answer is that of a Reporter.

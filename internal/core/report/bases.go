@@ -11,8 +11,10 @@ const (
 	// olderBases are kept before the one that the coordinator last chose. An earlier request
 	// may arrive late, and a standby's mirror of a busy view is a few jobs behind.
 	olderBases = 4
-	// basesPerView leaves room for ten more questions on one view to overlap.
-	basesPerView = olderBases + 11
+	// basesPerView leaves room for ten more questions on one view to overlap. A rush puts more than
+	// that on the busiest, whose reports are small. So up to mostBases stay if they fit smallView.
+	basesPerView         = olderBases + 11
+	mostBases, smallView = 4 * basesPerView, basesBytes / 16
 )
 
 // A keeper has a branch's bases.
@@ -85,7 +87,7 @@ func (c *bases) add(tag uint32, r base) {
 	if last := len(v.reports) - 1; last < 0 || v.reports[last].digest != r.digest {
 		v.reports = append(v.reports, r)
 	}
-	if len(v.reports) > basesPerView {
+	if n := len(v.reports); n > mostBases || n > basesPerView && v.bytes > smallView {
 		v.reports = slices.Delete(v.reports, olderBases+1, olderBases+2)
 	}
 	c.total -= v.bytes

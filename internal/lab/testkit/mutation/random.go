@@ -39,7 +39,7 @@ const (
 // tinyLimits replaces the constants that bound the sizes of things, so that small tests reach them.
 var tinyLimits = map[string]map[string]string{
 	"core/proof":       {"MaxPeaks": "1 << 5"},
-	"core/report":      {"MaxLeaders": "1200", "MaxCeilings": "1 << 9", "ArchivedCeilings": "4", "basesBytes": "16 << 10", "basesPerView": "3"},
+	"core/report":      {"MaxLeaders": "1200", "MaxCeilings": "1 << 9", "ArchivedCeilings": "4", "basesBytes": "16 << 10", "basesPerView": "olderBases + 1"},
 	"coordinator/plan": {"fleetCeilings": "2000", "spareNames": "3", "tiedSubtotals": "2", "unpagedEntries": "4", "unpagedKeys": "2", "mostKeys": "300", "fleetItems": "200"},
 }
 
