@@ -14,8 +14,8 @@ const (
 	// When the host drops packets, the port's capacity falls to portCut of itself, at most once in portCutEvery
 	// and never below leastPort of its setting. It then regains portRegain of its setting each second.
 	portCut, portCutEvery, leastPort, portRegain = 0.7, time.Second, 0.1, 0.01
-	// Long tests would take testsPart of the port if the links dropped nothing.
-	testsPart = 0.5
+	// Long tests would take testsPart of the port if the links dropped nothing. Slow links drop most of theirs.
+	testsPart = 0.8
 	// The port is congested while one link in troubledPart is in trouble, and at least fewLinks are. Fewer could not fill a port.
 	troubledPart, fewLinks = 3, 32
 	// If the host drops packets as well, one link in droppedPart is enough to lower the capacity.
