@@ -3,6 +3,7 @@ package schedule
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/internal/core/wire"
@@ -16,6 +17,8 @@ const (
 	replySlot = 10 * time.Millisecond
 	// portBurst is how far the calls that leave together may run ahead of the port.
 	portBurst = 5 * time.Millisecond
+	// An ordinary round that has not left after mostPassed may get half of the port: see portOrder.
+	mostPassed = 100 * time.Millisecond
 	// packetBytes is the size of a full packet's part of a message, and headerBytes is the rest of it.
 	packetBytes, headerBytes = 1200, 80
 	// A message is charged for at most mostCharged bytes. The rest of a longer one follows slowly, at its link's share.
@@ -61,10 +64,31 @@ func (s *Scheduler) fillOf(r *round) *fill {
 	return &s.otherFill
 }
 
+// portOrder returns the jobs in the order in which their reads leave. That is the queue's, but in every other burst the
+// oldest ordinary question that is being passed goes ahead. In a rush shorter jobs could keep the port from it for a second,
+// though its messages take longest. They lose little, since their reads share calls the more, the longer they wait.
+func (s *Scheduler) portOrder(now time.Time) []*job {
+	if s.portFree.Sub(now) > portBurst {
+		return s.jobs
+	}
+	s.oldestsTurn = !s.oldestsTurn
+	oldest := -1
+	for i, j := range s.jobs {
+		waits := j.priority == Ordinary && !j.isUpkeep() && j.round != nil && len(j.round.unsent) > 0 && now.Sub(j.round.start) > mostPassed
+		if s.oldestsTurn && waits && (oldest < 0 || j.pin < s.jobs[oldest].pin) {
+			oldest = i
+		}
+	}
+	if oldest <= 0 {
+		return s.jobs
+	}
+	return slices.Concat(s.jobs[oldest:oldest+1], s.jobs[:oldest], s.jobs[oldest+1:])
+}
+
 // sendCalls sends as many of the reads that have not left as the port has room for.
 func (s *Scheduler) sendCalls(now time.Time) {
 	var pins *wire.Reads
-	for _, j := range s.jobs {
+	for _, j := range s.portOrder(now) {
 		r := j.round
 		if r == nil {
 			continue

@@ -162,6 +162,8 @@ type Scheduler struct {
 	computingSmall int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
+	// oldestsTurn alternates from one burst of calls to the next: see portOrder.
+	oldestsTurn bool
 	// repliesDue has the seconds of the port that are booked in each replySlot.
 	repliesDue map[int64]float64
 	// These are of questions' replies: see fillOf.
