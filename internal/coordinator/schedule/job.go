@@ -179,6 +179,9 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 			j.members[min(i+lookAhead, to-1)].prefetch()
 			b := j.members[i]
 			branches[i] = plan.Branch{Name: b.Name, Region: b.region, Number: b.number, Generation: b.Generation, Absent: j.absences[i] != nil, Epoch: b.Epoch, Link: s.link(j, b)}
+			if l := &branches[i].Link; b.Untested {
+				l.Up, l.Down = min(l.Up, untestedRate), min(l.Down, untestedRate)
+			}
 			if j.absences[i] == leftOut {
 				branches[i].Generation = math.MaxUint64 // none of its reports holds
 			}

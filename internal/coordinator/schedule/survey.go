@@ -20,7 +20,7 @@ const (
 	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
 	surveyGrowth, surveyLife = 1.3, time.Hour
 	surveyBudget             = time.Minute
-	// A link that has not been tested is surveyed as one of the slowest, in bytes a second.
+	// A link goes no faster than untestedRate bytes a second until it has been tested, whatever the roster says.
 	untestedRate = 16e3
 	// After a survey the counter's next waits surveyPause.
 	surveyPause = 2 * time.Second
@@ -195,13 +195,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		for _, c := range s.counters {
 			catalogues = append(catalogues, c.catalogue)
 		}
-		branches := s.planBranches(j)
-		for place, b := range j.members {
-			if b.Untested {
-				branches[place].Link.Up = min(branches[place].Link.Up, untestedRate)
-			}
-		}
-		survey := plan.NewSurvey(s.planFleet(), branches, i, catalogues, c.newcomers)
+		survey := plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
 		survey.Full, survey.Former = full, s.former(now, c, j.members)
 		return survey
 	}

@@ -1,0 +1,54 @@
+package schedule
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+func TestAnUntestedLinkIsAskedForNoMoreThanASlowOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	for _, kbps := range []int{128, 2000, 2000, 2000, 2000, 2000} {
+		w.add(300*time.Millisecond, kbps, "west", 3000)
+	}
+	w.sites[1].Untested = true
+	w.observe()
+	up := make([]float64, len(w.sites))
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			up[c.Place] += c.parts[0].read.Up
+		}
+	}
+	a, _ := w.await(t, &Question{K: 100})
+	if a.Status != client.Exact || up[1] > 1.5*up[0] || up[2] < 2*up[0] {
+		t.Errorf("the answer is %s, and the links were asked for %.0f bytes", a.Status, up)
+	}
+}
+
+// The small questions come a little faster than the port can serve them, and each goes ahead of the large one in the queue.
+func TestSmallQuestionsCannotKeepThePortFromALargeOne(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	w.port = Port{Packets: 1000, Bytes: 1e9}
+	for range 24 {
+		w.add(200*time.Millisecond, 128, "west", 300)
+	}
+	answers := w.record()
+	var large *Question
+	for i := range 40 {
+		selection := item.Selection{Prefix: fmt.Sprint("/none/", i), Filter: item.Filter{Contains: "/"}}
+		w.put(Question{Selection: selection, K: 1, Asker: fmt.Sprint(i)})
+		if i == 5 {
+			large = w.put(Question{K: 200, Asker: "large"})
+		}
+		w.run(40 * time.Millisecond)
+	}
+	w.run(20 * time.Second)
+	if got := answers[large]; got.Answer == nil || got.Status != client.Exact || got.wait > 2*time.Second {
+		t.Errorf("it waited %v for %+v, %v", got.wait, got.Answer, got.err)
+	}
+}
