@@ -57,6 +57,8 @@ type Call struct {
 	// epoch is that of the process which the branch had as the call left.
 	epoch uint64
 	ended bool
+	// lagged means that it has been seen to lag.
+	lagged bool
 	// paged counts the bytes of the pages so far. If paused, the next is not wanted yet.
 	// A list comes in order of id, so its last id tells what part has been listed.
 	paged  int
@@ -110,11 +112,11 @@ func (c *Call) Read(i int, page report.Page, bytes int) Part {
 
 // MostBytes bounds the parts of an honest reply, or of each page. It may be called on any goroutine.
 func (c *Call) MostBytes() (bytes int) {
-	if c.Reads.Take {
-		bytes = outline.MostRecapBytes
-	}
-	for _, p := range c.parts {
+	for i, p := range c.parts {
 		bytes += p.read.MostBytes()
+		if c.Reads.Takes(i) {
+			bytes += outline.MostRecapBytes
+		}
 	}
 	return bytes
 }
@@ -178,19 +180,21 @@ func (s *Scheduler) Replied(now time.Time, c *Call, parts []Part) {
 	if c.ended {
 		return
 	}
-	// The reads that pin share a snapshot, so the record needs only one of them, and any that has a recap.
+	// The reads that pin share a snapshot, so the record needs only one of them.
 	heard := false
 	for i, p := range c.parts {
 		if reply := parts[i].Reply; reply != nil && p.read.Ask.Rising != 0 {
 			s.counters[p.round.job.selection.Counter].observe(c.branch.number, reply.Total)
 		}
 		got := parts[i]
-		if got.Reply != nil && (!heard || got.Reply.Recap != nil) && c.Reads.Takes(i) {
+		if got.Reply != nil && !heard && c.Reads.Takes(i) {
 			err := s.hear(c.branch, p.read.Ask, &got)
 			if err != nil {
 				got = Part{Bytes: got.Bytes, invalid: err}
 			}
 			heard = err == nil
+		} else if got.Reply != nil && c.Reads.Takes(i) {
+			c.branch.hearAlso(got.Reply)
 		}
 		s.accept(now, c, p, got)
 	}
