@@ -29,7 +29,7 @@ const (
 	// From busyBacklog on, bytes cost more time than round trips do. It then pays to wait for another job and share its work.
 	busyBacklog = 1.0
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
-	startBacklog = 4.0
+	startBacklog, burstBacklog = 4.0, 6.0
 	// A narrow job reads at most that part of the fleet.
 	narrow = 1.0 / 8
 	// An asker's light jobs are urgent while they take under urgentFraction of the coordinator.
@@ -319,6 +319,15 @@ func (s *Scheduler) workFor(j *job) float64 {
 	return all.of(j)
 }
 
+// backlogToStart is longer for a short job while its links have credit, since they then carry more than their share.
+// So all the panels of a new dashboard start together, and the last do not wait for a round trip of the first.
+func (j *job) backlogToStart() float64 {
+	if j.slowest == nil || j.isLong() || j.slowest.isShortOfCredit() {
+		return startBacklog
+	}
+	return burstBacklog
+}
+
 // maySlipIn reports whether a short job on few branches may start behind a long queue. While the cores are pressed, that queue is
 // for them, and the job takes next to nothing of them. It waits mostly for the work on its own slowest link.
 func (s *Scheduler) maySlipIn(j *job, ahead *backlog) bool {
@@ -346,7 +355,7 @@ func (s *Scheduler) reorder(now time.Time) {
 	slices.SortStableFunc(s.jobs, (*job).compare)
 	var ahead backlog
 	for _, j := range slices.Clone(s.jobs) {
-		near := (ahead.of(j) < startBacklog || s.maySlipIn(j, &ahead)) && !j.follows()
+		near := (ahead.of(j) < j.backlogToStart() || s.maySlipIn(j, &ahead)) && !j.follows()
 		at := j.notBefore
 		if !near {
 			at = j.lastStart()
