@@ -158,6 +158,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
+	c.untested = append(c.untested, make([]bool, len(s.branches)-len(c.untested))...)
 	if !s.isSurveyDue(now, c) {
 		return
 	}
@@ -177,10 +178,16 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Branches that are halfway to being stale are asked too.
-		if j.absences[place] == nil && (!s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) || b.Slowed || deep != nil && !deep[b]) {
+		due := s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) && (deep == nil || deep[b])
+		// A link that has proved faster than it was taken for lists more, and need not wait for its turn to be outlined.
+		faster := c.untested[b.number] && !b.Untested && b.Link.Up > 1.25*untestedRate
+		if j.absences[place] == nil && (!due && !faster || b.Slowed) {
 			j.absences[place] = notAsked
 		}
-		full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number)
+		if j.absences[place] == nil {
+			c.untested[b.number] = b.Untested
+		}
+		full[place] = j.absences[place] == nil && due && c.worthOutlining(now, b.number)
 		if full[place] {
 			c.outlined[b.number] = j.start
 		}
