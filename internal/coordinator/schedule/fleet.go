@@ -70,6 +70,8 @@ type branch struct {
 	pace    pace
 	// called is when the last call of a question left for it.
 	called time.Time
+	// bookedUntil is the slot of the port in which its last long reply is to end.
+	bookedUntil int64
 	// caughtUp is when it last ended a call that had been open for long.
 	caughtUp time.Time
 	// sharing has the reads that may travel together, and some that have left.

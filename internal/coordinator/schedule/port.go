@@ -1,19 +1,22 @@
 package schedule
 
 import (
-	"maps"
 	"math"
 	"time"
 
 	"github.com/fernway/treetop/internal/core/wire"
 )
 
-// All links meet at the coordinator's port. A round that left at once would overflow
-// the port's queue. So calls leave one after another, in the queue's order, and each is followed by a pause
-// for as long as it and its reply take the port. The farthest branches are asked first, so their replies would still
-// overlap. Each therefore books the slot in which it is due, and a read whose slot is full lets the round's others pass.
+// All links meet at the coordinator's port. A round that left at once would overflow the port's
+// queue. So calls leave one after another, in the queue's order, and each is followed by a pause
+// for as long as it takes the way out. Their replies book the way in (replyslots.go), and a read
+// whose reply finds no room lets others pass.
 const (
-	replySlot = 10 * time.Millisecond
+	// A round whose reads have found no room tries again after leastRetry, and retryEach for each
+	// of those. So looking at them takes only a small part of the scheduler's time.
+	leastRetry, retryEach = replySlot / 4, 2 * time.Microsecond
+	// ackPart is what the acknowledgements of a reply take of the way out, for each of its bytes.
+	ackPart = 1.0 / 8
 	// portBurst is how far the calls that leave together may run ahead of the port.
 	portBurst = 5 * time.Millisecond
 	// packetBytes is the size of a full packet's part of a message, and headerBytes is the rest of it.
@@ -64,83 +67,94 @@ func (s *Scheduler) fillOf(r *round) *fill {
 // sendCalls sends as many of the reads that have not left as the port has room for.
 func (s *Scheduler) sendCalls(now time.Time) {
 	var pins *wire.Reads
+	send := func(p part) {
+		if pins == nil {
+			pins = s.openPins()
+			s.measureStretch(now)
+		}
+		s.sendCall(now, s.board(now, p), pins)
+	}
+	behindPassed := false
 	for _, j := range s.jobs {
 		r := j.round
-		if r == nil {
+		if r == nil || len(r.unsent) == 0 {
 			continue
 		}
-		var passed []int
-		// Upkeep leaves half of each slot to the questions that have yet to come.
-		room := replySlot.Seconds()
-		if j.isUpkeep() && j.priority == Background {
-			room /= 2
+		if !r.awaitsRoom(now) {
+			s.sendRound(now, r, roomFor(j, behindPassed), send)
 		}
-		for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
-			member := r.unsent[0]
-			p := part{r, member, r.reads[member]}
-			if leaves := r.start.Add(r.holds[member]); p.isUnsent() && leaves.After(now) && !now.Before(r.start) {
-				s.wakeBy(leaves)
-				break
-			}
-			r.unsent = r.unsent[1:]
-			r.prefetchUnsent()
-			switch {
-			case !p.isUnsent():
-			case s.repliesDue[s.slotOf(now, j.members[member])] >= room:
-				passed = append(passed, member)
-			default:
-				if pins == nil {
-					pins = s.openPins()
-					s.measureStretch(now)
-				}
-				s.sendCall(now, s.board(now, p), pins)
-			}
-		}
-		if passed != nil {
-			r.unsent = append(passed, r.unsent...)
-		}
-		// Later jobs wait too, or their far branches would take every slot before this one's near ones could.
-		if passed != nil || len(r.unsent) > 0 && s.portFree.Sub(now) > portBurst {
+		if len(r.unsent) > 0 && s.portFree.Sub(now) > portBurst {
 			s.wakeBy(later(s.portFree.Add(-portBurst/2), now.Add(portBurst/2)))
 			return
+		}
+		if r.awaitsRoom(now) {
+			s.wakeBy(r.passed.Add(r.retry))
+			behindPassed = true
 		}
 	}
 }
 
-// slotOf returns when the reply to a call that leaves now would begin to come.
-func (s *Scheduler) slotOf(now time.Time, b *branch) int64 {
-	return now.Add(seconds(s.usualLink(b).RTT)).UnixNano() / int64(replySlot)
+// sendRound sends a round's reads that are due and whose replies fit some room, until the way out is busy.
+func (s *Scheduler) sendRound(now time.Time, r *round, room float64, send func(part)) {
+	// Those that are passed over gather at the front of the line.
+	line, passed := r.unsent, r.unsent[:0]
+	for len(r.unsent) > 0 && s.portFree.Sub(now) <= portBurst {
+		member := r.unsent[0]
+		p := part{r, member, r.reads[member]}
+		if leaves := r.start.Add(r.holds[member]); p.isUnsent() && leaves.After(now) && !now.Before(r.start) {
+			s.wakeBy(leaves)
+			break
+		}
+		r.unsent = r.unsent[1:]
+		r.prefetchUnsent()
+		switch {
+		case !p.isUnsent():
+		case s.hasRoomFor(now, p, room):
+			send(p)
+		default:
+			passed = append(passed, member)
+		}
+	}
+	if len(passed) == 0 {
+		return
+	}
+	r.unsent = line[len(line)-len(r.unsent)-len(passed):]
+	copy(r.unsent, passed)
+	if s.portFree.Sub(now) <= portBurst {
+		r.passed, r.retry = now, leastRetry+time.Duration(len(passed))*retryEach
+	}
 }
 
-// forgetSlots drops those that have passed, and those from before the clock was set back.
-func (s *Scheduler) forgetSlots(now time.Time) {
-	maps.DeleteFunc(s.repliesDue, func(slot int64, _ float64) bool {
-		ahead := time.Duration(slot+1)*replySlot - time.Duration(now.UnixNano())
-		return ahead < 0 || ahead > time.Minute
-	})
+// awaitsRoom reports whether some of the round's reads have just found no room for their replies.
+func (r *round) awaitsRoom(now time.Time) bool {
+	return !now.Before(r.passed) && now.Sub(r.passed) < r.retry
+}
+
+// chargedUp returns the bytes that the port expects of a read's reply.
+func (s *Scheduler) chargedUp(p part) float64 {
+	if p.round.job.isUpkeep() {
+		return p.read.Up
+	}
+	return s.fillOf(p.round).part() * p.read.Up
 }
 
 // isUnsent reports whether the read is wanted, and has not left.
 func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
 
-// chargePort pauses after a call, and divides that time among its reads. Busy cores stretch the pause of an empty call, and
+// chargePort pauses after a call, books its reply, and divides its time among its reads. Busy cores stretch the pause of an empty call, and
 // not that of its bytes: the stretch is there to make reads share calls, so it must not hold up the calls that they do share.
 func (s *Scheduler) chargePort(now time.Time, c *Call) {
 	var down, up float64
 	for _, p := range c.parts {
-		part := 1.0
-		if !p.round.job.isUpkeep() {
-			part = s.fillOf(p.round).part()
-		}
-		down, up = down+p.read.Down, up+part*p.read.Up
+		down, up = down+p.read.Down, up+s.chargedUp(p)
 	}
-	pause := s.Port.seconds(down, up)
+	takes := s.Port.seconds(down, up)
 	for _, p := range c.parts {
-		p.round.port += pause / float64(len(c.parts))
+		p.round.port += takes / float64(len(c.parts))
 	}
+	s.used.PortSeconds += takes
 	// Busy cores wake the scheduler late. That time counts towards the pauses, up to a burst that the port can take.
 	since := now.Add(-seconds(portBurst.Seconds() * (s.stretch - 1)))
-	s.portFree = later(s.portFree, since).Add(seconds(pause + (s.stretch-1)*s.wave(1)))
-	s.used.PortSeconds += pause
-	s.repliesDue[s.slotOf(now, c.branch)] += pause
+	s.portFree = later(s.portFree, since).Add(seconds(s.Port.seconds(down, ackPart*up) + (s.stretch-1)*s.wave(1)))
+	s.bookReply(now, c.branch, c.parts[0].round.job.priority, down, up)
 }

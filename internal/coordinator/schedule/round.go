@@ -34,6 +34,9 @@ type round struct {
 	// unsent has the members whose reads are to leave, in order. holds has, by member, how long after the start that may be.
 	unsent []int
 	holds  []time.Duration
+	// passed is when some of those last found no room at the port. They try again after retry.
+	passed time.Time
+	retry  time.Duration
 	// paused has the paged calls whose next page is not wanted yet.
 	paused []*Call
 

@@ -14,7 +14,7 @@
 //   - admission.go admits the job, and queue.go orders it among the others, by its cost (cost.go, drain.go).
 //   - task.go has package plan lay out its next round, on a core of the caller's.
 //   - round.go starts that round if there is memory for it (memory.go). A round is one read
-//     for each of some branches. Reads share (waves.go) calls (calls.go), which leave as the port allows (port.go).
+//     for each of some branches. Reads share (waves.go) calls (calls.go), which leave as the port allows (port.go, replyslots.go).
 //   - deadline.go ends the round when the replies that it lacks are not worth waiting for (straggler.go, blame.go, hopeless.go).
 //   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
 //     Each branch's record (records.go) bounds it if that is lost.
@@ -162,8 +162,8 @@ type Scheduler struct {
 	computingSmall int
 	// portFree is when the pause after the last call ends.
 	portFree time.Time
-	// repliesDue has the seconds of the port that are booked in each replySlot.
-	repliesDue map[int64]float64
+	// repliesDue has the bookings that each priority minds.
+	repliesDue [priorities]replySlots
 	// These are of questions' replies: see fillOf.
 	familiarFill, otherFill fill
 	// resumed is when the process last ran again after standing still.
@@ -187,7 +187,6 @@ func New(config Config) *Scheduler {
 	s.shelf = outline.NewShelf(config.ReadOutline)
 	s.askers = map[string]*asker{}
 	s.claims = map[claimKey]*claim{}
-	s.repliesDue = map[int64]float64{}
 	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {

@@ -80,7 +80,6 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.next = now.Add(upkeepEvery)
 	s.noteSuspects(now)
 	s.endLingering(now)
-	s.forgetSlots(now)
 	s.countClaims(now)
 	s.reviseDrags(now)
 	s.shelfBytes = s.shelf.SetRoom(s.memory() / shelfPart)
