@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,11 +15,16 @@ type queue[T any] struct {
 	batch int
 	wake  chan struct{} // has room for every worker
 
-	mu    sync.Mutex
-	items []T
-	// pushed has when each item came.
-	pushed  []time.Time
+	mu sync.Mutex
+	// Those from first on are waiting.
+	items   []queued[T]
+	first   int
 	working int
+}
+
+type queued[T any] struct {
+	item   T
+	pushed time.Time
 }
 
 func newQueue[T any](batch int) *queue[T] {
@@ -29,8 +35,8 @@ func newQueue[T any](batch int) *queue[T] {
 func (q *queue[T]) push(item T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.items, q.pushed = append(q.items, item), append(q.pushed, time.Now())
-	if q.working < cap(q.wake) && (q.working == 0 || len(q.items) >= q.batch) {
+	q.items = append(q.items, queued[T]{item, time.Now()})
+	if q.working < cap(q.wake) && (q.working == 0 || len(q.items)-q.first >= q.batch) {
 		q.working++
 		q.wake <- struct{}{}
 	}
@@ -40,13 +46,18 @@ func (q *queue[T]) push(item T) {
 func (q *queue[T]) take(batch []T) []T {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	n := min(len(q.items), q.batch)
-	batch = append(batch, q.items[:n]...)
-	clear(q.items[:n])
-	if n == 0 {
+	taken := q.items[q.first:min(q.first+q.batch, len(q.items))]
+	for i := range taken {
+		batch = append(batch, taken[i].item)
+	}
+	clear(taken)
+	if len(taken) == 0 {
 		q.working--
 	}
-	q.items, q.pushed = q.items[n:], q.pushed[n:]
+	// The array is used again, once half of it has been taken.
+	if q.first += len(taken); 2*q.first >= len(q.items) {
+		q.items, q.first = slices.Delete(q.items, 0, q.first), 0
+	}
 	return batch
 }
 
@@ -54,10 +65,10 @@ func (q *queue[T]) take(batch []T) []T {
 func (q *queue[T]) wait() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.pushed) == 0 {
+	if len(q.items) == 0 {
 		return 0
 	}
-	return time.Since(q.pushed[0])
+	return time.Since(q.items[q.first].pushed)
 }
 
 // serve starts the workers, which call handle until ctx ends.

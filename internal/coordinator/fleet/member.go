@@ -115,13 +115,13 @@ func (f *Fleet) revokedSenders() proof.Senders {
 
 // Void reports whether the sender of any of an answer's parts is now barred, and names the branches whose parts are from before an accepted loss.
 func (f *Fleet) Void(parts []proof.Part) (barred bool, forgiven []string) {
-	revoked := f.Members().Revoked
+	revoked, since := f.Members().Revoked, f.ledger.Voided()
 	for _, p := range parts {
 		if p.Source == nil {
 			continue
 		}
 		barred = barred || revoked.Has(p.Source)
-		if p.Source.Generation < f.reportGeneration(p.Source.Branch, f.ledger.Mark(p.Source.Branch).Since) {
+		if p.Source.Generation < f.reportGeneration(p.Source.Branch, since[p.Source.Branch]) {
 			forgiven = append(forgiven, p.Source.Branch)
 		}
 	}
