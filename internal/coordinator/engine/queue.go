@@ -54,8 +54,9 @@ func (q *queue[T]) take(batch []T) []T {
 	if len(taken) == 0 {
 		q.working--
 	}
+	q.first += len(taken)
 	// The array is used again, once half of it has been taken.
-	if q.first += len(taken); 2*q.first >= len(q.items) {
+	if 2*q.first >= len(q.items) {
 		q.items, q.first = slices.Delete(q.items, 0, q.first), 0
 	}
 	return batch
