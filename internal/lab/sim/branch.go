@@ -134,12 +134,14 @@ type source interface {
 	read(now time.Time, reporter answerer, seq uint64, read *wire.Read, send func(*wire.Part)) (keysRead int, err error)
 }
 
-// source returns what the branch's sessions read.
-func (b *branch) source() source {
-	if b.standIn != nil {
-		return b.standIn
+// source returns what the branch's session with a coordinator's process reads. Each process numbers its pins from 1.
+func (b *branch) source(p *process) source {
+	if b.standIn == nil {
+		return b
 	}
-	return b
+	own := &standIn{StandIns: b.standIn.StandIns, model: b.standIn.model, newest: b.standIn.newest}
+	own.process.Store(uint64(p.started)<<8 | uint64(slices.Index(b.fleet.coordinators, p.coordinator)))
+	return own
 }
 
 func (b *branch) fresh(now time.Time, _ *wire.Reads) uint64 { return b.seqAt(now) }

@@ -113,7 +113,7 @@ func (p *peer) dial() {
 
 func (p *peer) connect() {
 	b, f, old := p.branch, p.branch.fleet, p.last
-	c := &conn{peer: p, process: p.coordinator.process, epoch: b.epoch, session: &session{branch: b, source: b.source(), pins: map[uint64]pin{}}, calls: map[uint64]*call{}}
+	c := &conn{peer: p, process: p.coordinator.process, epoch: b.epoch, session: &session{branch: b, source: b.source(p.coordinator.process), pins: map[uint64]pin{}}, calls: map[uint64]*call{}}
 	c.shorthand = wire.NewCaller(wire.SlotsFor(b.NominalKbps))
 	config := protocol.Config{RTT: b.state.Shape.RTT, HeaderBytes: netmodel.HeaderBytes, Send: c.sendDown, Backlog: c.process.cores.backlog}
 	c.caller = protocol.NewCaller(f.now, config, c.process.links, b.Name, b.NominalKbps)
