@@ -266,6 +266,7 @@ func (c *Caller) tick(now time.Duration) time.Duration {
 	if c.reported.part == 0 {
 		c.awaitPart(now)
 	}
+	c.setPace(now)
 	c.setTroubled(c.probes > 0 || c.path.delay > longDelay/2 || now-max(c.down.fellAt, c.upFellAt, c.manyLostAt) < troubleLasts)
 	c.congested, c.links = c.fleet.congested(), int(c.fleet.links.Load())
 	if c.congested {

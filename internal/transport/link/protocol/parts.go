@@ -34,6 +34,8 @@ func (l *odometer) spent(now time.Duration) (bytes [slots]int) {
 // isQuestion reports whether someone waits for the job. Upkeep is in the background, and has no pages.
 func (j *Job) isQuestion() bool { return j.header.flags.priority() != Background || j.Paged }
 
+func (call *Call) isQuestion() bool { return call.sent.flags.priority() != Background || call.paged }
+
 func (e *End) weight(now time.Duration) float64 {
 	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt {
 		return askingWeight
@@ -82,9 +84,22 @@ func (s *Server) takePart(now time.Duration) {
 	s.due = askingWeight / (askingWeight + others)
 }
 
+// setPace sends a question at the pace that is due, without waiting a round trip to be told. The account still keeps to the old part.
+func (c *Caller) setPace(now time.Duration) {
+	paced := c.part
+	if c.due > paced && slices.ContainsFunc(c.calls, (*Call).isQuestion) {
+		paced = c.due
+	}
+	// At a tenth of a slow link, the last packet would hold up the next for most of a second.
+	if pacer := &c.down.pacer; paced > c.paced && pacer.freeAt > now {
+		pacer.freeAt = now + time.Duration(float64(pacer.freeAt-now)*c.paced/paced)
+	}
+	c.paced = paced
+}
+
 // takePart takes a new part from a report.
 func (c *Caller) takePart(now time.Duration, r report) {
-	c.part, c.paced = r.part, r.part
+	c.part = r.part
 	c.past.setPart(r.part)
 	c.account.at(now)
 	down := odometer{account{end: c.account.end}}

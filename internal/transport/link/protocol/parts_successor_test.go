@@ -29,3 +29,22 @@ func TestASuccessorTakesThePartOfACoordinatorThatDiesWhileAsking(t *testing.T) {
 		t.Errorf("the two took %.1f%% of the link", 100*used)
 	}
 }
+
+// The questions that were under way come again all at once, before the branch can have told the successor of its new part.
+func TestASuccessorsFirstCallsAreAboutAsQuickAsItsLaterOnes(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 2)
+	for ; r.now < time.Minute; r.run(time.Second) {
+		r.call(r.callers[1], Urgent, 100, 100)
+	}
+	for range 3 {
+		r.call(r.callers[1], Ordinary, 100, 4000)
+	}
+	r.run(400 * time.Millisecond)
+	r.ends = append(r.ends[:2:2], r.ends[3])
+	first := r.fetch(Urgent, 3000, 3000)
+	r.run(5 * time.Second)
+	if later := r.fetch(Urgent, 3000, 3000); first > later*13/10 {
+		t.Errorf("the first took %v, and a later one %v", first, later)
+	}
+}

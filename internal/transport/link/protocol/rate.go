@@ -63,7 +63,11 @@ func (w *way) slowed() bool { return w.rate < min(w.usual, fastestTest)/slowedBy
 func (w *way) charge(now time.Duration, bytes int) {
 	w.odometer.at(now).lost += float64(bytes)
 	for _, e := range w.ends {
-		e.account.at(now).lost += float64(bytes) * e.part / e.paced / e.allowance(w.rate)
+		own := float64(bytes)
+		if _, shared := e.role.(*Server); shared {
+			own *= e.part
+		}
+		e.account.at(now).lost += own / e.allowance(w.rate)
 	}
 }
 
