@@ -158,6 +158,11 @@ func (n *Node) forward(w http.ResponseWriter, r *http.Request, route mirror.Rout
 	if query.Has("plan") || query.Has("alpha") || query.Has("cold") {
 		from.Admin = n.http.Authorize(r, httpapi.Admin) == nil
 	}
+	// Only a ranking bounds a missing branch.
+	ranks := r.URL.Path == "/v1/top"
+	if ranks && route.GiveHeads(r.Context()) != nil {
+		return false, nil
+	}
 	reply, err := route.Forward(r.Context(), r.URL.RequestURI(), from)
 	if err != nil {
 		return false, nil
@@ -172,6 +177,9 @@ func (n *Node) forward(w http.ResponseWriter, r *http.Request, route mirror.Rout
 	}
 	body := make([]byte, reply.ContentLength)
 	if _, err := io.ReadFull(reply.Body, body); err != nil || n.mayDoBetter(body) {
+		return false, nil
+	}
+	if ranks && reply.StatusCode == http.StatusOK && route.TakeHeads(r.Context()) != nil {
 		return false, nil
 	}
 	httpapi.Relay(w, reply, body)

@@ -41,13 +41,16 @@ func (n *Node) askActive(ctx context.Context, query string) *standingState {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(route.Lease, cancel)()
+	if route.GiveHeads(ctx) != nil {
+		return nil
+	}
 	reply, err := route.Forward(ctx, standingPath+"?"+url.Values{"query": {query}}.Encode(), mirror.Asker{Name: standingAsker})
 	if err != nil {
 		return nil
 	}
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
-	if err != nil || reply.StatusCode != http.StatusOK || n.mayDoBetter(body) {
+	if err != nil || reply.StatusCode != http.StatusOK || n.mayDoBetter(body) || route.TakeHeads(ctx) != nil {
 		return nil
 	}
 	state := &standingState{answeredBy: reply.Header.Get(client.AnsweredByHeader)}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,6 +62,21 @@ func (v Views) Adopt(from *bufio.Reader) error {
 	}
 	return err
 }
+
+// HeadsFor returns what writes the heads that have changed since some number, or nil, and the number to give next time.
+func (v Views) HeadsFor(peer string, since uint64) (write func(io.Writer) error, upTo uint64) {
+	v.e.locked(func(time.Time) { write, upTo = v.e.scheduler.HeadsFor(peer, since) })
+	return write, upTo
+}
+
+// AdoptHeads takes what a peer's HeadsFor has written.
+func (v Views) AdoptHeads(peer string, heads []byte) (err error) {
+	v.e.locked(func(now time.Time) { err = v.e.scheduler.AdoptHeads(now, peer, heads) })
+	return err
+}
+
+// SaveHeads returns nil once a kill or a power cut cannot undo those.
+func (v Views) SaveHeads(ctx context.Context) error { return v.e.saveHeads(ctx) }
 
 // SetStandby says whether another coordinator takes the questions.
 func (v Views) SetStandby(standby bool) {

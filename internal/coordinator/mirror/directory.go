@@ -105,7 +105,7 @@ func (g *Group) followDirectory(ctx context.Context) {
 					p.entry = e
 				} else if id != g.id && len(g.peers) < 2*mostEntries {
 					ctx, forget := context.WithCancel(ctx)
-					p := &peer{id: id, entry: e, forget: forget}
+					p := &peer{id: id, entry: e, forget: forget, trades: trades{turn: make(chan struct{}, 1)}}
 					g.peers[id] = p
 					following.Go(func() { g.followBeats(ctx, p) })
 					following.Go(func() { g.followViews(ctx, p) })

@@ -31,6 +31,7 @@ type peer struct {
 	// current is when this coordinator last had all that one's views, or zero. Unreadable means that it could not read the last.
 	current    time.Time
 	unreadable bool
+	trades     trades
 }
 
 // urlOf returns that of a path at a peer. The dialler knows its addresses.

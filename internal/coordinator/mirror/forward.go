@@ -75,11 +75,16 @@ func (r Route) Forward(ctx context.Context, pathAndQuery string, from Asker) (*h
 	return r.group.http.Do(request)
 }
 
+// serving keeps a stop waiting until done is called.
+func (g *Group) serving() (done func()) {
+	g.locked(func(time.Time) { g.answering++ })
+	return func() { g.locked(func(time.Time) { g.answering-- }) }
+}
+
 // answer serves a forwarded question. It is never passed on again, so no question can go round.
 func (g *Group) answer(w http.ResponseWriter, r *http.Request) {
 	g.Route() // this one may become active by it
-	g.locked(func(time.Time) { g.answering++ })
-	defer g.locked(func(time.Time) { g.answering-- })
+	defer g.serving()()
 	name, _ := url.QueryUnescape(r.Header.Get(askerHeader)) // Forward has written both
 	waited, _ := time.ParseDuration(r.Header.Get(waitedHeader))
 	w.Header().Set(client.AnsweredByHeader, g.config.URL)

@@ -45,6 +45,11 @@ type Views interface {
 	Sender(wanted string) (next func() (write func(io.Writer) error), err error)
 	// Adopt reads one view.
 	Adopt(*bufio.Reader) error
+	// HeadsFor returns what writes the heads that have changed since some number, or nil, and the number to give next time.
+	HeadsFor(peer string, since uint64) (write func(io.Writer) error, upTo uint64)
+	// AdoptHeads takes what a peer's HeadsFor has written, and SaveHeads waits until that is on the disk.
+	AdoptHeads(peer string, heads []byte) error
+	SaveHeads(context.Context) error
 	// SetStandby says whether another coordinator is active.
 	SetStandby(bool)
 }
@@ -136,6 +141,7 @@ func (g *Group) Run(ctx context.Context) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /beats", g.sendBeats)
 	routes.HandleFunc("GET /views", g.sendViews)
+	routes.HandleFunc("POST /heads", g.serveTrade)
 	routes.HandleFunc("GET /v1/", g.answer)
 	server := &http.Server{
 		ReadHeaderTimeout: hangUpAfter, IdleTimeout: 2 * time.Minute, ErrorLog: log.New(io.Discard, "", 0),

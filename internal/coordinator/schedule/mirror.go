@@ -1,8 +1,8 @@
 package schedule
 
 // Coordinators mirror each other's views, so that whichever is asked next finds them familiar. A
-// view is sent whenever a job on it has ended: its guess, and its reports as bare bases. Nothing that
-// arrives bounds a branch, so what is wrong, old or missing costs time and never an answer.
+// view is sent whenever a job on it has ended: its guess, and its reports as bare bases. None of
+// that bounds a branch, so what is wrong, old or missing costs time and never an answer.
 // A standby therefore still fetches its own catalogue, outlines and views of all keys.
 //
 // Tags are not mirrored. A branch finds a base under any tag, and forgets older ones only under
@@ -29,6 +29,7 @@ type mirroring struct {
 	standby bool
 	// usedBases has the files of bases that have been loaded, and are to be removed.
 	usedBases []string
+	trading
 }
 
 // mirrorState is a view's part of that.
@@ -56,7 +57,7 @@ func (s *Scheduler) isStandbysUpkeep(j *job) bool { return s.standby && j.asker 
 // noteChange has the view of a job that has ended sent to the other coordinators.
 func (s *Scheduler) noteChange(j *job) {
 	if !s.isStandbysUpkeep(j) {
-		s.changes++
+		s.changes, s.allNumbered = s.changes+1, false
 		j.view.mirrorState = mirrorState{changed: s.changes}
 	}
 }

@@ -36,8 +36,11 @@ type recorded struct {
 	// unvouched means that a kept answer may count it in a window whose edges the record lacks.
 	unvouched bool
 	// had and forgotten have the newest snapshots of the reports that views have had and have let go, by kindOf.
-	had, forgotten [4 * item.MaxCounters]outline.Point
+	had, forgotten points
+	traded
 }
+
+type points [4 * item.MaxCounters]outline.Point
 
 type records struct {
 	// headsDue means that an answer rests on more than the heads had when they were saved. The records were saved at recordsSaved, and may have changed since.
@@ -120,6 +123,7 @@ func (s *Scheduler) hear(b *branch, ask *wire.Ask, got *Part) error {
 	}
 	b.record = h.record
 	b.lastHeard.Store(h.record)
+	s.reviewForeign(b, h.earlier)
 	earlier, flawed, withdrawn := h.earlier, h.flawed, h.withdrawn
 	if withdrawn && b.record.LastFlaw() <= earlier.Head.Snapshot.Seq {
 		// No new batch is the cause, so earlier reports now serve only as pieces.
@@ -142,16 +146,17 @@ func (s *Scheduler) hear(b *branch, ask *wire.Ask, got *Part) error {
 
 // remembered returns the branch's record, and what is forgotten of some kind. Nothing bounds a branch that has told of a gap since it was last read.
 func (b *branch) remembered(kind int) (*outline.Record, outline.Point) {
-	if b.record != nil && b.record.Head.Snapshot.Seq < max(b.LastGap, b.record.LastFlaw()) {
+	record := b.newest()
+	if record != nil && record.Head.Snapshot.Seq < max(b.LastGap, record.LastFlaw()) {
 		return nil, outline.Point{Seq: math.MaxUint64}
 	}
-	return b.record, b.forgotten[kind]
+	return record, b.forgotten[kind]
 }
 
 // keepReport gives a job's view a report that has just come.
 func (s *Scheduler) keepReport(j *job, b *branch, r *report.Report) {
 	had := &b.had[kindOf(r.Selection)]
-	*had = b.record.Later(*had, r.Snapshot)
+	*had = b.newest().Later(*had, r.Snapshot)
 	s.letGo(b.number, j.view.keep(b.number, r, j.pin))
 }
 
@@ -159,7 +164,7 @@ func (s *Scheduler) keepReport(j *job, b *branch, r *report.Report) {
 func (s *Scheduler) letGo(number int, r *report.Report) {
 	if b := s.branches[number]; r != nil {
 		forgotten := &b.forgotten[kindOf(r.Selection)]
-		*forgotten = b.record.Later(*forgotten, r.Snapshot)
+		*forgotten = b.newest().Later(*forgotten, r.Snapshot)
 	}
 }
 
@@ -170,30 +175,33 @@ func (s *Scheduler) UnsavedHeads(again bool) (_ File, due bool) {
 		return File{}, false
 	}
 	s.headsDue, s.headsSaves = false, s.headsSaves+1
-	return s.headsFile(s.allRecords(), s.encoded.write), true
+	return s.headsFile(s.allRecords((*branch).newest), s.encoded.write), true
 }
 
 // HeadsInParts returns the heads as n files, which Load takes in any order. A branch is always in the same one. They need no records' file to bound any window.
 func (s *Scheduler) HeadsInParts(n int) (files []File) {
 	for part := range uint32(n) {
-		records := s.allRecords()
+		records := s.allRecords((*branch).newest)
 		for number, r := range records {
 			if r != nil && crc32.ChecksumIEEE([]byte(r.Head.Branch))%uint32(n) != part {
 				records[number] = nil
 			}
 		}
-		files = append(files, s.headsFile(records, func(w io.Writer, records []*outline.Record) error {
-			var heads []byte
-			for _, r := range records {
-				if r != nil {
-					heads = r.WithFullBase(s.hour()).AppendHead(heads)
-				}
-			}
-			_, err := w.Write(heads)
-			return err
-		}))
+		files = append(files, s.headsFile(records, s.writeWholeHeads))
 	}
 	return files
+}
+
+// writeWholeHeads writes each with all its edges. It may be called on any goroutine.
+func (s *Scheduler) writeWholeHeads(w io.Writer, records []*outline.Record) error {
+	var heads []byte
+	for _, r := range records {
+		if r != nil {
+			heads = r.WithFullBase(s.hour()).AppendHead(heads)
+		}
+	}
+	_, err := w.Write(heads)
+	return err
 }
 
 // headsFile takes records by their branches' numbers, and leaves out those that are nil.
@@ -245,10 +253,10 @@ func readPoints(from io.ByteReader, points []outline.Point) error {
 
 var errHeads = errors.New("its parts do not fit together")
 
-func (s *Scheduler) allRecords() []*outline.Record {
+func (s *Scheduler) allRecords(recordOf func(*branch) *outline.Record) []*outline.Record {
 	all := make([]*outline.Record, len(s.branches))
 	for number, b := range s.branches {
-		all[number] = b.record.WithGap(b.LastGap)
+		all[number] = recordOf(b).WithGap(b.LastGap)
 	}
 	return all
 }
@@ -259,29 +267,37 @@ func (s *Scheduler) UnsavedRecords(now time.Time, stopping bool) []File {
 		return nil
 	}
 	s.recordsChanged, s.recordsSaved = false, now
-	return []File{{recordsFile, s.shelf.Write(s.allRecords())}}
+	return []File{{recordsFile, s.shelf.Write(s.allRecords((*branch).savedRecord))}}
 }
 
 func (s *Scheduler) loadHeads(data []byte) error {
+	return s.readHeads(data, func(b *branch, h outline.Head, had points) error {
+		record, err := h.Restore(b.record, s.hour())
+		if err == nil {
+			b.record, b.had, b.forgotten = record, had, had
+		}
+		return err
+	})
+}
+
+// readHeads is the inverse of headsFile.
+func (s *Scheduler) readHeads(data []byte, take func(*branch, outline.Head, points) error) error {
 	if len(data) < 4 || int64(binary.LittleEndian.Uint32(data)) > int64(len(data)-4) {
 		return errHeads
 	}
 	end := 4 + binary.LittleEndian.Uint32(data)
-	for points, heads := bytes.NewReader(data[4:end]), data[end:]; len(heads) > 0 || points.Len() > 0; {
+	for allPoints, heads := bytes.NewReader(data[4:end]), data[end:]; len(heads) > 0 || allPoints.Len() > 0; {
 		h, rest, whole := outline.CutHead(heads)
 		if !whole {
 			return errHeads
 		}
 		heads = rest
-		b := s.branchNamed(h.Source.Branch)
-		if err := readPoints(points, b.had[:]); err != nil {
+		var had points
+		if err := readPoints(allPoints, had[:]); err != nil {
+			return err
+		} else if err := take(s.branchNamed(h.Source.Branch), h, had); err != nil {
 			return err
 		}
-		record, err := h.Restore(b.record, s.hour())
-		if err != nil {
-			return err
-		}
-		b.record, b.forgotten = record, b.had
 	}
 	return nil
 }
