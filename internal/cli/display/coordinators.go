@@ -22,7 +22,7 @@ func (p Page) Coordinators(list *client.Coordinators) string {
 		}
 		rows = append(rows, []string{Safe(c.URL), Safe(string(c.Role)), reached, mirror})
 	}
-	return p.table("llrr", []string{"COORDINATOR", "ROLE", "BRANCHES", "MIRROR'S AGE"}, rows)
+	return p.table("llr", []string{"COORDINATOR", "ROLE", "BRANCHES", "MIRROR'S AGE"}, rows)
 }
 
 // CoordinatorRows returns the same for CSV.
