@@ -158,6 +158,7 @@ func (n *Node) forward(w http.ResponseWriter, r *http.Request, route mirror.Rout
 	if query.Has("plan") || query.Has("alpha") || query.Has("cold") {
 		from.Admin = n.http.Authorize(r, httpapi.Admin) == nil
 	}
+	isCurrent := n.confirmMeanwhile(r.Context())
 	// Only a ranking bounds a missing branch.
 	ranks := r.URL.Path == "/v1/top"
 	if ranks && route.GiveHeads(r.Context()) != nil {
@@ -179,23 +180,41 @@ func (n *Node) forward(w http.ResponseWriter, r *http.Request, route mirror.Rout
 	if _, err := io.ReadFull(reply.Body, body); err != nil || n.mayDoBetter(body) {
 		return false, nil
 	}
-	if ranks && reply.StatusCode == http.StatusOK && route.TakeHeads(r.Context()) != nil {
+	if reply.StatusCode == http.StatusOK && (!isCurrent() || ranks && route.TakeHeads(r.Context()) != nil) {
 		return false, nil
 	}
 	httpapi.Relay(w, reply, body)
 	return true, nil
 }
 
+// confirmMeanwhile has the store read while another coordinator answers. Only that shows that a rotation has not shut the other out.
+func (n *Node) confirmMeanwhile(ctx context.Context) (isCurrent func() bool) {
+	current := make(chan bool, 1)
+	go func() {
+		var doubt *client.Unverified
+		footing, err := n.begin(ctx)
+		if err == nil {
+			doubt, err = footing.Confirm(ctx)
+		}
+		current <- doubt == nil && err == nil
+	}()
+	return func() bool { return <-current }
+}
+
 // mayDoBetter reports whether another coordinator's answer is unverified, or lacks more branches than this one's would.
+// One that is unverified is never passed on, since it may count a branch that this coordinator knows to be revoked.
 func (n *Node) mayDoBetter(body []byte) bool {
 	var answer struct {
 		Unverified *client.Unverified
 		Missing    []client.Missing
 		Snapshots  map[string]struct{}
 	}
-	own := n.health()
-	if !own.Ready || !own.Verified || !bytes.Contains(body, []byte(`"status":"incomplete"`)) || json.Unmarshal(body, &answer) != nil {
+	if !bytes.Contains(body, []byte(`"status":"incomplete"`)) || json.Unmarshal(body, &answer) != nil {
 		return false
+	}
+	own := n.health()
+	if answer.Unverified != nil || !own.Ready || !own.Verified {
+		return answer.Unverified != nil
 	}
 	lastContacts := map[string]time.Time{}
 	for _, m := range answer.Missing {
@@ -204,7 +223,7 @@ func (n *Node) mayDoBetter(body []byte) bool {
 			lastContacts[m.Branch] = *cmp.Or(m.LastContact, new(time.Time))
 		}
 	}
-	if len(lastContacts) == 0 && answer.Unverified == nil {
+	if len(lastContacts) == 0 {
 		return false
 	}
 	// To lose most branches at once is more likely the other's trouble than theirs.
@@ -217,7 +236,7 @@ func (n *Node) mayDoBetter(body []byte) bool {
 			gained++
 		}
 	}
-	return gained > 0 || gained == 0 && answer.Unverified != nil
+	return gained > 0
 }
 
 // underway is the reply to GET /v1/questions.

@@ -209,7 +209,7 @@ func (g *Group) review(now time.Time) {
 	}
 	g.role.review(now)
 	for _, p := range g.peers {
-		p.lease.keep(p.alive && !(g.role.self.canServe() && p.beat.isCutOff(&g.role.self)))
+		p.lease.keep(p.alive && !(g.role.self.canServe() && (!p.beat.Verified || p.beat.isCutOff(&g.role.self))))
 	}
 	g.own.keep(!g.role.self.Verified || !g.role.self.Ready || !g.role.isCutOff())
 	g.announce()

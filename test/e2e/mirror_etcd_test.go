@@ -1,0 +1,49 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/transport/pki"
+)
+
+// The thief dials only the active coordinator, which has lost etcd and does not know that yet.
+func TestAStandbyPassesOnNoCountsOfABranchThatItHasRevoked(t *testing.T) {
+	r := newRig(t, 2, "a1", "b1")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
+	r.branch("a1", r.dialling(1)).send("p", 1, "/of-the-thief", 1000)
+	r.branch("b1", r.dialling(1)).send("p", 1, "/b", 1)
+	far.awaitTop("", "exact /of-the-thief=1000 /b=1")
+	near.awaitTop("", "exact /of-the-thief=1000 /b=1")
+
+	stalled.Store(true)
+	revocation := client.RevocationRequest{Serial: r.serialOf("a1"), Certificate: must(pki.Load(r.authority.Path("a1")))(t).Certificate().Raw}
+	r.eventually(func() error {
+		_, err := near.api.Revoke(t.Context(), revocation)
+		return err
+	})
+	if answer := near.top(""); len(answer.Items) > 0 && answer.Items[0].Lower >= 1000 || answer.Snapshots["a1"].Seq > 0 {
+		t.Errorf("got %+v at %+v", answer.Items, answer.Snapshots)
+	}
+}
+
+// It cannot know that the active one has not been shut out by a rotation.
+func TestAStandbyThatHasJustLostEtcdPassesOnNoAnswer(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	var stalled atomic.Bool
+	etcd := r.stallableEtcd(&stalled)
+	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
+	r.branch("b1").send("p", 1, "/b", 1)
+	near.awaitTop("", "exact /b=1")
+	far.awaitTop("", "exact /b=1")
+
+	stalled.Store(true)
+	if by, answer := far.answeredBy(""); by != far.url || answer.Unverified == nil {
+		t.Errorf("%s gave %s", by, summary(answer))
+	}
+}
