@@ -44,6 +44,7 @@ type standby struct {
 
 func (n *Node) openMirror() (err error) {
 	if n.shared == nil {
+		mirror.RegisterAlone(n.config.Registry)
 		return nil
 	}
 	c := &n.config

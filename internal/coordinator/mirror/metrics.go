@@ -11,6 +11,11 @@ type metrics struct {
 	takeovers, forwarded, adopted, unreadable, sentBytes prometheus.Counter
 }
 
+// RegisterAlone gives a coordinator that can have no standby the same series, so that one dashboard fits every fleet.
+func RegisterAlone(registerer prometheus.Registerer) {
+	newMetrics(&Group{config: Config{Registerer: registerer}, role: role{self: beat{Active: true}}})
+}
+
 func newMetrics(g *Group) metrics {
 	factory := promauto.With(g.config.Registerer)
 	counter := func(name, help string) prometheus.Counter {
