@@ -3,7 +3,7 @@
 //
 // Each lists its address in the store (directory.go), and dials the others over mutual TLS. From
 // each it takes a stream of beats and a stream of views (follow.go). The beats decide who answers a
-// question (role.go), and the others forward theirs (forward.go). No answer rests on any of this:
+// question (role.go), and the others forward theirs (forward.go, heads.go). No answer rests on the roles:
 // two that are both active are both right, and one that hears nobody answers by itself.
 package mirror
 
