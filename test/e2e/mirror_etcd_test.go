@@ -3,10 +3,13 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
 	"sync/atomic"
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
@@ -45,5 +48,30 @@ func TestAStandbyThatHasJustLostEtcdPassesOnNoAnswer(t *testing.T) {
 	stalled.Store(true)
 	if by, answer := far.answeredBy(""); by != far.url || answer.Unverified == nil {
 		t.Errorf("%s gave %s", by, summary(answer))
+	}
+}
+
+// The active coordinator keeps its old certificate, as a thief would.
+func TestAStandbyLeavesACoordinatorThatARotationHasShutOut(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.useEtcd()
+	r.check(os.WriteFile(r.path("old.pem"), must(os.ReadFile(r.authority.Path(pki.Coordinator)))(t), 0o600))
+	old := must(pki.Load(r.path("old.pem")))(t)
+	current, shutOut := r.coordinator(0), r.coordinator(1, func(c *coordinator.Config) { c.Identity = old })
+	r.branch("b1").send("p", 1, "/b", 1)
+	shutOut.awaitTop("", "exact /b=1")
+	current.awaitTop("", "exact /b=1")
+
+	must(pki.Rotate(r.path("pki"), false))(t)
+	r.eventually(func() error {
+		all := must(current.api.Coordinators(t.Context()))(t).Coordinators
+		if len(all) > 1 && all[1].Role != client.RoleUnreachable {
+			return fmt.Errorf("it still hears %+v", all[1])
+		}
+		return nil
+	})
+	current.awaitTop("", "exact /b=1")
+	if by, _ := current.answeredBy(""); by != current.url {
+		t.Errorf("%s has answered", by)
 	}
 }
