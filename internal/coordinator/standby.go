@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -205,14 +206,22 @@ func (n *Node) confirmMeanwhile(ctx context.Context) (isCurrent func() bool) {
 // mayDoBetter reports whether another coordinator's answer is unverified, or lacks more branches than this one's would.
 // One that is unverified is never passed on, since it may count a branch that this coordinator knows to be revoked.
 func (n *Node) mayDoBetter(body []byte) bool {
-	var answer struct {
-		Unverified *client.Unverified
-		Missing    []client.Missing
-		Snapshots  map[string]struct{}
-	}
+	var answer turnout
 	if !bytes.Contains(body, []byte(`"status":"incomplete"`)) || json.Unmarshal(body, &answer) != nil {
 		return false
 	}
+	return n.mayOutdo(answer) || slices.ContainsFunc(answer.Points, n.mayOutdo)
+}
+
+// A turnout is what any kind of answer says of its branches. A history has one for each point.
+type turnout struct {
+	Unverified *client.Unverified
+	Missing    []client.Missing
+	Snapshots  map[string]struct{}
+	Points     []turnout
+}
+
+func (n *Node) mayOutdo(answer turnout) bool {
 	own := n.health()
 	if answer.Unverified != nil || !own.Ready || !own.Verified {
 		return answer.Unverified != nil

@@ -35,6 +35,23 @@ func TestAStandbyPassesOnNoCountsOfABranchThatItHasRevoked(t *testing.T) {
 	}
 }
 
+// A history says in each point, and not at its top, what it lacks.
+func TestAStandbyAnswersAHistoryForABranchThatOnlyItReaches(t *testing.T) {
+	r := newRig(t, 2, "a1", "b1")
+	r.useEtcd()
+	first, second := r.coordinator(0), r.coordinator(1)
+	r.branch("a1", r.dialling(0)).send("p", 1, "/a", 1)
+	r.branch("b1", r.dialling(1)).send("p", 1, "/b", 2)
+	first.awaitTop("where=region=a", "exact /a=1")
+	second.awaitTop("where=region=b", "exact /b=2")
+	for region, c := range map[string]node{"a": first, "b": second} {
+		question := client.HistoryQuestion{Key: "/" + region, Points: 2, Where: []string{"region=" + region}}
+		if history := must(c.api.History(t.Context(), question))(t); history.Status != client.Exact {
+			t.Errorf("%s gave %+v", c.url, history)
+		}
+	}
+}
+
 // It cannot know that the active one has not been shut out by a rotation.
 func TestAStandbyThatHasJustLostEtcdPassesOnNoAnswer(t *testing.T) {
 	r := newRig(t, 2, "b1")
