@@ -252,7 +252,12 @@ func (s *simulatedFleet) inflict(c Conditions) {
 	}
 	s.fleet.SetCores(cmp.Or(c.Cores, s.cores))
 	s.fleet.Revive(0)
-	if c.KillCoordinator > 0 {
+	switch {
+	case c.CoordinatorFault == freeze:
+		after(c.KillCoordinator, func() { s.fleet.Freeze(0, cmp.Or(c.ReviveCoordinator, time.Hour)) })
+	case c.CoordinatorFault == upgrade:
+		after(c.KillCoordinator, func() { s.fleet.Upgrade(0) })
+	case c.KillCoordinator > 0:
 		after(c.KillCoordinator, func() { s.fleet.Kill(0, c.WipeCoordinator) })
 	}
 	if c.ReviveCoordinator > 0 {

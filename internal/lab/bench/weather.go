@@ -57,7 +57,7 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Burst, "burst", 0, "the mean number of packets lost in a row, in place of --burst")
 	flags.DurationVar(&c.KillCoordinator, "kill-coordinator", 0, "kill the first coordinator after this long")
 	flags.DurationVar(&c.ReviveCoordinator, "revive-coordinator", 0, "start it again so long after that (default: when the faults change)")
-	flags.StringVar(&c.CoordinatorFault, "coordinator-fault", "", "in place of that kill, and not in a simulation: freeze, or upgrade, which stops and starts each coordinator in turn")
+	flags.StringVar(&c.CoordinatorFault, "coordinator-fault", "", "in place of that kill: freeze, or upgrade, which stops and starts each coordinator in turn")
 	// This measures a coordinator that has forgotten every view. It is off because a restart usually keeps its disk. Turn it on after a change to
 	// how one warms up. Journal 79 has the waits; there is no gain to measure.
 	flags.BoolVar(&c.WipeCoordinator, "wipe-coordinator", false, "true if it is to lose its disk too")

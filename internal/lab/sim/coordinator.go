@@ -80,6 +80,8 @@ type process struct {
 	// stalled has what is to be done then.
 	stalled  []func()
 	mirrored map[*coordinator]mirrored
+	// shunned means that it is stopping or known to be frozen, and gets no new questions.
+	shunned bool
 }
 
 // An asker waits for the answer to one question.
@@ -406,15 +408,18 @@ func (p *process) ask(q *schedule.Question, deadline time.Duration, done func(*a
 		p.scheduler.Ask(p.fleet.time(), q)
 		p.nudge()
 	})
-	p.fleet.at(deadline, func() {
-		if a.done == nil {
-			return
-		}
-		a.finish(nil, ErrWithdrawn)
-		p.do(func() {
-			a.withdrawn = true
-			p.scheduler.Withdraw(p.fleet.time(), q)
-			p.nudge()
-		})
+	p.fleet.at(deadline, func() { p.giveUp(a, ErrWithdrawn) })
+}
+
+// giveUp ends a question with an error, unless it has ended.
+func (p *process) giveUp(a *asker, err error) {
+	if a.done == nil {
+		return
+	}
+	a.finish(nil, err)
+	p.do(func() {
+		a.withdrawn = true
+		p.scheduler.Withdraw(p.fleet.time(), a.question)
+		p.nudge()
 	})
 }

@@ -17,7 +17,7 @@ const (
 )
 
 func (p *process) isRunning() bool {
-	return p != nil && p.process == p && p.fleet.now >= p.stalledUntil
+	return p != nil && p.process == p && !p.shunned && p.fleet.now >= p.stalledUntil
 }
 
 // answering returns the process that answers a question which is put to p.

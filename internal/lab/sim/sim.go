@@ -245,7 +245,7 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 			q.Since, q.Until = time.Unix(grid.Floor(q.Since), 0).UTC(), time.Unix(grid.Ceil(q.Until), 0).UTC()
 		}
 		p, question := coordinators[tried].process, scheduled(q, asker)
-		if p == nil {
+		if p == nil || p.shunned {
 			try(tried+1, err)
 			return
 		}
