@@ -3,10 +3,21 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/fernway/treetop/client"
 )
+
+// awaitForwarded waits for an answer that only the active coordinator can give. That one reaches more branches, and so takes over when it is asked.
+func (r *rig) awaitForwarded(active, standby node, want string) {
+	r.Helper()
+	r.eventually(func() error {
+		active.awaitTop("", want)
+		if by, answer := standby.answeredBy(""); by != active.url || summary(answer) != want {
+			return fmt.Errorf("%s gave %s", by, summary(answer))
+		}
+		return nil
+	})
+}
 
 // A coordinator is added while a branch is away, and becomes the active one when the first restarts.
 func TestAStandbyKeepsTheBoundsOfABranchThatOnlyItHasCounted(t *testing.T) {
@@ -38,9 +49,7 @@ func TestASuccessorDoesNotGoBackBehindAnAnswerThatItPassedOn(t *testing.T) {
 	for batch := range 3 {
 		b1.send("p", batch+1, "/a", 10)
 	}
-	active.await("b1", client.StateUp)
-	active.awaitTop("", "exact /a=31")
-	standby.awaitTop("", "exact /a=31")
+	r.awaitForwarded(active, standby, "exact /a=31")
 	b1.stop()
 	active.stop()
 	for _, query := range []string{"", "prefix=/a", "last=15m"} {

@@ -21,8 +21,7 @@ func TestAStandbyPassesOnNoCountsOfABranchThatItHasRevoked(t *testing.T) {
 	near, far := r.coordinator(0), r.farFromEtcd(1, etcd)
 	r.branch("a1", r.dialling(1)).send("p", 1, "/of-the-thief", 1000)
 	r.branch("b1", r.dialling(1)).send("p", 1, "/b", 1)
-	far.awaitTop("", "exact /of-the-thief=1000 /b=1")
-	near.awaitTop("", "exact /of-the-thief=1000 /b=1")
+	r.awaitForwarded(far, near, "exact /of-the-thief=1000 /b=1")
 
 	stalled.Store(true)
 	revocation := client.RevocationRequest{Serial: r.serialOf("a1"), Certificate: must(pki.Load(r.authority.Path("a1")))(t).Certificate().Raw}
