@@ -13,10 +13,10 @@ import (
 )
 
 // burst asks some questions that find nothing, one after another. Then it asks 200 dear ones at once, spread over the coordinators.
-func burst(t *testing.T, coordinators, cheap int) {
+func burst(t *testing.T, coordinators, cheap int, outOfTouch bool) {
 	w, badTraffic := workload.New(workload.Spec{Shape: "scattered", Seed: 2, Branches: 8, Counters: 5000, Rate: 1, Interval: time.Second})
 	sites, badSites := launch.Spec{Branches: 8, Seed: 2, Links: "128kbps/400ms"}.Sites()
-	f, err := New(Config{Workload: w, Sites: sites, Seed: 2, Cores: 8, Coordinators: coordinators})
+	f, err := New(Config{Workload: w, Sites: sites, Seed: 2, Cores: 8, Coordinators: coordinators, OutOfTouch: outOfTouch})
 	if err := errors.Join(badTraffic, badSites, err); err != nil {
 		t.Fatal(err)
 	}
@@ -45,11 +45,16 @@ func burst(t *testing.T, coordinators, cheap int) {
 
 func TestCheapQuestionsLetInNoBurstOfDearOnes(t *testing.T) {
 	t.Parallel()
-	burst(t, 1, 40)
+	burst(t, 1, 40, false)
 }
 
 // Each coordinator prices the links by the share that it has while the others are idle.
 func TestBurstsAtAllCoordinatorsAtOnceMakeNoHealthyBranchLate(t *testing.T) {
 	t.Parallel()
-	burst(t, 3, 0)
+	burst(t, 3, 0, true)
+}
+
+func TestBurstsThatAreForwardedMakeNoHealthyBranchLate(t *testing.T) {
+	t.Parallel()
+	burst(t, 3, 0, false)
 }

@@ -127,7 +127,7 @@ func (c *coordinator) start() {
 		}
 	})
 	p.every(saveEvery, p.save)
-	if f.config.Coordinators > 1 {
+	if f.config.Coordinators > 1 && !f.config.OutOfTouch {
 		p.mirrored = map[*coordinator]mirrored{}
 		p.every(mirrorEvery, p.mirror)
 	}

@@ -23,6 +23,9 @@ func (p *process) isRunning() bool {
 // answering returns the process that answers a question which is put to p.
 func (p *process) answering() *process {
 	f := p.fleet
+	if f.config.OutOfTouch {
+		return p
+	}
 	if !f.active.isRunning() {
 		f.active = p
 		for _, c := range f.coordinators {

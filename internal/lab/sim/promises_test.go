@@ -62,6 +62,11 @@ func TestPromises(t *testing.T) {
 		running.Go(func() {
 			for seed, more := draw(); more; seed, more = draw() {
 				tr := runTrial(t, seed, Config{OwnBases: true})
+				// Coordinators that are out of touch all ask the branches, and must be as right.
+				if len(tr.breaches) == 0 && len(tr.coordinators) > 1 {
+					tr.breaches = runTrial(t, seed, Config{OwnBases: true, OutOfTouch: true}).breaches
+					tr.about += ", out of touch"
+				}
 				mu.Lock()
 				for name, n := range tr.counts {
 					total[name] += n
@@ -191,7 +196,8 @@ func (tr *trial) build(seed uint64, how Config) error {
 		sites[i].Region = fmt.Sprintf("r%02d", i%5)
 	}
 	config := Config{
-		Workload: w, Sites: sites, Seed: seed, Workers: how.Workers, OwnBases: how.OwnBases, Coordinators: pick(dice, 1, 1, 1, 2),
+		Workload: w, Sites: sites, Seed: seed, Workers: how.Workers, OwnBases: how.OwnBases,
+		Coordinators: pick(dice, 1, 1, 1, 2), OutOfTouch: how.OutOfTouch,
 		Cores: pick(dice, 1, 2, 8), Costs: slowCosts, Uncached: seed%2 == 0,
 		Memory: pick(dice, schedule.DefaultMemory(n), schedule.LeastMemory, 8<<20+n<<20),
 		Port:   pick(dice, netmodel.PortShape{}, netmodel.PortShape{PacketsPerSecond: 20_000, Queue: 200, Stall: 50 * time.Millisecond, Every: 5 * time.Second}),

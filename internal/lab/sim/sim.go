@@ -51,6 +51,8 @@ type Config struct {
 	Port         netmodel.PortShape
 	Memory       int
 	Seed         uint64
+	// OutOfTouch keeps the coordinators from hearing each other, so each answers its own questions.
+	OutOfTouch bool
 	// TPUTWholeLink is as in schedule.Config.
 	TPUTWholeLink bool
 	// Hour is the length of the fleet's hour, which sets the steps of a sliding window. 0: an hour.
