@@ -36,7 +36,7 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 	}
 	_, verdict, saved := mustKeepPromises(t, config, "")
 	// These need luck, or crowds, to come up in so short a run; TestJudge has them for sure.
-	rare := []Promise{StaysBounded, WindowBounded, NewestReport, AcceptedLoss, RefusesSoon}
+	rare := []Promise{StaysBounded, WindowBounded, NewestReport, AcceptedLoss, RefusesSoon, FallsBack}
 	for _, promise := range promises {
 		if verdict.Tests[promise] == 0 && !slices.Contains(rare, promise) {
 			t.Errorf("the run never put %q to the test", promise)

@@ -33,6 +33,7 @@ const (
 	AcceptedLoss  Promise = "accepted-loss"  // and never from before an accepted loss, which the answer names
 	MissingListed Promise = "missing-listed" // who was left out is listed
 	Healthy       Promise = "healthy"        // and a branch that has no fault seldom is
+	FallsBack     Promise = "falls-back"     // nor is one 30 s after its link has lost UDP or long packets
 	Rosters       Promise = "roster"         // a confirmed roster is the one in force
 	Unverified    Promise = "unverified"     // only a coordinator without its store says so, and claims nothing
 	Fresh         Promise = "fresh"          // snapshots are no older than asked
@@ -50,7 +51,7 @@ const (
 
 var promises = []Promise{
 	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Compared, Counted, StaysBounded, WindowBounded, NewestReport, AcceptedLoss,
-	MissingListed, Healthy, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
+	MissingListed, Healthy, FallsBack, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
 // A Violation is evidence that a promise was broken.
@@ -136,14 +137,17 @@ func Judge(record *Record) *Verdict {
 		j.freshness(byBranch[branch])
 		j.dates(branch, byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
-		j.memory(branch, byBranch[branch])
-		j.windowMemory(branch, byBranch[branch])
-		j.newestReports(byBranch[branch])
+		for _, by := range j.sides() {
+			j.memory(branch, byBranch[branch], by)
+			j.windowMemory(branch, byBranch[branch], by)
+			j.newestReports(byBranch[branch], by)
+		}
 		j.acceptedLosses(branch, byBranch[branch])
 		j.restores(branch, byBranch[branch])
 		j.windows(branch, slices.Concat(byBranch[branch], earlierReadings(byBranch[branch])))
 		j.countedOnce(byBranch[branch])
 		j.healthy(record.Branches[branch])
+		j.fallsBack(branch)
 	})
 	j.rounds()
 	j.hold(Recovers, true, nil)

@@ -75,7 +75,7 @@ func (j *judge) deadline(i int) {
 	}
 	const round, readiness = 20 * time.Second, 15 * time.Second
 	limit := max(30*time.Second, x.Question.Wait) + 2*round
-	asked := node{coordinatorPart, *cmp.Or(x.Via, &x.Coordinator)}
+	asked := node{coordinatorPart, x.asked()}
 	for _, f := range j.faults[asked] {
 		if f.overlaps(x.Sent, x.Received) {
 			limit += f.Ended.Sub(f.Began)

@@ -39,3 +39,26 @@ func (j *judge) healthy(name string) {
 		return Violation{Where: name, What: fmt.Sprintf("it was late in %d of the %d seconds in which it was asked and left alone", len(late), len(asked))}
 	})
 }
+
+// fallsBack checks that a branch is in reach 30 s after its link got a firewall, and stays so until the next fault.
+func (j *judge) fallsBack(branch int) {
+	name := j.Branches[branch]
+	for _, f := range j.faults[node{branchPart, branch}] {
+		if f.Kind != noUDP && f.Kind != smallMTU {
+			continue
+		}
+		due := f.Ended.Add(f.aftermath())
+		for i, x := range j.Exchanges {
+			if x.Answer == nil || x.oldest().Before(due) || !slices.Contains(x.branches(), name) {
+				continue
+			}
+			disturbed := slices.ContainsFunc(j.Faults, func(other *Fault) bool {
+				return other != f && j.concerns(other, name) && other.overlaps(f.Began.Add(-other.aftermath()), x.Received)
+			})
+			if !disturbed && name != j.Rogue {
+				away := slices.ContainsFunc(x.Answer.Missing, func(m client.Missing) bool { return m.Branch == name && m.Reason == client.Unreachable })
+				j.ofExchange(i, FallsBack, !away, "%s is unreachable, %v after its link got the fault %s", name, x.Sent.Sub(f.Struck), f.Kind)
+			}
+		}
+	}
+}

@@ -36,3 +36,24 @@ func TestOnlyALinkThatWasBelowTheSlowestGetsLongerToRecover(t *testing.T) {
 		}
 	}
 }
+
+func TestABranchMustFallBackWithinThirtySeconds(t *testing.T) {
+	for _, c := range []struct {
+		askedAt float64
+		also    []*Fault
+		broken  int
+	}{
+		{31, nil, 0},
+		{33, nil, 1},
+		{33, []*Fault{{Part: branchPart, Index: 1, Kind: cutBoth, Began: at(10), Ended: at(11)}}, 0},
+		{33, []*Fault{{Part: branchPart, Index: 0, Kind: cutBoth, Began: at(10), Ended: at(11)}}, 1},
+	} {
+		s := newStory()
+		s.Faults = append(c.also, &Fault{Part: branchPart, Index: 1, Kind: noUDP, Began: at(2), Struck: at(2), Ended: at(2).Add(fallbackTakes)})
+		s.Exchanges = []*Exchange{without("b1", client.Unreachable, answered(c.askedAt, "a", Progress{}, Progress{1, 1}, "b", Progress{}, Progress{1, 1}))}
+		s.Trials = nil
+		if got := Judge(s.Record).Broken()[FallsBack]; got != c.broken {
+			t.Errorf("%+v has %d violations", c, got)
+		}
+	}
+}

@@ -81,7 +81,7 @@ func (j *judge) knowsOf(e *Edit, x *Exchange) bool {
 		return false
 	}
 	// The coordinator that confirmed the edit has it on its own disk too.
-	own := e.Coordinator == x.Coordinator && !j.troubled(node{coordinatorPart, x.Coordinator}, e.Sent, x.Received, wipe, rollBack)
+	own := (e.Coordinator == x.Coordinator || e.Coordinator == x.asked()) && !j.troubled(node{coordinatorPart, e.Coordinator}, e.Sent, x.Received, wipe, rollBack)
 	return own || !x.unverified() && !j.storeLost(e.Sent, x.Received) || j.heardWitness(e, x)
 }
 

@@ -126,13 +126,13 @@ func (j *judge) owedToKnown(disk *history) (owed Progress) {
 	return owed
 }
 
-// remembers reports whether the coordinator that answered later had to know what the one that answered earlier saw.
+// remembers reports whether a later answer had to go by what the coordinator that answered earlier saw.
 func (j *judge) remembers(earlier, later *Exchange) bool {
 	if !earlier.Received.Before(later.oldest()) {
 		return false
 	}
-	saw, asked := node{coordinatorPart, earlier.Coordinator}, node{coordinatorPart, later.Coordinator}
-	if saw == asked && saw.index != anyCoordinator && !j.troubled(saw, earlier.Sent, later.Received, kill, wipe, rollBack, wrongClock) {
+	saw := node{coordinatorPart, earlier.Coordinator}
+	if (saw.index == later.Coordinator || saw.index == later.asked()) && saw.index != anyCoordinator && !j.troubled(saw, earlier.Sent, later.Received, kill, wipe, rollBack, wrongClock) {
 		return true
 	}
 	// A verified answer has read the store before its first round, and written to it before it left.
@@ -164,10 +164,10 @@ func beyondScale(q client.Question) bool {
 
 // memory checks that a branch that a coordinator has once counted stays bounded
 // there while it is missing, also across the coordinator's restarts.
-func (j *judge) memory(branch int, readings []*reading) {
+func (j *judge) memory(branch int, readings []*reading, by coordinatorOf) {
 	var witnesses []*reading
 	for _, r := range readings {
-		q, asked := r.Question, node{coordinatorPart, r.Coordinator}
+		q, asked := r.Question, node{coordinatorPart, by(r.Exchange)}
 		if !r.missing && remembering(r.Exchange) && q.Prefix == "" && !filtered(q) && q.Depth == 0 && !q.ByPath && q.Where == nil && q.K <= 100 && !j.troubled(asked, r.oldest(), r.Received.Add(2*markDelay)) {
 			witnesses = append(witnesses, r)
 		}
@@ -178,10 +178,10 @@ func (j *judge) memory(branch int, readings []*reading) {
 			continue
 		}
 		for _, w := range slices.Backward(witnesses) {
-			if w.Coordinator == x.Coordinator && w.Question.By == x.Question.By && w.Received.Add(2*markDelay).Before(x.oldest()) {
+			if by(w.Exchange) == by(x) && w.Question.By == x.Question.By && w.Received.Add(2*markDelay).Before(x.oldest()) {
 				// An accepted loss voids the branch's earlier reports.
 				void := j.troubled(node{branchPart, branch}, w.oldest(), x.Received, acceptLoss)
-				if _, bounded := x.Answer.Snapshots[name]; !void && !j.troubled(node{coordinatorPart, x.Coordinator}, w.Sent, x.Received, wipe, rollBack) {
+				if _, bounded := x.Answer.Snapshots[name]; !void && !j.troubled(node{coordinatorPart, by(x)}, w.Sent, x.Received, wipe, rollBack) {
 					j.ofExchange(i, StaysBounded, bounded, "%s has no snapshot, though exchange %d counted it %v earlier", name, w.exchange, x.Sent.Sub(w.Received))
 				}
 				break
@@ -191,7 +191,7 @@ func (j *judge) memory(branch int, readings []*reading) {
 }
 
 // windowMemory checks that a missing branch is bounded in a window that had begun when its coordinator last counted it.
-func (j *judge) windowMemory(branch int, readings []*reading) {
+func (j *judge) windowMemory(branch int, readings []*reading, by coordinatorOf) {
 	name := j.Branches[branch]
 	witnesses := slices.DeleteFunc(slices.Clone(readings), func(r *reading) bool {
 		return r.missing || !usesMemory(r.Exchange) || r.unverified()
@@ -215,11 +215,11 @@ func (j *judge) windowMemory(branch int, readings []*reading) {
 			// A window begins at a branch by the clock that places its batches, which may be slow by an edge's precision.
 			slow := max(min(w.life.slowest, 0), -2*j.tolerance())
 			begun := w.oldest().After(since) && (w.oldest().Add(slow).After(since) || !w.TakenAt.Before(since))
-			if w.Coordinator != x.Coordinator || !w.Received.Before(x.oldest()) || !begun {
+			if by(w.Exchange) != by(x) || !w.Received.Before(x.oldest()) || !begun {
 				continue
 			}
 			whole := w.windowed() && !w.since.IsZero() && !w.since.After(since) && w.until.IsZero() && w.lost == nil && !upset(w.oldest())
-			if (blameless || whole) && !j.troubled(node{coordinatorPart, x.Coordinator}, w.oldest(), x.Received, wipe, rollBack) {
+			if (blameless || whole) && !j.troubled(node{coordinatorPart, by(x)}, w.oldest(), x.Received, wipe, rollBack) {
 				_, bounded := x.Answer.Snapshots[name]
 				j.ofExchange(i, WindowBounded, bounded, "%s has no snapshot, though exchange %d counted it %v after the window began", name, w.exchange, w.oldest().Sub(since))
 				break
@@ -242,10 +242,10 @@ const settleTime = time.Second
 
 // newestReports checks that a missing branch is not taken back to a snapshot from
 // before the one at which its coordinator last counted it for the same question.
-func (j *judge) newestReports(readings []*reading) {
+func (j *judge) newestReports(readings []*reading, by coordinatorOf) {
 	asked := func(r *reading) string {
 		q := r.Question
-		return fmt.Sprint(r.Coordinator, q.By, q.K, q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth, q.ByPath, q.Where, r.Answer.RosterVersion)
+		return fmt.Sprint(by(r.Exchange), q.By, q.K, q.Prefix, q.Contains, q.Exclude, q.Suffix, q.Depth, q.ByPath, q.Where, r.Answer.RosterVersion)
 	}
 	witnesses := map[string][]*reading{}
 	for _, r := range readings {
@@ -261,7 +261,7 @@ func (j *judge) newestReports(readings []*reading) {
 			if !w.Received.Add(settleTime).Before(r.oldest()) {
 				continue
 			}
-			if !j.troubled(node{coordinatorPart, r.Coordinator}, w.oldest(), r.Received) {
+			if !j.troubled(node{coordinatorPart, by(r.Exchange)}, w.oldest(), r.Received) {
 				older := r.life == w.life && r.Seq < w.Seq || r.life.Ended.Before(w.life.Started)
 				j.ofReading(r, NewestReport, !older, "exchange %d had counted it at seq %d of epoch %s, %v earlier", w.exchange, w.Seq, w.Epoch, r.Sent.Sub(w.Received))
 			}

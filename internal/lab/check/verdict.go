@@ -90,9 +90,13 @@ func newVerdict(record *Record) *Verdict {
 // leftAlone reports whether no fault was done to a branch or any coordinator during a question with no wait, or shortly before it.
 func (r *Record) leftAlone(branch string, x *Exchange) bool {
 	return x.Question.Wait == 0 && branch != r.Rogue && !slices.ContainsFunc(r.Faults, func(f *Fault) bool {
-		concerned := f.Part == coordinatorPart || f.Part == branchPart && r.Branches[f.Index] == branch
-		return concerned && f.overlaps(x.oldest().Add(-f.aftermath()), x.Received)
+		return r.concerns(f, branch) && f.overlaps(x.oldest().Add(-f.aftermath()), x.Received)
 	})
+}
+
+// concerns reports whether a fault was done to a branch, or to any coordinator.
+func (r *Record) concerns(f *Fault, branch string) bool {
+	return f.Part == coordinatorPart || f.Part == branchPart && r.Branches[f.Index] == branch
 }
 
 // Broken counts the violations of each promise.
@@ -231,6 +235,7 @@ func (x *Exchange) String() string {
 			text += fmt.Sprintf(" %s=%.60s", name, fmt.Sprint(value))
 		}
 	}
+	add("via", x.asked(), x.Via != nil)
 	add("key", x.Key, x.Key != "")
 	add("sums", "true", x.Sums)
 	add("points", fmt.Sprint(x.Points, " ", x.Period), x.Points > 0)
