@@ -21,8 +21,8 @@ const (
 	// Lag is evidence only against a branch that has answered keptUpCalls without any.
 	keptUpCalls = 3
 	// Faults begin one at a time. If over one more than a laggardsPart of the fleet begin to lag
-	// within aftermath, the cause is seldom theirs.
-	laggardsPart = 500
+	// within suspectFor, the cause is seldom theirs.
+	laggardsPart = 200
 )
 
 // A blame is what has lately been held against a branch.
@@ -102,7 +102,7 @@ func (s *Scheduler) noteLag(now time.Time, c *Call) {
 	if s.laggards == nil {
 		s.laggards = map[*branch]time.Time{}
 	}
-	maps.DeleteFunc(s.laggards, func(_ *branch, at time.Time) bool { return now.Sub(at).Abs() > aftermath })
+	maps.DeleteFunc(s.laggards, func(_ *branch, at time.Time) bool { return now.Sub(at).Abs() > suspectFor })
 	s.laggards[b] = now
 	if len(s.laggards) <= 1+len(s.roster)/laggardsPart {
 		b.blame.believe(now)

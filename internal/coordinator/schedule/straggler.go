@@ -18,6 +18,8 @@ const (
 	// The reply of a suspect, or of one that still owes the reply for which it lapsed, is due
 	// suspectMargin after its usual round trip.
 	suspectMargin = 100 * time.Millisecond
+	// A healthy link may lose up to longestBurst packets in a row.
+	longestBurst = 8
 )
 
 // A pace is how well a branch has kept up.
@@ -33,22 +35,36 @@ type pace struct {
 // mayGoWithout reports whether a round that need not be whole may end without some calls, whose
 // branches are neither silent nor failing. If so, unproven has the branches that may well be healthy.
 func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool, unproven []*branch) {
-	lastFew := r.among / stragglers
+	lastFew, lagging, blameless := r.among/stragglers, 0, 0
 	for _, c := range calls {
 		b := c.branch
-		if b.isDelayed() || s.isPastRepair(now, c) || b.isSuspect(now) && s.lagOf(now, c) >= leastGrace {
+		keepsFailing := b.keepsFailing(now)
+		switch {
+		case b.isDelayed():
 			continue
-		}
-		lastFew--
-		if lastFew < 0 || !s.hasHadItsTime(now, r, c) {
+		case s.isPastRepair(now, c):
+			keepsFailing = keepsFailing || s.config.Progress(c).Unanswered > longestBurst
+		case b.isSuspect(now) && s.lagOf(now, c) >= leastGrace:
+			if !keepsFailing {
+				lagging++
+			}
+		case lastFew == 0 || !s.hasHadItsTime(now, r, c):
 			r.waitedFor = b
 			return false, nil
+		case keepsFailing:
+			lastFew--
+		default:
+			lastFew, blameless = lastFew-1, blameless+1
 		}
-		if !r.job.isUnwanted() && !b.keepsFailing(now) {
+		if !keepsFailing {
 			r.waitedFor, unproven = b, append(unproven, b)
 		}
 	}
-	return len(unproven) <= r.job.spareBranches(), unproven
+	if r.job.isUnwanted() {
+		return true, nil
+	}
+	// Chance gives a healthy link some evidence too, so those that have only a little use up what can be spared.
+	return lagging <= 1+r.among/expendable && (blameless == 0 || len(unproven) <= r.job.spareBranches()), unproven
 }
 
 // hasHadItsTime reports whether one of a round's last few calls has been waited for long enough.

@@ -70,7 +70,7 @@ func TestAnIncompleteAnswerWaitsIfSeveralBranchesLagAtOnce(t *testing.T) {
 func TestLagIsNoEvidenceIfSeveralBranchesThatHadKeptUpBeginToLagAtOnce(t *testing.T) {
 	t.Parallel()
 	w := worldWithOneDown(t, 0)
-	for range 3 * stragglers {
+	for range 2 * stragglers {
 		w.add(200*time.Millisecond, 512, "west", 5)
 	}
 	for range keptUpCalls {
