@@ -20,7 +20,7 @@ const (
 	recoveryTime = 20 * time.Second
 	// Lag is evidence only against a branch that has answered keptUpCalls without any.
 	keptUpCalls = 3
-	// Faults begin one at a time. If over one more than a laggardsPart of the fleet begin to lag
+	// Faults begin one at a time. If over two more than a laggardsPart of the fleet begin to lag
 	// within suspectFor, the cause is seldom theirs.
 	laggardsPart = 200
 )
@@ -104,7 +104,7 @@ func (s *Scheduler) noteLag(now time.Time, c *Call) {
 	}
 	maps.DeleteFunc(s.laggards, func(_ *branch, at time.Time) bool { return now.Sub(at).Abs() > suspectFor })
 	s.laggards[b] = now
-	if len(s.laggards) <= 1+len(s.roster)/laggardsPart {
+	if len(s.laggards) <= 2+len(s.roster)/laggardsPart {
 		b.blame.believe(now)
 		return
 	}

@@ -70,13 +70,13 @@ func TestAnIncompleteAnswerWaitsIfSeveralBranchesLagAtOnce(t *testing.T) {
 func TestLagIsNoEvidenceIfSeveralBranchesThatHadKeptUpBeginToLagAtOnce(t *testing.T) {
 	t.Parallel()
 	w := worldWithOneDown(t, 0)
-	for range 2 * stragglers {
+	for range 2*stragglers + 10 {
 		w.add(200*time.Millisecond, 512, "west", 5)
 	}
 	for range keptUpCalls {
 		w.await(t, &Question{K: 3})
 	}
-	for _, s := range w.sites[2:4] {
+	for _, s := range w.sites[2:5] {
 		s.lagging, s.delay = true, 2*time.Second
 	}
 	for range 10 {
@@ -149,5 +149,23 @@ func TestAnAnswerLacksNoMoreThanOneHealthyBranchInAThousand(t *testing.T) {
 		if a, _ := w.await(t, &Question{K: 1, Cold: true}); len(a.Missing) > 2 || rounds < 2 {
 			t.Errorf("%s: after %d rounds, missing: %+v", name, rounds, a.Missing)
 		}
+	}
+}
+
+// One branch has lost a burst of packets, and another waits for its link's share. Both are healthy.
+func TestABranchThatIsLeftOutOnSlightEvidenceLeavesNoneToSpare(t *testing.T) {
+	t.Parallel()
+	w := worldWithOneToSpare(t)
+	for _, s := range w.sites[2:4] {
+		s.queued, s.delay = true, 2*time.Second
+	}
+	w.config.Progress = func(c *Call) Progress {
+		if c.Place == 2 {
+			return Progress{Unanswered: 2}
+		}
+		return w.progress(c)
+	}
+	if a, _ := w.await(t, &Question{K: 1}); len(a.Missing) > 2 {
+		t.Errorf("missing: %+v", a.Missing)
 	}
 }
