@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/fernway/treetop/internal/transport/link"
 	"github.com/fernway/treetop/internal/transport/link/stream"
@@ -48,6 +49,8 @@ func judgeTCP(err error) Finding {
 	advice := "Without UDP the branch needs TCP to the same port. Open that, here and at headquarters, or set HTTPS_PROXY for the branch."
 	refusal, refused := errors.AsType[stream.ProxyRefusal](err)
 	switch {
+	case errors.Is(err, stream.ErrProxyURL):
+		advice = "Correct HTTPS_PROXY, which the packaged branch takes from branch.env."
 	case refused && refusal.StatusCode == http.StatusProxyAuthRequired:
 		advice = "The proxy wants a name and a password, and takes none that it was given. Set HTTPS_PROXY=http://NAME:PASSWORD@HOST:PORT."
 	case refused && refusal.StatusCode == http.StatusForbidden:
@@ -59,7 +62,7 @@ func judgeTCP(err error) Finding {
 	case errors.Is(err, stream.ErrStalled):
 		advice = "The coordinator is paused, or a firewall drops TLS to that port."
 	}
-	return check("tcp").fail(err.Error(), advice)
+	return check("tcp").fail(strings.ReplaceAll(err.Error(), "\n", "; "), advice)
 }
 
 // checkOwnTCP checks that a coordinator takes branches that have no UDP.

@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"net/url"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -38,6 +39,8 @@ var (
 	ErrStalled = errors.New("TLS got no answer")
 	// ErrNoCoordinator means that something else answers at the address, or that TLS is intercepted.
 	ErrNoCoordinator = errors.New("what answers is not a coordinator")
+	// ErrProxyURL does not quote the URL, which may have a password.
+	ErrProxyURL = errors.New("HTTPS_PROXY is not of the form http://NAME:PASSWORD@HOST:PORT, with any / ? # % or space in the password as %2F %3F %23 %25 %20")
 )
 
 // A ProxyRefusal is a proxy's answer to CONNECT, if that is not a tunnel.
@@ -63,7 +66,20 @@ func FromEnvironment(getenv func(string) string) *Dialer {
 		HTTPSProxy: cmp.Or(getenv("HTTPS_PROXY"), getenv("https_proxy")),
 		NoProxy:    cmp.Or(getenv("NO_PROXY"), getenv("no_proxy")),
 	}
+	if config.HTTPSProxy != "" && !isProxyURL(config.HTTPSProxy) {
+		return &Dialer{Proxy: func(*url.URL) (*url.URL, error) { return nil, ErrProxyURL }}
+	}
 	return &Dialer{Proxy: config.ProxyFunc()}
+}
+
+// isProxyURL is stricter than httpproxy, which ignores a URL that it cannot parse. And where a password
+// has a / ? or #, that takes its start for a port, and the name for a host to look up and to log.
+func isProxyURL(text string) bool {
+	if !strings.Contains(text, "://") {
+		text = "http://" + text
+	}
+	proxy, err := url.Parse(text)
+	return err == nil && proxy.Hostname() != "" && !strings.Contains(proxy.Path+proxy.RawQuery+proxy.Fragment, "@")
 }
 
 // A path is one way to a coordinator: the address to connect to, and the proxy to ask for that.
@@ -87,7 +103,7 @@ func (d Dialer) Dial(ctx context.Context, hostPort string, addrs []netip.AddrPor
 	if d.Proxy != nil {
 		proxy, err := d.Proxy(&url.URL{Scheme: "https", Host: hostPort})
 		if err != nil {
-			failures = append(failures, errors.New("HTTPS_PROXY is not a URL")) // the error would quote a password
+			failures = append(failures, err)
 		} else if proxy != nil {
 			paths = append(paths, path{hostPort, proxy})
 			if len(addrs) > 0 && addrs[0].String() != hostPort {
