@@ -116,6 +116,7 @@ type End struct {
 	lastAnswered  time.Duration // a packet of ours was acknowledged
 	lastDelivered time.Duration // a piece of a message, or of a test, was acknowledged
 	lastBulk      time.Duration // part of a long message or of a test came
+	behindAt      time.Duration // an acknowledgement showed the link behind its pace
 	manyLostAt    time.Duration // several packets were missed at once, either way
 
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
@@ -168,7 +169,7 @@ func (e *End) Stop(why error) {
 		e.err = why
 		e.way.ends = slices.DeleteFunc(e.way.ends, func(other *End) bool { return other == e })
 		if e.way.tester == e {
-			e.way.tester = nil
+			e.way.tester, e.way.orphan = nil, &e.test
 		}
 		e.role.stop()
 	}

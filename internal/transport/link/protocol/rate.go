@@ -15,6 +15,9 @@ const (
 	// link a packet and strikeTime short of that, or as a fraction of one if less. A surplus takes strikes back.
 	// At five strikes the rate falls.
 	keptUp, strikeTime, strikes = 0.9, 20 * time.Millisecond, 5
+	// A host that stalls at the end of a message leaves a strike, and no surplus follows. Lest those add up,
+	// they are forgotten after strikesLast, once a message has passed with no queue on a link that is not dropping packets.
+	strikesLast = time.Second
 	// The rate becomes headroom of what was delivered.
 	headroom = 0.93
 	// A link has slowed if it has less than 1/slowedBy of its usual rate.
@@ -35,6 +38,8 @@ type way struct {
 	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
 	rosterAt, shortTestAt, longTestAt time.Duration
 	tester                            *End
+	// orphan is a test whose connection has ended, until it is paid for.
+	orphan *test
 	// books means that messages leave room for the next long test, which does not wait for any. That is for the first
 	// on a link that was already in use, and for one after a spoilt first, since calls could put that off for ever.
 	books bool
@@ -136,6 +141,11 @@ func (e *End) pace() float64 { return e.way.rate * e.paced }
 // observe takes a sample of packets that left at the present pace. If the link has
 // fallen behind, the rate becomes what it has delivered, or half of itself if that is nothing.
 func (e *End) observe(now time.Duration, s sample) {
+	if s.shortfall(e.pace()) > 0 {
+		e.behindAt = now
+	} else if now-e.behindAt > strikesLast && now-e.manyLostAt > ShareWindow && e.path.latestRTT <= e.path.usual.get()+jitter {
+		e.lag = lag{}
+	}
 	e.lag.add(s, e.pace())
 	if e.lag.strikes < strikes {
 		return

@@ -31,6 +31,8 @@ const (
 	nearRoster = 0.955
 	// No test takes more than testPart of what the share allows in a window, at the roster's rate.
 	testPart = 0.6
+	// A long test is paid for by a guess once its acknowledgements are unansweredAfter late. The guess has a queue of as long.
+	unansweredAfter = time.Second
 	// A test that overflows a link loses more than one packet in fewLost.
 	fewLost = 40
 	// A rate is not worth a long test unless it is leastGain times the usual one.
@@ -63,6 +65,8 @@ type test struct {
 	began, rtt  time.Duration
 	// So many bytes have been sent. Of those, so many have met their fate, and have arrived.
 	sent, settled, arrived int
+	// paid is what the share was charged before the test ended.
+	paid int
 
 	// The acknowledgements have timed its packets up to latest. timed is of all since the first that they timed.
 	latest milestone
@@ -168,9 +172,26 @@ func (w *way) isQuiet(now time.Duration) bool {
 	return now-w.longTestAt >= retestAfter || !slices.ContainsFunc(w.ends, func(e *End) bool { return now-e.askedAt < askingLasts })
 }
 
+// payForUnanswered pays for a long test whose coordinator has gone, since others go on using the link.
+// The next one waits for a window, and has room kept for it.
+func (w *way) payForUnanswered(now time.Duration) {
+	t := w.orphan
+	if e := w.tester; e != nil && len(w.ends) > 1 && now-max(e.test.began, e.lastAnswered) > e.test.rtt+unansweredAfter {
+		t = &e.test
+	}
+	w.orphan = nil
+	if t == nil || !t.long || t.paid > 0 || now-t.began > ShareWindow {
+		return
+	}
+	t.paid = min(t.sent, max(t.arrived, largestBucket+int(w.usual*(testTime+unansweredAfter).Seconds())))
+	w.charge(now, t.paid)
+	w.longTestAt, w.books = max(w.longTestAt, now+ShareWindow), !w.tested
+}
+
 // startTest begins a test if one is due. All that are not first or booked wait for room in the share.
 func (e *End) startTest(now time.Duration) {
 	w := e.way
+	w.payForUnanswered(now)
 	if now < min(w.shortTestAt, w.longTestAt) || w.tester != nil || e.congested {
 		return
 	}
@@ -223,7 +244,7 @@ func (e *End) endTest(now time.Duration) {
 		e.path.count(t.sent/testPadding, lost/testPadding)
 	}
 	carried := t.carried(now, w.usual)
-	w.charge(now, carried)
+	w.charge(now, max(carried-t.paid, 0))
 	w.tester, e.test, e.lag = nil, test{}, lag{}
 	switch {
 	case t.long && shown == 0:

@@ -83,12 +83,23 @@ func (t *test) admitted() (s sample) {
 		bytes += next.wire * bit(next.arrived)
 		before := t.fates[max(i-overflowGap, 0):i]
 		if f.dropped && next.arrived && slices.ContainsFunc(before, func(f testFate) bool { return f.dropped }) {
-			s = sample{bytes: bytes - max(f.wire, next.wire), took: t.fates[last].at - f.at}
+			longer := sample{bytes: bytes - max(f.wire, next.wire), took: t.fates[last].at - f.at}
+			if s.took >= leastOverflow && longer.exceeds(s) {
+				break // those were chance losses, before the link was full
+			}
+			s = longer
 		}
 	}
 	// The room came between the drop and the next packet. That gap is left out as far as the headroom covers it.
 	s.took -= min(airtime(testPadding, t.pace), s.took/50)
 	return s
+}
+
+// exceeds reports whether a sample has more bytes than the rate of its last part explains, which may have missed a packet.
+func (s sample) exceeds(last sample) bool {
+	const slack = 2 * testPadding
+	explained := float64(last.bytes+testPadding) * s.took.Seconds() / last.took.Seconds()
+	return float64(s.bytes-slack) > explained/keptUp
 }
 
 // provenRate is the rate of a sample that errs little upwards, and so needs little headroom.
@@ -104,7 +115,12 @@ func (t *test) shown() float64 {
 	}
 	if s := t.admitted(); s.bytes > 0 && s.took >= leastOverflow {
 		// The drops may not have been the link's. Then it delivered more slowly, one stall apart.
-		delivered := sample{bytes: t.timed.bytes, took: t.timed.took - t.longest}
+		// Chance losses may also have come while its bucket was still passing all, so only what followed that counts.
+		delivered := t.timed
+		if t.lag.bytes > 0 {
+			delivered = t.lag.sample
+		}
+		delivered.took -= t.longest
 		return max(rate, min(s.provenRate(), delivered.provenRate()))
 	}
 	if t.lag.bytes == 0 {
