@@ -55,7 +55,12 @@ once. The counts are kept in a temporary folder, which is deleted at the end.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			t.logs.Paths = args
-			return t.run(cmd)
+			ctx := cmd.Context()
+			err := t.run(cmd)
+			if err != nil && ctx.Err() != nil {
+				return context.Cause(ctx) // the import's advice is for a fleet that lasts
+			}
+			return err
 		},
 	}
 	flags := cmd.Flags()

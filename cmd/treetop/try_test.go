@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -66,6 +67,15 @@ func TestTryNamesWhatIsWrong(t *testing.T) {
 		if code, _, stderr := runAsking(t.Context(), append([]string{"try", "--once"}, args...)...); code == 0 || !strings.Contains(stderr, want) {
 			t.Errorf("%v: exit %d and %q, want %q", args, code, stderr, want)
 		}
+	}
+}
+
+func TestAnInterruptedTryGivesOnlyTheReason(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithCancelCause(t.Context())
+	stop(errors.New("interrupted"))
+	if code, _, stderr := runAsking(ctx, "try", "--once", trialLog(t, "", "", "")); code == 0 || stderr != "treetop: interrupted\n" {
+		t.Errorf("exit %d and %q", code, stderr)
 	}
 }
 
