@@ -63,6 +63,8 @@ type Server struct {
 	reported report
 	// handshakesBefore is how much of the site's count this connection need not pay for.
 	handshakesBefore int
+	// acksCounted is how many of its packets countStreamsAcks has seen.
+	acksCounted uint32
 	// lastShown is when a status last left. lastStatus is of one that listed some call, or Never.
 	lastShown, lastStatus time.Duration
 	// firstStatus means that the last status was the first about some work. Another follows it soon, in case it is lost.
@@ -223,6 +225,7 @@ func (s *Server) obey(now time.Duration, b beat) {
 }
 
 func (s *Server) tick(now time.Duration) time.Duration {
+	s.countStreamsAcks(now)
 	if !s.Admitted() {
 		s.awaitPart(now)
 		if s.challenged != nil {

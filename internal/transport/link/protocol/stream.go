@@ -28,6 +28,15 @@ func (e *End) payForStream(now time.Duration) {
 	}
 }
 
+// countStreamsAcks enters in the way down's odometer what TCP sends to acknowledge the branch's packets.
+// A coordinator whose part changes takes that odometer for its account, and would forget them.
+func (s *Server) countStreamsAcks(now time.Duration) {
+	if sent := s.tracked + s.untracked; s.onStream() {
+		s.site.down.at(now).spent += float64(int(sent-s.acksCounted) * s.config.HeaderBytes)
+		s.acksCounted = sent
+	}
+}
+
 // mayTestLong reports whether this end can make the long test that is due. One on a stream cannot:
 // a slow link would have to deliver all that it should drop, and TCP's slow start would pass for the
 // link's rate. The way keeps the rate that is assumed or remembered, and a short test checks that.
