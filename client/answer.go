@@ -170,6 +170,8 @@ type Coverage struct {
 	// WrittenOff names, in order, every branch with an accepted loss or gap that could have changed
 	// a figure of the answer, in either window of a comparison. The figures lack what was lost.
 	WrittenOff []WriteOff `json:"written_off,omitempty"`
+	// MinCoverage is the fleet's setting, if it has one and some branch is missing.
+	MinCoverage MinCoverage `json:"min_coverage,omitempty"`
 }
 
 // A WriteOff names a branch that has lost counts for good: batches that went with a disk, or lines
@@ -341,6 +343,9 @@ type Missing struct {
 	LastContact *time.Time `json:"last_contact,omitempty"`
 	// SnapshotAgeSeconds is nil if the answer names no snapshot of the branch.
 	SnapshotAgeSeconds *float64 `json:"snapshot_age_seconds,omitempty"`
+	// WindowShare is how much of the window so far that snapshot covers, from 0 to 1, and 0 without one.
+	// It is nil if the window has no start, or the branch has Answered.
+	WindowShare *float64 `json:"window_share,omitempty"`
 }
 
 // A Loss says when the batches that a branch has lost may have arrived. It spans all such losses in a window.

@@ -14,6 +14,8 @@ type Settings struct {
 	// Coordinators are dialled by every branch, besides those of its own flags. Each is HOST:PORT.
 	Coordinators []string `json:"coordinators,omitempty"`
 	Params
+	// MinCoverage is what commands take for good enough unless told otherwise, and the console too.
+	MinCoverage MinCoverage `json:"min_coverage,omitempty"`
 	// Unwitnessed is as in a RosterChange. Only SetSettings sets it.
 	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }

@@ -114,7 +114,7 @@ func describeRecovery(r *client.AcceptedRoster) string {
 	lines := []string{fmt.Sprintf("Keep:      the roster from %s, with %s, and %s", source,
 		counted(r.Branches, "branch", "branches"), counted(r.Revocations, "revocation", "revocations"))}
 	if s := r.Settings; s != nil {
-		lines = append(lines, fmt.Sprintf("Keep:      the settings from a branch: coordinators %q, drop-param %q, keep-param %q", s.Coordinators, s.DropParams, s.KeepParams))
+		lines = append(lines, fmt.Sprintf("Keep:      the settings from a branch: coordinators %q, drop-param %q, keep-param %q, min-coverage %q", s.Coordinators, s.DropParams, s.KeepParams, s.MinCoverage))
 	}
 	for _, loss := range r.WrittenOff {
 		lines = append(lines, "Write off: "+loss)

@@ -20,8 +20,9 @@ import (
 // askingFlags are what the commands that ask a coordinator share.
 type askingFlags struct {
 	serverFlags
-	where  []string
-	output outputFormat
+	where   []string
+	output  outputFormat
+	details bool
 }
 
 // registerOutput adds all but --where.
@@ -37,6 +38,17 @@ func (f *askingFlags) registerOutput(cmd *cobra.Command) {
 func (f *askingFlags) register(cmd *cobra.Command) {
 	f.registerWhere(cmd)
 	f.registerOutput(cmd)
+}
+
+func (f *askingFlags) registerDetails(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.details, "details", false, "if the answer is incomplete, list every missing branch, and all that is known of what it could change")
+}
+
+// page is pageFor, with the details that were asked for.
+func (f *askingFlags) page(w io.Writer) display.Page {
+	page := pageFor(w)
+	page.Details = f.details
+	return page
 }
 
 func (f *askingFlags) registerWhere(cmd *cobra.Command) {

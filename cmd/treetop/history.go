@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 type historyCommand struct {
 	askingFlags
 	question client.HistoryQuestion
+	coverage minCoverage
 	by       string
 	group    string
 }
@@ -25,7 +27,8 @@ func newHistoryCommand() *cobra.Command {
 		Long: `Show the counters of one key or path, of all keys under a prefix, or of all traffic: in each of the
 last periods of five minutes, hours, or days from midnight UTC.
 
-When branches are missing from a period its totals are only lower bounds, and the command exits with 3.`,
+When branches are missing from a period its totals are only lower bounds, and the command exits with 3,
+unless every period meets --min-coverage.`,
 		Example: `  treetop history /video/fall.mp4
   treetop history /video/fall.mp4 --group path
   treetop history --prefix /video/ --period 5m --by bytes_missed
@@ -42,6 +45,7 @@ When branches are missing from a period its totals are only lower bounds, and th
 	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved); without a key only that is read, which is faster")
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&h.question.Wait, "wait", 0, "wait up to this long for slow branches")
+	h.coverage.register(cmd)
 	h.register(cmd)
 	completeFlag(cmd, "by", h.completeCounters())
 	completeFlag(cmd, "group", cobra.FixedCompletions([]string{"path"}, cobra.ShellCompDirectiveNoFileComp))
@@ -98,5 +102,8 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
 	if h.output != outputTable {
 		cmd.PrintErrln(display.Safe(display.HistoryVerdict(history, time.Now())))
 	}
-	return errIncomplete
+	for _, p := range history.Points {
+		err = cmp.Or(err, h.coverage.judge(p.MinCoverage, p.Status, p.Unverified, len(p.Missing), history.Branches))
+	}
+	return err
 }

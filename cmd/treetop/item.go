@@ -45,6 +45,7 @@ When branches are missing the totals are only lower bounds, and the command exit
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&it.question.Wait, "wait", 0, "wait up to this long for slow branches")
 	it.coverage.register(cmd)
+	it.registerDetails(cmd)
 	it.register(cmd)
 	completeFlag(cmd, "by", it.completeCounters())
 	completeFlag(cmd, "group", it.fromFleet(func(fleet *client.Fleet) []string { return slices.AppendSeq([]string{"path"}, maps.Keys(fleet.Labels)) }))
@@ -84,7 +85,7 @@ func (it *itemCommand) run(cmd *cobra.Command, key string) error {
 
 	switch it.output {
 	case outputTable:
-		_, err = io.WriteString(out, pageFor(out).Item(q, answer, label, it.rows))
+		_, err = io.WriteString(out, it.page(out).Item(q, answer, label, it.rows))
 	case outputJSON:
 		err = display.JSON(out, answer, true)
 	case outputCSV:
@@ -98,6 +99,7 @@ func (it *itemCommand) run(cmd *cobra.Command, key string) error {
 	}
 	if it.output != outputTable {
 		cmd.PrintErrln(display.Safe(display.ItemVerdict(answer, time.Now())))
+		cmd.PrintErr(it.page(cmd.ErrOrStderr()).MissingBranches(answer.Missing))
 	}
-	return it.coverage.judge(answer.Status, answer.Unverified, len(answer.Missing), answer.Branches())
+	return it.coverage.judge(answer.MinCoverage, answer.Status, answer.Unverified, len(answer.Missing), answer.Branches())
 }

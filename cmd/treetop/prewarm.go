@@ -127,7 +127,7 @@ func (p *prewarmCommand) run(cmd *cobra.Command) error {
 		if err := p.write(cmd, value, lists[i]); err != nil {
 			return err
 		}
-		verdict = cmp.Or(verdict, p.coverage.judge(a.Status, a.Unverified, len(a.Missing), a.Branches))
+		verdict = cmp.Or(verdict, p.coverage.judge(a.MinCoverage, a.Status, a.Unverified, len(a.Missing), a.Branches))
 	}
 	return cmp.Or(failure, verdict)
 }

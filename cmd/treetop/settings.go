@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -23,10 +24,13 @@ next connects, and keeps it on its disk. NAME= with no values clears a setting.
   coordinators  addresses that every branch dials, besides those of its own --coordinator
   drop-param    parameters that shippers and imports take out of each key's query from now on
   keep-param    the only parameters that they leave in it
+  min-coverage  the default of --min-coverage, such as 99%. An incomplete answer that meets it
+                exits with 0, and is grey in the console and not amber. It is still incomplete
 
 A shipper's own --drop-query, --drop-param or --keep-param comes before the fleet's.`,
 		Example: `  treetop settings coordinators=hq1.example:7070,hq2.example:7070
-  treetop settings 'drop-param=token,sig,utm_*'`,
+  treetop settings 'drop-param=token,sig,utm_*'
+  treetop settings min-coverage=99%`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, changes []string) error {
 			if err := changeSettings(&client.Settings{}, changes); err != nil {
@@ -44,7 +48,7 @@ A shipper's own --drop-query, --drop-param or --keep-param comes before the flee
 				warnIfUnwitnessed(cmd, err == nil && settings.Unwitnessed)
 			}
 			for i := 0; i < len(settingNames) && err == nil; i++ {
-				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", settingNames[i], display.Safe(strings.Join(*fleetSetting(settings, settingNames[i]), ",")))
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s=%s\n", settingNames[i], display.Safe(settingText(settings, settingNames[i])))
 			}
 			return err
 		},
@@ -53,24 +57,38 @@ A shipper's own --drop-query, --drop-param or --keep-param comes before the flee
 	return cmd
 }
 
-var settingNames = []string{"coordinators", "drop-param", "keep-param"}
+var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage"}
 
-// fleetSetting returns the list that has a name, or nil.
-func fleetSetting(s *client.Settings, name string) *[]string {
+// settingList returns the list that has a name, or nil.
+func settingList(s *client.Settings, name string) *[]string {
 	return map[string]*[]string{"coordinators": &s.Coordinators, "drop-param": &s.DropParams, "keep-param": &s.KeepParams}[name]
+}
+
+func settingText(s *client.Settings, name string) string {
+	if list := settingList(s, name); list != nil {
+		return strings.Join(*list, ",")
+	}
+	return string(s.MinCoverage)
 }
 
 func changeSettings(s *client.Settings, changes []string) error {
 	changed := map[string]bool{}
 	for _, change := range changes {
 		name, values, ok := strings.Cut(change, "=")
-		list := fleetSetting(s, name)
-		if !ok || list == nil {
+		if !ok || !slices.Contains(settingNames, name) {
 			return fmt.Errorf("a change is NAME=VALUES, where NAME is one of %s, and not %q", strings.Join(settingNames, ", "), change)
 		} else if changed[name] {
 			return fmt.Errorf("give %s once, with commas between its values", name)
 		}
-		*list, changed[name] = strings.FieldsFunc(values, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }), true
+		changed[name] = true
+		if list := settingList(s, name); list != nil {
+			*list = strings.FieldsFunc(values, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+			continue
+		}
+		s.MinCoverage = client.MinCoverage(values)
+		if err := s.MinCoverage.Check(); err != nil && values != "" {
+			return fmt.Errorf("%s: %w", name, err)
+		}
 	}
 	return nil
 }

@@ -63,6 +63,7 @@ The questions are in the file that 'treetop coordinator --standing' names.`,
 		},
 	}
 	coverage.register(cmd)
+	f.registerDetails(cmd)
 	f.registerOutput(cmd)
 	return cmd
 }

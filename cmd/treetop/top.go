@@ -52,7 +52,8 @@ func newTopCommand() *cobra.Command {
 
 An exact answer is the true top k, and exits with 0. When branches are missing the answer is
 incomplete: it has the top k of those that answered with their totals, bounds over all branches,
-and who is missing. It exits with 3, unless --min-coverage is met.
+and who is missing. It exits with 3, unless it meets --min-coverage, which a fleet can set for
+all commands with 'treetop settings'.
 A list by rise is incomplete too unless all its rows stand out enough to be proven.
 
 Times are in your time zone, and are widened to five minutes within the last two hours, to
@@ -96,6 +97,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags.BoolVar(&t.watch, "watch", false, "keep asking until interrupted")
 	flags.DurationVar(&t.every, "every", 10*time.Second, "the pause between the questions of --watch")
 	t.coverage.register(cmd)
+	t.registerDetails(cmd)
 	t.register(cmd)
 	completeFlag(cmd, "by", t.completeCounters())
 	completeFlag(cmd, "also", t.completeCounters())
@@ -179,7 +181,7 @@ func (t *topCommand) finish(cmd *cobra.Command, q client.Question, answer *clien
 		return err
 	}
 	t.printed = true
-	return t.coverage.judge(answer.Status, answer.Unverified, len(answer.Missing), answer.Branches)
+	return t.coverage.judge(answer.MinCoverage, answer.Status, answer.Unverified, len(answer.Missing), answer.Branches)
 }
 
 func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client.Answer, askedAt time.Time) (err error) {
@@ -205,9 +207,9 @@ func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client
 		cmd.PrintErrln(display.Safe("In the earlier window: " + note))
 	}
 	if answer.Status != client.Exact {
-		cmd.PrintErrln(display.Safe(display.Verdict(answer, time.Now())))
-		if more := strings.TrimSpace(display.Turnout(answer) + " " + display.Outsiders(answer)); more != "" {
-			cmd.PrintErrln(display.Safe(more))
+		cmd.PrintErr(t.page(cmd.ErrOrStderr()).Doubts(answer))
+		if t.output == outputCSV {
+			cmd.PrintErrln("The column total is empty. The column counted has what the branches that answered have.")
 		}
 	}
 	return err
@@ -216,7 +218,7 @@ func (t *topCommand) print(cmd *cobra.Command, q client.Question, answer *client
 // table returns the answer as text. Watched on a terminal, it replaces the
 // last one and drops rows from the end until the verdict fits on the screen.
 func (t *topCommand) table(out io.Writer, q client.Question, answer *client.Answer) string {
-	page, rows := pageFor(out), len(answer.Items)
+	page, rows := t.page(out), len(answer.Items)
 	text := page.Top(q, answer, rows)
 	if !t.watch {
 		return text

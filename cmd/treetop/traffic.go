@@ -44,6 +44,7 @@ When branches are missing their groups have only lower bounds, and the command e
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&t.question.Wait, "wait", 0, "wait up to this long for slow branches")
 	t.coverage.register(cmd)
+	t.registerDetails(cmd)
 	t.register(cmd)
 	completeFlag(cmd, "group", t.fromFleet(func(fleet *client.Fleet) []string { return slices.Collect(maps.Keys(fleet.Labels)) }))
 	completeFlag(cmd, "sort", t.fromFleet(func(fleet *client.Fleet) []string {
@@ -77,7 +78,7 @@ func (t *trafficCommand) run(cmd *cobra.Command) error {
 func (t *trafficCommand) finish(cmd *cobra.Command, q client.Question, traffic *client.Traffic) (err error) {
 	switch out := cmd.OutOrStdout(); t.output {
 	case outputTable:
-		_, err = io.WriteString(out, pageFor(out).Traffic(q, traffic, t.rows))
+		_, err = io.WriteString(out, t.page(out).Traffic(q, traffic, t.rows))
 	case outputJSON:
 		err = display.JSON(out, traffic, true)
 	case outputCSV:
@@ -91,6 +92,7 @@ func (t *trafficCommand) finish(cmd *cobra.Command, q client.Question, traffic *
 	}
 	if t.output != outputTable {
 		cmd.PrintErrln(display.Safe(display.TrafficVerdict(traffic, time.Now())))
+		cmd.PrintErr(t.page(cmd.ErrOrStderr()).MissingBranches(traffic.Missing))
 	}
-	return t.coverage.judge(traffic.Status, traffic.Unverified, len(traffic.Missing), traffic.Total.Branches)
+	return t.coverage.judge(traffic.MinCoverage, traffic.Status, traffic.Unverified, len(traffic.Missing), traffic.Total.Branches)
 }

@@ -150,6 +150,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Missing = n.withFeedProblems(answer.Missing)
+	addWindowShares(answer.Missing, q.Selection, covered, asked)
 	answer.Coverage = n.answerCoverage(q.Selection, q.Also.Counters().With(q.Selection.Counter), covered, answer.Missing)
 	answer.Seconds = lengthSoFar(q.Selection, covered, asked)
 	if q.Also.Has(item.Before) {
@@ -220,6 +221,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 	}
 	answer.Since, answer.Until = windowEnd(q.Selection.Since), windowEnd(q.Selection.Until)
 	answer.Missing = n.withFeedProblems(answer.Missing)
+	addWindowShares(answer.Missing, q.Selection, covered, asked)
 	answer.ByPath, answer.Coverage = q.Selection.Paths(), n.answerCoverage(q.Selection, everyCounter, covered, answer.Missing)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
 	answer.Removed = n.removedFrom(q, found.Roster)

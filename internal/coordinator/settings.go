@@ -46,7 +46,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		return n.unsaved(err)
 	}
 	n.http.Audit("settings", "who", n.http.Caller(r), "from", r.RemoteAddr, "version", settings.Version,
-		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams)
+		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams, "min_coverage", settings.MinCoverage)
 	settings.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, settings)
 }
@@ -62,6 +62,9 @@ func checkSettings(settings client.Settings) error {
 		} else if slices.Contains(settings.Coordinators[:i], addr) {
 			return fmt.Errorf("the coordinator %s is named twice", addr)
 		}
+	}
+	if err := settings.MinCoverage.Check(); err != nil && settings.MinCoverage != "" {
+		return fmt.Errorf("min-coverage: %w", err)
 	}
 	return item.CheckParams(false, settings.DropParams, settings.KeepParams)
 }

@@ -17,6 +17,9 @@ import (
 func (n *Node) answerCoverage(selection item.Selection, counters item.CounterSet, parts []part, missing []client.Missing) client.Coverage {
 	coverage := n.coverage(selection, counters, parts)
 	coverage.WrittenOff = n.writtenOff(selection, parts, missing)
+	if len(missing) > 0 {
+		coverage.MinCoverage = n.ledger.Settings().MinCoverage
+	}
 	if len(coverage.WrittenOff) > 0 {
 		coverage.LateStart = lateStart(selection, parts, coverage.WrittenOff)
 	}

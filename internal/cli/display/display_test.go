@@ -40,6 +40,7 @@ func TestTranscripts(t *testing.T) {
 			d.MaybeScanArgs(t, "width", &page.Width)
 			d.MaybeScanArgs(t, "rows", &rows)
 			d.MaybeScanArgs(t, "also", &q.Also)
+			page.Details = d.HasArg("details")
 			switch {
 			case format == "csv":
 				CSV(&out, map[string][][]string{"top": TopRows(&answer, now, q.Also...), "item": ItemRows(&item), "history": HistoryRows(&history), "branches": BranchRows(&branches)}[subject])

@@ -80,8 +80,9 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		}
 	}
 	title, heading, style := a.Key+p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until), "TOTAL", good
+	opening := p.paragraph(bold, title)
 	if a.Status != client.Exact {
-		title, heading, style = "INCOMPLETE: "+title, "AT LEAST", warning
+		opening, heading, style = p.heading(sumsLead(a.Missing, a.Unverified, a.Branches()), title), "AT LEAST", warning
 	}
 	var totals [][]string
 	for _, counter := range counters {
@@ -98,7 +99,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 			totals = append(totals, []string{about + share(*value, 1), r.name})
 		}
 	}
-	s := p.paragraph(bold, title) + "\n" + p.table("r", []string{heading, "COUNTER"}, totals)
+	s := opening + "\n" + p.table("r", []string{heading, "COUNTER"}, totals)
 
 	all := allCounted(q.By, a.Status, a.Coverage)
 	breakdown := func(heading string, list []source, whole bool, name func(source) string) string {
@@ -140,7 +141,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 	if !all && len(a.Holders) > 0 {
 		s += p.paragraph(plain, shareNote)
 	}
-	return s + p.coverageNotes(a.Coverage, a.Branches()) + p.paragraph(style, ItemVerdict(a, p.Now))
+	return s + p.coverageNotes(a.Coverage, a.Branches()) + p.paragraph(style, ItemVerdict(a, p.Now)) + p.MissingBranches(a.Missing)
 }
 
 // ItemRows returns an item for CSV, header first: a row for each branch that

@@ -19,6 +19,8 @@ type Page struct {
 	// Width is the terminal's. With 0 no key is shortened and no sentence wrapped.
 	Width int
 	Color bool
+	// Details has an incomplete answer say all that is known of the missing branches.
+	Details bool
 }
 
 // The SGR codes that a Page uses.

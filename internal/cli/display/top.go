@@ -16,9 +16,11 @@ const sampleNote = "Shares and sources are estimates: a branch has put the filte
 // Top writes an answer as a table of at most limit rows. An incomplete answer says so above and below. It leads
 // with the branches that answered, and its totals and shares are theirs. Beside them are bounds over all branches.
 func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
-	verdict := Verdict(a, p.Now)
+	verdict, brief := p.verdict(a), p.isBrief(a)
 	a = compared(a)
-	title := fmt.Sprintf("Top %s by %s%s", grouped(a.K), measure(a), p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until))
+	subject := measure(a) + p.scope(q, cmp.Or(a.Since, a.KeptSince), a.Until)
+	title := fmt.Sprintf("Top %s by %s", grouped(a.K), subject)
+	s := p.paragraph(bold, title)
 	all, style := allCounted(a.By, a.Status, a.Coverage) && !a.TrafficIsEstimate, good
 	columns := []column{
 		{strings.ToUpper(a.By), func(it client.Item) string { return figure(a.By, exactly(it.Lower), a.Coverage) }},
@@ -34,8 +36,15 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		} else if a.Answered != nil && !a.Unproven() {
 			columns = []column{{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, client.Coverage{}) }}}
 		}
-		title, style, columns = "INCOMPLETE: "+title, warning, append(columns, column{"CERTAIN", certainty})
-		align = strings.Repeat("r", len(columns)) + "l"
+		lead := Lead(a)
+		if lead != "" {
+			title = "By " + subject
+		}
+		s, style, align = p.heading(lead, title), warning, strings.Repeat("r", 1+len(columns))
+		// The lead has said it already if every row is certain among those that answered, and no more.
+		if !brief || slices.ContainsFunc(a.Items, func(it client.Item) bool { return it.Certain || !it.CertainAmongAnswered }) {
+			columns, align = append(columns, column{"CERTAIN", certainty}), align+"l"
+		}
 	}
 	hasShares, others := len(columns) > 1 && columns[1].title == "SHARE", append(compareColumns(a), alsoColumns(q, a)...)
 	align, columns = align+strings.Repeat("r", len(others)), append(columns, others...)
@@ -53,9 +62,8 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		marked = marked || slices.ContainsFunc(others, func(c column) bool { return strings.HasPrefix(c.cell(item), about) })
 	}
 
-	s := p.paragraph(bold, title)
-	if lead := Turnout(a); lead != "" {
-		s += p.paragraph(plain, lead)
+	if turnout := Turnout(a); turnout != "" && !brief {
+		s += p.paragraph(plain, turnout)
 	}
 	s += "\n"
 	if len(a.Items) == 0 {
@@ -100,13 +108,13 @@ func (p Page) Top(q client.Question, a *client.Answer, limit int) string {
 		}
 		s += fmt.Sprintf("No other %s %s more than %s.\n", kind, has, most)
 	}
-	if marked && len(a.Missing) > 0 {
+	if marked && len(a.Missing) > 0 && !brief {
 		s += p.paragraph(plain, aboutNote)
 	}
-	if !all && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
+	if !all && !brief && (len(a.Sources) > 0 || hasShares && len(rows) > 0) {
 		s += p.paragraph(plain, shareNote)
 	}
-	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, verdict)
+	return s + p.coverageNotes(a.Coverage, a.Branches) + p.paragraph(style, verdict) + p.MissingBranches(a.Missing)
 }
 
 // Explanation writes one line for each round of a question about counter.
@@ -163,5 +171,5 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	}
 	rows = withCaveats(withAlso(rows, a, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
 	rows = withLastColumns(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
-	return withEarlierLosses(rows, a.Before)
+	return withCounted(withEarlierLosses(rows, a.Before), a)
 }

@@ -26,11 +26,12 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 		heading = "branch"
 	}
 	title, style := "Traffic by "+heading+p.scope(q, cmp.Or(t.Since, t.KeptSince), t.Until), good
-	if t.Status != client.Exact {
-		title, style = "INCOMPLETE: "+title, warning
-	}
 	if t.AgeSeconds >= 1 {
 		title += fmt.Sprintf(", as of %s ago", age(t.AgeSeconds))
+	}
+	opening := p.paragraph(bold, title)
+	if t.Status != client.Exact {
+		opening, style = p.heading(sumsLead(t.Missing, t.Unverified, t.Total.Branches), title), warning
 	}
 	header, cells := trafficColumns(t)
 	var rows [][]string
@@ -47,7 +48,7 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 	if len(t.Groups) > 1 {
 		rows = append(rows, append(cells(t.Total), "all ("+branchesOf(t.Total)+")"))
 	}
-	s := p.paragraph(bold, title) + "\n" + p.table(strings.Repeat("r", len(header)), append(header, strings.ToUpper(heading)), rows) + "\n"
+	s := opening + "\n" + p.table(strings.Repeat("r", len(header)), append(header, strings.ToUpper(heading)), rows) + "\n"
 	if len(shown) < len(t.Groups) {
 		s += p.paragraph(plain, fmt.Sprintf("These are the first %s of %s: --rows shows more.", grouped(len(shown)), grouped(len(t.Groups))))
 	}
@@ -60,7 +61,7 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 	if t.Total.Answered > 0 && len(t.Missing) > 0 {
 		s += p.paragraph(plain, aboutNote)
 	}
-	return s + p.coverageNotes(t.Coverage, t.Total.Branches) + p.paragraph(style, TrafficVerdict(t, p.Now))
+	return s + p.coverageNotes(t.Coverage, t.Total.Branches) + p.paragraph(style, TrafficVerdict(t, p.Now)) + p.MissingBranches(t.Missing)
 }
 
 func branchesOf(g client.Group) string {

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -17,7 +18,7 @@ const (
 	namedInCSV = 20
 )
 
-// Turnout is what an incomplete answer leads with: how many branches answered, what is proven of
+// Turnout is among the details of an incomplete answer: how many branches answered, what is proven of
 // those, and what it would take for the others to change that. It is empty if no branch is missing.
 func Turnout(a *client.Answer) string {
 	t := a.Answered
@@ -39,8 +40,7 @@ func Turnout(a *client.Answer) string {
 	if t.Proven {
 		s += fmt.Sprintf(" The rows have their top %s, with their totals.", grouped(a.K))
 	} else {
-		certain := len(slices.DeleteFunc(slices.Clone(a.Items), func(it client.Item) bool { return !it.CertainAmongAnswered }))
-		s += fmt.Sprintf(" Their own top %s is not proven in full, with %s of %s certain to be in it.", grouped(a.K), grouped(certain), counted(len(a.Items), "row", "rows"))
+		s += fmt.Sprintf(" Their own top %s is not proven in full, with %s of %s certain to be in it.", grouped(a.K), grouped(certainAmongAnswered(a)), counted(len(a.Items), "row", "rows"))
 	}
 	if len(away) == 0 {
 		return s
@@ -85,7 +85,7 @@ func whatItWouldTake(a *client.Answer) string {
 
 func whatTheyCarry(a *client.Answer) string {
 	part := a.Answered.OthersShareEstimate
-	s := fmt.Sprintf(" They usually carry an estimated %s of the traffic", share(part, 1))
+	s := fmt.Sprintf(" They usually carry %s of the traffic", roughly(part))
 	if last := a.Items[len(a.Items)-1].AmongAnswered.Lower; last > 0 && part < 1 {
 		s += fmt.Sprintf(", or about %s of a key like the last row", amount(a.By, client.Count(min(math.Round(float64(last)*part/(1-part)), 1<<63)), nearest))
 	}
@@ -156,6 +156,21 @@ func withTurnout(rows [][]string, a *client.Answer) [][]string {
 			own = []string{decimal(it.AnsweredTotal()), strconv.FormatBool(it.CertainAmongAnswered), decimal(it.NeededToDisplace)}
 		}
 		rows[i] = slices.Concat(rows[i], own, []string{strconv.Itoa(a.Branches), strconv.Itoa(answered), someNames(a.Missing, namedInCSV, " "), estimate})
+	}
+	return rows
+}
+
+// withCounted adds a column that is never empty beside a key, so that a spreadsheet can sum it:
+// the total, or in an incomplete answer what the branches that answered are known to have.
+func withCounted(rows [][]string, a *client.Answer) [][]string {
+	rows[0] = append(rows[0], "counted")
+	for i := 1; i < len(rows); i++ {
+		var cell string
+		if i <= len(a.Items) {
+			it := a.Items[i-1]
+			cell = decimal(&cmp.Or(it.AmongAnswered, &client.Bounds{Lower: it.Lower}).Lower)
+		}
+		rows[i] = append(rows[i], cell)
 	}
 	return rows
 }

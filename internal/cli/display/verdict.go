@@ -27,7 +27,12 @@ func Verdict(a *client.Answer, now time.Time) string {
 	if a.Unproven() {
 		s = fmt.Sprintf("INCOMPLETE: Every branch answered, but the small rises at %s are too many to rule out.", grouped(len(a.Missing))) + unverifiedNote(a.Unverified, now)
 	}
-	s += " " + outlook(a) + lackNotes(a.Missing, now)
+	return s + " " + outlook(a) + lackNotes(a.Missing, now) + ageAndAdvice(a)
+}
+
+// ageAndAdvice says how old an incomplete answer is, and what would let its proof finish.
+// It starts with a space, or is empty.
+func ageAndAdvice(a *client.Answer) (s string) {
 	if a.AgeSeconds > 0 {
 		s += fmt.Sprintf(" That was %s ago.", age(a.AgeSeconds))
 	}
@@ -62,14 +67,7 @@ func unverifiedNote(u *client.Unverified, now time.Time) string {
 
 // whoIsMissing names the branches that have been silent for longest, and counts the rest by reason.
 func whoIsMissing(missing []client.Missing, of int, now time.Time) string {
-	contact := func(m client.Missing) time.Time {
-		if m.LastContact == nil {
-			return time.Time{}
-		}
-		return *m.LastContact
-	}
-	missing = slices.Clone(missing)
-	slices.SortStableFunc(missing, func(a, b client.Missing) int { return contact(a).Compare(contact(b)) })
+	missing = longestSilentFirst(missing)
 	var names, others []string
 	rest := map[string]int{}
 	for i, m := range missing {

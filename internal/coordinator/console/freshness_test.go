@@ -19,9 +19,14 @@ func TestAnIncompleteAnswerGivesOneShareForWhatIsMissing(t *testing.T) {
 	b.see("#verdict", "Exact")
 	fleet.Branches[1].Kill()
 	b.ask("wait", "")
-	b.see("#verdict", "They usually carry an estimated ")
+	b.see("#verdict", "% of traffic.")
 	if text := b.eval(`document.querySelector("#verdict").innerText`); strings.Count(text, "%") != 1 {
 		t.Errorf("the banner has another share too: %s", text)
+	}
+	b.click("#verdict summary")
+	b.see("#verdict", "They usually carry about ")
+	if shares := b.eval(`new Set(document.querySelector("#verdict").innerText.match(/[0-9.]+%/g)).size`); shares != "1" {
+		t.Errorf("the details give %s different shares", shares)
 	}
 }
 

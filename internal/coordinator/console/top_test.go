@@ -40,7 +40,9 @@ func TestTopKeysOfARealFleet(t *testing.T) {
 	if shown := b.eval(`document.querySelector("#top-view").innerText.match(/Exact|a\.mp4/)`); shown != "null" {
 		t.Errorf("on returning, the page shows %s", shown)
 	}
-	b.see("#verdict", "Incomplete 1 of 2 branches answered (not b0001). The rows have their top 100, with their totals.")
+	b.see("#verdict", "Incomplete Top 100 of the 1 branch that answered; 1 is ")
+	b.click("#verdict summary")
+	b.see("#verdict", "1 of 2 branches answered (not b0001). The rows have their top 100, with their totals.")
 	b.see("#verdict", "1 of 2 branches is missing")
 }
 

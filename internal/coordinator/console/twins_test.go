@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -191,6 +192,16 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		}
 		if got, want := b.call("turnout.js", "(a) => m.turnout(a) + m.outsiders(a)", now, a), display.Turnout(&a)+display.Outsiders(&a); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
+		if got, want := b.call("lead.js", "m.lead", now, a), display.Lead(&a); got != want {
+			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
+		for i := range a.Missing[:min(1, len(a.Missing))] {
+			m := &a.Missing[i]
+			m.WindowShare = []*float64{nil, new(*cmp.Or(m.SnapshotAgeSeconds, new(0.0)) / 1000)}[len(a.Items)%2]
+			if got, table := b.call("lead.js", "m.covers", now, m), (display.Page{Now: now, Details: true}).MissingBranches(a.Missing[:1]); !strings.Contains(table, "  "+got) {
+				t.Fatalf("the console says that %s is covered, and the command line\n%s", got, table)
+			}
 		}
 		a.AgeSeconds = float64(random.IntN(100))
 		also := []string{"misses"}[random.IntN(2):]

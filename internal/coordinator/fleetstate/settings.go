@@ -16,7 +16,8 @@ var ErrStaleSettings = errors.New("someone else has changed the settings meanwhi
 // Settings that s has get a new version too, since the branches may have such lost ones.
 func (s *State) SetSettings(to client.Settings, now time.Time, random Random) (*State, error) {
 	if to.Version != s.Settings.Version {
-		if slices.Equal(to.Coordinators, s.Settings.Coordinators) && to.Params.Equal(s.Settings.Params) {
+		if slices.Equal(to.Coordinators, s.Settings.Coordinators) && to.Params.Equal(s.Settings.Params) &&
+			to.MinCoverage == s.Settings.MinCoverage {
 			return s, nil
 		}
 		return nil, ErrStaleSettings

@@ -896,6 +896,10 @@ components:
         written_off: {type: integer, description: "How many of them may well have been counting, but have lost those batches. The answer's `written_off` names them."}
         examples: {type: array, items: {type: string}, description: The first few of the others.}
         nothing_counted: {type: boolean, description: "That goes for every branch in `snapshots`, so the answer's zeros say nothing."}
+    MinCoverage:
+      type: string
+      example: 99%
+      description: The fleet's setting for the share of a question's branches that must not be missing, for commands and the console to take an incomplete answer as good enough. An answer has it if some branch is missing. It never changes `status`.
     Removed:
       type: array
       description: The branches that had counted and were then taken off the roster, if they were heard from in the window or after it. The figures lack their counts, and `status` is unaffected.
@@ -1069,6 +1073,7 @@ components:
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
         removed: {$ref: "#/components/schemas/Removed"}
+        min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unverified: {$ref: "#/components/schemas/Unverified"}
         branches: {type: integer, description: How many branches the question covers.}
         roster_version: {type: integer, format: int64}
@@ -1125,6 +1130,7 @@ components:
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
         removed: {$ref: "#/components/schemas/Removed"}
+        min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Traffic:
@@ -1150,6 +1156,7 @@ components:
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
         removed: {$ref: "#/components/schemas/Removed"}
+        min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
     Group:
@@ -1210,6 +1217,7 @@ components:
               bytes_served: {$ref: "#/components/schemas/BytesServed"}
               written_off: {$ref: "#/components/schemas/WrittenOff"}
               removed: {$ref: "#/components/schemas/Removed"}
+              min_coverage: {$ref: "#/components/schemas/MinCoverage"}
               unverified: {$ref: "#/components/schemas/Unverified"}
 
     Snapshots:
@@ -1278,6 +1286,7 @@ components:
           detail: {type: string, description: For people.}
           last_contact: {type: string, format: date-time}
           snapshot_age_seconds: {type: number, description: Absent if the answer names no snapshot of the branch.}
+          window_share: {type: number, minimum: 0, maximum: 1, description: "How much of the window so far that snapshot covers, and 0 without one. Absent if the window has no start, or the branch answered."}
 
     Explanation:
       type: object
@@ -1402,6 +1411,7 @@ components:
         coordinators: {type: array, maxItems: 8, items: {type: string}, description: "Addresses that every branch dials besides its own, as HOST:PORT."}
         drop_params: {type: array, items: {type: string}, description: "Parameters that shippers take out of each key's query, such as `token` or `utm_*`."}
         keep_params: {type: array, items: {type: string}, description: The only ones that they leave in it.}
+        min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 
     Revocation:

@@ -5,6 +5,7 @@ import { arrowKeys, banner, byId, caveat, el, fill, option, paged, refill, set, 
 import { ageOf, asOf, counted, grouped, rate, safe, regionAmong, takenAt, windowUsed } from "./format.js";
 import { splitWhere } from "./terms.js";
 import { trafficScales } from "./traffic.js";
+import { incomplete, sumsLead } from "./lead.js";
 import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const refreshMillis = 10_000;
@@ -110,7 +111,7 @@ function followTraffic(fleet, signal) {
       fill(notes,
         answer.status === "exact"
           ? banner("exact", "Exact", `Traffic ${windowUsed(answer, question)}, ${asOf(takenAt(answer))}.`)
-          : banner("incomplete", "Incomplete", `Traffic ${windowUsed(answer, question)}. `, whoIsMissing(answer.missing, all, new Date()), lackNotes(answer.missing), unverifiedNote(answer.unverified)),
+          : incomplete(answer, all, sumsLead(answer, all), `Traffic ${windowUsed(answer, question)}. `, whoIsMissing(answer.missing, all, new Date()), lackNotes(answer.missing), unverifiedNote(answer.unverified)),
         caveat(coverageNotes(answer, all)),
         figures.link_share && el("p.note", "A download may count only when it ends, so a low share of a link does not prove it idle."));
     } catch (error) {

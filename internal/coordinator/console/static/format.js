@@ -158,6 +158,7 @@ export function csv(given, also, askedAt) {
   }
   rows.forEach((row, i) => row.push(...(i === 0 ? ["late_start", "written_off", "removed"] : [answer.late_start?.branches ?? 0, losses(answer), someNames(answer.removed ?? [], 20, " ")])));
   if (answer.before) rows.forEach((row, i) => row.push(i === 0 ? "before_written_off" : losses(answer.before)));
+  rows.forEach((row, i, _, item = answer.items[i - 1]) => row.push(i === 0 ? "counted" : (item?.among_answered ?? item)?.lower));
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

@@ -5,6 +5,7 @@ import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, paged, set, shareFigure, tally } from "./dom.js";
 import { asOf, atBranch, counted, figure, hasAnswered, hasLoss, ratios, regionAmong, sentence, share, takenAt, windowUsed, words } from "./format.js";
 import { bar } from "./ranking.js";
+import { incomplete, sumsLead } from "./lead.js";
 import { coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 import { windowOf } from "./window.js";
 
@@ -83,7 +84,7 @@ function describe(answer, list, question, { counters }, signal) {
     keysOfPath(answer),
     exact
       ? banner("exact", "Exact", `Summed over ${counted(covered, "branch", "branches")}, ${asOf(takenAt(answer))}.`)
-      : banner("incomplete", "Incomplete",
+      : incomplete(answer, covered, sumsLead(answer, covered),
         missing.length > 0 && `${whoIsMissing(missing, covered)} ${missing.some(hasAnswered) ? "Some of their" : "Their"} counts are left out, so the true totals may be higher.`,
         lackNotes(missing), unverifiedNote(answer.unverified)),
     caveat(coverageNotes(answer, covered)),

@@ -4,6 +4,7 @@ import { get, keepFresh, poll } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, refill, set, tally } from "./dom.js";
 import { age, asOf, counted, grouped, hasAnswered, hasLoss, isPartly, sentence, takenAt, trafficFigure, windowUsed, words } from "./format.js";
+import { incomplete, isEnough, isMet, sumsLead } from "./lead.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
 import { allLosses, coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
@@ -107,7 +108,7 @@ async function ask(panel, page, max_age, signal) {
 function status({ answer, firstAsked, updating, error }) {
   if (!answer) return [];
   const when = updating || error ? `${age((Date.now() - firstAsked) / 1000)} old${updating ? ", updating…" : ""}` : asOf(takenAt(answer));
-  return [el("span.note", when), answer.status === "exact" ? el("span.tag.up", "exact") : el("span.tag", "incomplete")];
+  return [el("span.note", when), answer.status === "exact" ? el("span.tag.up", "exact") : el(isEnough(answer, answer.branches) ? "span.tag.enough" : "span.tag", "incomplete")];
 }
 
 // linkTo returns the address of a panel's question in full.
@@ -158,11 +159,12 @@ function missingNow(answer, branches = []) {
   return answer.missing.map((m) => (isBack(m) ? { ...m, reason: "unreachable when asked, but back now" } : m));
 }
 
-function health(branches, missing, outdated) {
+function health(branches, missing, outdated, minCoverage) {
   const unreachable = new Set(missing.filter((m) => m.reason === "unreachable").map((m) => m.branch));
   const up = branches?.filter((b) => b.state === "up" && !unreachable.has(b.name)).length;
   const warned = branches?.filter((b) => b.warnings?.length).length;
-  const card = tally("Branches up", branches ? `${grouped(up)} of ${grouped(branches.length)}` : outdated ? "unknown" : "…", up < branches?.length ? "down" : warned > 0 && "warned");
+  const tooFew = up < branches?.length && !isMet(minCoverage, up, branches.length);
+  const card = tally("Branches up", branches ? `${grouped(up)} of ${grouped(branches.length)}` : outdated ? "unknown" : "…", tooFew ? "down" : warned > 0 && "warned");
   const changes = { view: "fleet" };
   const text = warned > 0 ? counted(warned, "has a warning", "have warnings") : "See the fleet";
   card.append(set(el("a.note", text), { href: address.link(changes), onclick: (event) => address.follow(event, changes) }));
@@ -189,18 +191,19 @@ function drawSummary({ panels, ratio, label, sources, branches, outdated }) {
   // The lists differ in how far they are proven, so the banner speaks only of who is missing.
   const worst = answers.filter((a) => a.status !== "exact").sort((a, b) => b.missing.length - a.missing.length)[0];
   const missing = worst ? missingNow(worst, branches) : [];
+  const shown = { ...worst, unverified: answers.find((a) => a.unverified)?.unverified };
   refill(byId("summary"),
     [...byCounter].sort(([a], [b]) => Number(b === "requests") - Number(a === "requests")).map(([by, panel]) => tally(sentence(words(by)), traffic(panel))),
     ratio && hitRatio(ratio),
-    health(branches, missing, outdated));
+    health(branches, missing, outdated, worst?.min_coverage));
 
   const notes = coverageNotes(leastCounted(answers), answers[0]?.branches);
   fill(byId("overview-notes"),
     outdated && banner("problem", "Out of date", `${outdated.message} What is shown may be out of date.`),
-    worst && banner("incomplete", "Incomplete",
-      worst.answered && `${grouped(worst.answered.branches)} of ${counted(worst.branches, "branch", "branches")} answered, and the figures are theirs. `, whoIsMissing(missing, worst.branches, new Date()),
+    worst && incomplete(shown, worst.branches, sumsLead(shown, worst.branches, worst.answered?.others_share_estimate),
+      whoIsMissing(missing, worst.branches, new Date()),
       worst.missing.length > 0 && " The true figures may be higher, and their order may differ.", lackNotes(worst.missing),
-      unverifiedNote(answers.find((a) => a.unverified)?.unverified), ratioNote(...answers)),
+      unverifiedNote(shown.unverified), ratioNote(...answers)),
     caveat(notes));
   fill(byId("overview-window"), answers[0] && sentence(windowUsed(answers[0], panels[0].question)));
 

@@ -4,6 +4,7 @@ import { change, earlierNote, isUnproven } from "./compare.js";
 import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } from "./dom.js";
 import { compared } from "./earlier.js";
 import { amount, figure, grouped, hasAnswered, hasLoss, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
+import { isEnough } from "./lead.js";
 import { whyEmpty } from "./verdict.js";
 import { wasWidened, windowOf } from "./window.js";
 
@@ -14,7 +15,7 @@ export function bar(lower, upper, scale) {
   const gap = upper === null ? null : BigInt(upper) - BigInt(lower);
   return el("div.bar",
     lower > 0 && styled(el("div.known"), { width: percent(lower, scale) }),
-    gap === null ? el("div.possible.unbounded") : gap > 0n && styled(el("div.possible"), { width: percent(gap, scale) }));
+    gap === null ? set(el("div.possible.unbounded"), { title: "Nothing bounds what the missing branches add" }) : gap > 0n && styled(el("div.possible"), { width: percent(gap, scale) }));
 }
 
 // keyLink lets a long key lose its middle, since both ends of a URL tell more.
@@ -48,7 +49,7 @@ function figureColumns({ also }, answer, brief) {
   const asked = [by, ...others];
   const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(answer, item, field)));
   return [
-    answered && { title: brief ? sentence(words(by)) : "Answered", of: (item) => figure(by, item.among_answered, sort ? {} : answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
+    answered && { title: bounds || sort ? "Answered" : sentence(words(by)), of: (item) => figure(by, item.among_answered, sort ? {} : answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
     answered && !brief && !sort && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
     !answered && !bounds && { title: sentence(sort ?? words(by)), of: (item) => figure(by, item, sort ? {} : answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
@@ -59,7 +60,7 @@ function figureColumns({ also }, answer, brief) {
     before && [{ title: "Before", of: (item) => figure(by, item.before, before) }, { title: "Change", of: (item) => change(answer, item) }],
     !brief && others.map((counter) => ({ title: sentence(words(counter)), of: (item) => figure(counter, item.also[counter], answer) })),
     ratios.filter(shown).map(({ title, field }) => ({ title, of: (item) => ratioOf(answer, item, field) || soft("unknown") })),
-    (answered ? !brief || answer.items.some((item) => !item.certain_among_answered) : bounds || sort && !exact) && { title: `In top ${grouped(answer.k)}`, of: certainty },
+    (answered ? answer.items.some((item) => !item.certain_among_answered || !brief && item.certain) : bounds || sort && !exact) && { title: `In top ${grouped(answer.k)}`, of: certainty },
   ].flat().filter(Boolean);
 }
 
@@ -130,6 +131,7 @@ export function showRanking(question, answer) {
     wasWidened(question, answer) && "widened to times that branches still keep",
   ].filter(Boolean).join(" · "), answer.before && [el("br"), earlierNote(answer)]);
   set(byId("up"), { hidden: !question.depth || !question.prefix, onclick: () => address.go({ prefix: question.prefix.replace(/[^/]*\/?$/, "") }) });
+  byId("ranking").classList.toggle("enough", isEnough(answer, answer.branches));
   drawRanking(byId("ranking"), byId("ranking-more"), question, compared(answer), {});
 }
 

@@ -1,6 +1,7 @@
 // The cards beside the ranking: the question's rounds on one time axis, and who is missing.
 import { byId, el, fill, paged, percent, set, styled } from "./dom.js";
-import { age, amount, counted, grouped, safe, sentence, size } from "./format.js";
+import { amount, counted, grouped, safe, sentence, size } from "./format.js";
+import { covers } from "./lead.js";
 import { absence, longestSilentFirst } from "./verdict.js";
 
 const missingPerPage = 200;
@@ -31,11 +32,11 @@ export function showMissing({ missing }) {
   byId("missing").hidden = missing.length === 0;
   const row = (m) => set(el("tr",
     el("td", m.branch), el("td.soft", absence(m)),
-    el("td.number", m.snapshot_age_seconds === undefined ? "none" : age(m.snapshot_age_seconds)),
+    el("td.number", covers(m)),
   ), { title: safe(m.detail ?? "") });
   const more = el("footer", el("button.quiet"));
   const rows = paged(el("tbody"), more, longestSilentFirst(missing), row, missingPerPage);
   fill(byId("missing"),
     el("header", el("h2", counted(missing.length, "missing branch", "missing branches"))),
-    el("div.scroll", el("table", el("thead", el("tr", el("th", "Branch"), el("th", "Why"), el("th.number", "Snapshot"))), rows), more));
+    el("div.scroll", el("table", el("thead", el("tr", el("th", "Branch"), el("th", "Why"), el("th.number", "The bounds cover"))), rows), more));
 }

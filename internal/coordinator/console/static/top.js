@@ -11,6 +11,7 @@ import { showMissing, showRounds } from "./rounds.js";
 import { groupLabel, showSources } from "./sources.js";
 import { joinTexts, splitTexts, splitWhere } from "./terms.js";
 import { outsiders, turnout } from "./turnout.js";
+import { incomplete, lead } from "./lead.js";
 import { coverageNotes, doubts } from "./verdict.js";
 import { anchored, inLocalTime, resolve, widerWindows, windowOf } from "./window.js";
 
@@ -193,7 +194,7 @@ function exportName(question, answer) {
 function showAnswer(question, answer, askedAt, signal) {
   const verdict = answer.status === "exact"
     ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, ${asOf(takenAt(answer))}.`)
-    : banner("incomplete", "Incomplete", answer.answered && el("span.lead", `${turnout(answer)} `),
+    : incomplete(answer, answer.branches, lead(answer), answer.answered && `${turnout(answer)} `,
       doubts(answer, new Date()), answer.outsiders && ` ${outsiders(answer)}`, ratioNote(answer));
   if (answer.wait_needed_seconds) {
     const wait = Math.min(10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10), 3600);

@@ -1,6 +1,7 @@
-// What an incomplete answer leads with, as in turnout.go of the Go package display.
+// The details of an incomplete answer, as in turnout.go of the Go package display.
 import { isUnproven } from "./compare.js";
-import { amount, counted, grouped, hasAnswered, share, someNames } from "./format.js";
+import { amount, counted, grouped, hasAnswered, someNames } from "./format.js";
+import { roughly } from "./lead.js";
 
 const named = 3;
 const headRows = 10;
@@ -30,7 +31,7 @@ function whatItWouldTake({ by, items, answered }) {
 function whatTheyCarry({ by, items, answered: { others_share_estimate: part } }) {
   const last = Number(items.at(-1).among_answered.lower);
   const each = last > 0 && part < 1 ? `, or about ${amount(by, BigInt(Math.min(Math.round((last * part) / (1 - part)), 2 ** 63)))} of a key like the last row` : "";
-  return ` They usually carry an estimated ${share(part, 1)} of the traffic${each}.`;
+  return ` They usually carry ${roughly(part)} of the traffic${each}.`;
 }
 
 // outsiders names the keys that the missing branches' old snapshots would bring into the list. It is empty if there are none.
