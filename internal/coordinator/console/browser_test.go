@@ -158,3 +158,12 @@ func (b tab) photograph(name string) {
 		b.Fatal(err)
 	}
 }
+
+// seeInDetails is see for a banner whose details must be opened first.
+func (b tab) seeInDetails(selector, want string) {
+	b.Helper()
+	b.await(fmt.Sprintf(`[...document.querySelectorAll(%q)].map((e) => {
+		e.querySelectorAll("details").forEach((details) => { details.open = true; });
+		return e.checkVisibility() && e.innerText.replace(/\s+/g, " ");
+	})`, selector), want)
+}

@@ -45,7 +45,7 @@ func TestTheOverviewDoesNotCallABranchBothUpAndUnreachable(t *testing.T) {
 	b.hurry(30 * time.Second)
 	b.prepare(`window.fetch = ((real) => (url, options) => (url.includes("max_age=25s") ? new Promise(() => {}) : real(url, options)))(fetch)`)
 	b.open(fleet.CoordinatorURLs[0])
-	b.see("#overview-notes", "b0001 (unreachable for ")
+	b.seeInDetails("#overview-notes", "b0001 (unreachable for ")
 	b.see("#summary", "Branches up 1 of 2")
 	b.await(`document.querySelector("#panels [aria-busy=true]")`, "null")
 	if err := fleet.Branches[1].Start(); err != nil {

@@ -51,7 +51,7 @@ func TestTheOverviewClaimsNoMoreThanIsKnown(t *testing.T) {
 	p.mood.Store("bounded")
 	b.prefer("dark")
 	b.open(p.url)
-	b.see("#overview-notes", "62 of 2,400 branches are missing")
+	b.seeInDetails("#overview-notes", "62 of 2,400 branches are missing")
 	b.see("#summary", "Requests ≥ 60 million")
 	b.see("#summary", "Hit ratio ≈ 90.0%")
 	b.await(`document.querySelector("#overview-notes").innerText.match(/proven|certain/)`, "null")
@@ -165,7 +165,7 @@ func TestAnUnboundedAnswerIsStillOfUse(t *testing.T) {
 	b.open(p.url)
 	b.see("#panels", "# Key Bytes saved Hit ratio 1")
 	b.see("#panels tbody tr", "≥ 2.400 TB ≈ 80.00%")
-	b.see("#overview-notes", "A ratio with ≈ is over the branches that answered.")
+	b.seeInDetails("#overview-notes", "A ratio with ≈ is over the branches that answered.")
 
 	// However many figures there are, the start of a key can be seen.
 	b.open(p.url + "?k=6&also=requests&also=misses&also=bytes_missed")

@@ -29,7 +29,7 @@ func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 	b.see("#branches tbody tr", "b0007 down r07 unknown")
 	b.filterFleet("up")
 	b.see("#branches tbody tr", "b0042 up r42 93.0% 90.0%")
-	b.see("#fleet-notes", "63 of 2,400 branches are missing")
+	b.seeInDetails("#fleet-notes", "63 of 2,400 branches are missing")
 	b.await(`document.querySelector('[title^="b0042"]').style.getPropertyValue("--shade")`, "0.93")
 	b.photograph("fleet-traffic")
 	b.click("#branches th:nth-child(5) button")

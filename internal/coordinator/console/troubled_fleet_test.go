@@ -59,7 +59,7 @@ func TestEachCoordinatorNamesTheBranchesThatAreFullBehindOrHaveAGap(t *testing.T
 		b.await(`[...document.querySelectorAll("#branches tbody tr")].find((row) => row.innerText.includes("ripon"))?.innerText`, "behind")
 		b.open(url + "?view=top&wait=1m")
 		for _, words := range []string{"Incomplete", "a full branch (hull", "york: its log has a gap", "ripon (behind"} {
-			b.see("#verdict", words)
+			b.seeInDetails("#verdict", words)
 		}
 		b.see("#ranking tbody tr", "500 B")
 	}

@@ -136,7 +136,7 @@ func TestTheFleetsTrafficPutsABranchThatGoesAwayFirst(t *testing.T) {
 	if notes := b.eval(`document.querySelector("#fleet-notes").innerText`); strings.Contains(notes, "Exact") {
 		t.Errorf("above a branch that is down: %s", notes)
 	}
-	b.see("#fleet-notes", "1 of 2 branches is missing")
+	b.seeInDetails("#fleet-notes", "1 of 2 branches is missing")
 }
 
 func TestAPhoneShowsTheFigureThatTheFleetIsSortedBy(t *testing.T) {
@@ -145,7 +145,7 @@ func TestAPhoneShowsTheFigureThatTheFleetIsSortedBy(t *testing.T) {
 	p.mood.Store("incident")
 	b.do(chromedp.EmulateViewport(390, 800))
 	b.open(p.url + "?view=fleet&colour=hit_ratio")
-	b.see("#fleet-notes", "missing")
+	b.seeInDetails("#fleet-notes", "missing")
 	b.filterFleet("b0043")
 	b.see("#branches tbody tr", "b0043 up 12.0%")
 }

@@ -88,7 +88,7 @@ func TestAWindowThatHasNotEndedKeepsTheLastReportOfABranchThatIsAway(t *testing.
 
 	fleet.Branches[1].Kill()
 	b.open(open + "&until=" + hour.Add(2*time.Hour).Format(time.RFC3339))
-	b.see("#verdict", "the ranking is proven")
+	b.seeInDetails("#verdict", "the ranking is proven")
 	b.see("#ranking", "421 421 certain")
 	b.see("#ranking-scope", " so far")
 }

@@ -12,7 +12,7 @@ Users would seldom see EXACT, and learn to skip the warning.
 | Call an answer exact above some coverage | No: it breaks the promise that exact means exact. |
 | Drop the caveats, and print only the table | No: an incomplete answer must name who is missing, and give its bounds. |
 | One line above, and nothing below | The default list has 100 rows, so the line scrolls away, and what is left looks exact. |
-| **One line above, one sentence below, the rest behind `--details`** | Chosen. In the transcript `display/testdata/answered`, with 2 of 200 away, the caveats fall from 91 words to 39. The console's banner has 16. |
+| **One line above, one sentence below, the rest behind `--details`** | Chosen. In the transcript `display/testdata/answered`, with 2 of 200 away, the caveats have 39 words, where the long form has 102. The console's banner has 16. |
 
 What a person could mend stays in the short form: a gap, a full branch, the `--wait` that would do. So do the bounds, where they add something, and keys that the missing branches would bring in.
 An unverified or empty answer has no short form, since nothing is proven to lead with. The estimate now has one digit: 17.62% claimed more than it knew.

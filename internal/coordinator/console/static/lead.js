@@ -43,7 +43,7 @@ export function covers(m) {
 export const isMet = (minCoverage, covered, of) => covered > 0 && (100 * covered) / of >= parseFloat(minCoverage);
 
 // isEnough reports whether an incomplete answer meets the fleet's min-coverage.
-export const isEnough = ({ min_coverage, missing, unverified }, of) => !unverified && isMet(min_coverage, of - missing.length, of);
+export const isEnough = ({ min_coverage, missing, unverified }, of) => Boolean(min_coverage) && !unverified && isMet(min_coverage, of - missing.length, of);
 
 // The overview draws its banner again with each answer, so the reader's choice is kept here.
 let showsDetails = false;
