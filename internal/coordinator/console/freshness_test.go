@@ -52,7 +52,7 @@ func TestTheOverviewDoesNotCallABranchBothUpAndUnreachable(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.see("#summary", "Branches up 2 of 2")
-	b.see("#overview-notes", "b0001 (unreachable when asked, but back now)")
+	b.seeInDetails("#overview-notes", "b0001 (unreachable when asked, but back now)")
 	b.photograph("back")
 }
 

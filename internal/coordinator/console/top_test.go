@@ -105,7 +105,7 @@ func TestEveryViewShowsUnverifiedAnswersAndGaps(t *testing.T) {
 	for path, notes := range map[string]string{"": "#overview-notes", "?k=3": "#verdict"} {
 		b.open(p.url + path)
 		b.seeInDetails(notes, "1 of 2,400 branches is missing: b0003 (gap).")
-		b.see(notes, "counts with what it has (b0003: its log has a gap)")
+		b.seeInDetails(notes, "counts with what it has (b0003: its log has a gap)")
 		b.see(notes, "Bytes are those served, and not those fetched, at 1 of 2,400 branches (b0004)")
 		b.see("table.sources", "r00 ≥")
 	}

@@ -42,7 +42,7 @@ func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 	b.see("#branches tbody tr", "b0007 down r07 unknown unknown unknown unknown")
 
 	b.open(p.url + "?view=fleet&colour=link_share")
-	b.see("#fleet-notes", "missing")
+	b.seeInDetails("#fleet-notes", "missing")
 	b.filterFleet("up")
 	b.see("#branches tbody tr", "b0042 up r42 93.0%")
 	b.await(`document.querySelector("#branches tbody a").search`, "by=bytes_missed&where=name%3Db0042&last=10m")
