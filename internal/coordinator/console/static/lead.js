@@ -53,7 +53,7 @@ let showsDetails = false;
 export function incomplete(answer, of, first, ...rest) {
   const kind = isEnough(answer, of) ? "incomplete.enough" : "incomplete";
   if (!first) return banner(kind, "Incomplete", rest);
-  const details = el("details", el("summary", el("span.lead", first), " ", el("span.opener", "Details")), el("p", rest));
+  const details = el("details", el("summary", el("span.proven", first), " ", el("span.opener", "Details")), el("p", rest));
   set(details, { open: showsDetails, ontoggle: () => { showsDetails = details.open; } });
   return banner(kind, "Incomplete", details);
 }
