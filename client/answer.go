@@ -170,6 +170,10 @@ type Coverage struct {
 	// WrittenOff names, in order, every branch with an accepted loss or gap that could have changed
 	// a figure of the answer, in either window of a comparison. The figures lack what was lost.
 	WrittenOff []WriteOff `json:"written_off,omitempty"`
+	// Closed names, in order, the branches that the question leaves out because they are closed. They are not among its Branches.
+	Closed []ClosedBranch `json:"closed,omitempty"`
+	// ClosedButCounting names those that were closed for all of the window, yet have counts in it. The figures include them.
+	ClosedButCounting []string `json:"closed_but_counting,omitempty"`
 	// MinCoverage is the fleet's setting, if it has one and some branch is missing.
 	MinCoverage MinCoverage `json:"min_coverage,omitempty"`
 }
@@ -337,6 +341,8 @@ type Missing struct {
 	// Silent is set beside Gap or Lost if the branch did not answer to the end, or is left out of a ranking by rise.
 	// Those then speak of the snapshot that bounds it.
 	Silent bool `json:"silent,omitempty"`
+	// Closed is set if the branch is closed now, but may have counts that the question covers.
+	Closed bool `json:"closed,omitempty"`
 	// Detail is for people, and may change between versions.
 	Detail string `json:"detail,omitempty"`
 	// LastContact is nil if this coordinator has never heard from the branch.

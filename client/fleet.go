@@ -38,6 +38,8 @@ type Branch struct {
 	Name   string            `json:"name"`
 	State  State             `json:"state"`
 	Labels map[string]string `json:"labels"`
+	// Closed is the closure that the branch is in now, if any.
+	Closed *Closure `json:"closed,omitempty"`
 	// Kbps is the roster's nominal rate; the measured figures are 0 until known.
 	Kbps         int        `json:"kbps"`
 	MeasuredKbps float64    `json:"measured_kbps"`

@@ -52,7 +52,7 @@ func (f *askingFlags) page(w io.Writer) display.Page {
 }
 
 func (f *askingFlags) registerWhere(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`, or without it if it is LABEL!=VALUE; repeat it for other values or labels")
+	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`, or without it if it is LABEL!=VALUE; repeat it for other values or labels. open=now leaves out closed branches")
 	completeFlag(cmd, "where", f.fromFleet(func(fleet *client.Fleet) (choices []string) {
 		for label, values := range fleet.Labels {
 			for _, value := range values {

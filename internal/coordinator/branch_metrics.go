@@ -23,6 +23,7 @@ func trafficSeries(name, help string, labels ...string) *prometheus.Desc {
 var (
 	branchUpDesc      = prometheus.NewDesc("treetop_branch_up", "1 if the branch is up, and 0 if it is down or behind.", []string{"branch", "region"}, nil)
 	branchBehindDesc  = prometheus.NewDesc("treetop_branch_behind", "1 for each branch that is behind.", []string{"branch", "region"}, nil)
+	branchClosedDesc  = prometheus.NewDesc("treetop_branch_closed", "1 for each branch that is closed.", []string{"branch", "region"}, nil)
 	branchWarningDesc = prometheus.NewDesc("treetop_branch_warning", "1 for each warning that a branch has.", []string{"branch", "region", "code"}, nil)
 
 	groupMissingDesc = trafficSeries("missing_branches", "The group's branches that are missing from the answer. The other series are over those that answered.")
@@ -51,7 +52,7 @@ func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error 
 	return scrape(w, r, series, func(gauge gauger) {
 		// Until the branches have had time to connect, all would seem to be down.
 		if n.caughtUp.Load() && n.awaited() == nil {
-			for _, b := range n.fleet.Branches().Branches {
+			for _, b := range n.branches().Branches {
 				collectBranch(b, gauge.of(b.Name, b.Labels[region]))
 			}
 		}
@@ -67,6 +68,9 @@ func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error 
 
 func collectBranch(b client.Branch, gauge gauger) {
 	gauge(branchUpDesc, oneIf(b.State == client.StateUp))
+	if b.Closed != nil {
+		gauge(branchClosedDesc, 1)
+	}
 	if b.State == client.StateBehind {
 		gauge(branchBehindDesc, 1)
 	}

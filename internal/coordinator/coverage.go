@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -42,6 +43,15 @@ func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []part
 		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), isMissing[name], float64(s.Total), s.Coverage})
 	}
 	return parts
+}
+
+// partOf returns a branch's part, or nil.
+func partOf(parts []part, branch string) *part {
+	i, found := slices.BinarySearchFunc(parts, branch, func(p part, name string) int { return strings.Compare(p.branch, name) })
+	if !found {
+		return nil
+	}
+	return &parts[i]
 }
 
 // absent returns the missing branches that did not answer.

@@ -76,12 +76,14 @@ func TestAShareOfLinksThatWereNotAllCountedIsMarked(t *testing.T) {
 
 func TestEveryCaveatReachesEveryOutput(t *testing.T) {
 	caveats := map[string]any{
-		"PartlyCounted": map[string]client.PartialCount{"bytes_saved": {Branches: 1}},
-		"LateStart":     &client.LateStart{Branches: 1},
-		"WrittenOff":    []client.WriteOff{{Branch: "shop"}},
-		"Removed":       []client.RemovedBranch{{Branch: "shop"}},
-		"NotFed":        []string{"shop"},
-		"BytesServed":   &client.BytesServed{Branches: 1},
+		"PartlyCounted":     map[string]client.PartialCount{"bytes_saved": {Branches: 1}},
+		"LateStart":         &client.LateStart{Branches: 1},
+		"WrittenOff":        []client.WriteOff{{Branch: "shop"}},
+		"Removed":           []client.RemovedBranch{{Branch: "shop"}},
+		"Closed":            []client.ClosedBranch{{Branch: "shop"}},
+		"ClosedButCounting": []string{"shop"},
+		"NotFed":            []string{"shop"},
+		"BytesServed":       &client.BytesServed{Branches: 1},
 		// These are no caveats.
 		"CountedSince": nil, "KeptSince": nil, "Since": nil, "Until": nil, "LengthRatio": nil, "MinCoverage": nil,
 	}

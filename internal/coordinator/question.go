@@ -135,7 +135,7 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 	if q.Rises > 0 {
 		n.keepPace(q)
 	}
-	answer, doubt, err := verified(ctx, n, q.Question, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
+	answer, closed, doubt, err := verifiedAmongOpen(ctx, n, q, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
 		return n.engine.Top(ctx, sent, q.plan)
 	}, func(a *engine.Answer) []proof.Part { return a.Parts })
 	if err != nil {
@@ -157,7 +157,11 @@ func (n *Node) top(ctx context.Context, q *question) (*engine.Answer, error) {
 		answer.Before = n.comparison(q, answer.Snapshots(), answer.Missing, answer.Seconds)
 		answer.WrittenOff = oneForEachBranch(slices.Concat(answer.WrittenOff, answer.Before.WrittenOff))
 	}
-	answer.Removed = n.removedFrom(q, answer.Roster)
+	answer.Removed, answer.Closed = n.removedFrom(q, answer.Roster), closed
+	answer.ClosedButCounting = n.noteClosures(q, asked, answer.Missing, func(branch string) bool {
+		p := partOf(covered, branch)
+		return p != nil && p.traffic > 0
+	})
 	addRatios(answer.Answer)
 	if answer.Unsaved != nil && doubt == nil {
 		doubt = &client.Unverified{Since: asked.UTC(), Reason: "this coordinator cannot save what it has counted"}
@@ -209,7 +213,7 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 	if err := n.holdUntilReady(ctx, &q.Question); err != nil {
 		return none, err
 	}
-	found, doubt, err := verified(ctx, n, q.Question, n.engine.Item, func(l answer.Lookup) []proof.Part { return l.Parts })
+	found, closed, doubt, err := verifiedAmongOpen(ctx, n, q, n.engine.Item, func(l answer.Lookup) []proof.Part { return l.Parts })
 	if err != nil {
 		return none, err
 	}
@@ -224,7 +228,11 @@ func (n *Node) lookUp(ctx context.Context, q *question) (none answer.Lookup, _ e
 	addWindowShares(answer.Missing, q.Selection, covered, asked)
 	answer.ByPath, answer.Coverage = q.Selection.Paths(), n.answerCoverage(q.Selection, everyCounter, covered, answer.Missing)
 	answer.HitRatio, answer.ByteHitRatio = ratios(answer.Lower, answer.Coverage)
-	answer.Removed = n.removedFrom(q, found.Roster)
+	answer.Removed, answer.Closed = n.removedFrom(q, found.Roster), closed
+	answer.ClosedButCounting = n.noteClosures(q, asked, answer.Missing, func(branch string) bool {
+		_, holds := slices.BinarySearchFunc(answer.Holders, branch, func(h client.Holder, name string) int { return strings.Compare(h.Branch, name) })
+		return holds
+	})
 	if doubt != nil {
 		answer.Status, answer.Unverified, answer.Totals = client.Incomplete, doubt, nil
 	}

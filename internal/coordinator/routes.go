@@ -50,6 +50,7 @@ func (n *Node) addRoutes() {
 
 	s.Handle("PUT /v1/settings", httpapi.Admin, n.current(n.changeSettings))
 	s.Handle("PUT /v1/roster", httpapi.Admin, httpapi.FewAtOnce(n.changeRoster))
+	s.Handle("POST /v1/closures", httpapi.Admin, n.current(n.changeClosures))
 	s.Handle("GET /v1/fleet/backup", httpapi.Admin, n.current(n.serveBackup))
 	s.Handle("GET /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
@@ -173,7 +174,7 @@ func (n *Node) serveFleet(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (n *Node) serveBranches(w http.ResponseWriter, _ *http.Request) error {
-	branches := n.fleet.Branches()
+	branches := n.branches()
 	branches.Unverified = n.ledger.Unverified()
 	return httpapi.WriteJSON(w, branches)
 }

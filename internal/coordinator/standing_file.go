@@ -22,7 +22,7 @@ import (
 
 const (
 	// maxStandingQuestions bounds what they cost the links, and maxStandingSeries what they cost Prometheus in one scrape.
-	maxStandingQuestions, maxStandingSeries = 32, 15_200
+	maxStandingQuestions, maxStandingSeries = 32, 15_300
 	// maxStandingTraffic bounds the questions about traffic, whose series grow with the roster.
 	maxStandingTraffic = 4
 	// lookAtFileEvery is the time between two readings of the file. A text takes effect once two have found it, so a half-written one does not.

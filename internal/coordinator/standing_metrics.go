@@ -38,6 +38,8 @@ var (
 	windowDesc   = standingDesc("window_seconds", "How long the answer's window is, if it has a start. That of last=15m is 15 to 20 minutes.")
 	lossDesc     = standingDesc("written_off_branches", "Branches with an accepted loss or gap that could have changed the figures.")
 	removedDesc  = standingDesc("removed_branches", "Branches that were taken off the roster, and whose counts the figures lack.")
+	closedDesc   = standingDesc("closed_branches", "Branches that the question leaves out because they are closed.")
+	countingDesc = standingDesc("closed_but_counting_branches", "Branches that were closed for all of the window, yet have counts in it.")
 	lateDesc     = standingDesc("late_start_branches", "Branches that were not counting yet when the window began.")
 	partlyDesc   = standingDesc("partly_counted_branches", "Branches that have not counted all of a counter in the window.", "counter")
 
@@ -77,7 +79,7 @@ const namedSources = 100
 
 // mostSeries returns how many series a question can have in one scrape.
 func mostSeries(q *question) int {
-	const ofQuestion, ofComparison, ofKey = 19 + namedMissing, 5, 6
+	const ofQuestion, ofComparison, ofKey = 21 + namedMissing, 5, 6
 	columns := q.Also.With(q.Selection.Counter)
 	series := ofQuestion + 2*namedSources*len(q.sources) + columns.Counters().Len()
 	if columns.Has(item.Before) {
@@ -233,6 +235,8 @@ func collectCaveats(status client.Status, missing []client.Missing, doubt *clien
 	gauge(servedDesc, float64(cmp.Or(coverage.BytesServed, &client.BytesServed{}).Branches))
 	gauge(lossDesc, float64(len(coverage.WrittenOff)))
 	gauge(removedDesc, float64(len(coverage.Removed)))
+	gauge(closedDesc, float64(len(coverage.Closed)))
+	gauge(countingDesc, float64(len(coverage.ClosedButCounting)))
 	gauge(notFedDesc, float64(len(coverage.NotFed)))
 	gauge(lateDesc, float64(cmp.Or(coverage.LateStart, &client.LateStart{}).Branches))
 	for counter, partial := range coverage.PartlyCounted {

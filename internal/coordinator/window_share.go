@@ -1,8 +1,6 @@
 package coordinator
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -24,11 +22,8 @@ func addWindowShares(missing []client.Missing, selection item.Selection, parts [
 			continue
 		}
 		var share float64
-		at, named := slices.BinarySearchFunc(parts, m.Branch, func(p part, name string) int {
-			return strings.Compare(p.branch, name)
-		})
-		if named {
-			share = parts[at].takenAt.Sub(since).Seconds() / until.Sub(since).Seconds()
+		if p := partOf(parts, m.Branch); p != nil {
+			share = p.takenAt.Sub(since).Seconds() / until.Sub(since).Seconds()
 		}
 		missing[i].WindowShare = new(min(max(share, 0), 1))
 	}

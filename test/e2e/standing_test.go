@@ -182,7 +182,7 @@ func TestBadStandingQuestionsStopTheStart(t *testing.T) {
 		"\nhot by=requests k=10": "line 2: write a name",
 		"a k=1\na k=2":           "line 2: the name a is taken",
 		"hot by=hits":            "by must be one of",
-		"hot k=2000":             "15200 series in all",
+		"hot k=2000":             "15300 series in all",
 		many:                     "line 33: there may be 32 questions",
 	} {
 		config := r.coordinatorConfig(0)

@@ -12,6 +12,9 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
+// stateClosed is what a table shows for a branch that is down while it is closed.
+const stateClosed client.State = "closed"
+
 // Branches writes a line for each branch, then the advice for their warnings, and a count of each state.
 func (p Page) Branches(list *client.Branches) string {
 	labels := labelNames(list.Branches, func(b client.Branch) map[string]string { return b.Labels })
@@ -19,7 +22,11 @@ func (p Page) Branches(list *client.Branches) string {
 	advice := map[string]string{} // by code, from the first branch that has it
 	var rows [][]string
 	for _, b := range list.Branches {
-		states[b.State]++
+		state := b.State
+		if b.Closed != nil && state == client.StateDown {
+			state = stateClosed
+		}
+		states[state]++
 		contact, measured, rtt, loss := "never", "-", "-", "-"
 		if b.LastContact != nil {
 			contact = age(p.Now.Sub(*b.LastContact).Seconds()) + " ago"
@@ -34,7 +41,7 @@ func (p Page) Branches(list *client.Branches) string {
 			advice[w.Code] = cmp.Or(advice[w.Code], fmt.Sprintf("%s, as at %s: %s", w.Code, b.Name, w.Advice))
 		}
 		rows = append(rows, slices.Concat(
-			[]string{b.Name, string(b.State), contact, rate(float64(b.Kbps)), measured, rtt, loss, cmp.Or(b.Transport, "-"), cmp.Or(b.Version, "-")},
+			[]string{b.Name, string(state), contact, rate(float64(b.Kbps)), measured, rtt, loss, cmp.Or(b.Transport, "-"), cmp.Or(b.Version, "-")},
 			labelValues(b.Labels, labels), []string{warningCodes(b)}))
 	}
 	header := []string{"NAME", "STATE", "LAST CONTACT", "LINK", "MEASURED", "RTT", "LOSS", "TRANSPORT", "VERSION"}
@@ -46,14 +53,18 @@ func (p Page) Branches(list *client.Branches) string {
 		s += p.paragraph(plain, advice[code])
 	}
 	style := good
-	if states[client.StateUp] < len(rows) {
+	if states[client.StateUp]+states[stateClosed] < len(rows) {
 		style = warning
 	}
 	if doubt := RosterDoubt(list, p.Now); doubt != "" {
 		s, style = s+p.paragraph(warning, doubt), warning
 	}
-	return s + p.paragraph(style, fmt.Sprintf("%s: %s up, %s down, %s behind. Roster version %d.", counted(len(rows), "branch", "branches"),
-		grouped(states[client.StateUp]), grouped(states[client.StateDown]), grouped(states[client.StateBehind]), list.RosterVersion))
+	var closed string
+	if n := states[stateClosed]; n > 0 {
+		closed = ", " + grouped(n) + " closed"
+	}
+	return s + p.paragraph(style, fmt.Sprintf("%s: %s up, %s down, %s behind%s. Roster version %d.", counted(len(rows), "branch", "branches"),
+		grouped(states[client.StateUp]), grouped(states[client.StateDown]), grouped(states[client.StateBehind]), closed, list.RosterVersion))
 }
 
 // RosterDoubt says why a list may not be the fleet's newest roster, or is empty.

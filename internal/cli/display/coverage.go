@@ -112,7 +112,7 @@ func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []str
 	if served := coverage.BytesServed; served != nil {
 		notes = append(notes, fmt.Sprintf("Bytes are those served, and not those fetched, at %s, whose logs do not say what was fetched.", who(served.Branches, served.Examples)))
 	}
-	return notes
+	return append(notes, closureNotes(coverage)...)
 }
 
 func removedNames(coverage client.Coverage) (names []string) {

@@ -72,7 +72,7 @@ func HistoryVerdict(h *client.History, now time.Time) string {
 	partly := map[string]bool{}
 	var unverified *client.Unverified
 	all := HistoryCoverage(h)
-	lasting := client.Coverage{WrittenOff: all.WrittenOff, Removed: all.Removed}
+	lasting := client.Coverage{WrittenOff: all.WrittenOff, Removed: all.Removed, Closed: all.Closed, ClosedButCounting: all.ClosedButCounting}
 	for _, point := range h.Points {
 		unverified = cmp.Or(unverified, point.Unverified)
 		lasting.NotFed, lasting.BytesServed = point.NotFed, cmp.Or(point.BytesServed, lasting.BytesServed)
@@ -118,5 +118,6 @@ func HistoryRows(h *client.History) [][]string {
 		rows = append(rows, slices.Concat(row, []string{string(point.Status), strconv.Itoa(len(point.Missing))},
 			coverageCells(point.Coverage), caveatCells(point.Unverified, point.Missing, point.Coverage)))
 	}
-	return withLastColumns(rows, func(i int) client.Coverage { return h.Points[i].Coverage })
+	coverageOf := func(i int) client.Coverage { return h.Points[i].Coverage }
+	return withClosures(withLastColumns(rows, coverageOf), coverageOf)
 }

@@ -164,5 +164,6 @@ func ItemRows(a *client.ItemAnswer) [][]string {
 		rows = append(rows, slices.Concat(make([]string, 1+len(counters)), []string{string(a.Status), ""}, coverageCells(a.Coverage)))
 	}
 	rows = withCaveats(rows, caveatCells(a.Unverified, a.Missing, a.Coverage))
-	return withLastColumns(rows, func(int) client.Coverage { return a.Coverage })
+	coverageOf := func(int) client.Coverage { return a.Coverage }
+	return withClosures(withLastColumns(rows, coverageOf), coverageOf)
 }

@@ -171,5 +171,5 @@ func TopRows(a *client.Answer, askedAt time.Time, also ...string) [][]string {
 	}
 	rows = withCaveats(withAlso(rows, a, also), caveatCells(a.Unverified, a.Missing, a.Coverage))
 	rows = withLastColumns(withComparison(withTurnout(rows, a), a), func(int) client.Coverage { return a.Coverage })
-	return withCounted(withEarlierLosses(rows, a.Before), a)
+	return withClosures(withCounted(withEarlierLosses(rows, a.Before), a), func(int) client.Coverage { return a.Coverage })
 }

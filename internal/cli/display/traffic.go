@@ -147,5 +147,6 @@ func TrafficRows(t *client.Traffic) [][]string {
 			stamp(cmp.Or(t.Since, t.KeptSince)), stamp(t.Until), strings.Join(g.PartlyCounted, " "), strconv.Itoa(len(t.NotFed))))
 	}
 	rows = withCaveats(rows, caveatCells(t.Unverified, t.Missing, t.Coverage))
-	return withLastColumns(rows, func(int) client.Coverage { return t.Coverage })
+	coverageOf := func(int) client.Coverage { return t.Coverage }
+	return withClosures(withLastColumns(rows, coverageOf), coverageOf)
 }

@@ -30,9 +30,12 @@ func Verdict(a *client.Answer, now time.Time) string {
 	return s + " " + outlook(a) + lackNotes(a.Missing, now) + ageAndAdvice(a)
 }
 
-// ageAndAdvice says how old an incomplete answer is, and what would let its proof finish.
+// ageAndAdvice says how old an incomplete answer is, and what might make it exact.
 // It starts with a space, or is empty.
 func ageAndAdvice(a *client.Answer) (s string) {
+	if slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Closed }) {
+		s = " --where " + client.OpenNow + " leaves out closed branches."
+	}
 	if a.AgeSeconds > 0 {
 		s += fmt.Sprintf(" That was %s ago.", age(a.AgeSeconds))
 	}
@@ -141,6 +144,8 @@ func absence(m client.Missing, now time.Time) string {
 	switch {
 	case m.Reason != client.Unreachable:
 		return words(m.Why())
+	case m.Closed:
+		return "closed, but may have counted in this time"
 	case m.LastContact == nil:
 		return "unreachable, not heard from"
 	}

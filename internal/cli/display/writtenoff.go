@@ -72,6 +72,7 @@ func HistoryCoverage(h *client.History) (coverage client.Coverage) {
 	}
 	slices.SortFunc(all, func(a, b client.WriteOff) int { return cmp.Compare(a.Branch, b.Branch) })
 	coverage.WrittenOff = all
+	coverage.Closed, coverage.ClosedButCounting = closuresOfAll(h)
 	if len(h.Points) > 0 {
 		coverage.Removed = h.Points[0].Removed // a branch that is missed later is missed from the start
 	}

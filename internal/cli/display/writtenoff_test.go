@@ -30,7 +30,7 @@ func TestTheColumnsOfLossesComeLast(t *testing.T) {
 	a := &client.Answer{Status: client.Incomplete, Before: &client.Earlier{WrittenOff: []client.WriteOff{{Branch: "truro"}}}}
 	rows := TopRows(a, now)
 	header, row := strings.Join(rows[0], ","), strings.Join(rows[1], ",")
-	if !strings.HasSuffix(header, ",before_bytes_served,late_start,written_off,removed,before_written_off,counted") || !strings.HasSuffix(row, ",0,0,,,truro,") {
+	if !strings.HasSuffix(header, ",before_bytes_served,late_start,written_off,removed,before_written_off,counted,closed,closed_but_counting") || !strings.HasSuffix(row, ",0,0,,,truro,,,") {
 		t.Errorf("the CSV is\n%s\n%s", header, row)
 	}
 }

@@ -154,6 +154,8 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if a.LateStart != nil {
 			a.LateStart.WrittenOff = min(2, len(a.WrittenOff))
 		}
+		a.Closed = []client.ClosedBranch{{Branch: "bath", Connected: true}, {Branch: "ely"}, {Branch: "rye"}, {Branch: "wells"}}[len(a.Items)%5:]
+		a.ClosedButCounting = []string{"b1", "b2", "b3", "b4"}[len(a.Missing)%5:]
 		a.NotFed = []string{"b7", "b8", "b9", "b10"}[random.IntN(5):]
 		if random.IntN(2) == 0 {
 			a.Since = &now

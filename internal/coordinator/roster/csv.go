@@ -70,6 +70,9 @@ func Parse(text []byte) (*Roster, error) {
 	for _, label := range roster.Labels {
 		unifySpelling(roster.Entries, label)
 	}
+	if err := roster.takeClosures(); err != nil {
+		return nil, err
+	}
 	return roster, nil
 }
 

@@ -174,6 +174,7 @@ func unpackRoster(stored fleetstate.Roster) (roster *Roster, err error) {
 		return nil, fmt.Errorf("the stored roster is damaged: %w", err)
 	}
 	roster.Version = stored.Version
+	_ = roster.takeClosures() // an earlier release took any text in that column, which then stays a label
 	return roster, nil
 }
 
@@ -181,7 +182,8 @@ func unpackRoster(stored fleetstate.Roster) (roster *Roster, err error) {
 func (r *Roster) compare(next *Roster) client.RosterChange {
 	change := client.RosterChange{Branches: len(next.Entries), Added: next.without(r), Removed: r.without(next), Changed: []string{}}
 	for _, entry := range next.Entries {
-		if old, ok := r.Find(entry.Name); ok && (old.Kbps != entry.Kbps || !maps.Equal(old.Labels, entry.Labels)) {
+		closedAlike := formatClosures(r.closures[entry.Name]) == formatClosures(next.closures[entry.Name])
+		if old, ok := r.Find(entry.Name); ok && (old.Kbps != entry.Kbps || !maps.Equal(old.Labels, entry.Labels) || !closedAlike) {
 			change.Changed = append(change.Changed, entry.Name)
 		}
 	}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/fernway/treetop/client"
 )
 
 // MaxBytes bounds a roster's text.
@@ -25,6 +27,8 @@ type Roster struct {
 	Labels []string
 	// Entries is sorted by name.
 	Entries []Entry
+	// closures has, by branch and in order, those of the column closedColumn, which is no label.
+	closures map[string][]client.Closure
 }
 
 // An Entry is one branch.
@@ -61,10 +65,16 @@ func (r *Roster) Values() map[string][]string {
 // CSV returns the roster in a canonical form that Parse reads back.
 func (r *Roster) CSV() []byte {
 	rows := [][]string{append([]string{"name", "kbps"}, r.Labels...)}
+	if len(r.closures) > 0 {
+		rows[0] = append(rows[0], closedColumn)
+	}
 	for _, entry := range r.Entries {
 		row := []string{entry.Name, strconv.Itoa(entry.Kbps)}
 		for _, label := range r.Labels {
 			row = append(row, entry.Labels[label])
+		}
+		if len(r.closures) > 0 {
+			row = append(row, formatClosures(r.closures[entry.Name]))
 		}
 		rows = append(rows, row)
 	}

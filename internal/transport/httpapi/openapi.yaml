@@ -411,16 +411,30 @@ paths:
           description: The roster is stored and in force.
           content:
             application/json:
-              schema:
-                type: object
-                required: [roster_version, branches, added, removed, changed]
-                properties:
-                  roster_version: {type: integer, format: int64}
-                  branches: {type: integer}
-                  added: {type: array, items: {type: string}}
-                  removed: {type: array, items: {type: string}}
-                  changed: {type: array, items: {type: string}}
-                  unwitnessed: {type: boolean, description: "No branch has heard of it yet, so it would be lost unnoticed with the fleet's store."}
+              schema: {$ref: "#/components/schemas/RosterChange"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/closures:
+    post:
+      tags: [coordinator]
+      operationId: changeClosures
+      summary: Close or reopen some branches
+      description: Needs `admin`. It edits the roster's column `closed_periods` in one step, and is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [branches]
+              properties:
+                branches: {type: array, items: {type: string}}
+                since: {type: string, format: date-time, description: "If absent, from the beginning."}
+                until: {type: string, format: date-time, description: "If absent, until further notice."}
+                reopen: {type: boolean, description: "Take that time from their closures, instead of adding it."}
+      responses:
+        "200": {description: The roster is stored., content: {application/json: {schema: {$ref: "#/components/schemas/RosterChange"}}}}
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -816,7 +830,7 @@ components:
     where:
       name: where
       in: query
-      description: Only branches with this LABEL=VALUE, or without it if it is LABEL!=VALUE. Values of one label are alternatives, different labels must all match, and `name` is a label too. Case is ignored, and a value that no branch has is 400.
+      description: Only branches with this LABEL=VALUE, or without it if it is LABEL!=VALUE. Values of one label are alternatives, different labels must all match, and `name` is a label too. Case is ignored, and a value that no branch has is 400. `open=now` leaves out the branches that are closed, unless the roster has a label `open`.
       schema: {type: array, items: {type: string, example: region=r07}}
     since:
       name: since
@@ -896,6 +910,27 @@ components:
         written_off: {type: integer, description: "How many of them may well have been counting, but have lost those batches. The answer's `written_off` names them."}
         examples: {type: array, items: {type: string}, description: The first few of the others.}
         nothing_counted: {type: boolean, description: "That goes for every branch in `snapshots`, so the answer's zeros say nothing."}
+    Closure:
+      type: object
+      description: A time in which a branch is closed. An absent time is an open end.
+      properties:
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+    Closed:
+      type: array
+      description: The branches that the question leaves out, because they were closed for all of its window and not heard from since it began, or by `where=open=now`. They are not among its `branches`, and `status` speaks of the others.
+      items:
+        type: object
+        required: [branch]
+        properties:
+          branch: {type: string}
+          since: {type: string, format: date-time}
+          until: {type: string, format: date-time}
+          connected: {type: boolean, description: "It may be counting. Only `where=open=now` leaves out such a branch."}
+    ClosedButCounting:
+      type: array
+      description: The branches that were closed for all of the window, yet have counts in it. The figures include them.
+      items: {type: string}
     MinCoverage:
       type: string
       example: 99%
@@ -1073,6 +1108,8 @@ components:
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
         removed: {$ref: "#/components/schemas/Removed"}
+        closed: {$ref: "#/components/schemas/Closed"}
+        closed_but_counting: {$ref: "#/components/schemas/ClosedButCounting"}
         min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unverified: {$ref: "#/components/schemas/Unverified"}
         branches: {type: integer, description: How many branches the question covers.}
@@ -1130,6 +1167,8 @@ components:
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
         removed: {$ref: "#/components/schemas/Removed"}
+        closed: {$ref: "#/components/schemas/Closed"}
+        closed_but_counting: {$ref: "#/components/schemas/ClosedButCounting"}
         min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
@@ -1156,6 +1195,8 @@ components:
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
         removed: {$ref: "#/components/schemas/Removed"}
+        closed: {$ref: "#/components/schemas/Closed"}
+        closed_but_counting: {$ref: "#/components/schemas/ClosedButCounting"}
         min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unverified: {$ref: "#/components/schemas/Unverified"}
 
@@ -1217,6 +1258,8 @@ components:
               bytes_served: {$ref: "#/components/schemas/BytesServed"}
               written_off: {$ref: "#/components/schemas/WrittenOff"}
               removed: {$ref: "#/components/schemas/Removed"}
+              closed: {$ref: "#/components/schemas/Closed"}
+              closed_but_counting: {$ref: "#/components/schemas/ClosedButCounting"}
               min_coverage: {$ref: "#/components/schemas/MinCoverage"}
               unverified: {$ref: "#/components/schemas/Unverified"}
 
@@ -1286,6 +1329,7 @@ components:
           detail: {type: string, description: For people.}
           last_contact: {type: string, format: date-time}
           snapshot_age_seconds: {type: number, description: Absent if the answer names no snapshot of the branch.}
+          closed: {type: boolean, description: "It is closed now, but may have counts that the question covers."}
           window_share: {type: number, minimum: 0, maximum: 1, description: "How much of the window so far that snapshot covers, and 0 without one. Absent if the window has no start, or the branch answered."}
 
     Explanation:
@@ -1346,6 +1390,7 @@ components:
       type: object
       required: [name, state, labels, kbps]
       properties:
+        closed: {$ref: "#/components/schemas/Closure"}
         name: {type: string}
         state: {type: string, enum: [up, down, behind]}
         labels: {$ref: "#/components/schemas/Labels"}
@@ -1379,6 +1424,16 @@ components:
               code: {type: string, description: Stable across versions.}
               advice: {type: string}
 
+    RosterChange:
+      type: object
+      required: [roster_version, branches, added, removed, changed]
+      properties:
+        roster_version: {type: integer, format: int64}
+        branches: {type: integer}
+        added: {type: array, items: {type: string}}
+        removed: {type: array, items: {type: string}}
+        changed: {type: array, items: {type: string}}
+        unwitnessed: {type: boolean, description: "No branch has heard of it yet, so it would be lost unnoticed with the fleet's store."}
     AcceptedRoster:
       type: object
       required: [roster_version, branches, revocations]

@@ -1,8 +1,8 @@
 // The history of a key, a prefix or all traffic, as a column for each period.
 import { keepFresh, watched } from "./api.js";
 import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
-import { amount, asOf, counted, figure, hasLoss, lateStarters, mayBeShort, moment, safe, words } from "./format.js";
-import { allLosses, coverageNotes } from "./verdict.js";
+import { amount, asOf, counted, figure, grouped, hasLoss, lateStarters, mayBeShort, moment, safe, words } from "./format.js";
+import { allClosures, allLosses, coverageNotes } from "./verdict.js";
 
 const periods = { "5m": "5 minutes", hour: "By hour", day: "By day" };
 const points = { "5m": "24", hour: "24", day: "14" };
@@ -49,7 +49,7 @@ function chart({ points, period, branches }, by) {
     const missing = p.missing.length > 0 ? `; ${counted(p.missing.length, "branch", "branches")} missing` : "";
     const late = lateStarters(p) > 0 && !before(p) ? `; ${counted(lateStarters(p), "branch", "branches")} began counting late` : "";
     const doubts = `${hasLoss(p) ? "; some counts were written off" : ""}${p.unverified ? "; unverified" : ""}${p.bytes_served && by.includes("bytes") ? "; bytes as served" : ""}`;
-    return `From ${moment(p.since)}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${late}${doubts}`;
+    return `From ${moment(p.since)}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${p.closed ? `; ${grouped(p.closed.length)} closed` : ""}${late}${doubts}`;
   };
   const reading = el("p.reading", describe(points.at(-1)));
   const column = (p) => {
@@ -66,7 +66,7 @@ function chart({ points, period, branches }, by) {
     period === "day" && "Days start at midnight UTC.",
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or do not have it all, or the answer is unverified, so there may be more.",
-    ...coverageNotes({ written_off: allLosses(points), removed: points[0].removed }, branches),
+    ...coverageNotes({ ...allClosures(points), written_off: allLosses(points), removed: points[0].removed }, branches),
   ];
   return [reading, columns, el("p.note.axis", el("span", moment(points[0].since)), el("span", asOf(new Date()))), el("p.note", notes.filter(Boolean).join(" "))];
 }

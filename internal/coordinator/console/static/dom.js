@@ -1,5 +1,5 @@
 // The page is built from elements and text nodes, never from markup.
-import { grouped, safe, shareOf } from "./format.js";
+import { grouped, leftOutAsClosed, safe, shareOf } from "./format.js";
 
 /** @returns {any} since only the markup says which kind of element it is */
 export const byId = (id) => document.getElementById(id);
@@ -47,7 +47,9 @@ export const option = (value, text = value) => set(el("option", text), { value }
 export const banner = (kind, word, ...rest) => el(`div.banner.${kind}`, el("strong", word), el("span", ...rest));
 
 // caveat is the banner for some of coverageNotes, or false if there are none.
-export const caveat = (notes) => notes.length > 0 && banner("incomplete.caveat", "Not all counted", notes.join(" "));
+// That some branches are closed is no warning by itself.
+export const caveat = (notes) => notes.length > 0 && (notes[0].startsWith(leftOutAsClosed) && notes.length === 1
+  ? banner("enough", "Open branches", notes) : banner("incomplete.caveat", "Not all counted", notes.join(" ")));
 
 // shareFigure is shareOf, with its mark explained.
 export function shareFigure(part, sum, counter, answer) {

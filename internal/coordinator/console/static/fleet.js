@@ -2,7 +2,7 @@
 import * as address from "./address.js";
 import { get, keepFresh, poll } from "./api.js";
 import { arrowKeys, banner, byId, caveat, el, fill, option, paged, refill, set, styled, tally } from "./dom.js";
-import { ageOf, asOf, counted, grouped, rate, safe, regionAmong, takenAt, windowUsed } from "./format.js";
+import { ageOf, asOf, counted, grouped, isOffAndClosed, rate, safe, regionAmong, takenAt, windowUsed } from "./format.js";
 import { splitWhere } from "./terms.js";
 import { trafficScales } from "./traffic.js";
 import { incomplete, sumsLead } from "./lead.js";
@@ -21,8 +21,9 @@ const mostGroups = 250;
 // noLabel stands in the address for a map without groups.
 const noLabel = "(none)";
 
-const conditions = ["down", "behind", "warned", "up"];
-const condition = (b) => (b.state === "up" && b.warnings?.length ? "warned" : b.state);
+const conditions = ["down", "behind", "warned", "closed", "up"];
+const stateOf = (b) => (isOffAndClosed(b) ? "closed" : b.state);
+const condition = (b) => (b.state === "up" && b.warnings?.length ? "warned" : stateOf(b));
 const kbps = (b) => b.measured_kbps || b.kbps;
 
 // Each scale shades from 0 to 1, and the worse link is the stronger colour.
@@ -143,7 +144,8 @@ function drawTallies() {
   fill(byId("tallies"),
     tally("Branches", grouped(branches.length)),
     count("Up", "up", (b) => b.state === "up"),
-    count("Down", "down", (b) => b.state === "down"),
+    count("Down", "down", (b) => stateOf(b) === "down"),
+    branches.some(isOffAndClosed) && count("Closed", "", isOffAndClosed),
     count("Behind", "behind", (b) => b.state === "behind"),
     count("With warnings", "warned", (b) => b.warnings?.length));
 }
@@ -172,7 +174,7 @@ function topKeysOf(b) {
   return address.afresh({ view: "top", where: [`name=${b.name}`], ...(by && { by, last: period.value }) });
 }
 
-const countOut = (members) => members.filter((b) => b.state !== "up").length;
+const countOut = (members) => members.filter((b) => b.state !== "up" && !isOffAndClosed(b)).length;
 
 function drawMap() {
   const scale = scaleInUse();
@@ -184,12 +186,12 @@ function drawMap() {
   fill(byId("legend"),
     scale ? scale.stops.map((v) => entry(shaded(scale, v), scale.text(v))) : [entry(el("span.cell"), "up"), entry(el("span.cell.warned"), "warning")],
     scale?.cell && entry(el("span.cell.unknown"), "unknown"),
-    entry(el("span.cell.behind"), "behind"), entry(el("span.cell.down"), "down"),
+    entry(el("span.cell.behind"), "behind"), entry(el("span.cell.down"), "down"), branches.some(isOffAndClosed) && entry(el("span.cell.closed"), "closed"),
     size > 1 && el("span", `A cell is up to ${size} branches that are alike.`),
     all.length > groups.length && el("span", `Of ${grouped(all.length)} groups, these ${groups.length} have the most branches out.`));
 
   const cell = ([b, ...others]) => set(scale && b.state === "up" ? shaded(scale, scale.of(b)) : el(`span.cell.${condition(b)}`), {
-    title: safe([b, ...others].map((m) => `${m.name}: ${m.state}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms${scale?.cell ? `, ${figureOf(scale, m)}` : ""}`).join("; ")),
+    title: safe([b, ...others].map((m) => `${m.name}: ${stateOf(m)}, ${rate(kbps(m))}, ${m.rtt_ms.toFixed(0)} ms${scale?.cell ? `, ${figureOf(scale, m)}` : ""}`).join("; ")),
     onclick(event) {
       if (!scale?.by || others.length > 0) return;
       event.stopPropagation();
@@ -231,7 +233,7 @@ function matcher(text) {
   }
   const typed = text.toLowerCase().split(/\s*,\s*/).filter(Boolean);
   return (b) => {
-    const terms = [b.state, b.version?.toLowerCase() ?? "", ...labelsOf(b).map((label) => label.replace(/^name=/, "")), ...(b.warnings ?? []).map((w) => w.code)];
+    const terms = [stateOf(b), b.version?.toLowerCase() ?? "", ...labelsOf(b).map((label) => label.replace(/^name=/, "")), ...(b.warnings ?? []).map((w) => w.code)];
     return typed.length === 0 || typed.some((word) => terms.some((term) => term.includes(word)));
   };
 }
@@ -239,12 +241,12 @@ function matcher(text) {
 // drawList has the traffic's columns while the fleet is coloured by one of them, and then sorts those in each state by that. If again, it is as long as before.
 function drawList(again = false) {
   const chosen = figures[colour.value];
-  const urgency = (b) => conditions.indexOf(chosen ? b.state : condition(b));
+  const urgency = (b) => conditions.indexOf(chosen ? stateOf(b) : condition(b));
   const found = branches.filter(matcher(filter.value.trim())).sort((a, b) => urgency(a) - urgency(b) || (chosen ? worstFirst(chosen)(a, b) : 0));
   const link = (b) => set(el("a", b.name), { href: address.link(topKeysOf(b)), onclick: (event) => address.follow(event, topKeysOf(b)) });
   const row = (b) => el("tr",
     el("td", link(b)),
-    el("td", el(`span.tag.${b.state}`, b.state)),
+    el("td", el(`span.tag.${stateOf(b)}`, stateOf(b))),
     el("td.soft", Object.values(b.labels ?? {}).filter((value) => value !== b.name).join(", ")),
     chosen ? Object.values(figures).map((scale) => el(scale === chosen ? "td.number.chosen" : "td.number", figureOf(scale, b))) : healthCells(b));
   const sortBy = ([value, { title }]) => set(el("th.number", set(el("button.quiet", title), { onclick: () => choose(value) })), { ariaSort: value === colour.value ? "other" : null });

@@ -21,6 +21,11 @@ export const someNames = (list, most, between) =>
 // regionAmong returns a roster's spelling of the label region, if it has one.
 export const regionAmong = (labels) => labels.find((label) => label.toLowerCase() === "region");
 
+export const leftOutAsClosed = "Left out as closed: ";
+
+// isOffAndClosed reports whether a branch of the fleet's list is down while it is closed, which is no trouble.
+export const isOffAndClosed = (b) => Boolean(b.closed) && b.state === "down";
+
 export const words = (name) => name.replaceAll("_", " ");
 
 export const sentence = (text) => text.replace(/^./, (first) => first.toUpperCase());
@@ -159,6 +164,8 @@ export function csv(given, also, askedAt) {
   rows.forEach((row, i) => row.push(...(i === 0 ? ["late_start", "written_off", "removed"] : [answer.late_start?.branches ?? 0, losses(answer), someNames(answer.removed ?? [], 20, " ")])));
   if (answer.before) rows.forEach((row, i) => row.push(i === 0 ? "before_written_off" : losses(answer.before)));
   rows.forEach((row, i, _, item = answer.items[i - 1]) => row.push(i === 0 ? "counted" : (item?.among_answered ?? item)?.lower));
+  const closures = [answer.closed ?? [], (answer.closed_but_counting ?? []).map((branch) => ({ branch }))].map((list) => someNames(list, 20, " "));
+  rows.forEach((row, i) => row.push(...(i === 0 ? ["closed", "closed_but_counting"] : closures)));
   const cell = (value) => {
     const text = safe(value ?? "").replace(/(^|;)([ "]*[=+\-@＝＋－＠])/g, "$1'$2");
     return /^ |[",]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;

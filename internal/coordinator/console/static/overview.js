@@ -3,11 +3,11 @@ import * as address from "./address.js";
 import { get, keepFresh, poll } from "./api.js";
 import { historySection } from "./chart.js";
 import { banner, byId, caveat, el, fill, refill, set, tally } from "./dom.js";
-import { age, asOf, counted, grouped, hasAnswered, hasLoss, isPartly, sentence, takenAt, trafficFigure, windowUsed, words } from "./format.js";
+import { age, asOf, counted, grouped, hasAnswered, hasLoss, isOffAndClosed, isPartly, sentence, takenAt, trafficFigure, windowUsed, words } from "./format.js";
 import { incomplete, isEnough, isMet, sumsLead } from "./lead.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
-import { allLosses, coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
+import { allClosures, allLosses, coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const rows = "8";
 const refreshMillis = 30_000;
@@ -159,7 +159,8 @@ function missingNow(answer, branches = []) {
   return answer.missing.map((m) => (isBack(m) ? { ...m, reason: "unreachable when asked, but back now" } : m));
 }
 
-function health(branches, missing, outdated, minCoverage) {
+function health(all, missing, outdated, minCoverage) {
+  const branches = all?.filter((b) => !isOffAndClosed(b));
   const unreachable = new Set(missing.filter((m) => m.reason === "unreachable").map((m) => m.branch));
   const up = branches?.filter((b) => b.state === "up" && !unreachable.has(b.name)).length;
   const warned = branches?.filter((b) => b.warnings?.length).length;
@@ -181,7 +182,7 @@ function leastCounted(answers) {
     coverage.partly_counted[counter] = partly_counted[counter];
     if (Object.hasOwn(counted_since, counter)) coverage.counted_since[counter] = counted_since[counter];
   }
-  return { ...coverage, written_off: allLosses(answers), removed: answers.find((a) => a.removed)?.removed, not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
+  return { ...coverage, ...allClosures(answers), written_off: allLosses(answers), removed: answers.find((a) => a.removed)?.removed, not_fed: [...new Set(answers.flatMap((a) => a.not_fed ?? []))].sort() };
 }
 
 function drawSummary({ panels, ratio, label, sources, branches, outdated }) {

@@ -196,6 +196,9 @@ function showAnswer(question, answer, askedAt, signal) {
     ? banner("exact", "Exact", `Proven over ${counted(answer.branches, "branch", "branches")} in ${counted(answer.rounds, "round", "rounds")}, ${asOf(takenAt(answer))}.`)
     : incomplete(answer, answer.branches, lead(answer), answer.answered && `${turnout(answer)} `,
       doubts(answer, new Date()), answer.outsiders && ` ${outsiders(answer)}`, ratioNote(answer));
+  if (answer.missing.some((m) => m.closed)) {
+    verdict.append(set(el("button", "Leave out closed branches"), { onclick: () => address.go({ where: [...question.where, "open=now"] }) }));
+  }
   if (answer.wait_needed_seconds) {
     const wait = Math.min(10 * Math.ceil((1.5 * answer.wait_needed_seconds) / 10), 3600);
     verdict.append(set(el("button", `Wait up to ${age(wait)} for the proof`), { onclick: () => submit({ wait: `${wait}s` }) }));

@@ -1,6 +1,6 @@
 // The sentences of the Go package display, which say how far an answer can be trusted.
 import { isUnproven, riseOutlook } from "./compare.js";
-import { age, ageOf, counted, grouped, hasAnswered, hasLoss, lateStarters, moment, someNames, words } from "./format.js";
+import { age, ageOf, counted, grouped, hasAnswered, hasLoss, lateStarters, leftOutAsClosed, moment, someNames, words } from "./format.js";
 
 const namedMissing = 3;
 
@@ -8,6 +8,7 @@ const whyMissing = (m) => (m.gap ? "gap" : m.unproven ? "unproven" : m.full ? "f
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));
+  if (missing.closed) return "closed, but may have counted in this time";
   return missing.last_contact ? `unreachable for ${ageOf(missing.last_contact, now)}` : "unreachable, not heard from";
 }
 
@@ -89,8 +90,24 @@ export function coverageNotes(coverage, of) {
   if (lateStarters(coverage) > 0) notes.push(`Counting ${late.never === late.branches ? "had not begun" : "began only after the window's start"} at ${who(lateStarters(coverage), late.examples)}.`);
   if (not_fed.length > 0) notes.push(`A shipper has stopped or is far behind at ${who(not_fed.length, not_fed.slice(0, namedMissing))}, so the counts from there are old.`);
   if (served) notes.push(`Bytes are those served, and not those fetched, at ${who(served.branches, served.examples)}, whose logs do not say what was fetched.`);
-  return notes;
+  return [...notes, ...closureNotes(coverage)];
 }
+
+function closureNotes({ closed = [], closed_but_counting: counting = [] }) {
+  const names = (list) => someNames(list, namedMissing, ", ");
+  const connected = closed.filter((c) => c.connected);
+  return [
+    closed.length > 0 && `${leftOutAsClosed}${names(closed)}.`,
+    connected.length > 0 && `Closed but connected, so perhaps counting: ${names(connected)}.`,
+    counting.length > 0 && `Closed but counting, and so included: ${names(counting.map((branch) => ({ branch })))}. 'treetop reopen' ends a closure.`,
+  ].filter(Boolean);
+}
+
+// allClosures lists the closed branches of some answers, each once.
+export const allClosures = (answers) => ({
+  closed: [...new Map(answers.flatMap((a) => a.closed ?? []).map((c) => [c.branch, c])).values()],
+  closed_but_counting: [...new Set(answers.flatMap((a) => a.closed_but_counting ?? []))].sort(),
+});
 
 // allLosses lists the write-offs of some answers, with one for each branch that spans all of its own.
 export function allLosses(answers) {

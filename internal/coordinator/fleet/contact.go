@@ -1,0 +1,15 @@
+package fleet
+
+import "time"
+
+// Contact reports whether a branch is connected, and when any coordinator last heard from it.
+func (f *Fleet) Contact(name string) (connected bool, last time.Time) {
+	b := f.branch(name)
+	b.mu.Lock()
+	connected, last = len(b.sessions) > 0, b.judge().lastHeard
+	b.mu.Unlock()
+	if seen := f.ledger.Mark(name).Seen; seen != 0 && seen > last.Unix() {
+		last = time.Unix(seen, 0)
+	}
+	return connected, last
+}

@@ -1,0 +1,91 @@
+package roster
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+)
+
+func hourOfClosure(h int) time.Time { return time.Date(2027, 1, 4, h, 0, 0, 0, time.UTC) }
+
+// The twin has a flag for each hour. The first and the last stand for the open ends.
+func TestClosuresAgreeWithAFlagForEachHour(t *testing.T) {
+	t.Parallel()
+	const hours = 10
+	end := func(h int) time.Time {
+		if h == 0 || h == hours {
+			return time.Time{}
+		}
+		return hourOfClosure(h)
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		r, _ := Parse([]byte("name,kbps\na,128\nb,128\n"))
+		var closed [hours]bool
+		for range rapid.IntRange(1, 8).Draw(t, "changes") {
+			since := rapid.IntRange(0, hours-1).Draw(t, "since")
+			until, reopen := rapid.IntRange(since+1, hours).Draw(t, "until"), rapid.Bool().Draw(t, "reopen")
+			change := client.ClosureChange{Branches: []string{"a"}, Closure: client.Closure{Since: end(since), Until: end(until)}, Reopen: reopen}
+			next, err := r.changeClosures(change, hourOfClosure(5))
+			if err == nil {
+				r, err = Parse(next.CSV())
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			for h := since; h < until; h++ {
+				closed[h] = !reopen
+			}
+		}
+		for first := range hours {
+			want := 1
+			for last := first; last < hours; last++ {
+				if !closed[last] {
+					want = 0
+				}
+				if got := r.ClosedThroughout(hourOfClosure(first), hourOfClosure(last)); len(got) != want {
+					t.Fatalf("from %d to %d, %v are closed in\n%s", first, last, got, r.CSV())
+				}
+			}
+		}
+	})
+}
+
+func TestAFaultyClosureIsRefusedInAFileAndClosesNothingInTheStore(t *testing.T) {
+	t.Parallel()
+	for _, cell := range []string{"sundays", "../", "2027-01-04/..", "../.. x", "2027-01-05T00:00:00Z/2027-01-04T00:00:00Z"} {
+		text := []byte("name,kbps,closed_periods\na,128," + cell + "\n")
+		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), "SINCE/UNTIL") {
+			t.Errorf("%q gives %v", cell, err)
+		}
+		stored, err := unpackRoster(fleetstate.Roster{CSV: compress(text)})
+		if err != nil || string(stored.CSV()) != string(text) || len(stored.ClosedThroughout(never, time.Time{})) > 0 {
+			t.Errorf("stored, %q gives %+v and %v", cell, stored, err)
+		}
+	}
+}
+
+func TestABranchForgetsOnlyClosuresThatHaveEnded(t *testing.T) {
+	t.Parallel()
+	r, _ := Parse([]byte("name,kbps\na,128\n"))
+	nth := func(i int) client.ClosureChange {
+		return client.ClosureChange{Branches: []string{"a"}, Closure: client.Closure{Since: hourOfClosure(2 * i), Until: hourOfClosure(2*i + 1)}}
+	}
+	for i := range maxClosures + 1 {
+		next, err := r.changeClosures(nth(i), hourOfClosure(2))
+		if err == nil {
+			r, err = Parse(next.CSV())
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := r.changeClosures(nth(maxClosures+1), hourOfClosure(2)); !errors.Is(err, ErrClosure) || r.closures["a"][0] != nth(1).Closure {
+		t.Errorf("got %v, with %v", err, r.closures)
+	}
+}
