@@ -6,6 +6,7 @@ package coordinator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -27,6 +28,8 @@ const openLabel, openValue = "open", "now"
 type openScope struct {
 	where   map[string][]string
 	leftOut []client.ClosedBranch
+	// isEmpty means that client.OpenNow leaves no branch.
+	isEmpty bool
 }
 
 func (s openScope) equal(other openScope) bool {
@@ -96,7 +99,7 @@ func (n *Node) openScope(q *question, asked time.Time, byWindow bool) openScope 
 		where := map[string][]string{}
 		maps.Copy(where, scope.where)
 		where[nameLabel+"!"] = slices.Concat(where[nameLabel+"!"], names)
-		scope.where = where
+		scope.where, scope.isEmpty = where, len(names) == len(places)
 	}
 	return scope
 }
@@ -112,10 +115,15 @@ func verifiedAmongOpen[A any](ctx context.Context, n *Node, q *question, ask fun
 		began, scope := time.Now(), n.openScope(q, asked, byWindow)
 		sent.Where = scope.where
 		got, doubt, err := verified(ctx, n, sent, ask, parts)
-		if err != nil && !errors.Is(err, answer.ErrWhere) || scope.equal(n.openScope(q, asked, byWindow)) {
+		isRefused := errors.Is(err, answer.ErrWhere)
+		switch {
+		case (err == nil || isRefused) && !scope.equal(n.openScope(q, asked, byWindow)):
+			sent.Repeat(time.Since(began))
+		case isRefused && scope.isEmpty:
+			return none, nil, nil, fmt.Errorf("%w: every branch that was asked for is closed", answer.ErrWhere)
+		default:
 			return got, scope.leftOut, doubt, err
 		}
-		sent.Repeat(time.Since(began))
 	}
 	return none, nil, nil, httpapi.Laterf(http.StatusServiceUnavailable, "branches were closed or reopened during this question: ask again")
 }

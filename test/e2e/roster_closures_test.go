@@ -71,6 +71,7 @@ func TestAClosedBranchIsLeftOutOnlyOfWindowsWithinItsClosure(t *testing.T) {
 	}
 	c.wantReply("GET", "/v1/branches", "", 200, `"closed":{"since"`)
 	c.wantReply("GET", "/metrics/branches", "", 200, `treetop_branch_closed{branch="shut"`)
+	c.wantReply("GET", "/v1/top?where=open=now&where=name=shut", "", 400, "is closed")
 	c.wantReply("POST", "/v1/closures", `{"branches": ["shot"]}`, 400, "no branch")
 
 	// The closure ends by itself, and still holds for its own time.
