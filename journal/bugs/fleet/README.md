@@ -148,3 +148,5 @@
 | [2505](2505-a-forgotten-acceptance-drops-every-view.md) | A forgotten acceptance takes every missing branch's bounds |
 | [2760](2760-accepted-losses-held-a-question.md) | Accepted losses held a question past its deadline |
 | [2761](2761-a-large-roster-could-not-move.md) | A large roster could not move to the present etcd records |
+| [3281](3281-forwarding-passed-on-a-revoked-branch.md) | A standby passed on the counts of a branch that it had revoked |
+| [3282](3282-status-panicked.md) | `treetop status` panicked |

@@ -43,3 +43,9 @@
 | [1802](1802-applications-were-outside-the-share.md) | Joins and renewals were outside the share |
 | [1804](1804-tput-was-outside-the-share.md) | `--plan tput` was outside the share |
 | [2161](2161-an-idle-link-takes-twice-its-bytes-open.md) | An idle link takes twice its bytes (open) |
+| [3340](3340-stalls-added-up-to-a-fall.md) | Stalls that were far apart added up to a fall of the rate |
+| [3341](3341-chance-losses-in-a-test.md) | Chance losses made a bucket pass for a rate |
+| [3342](3342-a-test-that-nobody-paid-for.md) | A test whose coordinator died was never paid for |
+| [3343](3343-a-password-that-spoils-the-proxys-url.md) | A password that spoilt the proxy's URL |
+| [3344](3344-a-long-queue-was-rated-too-low.md) | A link with a long queue was rated 6% too low |
+| [3345](3345-a-change-of-transport-passed-the-share.md) | A change of transport passed the share |

@@ -83,3 +83,6 @@
 | [2500](2500-wording-counted-as-slow-reading.md) | The time to word a reply counted as its asker's |
 | [3200](3200-a-head-without-its-recap.md) | A missing branch was bounded by an old roof |
 | [3201](3201-a-kept-answer-outlived-a-flaw.md) | A kept answer outlived a flaw in its window |
+| [3203](3203-a-winner-that-is-rough-only-in-other-counters.md) | A winner that was rough only in its other counters |
+| [3241](3241-lost-bases-and-a-tiny-tau.md) | A busy view lost its bases, and then filled the links |
+| [3242](3242-an-untested-link-was-planned-as-fast.md) | An untested link was planned for at a rate that it could not use |

@@ -20,3 +20,5 @@
 | [681](681-comparing-and-rises.md) | An earlier window as another counter, and what can be proven of rises. | |
 | [2740](2740-a-lookup-by-path.md) | A lookup by path | |
 | [2742](2742-the-window-of-a-link.md) | The window of a link | |
+| [3320](3320-one-line-for-an-incomplete-answer.md) | One line for an incomplete answer | |
+| [3321](3321-closed-branches.md) | Closed branches | |

@@ -38,3 +38,4 @@
 | [3002](3002-what-the-first-test-costs.md) | What the first test costs a fleet's first questions, and a pretest that lost. | |
 | [3140](3140-a-shop-without-udp.md) | The same packets on TCP or in halves, chosen by echoes; why a stream makes no long test. | |
 | [3141](3141-a-branch-remembers-addresses.md) | A branch comes back while DNS is down. | |
+| [3346](3346-why-tcp-ends-rounds.md) | Links on TCP end rounds because of losses, and not of their rate | |
