@@ -10,3 +10,5 @@ A standby also went by the last that it had heard of etcd. For some seconds afte
 **Tests.** `TestAStandbyPassesOnNoCountsOfABranchThatItHasRevoked`, `TestAStandbyThatHasJustLostEtcdPassesOnNoAnswer`.
 
 **Cost.** One shared read of etcd for each forwarded question, while the other answers.
+
+**Likewise a history** tells in each point, and not at its top, that it is unverified or lacks branches. The standby did not look there (`TestAStandbyAnswersAHistoryForABranchThatOnlyItReaches`).
