@@ -19,7 +19,8 @@ func TestNoQuestionWaitsForACoordinatorThatIsFrozenOrUpgraded(t *testing.T) {
 		for i := range 80 {
 			open++
 			f.Ask(i, "", client.Question{By: "requests", K: 1}, 4*time.Second, func(a *client.Answer, err error) {
-				if open--; err != nil || a.Status != client.Exact {
+				open--
+				if err != nil || a.Status != client.Exact {
 					t.Errorf("%s: question %d got %+v and %v", name, i, a, err)
 				}
 			})
