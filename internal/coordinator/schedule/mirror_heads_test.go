@@ -41,6 +41,7 @@ func (from *trader) giveHeads(t testing.TB, to *trader) int {
 	return heads.Len()
 }
 
+//test:heavy
 func TestNoAskerSeesABranchGoBackWhoeverAnswers(t *testing.T) {
 	t.Parallel()
 	for seed := range 2 * *forgetfulLives {
