@@ -40,7 +40,9 @@ func TestTopKeysOfARealFleet(t *testing.T) {
 	if shown := b.eval(`document.querySelector("#top-view").innerText.match(/Exact|a\.mp4/)`); shown != "null" {
 		t.Errorf("on returning, the page shows %s", shown)
 	}
-	b.see("#verdict", "Incomplete 1 of 2 branches answered (not b0001). The rows have their top 100, with their totals.")
+	b.see("#verdict", "Incomplete Top 100 of the 1 branch that answered; 1 is ")
+	b.click("#verdict summary")
+	b.see("#verdict", "1 of 2 branches answered (not b0001). The rows have their top 100, with their totals.")
 	b.see("#verdict", "1 of 2 branches is missing")
 }
 
@@ -102,8 +104,8 @@ func TestEveryViewShowsUnverifiedAnswersAndGaps(t *testing.T) {
 	p.mood.Store("gap")
 	for path, notes := range map[string]string{"": "#overview-notes", "?k=3": "#verdict"} {
 		b.open(p.url + path)
-		b.see(notes, "1 of 2,400 branches is missing: b0003 (gap).")
-		b.see(notes, "counts with what it has (b0003: its log has a gap)")
+		b.seeInDetails(notes, "1 of 2,400 branches is missing: b0003 (gap).")
+		b.seeInDetails(notes, "counts with what it has (b0003: its log has a gap)")
 		b.see(notes, "Bytes are those served, and not those fetched, at 1 of 2,400 branches (b0004)")
 		b.see("table.sources", "r00 ≥")
 	}
