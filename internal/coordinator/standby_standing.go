@@ -20,14 +20,15 @@ import (
 // Only other coordinators can reach standingPath. A ranking comes with the length of its window in secondsHeader.
 const standingPath, secondsHeader = "/v1/standing-question", "Treetop-Window-Seconds"
 
-// askAnywhere returns a new state for a standing question, with only the answer and who gave it.
+// askAnywhere returns a new state for a standing question, with only the answer, who gave it and when.
+// Each attempt works out the window anew, so the time is that of the attempt that has served.
 func (n *Node) askAnywhere(ctx context.Context, query string) (_ *standingState, err error) {
 	if n.peers != nil {
 		if state := n.askActive(ctx, query); state != nil {
 			return state, nil
 		}
 	}
-	state := new(standingState)
+	state := &standingState{asked: n.config.Uptime().Elapsed}
 	state.answer, state.traffic, err = n.askOnce(ctx, query)
 	return state, err
 }
@@ -44,6 +45,7 @@ func (n *Node) askActive(ctx context.Context, query string) *standingState {
 	if route.GiveHeads(ctx) != nil {
 		return nil
 	}
+	asked := n.config.Uptime().Elapsed
 	reply, err := route.Forward(ctx, standingPath+"?"+url.Values{"query": {query}}.Encode(), mirror.Asker{Name: standingAsker})
 	if err != nil {
 		return nil
@@ -53,7 +55,7 @@ func (n *Node) askActive(ctx context.Context, query string) *standingState {
 	if err != nil || reply.StatusCode != http.StatusOK || n.mayDoBetter(body) || route.TakeHeads(ctx) != nil {
 		return nil
 	}
-	state := &standingState{answeredBy: reply.Header.Get(client.AnsweredByHeader)}
+	state := &standingState{asked: asked, answeredBy: reply.Header.Get(client.AnsweredByHeader)}
 	if seconds, notRanking := strconv.ParseFloat(reply.Header.Get(secondsHeader), 64); notRanking == nil {
 		state.answer = &engine.Answer{Seconds: seconds}
 		err = json.Unmarshal(body, &state.answer.Answer)

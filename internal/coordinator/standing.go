@@ -107,13 +107,13 @@ func (n *Node) keepAsking(ctx context.Context, s *standingQuestion, lead time.Du
 
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
 func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules standingRules) {
-	old, asked := s.state.Load(), n.config.Uptime().Elapsed
+	old := s.state.Load()
 	state, err := n.askAnywhere(ctx, s.query)
 	if err == nil {
 		if state.answer != nil {
-			asked -= seconds(state.answer.AgeSeconds)
+			state.asked -= seconds(state.answer.AgeSeconds)
 		}
-		state.asked, state.rules = asked, rules
+		state.rules = rules
 		s.state.Store(state)
 		return
 	}

@@ -12,3 +12,5 @@ A standby also went by the last that it had heard of etcd. For some seconds afte
 **Cost.** One shared read of etcd for each forwarded question, while the other answers.
 
 **Likewise a history** tells in each point, and not at its top, that it is unverified or lacks branches. The standby did not look there (`TestAStandbyAnswersAHistoryForABranchThatOnlyItReaches`).
+
+**A standing answer's age** counted from before a forwarding that had failed, while its window was of the later attempt. `lab check --branches 6 --coordinators 3 --sequences --seed 3283` broke `scraped` 4 times in 20,761. Each attempt now has its own time. The cause is by reading, and has no test of its own.
