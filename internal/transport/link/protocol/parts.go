@@ -85,9 +85,10 @@ func (s *Server) takePart(now time.Duration) {
 }
 
 // setPace sends a question at the pace that is due, without waiting a round trip to be told. The account still keeps to the old part.
+// That is only for one that has stood by while another asked. Idle ones that began together would overfill the link.
 func (c *Caller) setPace(now time.Duration) {
 	paced := c.part
-	if c.due > paced && slices.ContainsFunc(c.calls, (*Call).isQuestion) {
+	if paced < 1.0/askingWeight && c.due > paced && slices.ContainsFunc(c.calls, (*Call).isQuestion) {
 		paced = c.due
 	}
 	// At a tenth of a slow link, the last packet would hold up the next for most of a second.
