@@ -29,7 +29,7 @@ func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 	b.see("#branches tbody tr", "b0007 down r07 unknown")
 	b.filterFleet("up")
 	b.see("#branches tbody tr", "b0042 up r42 93.0% 90.0%")
-	b.see("#fleet-notes", "63 of 2,400 branches are missing")
+	b.seeInDetails("#fleet-notes", "63 of 2,400 branches are missing")
 	b.await(`document.querySelector('[title^="b0042"]').style.getPropertyValue("--shade")`, "0.93")
 	b.photograph("fleet-traffic")
 	b.click("#branches th:nth-child(5) button")
@@ -42,7 +42,7 @@ func TestTheFleetLeadsToTheShopWhoseLinkIsFull(t *testing.T) {
 	b.see("#branches tbody tr", "b0007 down r07 unknown unknown unknown unknown")
 
 	b.open(p.url + "?view=fleet&colour=link_share")
-	b.see("#fleet-notes", "missing")
+	b.seeInDetails("#fleet-notes", "missing")
 	b.filterFleet("up")
 	b.see("#branches tbody tr", "b0042 up r42 93.0%")
 	b.await(`document.querySelector("#branches tbody a").search`, "by=bytes_missed&where=name%3Db0042&last=10m")

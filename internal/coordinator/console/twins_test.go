@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -153,6 +154,8 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		if a.LateStart != nil {
 			a.LateStart.WrittenOff = min(2, len(a.WrittenOff))
 		}
+		a.Closed = []client.ClosedBranch{{Branch: "bath", Connected: true}, {Branch: "ely"}, {Branch: "rye"}, {Branch: "wells"}}[len(a.Items)%5:]
+		a.ClosedButCounting = []string{"b1", "b2", "b3", "b4"}[len(a.Missing)%5:]
 		a.NotFed = []string{"b7", "b8", "b9", "b10"}[random.IntN(5):]
 		if random.IntN(2) == 0 {
 			a.Since = &now
@@ -191,6 +194,16 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 		}
 		if got, want := b.call("turnout.js", "(a) => m.turnout(a) + m.outsiders(a)", now, a), display.Turnout(&a)+display.Outsiders(&a); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
+		if got, want := b.call("lead.js", "m.lead", now, a), display.Lead(&a); got != want {
+			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
+		}
+		for i := range a.Missing[:min(1, len(a.Missing))] {
+			m := &a.Missing[i]
+			m.WindowShare = []*float64{nil, new(*cmp.Or(m.SnapshotAgeSeconds, new(0.0)) / 1000)}[len(a.Items)%2]
+			if got, table := b.call("lead.js", "m.covers", now, m), (display.Page{Now: now, Details: true}).MissingBranches(a.Missing[:1]); !strings.Contains(table, "  "+got) {
+				t.Fatalf("the console says that %s is covered, and the command line\n%s", got, table)
+			}
 		}
 		a.AgeSeconds = float64(random.IntN(100))
 		also := []string{"misses"}[random.IntN(2):]
