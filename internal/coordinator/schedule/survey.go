@@ -20,7 +20,7 @@ const (
 	// A branch is surveyed again when its total has changed by surveyGrowth, or after surveyLife.
 	surveyGrowth, surveyLife = 1.3, time.Hour
 	surveyBudget             = time.Minute
-	// A link that has not been tested is surveyed as one of the slowest, in bytes a second.
+	// A link goes no faster than untestedRate bytes a second until it has been tested, whatever the roster says.
 	untestedRate = 16e3
 	// After a survey the counter's next waits surveyPause.
 	surveyPause = 2 * time.Second
@@ -158,6 +158,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
+	c.untested = append(c.untested, make([]bool, len(s.branches)-len(c.untested))...)
 	if !s.isSurveyDue(now, c) {
 		return
 	}
@@ -177,10 +178,16 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	full := make([]bool, len(j.members))
 	for place, b := range j.members {
 		// Branches that are halfway to being stale are asked too.
-		if j.absences[place] == nil && (!s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) || b.Slowed || deep != nil && !deep[b]) {
+		due := s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) && (deep == nil || deep[b])
+		// A link that has proved faster than it was taken for lists more, and need not wait for its turn to be outlined.
+		faster := c.untested[b.number] && !b.Untested && b.Link.Up > 1.25*untestedRate
+		if j.absences[place] == nil && (!due && !faster || b.Slowed) {
 			j.absences[place] = notAsked
 		}
-		full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number)
+		if j.absences[place] == nil {
+			c.untested[b.number] = b.Untested
+		}
+		full[place] = j.absences[place] == nil && due && c.worthOutlining(now, b.number)
 		if full[place] {
 			c.outlined[b.number] = j.start
 		}
@@ -195,13 +202,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		for _, c := range s.counters {
 			catalogues = append(catalogues, c.catalogue)
 		}
-		branches := s.planBranches(j)
-		for place, b := range j.members {
-			if b.Untested {
-				branches[place].Link.Up = min(branches[place].Link.Up, untestedRate)
-			}
-		}
-		survey := plan.NewSurvey(s.planFleet(), branches, i, catalogues, c.newcomers)
+		survey := plan.NewSurvey(s.planFleet(), s.planBranches(j), i, catalogues, c.newcomers)
 		survey.Full, survey.Former = full, s.former(now, c, j.members)
 		return survey
 	}
