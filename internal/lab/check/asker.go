@@ -261,8 +261,9 @@ func (r *run) timeRounds(ctx context.Context) {
 	// Treetop keeps to its share of the roster's rate, however fast a link has become.
 	r.putRoster(ctx, 0, 0, func(int) int { return trialLink.Kbps })
 	// A coordinator queues questions by what they have lately cost, which was on the old links.
-	// No clock can tell that queue from a hidden round, so the trials get a new process.
-	r.coordinators[0].restart(ctx, kill, func() {})
+	// No clock can tell that queue from a hidden round, so the trials get new processes. All are down
+	// at once, since one that stayed up would answer for the others, or mirror its prices to them.
+	r.restartTogether(ctx, r.coordinators)
 	if !r.awaitExact(ctx, 0, func() *Exchange { return topTen(client.Question{Where: r.honest(), Wait: patience / 2}) }) {
 		return
 	}
@@ -288,6 +289,12 @@ func (r *run) timeRounds(ctx context.Context) {
 		return index
 	})
 	r.write(func(record *Record) { record.Trials = trials })
+}
+
+func (r *run) restartTogether(ctx context.Context, servers []*server) {
+	if len(servers) > 0 {
+		servers[0].restart(ctx, kill, func() { r.restartTogether(ctx, servers[1:]) })
+	}
 }
 
 // runTrials asks all the questions at once, and each again until its wait fits its rounds.
