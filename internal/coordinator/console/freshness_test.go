@@ -19,9 +19,14 @@ func TestAnIncompleteAnswerGivesOneShareForWhatIsMissing(t *testing.T) {
 	b.see("#verdict", "Exact")
 	fleet.Branches[1].Kill()
 	b.ask("wait", "")
-	b.see("#verdict", "They usually carry an estimated ")
+	b.see("#verdict", "% of traffic.")
 	if text := b.eval(`document.querySelector("#verdict").innerText`); strings.Count(text, "%") != 1 {
 		t.Errorf("the banner has another share too: %s", text)
+	}
+	b.click("#verdict summary")
+	b.see("#verdict", "They usually carry about ")
+	if shares := b.eval(`new Set(document.querySelector("#verdict").innerText.match(/[0-9.]+%/g)).size`); shares != "1" {
+		t.Errorf("the details give %s different shares", shares)
 	}
 }
 
@@ -40,14 +45,14 @@ func TestTheOverviewDoesNotCallABranchBothUpAndUnreachable(t *testing.T) {
 	b.hurry(30 * time.Second)
 	b.prepare(`window.fetch = ((real) => (url, options) => (url.includes("max_age=25s") ? new Promise(() => {}) : real(url, options)))(fetch)`)
 	b.open(fleet.CoordinatorURLs[0])
-	b.see("#overview-notes", "b0001 (unreachable for ")
+	b.seeInDetails("#overview-notes", "b0001 (unreachable for ")
 	b.see("#summary", "Branches up 1 of 2")
 	b.await(`document.querySelector("#panels [aria-busy=true]")`, "null")
 	if err := fleet.Branches[1].Start(); err != nil {
 		t.Fatal(err)
 	}
 	b.see("#summary", "Branches up 2 of 2")
-	b.see("#overview-notes", "b0001 (unreachable when asked, but back now)")
+	b.seeInDetails("#overview-notes", "b0001 (unreachable when asked, but back now)")
 	b.photograph("back")
 }
 

@@ -17,12 +17,15 @@ const (
 )
 
 func (p *process) isRunning() bool {
-	return p != nil && p.process == p && p.fleet.now >= p.stalledUntil
+	return p != nil && p.process == p && !p.shunned && p.fleet.now >= p.stalledUntil
 }
 
 // answering returns the process that answers a question which is put to p.
 func (p *process) answering() *process {
 	f := p.fleet
+	if f.config.OutOfTouch {
+		return p
+	}
 	if !f.active.isRunning() {
 		f.active = p
 		for _, c := range f.coordinators {
