@@ -107,3 +107,22 @@ func TestADashboardsPanelsStartTogetherOnlyWhileTheLinksHaveCredit(t *testing.T)
 		t.Errorf("%d of 10 have started on idle links, and %d on busy ones", idle, busy)
 	}
 }
+
+func TestTheLenderDoesNotWaitForALinkThatIsOutOfItsShare(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 6 {
+		w.add(200*time.Millisecond, 8000, "west", 4500)
+	}
+	for range 100 {
+		w.add(200*time.Millisecond, 8000, "west", 20)
+	}
+	for started := w.now; !w.standingView(0).hasReports() && w.now.Sub(started) < time.Minute; {
+		w.run(100 * time.Millisecond)
+	}
+	w.sites[0].delay, w.sites[0].queued = 50*time.Second, true
+	w.run(25 * time.Second)
+	if !w.hasLender() {
+		t.Error("there is none after 25 s")
+	}
+}

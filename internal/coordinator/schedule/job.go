@@ -115,7 +115,8 @@ type job struct {
 func (j *job) isUpkeep() bool { return len(j.questions) == 0 }
 
 // isUnwanted reports whether nobody would miss the replies of a few of its branches.
-func (j *job) isUnwanted() bool { return j.isUpkeep() && !j.warms && !j.enrols }
+// A lender serves nobody until it is made, so it does not wait for those either.
+func (j *job) isUnwanted() bool { return j.isUpkeep() && (!j.warms || j.view.lends) && !j.enrols }
 
 func (j *job) follows() bool { return j.forerunner != nil }
 

@@ -18,6 +18,8 @@ const (
 	lenderAsks = 4
 	// It is made only if it looks like taking at most lenderSeconds of a slow link, and one part in lenderPart of the memory.
 	lenderSeconds, lenderPart = 4, 12
+	// Its last few branches get lenderPatience. A link that is out of its share sends next to nothing for upkeep.
+	lenderPatience = 3 * time.Second
 )
 
 // keepLender has upkeep make a counter's lender, if the standing view shows that to be cheap.

@@ -73,7 +73,7 @@ func (s *Scheduler) hasHadItsTime(now time.Time, r *round, c *Call) bool {
 	sinceLapse := now.Sub(b.pace.lapsed).Abs()
 	switch {
 	case r.job.isUnwanted():
-		return s.lagOf(now, c) >= leastGrace
+		return s.lagOf(now, c) >= leastGrace || r.job.warms && now.Sub(r.heard) > lenderPatience
 	case b.isSuspect(now), sinceLapse < lapseTime && b.lingering != nil:
 		return now.Sub(later(c.sent, s.resumed)) > seconds(b.pace.usualTrip)+suspectMargin
 	case sinceLapse < lapseTime, sinceLapse >= lapseEvery:

@@ -13,7 +13,7 @@ All figures are from `lab sim --stand-ins 48 --loading 0s` with the benchmark's 
 | --- | --- | --- | --- | --- |
 | a top 10 in the first second | 0.9 KB; 0.6 | 0.7 s, or 1.3 with no catalogue | 2.8 to 3.6 | under 1.7 |
 | a top 1,000 of half the fleet, then | 8.3; 5.2 | 1.5 | 5.15 | 2.06 |
-| a new dashboard's panel of 100 that needs a second round | about 8 and 8, for all panels | 2.2 | 2.2 to 3.0 | 2.1 to 2.9 |
+| a new dashboard's panel of 100 that needs a second round | about 8 and 8, for all panels | 1.4 to 2.2 | 2.2 to 3.0 | 2.1 to 2.9 |
 | a top 500 under a wide prefix, in the rush | 5.3; 2.7 | 1.15 | 2.9 | 2.2 |
 | a top 1,000 under the widest, in the rush | 12; 5.2 | 1.75 | 3.4 | 2.5 |
 | a top 1,000 beyond the catalogue's reach | 6.5; 5.2 | 2.0 | | 2.4 to 3.1 |
@@ -37,6 +37,11 @@ All figures are from `lab sim --stand-ins 48 --loading 0s` with the benchmark's 
 | --- | --- | --- | --- |
 | 385943 | 3 | 1.97 | 2.89 |
 | 511873, which nothing was tuned on | 0 | 2.00 | 2.40 |
+
+The whole 110 s of seed 770113 then had a p99 of 2.33 s, and 3 of 716 waits over 2.5 s.
+
+**The lender no longer waits for its last few branches** for more than 3 s. Real runs on a noisy host had no lender after 53 s, and a few links that were out of their share. We infer that its job was waiting for those, and a test shows that it would.
+The simulation is unchanged by this. There all the slow links are short of room after the first dashboard, and the lender is ready 22 s after the first question.
 
 On `compound` (as in [3063](3063-the-catalogue-and-third-rounds.md), without the last two changes) seed 4101 had 92 waits over 2.5 s and a p99 of about 18 s. It had had 87 and 19 before that entry's changes, and 111 to 125 after them. Seed 4102 had 42, where it had had 43 and 45.
 Those runs differ mainly in how long the links take to work off the first 10 s, so we cannot say which change gained.
