@@ -13,8 +13,7 @@ const (
 	replySlot = 10 * time.Millisecond
 	// slotsAhead is how far the bookings reach.
 	slotsAhead = 1024
-	// A reply books at most longestBooked seconds of its link, and begins at most that long after its
-	// round trip. The rest of it follows slowly, at its link's share.
+	// A reply is booked as if it took at most longestBooked seconds, and waited no longer for its link.
 	longestBooked = 3.0
 	// A long reply's slots may have been filled up to longRoom, which leaves some for the urgent ones.
 	longRoom = 0.9
@@ -61,10 +60,10 @@ func (s *Scheduler) spanOf(now time.Time, b *branch, priority Priority, down, up
 	const slotsPerSecond = float64(time.Second / replySlot)
 	link := s.usualLink(b)
 	begins := now.Add(seconds(link.RTT + min(max(down-packetBytes, 0)/max(link.Down, 1), longestBooked)))
-	up = min(up, mostCharged, max(longestBooked*link.Up, packetBytes))
+	up = min(up, mostCharged)
 	reply := span{first: begins.UnixNano() / int64(replySlot), slots: 1, queues: up > packetBytes && priority != Background}
 	if up > packetBytes {
-		reply.slots += int64(up / link.Up * slotsPerSecond)
+		reply.slots += int64(min(up/max(link.Up, 1), longestBooked) * slotsPerSecond)
 	}
 	reply.each = s.Port.seconds(0, up) / float64(reply.slots)
 	if reply.queues {

@@ -98,3 +98,16 @@ func TestASlotPassesOnWhatItHasNoRoomFor(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a narrow port would take on such replies faster than it carries them.
+func TestAReplyThatOutlastsItsSlotsIsBookedWhole(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{NoUpkeep: true})
+	w.port = Port{Packets: 1e6, Bytes: 1e6}
+	w.add(200*time.Millisecond, 128, "west", 0)
+	up := 4 * longestBooked * w.sites[0].Link.Up
+	reply := w.spanOf(w.now, w.roster[0], Ordinary, 0, up)
+	if booked := reply.each * float64(reply.slots); booked < up/w.port.Bytes {
+		t.Errorf("%.0f bytes book %.3f s of a port that carries %.0f in a second", up, booked, w.port.Bytes)
+	}
+}
