@@ -20,8 +20,9 @@ import (
 // askingFlags are what the commands that ask a coordinator share.
 type askingFlags struct {
 	serverFlags
-	where  []string
-	output outputFormat
+	where   []string
+	output  outputFormat
+	details bool
 }
 
 // registerOutput adds all but --where.
@@ -39,8 +40,19 @@ func (f *askingFlags) register(cmd *cobra.Command) {
 	f.registerOutput(cmd)
 }
 
+func (f *askingFlags) registerDetails(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.details, "details", false, "if the answer is incomplete, list every missing branch, and all that is known of what it could change")
+}
+
+// page is pageFor, with the details that were asked for.
+func (f *askingFlags) page(w io.Writer) display.Page {
+	page := pageFor(w)
+	page.Details = f.details
+	return page
+}
+
 func (f *askingFlags) registerWhere(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`, or without it if it is LABEL!=VALUE; repeat it for other values or labels")
+	cmd.Flags().StringArrayVar(&f.where, "where", nil, "only branches with this `LABEL=VALUE`, or without it if it is LABEL!=VALUE; repeat it for other values or labels. open=now leaves out closed branches")
 	completeFlag(cmd, "where", f.fromFleet(func(fleet *client.Fleet) (choices []string) {
 		for label, values := range fleet.Labels {
 			for _, value := range values {
