@@ -27,7 +27,21 @@ Each figure is of one run, up to 70 s for the model of 2,400 branches and 80 s f
 | 1,200 stand-ins with half of the port and cores, 770113 | 2.24; 2.14 | 1; 1 | 2.3; 2.1 | 0; 0 |
 
 The costs: a line that carries just what is planned drops more. Reads that wait less share fewer calls, which makes up to 4% more packets in and 7% out. A familiar dashboard in the rush of 9,600 took 1.63 s at the median, where it took 1.46.
-No real rush on a quiet host has shown the gain yet. A pair on a starved host could not judge it: both stalled on single links' shares, and the build with this change had the worse waits, a p99 of 33 s against 17.
+
+## Real rushes
+
+These are pairs side by side, of 600 stand-ins with a quarter of the port, but for the first, which had 1,200 and half. No answer was wrong.
+
+| Without; with | The emulator's lateness at p99, ms | p99, s | Over 2.5 s |
+| --- | --- | --- | --- |
+| 770113, with [3301](3301-fewer-calls-and-other-cuts.md)'s longer holds too | 95 | 16.7; 33.0 | 241; 332 |
+| 770113 | 40; 57 | 9.0; 9.4 | 233; 258 |
+| 770113 | 48 | 11.9; 25.6 | 247; 393 |
+| 770113, after false falls of a link's rate were mended | 17; 20 | 3.99; 3.22 | 100; 31 |
+| 783217, after that | 2.5 | 2.07; 2.17 | 1; 3 |
+
+So real runs do not yet confirm the gain. In the two worst, one link stalled on its share, which we take for a false fall but did not show to be one.
+Only the last pair kept time. In it a top 1,000 asked 4 s after the start took 4.3 s and not 2.4, since one slow link took 2.7 s to send. Slow links now get upkeep's calls at once, which may be the cause.
 
 ## The steps, on seed 770113
 
