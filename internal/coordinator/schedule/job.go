@@ -49,8 +49,8 @@ type job struct {
 	// absences has one entry for each member, nil while it is answering, and missing counts the others.
 	absences []*Absence
 	missing  int
-	// unproven counts those that it has left out though they may well be healthy.
-	unproven int
+	// unproven has those that it has left out though they may well be healthy.
+	unproven []*branch
 	// needed is the wait, in seconds, for the replies that were too long without one.
 	needed float64
 	// refused counts the bytes of memory that it has not got. turns is the wait for those that other jobs held.

@@ -64,7 +64,7 @@ func (s *Scheduler) mayGoWithout(now time.Time, r *round, calls []*Call) (_ bool
 		return true, nil
 	}
 	// Chance gives a healthy link some evidence too, so those that have only a little use up what can be spared.
-	return lagging <= 1+r.among/expendable && (blameless == 0 || len(unproven) <= r.job.spareBranches()), unproven
+	return lagging <= 1+r.among/expendable && (blameless == 0 || len(unproven) <= s.spareBranches(now, r.job)), unproven
 }
 
 // hasHadItsTime reports whether one of a round's last few calls has been waited for long enough.
@@ -83,15 +83,22 @@ func (s *Scheduler) hasHadItsTime(now time.Time, r *round, c *Call) bool {
 }
 
 // spareBranches returns how many more healthy branches the job's answer may lack. A few of those
-// that have answered may not be healthy, and do not count.
-func (j *job) spareBranches() int {
+// that have answered may not be healthy, and do not count. Nor does one that an earlier round left
+// out, and that has since proved to be failing.
+func (s *Scheduler) spareBranches(now time.Time, j *job) int {
 	present := len(j.members) - j.missing
-	return max(0, (present-present/stragglers)/expendable-j.unproven)
+	spare := (present - present/stragglers) / expendable
+	for _, b := range j.unproven {
+		if b.Absence == nil && !b.keepsFailing(now) && !b.isDelayed() && !s.hasStalled(now, b) {
+			spare--
+		}
+	}
+	return max(0, spare)
 }
 
 // noteUnproven notes that the job goes without some branches that may well be healthy.
 func (j *job) noteUnproven(now time.Time, branches []*branch) {
-	j.unproven += len(branches)
+	j.unproven = append(j.unproven, branches...)
 	for _, b := range branches {
 		if now.Sub(b.pace.lapsed).Abs() >= lapseEvery {
 			b.pace.lapsed = now
