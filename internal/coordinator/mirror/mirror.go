@@ -3,7 +3,7 @@
 //
 // Each lists its address in the store (directory.go), and dials the others over mutual TLS. From
 // each it takes a stream of beats and a stream of views (follow.go). The beats decide who answers a
-// question (role.go), and the others forward theirs (forward.go). No answer rests on any of this:
+// question (role.go), and the others forward theirs (forward.go, heads.go). No answer rests on the roles:
 // two that are both active are both right, and one that hears nobody answers by itself.
 package mirror
 
@@ -45,6 +45,11 @@ type Views interface {
 	Sender(wanted string) (next func() (write func(io.Writer) error), err error)
 	// Adopt reads one view.
 	Adopt(*bufio.Reader) error
+	// HeadsFor returns what writes the heads that have changed since some number, or nil, and the number to give next time.
+	HeadsFor(peer string, since uint64) (write func(io.Writer) error, upTo uint64)
+	// AdoptHeads takes what a peer's HeadsFor has written, and SaveHeads waits until that is on the disk.
+	AdoptHeads(peer string, heads []byte) error
+	SaveHeads(context.Context) error
 	// SetStandby says whether another coordinator is active.
 	SetStandby(bool)
 }
@@ -136,6 +141,7 @@ func (g *Group) Run(ctx context.Context) {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /beats", g.sendBeats)
 	routes.HandleFunc("GET /views", g.sendViews)
+	routes.HandleFunc("POST /heads", g.serveTrade)
 	routes.HandleFunc("GET /v1/", g.answer)
 	server := &http.Server{
 		ReadHeaderTimeout: hangUpAfter, IdleTimeout: 2 * time.Minute, ErrorLog: log.New(io.Discard, "", 0),
@@ -203,7 +209,7 @@ func (g *Group) review(now time.Time) {
 	}
 	g.role.review(now)
 	for _, p := range g.peers {
-		p.lease.keep(p.alive && !(g.role.self.canServe() && p.beat.isCutOff(&g.role.self)))
+		p.lease.keep(p.alive && !(g.role.self.canServe() && (!p.beat.Verified || p.beat.isCutOff(&g.role.self))))
 	}
 	g.own.keep(!g.role.self.Verified || !g.role.self.Ready || !g.role.isCutOff())
 	g.announce()

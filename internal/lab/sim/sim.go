@@ -51,6 +51,8 @@ type Config struct {
 	Port         netmodel.PortShape
 	Memory       int
 	Seed         uint64
+	// OutOfTouch keeps the coordinators from hearing each other, so each answers its own questions.
+	OutOfTouch bool
 	// TPUTWholeLink is as in schedule.Config.
 	TPUTWholeLink bool
 	// Hour is the length of the fleet's hour, which sets the steps of a sliding window. 0: an hour.
@@ -245,7 +247,7 @@ func (f *Fleet) askEach(coordinators []*coordinator, asker string, q client.Ques
 			q.Since, q.Until = time.Unix(grid.Floor(q.Since), 0).UTC(), time.Unix(grid.Ceil(q.Until), 0).UTC()
 		}
 		p, question := coordinators[tried].process, scheduled(q, asker)
-		if p == nil {
+		if p == nil || p.shunned {
 			try(tried+1, err)
 			return
 		}
