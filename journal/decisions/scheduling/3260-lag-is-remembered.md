@@ -19,7 +19,7 @@ An answer that could be exact must wait until a branch is silent: two round trip
 
 ## The design
 
-Healthy links seldom lag. In 1,100 questions, ten of them were seen to lag by over 0.25 s, and none by over 0.5 s. So a lag of one repair now makes a branch suspect, as slowing does, and is remembered in the same place. A branch against which evidence recurs gets only its round trip.
+Healthy links seldom lag. In 1,100 questions, eight of them were seen to lag by over 0.25 s, and none by over 0.5 s. So a lag of one repair now makes a branch suspect, as slowing does, and is remembered in the same place. A branch against which evidence recurs gets only its round trip.
 For faults that give no evidence, an answer goes without the one in a thousand that it may lack, once that is a grace behind all the rest. That is counted over all its rounds. It had been counted for each.
 
 Gone are the count of answers and lapses, the allowance for work, and the separate limits for hurried and recovering branches.
@@ -34,22 +34,24 @@ Gone are the count of answers and lapses, the allowance for work, and the separa
 | remembered lag, and one in a thousand | 2.36; 5 | | |
 | and bug 3261 | | 2.75; 9 | 2.63; 8 |
 | and no grace for a branch that still owes the reply for which it was left out | 2.23; 4 | | |
-| and slight evidence uses up the one in a thousand | FINAL |
+| and slight evidence uses up the one in a thousand | 2.73; 7 | | 2.69; 8 |
+| **and gives it back if the branch proves to be failing** | **2.37; 5** | **2.97; 11** | **2.69; 8** |
 
-The last row also has other changes of the same hour. What is left over 2.5 s is the floor, large first-time questions whose healthy links are full, and a dashboard's first poll in the 5 s before a hung disk shows.
+Each cell is one run, and the last two rows also have other changes of the same hour, so differences of 0.4 s say little. Familiar small questions in the rush now have a p99 of 1.26, 1.64 and 1.26 s.
+**The target is met on one seed of three.** What is left over 2.5 s is the floor, large first-time questions and dashboards' first polls whose healthy links are full, and questions on a region that can still be exact, which wait up to 5 s for a hung disk or a congested link.
 
 ## What failed
 
 The first design spared its one in a thousand *beside* the branches that had some evidence against them. Chance gives healthy links such evidence, so on worse links more answers lacked too many.
 These are the answers, of 534, that lacked over 0.1% of the healthy among 1,200 branches, with two dead:
 
-| Links | Before | First design | Now |
+| Links | Before | First design | With slight evidence counted |
 | --- | --- | --- | --- |
-| 0.5% loss | 0 | 1 | LOSS |
+| 0.5% loss | 0 | 1 | 0 |
 | 0.5% loss, in bursts of three | 49 | 73 | 18 |
-| other traffic asks for 30% | 113 | 16 | CROSS |
+| other traffic asks for 30% | 113 | 16 | 23 |
 
-Most that remain have two packets in a row unanswered, which is too little evidence under bursts. CROSSWAIT
+Under bursts, the first design's mostly lacked branches with two to four packets in a row unanswered. That old rule takes too little for evidence there.
 
 Work of over 1.5 s as evidence would end the wait for a hung disk. We did not try it: the heaviest healthy branches can work as long, and three of them would spoil an answer.
 
@@ -60,4 +62,4 @@ Bounding the missing branches from their outlines and records takes 1.4 ms of a 
 ## Costs
 
 A link that keeps lagging is now in no incomplete answer unless it replies before the others, or the question has a `wait`. Before, it was in eleven of twelve, and set their wait.
-A healthy branch can be left out for our own traffic, if the answer is incomplete anyway. Answers had at least 99.997% of the healthy branches, where they had 99.998%.
+A healthy branch can be left out for our own traffic, if the answer is incomplete anyway. Answers had at least 99.996% of the healthy branches, where they had 99.998%.
