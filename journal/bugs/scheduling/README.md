@@ -86,3 +86,4 @@
 | [3203](3203-a-winner-that-is-rough-only-in-other-counters.md) | A winner that was rough only in its other counters |
 | [3241](3241-lost-bases-and-a-tiny-tau.md) | A busy view lost its bases, and then filled the links |
 | [3242](3242-an-untested-link-was-planned-as-fast.md) | An untested link was planned for at a rate that it could not use |
+| [3261](3261-a-round-of-one-waited-a-minute.md) | A later round that asked only a failing branch waited until the deadline |

@@ -22,3 +22,5 @@
 | [701](701-settings-ride-with-the-stamp.md) | Settings for the whole fleet go with the hello and the stamp. | |
 | [2720](2720-naming-what-was-written-off.md) | Naming what was written off | |
 | [3080](3080-a-mirrored-standby.md) | A mirrored standby | |
+| [3280](3280-trading-heads.md) | Coordinators trade heads around a forwarded ranking | |
+| [3283](3283-a-successors-first-round.md) | A successor's first round | |

@@ -32,3 +32,4 @@
 | [3063](3063-the-catalogue-and-third-rounds.md) | Why first-time questions took another round, the first survey, and following another job. | |
 | [3040](3040-bytes-as-multiples-of-a-size.md) | Bytes travel as multiples of an object's size. | |
 | [3042](3042-predicted-increments.md) | Increments are predicted from the base, on slow links. | |
+| [3240](3240-the-slowest-first-time-questions.md) | The slowest first-time questions, from a cold start | |

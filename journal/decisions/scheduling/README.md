@@ -40,3 +40,6 @@
 | [3100](3100-what-is-under-the-lock.md) | What is done under the scheduler's lock, what limits 9,600 branches, and why a read's cost did not fall. | |
 | [3101](3101-what-the-scheduler-adds.md) | What each rule adds to a question in a rush: the stretch, the collector, the port's charges, and spacing. | |
 | [3102](3102-defaults-that-fit.md) | Defaults for memory and the port that fit the fleet and the host, and naming the limit. | |
+| [3260](3260-lag-is-remembered.md) | Lag is remembered, and an answer spares one branch in a thousand | |
+| [3300](3300-replies-book-their-rate.md) | A reply books the port at its link's rate | |
+| [3301](3301-fewer-calls-and-other-cuts.md) | Fewer calls, and other cuts that did not halve an answer's cost | |
