@@ -256,7 +256,7 @@ func (e *End) endTest(now time.Duration) {
 		w.checkSize = size * bit(first && w.roster >= shortGain*w.usual && airtime(size, w.usual) <= longestCheck)
 	case t.check:
 		w.checkSize = 0
-		if t.outran(w.usual) {
+		if t.passed() && t.outran(w.usual) {
 			w.longTestAt, w.books = now+ShareWindow, true
 		}
 	}

@@ -56,3 +56,17 @@ func TestAWrongFallLastsOnlySeconds(t *testing.T) {
 		t.Errorf("the rate fell to %.0f Kb/s, and 5 s later is %.0f", fallen/BytesPerKbit, r.site.up.rate/BytesPerKbit)
 	}
 }
+
+// One late acknowledgement covers all of a check, and the round trip that it is held against may be too long.
+func TestACheckThatNothingTimedKeepsNoRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 200 * time.Millisecond}, 880, 1)
+	r.run(10 * time.Second)
+	e := r.ends[1]
+	e.way.tester, e.test = e, test{check: true, size: 7423, pace: shortGain * e.way.usual, began: r.now, sent: 7608, settled: 7608, arrived: 7608, rtt: time.Second}
+	e.test.time(r.now+110*time.Millisecond, 0, r.now+time.Second)
+	e.endTest(r.now + time.Second)
+	if e.way.booked() > 0 {
+		t.Errorf("%.0f%% of the allowance is kept for another test", 100*e.way.booked())
+	}
+}
