@@ -33,3 +33,4 @@
 | [3040](3040-bytes-as-multiples-of-a-size.md) | Bytes travel as multiples of an object's size. | |
 | [3042](3042-predicted-increments.md) | Increments are predicted from the base, on slow links. | |
 | [3240](3240-the-slowest-first-time-questions.md) | The slowest first-time questions, from a cold start | |
+| [3161](3161-the-simulation-missed-two-stalls.md) | Two stalls that the simulation missed | |
