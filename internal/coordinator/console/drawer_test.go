@@ -60,6 +60,9 @@ func TestADrawerSaysWhyItHasMoreThanItsRow(t *testing.T) {
 
 const drawerAndView = `document.querySelector("#item").open + " " + document.querySelector("[aria-current]").innerText`
 
+// The panels are answered in any order, and a row of directories opens no drawer.
+const topObject = "#panels > :first-child .ranking a"
+
 func TestBackDoesNotReopenAClosedDrawer(t *testing.T) {
 	t.Parallel()
 	p, b := startPretend(t, ""), openTab(t)
@@ -78,11 +81,11 @@ func TestBackDoesNotReopenAClosedDrawer(t *testing.T) {
 	closeAndGoBack("Fleet")
 
 	b.click("#to-overview")
-	b.click("#panels .ranking a")
+	b.click(topObject)
 	closeAndGoBack("Overview")
 
 	// Nor does a drawer stay open over another view.
-	b.click("#panels .ranking a")
+	b.click(topObject)
 	b.see("#item-body", "by branch")
 	b.eval("history.back()")
 	b.await(drawerAndView, "false Overview")
