@@ -179,7 +179,7 @@ var plantedBugs = []struct {
 		{"coordinator/history.go", "found, err := n.lookUp(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nfound, err := n.lookUp(ctx, &one)\nif err == nil {\nfound.Until = windowEnd(until)\n}"},
 	}},
 	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
-		{"coordinator/standing.go", "state.asked, state.rules = asked, rules", "state.asked, state.rules = n.config.Uptime().Elapsed, rules"},
+		{"coordinator/standing.go", "state.rules = rules", "state.asked, state.rules = n.config.Uptime().Elapsed, rules"},
 	}},
 	{"rounds a scraped bound to the nearest float", Scraped, []Kind{kill}, []edit{
 		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},

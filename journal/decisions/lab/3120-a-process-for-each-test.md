@@ -59,3 +59,9 @@ All others are of fault tests, which keep their own way: `lab/check`, the power 
 | --- | --- | --- |
 | Varnish finds its address in use | probably a child of another test, which held the socket with which the address had been tried | the address is not tried, and its port is one that the kernel never hands out |
 | `TestAWayUpOfAFifthOfTheSlowestIsNotSilence` sees 2.15 or 2.39 s of silence | a fault of the link, on virtual time: a short test of the rate gave a link of 24 Kb/s its usual 128. It failed once in 150 runs, and later 22 times in 400 | in the link, by `36b7044e` |
+
+## The first full runs
+
+On an idle machine of 32 cores the builds ended after 1.5 minutes, the units after 5.8, and the fleets after 11. The judge then takes about 3 more, so the target of 12 is missed.
+
+`console.TestBackDoesNotReopenAClosedDrawer` had failed now and then. We first blamed a page that is drawn anew under a click, and made the tests aim again. The real cause was its selector: the panels are answered in any order, and a directory's row opens no drawer.
