@@ -71,9 +71,10 @@ type hearing struct {
 	starts []groupStart
 	// coordinators has the clocks that have yet to be logged.
 	coordinators []manifest.CoordinatorClock
-	// due asks the committer for a group. It was last set at the uptime askedAt.
-	due     bool
-	askedAt int64
+	// due asks the committer for a group. It was last set at the uptime askedAt, when the newest
+	// agreement was that of the uptime askedWith. A request that was held up moves only the first.
+	due                bool
+	askedAt, askedWith int64
 	// logged, if anyone waits for that group, is closed after it.
 	logged chan struct{}
 }
@@ -221,8 +222,8 @@ func (s *Store) HearRequest(sent time.Time, sender manifest.CoordinatorClock, se
 		// It may show a step that puts windows in doubt.
 		news = news || slices.ContainsFunc(l.EarlierClocks, sender.SameID)
 	}
-	if news || !s.agree(up, h.askedAt) || l.IsDatedBy(h.newest) {
-		h.due, h.askedAt = true, up
+	if news || !s.agree(up, h.askedAt) || !s.agree(h.newest.UptimeMicros, h.askedWith) || l.IsDatedBy(h.newest) {
+		h.due, h.askedAt, h.askedWith = true, up, h.newest.UptimeMicros
 		s.queue.signal()
 	}
 	if news && h.logged == nil {
