@@ -100,9 +100,13 @@ func TestAnOddHostLeavesTheSameBytesInVarnishsOwnLogAsAnHonestRequest(t *testing
 		text := cache.Log(log)
 		terminate(t, cache)
 		linesOfEndedRun(t, cache)
-		if left, _ := os.ReadDir(cache.Dir + "/n/_.vsm_child"); len(left) > 0 {
-			t.Errorf("Varnish's memory has survived, in %v", left)
-		}
+		// The logger sees the end when its ring goes, and Varnish deletes its files one at a time.
+		cachetest.Eventually(t, func() error {
+			if left, _ := os.ReadDir(cache.Dir + "/n/_.vsm_child"); len(left) > 0 {
+				return fmt.Errorf("the memory of Varnish has survived, in %v", left)
+			}
+			return nil
+		})
 		// The two requests could have come in the same second.
 		logs = append(logs, regexp.MustCompile(`\[.*?\]|.*/absent/.*\n`).ReplaceAllString(string(text), ""))
 	}
