@@ -3,14 +3,47 @@
 package e2e
 
 import (
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
-	"testing/cryptotest"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
+
+// rewindableRandom is a source of random numbers that can be made to repeat itself.
+type rewindableRandom struct {
+	mu     sync.Mutex
+	source io.Reader
+}
+
+func (r *rewindableRandom) Read(p []byte) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.source.Read(p)
+}
+
+func (r *rewindableRandom) rewind() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var seed [32]byte
+	copy(seed[:], fmt.Sprint(os.Getpid())) // other processes must name their sockets otherwise
+	r.source = rand.NewChaCha8(seed)
+}
+
+// newRevertibleRig is for runningImage, in a test that has a process to itself. It replaces the
+// source of random numbers once and for good: a stopped node's connections may still be reading
+// that variable, so cryptotest.SetGlobalRandom would race with them.
+func newRevertibleRig(t *testing.T, coordinators int) *rig {
+	cryptorand.Reader = &rewindableRandom{source: cryptorand.Reader}
+	return newSerialRig(t, coordinators, "b1")
+}
 
 // runningImage returns b1 as a virtual machine's snapshot has it, memory and all: running, with one batch
 // from the producer, and in the same epoch each time. Nothing else may be running, since it fixes the random numbers.
@@ -18,7 +51,7 @@ func runningImage(r *rig, producer string) node {
 	now := r.clock.Load()
 	r.setHour(0)
 	r.wipe("b1")
-	cryptotest.SetGlobalRandom(r.T, uint64(os.Getpid())) // other processes must name their sockets otherwise
+	cryptorand.Reader.(*rewindableRandom).rewind()
 	b := r.branchAtOneAddress("b1", len(item.DefaultCounters()))
 	b.send(producer, 1, "/a", 1)
 	r.clock.Store(max(now, r.clock.Load()))
@@ -30,7 +63,7 @@ func TestAfterARevertWithMemoryNoAnonymousBatchStandsInForALostOne(t *testing.T)
 	if tier.Alone(t) {
 		return
 	}
-	r := newSerialRig(t, 1, "b1")
+	r := newRevertibleRig(t, 1)
 	b := runningImage(r, "")
 	c := r.coordinator(0)
 	b.send("", 0, "/lost", 1000)
@@ -53,7 +86,7 @@ func TestAfterARevertWithMemoryAReplayIsNotNewTraffic(t *testing.T) {
 	if tier.Alone(t) {
 		return
 	}
-	r := newSerialRig(t, 1, "b1")
+	r := newRevertibleRig(t, 1)
 	b := runningImage(r, "p")
 	api := must(client.New(client.Config{Servers: []string{b.url}}))(t)
 	defer api.Close()
@@ -81,7 +114,7 @@ func TestAfterARevertWithMemoryASnapshotHasAnotherEpoch(t *testing.T) {
 	if tier.Alone(t) {
 		return
 	}
-	r := newSerialRig(t, 1, "b1")
+	r := newRevertibleRig(t, 1)
 	b := runningImage(r, "p")
 	c := r.coordinator(0)
 	b.send("p", 2, "/lost", 1000)
@@ -107,7 +140,7 @@ func TestAfterARevertWithMemoryAGapShowsALoss(t *testing.T) {
 	if tier.Alone(t) {
 		return
 	}
-	r := newSerialRig(t, 1, "b1")
+	r := newRevertibleRig(t, 1)
 	b := runningImage(r, "p")
 	b.send("p", 2, "/lost", 1000)
 	b.stop()
@@ -124,7 +157,7 @@ func TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory(t *testing.T) {
 	if tier.Alone(t) {
 		return
 	}
-	r := newSerialRig(t, 2, "b1")
+	r := newRevertibleRig(t, 2)
 	r.useEtcd()
 	c := r.coordinator(0)
 	c.awaitLoaded()
@@ -148,5 +181,15 @@ func TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory(t *testing.T) {
 	r.coordinator(1).awaitTop("", "exact /new=4 /a=1")
 	c = r.coordinator(0, answeringAlone)
 	c.awaitConnected("b1")
-	c.want("", "incomplete b1:behind")
+	// The branch hangs up once it learns of its loss, and comes back in a new epoch.
+	r.eventually(func() error {
+		switch got := summary(c.top("")); got {
+		case "incomplete b1:unreachable", "incomplete b1:restarted":
+			return errors.New(got)
+		case "incomplete b1:behind":
+		default:
+			t.Fatalf("got %q, want b1 listed as behind", got)
+		}
+		return nil
+	})
 }
