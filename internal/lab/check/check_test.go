@@ -89,7 +89,10 @@ func mustKeepPromises(t *testing.T, config Config, parent string) (record *Recor
 	verdict = Judge(record)
 	t.Logf("seed %d\n%s", *seed, report(verdict))
 	if len(verdict.Violations) > 0 {
-		t.Fatalf("Promises were broken. The logs are beside the record: treetop lab check --judge %s", saved)
+		first := verdict.Violations[0]
+		t.Fatalf("These promises were broken: %v. The first was %s, by %s: %s\n"+
+			"The logs are beside the record: treetop lab check --judge %s",
+			verdict.Broken(), first.Promise, first.Where, first.What, saved)
 	}
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	return record, verdict, saved

@@ -21,14 +21,16 @@ import (
 )
 
 type options struct {
-	run, dir    string
-	cores       int
-	fresh, list bool
+	run, stage, dir string
+	cores, count    int
+	fresh, list     bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.run, "run", "", "run only the tests whose names match this `regexp`")
+	flag.StringVar(&o.stage, "stage", "", "run only the stages whose names match this `regexp`")
+	flag.IntVar(&o.count, "count", 1, "how often to run each test, in search of those that fail now and then")
 	flag.StringVar(&o.dir, "dir", "bin/test/all", "the `folder` for the tests' programs, and for times.tsv")
 	flag.IntVar(&o.cores, "cores", runtime.NumCPU(), "how many cores to keep busy")
 	flag.BoolVar(&o.fresh, "fresh", false, "draw a fresh seed for each property test")
@@ -45,6 +47,10 @@ func testAll(out io.Writer, o options, patterns []string) error {
 	if err != nil {
 		return err
 	}
+	stages, err := regexp.Compile(o.stage)
+	if err != nil {
+		return err
+	}
 	if len(patterns) == 0 {
 		patterns = []string{"./..."}
 	}
@@ -57,7 +63,10 @@ func testAll(out io.Writer, o options, patterns []string) error {
 	if err != nil {
 		return err
 	}
-	jobs = slices.DeleteFunc(jobs, func(j job) bool { return !only.MatchString(j.test) })
+	jobs = slices.DeleteFunc(jobs, func(j job) bool {
+		return !only.MatchString(j.test) || !stages.MatchString(string(j.stage))
+	})
+	jobs = slices.Repeat(jobs, max(o.count, 1))
 	if o.list {
 		for _, j := range jobs {
 			fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", j.pkg.name, j.test, j.build.name, j.stage)

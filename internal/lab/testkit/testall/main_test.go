@@ -70,6 +70,10 @@ func TestEachTestRunsAsItsMarksSayAndNoFailureIsMissed(t *testing.T) {
 			t.Errorf("the output lacks %q:\n%s", want, &out)
 		}
 	}
+	_, end, _ := strings.Cut(out.String(), "The longest")
+	if !strings.Contains(end, "the reason") || !strings.Contains(end, "DATA RACE") {
+		t.Errorf("the last lines do not say why the tests failed:\n%s", end)
+	}
 	times, err := os.ReadFile("bin/times.tsv")
 	if err != nil {
 		t.Fatal(err)
@@ -94,6 +98,19 @@ func TestEachTestRunsAsItsMarksSayAndNoFailureIsMissed(t *testing.T) {
 	}
 	if !slices.Equal(runs, want) {
 		t.Errorf("the runs were:\n%s", strings.Join(runs, "\n"))
+	}
+}
+
+func TestOneStageCanBeRunManyTimes(t *testing.T) {
+	tier.Slow(t)
+	t.Chdir(writeModule(t, map[string]string{
+		"a_test.go": "package a\nimport `testing`\nfunc TestUnit(t *testing.T) { t.Fail() }\n" +
+			"//test:fleet\nfunc TestFleet(*testing.T) {}",
+	}))
+	var out strings.Builder
+	err := testAll(&out, options{dir: "bin", cores: 2, stage: "^fleets$", count: 3}, nil)
+	if err != nil || !strings.Contains(out.String(), "\n3 passed, 0 failed") {
+		t.Errorf("got %v after:\n%s", err, &out)
 	}
 }
 

@@ -70,6 +70,7 @@ func (r *report) add(ended result) {
 }
 
 // finish saves every run's times in a folder, and prints the longest, the failures and the totals.
+// Each failure has its reasons again, since the end of a long output may be all that is kept.
 func (r *report) finish(dir string) error {
 	slices.SortFunc(r.results, func(a, b result) int { return cmp.Compare(b.wall, a.wall) })
 	lines, counts := []string{"seconds\tprocessor\tstage\tbuild\toutcome\tpackage\ttest\n"}, map[outcome]int{}
@@ -79,6 +80,9 @@ func (r *report) finish(dir string) error {
 		counts[x.outcome]++
 		if x.outcome == failed {
 			fmt.Fprintf(&failures, "--- FAIL: %s (%s, %s)\n", x.test, x.pkg.name, x.build.name)
+			for _, line := range reasons(x.output) {
+				fmt.Fprintf(&failures, "    %s\n", line)
+			}
 		}
 	}
 	path := filepath.Join(dir, "times.tsv")
