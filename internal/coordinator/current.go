@@ -111,6 +111,7 @@ func verified[A any](ctx context.Context, n *Node, q schedule.Question, ask func
 // verifiedAgain repeats a question whose answer an accepted loss has made void. It gives up when that is due.
 func verifiedAgain[A any](ctx context.Context, n *Node, q schedule.Question, ask func(context.Context, *schedule.Question) (A, error),
 	due time.Time) (A, *client.Unverified, error) {
+	q.Due = due // so that a slow branch is left out, and does not cost the whole answer
 	inTime, cancel := context.WithDeadline(ctx, due)
 	defer cancel()
 	got, doubt, err := verifiedOnce(inTime, n, q, ask)

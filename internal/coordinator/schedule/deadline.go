@@ -71,7 +71,11 @@ func (j *job) lastMoment() time.Time {
 	for _, q := range j.questions {
 		waited = max(waited, q.Waited)
 	}
-	return j.lastTurn().Add(2*j.leastRound() - answerTime - min(waited, max(j.leastRound()/4, 2*j.leastRound()-leastLeft)))
+	last := j.lastTurn().Add(2*j.leastRound() - answerTime - min(waited, max(j.leastRound()/4, 2*j.leastRound()-leastLeft)))
+	if j.cutoff.IsZero() {
+		return last
+	}
+	return earlier(last, j.cutoff)
 }
 
 // lastEnd is lastMoment for the round that is under way. The verdict on a long list takes seconds, so a paged round leaves it a tenth of the time, up to listVerdictTime.

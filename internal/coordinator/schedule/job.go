@@ -82,6 +82,8 @@ type job struct {
 	// It is expected to take at most budget. Before waitUntil no branch is given up, and at deadline every branch is.
 	budget              time.Duration
 	waitUntil, deadline time.Time
+	// cutoff, if set, is when its last round ends at the latest, since its questions are Due.
+	cutoff time.Time
 	// brief marks upkeep whose first round is quick to plan, and whose reads may share calls.
 	brief bool
 	// warms marks upkeep that makes a view anew. Unlike other upkeep it waits for the last few

@@ -27,6 +27,12 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 		j.budget = max(q.Wait, leastBudget)
 		j.waitUntil, j.deadline = now.Add(q.Wait), now.Add(j.budget)
 	}
+	if !q.Due.IsZero() {
+		// The first round leaves half of the time to the others, unless the asker wants to wait.
+		j.cutoff = q.Due.Add(-answerTime)
+		half := now.Add(j.cutoff.Sub(now) / 2)
+		j.deadline = earlier(j.cutoff, later(j.waitUntil, earlier(j.deadline, half)))
+	}
 	s.place(now, j)
 	// While its links are busy, a first-time question follows a job that is making its view, and is then familiar.
 	if i := slices.IndexFunc(s.jobs, j.canFollow); i >= 0 && s.shouldFollow(j, i) {
@@ -49,7 +55,7 @@ func (j *job) canServe(other *job) bool {
 	if !first.learns() || !q.learns() || j.selection != other.selection || j.also != other.also || j.before != other.before || j.rises != other.rises || j.where != other.where || first.Wait != q.Wait {
 		return false
 	}
-	if !slices.Equal(first.Without, q.Without) {
+	if !slices.Equal(first.Without, q.Without) || j.cutoff.Sub(other.cutoff).Abs() > answerTime/2 {
 		return false
 	}
 	// A job waits as long as its last question asks. That must not put off the answer to its first.

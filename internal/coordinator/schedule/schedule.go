@@ -97,6 +97,8 @@ type Question struct {
 	Sequel bool
 	// Waited is how long it has waited for etcd or for the coordinator to be ready, which must not put off its end.
 	Waited time.Duration
+	// Due, if set, is when a repeated question must have its answer, even if that leaves branches out.
+	Due time.Time
 	// Hold, if set, keeps it from starting. The caller calls Release once Hold is closed.
 	// It is admitted or refused at once all the same, and a refusal sets Hold to nil.
 	Hold <-chan struct{}
