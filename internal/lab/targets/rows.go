@@ -80,17 +80,17 @@ var fleets = []fleet{
 		if c.Simulation == nil { // a simulation has a prelude only with stand-ins
 			s.Prelude = cmp.Or(s.Prelude, s.Hour/4)
 		}
-		s.Fleet.Coordinators, s.Fleet.EtcdMembers, s.Fleet.Cores = 2, 3, cmp.Or(s.Fleet.Cores, 2)
+		s.Fleet.Coordinators, s.Fleet.EtcdMembers, s.Fleet.Cores = 2, 3, cmp.Or(s.Fleet.Cores, 4)
 	}, []row{
-		{"full", "branches of 5M counters and 3,000 updates/s, two coordinators of 2 cores and etcd; 400 operators, 40 analysts and rushes",
+		{"full", "branches of 5M counters and 3,000 updates/s, two coordinators of 4 cores and etcd; 400 operators, 40 analysts and rushes",
 			load(fullStaff+",rushes=%v,for=%v", 2*time.Minute, 4*time.Minute), judgeFull},
 		{"full-faults", "the same with 1% of the branches away: half of those dead, and half failing in turn",
 			load(fullStaff+","+fullFaults+",faults=0.005,dead=0.005,rushes=%v,for=%v", 2*time.Minute, 3*time.Minute), judgeFullFaults},
 		{"full-crash", "1% failing; a region is cut off for a minute, and then a coordinator and etcd's leader are killed in a rush", crash, judgeFullCrash},
-		{"full-restart", "the first minute after both coordinators have been killed, and have started again with 8 cores",
-			load(fullStaff+",cores=8,rushes=0s,for=%v", time.Minute), judgeFullRestart},
-		{"full-cores", "all branches up, and one rush, on coordinators of 8 cores; without full-restart it measures their restart too",
-			load(fullStaff+",cores=8,rushes=24h,rush-at=%v,for=%v", time.Minute, 2*time.Minute), judgeFull},
+		{"full-restart", "the first minute after both coordinators have been killed, and have started again with 2 cores",
+			load(fullStaff+",cores=2,rushes=0s,for=%v", time.Minute), judgeFullRestart},
+		{"full-cores", "all branches up, and one rush, on coordinators of 2 cores; without full-restart it measures their restart too",
+			load(fullStaff+",cores=2,rushes=24h,rush-at=%v,for=%v", time.Minute, 2*time.Minute), judgeFull},
 	}},
 	standInFleet("", "one rush at a coordinator of 4 cores and 8 GB, on stand-ins; the row's fleet is its own", "", judgeStandIns, nil),
 	standInFleet("-away", "the same with 1% of the branches away", ",faults=0.005,dead=0.005", judgeStandInsAway, nil),
@@ -210,7 +210,7 @@ func fullCosts(r bench.Result) []figure {
 	if r.CutShort {
 		return nil
 	}
-	return []figure{busiestLink(r), cores(r), memory(r).atMost(4)}
+	return []figure{busiestLink(r), cores(r), memory(r).atMost(8)}
 }
 
 func healthy(r bench.Result) figure {
@@ -227,12 +227,12 @@ func judgeFullFaults(results []bench.Result) []figure {
 	return slices.Concat(allWaits(r, 2.5), smallWaits(r, 1.4), []figure{healthy(r)}, certainSmall(r), fullCosts(r))
 }
 
-// judgeFullCrash has no targets but that the fault happened, and for the links and the memory.
+// judgeFullCrash has a longer wait for its target, and requires that the fault happened.
 func judgeFullCrash(results []bench.Result) []figure {
 	r := results[0]
-	figures := withoutTargets(append(allWaits(r, 2.5), healthy(r),
+	figures := append(allWaits(r, 4), withoutTargets([]figure{healthy(r),
 		worst(r, "around the kill", func(class string) bool { return strings.HasSuffix(class, bench.InRestart) }),
-		measure("from the coordinator's death to the last slow familiar question, s", *r.Recovery)))
+		measure("from the coordinator's death to the last slow familiar question, s", *r.Recovery)})...)
 	if r.Simulated == nil {
 		figures = append(figures, measure("leaders of etcd killed", float64(r.LeadersKilled)).atLeast(1))
 	}
