@@ -169,6 +169,9 @@ func (f *Fleet) addCoordinator(i int, here bool) (err error) {
 	if f.etcdURLs != nil {
 		args = append(args, "--etcd", strings.Join(f.etcdURLs, ","))
 	}
+	if slices.ContainsFunc(f.spec.EtcdAt, func(addr string) bool { return !isLoopback(addr) }) {
+		args = append(args, "--etcd-plain") // the lab's etcd has no TLS, and needs a private network
+	}
 	if !isLoopback(c.Addr) || f.spec.Tokens {
 		guard, err := f.Access.guard(filepath.Join(f.Dir, "pki", name), c.Addr)
 		if err != nil {
