@@ -3,6 +3,7 @@
 FUZZTIME ?= 30s
 ARCHES := amd64 arm64
 NFPM ?= go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
+export UMOCI ?= go run github.com/opencontainers/umoci/cmd/umoci@v0.4.7
 
 .PHONY: build demo test soak test-packages test-programs lint lint-go lint-c fuzz generate dist clean
 
@@ -63,7 +64,7 @@ fuzz:
 generate:
 	go generate ./...
 
-# Static Linux binaries, Debian packages, the notices of the code that they contain, and checksums.
+# Static Linux binaries, Debian and RPM packages, container images, the notices of the code that they contain, and checksums.
 # nginx's module is built only for this machine's nginx and architecture. The last lines name what is left out.
 # The commit is part of the version, and apt upgrades only to a higher one, so it is stamped whatever GOFLAGS says.
 dist:
@@ -74,7 +75,10 @@ dist:
 	deploy/package/manual dist/manual
 	for arch in $(ARCHES); do \
 		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -buildvcs=true -trimpath -ldflags '-s -w' -o dist/treetop-linux-$$arch ./cmd/treetop && \
-		ARCH=$$arch VERSION=$$(bin/treetop --version | cut -d' ' -f3) $(NFPM) package -f deploy/package/nfpm.yaml -p deb -t dist || exit 1; \
+		export ARCH=$$arch VERSION=$$(bin/treetop --version | cut -d' ' -f3) && \
+		$(NFPM) package -f deploy/package/nfpm.yaml -p deb -t dist && \
+		$(NFPM) package -f deploy/package/nfpm.yaml -p rpm -t dist && \
+		deploy/package/image dist/treetop-linux-$$arch dist/NOTICES $$arch treetop dist/treetop-image-$$arch.tar || exit 1; \
 	done
 	rm -r dist/changelog.gz dist/manual
 	@for arch in $(ARCHES); do \

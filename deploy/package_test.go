@@ -190,6 +190,26 @@ func TestOnlyGoingBackFlushesVarnishsLogger(t *testing.T) {
 	}
 }
 
+// rpm gives the scripts the number of releases that are installed once it has done.
+func TestOnlyRPMsRemovalStopsTheServices(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	const stubs = `systemctl() { echo "$@"; }; treetop() { :; }` + "\n"
+	root := t.TempDir()
+	for _, c := range []struct{ script, left, want string }{
+		{"postinst", "1", "daemon-reload\ntry-restart treetop-*.service\n"},
+		{"postinst", "2", "daemon-reload\ntry-restart treetop-*.service\n"},
+		{"prerm", "1", ""},
+		{"prerm", "0", "stop treetop-*.service\n"},
+	} {
+		script := strings.NewReplacer("/run/systemd/system", "/", "/etc/", root+"/etc/", "/var/", root+"/var/", "\nsystemd-", "\n: ", "/lib/systemd/systemd-", ": ").
+			Replace(read(t, "package/"+c.script))
+		if out, err := exec.Command("sh", "-c", stubs+script, c.script, c.left).CombinedOutput(); err != nil || string(out) != c.want {
+			t.Errorf("%s %s: %v, and it ran %q", c.script, c.left, err, out)
+		}
+	}
+}
+
 // runRooted runs one of the package's scripts on the machine in a folder, which has no systemd and no spool.
 func runRooted(t *testing.T, root, name string, args ...string) {
 	script := regexp.MustCompile(`([ =])/(etc|run|usr|lib)/`).ReplaceAllString(read(t, "package/"+name), "${1}"+root+"/$2/")

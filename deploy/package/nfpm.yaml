@@ -1,4 +1,4 @@
-# The Debian package. `make dist` builds it from the repository's root, and sets ARCH and VERSION.
+# The Debian and RPM packages. `make dist` builds them from the repository's root, and sets ARCH and VERSION.
 name: treetop
 arch: ${ARCH}
 version: ${VERSION}
@@ -13,7 +13,11 @@ description: |-
   the coordinator, the log shipper and the command line.
 depends: [systemd, procps] # procps has the kill that reloads a coordinator
 recommends: [ca-certificates, logrotate]
-suggests: [libnginx-mod-http-treetop]
+overrides:
+  deb:
+    suggests: [libnginx-mod-http-treetop]
+  rpm:
+    depends: [systemd, /usr/bin/kill]
 umask: 0o022
 contents:
   - {src: "dist/treetop-linux-${ARCH}", dst: /usr/bin/treetop, expand: true}
@@ -22,7 +26,7 @@ contents:
   - {src: deploy/package/sysusers.conf, dst: /usr/lib/sysusers.d/treetop.conf}
   - {src: deploy/package/tmpfiles.conf, dst: /usr/lib/tmpfiles.d/treetop.conf}
   - {src: deploy/package/sysctl.conf, dst: /usr/lib/sysctl.d/30-treetop.conf}
-  - {src: deploy/package/logrotate.conf, dst: /etc/logrotate.d/treetop, type: config}
+  - {src: deploy/package/logrotate.conf, dst: /etc/logrotate.d/treetop, type: config|noreplace}
   - {src: deploy/package/varnishncsa, dst: /usr/lib/treetop/varnishncsa}
   - {src: deploy/caches/varnishncsa.conf, dst: /usr/lib/systemd/system/treetop-varnishncsa.service.d/command.conf}
   - {src: deploy/caches/nginx.conf, dst: /usr/share/treetop/spool/nginx.conf}

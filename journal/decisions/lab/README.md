@@ -31,3 +31,4 @@
 | [3120](3120-a-process-for-each-test.md) | A process for each test, marks in place of lists, and listed seeds. | |
 | [3021](3021-where-the-time-goes.md) | Measuring where a question's time and a link's bytes go, and a label that misled. | |
 | [3400](3400-the-question-for-many-hosts.md) | The question for many hosts, a third time | |
+| [3402](3402-rpm-and-image.md) | An RPM, and an image without an engine | |
