@@ -221,6 +221,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	stopAdmin()
 	background.Wait()
 	if recovered {
+		r.askRareKinds(ctx)
 		r.timeRounds(ctx)
 	}
 	// One more restart shows whether the last acknowledgements were kept.
@@ -314,6 +315,16 @@ func (r *run) recover(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// askRareKinds asks for a history and a comparison. A short run draws only a few of each, and a
+// fault may fail them all.
+func (r *run) askRareKinds(ctx context.Context) {
+	history := topTen(client.Question{Where: r.honest()})
+	history.Key, history.Period, history.Points = r.traffic.someKey(r.random("history", 0)), client.Hour, 3
+	r.ask(ctx, history)
+	step := r.calendar.step()
+	r.ask(ctx, topTen(client.Question{Where: r.honest(), Last: step, Compare: step, Widen: true}))
 }
 
 // steady selects the honest branches whose clocks are never wrong.

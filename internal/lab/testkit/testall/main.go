@@ -106,9 +106,6 @@ func runStages(jobs []job, cores int, results *report) {
 	run(units, cores)
 	run(fleets, cores*3/2) // these wait for more than half of their time
 	spare.Wait()
-	if cores < 16 { // a larger machine does not notice the two cores of the last long fleet
-		long.Wait()
-	}
+	long.Wait() // a long fleet leaves most cores idle, but not the disk
 	run(quiet, cores/4+4)
-	long.Wait()
 }
