@@ -100,7 +100,7 @@ func TestAFleetFromTheCommandLine(t *testing.T) {
 	until("revoke AB:CD", exitFailure, "nothing was revoked")
 	until("revoke AB:CD --force", 0, "abcd is stored as revoked, but")
 	serial := func(name string) string {
-		return regexp.MustCompile(name + ` +(\S+).*replaced`).FindStringSubmatch(until("pki list --dir pki", 0, ""))[1]
+		return regexp.MustCompile(`(?m)^` + name + ` +(\S+).*replaced`).FindStringSubmatch(until("pki list --dir pki", 0, ""))[1]
 	}
 	until("pki issue --dir pki b9", 0, "")
 	until("pki renew --dir pki b9 coordinator", 0, "has not been revoked")
