@@ -40,6 +40,7 @@ func mustRun(t *testing.T, config Config) Report {
 	return report
 }
 
+//test:alone
 func TestOneHost(t *testing.T) {
 	t.Parallel()
 	setup := smallSetup(t)
@@ -68,6 +69,7 @@ func TestOneHost(t *testing.T) {
 	}
 }
 
+//test:alone
 func TestStandInsAnswerRightlyThroughAKill(t *testing.T) {
 	t.Parallel()
 	setup := smallSetup(t)
@@ -160,6 +162,7 @@ func TestWindowsOfDaysAreCheckedWhileBranchesAreDead(t *testing.T) {
 	}
 }
 
+//test:alone
 func TestPanelsOnRealProcesses(t *testing.T) {
 	t.Parallel()
 	setup := smallSetup(t)
@@ -202,10 +205,13 @@ func TestTrafficIsAnsweredAndChecked(t *testing.T) {
 }
 
 // This process carries the links, and beside its simulations they are late.
+//
+//test:alone
 func TestAnalystsAreAnsweredAndChecked(t *testing.T) {
 	phases := mustParse(t, "load,operators=1,analysts=40,first=0.5,speed=100,incidents=0s,rushes=0s,dashboards=0,questions=120,wait=1m")
 	setup := smallSetup(t)
 	setup.Hour = 12 * time.Second
+	setup.Fleet.Seed = tier.Seed(t) // some seeds draw no question of a class in so few
 	live := mustRun(t, Config{Setup: setup, Phases: phases})
 	simulated, err := Simulate(t.Context(), Config{Out: t.Output(), Phases: phases, Setup: Setup{
 		Fleet:   launch.Spec{Branches: 5, Seed: 2, Links: "2000kbps/200ms"},

@@ -97,6 +97,7 @@ func (h *testHosts) startAll() (func() error, func()) {
 
 const briskLoad = "load,speed=30,incidents=0s,rushes=0s,dashboards=1,panels=4,poll=2s,for="
 
+//test:alone
 func TestARecordIsCheckedAfterAPowerLoss(t *testing.T) {
 	if tier.Alone(t) {
 		return
