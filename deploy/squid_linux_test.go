@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -449,6 +450,14 @@ func TestSquidOutlivesARotationJustAfterItsSpoolIsDeleted(t *testing.T) {
 	})
 	s.start(squidsKeeper, s.shipper)
 	s.awaitVouching()
+	// The gap lasts until the shipper's first read, which skips all that such a spool has.
+	eventually(t, func() error {
+		a, err := s.hq.Top(t.Context(), client.Question{By: "requests", K: 1})
+		if err == nil && !slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Gap }) {
+			err = fmt.Errorf("the answer is %s, and lacks %+v", a.Status, a.Missing)
+		}
+		return err
+	})
 	s.expectGap()
 }
 

@@ -107,5 +107,5 @@ func runStages(jobs []job, cores int, results *report) {
 	run(fleets, cores*3/2) // these wait for more than half of their time
 	spare.Wait()
 	long.Wait() // a long fleet leaves most cores idle, but not the disk
-	run(quiet, cores/4+4)
+	run(quiet, cores/8+2)
 }
