@@ -22,6 +22,10 @@ const (
 	DefaultStandingEvery = time.Minute
 	// After a change of the rules, an asking that fails or misses more branches than before is repeated after firstRetry, and then ever less often.
 	firstRetry = 2 * time.Second
+	// A change of the rules is noticed within rulesEvery.
+	rulesEvery = time.Second
+	// renewalPatience outlasts two askings of 70 s: the active coordinator's, and then this one's own.
+	renewalPatience = 150 * time.Second
 	// standingAsker is whom they count against, among the tokens and addresses of other askers.
 	standingAsker = "standing questions"
 )
@@ -43,8 +47,8 @@ type standingState struct {
 	asked   time.Duration
 	// answeredBy is the URL of the coordinator that gave it, if that is another.
 	answeredBy string
-	// rules were in force when it was asked for.
-	rules standingRules
+	// rules were in force when it was asked for, and tried when the last asking began.
+	rules, tried standingRules
 	// failure says why the last asking gave no answer, or is nil.
 	failure error
 }
@@ -64,6 +68,12 @@ func (n *Node) standingRules() standingRules {
 	return rules
 }
 
+// holdUnder reports whether an answer that was asked for under r may be given now. One from before a revocation
+// or a rotation may have a thief's counts, and one from before an accepted loss counts that are gone.
+func (r standingRules) holdUnder(now standingRules) bool {
+	return r.TrustAlike(now.Rules) && r.accepted == now.accepted
+}
+
 func (s *standingState) missing() int {
 	if s.traffic != nil {
 		return len(s.traffic.Missing)
@@ -79,7 +89,10 @@ func (n *Node) keepAsking(ctx context.Context, s *standingQuestion, lead time.Du
 	var usual int
 	for ctx.Err() == nil {
 		rules, due := n.standingRules(), !time.Now().Before(next)
-		n.refresh(ctx, s, rules)
+		if !n.refresh(ctx, s, rules) {
+			pause = firstRetry
+			continue
+		}
 		if due {
 			next = next.Add(every * (1 + max(0, time.Since(next))/every))
 		}
@@ -96,7 +109,7 @@ func (n *Node) keepAsking(ctx context.Context, s *standingQuestion, lead time.Du
 		for waiting := true; waiting; waiting = ctx.Err() == nil && time.Now().Before(until) && n.standingRules() == rules {
 			select {
 			case <-ctx.Done():
-			case <-time.After(min(time.Until(until), time.Second)):
+			case <-time.After(min(time.Until(until), rulesEvery)):
 			}
 		}
 		if n.standingRules() != rules {
@@ -106,23 +119,44 @@ func (n *Node) keepAsking(ctx context.Context, s *standingQuestion, lead time.Du
 }
 
 // refresh asks a standing question once. If that fails, the last answer stays and grows older.
-func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules standingRules) {
+// It reports false if the rules have changed so that the question must be asked again at once.
+func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules standingRules) bool {
 	old := s.state.Load()
-	state, err := n.askAnywhere(ctx, s.query)
+	asking, stop := rules.whileTheyHold(ctx, n.standingRules)
+	defer stop()
+	state, err := n.askAnywhere(asking, s.query)
+	if !rules.holdUnder(n.standingRules()) {
+		return false
+	}
 	if err == nil {
 		if state.answer != nil {
 			state.asked -= seconds(state.answer.AgeSeconds)
 		}
 		state.rules = rules
-		s.state.Store(state)
-		return
+	} else {
+		if old.failure == nil && ctx.Err() == nil {
+			n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
+		}
+		state = new(*old)
 	}
-	if old.failure == nil && ctx.Err() == nil {
-		n.log.Warn("a standing question has no new answer", "question", s.name, "error", err)
-	}
-	state = new(*old)
-	state.failure = err
+	state.tried, state.failure = rules, err
 	s.state.Store(state)
+	return true
+}
+
+// whileTheyHold ends an asking whose answer could no longer be given, since readers are waiting for the next.
+func (r standingRules) whileTheyHold(ctx context.Context, now func() standingRules) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && r.holdUnder(now()) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(rulesEvery):
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // askOnce reads a question as of now, since its window may slide, and returns one of the two kinds of answer.
@@ -136,12 +170,11 @@ func (n *Node) askOnce(ctx context.Context, query string) (answer *engine.Answer
 	return answer, traffic, err
 }
 
-// stateOf returns a question's state, without an answer that is from before a revocation or a rotation, and so may have a thief's counts.
-// Nor has it one from before a loss was accepted, whose counts may be gone.
+// stateOf returns a question's state, without an answer that the present rules have withdrawn.
 // While the coordinator would not hear of one, the answer is unverified.
 func (n *Node) stateOf(s *standingQuestion) *standingState {
 	state := s.state.Load()
-	if now := n.standingRules(); !state.rules.TrustAlike(now.Rules) || state.rules.accepted != now.accepted {
+	if !state.rules.holdUnder(n.standingRules()) {
 		return &standingState{failure: state.failure}
 	}
 	doubt := n.ledger.Unverified()
@@ -159,15 +192,11 @@ func (n *Node) stateOf(s *standingQuestion) *standingState {
 	return state
 }
 
-// renewedStateOf is stateOf, but waits a while for an answer that has just been withdrawn to be asked for again.
-func (n *Node) renewedStateOf(ctx context.Context, s *standingQuestion) *standingState {
-	ctx, cancel := context.WithTimeout(ctx, questionPatience)
+// awaitRenewal waits, if the answer has been withdrawn, until an asking under the present rules has ended.
+func (s *standingQuestion) awaitRenewal(ctx context.Context, now func() standingRules) {
+	ctx, cancel := context.WithTimeout(ctx, renewalPatience)
 	defer cancel()
-	for {
-		kept, state := s.state.Load(), n.stateOf(s)
-		if state.hasAnswer() || !kept.hasAnswer() || state.failure != nil || ctx.Err() != nil {
-			return state
-		}
+	for state := s.state.Load(); state.hasAnswer() && !state.tried.holdUnder(now()) && ctx.Err() == nil; state = s.state.Load() {
 		select {
 		case <-ctx.Done():
 		case <-time.After(50 * time.Millisecond):
@@ -211,7 +240,8 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	if err != nil {
 		return err
 	}
-	state := n.renewedStateOf(r.Context(), questions[i])
+	questions[i].awaitRenewal(r.Context(), n.standingRules)
+	state := n.stateOf(questions[i])
 	if state.answeredBy != "" {
 		w.Header().Set(client.AnsweredByHeader, state.answeredBy)
 	}
