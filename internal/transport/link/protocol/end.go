@@ -56,6 +56,8 @@ type End struct {
 	share, part, due float64
 	// paced is the part of its way's rate at which this end sends. A branch's connections have one pacer, and all of the rate.
 	paced float64
+	// takingOver means that a coordinator which has stood by is asking, and has yet to be told of its new part.
+	takingOver bool
 	// askedAt is when a branch last heard the coordinator while it had a question's call from it.
 	askedAt time.Duration
 	// displacedAt is when another connection last began to ask.

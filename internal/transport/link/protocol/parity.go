@@ -64,6 +64,8 @@ func (e *End) affordsParity(now time.Duration, m *outgoing) bool {
 		return false // a repair would be no later
 	case m.rare:
 		return true
+	case e.takingOver && m.size <= briefRun:
+		return true // what is spare of a standby's tenth says nothing of the part that it is about to have
 	}
 	allowance := e.allowance(e.way.rate)
 	room, _ := e.account.room(now, parityQuota)

@@ -88,7 +88,8 @@ func (s *Server) takePart(now time.Duration) {
 // That is only for one that has stood by while another asked. Idle ones that began together would overfill the link.
 func (c *Caller) setPace(now time.Duration) {
 	paced := c.part
-	if paced < 1.0/askingWeight && c.due > paced && slices.ContainsFunc(c.calls, (*Call).isQuestion) {
+	c.takingOver = paced < 1.0/askingWeight && c.due > paced && slices.ContainsFunc(c.calls, (*Call).isQuestion)
+	if c.takingOver {
 		paced = c.due
 	}
 	// At a tenth of a slow link, the last packet would hold up the next for most of a second.

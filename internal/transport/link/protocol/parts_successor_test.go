@@ -48,3 +48,38 @@ func TestASuccessorsFirstCallsAreAboutAsQuickAsItsLaterOnes(t *testing.T) {
 		t.Errorf("the first took %v, and a later one %v", first, later)
 	}
 }
+
+// Among thousands of links some packet of the first round is lost, so that round lasts as long as the worst loss makes it.
+func TestNoSingleLossCostsASuccessorsFirstCallsARoundTrip(t *testing.T) {
+	t.Parallel()
+	shape := netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}
+	firstCall := func(size, lost int) time.Duration {
+		r := newRig(t, shape, 128, 0)
+		for range 2 {
+			fleet := NewFleet(0.5, 0, 0)
+			fleet.links.Store(2400)
+			r.connectTo(fleet)
+		}
+		for ; r.now < time.Minute; r.run(time.Second) {
+			r.call(r.callers[1], Urgent, 100, 300)
+		}
+		r.ends = append(r.ends[:2:2], r.ends[3])
+		packets := 0
+		r.detour = func() time.Duration {
+			packets++
+			return time.Duration(bit(packets == lost)) * time.Hour
+		}
+		r.call(r.callers[0], Urgent, 100, 100)
+		r.call(r.callers[0], Ordinary, 5000, 4000)
+		r.run(30 * time.Millisecond)
+		return r.fetch(Urgent, size, size)
+	}
+	for _, size := range []int{300, 1500} {
+		usual := firstCall(size, 0)
+		for lost := 1; lost <= 20; lost++ {
+			if took := firstCall(size, lost); took > usual+shape.RTT/2 {
+				t.Errorf("a call of %d bytes took %v with packet %d lost, and %v with none", size, took, lost, usual)
+			}
+		}
+	}
+}
