@@ -19,6 +19,10 @@ import (
 // So the successor of a coordinator that has died or frozen has its part at once, and two that both ask divide the share.
 const askingLasts, askingWeight = 10 * time.Second, 9
 
+// One that has stopped gives way sooner to one that has gone on asking for givesWayAfter. Otherwise a frozen
+// coordinator that wakes with calls open, or a standby that asks once by itself, would halve a rush's share for askingLasts.
+const givesWayAfter = 2 * time.Second
+
 // An odometer is an account of a whole way, in bytes.
 type odometer struct{ account }
 
@@ -37,7 +41,8 @@ func (j *Job) isQuestion() bool { return j.header.flags.priority() != Background
 func (call *Call) isQuestion() bool { return call.sent.flags.priority() != Background || call.paged }
 
 func (e *End) weight(now time.Duration) float64 {
-	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt {
+	goesOn := func(other *End) bool { return other.askedAt-e.askedAt > givesWayAfter }
+	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !slices.ContainsFunc(e.way.ends, goesOn) {
 		return askingWeight
 	}
 	return 1

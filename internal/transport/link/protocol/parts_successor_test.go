@@ -83,3 +83,26 @@ func TestNoSingleLossCostsASuccessorsFirstCallsARoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestACoordinatorThatThawsSoonLeavesTheLinkToItsSuccessor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 2)
+	successor, frozen := r.callers[0], r.callers[1]
+	ask := func(c *Caller, d time.Duration) {
+		for end := r.now + d; r.now < end; r.run(200 * time.Millisecond) {
+			r.call(c, Urgent, 100, 300)
+		}
+	}
+	ask(frozen, time.Minute)
+	r.stalled, r.wakesAt = &frozen.End, r.now+8*time.Second
+	ask(successor, 8*time.Second)
+	// Its questions go on for a moment, until it finds that their askers have left.
+	r.call(frozen, Urgent, 100, 300)
+	ask(successor, 6*time.Second)
+	if successor.part != 0.9 {
+		t.Errorf("6 s after the thaw the successor has %v of the share", successor.part)
+	}
+	if used := r.busiest(); used > 0.5 {
+		t.Errorf("the two took %.1f%% of the link", 100*used)
+	}
+}
