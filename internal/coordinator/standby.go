@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,7 +54,7 @@ func (n *Node) openMirror() (err error) {
 	host, _ := os.Hostname()                            // the folder may have to do
 	dir, _ := filepath.Abs(c.Dir)
 	n.peers, err = mirror.Open(mirror.Config{
-		Addr: cmp.Or(c.CoordinatorAddr, net.JoinHostPort(branchHost, "0")), Advertise: c.Advertise, Name: host + ":" + dir, URL: n.URL(),
+		Addr: cmp.Or(c.CoordinatorAddr, net.JoinHostPort(branchHost, "0")), Advertise: c.Advertise, Name: host + ":" + dir, URL: n.namedURL(),
 		Settings: fmt.Sprintf("%q %v %v %s %v", c.Counters, c.Hour, c.Retention, c.Plan, c.Alpha),
 		Identity: c.Identity, Update: n.updateShared(), Health: n.health, Views: n.engine.Views(), Logger: n.log, Registerer: c.Registry,
 		Answer: func(w http.ResponseWriter, r *http.Request, from mirror.Asker) {
@@ -61,6 +62,25 @@ func (n *Node) openMirror() (err error) {
 		},
 	})
 	return err
+}
+
+// namedURL is the URL by which people and other coordinators know this one.
+func (n *Node) namedURL() string {
+	host, _, err := net.SplitHostPort(n.config.Advertise)
+	if err != nil {
+		host, _ = os.Hostname() // without one the URL stays as it is
+	}
+	return withHost(n.URL(), host)
+}
+
+// withHost puts a host into the URL of a server that listens on all addresses, which nobody could dial.
+func withHost(listening, host string) string {
+	u, err := url.Parse(listening)
+	if err != nil || host == "" || !net.ParseIP(u.Hostname()).IsUnspecified() {
+		return listening
+	}
+	u.Host = net.JoinHostPort(host, u.Port())
+	return u.String()
 }
 
 func (n *Node) health() mirror.Health {
@@ -291,7 +311,7 @@ func (n *Node) serveCoordinators(w http.ResponseWriter, _ *http.Request) error {
 	if n.peers != nil {
 		return httpapi.WriteJSON(w, client.Coordinators{Coordinators: n.peers.Status()})
 	}
-	self := client.Coordinator{URL: n.URL(), Role: client.RoleActive, Self: true}
+	self := client.Coordinator{URL: n.namedURL(), Role: client.RoleActive, Self: true}
 	if n.awaited() == nil {
 		self.Reached, _ = n.engine.Reached()
 	}
