@@ -64,6 +64,21 @@ func TestTheStepsForALostDataCentre(t *testing.T) {
 			returned.awaitReply("/readyz", "outdated")
 			returned.wantReply("GET", "/v1/top", "", 503, "outdated")
 			standby.want("", "exact /a=3")
+
+			// It is emptied, and the store is moved back.
+			returned.stop()
+			r.wipe("coordinator0")
+			r.wipe("coordinator0.note")
+			etcd.Kill()
+			etcd.Wipe()
+			etcd.Restart()
+			standby.stop()
+			standby = r.coordinator(1)
+			standby.awaitTop("", "exact /a=3")
+			returned = r.coordinator(0)
+			returned.awaitReady()
+			standby.stop()
+			returned.awaitTop("", "exact /a=3")
 		})
 	}
 }
