@@ -71,7 +71,7 @@ func (w *world) surveys() *[]string {
 	w.sent = func(calls []*Call) {
 		for _, c := range calls {
 			if p := c.parts[0]; c.Place == 0 && p.round.job.view == nil && p.read.Ask.Leaders > 0 {
-				sizes = append(sizes, map[bool]string{false: "short", true: "full"}[p.read.Down > 100 && p.read.Up > 32<<10])
+				sizes = append(sizes, map[bool]string{false: "short", true: "full"}[p.read.Ask.Outline != nil && p.read.Up > 32<<10])
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -12,7 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/core/wire"
 )
 
-// OutlinedBytes is the size of an outline's ceiling, and DirectoryBytes about that of each of its directories.
+// OutlinedBytes is the size of an outline's ceiling, and DirectoryBytes about that of each of its directories. They travel in two thirds of that.
 const OutlinedBytes, DirectoryBytes = 4, 4
 
 // An OutlineAsk can be shared by the requests to many branches.
@@ -42,6 +43,7 @@ func NewOutlineAsk(directories item.Directories, depths []int) *OutlineAsk {
 		packed, previous = append(packed, name[shared:]...), name
 		a.Up += DirectoryBytes + OutlinedBytes*depths[i]
 	}
+	packed = wire.AppendDeflated(nil, packed)
 	a.message.Directories, a.Down, a.Number = packed, len(packed), xxh3.Hash(packed)|1
 	return a
 }
@@ -92,8 +94,13 @@ func (r *Request) OutlineBytes() int {
 	return r.outline.Up
 }
 
-func readDirectories(packed []byte) (directories item.Directories, depths []int, err error) {
-	previous, room := "", uint64(proof.MaxOutlined)
+func readDirectories(deflated []byte) (directories item.Directories, depths []int, err error) {
+	// Whatever is cut off at this limit comes after too many directories.
+	var text bytes.Buffer
+	if wire.Inflate(&text, deflated, item.MaxDirectories*(item.MaxKeyBytes+3*binary.MaxVarintLen64)+1) != nil {
+		return nil, nil, errMalformed
+	}
+	packed, previous, room := text.Bytes(), "", uint64(proof.MaxOutlined)
 	for len(packed) > 0 || len(directories) == 0 {
 		var numbers [3]uint64
 		for i := range numbers {
@@ -134,26 +141,20 @@ func (r *Reporter) tellOutline(t Table, ask *wire.OutlineAsk, bits int) (*wire.O
 			o.trim(depths[dir])
 		}
 	})
-	var sizes []wire.Pair
-	var ceilings []proof.Ceiling
+	out, ceilings := outlineWriter{bits: bits}, []proof.Ceiling{}
 	for dir, o := range outliners {
 		o.trim(depths[dir])
 		if rests != nil {
 			o.allowFor(rests[dir])
 		}
-		if size := uint64(len(o.large))<<16 | uint64(item.LevelOf(o.residual))<<8 | uint64(o.threshold); size > 0 {
-			sizes = append(sizes, wire.Pair{At: uint32(dir), N: size})
-		}
+		ceilings = ceilings[:0]
 		for _, it := range o.large {
 			ceilings = append(ceilings, proof.NewCeiling(it.fingerprint, item.LevelOf(it.value)))
 		}
-		slices.Sort(ceilings[len(ceilings)-len(o.large):])
+		slices.Sort(ceilings)
+		out.directory(o.threshold, item.LevelOf(o.residual), ceilings)
 	}
-	told := &wire.Outline{Directories: wire.Pack(sizes)}
-	for _, c := range ceilings {
-		told.Ceilings = binary.LittleEndian.AppendUint32(told.Ceilings, uint32(c))
-	}
-	return told, nil
+	return &wire.Outline{Codes: out.Bytes()}, nil
 }
 
 // An outliner has those of a directory's items so far that are above its threshold, and the sum of the others up to item.MaxValue.
@@ -204,35 +205,6 @@ func (o *outliner) allowFor(rest item.Rest) {
 		}
 		o.add(it)
 	}
-}
-
-func (a *OutlineAsk) read(told *wire.Outline, bits int) (*proof.Outline, error) {
-	n, counts := len(a.directories), make([]uint64, len(a.directories))
-	o := &proof.Outline{Directories: a.directories, Thresholds: make([]item.Level, n), Small: make([]item.Level, n), Ends: make([]uint16, n), Bits: bits}
-	if wire.Unpack(told.Directories, n, func(p wire.Pair) {
-		counts[p.At], o.Small[p.At], o.Thresholds[p.At] = p.N>>16, item.Level(p.N>>8), item.Level(p.N)
-	}) != nil {
-		return nil, errMalformed
-	}
-	rest := told.Ceilings
-	o.Ceilings = make([]proof.Ceiling, 0, min(len(rest), a.Up)/OutlinedBytes)
-	for dir, count := range counts {
-		if count > uint64(min(a.depths[dir], len(rest)/OutlinedBytes)) || max(o.Thresholds[dir], o.Small[dir]) >= item.Levels {
-			return nil, errMalformed
-		}
-		for previous := proof.Ceiling(0); count > 0; count, rest = count-1, rest[OutlinedBytes:] {
-			c := proof.Ceiling(binary.LittleEndian.Uint32(rest))
-			if c < previous || c.Fingerprint()>>bits != 0 || c.Level() <= o.Thresholds[dir] || c.Level() >= item.Levels {
-				return nil, errMalformed
-			}
-			o.Ceilings, previous = append(o.Ceilings, c), c
-		}
-		o.Ends[dir] = uint16(len(o.Ceilings))
-	}
-	if len(rest) > 0 {
-		return nil, errMalformed
-	}
-	return o, nil
 }
 
 // Outline returns what some leaders alone say about every item.

@@ -102,7 +102,7 @@ func (r *Request) MostBytes() int {
 		size += pair * r.base.Told().Ceilings.Len()
 	}
 	if r.outline != nil {
-		size += r.outline.Up + pair*len(r.outline.directories)
+		size += 2 * r.outline.Up
 	}
 	if ask.Paged {
 		// The pager leaves out the framing, which triples the shortest key.

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -16,9 +15,17 @@ import (
 
 func pack(at uint32, n uint64) []byte { return wire.Pack([]wire.Pair{{At: at, N: n}}) }
 
-func outline(directories []byte, ceilings ...uint32) *wire.Outline {
-	packed, _ := binary.Append(nil, binary.LittleEndian, ceilings)
-	return &wire.Outline{Directories: directories, Ceilings: packed}
+// outline has one directory. Each ceiling is a fingerprint << 8 | a level.
+func outline(threshold, small item.Level, ceilings ...proof.Ceiling) *wire.Outline {
+	w := outlineWriter{bits: item.FingerprintBits}
+	w.directory(threshold, small, ceilings)
+	return &wire.Outline{Codes: w.Bytes()}
+}
+
+func belowTheScale() *wire.Outline {
+	w := outlineWriter{threshold: 2}
+	w.directory(1, 0, nil)
+	return &wire.Outline{Codes: w.Bytes()}
 }
 
 // Each case spoils an honest reply to a request that asks for some of everything.
@@ -61,15 +68,17 @@ func TestASpoiltReplyIsNotBelieved(t *testing.T) {
 		"a value for no name":        {func(p *wire.Tell) { p.Report.Increments = pack(2, 1) }, errMalformed},
 		"a fingerprint too wide":     {func(p *wire.Tell) { p.Report.Added = pack(1<<24, 0) }, errMalformed},
 		"too many ceilings":          {func(p *wire.Tell) { p.Report.Added = pack(0, 0) }, errMalformed},
-		"an outline cut short":       {func(p *wire.Tell) { p.Outline.Ceilings = p.Outline.Ceilings[1:] }, errMalformed},
-		"an outline too long":        {func(p *wire.Tell) { p.Outline.Ceilings = append(p.Outline.Ceilings, 0) }, errMalformed},
-		"an outline too deep":        {func(p *wire.Tell) { p.Outline = outline(pack(0, 3<<16), 1, 2, 3) }, errMalformed},
-		"an outline out of order":    {func(p *wire.Tell) { p.Outline = outline(pack(0, 2<<16), 2, 1) }, errMalformed},
-		"an outline at a threshold":  {func(p *wire.Tell) { p.Outline = outline(pack(0, 1<<16|1), 1) }, errMalformed},
-		"an outline off the scale":   {func(p *wire.Tell) { p.Outline = outline(pack(0, 1<<16), item.Levels) }, errMalformed},
-		"a directory off it":         {func(p *wire.Tell) { p.Outline = outline(pack(0, item.Levels)) }, errMalformed},
-		"its sum off it":             {func(p *wire.Tell) { p.Outline = outline(pack(0, item.Levels<<8)) }, errMalformed},
-		"a directory not asked for":  {func(p *wire.Tell) { p.Outline = outline(pack(1, 1)) }, errMalformed},
+		"another outline":            {func(p *wire.Tell) { p.Outline = outline(1, 5, 2, 1<<31|3) }, nil},
+		"an outline cut short":       {func(p *wire.Tell) { p.Outline.Codes = p.Outline.Codes[:len(p.Outline.Codes)-1] }, errMalformed},
+		"an outline too long":        {func(p *wire.Tell) { p.Outline.Codes = append(p.Outline.Codes, 0) }, errMalformed},
+		"an outline too deep":        {func(p *wire.Tell) { p.Outline = outline(0, 0, 1, 2, 3) }, errMalformed},
+		"an outline out of order":    {func(p *wire.Tell) { p.Outline = outline(0, 0, 2, 1) }, errMalformed},
+		"an outline that wraps":      {func(p *wire.Tell) { p.Outline = outline(0, 0, 2<<8|1, 1<<8|1) }, errMalformed},
+		"an outline at a threshold":  {func(p *wire.Tell) { p.Outline = outline(1, 0, 1) }, errMalformed},
+		"an outline off the scale":   {func(p *wire.Tell) { p.Outline = outline(0, 0, item.Levels) }, errMalformed},
+		"a directory off it":         {func(p *wire.Tell) { p.Outline = outline(item.Levels, 0) }, errMalformed},
+		"its sum off it":             {func(p *wire.Tell) { p.Outline = outline(0, item.Levels) }, errMalformed},
+		"a directory below it":       {func(p *wire.Tell) { p.Outline = belowTheScale() }, errMalformed},
 		"no outline":                 {func(p *wire.Tell) { p.Outline = nil }, nil},
 		"a size off the scale":       {func(p *wire.Tell) { p.Report.Size = item.Levels + 1 }, errMalformed},
 		"half a syndrome":            {func(p *wire.Tell) { p.Report.Syndromes = make([]byte, 8) }, errMalformed},
@@ -179,10 +188,11 @@ func TestABranchRefusesAnAskBeyondItsLimits(t *testing.T) {
 		"a drop of no name":                {Report: &wire.ReportAsk{PrefixBits: 24, Drop: wire.PackSet([]uint64{0})}},
 		"too many names":                   {Report: &wire.ReportAsk{PrefixBits: 24, Add: wire.PackSet(tooMany)}},
 		"no directories":                   {Outline: &wire.OutlineAsk{}},
+		"directories that do not inflate":  {Outline: &wire.OutlineAsk{Directories: wire.AppendDeflated(nil, []byte{1, 0, 0})[:4]}},
 		"no empty directory":               {Outline: NewOutlineAsk(item.Directories{"a"}, []int{1}).message},
 		"directories out of order":         {Outline: NewOutlineAsk(item.Directories{"", "b", "a"}, []int{1, 1, 1}).message},
-		"a directory cut short":            {Outline: &wire.OutlineAsk{Directories: []byte{1, 0, 0, 1, 0, 2, 'a'}}},
-		"a directory that shares too much": {Outline: &wire.OutlineAsk{Directories: []byte{1, 0, 0, 1, 1, 1, 'a'}}},
+		"a directory cut short":            {Outline: &wire.OutlineAsk{Directories: wire.AppendDeflated(nil, []byte{1, 0, 0, 1, 0, 2, 'a'})}},
+		"a directory that shares too much": {Outline: &wire.OutlineAsk{Directories: wire.AppendDeflated(nil, []byte{1, 0, 0, 1, 1, 1, 'a'})}},
 		"too deep an outline":              {Outline: NewOutlineAsk(item.Directories{"", "a"}, []int{proof.MaxOutlined, 1}).message},
 		"a fingerprint too wide":           {List: &wire.List{Under: pack(1<<24, 0)}},
 	} {

@@ -532,7 +532,7 @@ func (x *Earlier) GetItems() uint32 {
 type OutlineAsk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each directory, rising from the empty one, three varints: the most ceilings that it may
-	// have, how many bytes it shares with the one before, and how many more. Then those bytes.
+	// have, how many bytes it shares with the one before, and how many more. Then those bytes. All that is deflated.
 	Directories []byte `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
 	// If not 0, the branch keeps the directories under this number, and later asks may have only that. It sends no outline if it has forgotten them.
 	Kept          uint64 `protobuf:"fixed64,2,opt,name=kept,proto3" json:"kept,omitempty"`
@@ -1115,11 +1115,8 @@ func (x *Tell) GetBefore() *Earlier {
 // An Outline has one ceiling for each item that is above its directory's threshold.
 type Outline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Pairs (directory, its number of ceilings << 16 | the level of the sum of its other items << 8 |
-	// its threshold's level). A sum beyond the scale has the last level.
-	Directories []byte `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
-	// Those of each directory in turn, rising. Each is fingerprint << 8 | level, in 4 bytes, little-endian.
-	Ceilings      []byte `protobuf:"bytes,2,opt,name=ceilings,proto3" json:"ceilings,omitempty"`
+	// The thresholds, sums and ceilings of each directory in turn: see docs/wire.md.
+	Codes         []byte `protobuf:"bytes,1,opt,name=codes,proto3" json:"codes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,16 +1151,9 @@ func (*Outline) Descriptor() ([]byte, []int) {
 	return file_ask_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Outline) GetDirectories() []byte {
+func (x *Outline) GetCodes() []byte {
 	if x != nil {
-		return x.Directories
-	}
-	return nil
-}
-
-func (x *Outline) GetCeilings() []byte {
-	if x != nil {
-		return x.Ceilings
+		return x.Codes
 	}
 	return nil
 }
@@ -1650,10 +1640,9 @@ const file_ask_proto_rawDesc = "" +
 	"lost_since\x18\x1e \x01(\x03R\tlostSince\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18\x1f \x01(\x03R\tlostUntil\x12-\n" +
-	"\x06before\x18n \x01(\v2\x15.treetop.wire.EarlierR\x06beforeJ\x04\b\x18\x10\x19\"G\n" +
-	"\aOutline\x12 \n" +
-	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
-	"\bceilings\x18\x02 \x01(\fR\bceilings\"\xb4\x01\n" +
+	"\x06before\x18n \x01(\v2\x15.treetop.wire.EarlierR\x06beforeJ\x04\b\x18\x10\x19\"\x1f\n" +
+	"\aOutline\x12\x14\n" +
+	"\x05codes\x18\x01 \x01(\fR\x05codes\"\xb4\x01\n" +
 	"\aLeaders\x12/\n" +
 	"\aentries\x18\x01 \x01(\v2\x15.treetop.wire.EntriesR\aentries\x12\x12\n" +
 	"\x04rest\x18\x02 \x01(\x04R\x04rest\x12\x1c\n" +

@@ -38,6 +38,12 @@ func NewCodeReader(data []byte) CodeReader { return CodeReader{bitReader{in: dat
 // Bits reads n ≤ 56 bits.
 func (c *CodeReader) Bits(n int) uint64 { return c.r.read(n) }
 
+// Code reads a number in some order, which is at most 50.
+func (c *CodeReader) Code(order int) uint64 { return c.r.code(order) }
+
+// Unread returns how many whole bytes are left.
+func (c *CodeReader) Unread() int { return len(c.r.in) - (c.r.at+7)/8 }
+
 // Codes replaces each of some orders, which are at most 50, by the next number in that order.
 func (c *CodeReader) Codes(orders []uint64) {
 	in, at := c.r.in, uint(c.r.at)

@@ -51,6 +51,25 @@ var (
 	inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 )
 
+// AppendDeflated appends some text, deflated.
+func AppendDeflated(to, text []byte) []byte {
+	out, w := bytes.NewBuffer(to), deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(w)
+	w.Reset(out)
+	_, _ = w.Write(text) // a buffer takes all
+	_ = w.Close()
+	return out.Bytes()
+}
+
+// Inflate adds to a buffer the text that was deflated, or its first so many bytes.
+func Inflate(text *bytes.Buffer, deflated []byte, most int) error {
+	r := inflaters.Get().(io.Reader)
+	defer inflaters.Put(r)
+	_ = r.(flate.Resetter).Reset(bytes.NewReader(deflated), nil) // it reads nothing yet
+	_, err := text.ReadFrom(io.LimitReader(r, int64(most)))
+	return err
+}
+
 // keyLists returns the places in a page that hold keys. Where the page has no such part, the list is a new one.
 func keyLists(page *Tell) []*[][]byte {
 	lists := []*[][]byte{&page.Keys, new([][]byte), new([][]byte), new([][]byte)}
@@ -83,14 +102,9 @@ func (page *Tell) Squeeze() *Tell {
 		s.addList(*list)
 	}
 	s.digits.write(0, 7)
-	out := bytes.NewBuffer(append(binary.AppendUvarint(nil, uint64(len(s.digits.out))), s.digits.out...))
-	w := deflaters.Get().(*flate.Writer)
-	defer deflaters.Put(w)
-	w.Reset(out)
-	_, _ = w.Write(s.text) // a buffer takes all
-	_ = w.Close()
-	if out.Len() < plain {
-		page.Squeezed = append(out.Bytes(), make([]byte, max(0, plain/mostInflation+1-out.Len()))...)
+	out := AppendDeflated(protowire.AppendBytes(nil, s.digits.out), s.text)
+	if len(out) < plain {
+		page.Squeezed = append(out, make([]byte, max(0, plain/mostInflation+1-len(out)))...)
 		for _, list := range keyLists(page) {
 			*list = nil
 		}
@@ -160,13 +174,10 @@ func (page *Tell) Unsqueeze(most int) error {
 	if n < 0 {
 		return ErrSqueezed
 	}
-	r := inflaters.Get().(io.Reader)
-	defer inflaters.Put(r)
-	_ = r.(flate.Resetter).Reset(bytes.NewReader(page.Squeezed[n:]), nil) // it reads nothing yet
 	most = min(most, mostInflation*len(page.Squeezed))
 	// The shortest key takes three bytes of text for its two.
 	text := bytes.NewBuffer(make([]byte, 0, max(0, most)+bytes.MinRead))
-	_, err := text.ReadFrom(io.LimitReader(r, 2*int64(most)))
+	err := Inflate(text, page.Squeezed[n:], 2*most)
 	u := unsqueezer{text: text, digits: bitReader{in: digits}, bytes: most, keys: MaxFields, failed: err != nil}
 	for _, list := range keyLists(page) {
 		*list = append(*list, u.list()...)
