@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"strings"
 
 	"github.com/fernway/treetop/internal/core/item"
@@ -146,8 +147,8 @@ func (s search) missed(tau float64) (n float64) {
 }
 
 const (
-	// priorItems is the weight, in items, of the fleet's fraction of a selection against one branch's own.
-	priorItems = 32
+	// A branch's part of a selection is the fleet's, unless its list differs from that by over chanceSigmas.
+	chanceSigmas = 2
 	// mostGrowth is the most that a branch is believed to have outgrown its listing by.
 	mostGrowth = 8
 	// An item must be on severalLists to be estimated. It is one that many hold if it is large at wideSpread of the branches.
@@ -212,11 +213,19 @@ func (c *Catalogue) search(selection item.Selection, members []member, k int) se
 		}
 		// A branch that has grown since its listing may have as many times more items.
 		growth, all := min(max(m.Total/max(l.Total, 1), 1), mostGrowth), l.Histogram.Above(0)
-		s.parts[b] = growth * (float64(found[listOf[m.Number]-1]) + priorItems*part) / float64(l.Len()+priorItems)
+		s.parts[b] = growth * ownPart(part, int(found[listOf[m.Number]-1]), l.Len())
 		s.sizes[b], s.complete = s.parts[b]*float64(all), s.complete && l.Rest == 0 && l.Len() == all
 		s.items += s.sizes[b]
 	}
 	return s
+}
+
+// ownPart returns the part of a branch's items that a selection has, if it has so many of those on the branch's list. That is
+// the nearest to the fleet's part which could have given them by chance. A short list says nothing of a narrow prefix by lacking it.
+func ownPart(fleetPart float64, found, listed int) float64 {
+	root, n := math.Sqrt(float64(found)), float64(max(listed, 1))
+	least, most := max(0, root-chanceSigmas/2), math.Sqrt(float64(found+1))+chanceSigmas/2
+	return min(max(fleetPart, least*least/n), most*most/n)
 }
 
 // seenOn sums the values of the key at a place, over the branches that have a list.

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"math"
+
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/report"
 	"github.com/fernway/treetop/internal/core/wire"
@@ -9,11 +11,11 @@ import (
 
 const (
 	// Another view's base must cut a read to borrowedFraction of its bytes. The branch may have forgotten it, which costs a round.
-	borrowedFraction = 0.85
+	borrowedFraction = 0.95
 	// changedFraction of a base's values are expected to have changed, and a quarter as many of its ceilings.
 	changedFraction = 0.25
-	// Any branch may have chanceCeilings more than were expected.
-	chanceCeilings = 32
+	// Any branch may have chanceCeilings more than were expected, and a new threshold ceilingsDoubt times as many.
+	chanceCeilings, ceilingsDoubt = 32, 2
 	// Predicted increments take longer to read, so only links of under predictingRate bytes a second send them.
 	predictingRate = 36_000
 )
@@ -32,6 +34,8 @@ type reportReads struct {
 	// byCount means that the guess is from the counts of all time, or of a window that has since lost its oldest part. The winners
 	// mostly stay, but its thresholds are too high. So each branch is asked for as many ceilings as they gave, whatever threshold that takes.
 	byCount bool
+	// ceilingsPerRate is how many ceilings the guess gives its branches, for each byte a second of their spare rates.
+	ceilingsPerRate float64
 }
 
 func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
@@ -40,8 +44,32 @@ func (q *Query) newReportReads(spare []float64, seconds float64) reportReads {
 		Query: q, renamer: report.NewRenamer(q.names), forms: q.nameForms(), spare: spare, seconds: seconds,
 		exact:   report.NewEncodingSender(q.Guess.encoding, q.names, 0),
 		rough:   report.NewEncodingSender(q.Guess.encoding, q.names, q.Guess.exactFrom(q.k)),
-		byCount: q.Guess.since != q.Selection.Since,
+		byCount: q.Guess.since != q.Selection.Since, ceilingsPerRate: q.ceilingsPerRate(),
 	}
+}
+
+// ceilingsPerRate is infinite if the guess has a threshold for none of the members.
+func (q *Query) ceilingsPerRate() float64 {
+	var ceilings, rates float64
+	for b, rate := range q.spareRates() {
+		if t := q.Guess.forBranch(q.members[b].Number); t.set {
+			ceilings, rates = ceilings+float64(t.ceilings), rates+rate
+		}
+	}
+	if rates == 0 {
+		return math.Inf(1)
+	}
+	return ceilings / rates
+}
+
+// planned returns branch b's threshold. One that the guess was made without may have many times
+// the others' traffic, so it may spend only as long on its ceilings as they are expected to.
+func (r reportReads) planned(b int) threshold {
+	t := r.Guess.forBranch(r.members[b].Number)
+	if !t.set {
+		t.ceilings = uint32(min(float64(t.ceilings), r.ceilingsPerRate*r.spareRates()[b]/ceilingsDoubt))
+	}
+	return t
 }
 
 // isLagging reports whether branch b has no base, or one with a far higher threshold than the guess gives it.
@@ -92,7 +120,7 @@ func (r reportReads) read(b int) *Read {
 // readFrom takes a base, which may be nil.
 func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renaming) *Read {
 	m := &r.members[b]
-	planned, wider := r.Guess.forBranch(m.Number), base != nil && base.Selection.Prefix != r.Selection.Prefix
+	planned, wider := r.planned(b), base != nil && base.Selection.Prefix != r.Selection.Prefix
 	namesOnly := base != nil && base != m.Last && (base.Selection.Since != r.Selection.Since || base.Selection.Until != r.Selection.Until)
 	wider = wider || namesOnly || m.startsLift(base, r.Guess.lift)
 	// The branch holds some ceilings already, and if it lags it is to send more.
@@ -108,7 +136,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	threshold := float64(planned.level.Ceiling() + 1)
 	step := (threshold + 1) / threshold
 	growth := max(1.125, step*step)
-	most := max(growth*min(held, 4*float64(planned.ceilings)), 2*wanted) + r.ceilingsIn(r.spare[b]) + chanceCeilings
+	most := max(growth*min(held, 4*float64(planned.ceilings)), ceilingsDoubt*wanted) + r.ceilingsIn(r.spare[b]) + chanceCeilings
 	if r.Guess.lift > 0 {
 		most += liftDoubt * float64(planned.ceilings)
 	}
