@@ -16,7 +16,7 @@ const refreshSeconds, laggingSeconds = 0.5, 5
 // Then it asks one holder of each fingerprint that is near the cut which item that is, and names it.
 type Refresh struct {
 	q *Query
-	// fetch means that it asks for new reports.
+	// fetch means that it asks every branch for a new report, and not only those that lack a base.
 	fetch bool
 	// asked has the fingerprints whose keys have been asked for, and found those that have come.
 	asked map[item.Fingerprint]bool
@@ -24,7 +24,7 @@ type Refresh struct {
 	guess *Guess
 }
 
-// NewRefresh returns a job that asks for new reports, or else goes by those that the view has. The options must have a Guess.
+// NewRefresh returns a job that asks for new reports, or else only for those that the view lacks. The options must have a Guess.
 func NewRefresh(fleet Fleet, branches []Branch, fetch bool, options Options) *Refresh {
 	return &Refresh{q: NewQuery(fleet, options.Guess.K, branches, options), fetch: fetch, asked: map[item.Fingerprint]bool{}, found: map[item.ID]string{}}
 }
@@ -42,8 +42,8 @@ func (r *Refresh) Next() *Round {
 func (r *Refresh) askForDifferences() *Round {
 	q := r.q
 	q.startFrom(q.Guess)
-	// The view of one branch may have only its leaders.
-	if m := &q.members[0]; !r.fetch && (len(q.members) > 1 || m.Last.IsBaseFor(m.Epoch)) {
+	isDue := func(m member) bool { return !m.Absent && (r.fetch || !m.Last.IsBaseFor(m.Epoch)) }
+	if !slices.ContainsFunc(q.members, isDue) {
 		return nil
 	}
 	spare := make([]float64, len(q.members))
@@ -51,8 +51,10 @@ func (r *Refresh) askForDifferences() *Round {
 		spare[b] = m.Link.Up * refreshSeconds
 	}
 	reads := q.newReportReads(spare, laggingSeconds)
-	return q.askAll("differences", func(b int, _ *member) *Read {
-		if reads.needsHistogram(b) {
+	return q.askAll("differences", func(b int, m *member) *Read {
+		if !isDue(*m) {
+			return nil
+		} else if reads.needsHistogram(b) {
 			return withLeaders(reads.read(b), 1, 1) // for the histogram
 		}
 		return withLeaders(reads.read(b), 0, 1)

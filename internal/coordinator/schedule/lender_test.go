@@ -7,6 +7,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/report/reporttest"
 )
 
 // settledWorld has run for a minute with so many keys at each branch.
@@ -95,5 +97,28 @@ func TestACheapQuestionDoesNotWaitForTheJobThatMakesItsView(t *testing.T) {
 	third := w.put(Question{K: 10})
 	if work := w.workFor(second.job); work < busyBacklog || second.job.forerunner != nil || third.job.forerunner == nil {
 		t.Errorf("with %.1f s of work, the second follows: %v, and the third: %v", work, second.job.forerunner != nil, third.job.forerunner != nil)
+	}
+}
+
+func TestTheLenderAsksOnlyARestartedBranchForTheBaseThatItLost(t *testing.T) {
+	t.Parallel()
+	w := settledWorld(Config{}, 4500)
+	lender := w.all[viewKey{Tier: tierOf(lenderK)}]
+	var asked []int
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			for _, p := range c.parts {
+				if p.round.job.view == lender && p.read.Ask.Report != nil {
+					asked = append(asked, c.Place)
+				}
+			}
+		}
+	}
+	w.sites[0].Epoch, w.sites[0].reporter = 2, report.NewReporter(reporttest.Secret, testPageBytes)
+	w.observe()
+	w.run(4 * leastRefresh)
+	a, _ := w.await(t, &Question{K: 500, Where: map[string][]string{"region": {"west"}}, Explain: true})
+	if round := a.Explain.Rounds[0]; !slices.Equal(asked, []int{0}) || round.BytesSent/3 > int64(round.Candidates) {
+		t.Errorf("the lender asked %v, and a borrower then took %+v", asked, round)
 	}
 }

@@ -28,6 +28,8 @@ type freshness struct {
 	// read is when all its branches were last asked. Its total then was total, and the counter's was counted.
 	read           time.Time
 	total, counted float64
+	// refreshed is when its last refresh ended.
+	refreshed time.Time
 	// growth is the part by which its total grows each second.
 	growth float64
 	// failures counts the background queries in a row that have left no guess, and sets notBefore.
@@ -85,7 +87,8 @@ func (s *Scheduler) refreshViews(now time.Time) {
 		anew := s.needsGuess(now, v)
 		// A guess that is unsettled needs only a few keys.
 		due := anew || v.isAged(now) || v.hasReports() && v.guess.Unsettled
-		if !sliding && (!due || s.upkeepSeconds <= 0 || s.isPressed(now) && !v.standing) {
+		due = due && s.upkeepSeconds > 0 || s.isLenderIncomplete(now, v)
+		if !sliding && (!due || s.isPressed(now) && !v.standing) {
 			continue
 		}
 		members, _ := s.matching(v.key.where())
@@ -157,8 +160,9 @@ func (s *Scheduler) refresh(now time.Time, v *view, members []*branch) {
 		options.Guess = from
 		return plan.NewRefresh(s.planFleet(), branches, aged, options)
 	}
-	j.finish = func(time.Time) {
+	j.finish = func(now time.Time) {
 		v.learn(j, from, j.plan.(*plan.Refresh).Guess())
+		v.refreshed = now
 		if aged {
 			s.measureGrowth(j)
 		}
