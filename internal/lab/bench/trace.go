@@ -21,8 +21,9 @@ func printTraces(w io.Writer, way string, traces sim.Traces) {
 	if all.Bytes == 0 {
 		return
 	}
-	fmt.Fprintf(w, "The fullest 20 s %s: %s on a mean one of the %d slow links, and %s on the fullest, %s. In KB:\n",
-		way, size(all.Bytes/int64(all.Links)), all.Links, size(fullest.Bytes), fullest.Branch)
+	fmt.Fprintf(w, "The fullest 20 s %s: %s on a mean one of the %d slow links, and %s on the fullest, %s. Without parity, copies and tests: %s and %s. In KB:\n",
+		way, size(all.Bytes/int64(all.Links)), all.Links, size(fullest.Bytes), fullest.Branch,
+		size(all.Needed()/int64(all.Links)), size(fullest.Needed()))
 	mean, most := all.Ledger.Kinds(), fullest.Ledger.Kinds()
 	kinds := slices.DeleteFunc(largestFirst(mean), func(kind string) bool {
 		return max(mean[kind]/int64(all.Links), most[kind]) < leastShown

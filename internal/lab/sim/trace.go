@@ -8,7 +8,7 @@ import (
 )
 
 // A rush fills a slow link within seconds, which the ledger of a whole phase hides. So each slow
-// link's entries are also kept by the second, and the fullest ShareWindow of them is remembered.
+// link's entries are also kept by the second, and the ShareWindow that needed the most is remembered.
 
 // A Trace is what one way of some slow links carried in their fullest ShareWindow.
 type Trace struct {
@@ -24,7 +24,10 @@ type Trace struct {
 	Causes map[string]Ledger `json:"causes"`
 }
 
-// Traces are those of one way of the slow links: of all together, and of the fullest one.
+// Needed returns the bytes that were neither Spare nor Tests. A link fills up with those only while it has room.
+func (t Trace) Needed() int64 { return t.Bytes - t.Ledger[Spare] - t.Ledger[Tests] }
+
+// Traces are those of one way of the slow links: of all together, and of the one that needed the most bytes.
 type Traces struct {
 	All     Trace `json:"all"`
 	Fullest Trace `json:"fullest"`
@@ -36,6 +39,8 @@ type entry struct {
 	key   string
 }
 
+func (e entry) isNeeded() bool { return e.key != Spare && e.key != Tests }
+
 // recentEntries keeps the last ShareWindow of entries, by the second.
 type recentEntries struct {
 	links  int
@@ -43,7 +48,7 @@ type recentEntries struct {
 	// The present second is at now, and the oldest after it, in a ring.
 	seconds [protocol.ShareWindow / time.Second]map[entry]int64
 	now     int
-	bytes   int64
+	needed  int64
 }
 
 func (r *recentEntries) enter(e entry, n int64) {
@@ -51,26 +56,31 @@ func (r *recentEntries) enter(e entry, n int64) {
 		r.seconds[r.now] = map[entry]int64{}
 	}
 	r.seconds[r.now][e] += n
-	r.bytes += n
+	if e.isNeeded() {
+		r.needed += n
+	}
 }
 
-// tick ends a second. The window that closes with it replaces fullest if it has more bytes.
+// tick ends a second. The window that closes with it replaces fullest if it needed more bytes.
 func (r *recentEntries) tick(now time.Time, fullest *Trace) {
-	if r.bytes > fullest.Bytes {
+	if r.needed > fullest.Needed() {
 		*fullest = r.trace(now)
 	}
 	r.now = (r.now + 1) % len(r.seconds)
-	for _, n := range r.seconds[r.now] {
-		r.bytes -= n
+	for e, n := range r.seconds[r.now] {
+		if e.isNeeded() {
+			r.needed -= n
+		}
 	}
 	clear(r.seconds[r.now])
 }
 
 func (r *recentEntries) trace(now time.Time) Trace {
-	t := Trace{Links: r.links, Branch: r.branch, End: now, Bytes: r.bytes, Ledger: Ledger{}, Causes: map[string]Ledger{}}
+	t := Trace{Links: r.links, Branch: r.branch, End: now, Ledger: Ledger{}, Causes: map[string]Ledger{}}
 	for _, second := range r.seconds {
 		for e, n := range second {
 			t.Ledger[e.key] += n
+			t.Bytes += n
 			if e.cause == (schedule.Cause{}) {
 				continue
 			}

@@ -24,11 +24,28 @@ func TestTheTraceHasTheFullestWindowByCause(t *testing.T) {
 			t.Errorf("%+v has %d bytes of the question's leaders", trace, got)
 		}
 	}
-	if up.All.Links != 3 || 3*up.Fullest.Bytes < up.All.Bytes || up.Fullest.Branch == "" {
+	if up.All.Links != 3 || 3*up.Fullest.Needed() < up.All.Needed() || up.Fullest.Branch == "" {
 		t.Errorf("the fullest is %+v, and all are %+v", up.Fullest, up.All)
 	}
 	if later, _ := f.Traces(); later.All.Bytes != 0 {
 		t.Errorf("a second call gave %+v", later)
+	}
+}
+
+func TestTestsAndParityDoNotMakeAWindowTheFullest(t *testing.T) {
+	t.Parallel()
+	var recent recentEntries
+	var fullest Trace
+	for _, window := range []Ledger{{Tests: 90, Spare: 30, Headers: 10}, {Spare: 5, Headers: 20}, {Headers: 19}} {
+		for key, n := range window {
+			recent.enter(entry{key: key}, n)
+		}
+		for range recent.seconds {
+			recent.tick(origin, &fullest)
+		}
+	}
+	if fullest.Bytes != 25 || fullest.Needed() != 20 {
+		t.Errorf("the fullest is %+v", fullest)
 	}
 }
 
