@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -29,27 +31,57 @@ type worked struct {
 // A memo computes each value once, and keeps it for at least memoLife. It is safe for concurrent use.
 type memo[K comparable, V any] struct {
 	mu          sync.Mutex
-	young, old  map[K]func() V
+	young, old  map[K]*memoized[V]
 	youngerThan time.Time
 }
 
 const memoLife = 15 * time.Second
 
-func (m *memo[K, V]) get(key K, compute func() V) V {
+type memoized[V any] struct {
+	once  sync.Once
+	done  atomic.Bool
+	value V
+}
+
+// get gives up the caller's turn, if it has one, while the value is being computed.
+func (m *memo[K, V]) get(key K, held turns, compute func() V) V {
 	m.mu.Lock()
-	get := m.young[key]
-	if get == nil {
-		get = m.old[key]
-	}
-	if get == nil {
+	found := cmp.Or(m.young[key], m.old[key])
+	if found == nil {
 		if time.Since(m.youngerThan) > memoLife {
-			m.young, m.old, m.youngerThan = map[K]func() V{}, m.young, time.Now()
+			m.young, m.old, m.youngerThan = map[K]*memoized[V]{}, m.young, time.Now()
 		}
-		get = sync.OnceValue(compute)
-		m.young[key] = get
+		found = new(memoized[V])
+		m.young[key] = found
 	}
 	m.mu.Unlock()
-	return get()
+	if !found.done.Load() {
+		held.give()
+		defer held.take()
+		found.once.Do(func() {
+			found.value = compute()
+			found.done.Store(true)
+		})
+	}
+	return found.value
+}
+
+// turns has a value for each call that a stand-in is working on. Nil turns have no limit.
+//
+// A round wakes thousands of stand-ins at once, and Go runs goroutines in order. If all could run, the emulator and the
+// links' acknowledgements would wait behind them for up to a second. So most wait for a turn, and Go's own queue stays short.
+type turns chan struct{}
+
+func (t turns) take() {
+	if t != nil {
+		t <- struct{}{}
+	}
+}
+
+func (t turns) give() {
+	if t != nil {
+		<-t
+	}
 }
 
 // read shares a reply among stand-ins whose limits on ceilings and leaders differ, as those do with each link's rate.
@@ -98,7 +130,7 @@ func (h *standIn) replyTo(now time.Time, reporter answerer, seq uint64, read *wi
 	if err != nil {
 		return worked{err: err}
 	}
-	return h.model.replies.get(xxh3.Hash128(binary.AppendUvarint(asked, seq)), func() worked {
+	return h.model.replies.get(xxh3.Hash128(binary.AppendUvarint(asked, seq)), h.turns, func() worked {
 		if ask := read.Ask.GetReport(); ask != nil {
 			ask.MostCeilings = most
 		}
@@ -166,7 +198,7 @@ func (t lookedUp) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uin
 		text = binary.LittleEndian.AppendUint32(text, uint32(fp))
 	}
 	t.at.fingerprints = xxh3.Hash128(text)
-	all := t.model.lookups.get(t.at, func() (all []found) {
+	all := t.model.lookups.get(t.at, nil, func() (all []found) {
 		for id, value := range t.Table.Under(fps, bits) {
 			all = append(all, found{id, value})
 		}

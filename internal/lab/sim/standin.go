@@ -36,6 +36,8 @@ type StandIns struct {
 	hello  *wire.Hello
 	// workers has a value for each read that is being worked out. The other cores are left to the links.
 	workers chan struct{}
+	// turns is nil in a simulation.
+	turns turns
 }
 
 // A model is what some stand-ins share.
@@ -60,7 +62,9 @@ func NewStandIns(w *workload.Workload, secret item.Secret, hour, prelude time.Du
 	}
 	now := time.Now()
 	f := &Fleet{config: Config{Workload: w, Hour: hour}, secret: secret, library: newLibrary(w, secret, dirs), loadedAt: now.Add(-w.Spec.Backdate), liveAt: now.Add(-prelude)}
-	return f.loadModels(now, workers), nil
+	s := f.loadModels(now, workers)
+	s.turns = make(turns, (workers+1)/2)
+	return s, nil
 }
 
 // loadModels gives each of the workload's models its counts up to a time.
@@ -155,11 +159,18 @@ const standInRun = 2
 func (*standIn) Close() {}
 
 func (h *standIn) Serve(_ context.Context, body []byte, send func([]byte) error) error {
+	h.turns.take()
+	defer h.turns.give()
+	growStack(0)
 	request, now := &wire.Request{}, time.Now()
 	answering, err := h.session.callee.Hear(body, request)
 	write := func(reply *wire.Reply) {
 		if err == nil {
 			body, err = answering.Write(reply)
+		}
+		if slices.ContainsFunc(request.GetReads().GetReads(), func(r *wire.Read) bool { return r.Ask.GetPaged() }) {
+			h.turns.give() // a page may have to wait for room
+			defer h.turns.take()
 		}
 		if err == nil {
 			err = send(body)
@@ -179,6 +190,15 @@ func (h *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 	return err
 }
 
+// growStack gives a new goroutine all the stack that a call needs, while there is little on it to move.
+//
+//go:noinline
+func growStack(at int) byte {
+	var room [12 << 10]byte
+	room[at]++
+	return room[0]
+}
+
 // fresh returns a seq that the model has had since each of the reads' questions began, and that is no less than any that the process has given.
 func (h *standIn) fresh(now time.Time, reads *wire.Reads) (seq uint64) {
 	present := func() uint64 { return h.model.branch.seqAt(now) }
@@ -187,7 +207,7 @@ func (h *standIn) fresh(now time.Time, reads *wire.Reads) (seq uint64) {
 	}
 	for i, read := range reads.GetReads() {
 		if reads.Takes(i) {
-			seq = max(seq, h.model.seqs.get([2]uint64{h.process.Load(), read.Pin}, present))
+			seq = max(seq, h.model.seqs.get([2]uint64{h.process.Load(), read.Pin}, nil, present))
 		}
 	}
 	for {
@@ -220,7 +240,7 @@ func (p standInRecap) End() lineage.Tip {
 
 func (h *standIn) recapped(now time.Time, seq uint64) outline.Snapshot {
 	p := recapped{h.model.branch, seq, now}
-	return standInRecap{p, h.model.recaps.get([2]uint64{seq, uint64(now.Unix() / window.Step(h.fleet.hour()))}, func() (r *item.Recap) {
+	return standInRecap{p, h.model.recaps.get([2]uint64{seq, uint64(now.Unix() / window.Step(h.fleet.hour()))}, h.turns, func() (r *item.Recap) {
 		h.work(h.model, func() { r = new(p.Recap()) })
 		// Another stand-in may have taken the model's meter into a step that this snapshot has not reached.
 		r.Roofs = slices.DeleteFunc(r.Roofs, func(roof item.Roof) bool { return max(roof.SinceSeq, roof.Seq) > seq })
