@@ -4,18 +4,23 @@ import (
 	"context"
 	"log/slog"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/fernway/treetop/internal/coordinator/fleet"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/sys/prefetch"
 	"github.com/fernway/treetop/internal/transport/link"
 )
 
 // Calls are started, and replies of up to smallReply bytes read, so many at a time.
 // Larger replies have a queue of their own, so that small ones do not wait for them.
 const callBatch, smallReply = 64, 4 << 10
+
+// Replies are taken through each step stepReplies at a time, while that step's code is in the processor's cache.
+const stepReplies = 16
 
 // A call carries out one of the scheduler's. It has no goroutine: it passes through
 // the queue of starts, and each page of its reply through a queue of replies.
@@ -70,7 +75,23 @@ func (e *Engine) backlog() time.Duration {
 func (e *Engine) send(scheduled *schedule.Call) {
 	c := &call{Call: scheduled, member: &e.members[scheduled.Place]}
 	scheduled.Carrier = c
-	e.starts.push(c)
+	e.unsent = append(e.unsent, c)
+}
+
+// advanceAndUnlock advances the scheduler, and then has its calls started. A few take less than it would to wake a worker.
+func (e *Engine) advanceAndUnlock(ctx context.Context) {
+	few := make([]*call, 0, callBatch/2)
+	e.unlockAfter(func(now time.Time) {
+		e.advance(ctx, now)
+		if len(e.unsent) <= cap(few) {
+			few = append(few, e.unsent...)
+		} else {
+			e.starts.push(e.unsent...)
+		}
+		clear(e.unsent)
+		e.unsent = e.unsent[:0]
+	})
+	e.start(few)
 }
 
 // carrierOf returns what carries out a call, or nil if the call is over or was never sent. It is called under the engine's lock.
@@ -80,7 +101,13 @@ func carrierOf(scheduled *schedule.Call) *call {
 }
 
 func (e *Engine) start(calls []*call) {
-	for _, c := range calls {
+	for i, c := range calls {
+		if i+2 < len(calls) {
+			calls[i+2].member.Expect(calls[i+2].Reads)
+		}
+		if i+1 < len(calls) {
+			calls[i+1].member.ExpectNext()
+		}
 		c.mu.Lock()
 		if !c.cancelled {
 			request := link.Request{Priority: c.Priority, Paged: c.Paged, MoreReply: c.MostBytes}
@@ -124,7 +151,7 @@ func (c *call) cancel() {
 
 // A desk has what one batch of replies is read with. The parts of the i-th are from ends[i] to ends[i+1].
 type desk struct {
-	room  fleet.Room
+	rooms [stepReplies]fleet.Room
 	calls []*schedule.Call
 	parts []schedule.Part
 	ends  []int
@@ -132,20 +159,38 @@ type desk struct {
 
 var desks = sync.Pool{New: func() any { return new(desk) }}
 
-// decode adds a reply's parts.
-func (d *desk) decode(r reply, log *slog.Logger) {
-	told, absence := r.Parts(&d.room)
-	if absence != nil {
-		d.parts = append(d.parts, r.call.Failed(absence)...)
+// decode adds the parts of up to stepReplies replies.
+func (d *desk) decode(replies []reply, log *slog.Logger) {
+	var told [stepReplies][]fleet.Part
+	var absences [stepReplies]*fleet.Absence
+	for _, r := range replies {
+		r.Expect()
+		prefetch.Of(r.call)
 	}
-	for i := range told {
-		part := schedule.Part{Absence: told[i].Absence}
-		if part.Absence == nil {
-			part = r.call.readPart(i, told[i].Page, r.Len()/len(told), log)
+	for i, r := range replies {
+		if i+1 < len(replies) {
+			replies[i+1].ExpectNext()
 		}
-		d.parts = append(d.parts, part)
+		prefetch.Of(r.call.Call)
+		told[i], absences[i] = r.Parts(&d.rooms[i])
 	}
-	d.calls, d.ends = append(d.calls, r.call.Call), append(d.ends, len(d.parts))
+	replies[0].call.Expect()
+	for i, r := range replies {
+		if i+1 < len(replies) {
+			replies[i+1].call.Expect()
+		}
+		if absences[i] != nil {
+			d.parts = append(d.parts, r.call.Failed(absences[i])...)
+		}
+		for j := range told[i] {
+			part := schedule.Part{Absence: told[i][j].Absence}
+			if part.Absence == nil {
+				part = r.call.readPart(j, told[i][j].Page, r.Len()/len(told[i]), log)
+			}
+			d.parts = append(d.parts, part)
+		}
+		d.calls, d.ends = append(d.calls, r.call.Call), append(d.ends, len(d.parts))
+	}
 }
 
 // readPart reads one part of a reply. That changes nothing that questions share, so a panic need cost no more than its job.
@@ -163,15 +208,15 @@ func (c *call) readPart(i int, page report.Page, bytes int, log *slog.Logger) (p
 func (e *Engine) read(ctx context.Context, replies []reply) {
 	d := desks.Get().(*desk)
 	d.calls, d.parts, d.ends = d.calls[:0], d.parts[:0], append(d.ends[:0], 0)
-	for _, r := range replies {
-		d.decode(r, e.config.Logger)
+	for some := range slices.Chunk(replies, stepReplies) {
+		d.decode(some, e.config.Logger)
 	}
 	e.untold.mu.Lock()
 	e.untold.desks = append(e.untold.desks, d)
 	e.untold.mu.Unlock()
 	// Waking Run would cost more than a batch of small replies.
 	if e.mu.TryLock() {
-		e.unlockAfter(func(now time.Time) { e.advance(ctx, now) })
+		e.advanceAndUnlock(ctx)
 	} else {
 		e.nudge()
 	}

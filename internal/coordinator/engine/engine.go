@@ -26,6 +26,7 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/sys/cores"
 	"github.com/fernway/treetop/internal/sys/machine"
+	"github.com/fernway/treetop/internal/transport/link"
 )
 
 // The plans that a question can follow.
@@ -99,6 +100,8 @@ type Engine struct {
 	wake      time.Time // when alarm is set for
 	members   []fleet.Member
 	askers    map[*schedule.Question]chan schedule.Answer
+	// unsent has the calls of the present advance.
+	unsent []*call
 	// busy is how long the lock has been held.
 	busy time.Duration
 	// unwritten has the files that could not be saved since rewritten, when the last such were made due again.
@@ -200,10 +203,9 @@ func (e *Engine) Run(ctx context.Context) {
 		case <-e.nudged:
 		case <-e.alarm.C:
 		}
-		e.locked(func(now time.Time) {
-			e.wake = time.Time{}
-			e.advance(ctx, now)
-		})
+		e.mu.Lock()
+		e.wake = time.Time{}
+		e.advanceAndUnlock(ctx)
 	}
 }
 
@@ -220,7 +222,7 @@ func every(ctx context.Context, period time.Duration, f func(now time.Time)) {
 	}
 }
 
-// advance carries out the scheduler's actions. It is called under the lock, by Run or one of its workers.
+// advance carries out the scheduler's actions. It is called under the lock.
 func (e *Engine) advance(ctx context.Context, now time.Time) {
 	// Shutting down says nothing about the branches.
 	if ctx.Err() != nil {
@@ -261,7 +263,8 @@ func (e *Engine) advance(ctx context.Context, now time.Time) {
 	}
 	if !actions.Wake.Equal(e.wake) {
 		e.wake = actions.Wake
-		e.alarm.Reset(time.Until(e.wake))
+		// In a large fleet some read is always about to leave, and waking for each would cost more than its call.
+		e.alarm.Reset(max(time.Until(e.wake), link.GatherFor(len(e.members))/2))
 	}
 }
 

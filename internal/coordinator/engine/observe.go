@@ -10,6 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/fleet"
 	"github.com/fernway/treetop/internal/coordinator/plan"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/transport/link"
 )
 
 // observeEvery is how old the scheduler's figures for a link may be.
@@ -82,6 +83,7 @@ func (e *Engine) observeMembers(members *fleet.Members) {
 	o := &e.observer
 	if members != o.members {
 		o.members = members
+		e.smallReplies.pause.Store(int64(link.GatherFor(len(members.All)).Truncate(time.Millisecond)))
 		o.rows = make([]schedule.Branch, len(members.All))
 		o.roster = &answer.Roster{Version: members.Version, Labels: members.Labels}
 		for _, m := range members.All {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/internal/sys/cores"
@@ -14,6 +15,8 @@ import (
 type queue[T any] struct {
 	batch int
 	wake  chan struct{} // has room for every worker
+	// pause, in nanoseconds, is how long the last worker lets items gather after a batch that was not full.
+	pause atomic.Int64
 
 	mu sync.Mutex
 	// Those from first on are waiting.
@@ -32,13 +35,19 @@ func newQueue[T any](batch int) *queue[T] {
 }
 
 // push does not block.
-func (q *queue[T]) push(item T) {
+func (q *queue[T]) push(items ...T) {
+	if len(items) == 0 {
+		return
+	}
+	now := time.Now()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.items = append(q.items, queued[T]{item, time.Now()})
-	if q.working < cap(q.wake) && (q.working == 0 || len(q.items)-q.first >= q.batch) {
-		q.working++
-		q.wake <- struct{}{}
+	for _, item := range items {
+		q.items = append(q.items, queued[T]{item, now})
+		if q.working < cap(q.wake) && (len(q.items)-q.first > q.working*q.batch) {
+			q.working++
+			q.wake <- struct{}{}
+		}
 	}
 }
 
@@ -62,14 +71,24 @@ func (q *queue[T]) take(batch []T) []T {
 	return batch
 }
 
-// wait returns how long the oldest item has waited.
+// gather lets items gather, unless there are enough, or another worker will see to them.
+func (q *queue[T]) gather() {
+	q.mu.Lock()
+	pauses := q.working == 1 && len(q.items)-q.first < q.batch
+	q.mu.Unlock()
+	if pauses {
+		time.Sleep(time.Duration(q.pause.Load()))
+	}
+}
+
+// wait returns how long the oldest item has waited for a core.
 func (q *queue[T]) wait() time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.items) == 0 {
 		return 0
 	}
-	return time.Since(q.items[q.first].pushed)
+	return max(0, time.Since(q.items[q.first].pushed)-time.Duration(q.pause.Load()))
 }
 
 // serve starts the workers, which call handle until ctx ends.
@@ -86,6 +105,7 @@ func (q *queue[T]) serve(ctx context.Context, workers *sync.WaitGroup, handle fu
 				for batch = q.take(batch[:0]); len(batch) > 0 && ctx.Err() == nil; batch = q.take(batch[:0]) {
 					handle(batch)
 					clear(batch)
+					q.gather()
 				}
 			}
 		})

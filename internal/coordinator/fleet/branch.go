@@ -86,8 +86,8 @@ type branch struct {
 	lastGap uint64
 	// since is the mark's Since at the last review.
 	since uint64
-	// up is the session of the last judgement if that was up, or else nil.
-	up *session
+	// up is the session of the last judgement if that was up, or else nil. It may be loaded without the lock.
+	up atomic.Pointer[session]
 	// booted is the last boot that it has told this process of.
 	booted branchBoot
 }
@@ -148,9 +148,12 @@ func (b *branch) judge() judgement {
 	default:
 		v.state, v.usable = client.StateUp, true
 	}
-	b.up = nil
+	var up *session
 	if v.state == client.StateUp {
-		b.up = live
+		up = live
+	}
+	if b.up.Load() != up {
+		b.up.Store(up)
 	}
 	if v.state != b.state {
 		b.announce(v)

@@ -104,8 +104,8 @@ func (f *Fleet) feedsOf(name string) []client.Feed {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	known := b.last
-	if b.up != nil {
-		known = &b.up.facts
+	if up := b.up.Load(); up != nil {
+		known = &up.facts
 	}
 	if known == nil {
 		return nil

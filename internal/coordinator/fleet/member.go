@@ -210,17 +210,30 @@ type Part struct {
 	Absence *Absence
 }
 
-// Call sends reads on the branch's present connection, and does not block. A read
-// that takes no pin fails if the branch has been without a connection since its pin
-// was taken. Call fills in the request's Body and Deliver. See link.Request for what deliver may do.
-func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
+// Expect asks the processor for what a Call will need first.
+func (m *Member) Expect(reads *wire.Reads) {
 	prefetch.Of(m.branch)
 	for _, read := range reads.Reads {
 		prefetch.Of(read.Ask)
 	}
+}
+
+// ExpectNext asks for what that points to.
+func (m *Member) ExpectNext() {
+	m.branch.account.Prefetch()
+	if s := m.branch.up.Load(); s != nil {
+		prefetch.Of(s)
+		prefetch.Of(s.caller)
+		s.prefetchConn()
+	}
+}
+
+// Call sends reads on the branch's present connection, and does not block. A read
+// that takes no pin fails if the branch has been without a connection since its pin
+// was taken. Call fills in the request's Body and Deliver. See link.Request for what deliver may do.
+func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
 	b, c := m.branch, &Call{reads: reads}
 	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
-	b.account.Prefetch()
 	// The mark is read before the snapshot is asked for.
 	mark := b.account.Mark()
 	// The lock keeps a renewal from retiring the connection before the call is open.
@@ -228,11 +241,6 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 	defer b.mu.Unlock()
 	prefetch.Slice(b.sessions)
 	prefetch.Slice(mark.Tips)
-	if s := b.up; s != nil {
-		prefetch.Of(s)
-		prefetch.Of(s.caller)
-		s.prefetchConn()
-	}
 	v := b.judge()
 	if !v.usable {
 		c.absence = v.absence()
@@ -288,6 +296,23 @@ type Reply struct {
 // Len returns the reply's length in bytes.
 func (r Reply) Len() int { return len(r.body) }
 
+// Expect asks the processor for what Parts will need first.
+func (r Reply) Expect() {
+	prefetch.Of(r.call)
+	prefetch.Slice(r.body)
+}
+
+// ExpectNext asks for what that points to.
+func (r Reply) ExpectNext() {
+	if s := r.call.session; s != nil {
+		prefetch.Of(s)
+		prefetch.Of(r.call.exchange)
+		r.call.before.mark.Prefetch()
+		prefetch.Of(s.branch)
+		prefetch.Of(s.caller)
+	}
+}
+
 // A Room has the parts of one reply at a time, as a wire.Room has its messages.
 type Room struct {
 	messages wire.Room
@@ -297,7 +322,6 @@ type Room struct {
 // Parts checks the reply and learns from it, so it is called once. It returns one
 // part for each read or, if the whole call has failed, why.
 func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
-	prefetch.Of(r.call)
 	switch c := r.call; {
 	case c.absence != nil:
 		return nil, c.absence
@@ -312,9 +336,7 @@ func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
 
 func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 	s, before := c.session, &c.before
-	prefetch.Of(s)
-	prefetch.Slice(body)
-	before.mark.Prefetch()
+	s.branch.account.Prefetch()
 	if c.snapshot != nil {
 		before = nil
 	}

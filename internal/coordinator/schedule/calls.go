@@ -89,16 +89,18 @@ type Part struct {
 	hearing hearing
 }
 
+// Expect asks the processor for what Read will need. It may be called on any goroutine.
+func (c *Call) Expect() {
+	prefetch.Of(c.branch.lastHeard.Load())
+	for _, p := range c.parts {
+		prefetch.Of(p.read.Ask)
+		p.read.Prefetch()
+	}
+}
+
 // Read checks the i-th part of a reply, which is so many bytes long. It may be
 // slow, and may be called on any goroutine.
 func (c *Call) Read(i int, page report.Page, bytes int) Part {
-	if i == 0 {
-		prefetch.Of(c.branch.lastHeard.Load())
-		for _, p := range c.parts {
-			prefetch.Of(p.read.Ask)
-			p.read.Prefetch()
-		}
-	}
 	reply, err := c.parts[i].read.Read(c.secret, page)
 	if err != nil {
 		return Part{Bytes: bytes, invalid: err}

@@ -226,7 +226,6 @@ func (x *Exchange) end(keep bool) {
 
 // beginReading keeps the exchange's templates as they are until endReading.
 func (x *Exchange) beginReading() {
-	prefetch.Of(x.caller)
 	prefetch.Slice(x.pieces)
 	x.caller.mu.Lock()
 	defer x.caller.mu.Unlock()

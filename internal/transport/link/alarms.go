@@ -74,7 +74,7 @@ func (s *alarms) arm(at time.Duration) {
 		return
 	}
 	s.armed = at
-	if gatherFor(len(s.all)) >= alarmGrain {
+	if GatherFor(len(s.all)) >= alarmGrain {
 		at = (at + alarmGrain - 1).Truncate(alarmGrain)
 	}
 	s.timer.Reset(max(at-time.Since(s.origin), 1)) // a timer that is already due can crash the race detector under synctest

@@ -175,9 +175,10 @@ func (m *mux) remove(e *endpoint) {
 // large fleet's packets are left to gather in the socket for a moment.
 const gatherPerLink, maxGather = 2 * time.Microsecond, 4 * time.Millisecond
 
-func gatherFor(links int) time.Duration { return min(time.Duration(links)*gatherPerLink, maxGather) }
+// GatherFor returns how long work may be left to gather at a coordinator of so many links.
+func GatherFor(links int) time.Duration { return min(time.Duration(links)*gatherPerLink, maxGather) }
 
-func (m *mux) fit() { m.socket.Gather(gatherFor(len(m.endpoints))) }
+func (m *mux) fit() { m.socket.Gather(GatherFor(len(m.endpoints))) }
 
 // close ends all connections, at a pace that a port can carry, and then closes the socket.
 func (m *mux) close(reason string) error {
