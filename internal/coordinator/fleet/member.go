@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -195,13 +196,32 @@ type Call struct {
 	call     *link.Call
 	exchange *wire.Exchange
 	reads    *wire.Reads
-	before   basis
-	// snapshot is the first page's. Once absence is set, the call has failed, and every later Reply gives only that.
+	// before is nil once the first page has been read.
+	before *basis
+	// first is that page's, if more may follow. Once absence is set, the call has failed, and every later Reply gives only that.
+	paged   bool
+	first   *opening
+	absence *Absence
+}
+
+// An opening is what the first page of a reply says of them all.
+type opening struct {
 	snapshot *wire.Snapshot
-	absence  *Absence
 	// next is what the parts of the next page have in common.
 	next report.Page
 }
+
+// A draftRequest has the messages of a call until it is encoded.
+type draftRequest struct {
+	wire.Request
+	reads wire.Request_Reads
+}
+
+// These would be most of a call's garbage.
+var (
+	bases    = sync.Pool{New: func() any { return new(basis) }}
+	requests = sync.Pool{New: func() any { return new(draftRequest) }}
+)
 
 // A Part is the reply to one read: what the branch told, or why it did not.
 type Part struct {
@@ -232,7 +252,7 @@ func (m *Member) ExpectNext() {
 // that takes no pin fails if the branch has been without a connection since its pin
 // was taken. Call fills in the request's Body and Deliver. See link.Request for what deliver may do.
 func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Reply)) *Call {
-	b, c := m.branch, &Call{reads: reads}
+	b, c := m.branch, &Call{reads: reads, paged: request.Paged}
 	request.Deliver = func(body []byte, err error) { deliver(Reply{c, body, err}) }
 	// The mark is read before the snapshot is asked for.
 	mark := b.account.Mark()
@@ -247,11 +267,17 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 		deliver(Reply{call: c})
 		return c
 	}
-	c.session, c.before = v.session, v.session.basis(time.Now(), mark)
+	c.session, c.before = v.session, bases.Get().(*basis)
+	*c.before = v.session.basis(time.Now(), mark)
 	if !reads.Take {
 		c.before.seq = 0 // the pinned snapshot may be older than what has been seen since
 	}
-	body := &wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &wire.Request_Reads{Reads: reads}}
+	draft := requests.Get().(*draftRequest)
+	defer requests.Put(draft)
+	body := &draft.Request
+	*body = wire.Request{KnownSeq: c.before.seq, KnownGeneration: c.before.accepted.Generation, Body: &draft.reads}
+	draft.reads.Reads = reads
+	defer func() { draft.reads.Reads = nil }()
 	if reads.Take {
 		c.session.tellStamp(body)
 		body.Tips = c.before.tipsToAsk()
@@ -307,7 +333,7 @@ func (r Reply) ExpectNext() {
 	if s := r.call.session; s != nil {
 		prefetch.Of(s)
 		prefetch.Of(r.call.exchange)
-		r.call.before.mark.Prefetch()
+		prefetch.Of(r.call.before)
 		prefetch.Of(s.branch)
 		prefetch.Of(s.caller)
 	}
@@ -335,37 +361,42 @@ func (r Reply) Parts(room *Room) (parts []Part, _ *Absence) {
 }
 
 func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
-	s, before := c.session, &c.before
+	s, before := c.session, c.before
 	s.branch.account.Prefetch()
-	if c.snapshot != nil {
-		before = nil
+	if before != nil {
+		before.mark.Prefetch()
+		defer func() {
+			*before, c.before = basis{}, nil
+			bases.Put(before)
+		}()
 	}
 	reply, bad := s.decode(c.exchange, body, before, &room.messages)
 	if bad != nil {
 		return nil, bad
 	}
+	first := cmp.Or(c.first, &opening{snapshot: reply.Snapshot})
+	next := &first.next
 	if reply.Snapshot != nil {
-		c.snapshot = &wire.Snapshot{Seq: reply.Snapshot.Seq, TakenAtMillis: reply.Snapshot.TakenAtMillis}
-		c.next.Branch, c.next.Sender = s.branch.name, s.sender
+		next.Branch, next.Sender = s.branch.name, s.sender
 		if c.reads.Take {
-			c.next.Asked = c.before.at
-			c.next.Generation = s.branch.fleet.reportGeneration(s.branch.name, max(c.before.mark.Generation, reply.Standing.GetGeneration()))
-			c.next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)
-			c.next.SlowMillis = s.slowBy(reply.Snapshot, c.before.wall).Milliseconds()
+			next.Asked = before.at
+			next.Generation = s.branch.fleet.reportGeneration(s.branch.name, max(before.mark.Generation, reply.Standing.GetGeneration()))
+			next.Coverage = reply.Standing.GetCoverage().Item(s.epoch, reply.Snapshot.Seq)
+			next.SlowMillis = s.slowBy(reply.Snapshot, before.wall).Milliseconds()
 		}
 	}
-	if c.snapshot != nil && reply.Refusal == nil {
-		if bad := checkParts(reply.Parts, c.snapshot, c.reads); bad != nil {
+	if reply.Refusal == nil {
+		if bad := checkParts(reply.Parts, first.snapshot, c.reads); bad != nil {
 			return nil, s.branch.blame(bad)
 		}
 	}
 	// A later round's snapshot was held against the mark when it was pinned.
 	if reply.Snapshot != nil && c.reads.Take {
 		s.branch.mu.Lock()
-		absence := s.observe(reply, c.before)
-		if c.next.Coverage != nil {
+		absence := s.observe(reply, *before)
+		if next.Coverage != nil {
 			told := reply.Standing.Coverage
-			c.next.Coverage.NotFed, c.next.Coverage.LastFlaw = s.notFed(), max(s.branch.dateGaps(told, reply.Snapshot.Seq, false), told.LastMisplaced)
+			next.Coverage.NotFed, next.Coverage.LastFlaw = s.notFed(), max(s.branch.dateGaps(told, reply.Snapshot.Seq, false), told.LastMisplaced)
 		}
 		s.branch.mu.Unlock()
 		if absence != nil {
@@ -377,19 +408,22 @@ func (c *Call) accept(body []byte, room *Room) ([]Part, *Absence) {
 	}
 	room.parts = slices.Grow(room.parts[:0], len(reply.Parts))[:len(reply.Parts)]
 	for i, p := range reply.Parts {
-		part, snapshot := &room.parts[i], cmp.Or(p.Snapshot, c.snapshot)
+		part, snapshot := &room.parts[i], cmp.Or(p.Snapshot, first.snapshot)
 		if p.Refusal != nil {
 			*part = Part{Absence: refused(p.Refusal)}
 			continue
 		}
-		*part = Part{Page: c.next}
+		*part = Part{Page: *next}
 		if !c.reads.Takes(i) {
 			part.Asked, part.Generation, part.Coverage = time.Time{}, 0, nil
 		}
 		part.Read, part.Tell, part.Ahead = c.reads.Reads[i], p.Tell, p.Ahead
 		part.Snapshot = report.Snapshot{Epoch: s.epoch, Seq: snapshot.Seq - p.Ahead, SinceSeq: p.SinceSeq, TakenAtMillis: snapshot.TakenAtMillis}
 	}
-	c.next.Number++
+	next.Number++
+	if c.paged && c.first == nil {
+		c.first = &opening{&wire.Snapshot{Seq: first.snapshot.Seq, TakenAtMillis: first.snapshot.TakenAtMillis}, *next}
+	}
 	return room.parts, nil
 }
 

@@ -65,6 +65,11 @@ type Call struct {
 	listed float64
 	paused bool
 	sent   time.Time
+
+	// Most calls have one read, and are then one object.
+	request  wire.Reads
+	oneRead  [1]wire.Read
+	onePlace [1]*wire.Read
 }
 
 // A part is one member's read in one round.
@@ -144,16 +149,20 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	firstPin := slices.IndexFunc(parts, part.isFirst)
 	c := &Call{
 		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
-		firstPin: firstPin, hour: s.hour(), Reads: &wire.Reads{Take: firstPin >= 0, OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
+		firstPin: firstPin, hour: s.hour(), request: wire.Reads{Take: firstPin >= 0, OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
+	c.Reads = &c.request
 	if c.Priority == Exempt && !s.config.TPUTWholeLink {
 		c.Priority = Background
 	}
 	if c.Reads.Take {
 		b.askForRecap(parts[firstPin].read.Ask)
 	}
-	reads := make([]wire.Read, len(parts))
-	c.Reads.Reads = make([]*wire.Read, len(parts))
+	reads, places := c.oneRead[:], c.onePlace[:]
+	if len(parts) > 1 {
+		reads, places = make([]wire.Read, len(parts)), make([]*wire.Read, len(parts))
+	}
+	c.Reads.Reads = places
 	for i, p := range parts {
 		j := p.round.job
 		// The branch keeps its pin while the others are waited for.

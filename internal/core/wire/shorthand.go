@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -210,6 +211,8 @@ type Exchange struct {
 	read bool
 	// These belong to the caller's mu. An exchange that is dropped while it is being read ends when that is over.
 	reading, dropped, ended bool
+	// few has the pieces of most calls.
+	few [3]piece
 }
 
 // Ask encodes a request. Requests may then travel in any order, or not at all.
@@ -217,7 +220,8 @@ func (c *Caller) Ask(request *Request) ([]byte, *Exchange, error) {
 	s := scratches.Get().(*scratch)
 	defer s.release()
 	reads := request.GetReads().GetReads()
-	x := &Exchange{caller: c, pieces: make([]piece, 1+len(reads))}
+	x := &Exchange{caller: c}
+	x.pieces = slices.Grow(x.few[:0], 1+len(reads))[:1+len(reads)]
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.serial++

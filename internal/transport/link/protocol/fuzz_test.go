@@ -17,7 +17,7 @@ func sampleFrames() []frame {
 		grant{1, 100}, padding(3), Challenge{1, 2}, response{1, 2}, knock{},
 		bundle{{header: header{call: 4}, size: 2, data: []byte("hi")}, {header: header{call: 5}, data: []byte{}}},
 	}
-	for _, p := range pieces(newOutgoing(header{call: 2}, noise(1, maxShard+1), 0.01))[1:] {
+	for _, p := range pieces(new(outgoing).reset(header{call: 2}, noise(1, maxShard+1), 0.01))[1:] {
 		frames = append(frames, p)
 	}
 	return append(frames, Closed{Code: CodeReplaced, Reason: "bye"})

@@ -109,9 +109,10 @@ type outgoing struct {
 	shareBefore time.Duration
 }
 
-func newOutgoing(h header, body []byte, loss float64) *outgoing {
+func (m *outgoing) reset(h header, body []byte, loss float64) *outgoing {
 	shards := max(1, ceilDiv(len(body), maxShard))
-	return &outgoing{header: h, body: body, layout: layout{len(body), ceilDiv(len(body), shards)}, awaited: shards > 1, parity: parityFor(shards, loss)}
+	*m = outgoing{header: h, body: body, layout: layout{len(body), ceilDiv(len(body), shards)}, awaited: shards > 1, parity: parityFor(shards, loss)}
+	return m
 }
 
 func (m *outgoing) pending() bool {

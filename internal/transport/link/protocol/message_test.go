@@ -26,7 +26,7 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 		loss := rapid.Float64Range(minLoss, 0.4).Draw(t, "loss")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 
-		out, in := newOutgoing(header{call: 7}, body, loss), incoming{}
+		out, in := new(outgoing).reset(header{call: 7}, body, loss), incoming{}
 		for first := true; ; first = false {
 			sent := pieces(out)
 			var missed []int
@@ -60,7 +60,7 @@ func TestAnyLossWithinParityIsMadeUpAndAnyOtherRepaired(t *testing.T) {
 func TestTheLargestMessage(t *testing.T) {
 	t.Parallel()
 	body, in := noise(1, MaxMessage), incoming{}
-	for _, p := range pieces(newOutgoing(header{}, body, minLoss)) {
+	for _, p := range pieces(new(outgoing).reset(header{}, body, minLoss)) {
 		if got, complete, err := in.add(p); err != nil || complete {
 			if !bytes.Equal(got, body) {
 				t.Errorf("got %d bytes and error %v", len(got), err)

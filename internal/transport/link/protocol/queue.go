@@ -27,7 +27,7 @@ func (e *End) trainGap() time.Duration { return airtime(2*maxWire, e.pace()) + t
 
 // send makes m a new message, and queues it.
 func (e *End) send(now time.Duration, m *outgoing, h header, body []byte, paged bool) {
-	*m = *newOutgoing(h, body, e.loss)
+	m.reset(h, body, e.loss)
 	if paged || h.flags.priority() == Background || e.onStream() {
 		m.parity = 0 // nobody would notice a repair, or the stream makes it
 	}
