@@ -177,7 +177,7 @@ func (e *Engine) Run(ctx context.Context) {
 		every(ctx, saveEvery, e.saveOutlines)
 		e.saveOutlines(time.Now())
 	})
-	workers.Go(func() { every(ctx, limitPeriod, func(now time.Time) { e.limits.note(now, e.usage()) }) })
+	workers.Go(func() { every(ctx, limitEvery, func(now time.Time) { e.limits.note(now, e.usage()) }) })
 	workers.Go(func() { every(ctx, hintsEvery, e.exchangeHints) })
 	workers.Go(func() { every(ctx, repeatVoidEvery, func(time.Time) { e.repeatVoid(ctx) }) })
 	workers.Go(func() {

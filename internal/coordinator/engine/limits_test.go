@@ -30,3 +30,21 @@ func TestOnlyWhatHasHeldUpAWholeRushIsALimit(t *testing.T) {
 	now = now.Add(limitMemory)
 	expect()
 }
+
+func TestARushIsALimitWheneverItBegins(t *testing.T) {
+	t.Parallel()
+	for begins := time.Duration(0); begins < 2*limitPeriod; begins += time.Second {
+		var l limits
+		var u usage
+		start := time.Now()
+		for at := limitEvery; at < 4*limitPeriod; at += limitEvery {
+			if begins < at && at <= begins+limitPeriod {
+				u.busy += limitEvery * 7 / 10
+			}
+			l.note(start.Add(at), u)
+		}
+		if got := l.lately(start.Add(4 * limitPeriod)); !slices.Equal(got, []string{LimitScheduler}) {
+			t.Errorf("after a rush that began at %v, the limits are %q", begins, got)
+		}
+	}
+}
