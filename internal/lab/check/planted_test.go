@@ -185,11 +185,11 @@ var plantedBugs = []struct {
 		{"coordinator/standing_metrics.go", "toFloat(*upper, big.ToPositiveInf)", "float64(*upper)"},
 	}},
 	{"reads each snapshot a fourth time and does not say so", ThreeRounds, []Kind{pause}, []edit{
-		{"coordinator/engine/call.go", "\te.starts.push(c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Priority: c.Priority}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
+		{"coordinator/engine/call.go", "\te.unsent = append(e.unsent, c)\n", "if !c.Reads.Take && !c.Paged {\nc.member.Call(c.Reads, link.Request{Priority: c.Priority}, func(fleet.Reply) { e.starts.push(c) })\n} else {\ne.starts.push(c)\n}\n"},
 	}},
 	{"greets every branch first and does not say so", ThreeRounds, []Kind{pause}, []edit{
 		greeting,
-		{"coordinator/engine/call.go", "\te.starts.push(c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
+		{"coordinator/engine/call.go", "\te.unsent = append(e.unsent, c)\n", "go func() {\nif c.Reads.Take {\nc.member.Greet()\n}\ne.starts.push(c)\n}()\n"},
 	}},
 	{"greets a branch before a job, but only beside other questions", ThreeRounds, []Kind{pause}, []edit{
 		greeting,
