@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -221,15 +222,19 @@ func (s *Scheduler) writeWholeHeads(w io.Writer, records []*outline.Record) erro
 // headsFile takes records by their branches' numbers, and leaves out those that are nil.
 func (s *Scheduler) headsFile(records []*outline.Record, writeHeads func(io.Writer, []*outline.Record) error) File {
 	const usualPoints = 32
-	points := make([]byte, 4, 4+usualPoints*len(s.branches))
-	for number, b := range s.branches {
-		if records[number] != nil {
-			points = appendPoints(points, b.had[:4*len(s.counters)])
+	lanes := make([][]byte, 1+len(s.branches)/laneBranches)
+	s.inLanes(len(s.branches), func(from, to int) {
+		points := make([]byte, 0, usualPoints*(to-from))
+		for number := from; number < to; number++ {
+			if records[number] != nil {
+				points = appendPoints(points, s.branches[number].had[:4*len(s.counters)])
+			}
 		}
-	}
-	binary.LittleEndian.PutUint32(points, uint32(len(points)-4))
+		lanes[from/laneBranches] = points
+	})
 	return File{HeadsFile, func(w io.Writer) error {
-		if _, err := w.Write(points); err != nil {
+		points := slices.Concat(lanes...)
+		if _, err := w.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(points))), points...)); err != nil {
 			return err
 		}
 		return writeHeads(w, records)
@@ -269,9 +274,12 @@ var errHeads = errors.New("its parts do not fit together")
 
 func (s *Scheduler) allRecords(recordOf func(*branch) *outline.Record) []*outline.Record {
 	all := make([]*outline.Record, len(s.branches))
-	for number, b := range s.branches {
-		all[number] = recordOf(b).WithGap(b.LastGap)
-	}
+	s.inLanes(len(all), func(from, to int) {
+		for number := from; number < to; number++ {
+			b := s.branches[number]
+			all[number] = recordOf(b).WithGap(b.LastGap)
+		}
+	})
 	return all
 }
 

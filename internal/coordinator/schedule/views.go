@@ -410,16 +410,22 @@ func (v *view) learn(j *job, from, guess *plan.Guess) {
 
 func (v *view) measure() {
 	v.bytes = 1<<10 + keptBytes*cap(v.reports) + v.key.bytes()
-	slabs := map[*report.Slab]int{}
+	// Nearly all are of one slab, and a run of those is counted without the map.
+	slabs, run := map[*report.Slab]int{}, 0
+	var last *report.Slab
 	for _, r := range v.reports {
 		if r.Report != nil {
-			v.bytes += r.bytes
-			slabs[r.Slab()]++
+			if r.Slab() != last {
+				slabs[last] += run
+				last, run = r.Slab(), 0
+			}
+			v.bytes, run = v.bytes+r.bytes, run+1
 		}
 		if r.base != nil {
 			v.bytes += r.base.Bytes()
 		}
 	}
+	slabs[last] += run
 	for slab, held := range slabs {
 		if slab != nil && held < slab.Len()-slab.Len()/slabWaste {
 			v.leave(slab, report.NewSlab(held))
