@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/sim"
 	"github.com/fernway/treetop/internal/lab/workload"
+	"github.com/fernway/treetop/internal/sys/cores"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
@@ -214,7 +215,11 @@ func (h *Host) startStandIns() error {
 }
 
 // standInWorkers also gives the process as many threads again, so that the kernel wakes the links on time while the workers are busy.
-var standInWorkers = sync.OnceValue(func() int { return runtime.GOMAXPROCS(2 * runtime.GOMAXPROCS(0)) })
+var standInWorkers = sync.OnceValue(func() int {
+	workers := min(runtime.GOMAXPROCS(0), cores.Allowed())
+	runtime.GOMAXPROCS(max(2*workers, runtime.GOMAXPROCS(0)))
+	return workers
+})
 
 func (h *Host) fed() workload.FeedCounts {
 	if h.standIns != nil {

@@ -129,19 +129,19 @@ func (e *Emulator) add(shape netmodel.Shape, targets []string, withTCP bool) (*L
 	model := netmodel.NewLink(e.seed, e.links)
 	link := &Link{relay: e.relays[n], shape: shape, lines: [2]*netmodel.Line{up: &model.Up, down: &model.Down}}
 	for _, target := range addrs {
-		addr, err := e.relays[n].open(link, target, e.ports[target])
+		opened, err := e.relays[n].open(link, target, e.ports[target])
 		// The kernel picks a port that is free for UDP. One that TCP has taken is left unused.
 		for tries := 0; withTCP && err == nil; tries++ {
-			err = link.relayTCP(e.ctx, addr, target)
+			err = link.relayTCP(e.ctx, netip.MustParseAddrPort(opened.addr.String()), target)
 			if err == nil || tries == 20 {
 				break
 			}
-			addr, err = e.relays[n].open(link, target, e.ports[target])
+			opened, err = e.relays[n].open(link, target, e.ports[target])
 		}
 		if err != nil {
 			return nil, fmt.Errorf("opening a socket for link %d: %w", e.links, err)
 		}
-		link.addrs = append(link.addrs, addr.String())
+		link.routes = append(link.routes, opened)
 	}
 	e.links++
 	return link, nil

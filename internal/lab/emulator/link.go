@@ -1,7 +1,6 @@
 package emulator
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -30,8 +29,8 @@ const (
 // A Link is one branch's connection to all of its targets. It is safe for
 // concurrent use.
 type Link struct {
-	addrs []string
-	relay *relay
+	routes []*route
+	relay  *relay
 
 	mu       sync.Mutex
 	shape    netmodel.Shape
@@ -41,7 +40,12 @@ type Link struct {
 
 // Addrs returns the loopback addresses that stand for the targets, in their
 // order. Each serves one sender at a time.
-func (l *Link) Addrs() []string { return slices.Clone(l.addrs) }
+func (l *Link) Addrs() (addrs []string) {
+	for _, route := range l.routes {
+		addrs = append(addrs, route.addr.String())
+	}
+	return addrs
+}
 
 // Shape returns the link's present shape.
 func (l *Link) Shape() netmodel.Shape {

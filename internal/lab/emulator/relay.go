@@ -2,12 +2,11 @@ package emulator
 
 import (
 	"container/heap"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/fernway/treetop/internal/lab/netmodel"
 )
 
 // tick is the shortest sleep between turns. Under load it gathers hundreds of
@@ -17,10 +16,14 @@ const tick = 500 * time.Microsecond
 // A route is one socket: one link's path to one target.
 type route struct {
 	socket
-	link   *Link
+	link *Link
+	// addr stands for the target.
+	addr   *net.UDPAddr
 	target netip.AddrPort
-	port   *port          // nil: the target has no limit
-	sender netip.AddrPort // the branch, as last heard; only the relay's loop uses it
+	port   *port // nil: the target has no limit
+	// The branch was last heard from inner, or if that is nil from sender. Only the relay's loop uses these.
+	sender netip.AddrPort
+	inner  *innerSocket
 }
 
 // A datagram is a packet just read. It is valid until the next read.
@@ -38,6 +41,7 @@ type packet struct {
 	way    int
 	onLink bool // or else in the port's queue
 	to     netip.AddrPort
+	inner  *innerSocket // takes the place of to, unless nil
 	data   []byte
 }
 
@@ -64,9 +68,11 @@ type relay struct {
 	stopping atomic.Bool
 	stopped  chan struct{}
 
+	mail mailbox
+
 	// Only the loop uses these.
-	spare    []*packet
-	arrivals uint64
+	spare, collected []*packet
+	arrivals         uint64
 
 	mu     sync.Mutex // held for a whole turn; taken before any Link's
 	flight flight
@@ -84,16 +90,17 @@ func startRelay(start time.Time) (*relay, error) {
 	return r, nil
 }
 
-// open adds a route, and returns the address that stands for its target.
-func (r *relay) open(link *Link, target netip.AddrPort, targetPort *port) (netip.AddrPort, error) {
+// open adds a route.
+func (r *relay) open(link *Link, target netip.AddrPort, targetPort *port) (*route, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, port, err := r.poller.open(len(r.routes), target.Addr().IsLoopback())
 	if err != nil {
-		return netip.AddrPort{}, err
+		return nil, err
 	}
-	r.routes = append(r.routes, &route{socket: s, link: link, target: target, port: targetPort})
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port), nil
+	opened := &route{socket: s, link: link, addr: &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(port)}, target: target, port: targetPort}
+	r.routes = append(r.routes, opened)
+	return opened, nil
 }
 
 func (r *relay) lateness() Lateness {
@@ -103,6 +110,9 @@ func (r *relay) lateness() Lateness {
 }
 
 func (r *relay) stop() {
+	r.mail.mu.Lock()
+	r.mail.stopped = true
+	r.mail.mu.Unlock()
 	r.stopping.Store(true)
 	r.poller.interrupt()
 	<-r.stopped
@@ -122,6 +132,7 @@ func (r *relay) run() {
 		ready := r.poller.wait(patience)
 		r.mu.Lock()
 		r.deliver()
+		r.collect()
 		for _, id := range ready {
 			r.receive(r.routes[id])
 		}
@@ -153,18 +164,19 @@ func (r *relay) receive(route *route) {
 	r.late.Missed += missed
 	now := time.Since(r.start)
 	for _, d := range datagrams {
-		way, to := down, route.sender
+		way, to, inner := down, route.sender, route.inner
 		if d.from != route.target {
 			if !d.from.Addr().IsLoopback() {
 				continue // a link to another host must not be an open relay
 			}
-			way, to, route.sender = up, route.target, d.from
+			way, to, inner = up, route.target, nil
+			route.sender, route.inner = d.from, nil
 		}
-		if !to.IsValid() {
+		if !to.IsValid() && inner == nil {
 			continue
 		}
-		p := r.sparePacket()
-		*p = packet{due: now - d.age, route: route, way: way, onLink: way == up || route.port == nil, to: to, data: append(p.data[:0], d.data...)}
+		p := takePacket(&r.spare)
+		*p = packet{due: now - d.age, route: route, way: way, onLink: way == up || route.port == nil, to: to, inner: inner, data: append(p.data[:0], d.data...)}
 		r.enter(p)
 	}
 }
@@ -186,19 +198,11 @@ func (r *relay) enter(p *packet) {
 	heap.Push(&r.flight, p)
 }
 
-func (r *relay) sparePacket() *packet {
-	if len(r.spare) == 0 {
-		return &packet{data: make([]byte, 0, netmodel.MaxPayload)}
-	}
-	p := r.spare[len(r.spare)-1]
-	r.spare = r.spare[:len(r.spare)-1]
-	return p
-}
-
 // deliver moves on the packets that were due when it was called.
 func (r *relay) deliver() {
 	for now := time.Since(r.start); len(r.flight) > 0 && r.flight[0].due <= now; {
 		p := heap.Pop(&r.flight).(*packet)
+		due := p.due
 		switch {
 		case p.onLink && !p.route.link.leave(p.way):
 		case p.route.port != nil && p.onLink == (p.way == up):
@@ -206,8 +210,12 @@ func (r *relay) deliver() {
 			p.onLink = !p.onLink
 			r.enter(p)
 			continue
-		case p.route.send(p.data, p.to):
-			r.late.record(time.Since(r.start) - p.due)
+		case p.inner != nil && p.inner.isClosed():
+		case p.inner != nil && p.inner.pass(p):
+			r.late.record(time.Since(r.start) - due)
+			continue
+		case p.inner == nil && p.route.send(p.data, p.to):
+			r.late.record(time.Since(r.start) - due)
 		default:
 			r.late.Missed++
 		}

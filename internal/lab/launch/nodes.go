@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +27,8 @@ type Branch struct {
 	// URL takes updates, Dir is the data folder and Identity the bundle's path.
 	URL, Dir, Identity string
 	Link               *emulator.Link
+	// OpenSocket is how a stand-in reaches its link. It is nil if the kernel must shape the packets.
+	OpenSocket func() (net.PacketConn, error)
 
 	fleet  *Fleet
 	twinMu sync.Mutex
@@ -103,6 +106,8 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 		if err := f.addTBF(b.Shape, b.Link.Addrs()); err != nil {
 			return err
 		}
+	} else {
+		b.OpenSocket = b.Link.OpenSocket
 	}
 	b.state = fault.State{Shape: shape}
 	b.URL, b.Dir, b.Identity = "http://"+addr, f.dataDir(processName), f.identity(b.Name)

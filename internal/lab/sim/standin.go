@@ -131,7 +131,7 @@ func (s *StandIns) Run(ctx context.Context, b *launch.Branch) {
 	identity, err := pki.Load(b.Identity)
 	if err == nil {
 		m, epoch, newest := s.models[b.Index%len(s.models)], rand.Uint64()|1, new(atomic.Uint64)
-		err = link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: b.Link.Addrs(), Logger: slog.New(slog.DiscardHandler), NewHandler: func() link.Handler {
+		err = link.Dial(ctx, link.DialConfig{Identity: identity, Coordinators: b.Link.Addrs(), OpenSocket: b.OpenSocket, Logger: slog.New(slog.DiscardHandler), NewHandler: func() link.Handler {
 			h := &standIn{StandIns: s, model: m, epoch: epoch, newest: newest}
 			h.session = session{branch: m.branch, source: h, pins: map[uint64]pin{}}
 			return h

@@ -32,7 +32,7 @@ func Count() int {
 // Oversubscribe adds spare processors, once the kernel is seen to hold the process to its cores. Under a quota, or a GOMAXPROCS that is
 // below the number of cores, they would take more than the process was given. It returns then, or when ctx ends.
 func Oversubscribe(ctx context.Context) {
-	for allowed() > Count() {
+	for Allowed() > Count() {
 		select {
 		case <-ctx.Done():
 			return

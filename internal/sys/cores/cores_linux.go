@@ -7,8 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// allowed returns the number of cores on which the kernel now lets the process run.
-func allowed() int {
+// Allowed returns the number of cores on which the kernel now lets the process run.
+func Allowed() int {
 	var set unix.CPUSet
 	if unix.SchedGetaffinity(0, &set) != nil {
 		return runtime.NumCPU()

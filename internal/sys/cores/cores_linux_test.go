@@ -64,11 +64,11 @@ func TestSpareProcessorsNeverAddCores(t *testing.T) {
 	defer count.Store(0)
 	ended, end := context.WithCancel(t.Context())
 	end()
-	for _, given := range []int{max(allowed()-1, 1), allowed()} {
+	for _, given := range []int{max(Allowed()-1, 1), allowed()} {
 		runtime.GOMAXPROCS(given)
 		Oversubscribe(ended)
-		if procs := runtime.GOMAXPROCS(0); Count() != given || procs > given != (given == allowed()) {
-			t.Errorf("given %d of %d cores, it counts on %d and has %d processors", given, allowed(), Count(), procs)
+		if procs := runtime.GOMAXPROCS(0); Count() != given || procs > given != (given == Allowed()) {
+			t.Errorf("given %d of %d cores, it counts on %d and has %d processors", given, Allowed(), Count(), procs)
 		}
 	}
 }

@@ -67,7 +67,9 @@ type DialConfig struct {
 	// InReserve, if set, is kept at the number of addresses that are not dialled because another leads to their coordinator.
 	InReserve *atomic.Int64
 	// Witness, if set, has the stamp that every dial shows.
-	Witness    Witness
+	Witness Witness
+	// OpenSocket, if set, takes the place of the system's UDP sockets.
+	OpenSocket func() (net.PacketConn, error)
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 
@@ -79,7 +81,10 @@ type DialConfig struct {
 // once every handler is closed. It fails only at the start.
 func Dial(ctx context.Context, config DialConfig) error {
 	config.streams = stream.FromEnvironment(os.Getenv)
-	return dial(ctx, udp.OpenAnyPort, config)
+	if config.OpenSocket == nil {
+		config.OpenSocket = udp.OpenAnyPort
+	}
+	return dial(ctx, config.OpenSocket, config)
 }
 
 type dialer struct {
