@@ -64,7 +64,7 @@ func TestSpareProcessorsNeverAddCores(t *testing.T) {
 	defer count.Store(0)
 	ended, end := context.WithCancel(t.Context())
 	end()
-	for _, given := range []int{max(Allowed()-1, 1), allowed()} {
+	for _, given := range []int{max(Allowed()-1, 1), Allowed()} {
 		runtime.GOMAXPROCS(given)
 		Oversubscribe(ended)
 		if procs := runtime.GOMAXPROCS(0); Count() != given || procs > given != (given == Allowed()) {
