@@ -44,7 +44,7 @@ func (q *queue[T]) push(items ...T) {
 	defer q.mu.Unlock()
 	for _, item := range items {
 		q.items = append(q.items, queued[T]{item, now})
-		if q.working < cap(q.wake) && (len(q.items)-q.first > q.working*q.batch) {
+		if q.working < cap(q.wake) && (q.working == 0 || len(q.items)-q.first >= q.batch) {
 			q.working++
 			q.wake <- struct{}{}
 		}

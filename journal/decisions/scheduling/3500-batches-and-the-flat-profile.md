@@ -32,7 +32,7 @@ We had guessed that most of the time was cold caches, which batches could cure. 
 
 | Step | Gain |
 | --- | --- |
-| **Batches.** Replies gather for as long as packets do. Sixteen go through each step together, and each prefetches for the next. The scheduler wakes at most every 2 ms, and whoever advances it starts a few calls itself | 129 to 118 µs a read, side by side at 1,200 stand-ins on a starved host |
+| **Batches.** Replies gather for as long as packets do. Sixteen go through each step together, and each prefetches for the next. The scheduler's timer goes off at most every 2 ms, and whoever advances it starts a few calls itself | 129 to 118 µs a read, side by side at 1,200 stand-ins on a starved host |
 | **Less garbage.** A call's basis and request are reused, and a call of one read is one object in the scheduler | 4 objects fewer for each read, of 36; its time was not measured alone |
 | The heads are gathered in lanes, and a view counts its slabs by runs | not measured alone; 4% of the lock by the profile |
 
