@@ -150,3 +150,5 @@
 | [2761](2761-a-large-roster-could-not-move.md) | A large roster could not move to the present etcd records |
 | [3281](3281-forwarding-passed-on-a-revoked-branch.md) | A standby passed on the counts of a branch that it had revoked |
 | [3282](3282-status-panicked.md) | `treetop status` panicked |
+| [3481](3481-a-standing-answer-got-503.md) | A standing question got 503 after an accepted loss |
+| [3482](3482-a-url-that-nobody-can-dial.md) | A coordinator was named by a URL that nobody can dial |

@@ -87,3 +87,5 @@
 | [3241](3241-lost-bases-and-a-tiny-tau.md) | A busy view lost its bases, and then filled the links |
 | [3242](3242-an-untested-link-was-planned-as-fast.md) | An untested link was planned for at a rate that it could not use |
 | [3261](3261-a-round-of-one-waited-a-minute.md) | A later round that asked only a failing branch waited until the deadline |
+| [3502](3502-a-rush-between-two-periods.md) | A limit was missed unless the rush began with a period |
+| [3581](3581-one-accepted-loss-cost-an-answer.md) | One accepted loss cost a question its answer |

@@ -23,3 +23,4 @@
 | [2060](2060-a-fast-coordinators-only-branch-open.md) | A fast coordinator's only branch loses its bounds (open) |
 | [2062](2062-a-fast-branch-drops-out-of-rises-open.md) | A slightly fast branch drops out of rises (open) |
 | [2942](2942-branches-that-stayed-up-saw-the-step.md) | Branches that stayed up saw the step, and told nobody |
+| [3580](3580-a-held-request-put-off-an-agreement.md) | A request that was held up put off the logging of an agreement |

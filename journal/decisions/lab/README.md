@@ -32,3 +32,4 @@
 | [3021](3021-where-the-time-goes.md) | Measuring where a question's time and a link's bytes go, and a label that misled. | |
 | [3400](3400-the-question-for-many-hosts.md) | The question for many hosts, a third time | |
 | [3402](3402-rpm-and-image.md) | An RPM, and an image without an engine | |
+| [3501](3501-a-lab-for-9600-stand-ins.md) | A lab for 9,600 stand-ins | |
