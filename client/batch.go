@@ -30,10 +30,10 @@ type Batch struct {
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
 
-	// ofLog means that the batch was made from a log, which lines describes. hour is the fleet's in seconds, or 0.
-	ofLog bool
-	lines window.Lines
-	hour  int64
+	// ofLog means that the batch was made from a log, which lines describes. calendar is the fleet's, and has no Hour if that is not known.
+	ofLog    bool
+	lines    window.Lines
+	calendar window.Calendar
 
 	mayOverflow, lacksKeys bool
 	id                     uint64 // see SetID
@@ -99,7 +99,7 @@ func (b *Batch) rowSize(key string) int {
 func (b *Batch) empty(counters []string) *Batch {
 	e := NewBatch(counters...)
 	e.partial, e.mayOverflow, e.lacksKeys = slices.Clone(b.partial), b.mayOverflow, b.lacksKeys
-	e.ofLog, e.lines, e.hour, e.id = b.ofLog, b.lines, b.hour, b.id
+	e.ofLog, e.lines, e.calendar, e.id = b.ofLog, b.lines, b.calendar, b.id
 	return e
 }
 

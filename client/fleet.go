@@ -1,6 +1,11 @@
 package client
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/window"
+)
 
 // State says whether a branch can take part in exact answers.
 type State string
@@ -18,11 +23,22 @@ type Fleet struct {
 	// Windows start and end on multiples of HourSeconds, and within the last two hours of StepSeconds.
 	HourSeconds int64 `json:"hour_seconds"`
 	StepSeconds int64 `json:"step_seconds"`
+	Zones
 	// RetentionSeconds is 0 when branches forget nothing.
 	RetentionSeconds int64 `json:"retention_seconds"`
 	// Labels maps each label of the roster to its values, sorted.
 	Labels  map[string][]string `json:"labels"`
 	Version string              `json:"version"`
+}
+
+// Month returns the window of a month such as "2026-12", by the fleet's zone.
+func (f *Fleet) Month(name string) (since, until time.Time, _ error) {
+	first, err := window.ParseDate(name + "-01")
+	if err != nil {
+		return since, until, fmt.Errorf("%q is not a month such as 2026-12", name)
+	}
+	c := f.Calendar(max(f.HourSeconds, 1))
+	return time.Unix(c.Start(first), 0).UTC(), time.Unix(c.Start(first.AddMonths(1)), 0).UTC(), nil
 }
 
 // Branches is the reply to GET /v1/branches.

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A Period is the length of each window of a History. Days start at midnight UTC.
+// A Period is the length of each window of a History. Days and months go by the fleet's zone.
 type Period string
 
 // The periods of a history.
@@ -15,12 +15,15 @@ const (
 	FiveMinutes Period = "5m"
 	Hour        Period = "hour"
 	Day         Period = "day"
+	Month       Period = "month"
 )
 
 // A HistoryQuestion asks for counters in each of the last periods.
 type HistoryQuestion struct {
 	// It is about one Key, or else about the sum of all the keys that start with Prefix, which may be empty.
 	Key, Prefix string
+	// Contains, Exclude and Suffix filter those, as in a Question.
+	Contains, Exclude, Suffix []string
 	// ByPath, with a Key, adds up all the keys that have its path: its text before the first question mark.
 	ByPath bool
 	// By keeps only one counter. Without a Key that is so many times less work for every branch.
@@ -29,7 +32,8 @@ type HistoryQuestion struct {
 	Also string
 	// Period is Hour if empty.
 	Period Period
-	// Points is how many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. Zero means 12, 24 or 7.
+	// Points is how many periods, the present one included: up to 24 of five minutes, 48 hours, 35 days or 14 months.
+	// Zero means 12, 24, 7 or 13.
 	Points int
 	// Where and Wait are as in a Question.
 	Where []string
@@ -49,6 +53,8 @@ type History struct {
 	ByPath bool   `json:"by_path,omitempty"`
 	Prefix string `json:"prefix,omitempty"`
 	Period Period `json:"period"`
+	// Zone is the fleet's, or empty for UTC.
+	Zone string `json:"zone,omitempty"`
 	// Branches is how many branches the question covers.
 	Branches int `json:"branches"`
 	// Points go from the oldest to the present period, which is still under way. A period that the fleet does not keep has none.
@@ -73,7 +79,7 @@ func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, erro
 	v := Question{Where: q.Where, Wait: q.Wait}.scope()
 	set(v, "key", q.Key, q.Key != "")
 	set(v, "group", "path", q.ByPath)
-	set(v, "prefix", q.Prefix, q.Prefix != "")
+	Question{Prefix: q.Prefix, Contains: q.Contains, Exclude: q.Exclude, Suffix: q.Suffix}.setKeysAndComparison(v)
 	set(v, "by", q.By, q.By != "")
 	need(v, q.Also)
 	set(v, "period", string(q.Period), q.Period != "")

@@ -29,8 +29,21 @@ var errLaterStep = fmt.Errorf("a window can start between the batch's lines and 
 // A wrong one can make windows incomplete, but never wrong.
 func NewLogBatch(hour time.Duration, counters ...string) *Batch {
 	b := NewBatch(counters...)
-	b.ofLog, b.hour = true, int64(max(hour, 0)/time.Second)
+	b.ofLog, b.calendar.Hour = true, int64(max(hour, 0)/time.Second)
 	return b
+}
+
+// InZones gives a log's batch the fleet's Zones, and returns it. Without them, lines that are sent over two
+// hours late may share a batch across one of the fleet's midnights, which makes both days incomplete.
+func (b *Batch) InZones(zones Zones) *Batch {
+	b.calendar = zones.Calendar(b.grid(time.Time{}).Hour)
+	return b
+}
+
+func (b *Batch) grid(now time.Time) window.Grid {
+	c := b.calendar
+	c.Hour = cmp.Or(c.Hour, int64(time.Hour/time.Second))
+	return c.Grid(now)
 }
 
 // AddLine is Add for a request that ended at a time, which is zero if its line does not say. Add lines in the order of their log.
@@ -46,7 +59,7 @@ func (b *Batch) AddLine(ended time.Time, key string, values ...uint64) error {
 		case at > future: // that time is wrong, so the line counts with its neighbours
 		case at <= newest-window.Grace:
 			lines.Strays = lines.Strays.Join(line)
-		case window.At(now, cmp.Or(b.hour, int64(time.Hour/time.Second))).Floor(ended) > newest:
+		case b.grid(now).Floor(ended) > newest:
 			return errLaterStep
 		default:
 			lines.Ended = lines.Ended.Join(line)

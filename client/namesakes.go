@@ -40,6 +40,8 @@ type Namesakes struct {
 	Counters []string `json:"counters,omitempty"`
 	// HourSeconds is the length of the fleet's hour.
 	HourSeconds int64 `json:"hour_seconds,omitempty"`
+	// Zones are the fleet's, from the same settings as Params.
+	Zones
 	// Imported has what imports have counted. Importing means that one is unfinished, and that the name has no Producers yet.
 	Imported  []ImportedFile `json:"imported,omitempty"`
 	Importing bool           `json:"importing,omitempty"`

@@ -31,8 +31,8 @@ type Question struct {
 	// Where keeps only some branches. Each entry is LABEL=VALUE. Values of one
 	// label are alternatives, and different labels must all match. LABEL!=VALUE leaves branches out.
 	Where []string
-	// Since and Until bound a time window, on whole hours of the fleet or, within the last
-	// two hours, on any five minutes (see Fleet). The zero time leaves that end open.
+	// Since and Until bound a time window, on any five minutes of the last two hours, whole hours of the last 48, the
+	// fleet's last 35 midnights, or the starts of its last 13 months (see Fleet.Month). The zero time leaves that end open.
 	Since, Until time.Time
 	// Widen lets Since and Until be any times. The coordinator moves them
 	// outwards to the nearest that branches keep, and the answer says where.
@@ -45,6 +45,8 @@ type Question struct {
 	// Compare, with a window that has a start, gives each item its count in the same window so much earlier.
 	// Branches keep fewer edges the older those are, so see Answer.Before for the window really used.
 	Compare time.Duration
+	// CompareMonths takes the place of Compare for whole months, such as 12 for a year.
+	CompareMonths int
 	// ByRise, with Compare, ranks by how much more an item has than before. K may then be at most 1,000.
 	// Three rounds often prove only the first rows: see Missing.Unproven.
 	ByRise bool
@@ -89,6 +91,14 @@ func (q Question) scope() url.Values {
 	return v
 }
 
+// setKeysAndComparison adds the parameters that Top and Traffic share.
+func (q Question) setKeysAndComparison(v url.Values) {
+	set(v, "prefix", q.Prefix, q.Prefix != "")
+	v["contains"], v["exclude"], v["suffix"] = q.Contains, q.Exclude, q.Suffix
+	set(v, "compare", q.Compare.String(), q.Compare != 0)
+	set(v, "compare", strconv.Itoa(q.CompareMonths)+"mo", q.CompareMonths != 0)
+}
+
 func set(v url.Values, name, value string, given bool) {
 	if given {
 		v.Set(name, value)
@@ -101,11 +111,9 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 	set(v, "by", q.By, q.By != "")
 	set(v, "k", strconv.Itoa(q.K), q.K != 0)
 	v["also"], v["sources"] = q.Also, q.Sources
-	set(v, "prefix", q.Prefix, q.Prefix != "")
-	v["contains"], v["exclude"], v["suffix"] = q.Contains, q.Exclude, q.Suffix
+	q.setKeysAndComparison(v)
 	set(v, "depth", strconv.Itoa(q.Depth), q.Depth != 0)
 	set(v, "group", "path", q.ByPath)
-	set(v, "compare", q.Compare.String(), q.Compare != 0)
 	set(v, "sort", "rise", q.ByRise)
 	set(v, "max_age", q.MaxAge.String(), q.MaxAge != 0)
 	set(v, "explain", "true", q.Explain)

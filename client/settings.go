@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // Settings are made once at headquarters, and reach every branch over its link.
@@ -14,11 +16,16 @@ type Settings struct {
 	// Coordinators are dialled by every branch, besides those of its own flags. Each is HOST:PORT.
 	Coordinators []string `json:"coordinators,omitempty"`
 	Params
+	// Zones has the time zone of the fleet's days and months.
+	Zones
 	// MinCoverage is what commands take for good enough unless told otherwise, and the console too.
 	MinCoverage MinCoverage `json:"min_coverage,omitempty"`
 	// Unwitnessed is as in a RosterChange. Only SetSettings sets it.
 	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }
+
+// Zones say which time zone a fleet's days and months go by. A day stays in the zone that the fleet had when it began.
+type Zones = window.Zones
 
 // Params trim the query of each key that a log gives, unless its shipper has such a flag of its own.
 // A name that ends in * is the start of one. At most one list may have entries.

@@ -7,7 +7,8 @@ import (
 
 // A TrafficQuestion asks for every counter's total at each branch, or for each value of a label.
 type TrafficQuestion struct {
-	// Of Question it uses only Prefix, Where, the window and Wait.
+	// Of Question it uses only Prefix, the filters, Where, the window, the comparison and Wait.
+	// Without a prefix or a filter, the window may have any midnight of the last 13 months.
 	Question
 	// Group is a label, such as "region". The default is "name", which gives each branch.
 	Group string
@@ -35,6 +36,9 @@ type Traffic struct {
 	Since      *time.Time          `json:"since,omitempty"`
 	Until      *time.Time          `json:"until,omitempty"`
 	Coverage
+	// Before is the answer for the earlier window of a comparison, from snapshots of its own. Its Groups are in the same order.
+	// A branch that it lacks is in both answers' Missing.
+	Before *Traffic `json:"before,omitempty"`
 }
 
 // A Group is the traffic of the branches that have one value of a label.
@@ -70,7 +74,7 @@ type Group struct {
 // Traffic returns the totals of each branch, or of each value of a label, in one round.
 func (c *Client) Traffic(ctx context.Context, q TrafficQuestion) (*Traffic, error) {
 	v := q.scope()
-	set(v, "prefix", q.Prefix, q.Prefix != "")
+	q.setKeysAndComparison(v)
 	set(v, "group", q.Group, q.Group != "")
 	set(v, "sort", q.Sort, q.Sort != "")
 	return getBest[Traffic](ctx, c, "/v1/traffic", v)

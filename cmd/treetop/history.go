@@ -25,7 +25,7 @@ func newHistoryCommand() *cobra.Command {
 		Use:   "history [KEY]",
 		Short: "Show the counters of one key or path, a prefix or all traffic over time",
 		Long: `Show the counters of one key or path, of all keys under a prefix, or of all traffic: in each of the
-last periods of five minutes, hours, or days from midnight UTC.
+last periods of five minutes, hours, or the fleet's days or months.
 
 When branches are missing from a period its totals are only lower bounds, and the command exits with 3,
 unless every period meets --min-coverage.`,
@@ -38,10 +38,11 @@ unless every period meets --min-coverage.`,
 		RunE: func(cmd *cobra.Command, args []string) error { return h.run(cmd, args) },
 	}
 	flags := cmd.Flags()
-	flags.StringVar((*string)(&h.question.Period), "period", string(client.Hour), "5m, `hour` or day")
+	flags.StringVar((*string)(&h.question.Period), "period", string(client.Hour), "5m, `hour`, day or month")
 	flags.StringVar(&h.question.Prefix, "prefix", "", "add up the keys that start with this `text`")
+	registerFilters(cmd, &h.question.Contains, &h.question.Exclude, &h.question.Suffix)
 	flags.StringVar(&h.group, "group", "", "with `path`, add up the keys that differ from KEY only after the first ?")
-	flags.IntVar(&h.question.Points, "points", 0, "how many periods: up to 24 of 5m, 48 hours or 35 days (default 12, 24 or 7)")
+	flags.IntVar(&h.question.Points, "points", 0, "how many periods: up to 24 of 5m, 48 hours, 35 days or 14 months (default 12, 24, 7 or 13)")
 	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved); without a key only that is read, which is faster")
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&h.question.Wait, "wait", 0, "wait up to this long for slow branches")
@@ -49,7 +50,7 @@ unless every period meets --min-coverage.`,
 	h.register(cmd)
 	completeFlag(cmd, "by", h.completeCounters())
 	completeFlag(cmd, "group", cobra.FixedCompletions([]string{"path"}, cobra.ShellCompDirectiveNoFileComp))
-	completeFlag(cmd, "period", cobra.FixedCompletions([]string{string(client.FiveMinutes), string(client.Hour), string(client.Day)}, cobra.ShellCompDirectiveNoFileComp))
+	completeFlag(cmd, "period", cobra.FixedCompletions([]string{string(client.FiveMinutes), string(client.Hour), string(client.Day), string(client.Month)}, cobra.ShellCompDirectiveNoFileComp))
 	return cmd
 }
 
@@ -87,7 +88,7 @@ func (h *historyCommand) run(cmd *cobra.Command, args []string) error {
 
 	switch h.output {
 	case outputTable:
-		_, err = io.WriteString(out, pageFor(out).History(q.Where, by, history))
+		_, err = io.WriteString(out, pageFor(out).History(q, by, history))
 	case outputJSON:
 		err = display.JSON(out, history, true)
 	case outputCSV:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 func newSettingsCommand() *cobra.Command {
@@ -26,11 +27,13 @@ next connects, and keeps it on its disk. NAME= with no values clears a setting.
   keep-param    the only parameters that they leave in it
   min-coverage  the default of --min-coverage, such as 99%. An incomplete answer that meets it
                 exits with 0, and is grey in the console and not amber. It is still incomplete
+  zone          the time zone of days and months, such as Europe/Berlin; UTC until it is set.
+                Once the fleet has counted, days that have begun keep their zone
 
 A shipper's own --drop-query, --drop-param or --keep-param comes before the fleet's.`,
 		Example: `  treetop settings coordinators=hq1.example:7070,hq2.example:7070
   treetop settings 'drop-param=token,sig,utm_*'
-  treetop settings min-coverage=99%`,
+  treetop settings min-coverage=99% zone=Europe/Berlin`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, changes []string) error {
 			if err := changeSettings(&client.Settings{}, changes); err != nil {
@@ -57,7 +60,7 @@ A shipper's own --drop-query, --drop-param or --keep-param comes before the flee
 	return cmd
 }
 
-var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage"}
+var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage", "zone"}
 
 // settingList returns the list that has a name, or nil.
 func settingList(s *client.Settings, name string) *[]string {
@@ -67,6 +70,8 @@ func settingList(s *client.Settings, name string) *[]string {
 func settingText(s *client.Settings, name string) string {
 	if list := settingList(s, name); list != nil {
 		return strings.Join(*list, ",")
+	} else if name == "zone" {
+		return s.Zone
 	}
 	return string(s.MinCoverage)
 }
@@ -83,6 +88,13 @@ func changeSettings(s *client.Settings, changes []string) error {
 		changed[name] = true
 		if list := settingList(s, name); list != nil {
 			*list = strings.FieldsFunc(values, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+			continue
+		}
+		if name == "zone" {
+			s.Zone = values
+			if _, err := window.LoadZone(values); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
 			continue
 		}
 		s.MinCoverage = client.MinCoverage(values)

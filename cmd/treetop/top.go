@@ -17,7 +17,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/core/item"
-	"github.com/fernway/treetop/internal/core/window"
 )
 
 const (
@@ -56,11 +55,12 @@ and who is missing. It exits with 3, unless it meets --min-coverage, which a fle
 all commands with 'treetop settings'.
 A list by rise is incomplete too unless all its rows stand out enough to be proven.
 
-Times are in your time zone, and are widened to five minutes within the last two hours, to
-whole hours before that, and beyond 48 hours ago to midnights UTC.`,
+Days and months go by the fleet's zone, and other times by yours. They are widened to five minutes
+within the last two hours, then to whole hours, beyond 48 hours to days, and beyond 35 days to months.`,
 		Example: `  treetop top -k 10
   treetop top --by requests --prefix /video/ --where region=r07 --since today
   treetop top --since yesterday --until today --output csv > yesterday.csv
+  treetop top --since 2026-12 --until 2027-01 --compare 1y
   treetop top --last 7d --where 'name!=truro' --min-coverage 99% --output csv > week.csv
   treetop top --by bytes_missed --also requests,misses,bytes_saved
   treetop top -k 10 --prefix /video/ --sources region,name
@@ -77,14 +77,12 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags.StringSliceVar(&q.Also, "also", nil, "more `counters` to show for each key, with the hit ratios that they give")
 	flags.StringSliceVar(&q.Sources, "sources", nil, "also show which values of these `labels` carry the most, such as region, or name for branches")
 	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `text`")
-	flags.StringArrayVar(&q.Contains, "contains", nil, "only keys that have this `text`; repeat it for more that they must have")
-	flags.StringArrayVar(&q.Exclude, "exclude", nil, "leave out keys that have this `text`; repeatable")
-	flags.StringArrayVar(&q.Suffix, "suffix", nil, "only keys that end with this `text`; repeat it for alternatives")
+	registerFilters(cmd, &q.Contains, &q.Exclude, &q.Suffix)
 	flags.IntVar(&q.Depth, "depth", 0, "rank hosts or directories: group keys up to the `N`th / after the prefix, 1 to 16")
 	flags.StringVar(&t.group, "group", "", "with `path`, add up the keys that differ only after the first ?, such as signed URLs")
 	completeFlag(cmd, "group", cobra.FixedCompletions([]string{"path"}, cobra.ShellCompDirectiveNoFileComp))
 	t.window.register(cmd)
-	flags.StringVar(&t.compare, "compare", "", "also show each key's count in the same window this `long` earlier, such as 1h or 1d")
+	flags.StringVar(&t.compare, "compare", "", "also show each key's count in the same window this `long` earlier, such as 1h, 1d, 1mo or 1y")
 	flags.StringVar(&t.sort, "sort", "total", "the `order`: total, or with --compare, rise")
 	completeFlag(cmd, "compare", cobra.FixedCompletions([]string{"1h", "1d", "7d"}, cobra.ShellCompDirectiveNoFileComp))
 	completeFlag(cmd, "sort", cobra.FixedCompletions([]string{"total", client.ByRise}, cobra.ShellCompDirectiveNoFileComp))
@@ -117,20 +115,15 @@ func (t *topCommand) run(cmd *cobra.Command) error {
 		return usagef("--sort must be total or rise, not %q", t.sort)
 	case t.sort == client.ByRise && t.compare == "":
 		return usagef("--sort rise needs --compare, such as --compare 1h")
-	case t.compare != "" && t.window.since == "" && t.window.last == "":
-		return usagef("--compare needs a window: give --last or --since")
 	case len(q.Sources) > 0 && t.output == outputCSV:
 		return usagef("--sources does not fit in the rows of CSV: choose table or json")
 	case q.Wait < 0 || q.MaxAge < 0 || t.every <= 0:
 		return usagef("--wait and --max-age must not be negative, and --every must be positive")
 	}
-	if t.compare != "" {
-		shift, err := window.ParseLast(t.compare)
-		if err != nil {
-			return usagef("--compare: %v", err)
-		}
-		t.question.Compare, t.question.ByRise = shift, t.sort == client.ByRise
+	if err := t.window.applyComparison(&t.question, t.compare); err != nil {
+		return err
 	}
+	t.question.ByRise = t.sort == client.ByRise
 	c, err := t.connect()
 	if err != nil {
 		return err

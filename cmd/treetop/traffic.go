@@ -18,6 +18,7 @@ type trafficCommand struct {
 	window   windowFlags
 	question client.TrafficQuestion
 	rows     int
+	compare  string
 }
 
 func newTrafficCommand() *cobra.Command {
@@ -31,6 +32,7 @@ With a window, LINK_SHARE is the part of the roster's rate that bytes_missed too
 When branches are missing their groups have only lower bounds, and the command exits with 3.`,
 		Example: `  treetop traffic --last 10m --where region=north
   treetop traffic --since today --group region --sort hit_ratio
+  treetop traffic --since 2026-12 --until 2027-01 --group region --compare 1mo
   treetop traffic --last 1h --prefix shop.example/video/ --output csv`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return t.run(cmd) },
@@ -39,6 +41,8 @@ When branches are missing their groups have only lower bounds, and the command e
 	flags.StringVar(&t.question.Group, "group", "name", "the `label` by which to add up branches")
 	flags.StringVar(&t.question.Sort, "sort", "link_share", "the `figure` to sort by, worst first: link_share, hit_ratio, byte_hit_ratio, a counter, or name")
 	flags.StringVar(&t.question.Prefix, "prefix", "", "only keys that start with this `text`")
+	registerFilters(cmd, &t.question.Contains, &t.question.Exclude, &t.question.Suffix)
+	flags.StringVar(&t.compare, "compare", "", "also show each total's change since the same window this `long` earlier, such as 1d, 1mo or 1y")
 	flags.IntVar(&t.rows, "rows", 20, "how many groups the table shows")
 	t.window.register(cmd)
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
@@ -56,6 +60,9 @@ When branches are missing their groups have only lower bounds, and the command e
 func (t *trafficCommand) run(cmd *cobra.Command) error {
 	if t.rows < 1 {
 		return usagef("--rows must be at least 1")
+	}
+	if err := t.window.applyComparison(&t.question.Question, t.compare); err != nil {
+		return err
 	}
 	c, err := t.connect()
 	if err != nil {

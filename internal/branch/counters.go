@@ -38,12 +38,16 @@ func (s *session) own(selection item.Selection) item.Selection {
 
 func (s *session) unnamed(snap *store.Snapshot, selection item.Selection) (item.Unnamed, error) {
 	unnamed, err := snap.Unnamed(s.own(selection))
+	return s.withoutHidden(unnamed), err
+}
+
+func (s *session) withoutHidden(unnamed item.Unnamed) item.Unnamed {
 	for i := range unnamed {
 		if s.hides(i % item.MaxCounters) {
 			unnamed[i] = 0
 		}
 	}
-	return unnamed, err
+	return unnamed
 }
 
 // withoutLast returns a coverage without its last counters.

@@ -202,6 +202,9 @@ func isWatch(ask *wire.Ask) bool {
 // read calls send with each page of the reply to one read.
 func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*wire.Part) error) error {
 	selection := read.Selection.Item()
+	if served, err := s.readOldTotals(p, read, send); served {
+		return err
+	}
 	t := new(tables)
 	// A pin outlives its question by seconds, and hundreds of them must not each hold a cache.
 	defer t.close()
@@ -325,7 +328,9 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 		switch named := s.byName(table, unnamed[selection.Counter]); {
 		case !report.IsSums(id):
 			values = append(values, named.Value(item.ReadID(id)))
-		case selection.Prefix == "":
+		case table.Sampled():
+			values = append(values, report.SumOfItems(named))
+		case selection.Prefix == "" && selection.Filter == item.Filter{}:
 			values = append(values, report.Sum(table)) // traffic without a name is traffic all the same
 		default:
 			values = append(values, report.Sum(named))

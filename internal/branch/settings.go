@@ -15,7 +15,7 @@ import (
 )
 
 // settingsFile names the settings in the store, and a copy, which is read only if the store has none.
-const settingsFile = "fleet-settings"
+const settingsFile = store.SettingsText
 
 // settings keeps the newest of the fleet's settings that a coordinator has sent. Each hello brings them again, and they replace any of the same version.
 type settings struct {
@@ -75,7 +75,7 @@ func (s *settings) take(told client.Settings, text []byte) (unsaved bool) {
 	}
 	if told.Version >= s.held.Version && !reflect.DeepEqual(told, s.held) {
 		s.held = told
-		s.log.Info("the fleet's settings have changed", "coordinators", told.Coordinators, "drop_params", told.DropParams, "keep_params", told.KeepParams)
+		s.log.Info("the fleet's settings have changed", "coordinators", told.Coordinators, "zone", told.Zone, "drop_params", told.DropParams, "keep_params", told.KeepParams)
 		select {
 		case s.changed <- struct{}{}:
 		default:

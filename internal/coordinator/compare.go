@@ -23,19 +23,8 @@ const (
 // readComparison reads compare and sort, once the question has its window.
 func (n *Node) readComparison(query *httpapi.Query, q *question) {
 	order := query.Text("sort")
-	if text := query.Text("compare"); query.Has("compare") {
-		shift, err := window.ParseLast(text)
-		step := time.Duration(window.Step(n.hourSeconds())) * time.Second
-		switch {
-		case err != nil:
-			query.Failf("compare: %v", err)
-		case shift%step != 0:
-			query.Failf("compare must be a multiple of %v, not %v", step, shift)
-		case q.Selection.Since == 0:
-			query.Failf("compare needs a window with a start: give last or since")
-		default:
-			q.Before, q.Also = n.earlierWindow(query, q.Selection, q.read, shift, order == client.ByRise), q.Also.With(item.Before)
-		}
+	if before, given := n.readEarlier(query, q, order == client.ByRise); given {
+		q.Before, q.Also = before, q.Also.With(item.Before)
 	}
 	switch {
 	case !query.Has("sort") || order == "total":
@@ -53,18 +42,36 @@ func (n *Node) readComparison(query *httpapi.Query, q *question) {
 	}
 }
 
+// readEarlier returns the window that compare names, if it is given.
+func (n *Node) readEarlier(query *httpapi.Query, q *question, byRise bool) (_ item.Window, given bool) {
+	shift, err := window.ParseShift(query.Text("compare"))
+	switch step := time.Duration(window.Step(n.hourSeconds())) * time.Second; {
+	case !query.Has("compare"):
+	case err != nil:
+		query.Failf("compare: %v", err)
+	case shift.Length%step != 0:
+		query.Failf("compare must be a multiple of %v, not %v", step, shift.Length)
+	case q.Selection.Since == 0:
+		query.Failf("compare needs a window with a start: give last or since")
+	default:
+		return n.earlierWindow(query, q, shift, byRise), true
+	}
+	return item.Window{}, false
+}
+
 // earlierWindow moves a window back. An open end is taken to be now. Branches keep fewer edges the older those are, so
 // the result is widened. A time that the asker has named is moved only with widen, as in the question's own window.
 // A rise is a plain difference, so its earlier window may not be widened, but to the end of the step that is still open.
-func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, now time.Time, shift time.Duration, byRise bool) item.Window {
+func (n *Node) earlierWindow(query *httpapi.Query, q *question, shift window.Shift, byRise bool) item.Window {
+	s, now := q.Selection, q.read
 	// The two hours of steps count from the start of the present one, so that the last hour can be held against the one before.
 	step := window.Step(n.hourSeconds())
-	grid, end := window.At(time.Unix(now.Unix()/step*step, 0), n.hourSeconds()), now
+	grid, end := n.gridFor(q, time.Unix(now.Unix()/step*step, 0)), now
 	ended := s.Until != 0 && s.Until <= now.Unix()
 	if ended {
 		end = time.Unix(s.Until, 0)
 	}
-	from, to := time.Unix(s.Since, 0).Add(-shift), end.Add(-shift)
+	from, to := grid.Earlier(time.Unix(s.Since, 0), shift), grid.Earlier(end, shift)
 	if !ended {
 		to = to.Truncate(time.Second).Add(time.Second) // the present second is in the window
 	}
@@ -72,14 +79,26 @@ func (n *Node) earlierWindow(query *httpapi.Query, s item.Selection, now time.Ti
 	switch moved := w.Since != from.Unix() && !query.Has("last") || w.Until != to.Unix() && ended; {
 	case w.Since <= 0 || w.Since < n.oldestKept():
 		query.Failf("the fleet keeps nothing before %s: compare with a later window", formatTime(n.oldestKept()))
-	case byRise && (w.Since != from.Unix() || w.Until-to.Unix() >= step):
-		query.Failf("a rise needs windows of one length, and branches keep the earlier one only as %s to %s. "+
-			"Let it start within the last two hours, or give since and until in whole hours that have ended (whole days UTC, beyond 48 hours), "+
-			"or sort by total, whose change compares rates", formatTime(w.Since), formatTime(w.Until))
+	case byRise && (w.Since != from.Unix() || w.Until-to.Unix() >= step || (to.Sub(from)-end.Sub(time.Unix(s.Since, 0))).Abs() > time.Second):
+		query.Failf("a rise needs windows of one length, and branches keep the earlier one only as %s to %s. %s, whose change compares rates",
+			formatTime(w.Since), formatTime(w.Until), adviceOnRise(grid, from, to, now, shift))
 	case moved && !query.Bool("widen"):
 		query.Failf("branches keep the earlier window only as %s to %s: ask for times that they keep of both, or add widen=true", formatTime(w.Since), formatTime(w.Until))
 	}
 	return w
+}
+
+// adviceOnRise names a window that has ended and allows a rise, and whose earlier one is near the times from and to.
+func adviceOnRise(grid window.Grid, from, to, now time.Time, shift window.Shift) string {
+	last := grid.Floor(to)
+	for _, first := range []int64{grid.Floor(from), grid.Ceil(from), grid.Floor(time.Unix(last-1, 0))} {
+		since, until := grid.Earlier(time.Unix(first, 0), shift.Reversed()), grid.Earlier(time.Unix(last, 0), shift.Reversed())
+		isKept := grid.Floor(since) == since.Unix() && grid.Floor(until) == until.Unix() && !until.After(now)
+		if isKept && first < last && until.Unix()-since.Unix() == last-first {
+			return "Ask since " + formatTime(since.Unix()) + " until " + formatTime(until.Unix()) + ", or sort by total"
+		}
+	}
+	return "Ask for whole hours or days that have ended, or sort by total"
 }
 
 // keepPace moves the end of a rise's earlier window on by the steps that have begun since the question was read.

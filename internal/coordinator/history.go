@@ -19,15 +19,27 @@ import (
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
-// periods gives, for each period: its length in the fleet's hours or 0 for a step, the default number of points, and how many such
-// periods a branch keeps.
-var periods = map[client.Period]struct {
-	hours       int64
-	usual, most uint64
-}{
-	client.FiveMinutes: {0, 12, 12 * window.StepHours},
-	client.Hour:        {1, 24, window.KeptHours},
-	client.Day:         {24, 7, window.KeptDays},
+// periods gives, for each period, the default number of points and how many such periods a branch keeps.
+var periods = map[client.Period]struct{ usual, most uint64 }{
+	client.FiveMinutes: {12, 12 * window.StepHours},
+	client.Hour:        {24, window.KeptHours},
+	client.Day:         {7, window.KeptDays},
+	client.Month:       {window.KeptMonths, window.KeptMonths + 1},
+}
+
+// periodAgo returns the period that lies so many before the one that has now.
+func periodAgo(c window.Calendar, period client.Period, now, ago int64) item.Window {
+	seconds := c.Hour
+	switch today := c.DateOf(now); period {
+	case client.Month:
+		first := today.Month().AddMonths(-int(ago))
+		return item.Window{Since: c.Start(first), Until: c.Start(first.AddMonths(1))}
+	case client.Day:
+		return item.Window{Since: c.Start(today - window.Date(ago)), Until: c.Start(today - window.Date(ago) + 1)}
+	case client.FiveMinutes:
+		seconds = window.Step(c.Hour)
+	}
+	return item.Window{Since: (now/seconds - ago) * seconds, Until: (now/seconds - ago + 1) * seconds}
 }
 
 // serveHistory asks about one key or path, or all under a prefix, in each of some windows. The questions leave together, so they share their calls to each branch.
@@ -36,11 +48,12 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	q := n.readBranches(query)
 	key, prefix := query.Text("key"), readPrefix(query)
 	q.Key, q.Selection.Prefix, q.Asker, q.fromNow = item.AllKeys, prefix, n.http.Asker(r), true
+	q.Selection.Filter = readFilter(query)
 	if query.Has("key") {
 		q.readKey(query)
 		key = q.Key
-		if prefix != "" {
-			query.Failf("give key or prefix, not both")
+		if prefix != "" || q.Selection.Filter != (item.Filter{}) {
+			query.Failf("give key or prefix and filters, not both")
 		}
 	} else if readByPath(query) {
 		query.Failf("group=path needs a key: a prefix has all of its paths' keys already")
@@ -56,7 +69,7 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	name := cmp.Or(client.Period(query.Text("period")), client.Hour)
 	period, known := periods[name]
 	if !known {
-		query.Failf("period must be %s, %s or %s, not %q", client.FiveMinutes, client.Hour, client.Day, name)
+		query.Failf("period must be %s, %s, %s or %s, not %q", client.FiveMinutes, client.Hour, client.Day, client.Month, name)
 	}
 	count := query.Uint("points", period.usual, 1, period.most)
 	withSnapshots := query.Bool("snapshots") || !query.Has("snapshots")
@@ -68,9 +81,9 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 
-	history := client.History{Status: client.Exact, Key: key, ByPath: q.Selection.Paths(), Prefix: prefix, Period: name, Points: make([]client.Point, count)}
+	history := client.History{Status: client.Exact, Key: key, ByPath: q.Selection.Paths(), Prefix: prefix, Period: name, Zone: n.ledger.Settings().Zone, Points: make([]client.Point, count)}
 	lookups := make([]answer.Lookup, count)
-	err := n.itemInPeriods(r.Context(), q, cmp.Or(period.hours*n.hourSeconds(), window.Step(n.hourSeconds())), int64(count), func(i int64, found answer.Lookup) {
+	err := n.itemInPeriods(r.Context(), q, name, int64(count), func(i int64, found answer.Lookup) {
 		a := found.ItemAnswer
 		lookups[i] = found
 		for _, counts := range []map[string]client.Count{a.Lower, a.Totals} {
@@ -101,14 +114,14 @@ func (n *Node) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	return httpapi.WriteJSON(w, history)
 }
 
-// itemInPeriods asks about each of the last count periods of so many seconds that the fleet keeps, which the present one must be.
+// itemInPeriods asks about each of the last count periods that the fleet keeps, which the present one must be.
 // It hands on each answer as it comes, on any goroutine, since together their holders would take tens of megabytes in a large fleet.
-func (n *Node) itemInPeriods(ctx context.Context, q *question, seconds, count int64, take func(i int64, found answer.Lookup)) error {
-	first := (n.config.Now().Unix()/seconds - count + 1) * seconds
+func (n *Node) itemInPeriods(ctx context.Context, q *question, period client.Period, count int64, take func(i int64, found answer.Lookup)) error {
+	calendar, now := n.calendar(), n.config.Now().Unix()
 	var points []pointAsker
 	for i := range count {
 		one := *q
-		one.Selection.Since, one.Selection.Until = first+i*seconds, first+(i+1)*seconds
+		one.Selection = one.Selection.In(periodAgo(calendar, period, now, count-1-i))
 		present := i == count-1
 		if one.Selection.Since < n.oldestKept() && !present {
 			continue

@@ -276,9 +276,7 @@ func (n *Node) findCounter(query *httpapi.Query, parameter, name string) int {
 // readScope reads the branches and the window of a question.
 func (n *Node) readScope(query *httpapi.Query) *question {
 	q := n.readBranches(query)
-	q.read = n.config.Now()
-	q.Selection.Since, q.Selection.Until = n.readWindow(query, q.read)
-	q.fromNow = query.Has("last")
+	n.readWindow(query, q)
 	return q
 }
 

@@ -167,6 +167,7 @@ func (n *Node) serveFleet(w http.ResponseWriter, _ *http.Request) error {
 		Counters:         n.config.Counters,
 		HourSeconds:      n.hourSeconds(),
 		StepSeconds:      window.Step(n.hourSeconds()),
+		Zones:            n.ledger.Settings().Zones,
 		RetentionSeconds: int64(n.config.Retention / time.Second),
 		Labels:           n.ledger.Roster().Values(),
 		Version:          n.config.Build,

@@ -14,6 +14,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -36,6 +37,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	settings.Unwitnessed = false // an earlier reply may have been edited and sent back
+	settings.Zones = n.zonesAfter(settings.Zone)
 	if err := checkSettings(settings); err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "nothing was stored: %v", err)
 	}
@@ -46,9 +48,19 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		return n.unsaved(err)
 	}
 	n.http.Audit("settings", "who", n.http.Caller(r), "from", r.RemoteAddr, "version", settings.Version,
-		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams, "min_coverage", settings.MinCoverage)
+		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams, "min_coverage", settings.MinCoverage, "zone", settings.Zone)
 	settings.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, settings)
+}
+
+// zonesAfter returns the fleet's zones once one has been chosen. While nothing has been counted it holds for the past too, as an import needs.
+func (n *Node) zonesAfter(zone string) client.Zones {
+	for _, mark := range n.ledger.Marks() {
+		if len(mark.Progress) > 0 {
+			return n.ledger.Settings().Changed(zone, n.config.Now().Unix(), n.hourSeconds())
+		}
+	}
+	return client.Zones{Zone: zone}
 }
 
 func checkSettings(settings client.Settings) error {
@@ -65,6 +77,9 @@ func checkSettings(settings client.Settings) error {
 	}
 	if err := settings.MinCoverage.Check(); err != nil && settings.MinCoverage != "" {
 		return fmt.Errorf("min-coverage: %w", err)
+	}
+	if _, err := window.LoadZone(settings.Zone); err != nil {
+		return fmt.Errorf("zone: %w", err)
 	}
 	return item.CheckParams(false, settings.DropParams, settings.KeepParams)
 }

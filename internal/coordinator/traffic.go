@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/core/item"
@@ -26,6 +28,8 @@ const (
 type trafficQuestion struct {
 	*question
 	label, order string
+	// earlier is the window to compare with, if any.
+	earlier item.Window
 }
 
 func (n *Node) serveTraffic(w http.ResponseWriter, r *http.Request) error {
@@ -42,8 +46,10 @@ func (n *Node) serveTraffic(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (n *Node) readTraffic(query *httpapi.Query) (trafficQuestion, error) {
-	q := trafficQuestion{question: n.readScope(query), order: cmp.Or(query.Text("sort"), byLinkShare)}
-	q.Key, q.Selection.Prefix = item.AllKeys, readPrefix(query)
+	q := trafficQuestion{question: n.readBranches(query), order: cmp.Or(query.Text("sort"), byLinkShare)}
+	q.Key, q.Selection.Prefix, q.Selection.Filter = item.AllKeys, readPrefix(query), readFilter(query)
+	n.readWindow(query, q.question)
+	q.earlier, _ = n.readEarlier(query, q.question, false)
 	q.label = n.readLabel(query, "group", cmp.Or(query.Text("group"), nameLabel))
 	orders := append([]string{byLinkShare, "hit_ratio", "byte_hit_ratio", nameLabel}, n.config.Counters...)
 	if !slices.Contains(orders, q.order) {
@@ -52,7 +58,54 @@ func (n *Node) readTraffic(query *httpapi.Query) (trafficQuestion, error) {
 	return q, query.Err()
 }
 
+// traffic asks about both windows of a comparison at once, so that they share their calls to each branch.
 func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic, error) {
+	if q.earlier == (item.Window{}) {
+		return n.trafficIn(ctx, q)
+	}
+	earlier := q
+	earlier.question = new(*q.question)
+	earlier.Selection = q.Selection.In(q.earlier)
+	var t, before *client.Traffic
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		t, err = n.trafficIn(ctx, q)
+		return err
+	})
+	group.Go(func() (err error) {
+		before, err = n.trafficIn(ctx, earlier)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	// A closure, or a change of the roster, may leave a group out of one window.
+	byName, listed := map[string]client.Group{}, namesOf(t.Missing)
+	for _, g := range before.Groups {
+		byName[g.Name] = g
+	}
+	before.Groups = before.Groups[:0]
+	for _, g := range t.Groups {
+		old, found := byName[g.Name]
+		if !found {
+			old = client.Group{Name: g.Name, Counters: map[string]client.Bounds{}}
+		}
+		before.Groups = append(before.Groups, old)
+	}
+	for _, m := range before.Missing {
+		if !listed[m.Branch] {
+			m.Detail = strings.TrimSuffix("in the earlier window: "+m.Detail, ": ")
+			t.Missing = append(t.Missing, m)
+		}
+	}
+	if before.Status != client.Exact {
+		t.Status, t.Unverified = client.Incomplete, cmp.Or(t.Unverified, before.Unverified)
+	}
+	t.Before = before
+	return t, nil
+}
+
+func (n *Node) trafficIn(ctx context.Context, q trafficQuestion) (*client.Traffic, error) {
 	asked := n.config.Now()
 	found, err := n.lookUpOne(ctx, q.question)
 	if err != nil {

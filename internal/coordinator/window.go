@@ -13,11 +13,19 @@ import (
 // latestUntil is the last second that an answer can name, in the year 9999.
 const latestUntil = 253402300799
 
-// readWindow returns the window to use, in Unix seconds, with 0 for an open end.
+// readWindow gives a question its window, in Unix seconds, with 0 for an open end.
 // It rounds only if it is asked to: only the asker knows whether that is harmless.
-func (n *Node) readWindow(query *httpapi.Query, now time.Time) (since, until int64) {
-	grid := window.At(now, n.hourSeconds())
-	from, to := query.Time("since"), query.Time("until")
+func (n *Node) readWindow(query *httpapi.Query, q *question) {
+	var since, until int64
+	now := n.config.Now()
+	grid := n.gridFor(q, now)
+	readEdge := func(name string) time.Time {
+		if start, isDay := grid.ParseDay(query.Text(name), now); isDay {
+			return start
+		}
+		return query.Time(name)
+	}
+	from, to := readEdge("since"), readEdge("until")
 	// client.Question.Widen says what this gains, why it is off, and when to use it.
 	widen := query.Bool("widen")
 	if !widen {
@@ -39,6 +47,10 @@ func (n *Node) readWindow(query *httpapi.Query, now time.Time) (since, until int
 		since = from.Unix()
 		if widen || last > 0 {
 			since = max(grid.Floor(from), 0)
+			// A retention starts at a midnight UTC, which may be in the middle of the fleet's day.
+			if oldest := n.oldestKept(); from.Unix() >= oldest {
+				since = max(since, oldest)
+			}
 		}
 	}
 	if !to.IsZero() {
@@ -68,7 +80,22 @@ func (n *Node) readWindow(query *httpapi.Query, now time.Time) (since, until int
 	default:
 		query.Failf("until must be after since")
 	}
-	return since, until
+	q.read, q.fromNow, q.Selection.Since, q.Selection.Until = now, query.Has("last"), since, until
+}
+
+func (n *Node) calendar() window.Calendar { return n.ledger.Settings().Calendar(n.hourSeconds()) }
+
+// gridFor returns the times that branches keep for a question. They have the totals of more days than they have each key's counts of.
+func (n *Node) gridFor(q *question, now time.Time) window.Grid {
+	c := n.calendar()
+	today := c.DateOf(now.Unix())
+	switch {
+	case n.config.Retention > 0:
+		return c.Grid(now)
+	case q.Key == item.AllKeys && q.Selection == item.Selection{Since: q.Selection.Since, Until: q.Selection.Until}:
+		return c.Grid(now).WithDaysFrom(c.Start(today.Month().AddMonths(-window.KeptMonths)))
+	}
+	return c.Grid(now).WithDaysFrom(c.Start(today - window.KeptDays))
 }
 
 // checkClock refuses an answer whose window was counted back from the coordinator's clock, if most
@@ -99,7 +126,7 @@ func (n *Node) checkClock(asked time.Time, parts []part) error {
 
 func (n *Node) checkEdge(query *httpapi.Query, name string, t time.Time, grid window.Grid) {
 	if !t.IsZero() && !grid.Allows(t) {
-		query.Failf("%s must be on a whole hour of the fleet (%v), or within the last two on a multiple of %v, such as %s or %s; or add widen=true",
+		query.Failf("%s must be on a whole hour of the fleet (%v) or one of its midnights, or within the last two on a multiple of %v, such as %s or %s; or add widen=true",
 			name, n.config.Hour, time.Duration(window.Step(n.hourSeconds()))*time.Second, formatTime(grid.Floor(t)), formatTime(grid.Ceil(t)))
 	}
 }

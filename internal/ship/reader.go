@@ -392,7 +392,7 @@ func (r *reader) cut(c chunk) {
 		return
 	}
 	r.parser.Redacted = c.isHeld
-	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
+	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...).InZones(heard.Zones) }}
 	if r.at.Unbounded {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
 	}

@@ -8,6 +8,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -21,7 +22,7 @@ func (g *group) cutBeforeBatch(slots uint32, p *manifest.Placement) {
 	if l.Seq > 0 && next.Blank {
 		return
 	}
-	edge := window.At(time.Unix(g.now, 0), g.hourSeconds()).Floor(time.Unix(g.now-next.StartLate, 0))
+	edge := g.calendar().Grid(time.Unix(g.now, 0)).Floor(time.Unix(g.now-next.StartLate, 0))
 	// Until a boot's time is known, its wall clock may hide any number of hours since the last.
 	if l.Seq == 0 || edge > l.LastPlaced().Unix || !l.Timeline.Known && l.Seq-l.Blank <= l.Timeline.BootSeq {
 		g.cut(slots, next.StartLate)
@@ -31,16 +32,16 @@ func (g *group) cutBeforeBatch(slots uint32, p *manifest.Placement) {
 
 // cut makes a baseline of the present counters, unless there is one. The next batch's place starts so many seconds before now.
 func (g *group) cut(slots uint32, late int64) {
-	l := g.manifest
+	l, calendar := g.manifest, g.calendar()
 	if l.UnendedBaseline() != nil {
 		return
 	}
 	b := manifest.Baseline{
 		Seq: l.Seq, After: l.LastArrival(), AfterLate: l.Late, Through: l.Stamp(g.now), ThroughLate: late,
-		Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters,
+		Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters, Zone: calendar.ZoneOf(calendar.DateOf(g.now - late)).String(),
 	}
 	// Midnights are kept for months, and are whole so that they keep no other file.
-	if g.allowance.Load() > 0 && !b.Covers(manifest.HoursPerDay*g.hourSeconds()) {
+	if g.allowance.Load() > 0 && !b.CoversOne(calendar.DayStart) {
 		newest := l.NewestBaseline()
 		b.Base = cmp.Or(newest.Base, newest.Seq)
 	}
@@ -52,7 +53,8 @@ func (g *group) cut(slots uint32, late int64) {
 func (g *group) retire(horizon uint64) {
 	l := g.manifest
 	hour, days := g.keptDays()
-	scales := keptScales(hour, days)
+	calendar := g.zonesOf(l).Calendar(hour)
+	scales := keptScales(calendar, days)
 	r, bases := manifest.Retirement{Horizon: horizon}, map[uint64]bool{}
 	horizons, nextDay := days+1, l.LastBatch.Unix/(manifest.HoursPerDay*hour)
 	// Ageing may lag by more than the days that are kept, and must still find a next horizon.
@@ -69,7 +71,7 @@ func (g *group) retire(horizon uint64) {
 		}
 		nextDay = day
 		for i := range scales {
-			if scale := &scales[i]; b.Covers(scale.step) && scale.left > 0 && !l.SpansBoot(b) {
+			if scale := &scales[i]; scale.left > 0 && scale.has(b) && !l.SpansBoot(b) {
 				wanted, scale.left = true, scale.left-1
 			}
 		}
@@ -77,6 +79,9 @@ func (g *group) retire(horizon uint64) {
 			bases[b.Base] = true
 		} else {
 			r.Drop = append(r.Drop, b.Seq)
+			if b.Seq > horizon && b.CoversOne(calendar.DayStart) {
+				r.Midnights = append(r.Midnights, b.Seq)
+			}
 		}
 	}
 	if len(r.Drop) > 0 || horizon != l.Horizon {
@@ -84,24 +89,60 @@ func (g *group) retire(horizon uint64) {
 	}
 }
 
-// Of the baselines that stand for a multiple of a keptScale's step, so many are left to keep.
-type keptScale struct{ step, left int64 }
+// Of the baselines that a keptScale has, so many are left to keep. At a busy branch they are about step seconds apart.
+type keptScale struct {
+	has        func(manifest.Baseline) bool
+	step, left int64
+}
 
-// keptScales says which baselines are kept. The one that starts the present hour or day is not one of the 48, or the 35.
-// Nor is that of the present step one of the 24, and one more step, hour and day serve a question that was under way as they turned.
-func keptScales(hour, days int64) []keptScale {
-	step := window.Step(hour)
+// keptScales says which baselines are kept. The one that starts the present hour, day or month is not one of the 48, 35 or 13.
+// Nor is that of the present step one of the 24, and one more of each serves a question that was under way as they turned.
+func keptScales(c window.Calendar, days int64) []keptScale {
+	step, day := window.Step(c.Hour), manifest.HoursPerDay*c.Hour
+	// Settings that have been lost, and made anew with another zone, must not cost a year of months.
+	startedMonth := func(b manifest.Baseline) bool {
+		if b.Zone == "" {
+			return b.Covers(32 * day) // what earlier formats kept
+		}
+		return b.CoversOne(window.Zones{Zone: b.Zone}.Calendar(c.Hour).MonthStart)
+	}
 	return []keptScale{
-		{step, window.StepHours*hour/step + 2}, {hour, manifest.HourlyBaselines + 2}, {manifest.HoursPerDay * hour, days + 2}, {manifest.MonthDays * manifest.HoursPerDay * hour, manifest.MonthlyBaselines},
+		{func(b manifest.Baseline) bool { return b.Covers(step) }, step, window.StepHours*c.Hour/step + 2},
+		{func(b manifest.Baseline) bool { return b.Covers(c.Hour) }, c.Hour, manifest.HourlyBaselines + 2},
+		{func(b manifest.Baseline) bool { return b.CoversOne(c.DayStart) }, day, days + 2},
+		{func(b manifest.Baseline) bool { return b.CoversOne(c.MonthStart) }, 31 * day, window.KeptMonths + 2},
+		{startedMonth, 31 * day, window.KeptMonths + 2},
 	}
 }
 
 // keptUntil returns the Unix time at which a busy branch would retire a baseline.
 func (g *group) keptUntil(b manifest.Baseline) (until int64) {
-	for _, scale := range keptScales(g.keptDays()) {
-		if b.Covers(scale.step) {
-			until = b.StandsThrough().Unix + scale.step*scale.left
+	hour, days := g.keptDays()
+	for _, scale := range keptScales(g.zonesOf(g.manifest).Calendar(hour), days) {
+		if scale.has(b) {
+			until = max(until, b.StandsThrough().Unix+scale.step*scale.left)
 		}
 	}
 	return until
 }
+
+// SettingsText names the text with the fleet's settings. The store reads only the zones in it.
+const SettingsText = "fleet-settings"
+
+// parsedZones are those of a text.
+type parsedZones struct {
+	text  string
+	zones window.Zones
+}
+
+func (s *Store) zonesOf(l *manifest.Manifest) window.Zones {
+	text, parsed := l.Texts[SettingsText].Value, s.zones.Load()
+	if parsed == nil || parsed.text != text {
+		parsed = &parsedZones{text: text}
+		_ = json.Unmarshal([]byte(text), &parsed.zones) // without settings the zone is UTC
+		s.zones.Store(parsed)
+	}
+	return parsed.zones
+}
+
+func (g *group) calendar() window.Calendar { return g.zonesOf(g.manifest).Calendar(g.hourSeconds()) }

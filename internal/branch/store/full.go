@@ -31,18 +31,23 @@ func (b *Batch) LacksKeys() { b.lacksKeys = true }
 // there, unless no batch of the window can have overflowed: any producer may use that text as a key of its own.
 // Nothing bounds it if the batches may not be the lines that the logs had in the window (gaps.go).
 func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
-	l := p.manifest
 	since, until, _, err := p.window(sel)
 	if err != nil {
 		return u, err
 	}
+	return p.unnamedIn(sel, since, until, item.Window{Since: sel.Since, Until: sel.Until})
+}
+
+// unnamedIn is Unnamed for the batches since+1 to until. It reads item.OtherKey in a window that has them all.
+func (p *Snapshot) unnamedIn(sel item.Selection, since, until uint64, within item.Window) (u item.Unnamed, _ error) {
+	l := p.manifest
 	fault := p.logFault(sel, since, until)
 	if fault == 0 && l.LackedKeys.Overlaps(since, until) {
 		fault = item.Unbounded
 	}
 	for counter := range p.store.opts.Counters {
 		if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
-			t, err := p.table(item.Selection{Counter: counter, Since: sel.Since, Until: sel.Until})
+			t, err := p.table(item.Selection{Counter: counter, Since: within.Since, Until: within.Until})
 			if err != nil {
 				return u, err
 			}

@@ -100,7 +100,7 @@ func (g *group) place(b *Batch) *manifest.Placement {
 	g.mu.RLock()
 	passed, shipped := g.passedAt(g.now)
 	g.mu.RUnlock()
-	l, grid := g.manifest, window.At(time.Unix(g.now, 0), g.hourSeconds())
+	l, grid := g.manifest, g.calendar().Grid(time.Unix(g.now, 0))
 	earliest := min(l.LastPlaced().Unix, g.now)
 
 	if ended[1] > g.now+window.Grace {

@@ -183,6 +183,8 @@ func (o *Options) complete() error {
 
 // A Store is one branch's counters. Its methods are safe for concurrent use.
 type Store struct {
+	zones atomic.Pointer[parsedZones]
+
 	opts    Options
 	folder  disk.Folder
 	lock    io.Closer

@@ -5,6 +5,10 @@ package store
 // slots at its end, less that at its start. The rows keep the first, and each baseline's file has its own.
 
 import (
+	"errors"
+	"slices"
+
+	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -34,4 +38,46 @@ func (p *Snapshot) sumsAt(seq uint64) (sums rows.Sums, known bool) {
 	}
 	copy(sums[:], r.sums)
 	return sums, seq == 0 || r.sums != nil
+}
+
+// Totals are the sums over all keys of the batches SinceSeq+1 to Seq. Lost and Unnamed are as for a table.
+type Totals struct {
+	SinceSeq, Seq uint64
+	Sums          rows.Sums
+	Lost          item.Loss
+	Unnamed       item.Unnamed
+}
+
+// OldTotals serves a selection of all keys that has no table, because only the sums are kept of one of its midnights.
+// It returns nil for any other.
+func (p *Snapshot) OldTotals(sel item.Selection) (*Totals, error) {
+	l := p.manifest
+	if len(l.Midnights) == 0 || sel != (item.Selection{Counter: sel.Counter, Since: sel.Since, Until: sel.Until}) {
+		return nil, nil
+	} else if _, _, _, err := p.window(sel); !errors.Is(err, ErrWindowNotKept) {
+		return nil, nil
+	}
+	since, until, lost, err := p.windowWith(sel, l.Midnights)
+	if err != nil {
+		return nil, err
+	}
+	var ends [2]rows.Sums
+	for end, seq := range [...]uint64{since, until} {
+		known := true
+		if i := slices.IndexFunc(l.Midnights, func(b manifest.Baseline) bool { return b.Seq == seq }); i >= 0 {
+			ends[end] = l.Midnights[i].Sums
+		} else {
+			ends[end], known = p.sumsAt(seq)
+		}
+		if !known || slices.Max(ends[end][:]) == rows.SumTooLarge {
+			return nil, nil
+		}
+	}
+	t := &Totals{SinceSeq: since, Seq: until, Lost: lost}
+	for counter := range t.Sums {
+		t.Sums[counter] = ends[1][counter] - ends[0][counter]
+	}
+	around, _ := p.keptAround(sel.Since, 0)
+	t.Unnamed, err = p.unnamedIn(sel, since, until, item.Window{Since: around})
+	return t, err
 }

@@ -13,6 +13,11 @@ import (
 // window returns the batches that a selection covers, since+1 to until, and the losses in it that were written off.
 // It refuses one that overlaps any other loss, since those batches are here, but under the time of their replay.
 func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff item.Loss, err error) {
+	return p.windowWith(sel, nil)
+}
+
+// windowWith is window, with further edges beside the baselines.
+func (p *Snapshot) windowWith(sel item.Selection, further []manifest.Baseline) (since, until uint64, writtenOff item.Loss, err error) {
 	l := p.manifest
 	if !sel.Windowed() {
 		return p.keptSince(), l.Seq, writtenOff, nil
@@ -20,13 +25,16 @@ func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff i
 	until = l.Seq
 	var untilErr error
 	if sel.Since != 0 || l.Horizon > 0 {
-		since, err = p.seqAt(sel.Since)
+		since, err = p.seqAt(sel.Since, further...)
 	}
 	if sel.Until != 0 {
-		until, untilErr = p.seqAt(sel.Until)
+		until, untilErr = p.seqAt(sel.Until, further...)
 	}
 	if err == nil {
 		err = untilErr
+	}
+	if notKept, ok := err.(*notKeptError); ok {
+		notKept.since, notKept.until = sel.Since, sel.Until
 	}
 	if err != nil {
 		return 0, 0, writtenOff, err
@@ -58,7 +66,7 @@ func (p *Snapshot) keptSince() uint64 {
 }
 
 // seqAt returns how many batches are placed before a time.
-func (p *Snapshot) seqAt(t int64) (uint64, error) {
+func (p *Snapshot) seqAt(t int64, further ...manifest.Baseline) (uint64, error) {
 	l, step := p.manifest, p.store.stepSeconds()
 	trusted := func(m manifest.Moment) bool { return p.confirmed || !m.Provisional }
 	if t%step == 0 {
@@ -68,9 +76,11 @@ func (p *Snapshot) seqAt(t int64) (uint64, error) {
 		if last := l.LastPlaced(); t > last.Unix && trusted(last) && !notBegun {
 			return l.Seq, nil
 		}
-		for _, b := range l.Baselines {
-			if b.Seq >= l.Horizon && b.StandsAfter().Unix < t && t <= b.StandsThrough().Unix && trusted(b.After) && trusted(b.Through) {
-				return b.Seq, nil
+		for _, edges := range [...][]manifest.Baseline{l.Baselines, further} {
+			for i := range edges {
+				if b := &edges[i]; b.StandsAfter().Unix < t && t <= b.StandsThrough().Unix && b.Seq >= l.Horizon && trusted(b.After) && trusted(b.Through) {
+					return b.Seq, nil
+				}
 			}
 		}
 	}
@@ -80,17 +90,60 @@ func (p *Snapshot) seqAt(t int64) (uint64, error) {
 // refuseEdge says why no baseline stands for a time.
 func (p *Snapshot) refuseEdge(t int64) error {
 	l, hour, step := p.manifest, p.store.hourSeconds(), p.store.stepSeconds()
-	edge := time.Unix(t, 0).UTC().Format(time.RFC3339)
 	horizon, _ := l.BaselineAt(l.Horizon)
 	within := func(hours int64) bool { return t > max(p.takenAt.Unix()-hours*hour, horizon.After.Unix) }
 	recentStep := t%hour != 0 && t%step == 0 && within(window.StepHours)
 	switch before, found := l.BaselineAt(l.LastBefore(t, true)); {
 	case p.confirmed && recentStep && found && before.Step != step:
-		return fmt.Errorf("%w: it has no baseline at %s, when it ran an older release or had another hour", ErrWindowNotKept, edge)
+		return fmt.Errorf("%w: it has no baseline at %s, when it ran an older release or had another hour", ErrWindowNotKept, formatEdge(t))
 	// A baseline would be kept for so recent a time, had the branch known where to make it.
 	case !p.confirmed || recentStep || t%hour == 0 && within(manifest.HourlyBaselines):
-		return fmt.Errorf("%w: it cannot tell which batches came before %s", ErrTimeUnknown, edge)
+		return fmt.Errorf("%w: it cannot tell which batches came before %s", ErrTimeUnknown, formatEdge(t))
 	}
-	return fmt.Errorf("%w: it has no baseline at %s; it keeps one each %v for %d hours of %v, one each hour for %d, and those at midnight UTC",
-		ErrWindowNotKept, edge, time.Duration(step)*time.Second, window.StepHours, p.store.opts.Hour, manifest.HourlyBaselines)
+	return &notKeptError{snapshot: p, edge: t}
+}
+
+// A notKeptError refuses an edge of the window from since to until. It is worded only if somebody reads it.
+type notKeptError struct {
+	snapshot           *Snapshot
+	edge, since, until int64
+}
+
+func (e *notKeptError) Unwrap() error { return ErrWindowNotKept }
+
+func (e *notKeptError) Error() string {
+	text := fmt.Sprintf("%v: it has no baseline at %s; it keeps the window", ErrWindowNotKept, formatEdge(e.edge))
+	since, until := e.snapshot.keptAround(e.since, e.until)
+	if since != 0 {
+		text += " since " + formatEdge(since)
+	}
+	if until != 0 {
+		return text + " until " + formatEdge(until)
+	}
+	return text + " up to now"
+}
+
+func formatEdge(t int64) string { return time.Unix(t, 0).UTC().Format(time.RFC3339) }
+
+// keptAround returns the shortest window that is kept and has another, or as much of it as is kept. 0 is an open end.
+func (p *Snapshot) keptAround(since, until int64) (from, to int64) {
+	hour := p.store.hourSeconds()
+	calendar := p.store.zonesOf(p.manifest).Calendar(hour)
+	grid, kept := calendar.Grid(p.takenAt), []int64{since, until}
+	for _, b := range p.manifest.Baselines {
+		after, through := time.Unix(b.StandsAfter().Unix+1, 0), time.Unix(b.StandsThrough().Unix, 0)
+		kept = append(kept, grid.Ceil(after), grid.Floor(through))
+	}
+	kept = slices.DeleteFunc(kept, func(t int64) bool {
+		_, err := p.seqAt(t)
+		return t <= 0 || err != nil
+	})
+	slices.Sort(kept)
+	if i, _ := slices.BinarySearch(kept, since+1); len(kept) > 0 && (since != 0 || p.manifest.Horizon > 0) {
+		from = kept[max(i-1, 0)]
+	}
+	if i, _ := slices.BinarySearch(kept, max(until, from+1)); until != 0 && i < len(kept) {
+		to = kept[i]
+	}
+	return from, to
 }

@@ -51,12 +51,17 @@ func change(a *client.Answer, it client.Item) string {
 	case len(a.Missing) > 0 && !a.Unproven():
 		now, before, mark = it.Answered.Values[a.By], *it.Answered.Before, about
 	}
+	return changeBetween(now, before, a.Before.LengthRatio, mark)
+}
+
+// changeBetween compares two counts, of which the earlier is over lengthRatio times as long.
+func changeBetween(now, before client.Count, lengthRatio float64, mark string) string {
 	if before == 0 && now == 0 {
 		return unknown
 	} else if before == 0 {
 		return mark + "new"
 	}
-	factor := float64(now) * a.Before.LengthRatio / float64(before)
+	factor := float64(now) * lengthRatio / float64(before)
 	if factor >= 10 {
 		return mark + "×" + grouped(uint64(min(math.Round(factor), 1e15)))
 	}

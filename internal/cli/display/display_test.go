@@ -49,7 +49,7 @@ func TestTranscripts(t *testing.T) {
 			case subject == "top":
 				out.WriteString(page.Top(q, &answer, rows))
 			case subject == "history":
-				out.WriteString(page.History(nil, q.By, &history))
+				out.WriteString(page.History(client.HistoryQuestion{}, q.By, &history))
 			case subject == "item":
 				out.WriteString(page.Item(q, &item, "region", rows))
 			default:
@@ -104,7 +104,7 @@ func FuzzHostileText(f *testing.F) {
 			t.Fatalf("JSON changed the key: %s, %v", &out, err)
 		}
 		out.WriteString(page.Top(q, answer, 1) + page.Item(q, item, text, 1) + page.Branches(branches) + page.Progress(client.Progress{Purpose: text}))
-		out.WriteString(page.History([]string{text}, text, history) + page.StandingQuestions(standing))
+		out.WriteString(page.History(client.HistoryQuestion{Where: []string{text}}, text, history) + page.StandingQuestions(standing))
 		for _, rows := range [][][]string{HistoryRows(history), StandingRows(standing), TopRows(answer, now), ItemRows(item), BranchRows(branches)} {
 			CSV(&out, rows)
 		}

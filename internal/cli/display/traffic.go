@@ -36,21 +36,35 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 	header, cells := trafficColumns(t)
 	var rows [][]string
 	shown := t.Groups[:min(limit, len(t.Groups))]
-	for _, g := range shown {
+	// In a comparison each group has three rows.
+	add := func(g client.Group, name string, before func(*client.Traffic) client.Group) {
+		rows = append(rows, append(cells(g), name))
+		if t.Before != nil {
+			old := before(t.Before)
+			rows = append(rows, append(cells(old), "  before"), append(groupChanges(t, g, old, len(header)), "  change"))
+		}
+	}
+	for i, g := range shown {
 		name := cmp.Or(g.Name, "(none)")
 		if t.Group != "name" {
 			name += " (" + branchesOf(g) + ")"
 		} else if i := slices.IndexFunc(t.Missing, func(m client.Missing) bool { return m.Branch == g.Name }); i >= 0 {
 			name += " (" + words(t.Missing[i].Why()) + ")"
 		}
-		rows = append(rows, append(cells(g), name))
+		add(g, name, func(before *client.Traffic) client.Group { return before.Groups[i] })
 	}
 	if len(t.Groups) > 1 {
-		rows = append(rows, append(cells(t.Total), "all ("+branchesOf(t.Total)+")"))
+		add(t.Total, "all ("+branchesOf(t.Total)+")", func(before *client.Traffic) client.Group { return before.Total })
 	}
 	s := opening + "\n" + p.table(strings.Repeat("r", len(header)), append(header, strings.ToUpper(heading)), rows) + "\n"
 	if len(shown) < len(t.Groups) {
 		s += p.paragraph(plain, fmt.Sprintf("These are the first %s of %s: --rows shows more.", grouped(len(shown)), grouped(len(t.Groups))))
+	}
+	if b := t.Before; b != nil {
+		s += p.paragraph(plain, fmt.Sprintf("Before is from %s to %s. The change compares rates, so it allows for their lengths.", moment(*b.Since, p.Now), moment(*b.Until, p.Now)))
+		if notes := CoverageNotes(b.Coverage, b.Total.Branches, p.Now); len(notes) > 0 {
+			s += p.paragraph(plain, "In that window: "+strings.Join(notes, " "))
+		}
 	}
 	if t.Seconds == 0 {
 		s += p.paragraph(plain, "Give a window, such as --last 10m, to see how much of each link was taken.")
@@ -62,6 +76,21 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 		s += p.paragraph(plain, aboutNote)
 	}
 	return s + p.coverageNotes(t.Coverage, t.Total.Branches) + p.paragraph(style, TrafficVerdict(t, p.Now)) + p.MissingBranches(t.Missing)
+}
+
+// groupChanges returns so many cells, which start with each counter's change. That is unknown unless both windows were counted in full.
+func groupChanges(t *client.Traffic, now, before client.Group, cells int) []string {
+	row := make([]string, cells)
+	for i, counter := range slices.Sorted(maps.Keys(t.Total.Counters)) {
+		isWhole := func(g client.Group) bool {
+			return g.Answered > 0 && g.Missing+g.LateStart+g.WrittenOff == 0 && !slices.Contains(g.PartlyCounted, counter)
+		}
+		row[i] = unknown
+		if isWhole(now) && isWhole(before) {
+			row[i] = changeBetween(now.Counters[counter].Lower, before.Counters[counter].Lower, t.Before.Seconds/t.Seconds, "")
+		}
+	}
+	return row
 }
 
 func branchesOf(g client.Group) string {
@@ -148,5 +177,23 @@ func TrafficRows(t *client.Traffic) [][]string {
 	}
 	rows = withCaveats(rows, caveatCells(t.Unverified, t.Missing, t.Coverage))
 	coverageOf := func(int) client.Coverage { return t.Coverage }
-	return withClosures(withLastColumns(rows, coverageOf), coverageOf)
+	rows = withClosures(withLastColumns(rows, coverageOf), coverageOf)
+	if t.Before != nil { // its rows follow, and their since and until tell them apart
+		rows = append(rows, underHeader(rows[0], TrafficRows(t.Before))...)
+	}
+	return rows
+}
+
+// underHeader returns the rows of a table, without its own header, in the columns of another.
+func underHeader(header []string, table [][]string) (rows [][]string) {
+	for _, cells := range table[1:] {
+		row := make([]string, len(header))
+		for i, name := range header {
+			if j := slices.Index(table[0], name); j >= 0 {
+				row[i] = cells[j]
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows
 }

@@ -34,7 +34,7 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 	b := openTab(t)
 	b.open(startPretend(t, "").url + "?view=top")
 	texts := []string{"", "now", "today", "yesterday", "Today", "NOW", "3h", "2h", "15m", "90m", "1h30m", "1.5h", "2d", "9:10", "23:59", "2027-03-27", "2027-03-28 09:10", "2027-03-28T09:10:05",
-		"2027-03-28T09:10:00+05:45", "2027-03-28T09:00:00Z", "2027-02-30", "25:00", "0s", "-3h", "h", "soon"}
+		"2027-03-28T09:10:00+05:45", "2027-03-28T09:00:00Z", "2027-02-30", "2026-12", "2026-13", "2026-10-25", "2027-03-01", "25:00", "0s", "-3h", "h", "soon"}
 	for _, name := range []string{"Europe/Oslo", "Asia/Kolkata", "America/St_Johns"} {
 		zone, err := time.LoadLocation(name)
 		if err == nil {
@@ -44,13 +44,17 @@ func TestTheConsoleReadsTimesAsTheCommandLineDoes(t *testing.T) {
 			t.Fatal(err)
 		}
 		now := time.Date(2027, 3, 29, 14, 20, 7, 0, zone) // the day after Oslo's clocks change
+		fleet := client.Fleet{HourSeconds: 3600, StepSeconds: 300, Zones: map[string]client.Zones{
+			"Europe/Oslo":  {Zone: name},
+			"Asia/Kolkata": client.Zones{Zone: "America/Santiago"}.Changed(name, now.Unix()-40*3600, 3600),
+		}[name]}
 		for _, text := range texts {
 			for _, ends := range [][2]string{{text, ""}, {"yesterday", text}} {
 				want := "error"
-				if since, until, err := window.Resolve(ends[0], ends[1], now, 3600); err == nil {
+				if since, until, err := window.Resolve(ends[0], ends[1], now, fleet.Calendar(3600)); err == nil {
 					want = strings.ReplaceAll(since.UTC().Format(time.RFC3339)+","+until.UTC().Format(time.RFC3339), "0001-01-01T00:00:00Z", "")
 				}
-				if got := b.call("window.js", "(a, b, now) => Object.values(m.resolve(a, b, now, {hour_seconds: 3600, step_seconds: 300}))", now, ends[0], ends[1]); got != want {
+				if got := b.call("window.js", "(a, b, fleet, now) => Object.values(m.resolve(a, b, now, fleet))", now, ends[0], ends[1], fleet); got != want {
 					t.Errorf("%q in %s: the console has %s, the command line %s", ends, name, got, want)
 				}
 			}

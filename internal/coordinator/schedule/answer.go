@@ -53,7 +53,7 @@ func (q *Question) accepts(o *answer.Outcome) bool {
 }
 
 // ErrWindow is wrapped by the error of a question about a window that the fleet has let go.
-var ErrWindow = errors.New("no branch that answers keeps that window: ask for a later one, or one between midnights UTC")
+var ErrWindow = errors.New("no branch that answers keeps that window")
 
 var overBudget = &Absence{Reason: client.OverBudget, Detail: "the proof needs more of its link than the question may use"}
 

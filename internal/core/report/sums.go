@@ -20,12 +20,17 @@ func IsSums(lookup []byte) bool {
 	return string(lookup) == item.AllKeys || string(lookup) == item.AllKeysInOneCounter
 }
 
-// Sum returns the exact sum of a table's values, or math.MaxUint64 if it is no less. The selection must have no filter.
+// Sum returns the exact sum of a table's values, or math.MaxUint64 if it is no less. Its Total must not rest on a sample.
 func Sum(t Table) (sum uint64) {
 	// A float64 holds every whole number below 2^53, and no partial sum is above the total. Without may have taken 2^50 from that.
 	if total := t.Total(); total < 1<<52 {
 		return uint64(total)
 	}
+	return SumOfItems(t)
+}
+
+// SumOfItems is Sum for any table. It reads every item.
+func SumOfItems(t Table) (sum uint64) {
 	for _, value := range t.Above(0) {
 		var carry uint64
 		sum, carry = bits.Add64(sum, value, 0)

@@ -7,35 +7,34 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
 
-// Resolve reads both ends in the time zone of now, and widens them so that the window
-// holds all that was asked for: to steps within the last two hours, and else to whole
-// hours. A midnight always rounds down to an hour: in a time zone that is half an hour off, yesterday
-// must still end where today begins. An empty text is an open end, and gives the zero time.
+// Resolve reads both ends of a window. A day or a month is the fleet's, and any other time is in the zone of now.
+// An empty text is an open end, and gives the zero time.
 //
-// An end before the hours that are kept is widened to a midnight UTC, even if it is a local midnight.
-// A time that is written in UTC is never taken for a local midnight, so it gives the same window in every zone.
-func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (since, until time.Time, err error) {
+// It widens a recent time so that the window holds all that was asked for: to a step within the last two hours, and else to a
+// whole hour. One that is older, or is written in UTC, may be a midnight of the fleet, and is left for the coordinator to widen.
+func Resolve(sinceText, untilText string, now time.Time, c Calendar) (since, until time.Time, err error) {
 	round := func(t time.Time, text string, up bool) time.Time {
-		step, isMidnight := hourSeconds, t.Equal(midnight(t, 0)) && !strings.HasSuffix(text, "Z")
-		if !isMidnight && t.Unix() >= At(now, hourSeconds).scales[0].from {
-			step = Step(hourSeconds)
-		} else if t.Unix() < (now.Unix()/step-KeptHours)*step {
-			step, isMidnight = step*hoursPerDay, false
+		grid, step := c.Grid(now), c.Hour
+		if _, isDay := c.ParseDay(text, now); isDay || strings.HasSuffix(text, "Z") || t.Unix() < grid.hoursFrom {
+			return t.Truncate(time.Second)
+		} else if t.Unix() >= grid.stepsFrom {
+			step = Step(c.Hour)
 		}
 		rounded := time.Unix(t.Unix()/step*step, 0)
-		if up && !isMidnight && rounded.Before(t) {
+		if up && rounded.Before(t) {
 			return rounded.Add(time.Duration(step) * time.Second)
 		}
 		return rounded
 	}
 	var start time.Time
 	if sinceText != "" {
-		t, err := Parse(sinceText, now)
+		t, err := c.Parse(sinceText, now)
 		if err != nil {
 			return since, until, err
 		}
@@ -45,7 +44,7 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		start, since = t, round(t, sinceText, false)
 	}
 	if untilText != "" {
-		t, err := Parse(untilText, now)
+		t, err := c.Parse(untilText, now)
 		if err != nil {
 			return since, until, err
 		}
@@ -55,6 +54,23 @@ func Resolve(sinceText, untilText string, now time.Time, hourSeconds int64) (sin
 		}
 	}
 	return since, until, nil
+}
+
+// ParseDay returns the start of today, yesterday, a day such as 2027-01-04 or a month such as 2026-12.
+func (c Calendar) ParseDay(text string, now time.Time) (start time.Time, isDay bool) {
+	d, err := ParseDate(text)
+	if ago := slices.Index([]string{"today", "yesterday"}, strings.ToLower(text)); ago >= 0 {
+		d, err = c.DateOf(now.Unix())-Date(ago), nil
+	}
+	return time.Unix(c.Start(d), 0), err == nil
+}
+
+// Parse is the function Parse, but a day or a month is the fleet's.
+func (c Calendar) Parse(text string, now time.Time) (time.Time, error) {
+	if start, isDay := c.ParseDay(text, now); isDay {
+		return start, nil
+	}
+	return Parse(text, now)
 }
 
 // midnight returns the start of the day that lies days after t's, in t's time zone.

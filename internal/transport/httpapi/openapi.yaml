@@ -56,9 +56,9 @@ paths:
         - name: compare
           in: query
           description: >-
-            With `since` or `last`, gives each item its count in the same window so much earlier, as `before`. It is a multiple of five minutes, and may be in days, as `1d`.
+            With `since` or `last`, gives each item its count in the same window so much earlier, as `before`. It is a multiple of five minutes, and may be in days, months or years, as `1d`, `1mo` or `1y`.
             An open end counts as now. That and the start of `last` are widened to times that branches keep, and other times only with `widen`.
-          schema: {$ref: "#/components/schemas/Duration"}
+          schema: {type: string}
         - name: sort
           in: query
           description: >-
@@ -125,6 +125,10 @@ paths:
         - {name: group, in: query, description: A label of the roster. `name` gives each branch., schema: {type: string, default: name}}
         - {name: sort, in: query, description: "A counter or `link_share`, largest first; `hit_ratio` or `byte_hit_ratio`, lowest first; or `name`.", schema: {type: string, default: link_share}}
         - {name: prefix, in: query, description: Only keys that start with it., schema: {type: string}}
+        - {name: contains, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
+        - {name: exclude, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
+        - {name: suffix, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
+        - {name: compare, in: query, description: "As in `/v1/top`. The answer for the earlier window is in `before`.", schema: {type: string}}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
@@ -147,10 +151,13 @@ paths:
         - {name: key, in: query, schema: {$ref: "#/components/schemas/Key"}}
         - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: prefix, in: query, description: "In place of `key`: add up the keys that start with it. With neither, all keys.", schema: {type: string}}
+        - {name: contains, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
+        - {name: exclude, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
+        - {name: suffix, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
         - {name: by, in: query, description: "Give only this counter. Without `key` that is so many times less work for every branch.", schema: {type: string}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
-        - {name: period, in: query, description: Days start at midnight UTC., schema: {type: string, enum: [5m, hour, day], default: hour}}
-        - {name: points, in: query, description: "How many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. The default is 12, 24 or 7.", schema: {type: integer, minimum: 1, maximum: 48}}
+        - {name: period, in: query, description: Days and months go by the fleet's zone., schema: {type: string, enum: [5m, hour, day, month], default: hour}}
+        - {name: points, in: query, description: "How many periods, the present one included: up to 24 of five minutes, 48 hours, 35 days or 14 months. The default is 12, 24, 7 or 13.", schema: {type: integer, minimum: 1, maximum: 48}}
         - {name: snapshots, in: query, description: "`false` leaves out the snapshots, which in a large fleet are nearly all of the reply.", schema: {type: boolean, default: true}}
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/wait"
@@ -287,6 +294,8 @@ paths:
                   counters: {type: array, items: {type: string}, minItems: 1, maxItems: 8}
                   hour_seconds: {type: integer, description: "Windows start and end on multiples of this, in Unix time."}
                   step_seconds: {type: integer, description: "Within the last two hours, also on multiples of this: 300, unless the fleet has another hour."}
+                  zone: {type: string, description: "That of the fleet's days and months, such as `Europe/Berlin`. It is UTC if absent."}
+                  earlier_zones: {$ref: "#/components/schemas/EarlierZones"}
                   retention_seconds: {type: integer, description: 0 when branches forget nothing.}
                   labels: {type: object, description: Each label's values., additionalProperties: {type: array, items: {type: string}}}
                   version: {type: string}
@@ -675,6 +684,8 @@ paths:
                   importing: {type: boolean, description: "An import is unfinished, and the name has no namesakes yet."}
                   shipping: {type: boolean, description: "A shipper, of any name, is among the branch's feeds."}
                   params: {type: object, description: "The fleet's drop_params or keep_params, as the branch has last heard them."}
+                  zone: {type: string, description: "That of the fleet's days and months, such as `Europe/Berlin`. It is UTC if absent."}
+                  earlier_zones: {$ref: "#/components/schemas/EarlierZones"}
                   settings_version: {type: integer, description: "The version of the settings that those are from. It is absent if the branch has heard none."}
                   counted: {type: array, items: {type: string}, description: The counters that some producer had named by the newest batch of these producers.}
                   lost: {type: object, additionalProperties: {type: integer}, description: "The last batch of each such producer that the branch owes or has written off."}
@@ -835,13 +846,13 @@ components:
     since:
       name: since
       in: query
-      description: Count from this time on, by the times of a log's lines and the arrival of other updates. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
-      schema: {type: string, format: date-time}
+      description: Count from this time on, by the times of a log's lines and the arrival of other updates. It is in RFC 3339, or is one of the fleet's days or months, as `2027-01-04`, `today` or `2026-12`. It must be on a whole hour or a midnight of the fleet or, within the last two hours, on any five minutes.
+      schema: {type: string}
     until:
       name: until
       in: query
-      description: Count until this time. It must be on a whole hour of the fleet or, within the last two hours, on any five minutes.
-      schema: {type: string, format: date-time}
+      description: Count until this time. It is in RFC 3339, or is one of the fleet's days or months, as `2027-01-04`, `today` or `2026-12`. It must be on a whole hour or a midnight of the fleet or, within the last two hours, on any five minutes.
+      schema: {type: string}
     last:
       name: last
       in: query
@@ -850,7 +861,7 @@ components:
     widen:
       name: widen
       in: query
-      description: Take any `since` and `until`, and move them outwards to the nearest times that branches keep. Beyond 48 hours ago those are midnights UTC. A time before all that they keep is still refused.
+      description: Take any `since` and `until`, and move them outwards to the nearest times that branches keep. Beyond 48 hours ago those are the fleet's midnights. Beyond 35 days they are the starts of months, except for the traffic of all keys.
       schema: {type: boolean, default: false}
     wait:
       name: wait
@@ -1183,6 +1194,7 @@ components:
         seconds: {type: number, description: "How much of the window had passed, if it has a start."}
         age_seconds: {type: number, description: Only in the kept answer to a standing question.}
         rounds: {type: integer}
+        before: {type: object, description: "With `compare`, the Traffic of the earlier window. Its groups are in the same order."}
         snapshots: {$ref: "#/components/schemas/Snapshots"}
         missing: {$ref: "#/components/schemas/Missing"}
         since: {type: string, format: date-time}
@@ -1235,7 +1247,8 @@ components:
         key: {$ref: "#/components/schemas/Key"}
         by_path: {type: boolean, description: "`key` is a path, and the counts are those of its keys with and without a query."}
         prefix: {type: string}
-        period: {type: string, enum: [5m, hour, day]}
+        zone: {type: string, description: "That of the fleet's days and months, such as `Europe/Berlin`. It is UTC if absent."}
+        period: {type: string, enum: [5m, hour, day, month]}
         branches: {type: integer, description: How many branches the question covers.}
         points:
           type: array
@@ -1459,6 +1472,12 @@ components:
         port: {type: string, description: The port that branches dial. It comes with `text`.}
         unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 
+    EarlierZones:
+      type: array
+      readOnly: true
+      description: The zones that `zone` has replaced, oldest first. A day keeps the one in which it began.
+      items: {type: object, properties: {zone: {type: string}, until: {type: integer, format: int64, description: When it was replaced in Unix seconds.}}}
+
     Settings:
       type: object
       properties:
@@ -1466,6 +1485,8 @@ components:
         coordinators: {type: array, maxItems: 8, items: {type: string}, description: "Addresses that every branch dials besides its own, as HOST:PORT."}
         drop_params: {type: array, items: {type: string}, description: "Parameters that shippers take out of each key's query, such as `token` or `utm_*`."}
         keep_params: {type: array, items: {type: string}, description: The only ones that they leave in it.}
+        zone: {type: string, description: "That of the fleet's days and months, such as `Europe/Berlin`. It is UTC if absent."}
+        earlier_zones: {$ref: "#/components/schemas/EarlierZones"}
         min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         unwitnessed: {type: boolean, readOnly: true, description: "No branch has heard of the change yet, so it would be lost unnoticed with the fleet's store."}
 

@@ -53,7 +53,9 @@ func (q *Query) Has(name string) bool { return q.values.Has(name) }
 
 // All returns the values of a parameter that may be repeated.
 func (q *Query) All(name string) []string {
-	q.known = append(q.known, name)
+	if !slices.Contains(q.known, name) {
+		q.known = append(q.known, name)
+	}
 	return q.values[name]
 }
 

@@ -4,8 +4,10 @@ package manifest
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
 
@@ -13,9 +15,6 @@ const (
 	HourlyBaselines = window.KeptHours
 	DailyBaselines  = window.KeptDays
 	HoursPerDay     = 24
-	// A few midnights, MonthDays apart, are kept longer. Without them a long retention
-	// that is set on an old branch would have no horizon, and free nothing for months.
-	MonthlyBaselines, MonthDays = 6, 32
 )
 
 type Baseline struct {
@@ -36,6 +35,10 @@ type Baseline struct {
 	Counters int    `json:"counters"`
 	// Base is the Seq of the baseline on which the file builds, or 0 if it is whole. See copies.go.
 	Base uint64 `json:"base,omitempty"`
+	// Zone is that of the fleet's days when it was cut. It is empty before format 10.
+	Zone string `json:"zone,omitempty"`
+	// Sums has each counter's over all slots, as its file does. It is zero before format 10.
+	Sums [item.MaxCounters]uint64 `json:"sums,omitzero"`
 }
 
 // The baseline stands for each time t with after < t ≤ through.
@@ -45,6 +48,11 @@ func (b Baseline) StandsThrough() Moment { return b.Through.earlier(b.ThroughLat
 // Covers reports whether the baseline stands for a multiple of step.
 func (b Baseline) Covers(step int64) bool {
 	return b.StandsThrough().Unix/step*step > b.StandsAfter().Unix
+}
+
+// CoversOne reports whether it stands for one of some times. Floor returns the newest of those up to a time.
+func (b Baseline) CoversOne(floor func(int64) int64) bool {
+	return floor(b.StandsThrough().Unix) > b.StandsAfter().Unix
 }
 
 // SpansBoot reports whether a baseline starts at a final time and ends at a provisional one. The end may yet move
@@ -57,6 +65,40 @@ func (l *Manifest) SpansBoot(b Baseline) bool {
 type Retirement struct {
 	Drop    []uint64 `json:"drop,omitempty"`
 	Horizon uint64   `json:"horizon,omitempty"`
+	// Midnights has those of Drop whose sums are still wanted.
+	Midnights []uint64 `json:"midnights,omitempty"`
+}
+
+// keptMidnights is enough for every day of the months that are kept, and of the present one.
+const keptMidnights = 31 * (window.KeptMonths + 1)
+
+func (l *Manifest) retire(r *Retirement) {
+	if len(r.Midnights) > 0 || r.Horizon != l.Horizon {
+		all := slices.Clone(l.Midnights)
+		for _, seq := range r.Midnights {
+			if b, _ := l.BaselineAt(seq); b.Sums != [item.MaxCounters]uint64{} {
+				all = append(all, Baseline{Seq: seq, After: b.After, Through: b.Through, AfterLate: b.AfterLate, ThroughLate: b.ThroughLate, Sums: b.Sums})
+			}
+		}
+		all = slices.DeleteFunc(all, func(b Baseline) bool { return b.Seq < r.Horizon })
+		slices.SortFunc(all, func(a, b Baseline) int { return cmp.Compare(a.Seq, b.Seq) })
+		l.Midnights = all[max(0, len(all)-keptMidnights):]
+	}
+	l.Baselines = slices.DeleteFunc(l.Baselines, func(b Baseline) bool { return slices.Contains(r.Drop, b.Seq) })
+	l.Horizon = r.Horizon
+}
+
+// edges yields the baselines, and then the midnights that have only their sums.
+func (l *Manifest) edges() iter.Seq[*Baseline] {
+	return func(yield func(*Baseline) bool) {
+		for _, list := range [...][]Baseline{l.Baselines, l.Midnights} {
+			for i := range list {
+				if !yield(&list[i]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (l *Manifest) BaselineAt(seq uint64) (Baseline, bool) {

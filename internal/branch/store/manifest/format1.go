@@ -70,7 +70,7 @@ func (m mark1) convert(l *Manifest, counters int) Baseline {
 // Upgrade converts an event that is about to apply to a manifest, if it is of format 1.
 func (e *Event) Upgrade(l *Manifest, counters int) {
 	if m := e.Mark1; m != nil {
-		e.Baseline, e.Retire = new(m.convert(l, counters)), &Retirement{m.Drop, m.Horizon}
+		e.Baseline, e.Retire = new(m.convert(l, counters)), &Retirement{Drop: m.Drop, Horizon: m.Horizon}
 	}
 	if e.Rewind1 {
 		// The clock came back from the future, so the times since the jump stand for nothing.

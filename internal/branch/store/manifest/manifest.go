@@ -36,6 +36,8 @@ type Manifest struct {
 
 	// Baselines are in order of Seq.
 	Baselines []Baseline `json:"baselines,omitempty"`
+	// Midnights are older ones that have no file, so only their Sums can be asked for. It is replaced and never changed.
+	Midnights []Baseline `json:"midnights,omitempty"`
 	// Damaged has the baselines that were dropped for damage. It is replaced and never changed.
 	Damaged []LostEdge `json:"lost_edges,omitempty"`
 	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
@@ -177,6 +179,9 @@ func (l *Manifest) AddBatch(h BatchHeader) {
 }
 
 func (l *Manifest) AddEvent(e *Event) {
+	if e.Clock != nil || e.Coordinator != nil { // these may move their times
+		l.Midnights = slices.Clone(l.Midnights)
+	}
 	l.addEvent5(e)
 	l.addRepair(e)
 	switch {
@@ -222,9 +227,8 @@ func (l *Manifest) AddEvent(e *Event) {
 	if e.Baseline != nil {
 		l.Baselines = append(l.Baselines, *e.Baseline)
 	}
-	if r := e.Retire; r != nil {
-		l.Baselines = slices.DeleteFunc(l.Baselines, func(b Baseline) bool { return slices.Contains(r.Drop, b.Seq) })
-		l.Horizon = r.Horizon
+	if e.Retire != nil {
+		l.retire(e.Retire)
 	}
 	l.settle(e.At)
 }

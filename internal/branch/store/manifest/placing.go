@@ -110,8 +110,7 @@ func (l *Manifest) places() iter.Seq[place] {
 	return func(yield func(place) bool) {
 		offer := func(p place) bool { return *p.late == 0 || yield(p) }
 		more := offer(place{&l.Arrived, &l.Late, true})
-		for i := range l.Baselines {
-			b := &l.Baselines[i]
+		for b := range l.edges() {
 			more = more && offer(place{&b.After, &b.AfterLate, true}) && offer(place{&b.Through, &b.ThroughLate, false})
 		}
 	}

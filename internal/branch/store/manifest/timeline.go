@@ -102,8 +102,8 @@ func (l *Manifest) Stamp(at int64) Moment { return Moment{at, l.Timeline.Boot !=
 func (l *Manifest) moments() iter.Seq2[*Moment, bool] {
 	return func(yield func(*Moment, bool) bool) {
 		more := yield(&l.LastBatch, true)
-		for i := range l.Baselines {
-			more = more && yield(&l.Baselines[i].After, true) && yield(&l.Baselines[i].Through, false)
+		for b := range l.edges() {
+			more = more && yield(&b.After, true) && yield(&b.Through, false)
 		}
 		if l.placing != (placing{}) {
 			more = more && yield(&l.Arrived, true)

@@ -4,8 +4,8 @@ import { arrowKeys, banner, el, fill, percent, set, styled } from "./dom.js";
 import { amount, asOf, counted, figure, grouped, hasLoss, lateStarters, mayBeShort, moment, safe, words } from "./format.js";
 import { allClosures, allLosses, coverageNotes } from "./verdict.js";
 
-const periods = { "5m": "5 minutes", hour: "By hour", day: "By day" };
-const points = { "5m": "24", hour: "24", day: "14" };
+const periods = { "5m": "5 minutes", hour: "By hour", day: "By day", month: "By month" };
+const points = { "5m": "24", hour: "24", day: "14", month: "13" };
 // A history asks every branch about each of its points, and no other console shares the answer.
 const renewMillis = 60_000;
 
@@ -38,7 +38,7 @@ export function historySection(subject, { by, where = [], wait = "" }, signal, {
   return el("section", el("header.tabs", el("h3", `History of ${words(by)}`), buttons), body);
 }
 
-function chart({ points, period, branches }, by) {
+function chart({ points, period, branches, zone = "UTC" }, by) {
   const largest = points.reduce((most, p) => (BigInt(p.lower[by]) > most ? BigInt(p.lower[by]) : most), 0n);
   const whole = (p) => p.status === "exact" && !mayBeShort(by, p);
   const before = (p) => p.status === "exact" && p.late_start?.nothing_counted && !hasLoss(p);
@@ -63,7 +63,7 @@ function chart({ points, period, branches }, by) {
   arrowKeys(columns, ".column");
   const notes = [
     largest > 0n ? `The tallest is ${points.every(whole) ? amount(by, largest) : `≥ ${amount(by, largest, "down")}`}.` : points.every(whole) ? "Nothing was counted." : "Nothing is known to have been counted.",
-    period === "day" && "Days start at midnight UTC.",
+    ["day", "month"].includes(period) && `Days start at midnight ${zone}.`,
     points.some(before) && "Grey marks the time before any branch was counting.",
     !points.every(whole) && "Hatching marks where branches are missing or do not have it all, or the answer is unverified, so there may be more.",
     ...coverageNotes({ ...allClosures(points), written_off: allLosses(points), removed: points[0].removed }, branches),

@@ -49,7 +49,7 @@ async function show() {
     return;
   }
   if (signal.aborted) return;
-  set(fleetTimes, { hour_seconds: fleet.hour_seconds, step_seconds: fleet.step_seconds });
+  set(fleetTimes, { hour_seconds: fleet.hour_seconds, step_seconds: fleet.step_seconds, zone: fleet.zone, earlier_zones: fleet.earlier_zones });
   byId(`${view}-view`).hidden = false;
   if (view === "fleet") showFleet(fleet, state, signal);
   else if (view === "overview") showOverview(fleet, state, signal);

@@ -1,19 +1,54 @@
-// The twin of the Go package window, in the browser's time zone.
+// The twin of the Go package window. Days and months are the fleet's, and other times are in the browser's zone.
 import { takenAt } from "./format.js";
 
 const stepHours = 2;
 const keptHours = 48;
 
-// fleetTimes has the lengths of the fleet's hour and step, once the page has asked for them.
+// fleetTimes has the fleet's hour, step and zones, once the page has asked for them.
 export const fleetTimes = { hour_seconds: 3600, step_seconds: 300 };
 
 const stamp = (time) => (time === undefined ? "" : new Date(time).toISOString().replace(".000", ""));
 
-const midnight = (time, days) => new Date(time.getFullYear(), time.getMonth(), time.getDate() + days);
+const dayMillis = 86_400_000;
 
-function parse(text, now) {
-  const named = new Map([["now", now], ["today", midnight(now, 0)], ["yesterday", midnight(now, -1)]]);
-  if (named.has(text.toLowerCase())) return named.get(text.toLowerCase());
+// offsetAt returns by how many milliseconds a zone's clocks are ahead of UTC at some time.
+function offsetAt(time, timeZone) {
+  const name = new Intl.DateTimeFormat("en", { timeZone, timeZoneName: "longOffset" }).format(time);
+  const [, sign, hours, minutes] = /([+-])(\d\d):(\d\d)/.exec(name) ?? ["", "+", "0", "0"];
+  return Number(`${sign}60000`) * (60 * Number(hours) + Number(minutes));
+}
+
+// dayStart returns when one of the fleet's days starts. It is given as a number of days since 1970.
+function dayStart(day, { hour_seconds, step_seconds, zone = "UTC", earlier_zones = [] }) {
+  const [wall, step] = [day * dayMillis, 1000 * step_seconds];
+  const midnight = (name) => {
+    const candidates = [-dayMillis, dayMillis].map((side) => wall - offsetAt(wall + side, name));
+    const start = candidates.find((time) => time + offsetAt(time, name) === wall) ?? candidates[0];
+    return step * Math.floor((start / 1000) * hour_seconds / 3.6 / step + 1e-6);
+  };
+  // A day keeps its zone if it had begun in either when that was changed.
+  return earlier_zones.reduceRight((start, old) => (Math.min(start, midnight(old.zone)) <= 1000 * old.until ? midnight(old.zone) : start), midnight(zone));
+}
+
+// dayAt returns the fleet's day that has some time.
+function dayAt(time, fleet) {
+  let day = Math.floor(time / (24_000 * fleet.hour_seconds)) + 1;
+  while (dayStart(day, fleet) > time) day--;
+  return day;
+}
+
+// parseDay returns the start of today, yesterday, a day or a month, or else undefined.
+function parseDay(text, now, fleet) {
+  const ago = ["today", "yesterday"].indexOf(text.toLowerCase());
+  if (ago >= 0) return new Date(dayStart(dayAt(+now, fleet) - ago, fleet));
+  const day = new Date(text);
+  // Date would take the 30th of February for a day in March.
+  if (/^\d{4}-\d\d(-\d\d)?$/.test(text) && day.toJSON()?.startsWith(text)) return new Date(dayStart(+day / dayMillis, fleet));
+}
+
+function parse(text, now, fleet) {
+  const named = text.toLowerCase() === "now" ? now : parseDay(text, now, fleet);
+  if (named) return named;
   let m;
   if ((m = /^(\d{1,4})d$/.exec(text))) return new Date(new Date(now).setDate(now.getDate() - Number(m[1])));
   if ((m = /^(?:([\d.]+)h)?(?:([\d.]+)m)?(?:([\d.]+)s)?$/.exec(text))) {
@@ -23,33 +58,29 @@ function parse(text, now) {
   if ((m = /^([01]?\d|2[0-3]):([0-5]\d)$/.exec(text))) return new Date(new Date(now).setHours(Number(m[1]), Number(m[2]), 0, 0));
   if ((m = /^(\d{4}-\d\d-(\d\d))(?:[T ](\d\d:\d\d(?::\d\d(?:\.\d+)?(?:Z|[+-]\d\d:\d\d)?)?))?$/.exec(text))) {
     const time = new Date(`${m[1]}T${m[3] ?? "00:00"}`);
-    // Date would take the 30th of February for a day in March.
     if (!isNaN(+time) && new Date(m[1]).getUTCDate() === Number(m[2])) return time;
   }
   throw new Error(`"${text}" is not a time: write today, yesterday, 3h, 7d, 09:00, 2027-01-04 or 2027-01-04 09:00`);
 }
 
-// resolve returns since and until in RFC 3339, widened to the times that a fleet keeps, or "" for an open end.
-export function resolve(sinceText, untilText, now, { hour_seconds, step_seconds }) {
-  const [hour, recentStep] = [1000 * hour_seconds, 1000 * step_seconds];
+// resolve returns since and until in RFC 3339, or "" for an open end. It widens recent times to those that a fleet keeps. The coordinator widens others.
+export function resolve(sinceText, untilText, now, fleet) {
+  const [hour, recentStep] = [1000 * fleet.hour_seconds, 1000 * fleet.step_seconds];
   const round = (time, text, widen) => {
-    const old = time < (Math.floor(now / hour) - keptHours) * hour;
-    const recent = time >= Math.ceil((now - stepHours * hour) / recentStep) * recentStep;
-    const isMidnight = +time === +midnight(time, 0) && !text.endsWith("Z");
-    const step = recent && !isMidnight ? recentStep : old ? 24 * hour : hour;
-    const how = old || !isMidnight ? widen : Math.floor;
-    return how(time / step) * step;
+    if (parseDay(text, now, fleet) || text.endsWith("Z") || time < (Math.floor(now / hour) - keptHours) * hour) return 1000 * Math.floor(time / 1000);
+    const step = time >= Math.ceil((now - stepHours * hour) / recentStep) * recentStep ? recentStep : hour;
+    return widen(time / step) * step;
   };
   let since, until;
   if (sinceText) {
-    const time = parse(sinceText, now);
+    const time = parse(sinceText, now, fleet);
     if (time > now) throw new Error(`the window starts in the future, at ${sinceText}`);
     since = round(time, sinceText, Math.floor);
   }
   if (untilText) {
-    const time = parse(untilText, now);
+    const time = parse(untilText, now, fleet);
     until = round(time, untilText, Math.ceil);
-    if (until <= since || sinceText && time < parse(sinceText, now)) throw new Error("the window must end after it starts: all of yesterday is since yesterday, until today");
+    if (until <= since || sinceText && time < parse(sinceText, now, fleet)) throw new Error("the window must end after it starts: all of yesterday is since yesterday, until today");
   }
   return { since: stamp(since), until: stamp(until) };
 }
@@ -65,9 +96,10 @@ export function windowOf(answer) {
 
 // widerWindows returns ever wider ends for a window in RFC 3339: those that branches still keep when it is older.
 export function widerWindows({ since, until }) {
-  const round = (text, how, length) => text && stamp(length * how(Date.parse(text) / length));
-  const lengths = [1, 24].map((hours) => 1000 * hours * fleetTimes.hour_seconds);
-  return lengths.flatMap((length) => [until, round(until, Math.ceil, length)].map((end) => ({ since: round(since, Math.floor, length), until: end })));
+  const hour = 1000 * fleetTimes.hour_seconds;
+  const scales = [[(time) => Math.floor(time / hour), (n) => n * hour], [(time) => dayAt(time, fleetTimes), (n) => dayStart(n, fleetTimes)]];
+  return scales.flatMap(([numberAt, startOf]) => [until, until && stamp(startOf(numberAt(Date.parse(until) - 1) + 1))]
+    .map((end) => ({ since: stamp(startOf(numberAt(Date.parse(since)))), until: end })));
 }
 
 // wasWidened reports whether an answer's window is not the one that an address has fixed in UTC.
