@@ -31,6 +31,9 @@ func pretendCoordinator(t *testing.T, onTop func() (fail bool)) string {
 		}
 		window := ""
 		if since := r.FormValue("since"); since != "" {
+			if r.FormValue("widen") == "true" { // a coordinator widens old times
+				since = strings.Replace(since, "T09:17", "T08:00", 1)
+			}
 			window = fmt.Sprintf(`"since": %q,`, since)
 		}
 		fmt.Fprintf(w, `{%s, %s "by": "bytes_saved", "k": %s, "items": [{"rank": 1, "key": "/a", "lower": "5"}]}`, status(r), window, r.FormValue("k"))

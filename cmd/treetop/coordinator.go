@@ -85,6 +85,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 			config.Dir, config.Identity, config.HTTP = f.dir, f.identity, f.http
 			config.Note = cmp.Or(config.Note, f.identityFile+branch.ProgressSuffix)
 			config.Counters, config.Hour, config.Retention = f.counters, f.hour, f.retention
+			config.TotalsEvery = coordinator.TotalsEvery(f.hour)
 			config.Build, config.Now, config.Logger, config.Registry = buildVersion(), f.now, f.log, f.registry
 			config.Memory, config.LimitMemory = memoryMiB<<20, func(bytes int) { debug.SetMemoryLimit(int64(bytes)) }
 			ctx, cancel := context.WithCancel(cmd.Context())

@@ -1,16 +1,20 @@
 package main
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/coordinator/totals"
 )
 
 func newCoordinatorBackupCommand() *cobra.Command {
@@ -19,12 +23,14 @@ func newCoordinatorBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the fleet's roster, revocations, invitations and marks",
 		Long: `Save the fleet's roster, revocations, invitations and marks from a running coordinator.
+The totals that it has stored of past months, if any, go to FILE.totals.
 
-To restore it, stop the coordinator, copy FILE to fleet.db in its data folder, and start it.
+To restore them, stop the coordinator, copy FILE to fleet.db and FILE.totals to totals.db in its
+data folder, and start it.
 
 FILE appears, or is replaced, only once it is whole, synced and read back. An existing FILE is
 replaced only if it is a backup whose changes the fleet still has, or has written off.
-"-" is standard output. Whatever you redirect that to has no such protection.`,
+"-" is standard output. Whatever you redirect that to has no such protection, and no totals.`,
 		Example: `  treetop coordinator backup /backups/fleet.db`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -54,7 +60,10 @@ replaced only if it is a backup whose changes the fleet still has, or has writte
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s: roster version %d with %s, %s and %s.\n",
 				args[0], saved.Roster.Version, counted(len(saved.Roster.Entries), "branch", "branches"),
 				counted(saved.Revocations, "revocation", "revocations"), counted(saved.Marks, "mark", "marks"))
-			return err
+			if err != nil {
+				return err
+			}
+			return backUpTotals(cmd, c, args[0]+".totals")
 		},
 	}
 	server.register(cmd, defaultCoordinator)
@@ -90,4 +99,40 @@ func checkFleetBackup(folder *os.Root, tempName, name string) error {
 		return fmt.Errorf("nothing was saved, in order to keep %s: %w; move it aside, or name another file", name, err)
 	}
 	return nil
+}
+
+// backUpTotals replaces a file only if the new one has every period that the old one has.
+func backUpTotals(cmd *cobra.Command, c *client.Client, path string) error {
+	body, err := c.BackupTotals(cmd.Context())
+	if err != nil {
+		return fmt.Errorf("the stored totals were not saved: %w", err)
+	}
+	defer body.Close()
+	reader := bufio.NewReader(body)
+	if _, err := reader.Peek(1); err == io.EOF {
+		return nil
+	}
+	var fresh map[string]bool
+	err = replaceChecked(path, func(w io.Writer) error {
+		_, err := reader.WriteTo(w)
+		return err
+	}, func(folder *os.Root, tempName, name string) (err error) {
+		fresh, err = totals.Verify(folder.OpenFile, tempName)
+		if err != nil {
+			return fmt.Errorf("the new totals do not read back, so %s is unchanged: %w", name, err)
+		}
+		old, err := totals.Verify(folder.OpenFile, name)
+		maps.DeleteFunc(old, func(period string, _ bool) bool { return fresh[period] })
+		if len(old) > 0 {
+			err = errors.New("it has periods that the coordinator lacks")
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("the totals were not saved, in order to keep %s: %w; move it aside, or name another file", name, err)
+		}
+		return nil
+	})
+	if err == nil {
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s: the totals of %s.\n", path, counted(len(fresh), "period", "periods"))
+	}
+	return err
 }

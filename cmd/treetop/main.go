@@ -61,7 +61,7 @@ Every flag can also be set in the environment: --listen-branches is TREETOP_LIST
 		root.AddCommand(commands...)
 	}
 	group("Trying it:", newTryCommand())
-	group("Asking:", newTopCommand(), newTrafficCommand(), newItemCommand(), newHistoryCommand(), newPrewarmCommand(), newStandingCommand(), newBranchesCommand(), newStatusCommand())
+	group("Asking:", newTopCommand(), newTrafficCommand(), newItemCommand(), newHistoryCommand(), newReportCommand(), newPrewarmCommand(), newStandingCommand(), newBranchesCommand(), newStatusCommand())
 	group("Running a node:", newBranchCommand(), newCoordinatorCommand(), newShipCommand(), newSpoolCommand(), newImportCommand(), newRetireFeedCommand(), newNameOutboxesCommand(), newDoctorCommand())
 	group("Looking after a fleet:", newPKICommand(), newInviteCommand(), newJoinCommand(), newTokenCommand(), newRosterCommand(), newCloseCommand(), newReopenCommand(), newSettingsCommand(), newAcceptLossCommand(), newAcceptRosterCommand(), newRevokeCommand())
 	group("Looking after a branch's data:", newBackupCommand(), newRestoreCommand(), newVerifyCommand())

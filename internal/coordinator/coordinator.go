@@ -23,6 +23,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/fleet"
 	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/sys/datafolder"
@@ -49,6 +50,8 @@ type Config struct {
 	// StandingFile, if set, names the standing questions, and may be edited while the node runs. Each is asked every StandingEvery; 0 means DefaultStandingEvery.
 	StandingFile  string
 	StandingEvery time.Duration
+	// TotalsEvery is how often it looks for totals to store; 0 means never.
+	TotalsEvery time.Duration
 	// Etcd holds the URLs of the store that coordinators share. With or without it, the
 	// fleet's state is kept in Dir. EtcdTLS may be nil.
 	Etcd    []string
@@ -123,6 +126,7 @@ type Node struct {
 
 	removed removedBranches
 	standby
+	storedTotals
 }
 
 // Open locks the data folder and binds both addresses. It does not wait for etcd. Run must follow.
@@ -162,6 +166,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
+	n.totals = totals.New(filepath.Join(config.Dir, totals.FileName), n.fleetID(), n.log)
 	config.Identity.KeepSuccessorIn(filepath.Join(config.Dir, "next-authority"))
 	n.ledger.HeedRotations(config.Identity.MissedRotation)
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
@@ -288,6 +293,10 @@ func (n *Node) close() {
 		if store != nil {
 			_ = store.Close() // every write has been synced or reported
 		}
+	}
+	if n.totals != nil {
+		n.saving.Wait()
+		n.totals.Close()
 	}
 	if n.fleet != nil {
 		n.fleet.Close()
@@ -441,6 +450,10 @@ func (n *Node) work(ctx context.Context) error {
 		})
 		group.Go(func() error {
 			n.measureReach(ctx)
+			return nil
+		})
+		group.Go(func() error {
+			n.keepTotals(ctx)
 			return nil
 		})
 		// Views are warmed only now, or they would be planned for the first few branches.

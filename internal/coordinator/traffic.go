@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -111,6 +112,11 @@ func (n *Node) trafficIn(ctx context.Context, q trafficQuestion) (*client.Traffi
 	if err != nil {
 		return nil, explain(err)
 	}
+	return n.trafficOf(q, found, asked), nil
+}
+
+// trafficOf groups and sorts what a lookup has found.
+func (n *Node) trafficOf(q trafficQuestion, found answer.Lookup, asked time.Time) *client.Traffic {
 	t := &client.Traffic{
 		Status: found.Status, Group: q.label, Groups: []client.Group{}, Rounds: 1, Snapshots: found.Snapshots, Missing: found.Missing,
 		Unverified: found.Unverified, Since: found.Since, Until: found.Until, Coverage: found.Coverage,
@@ -141,7 +147,7 @@ func (n *Node) trafficIn(ctx context.Context, q trafficQuestion) (*client.Traffi
 		}
 	}
 	sortGroups(t.Groups, q.order)
-	return t, nil
+	return t
 }
 
 // A share is all that a lookup has found of one branch.

@@ -78,7 +78,7 @@ func (p *Snapshot) seqAt(t int64, further ...manifest.Baseline) (uint64, error) 
 		}
 		for _, edges := range [...][]manifest.Baseline{l.Baselines, further} {
 			for i := range edges {
-				if b := &edges[i]; b.StandsAfter().Unix < t && t <= b.StandsThrough().Unix && b.Seq >= l.Horizon && trusted(b.After) && trusted(b.Through) {
+				if b := &edges[i]; b.Seq >= l.Horizon && b.StandsAfter().Unix < t && t <= b.StandsThrough().Unix && trusted(b.After) && trusted(b.Through) {
 					return b.Seq, nil
 				}
 			}

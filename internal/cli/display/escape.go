@@ -4,34 +4,15 @@
 package display
 
 import (
-	"encoding/csv"
 	"encoding/json"
-	"fmt"
 	"io"
-	"regexp"
 	"strings"
-	"unicode"
-	"unicode/utf16"
+
+	"github.com/fernway/treetop/internal/sys/safetext"
 )
 
-// blankBraille is a symbol to Unicode, and a space to a reader.
-const blankBraille = '\u2800'
-
-// Safe spells out, as \uXXXX, every character that would not simply show as
-// itself: controls, bidirectional overrides, and the invisible.
-func Safe(text string) string {
-	var b strings.Builder
-	for _, r := range text {
-		if unicode.IsPrint(r) && r != blankBraille && !unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector) {
-			b.WriteRune(r)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			fmt.Fprintf(&b, `\u%04x`, unit)
-		}
-	}
-	return b.String()
-}
+// Safe spells out every character that would not simply show as itself.
+func Safe(text string) string { return safetext.Safe(text) }
 
 // SafeLines is Safe for text whose line breaks are our own.
 func SafeLines(text string) string {
@@ -58,22 +39,5 @@ func JSON(w io.Writer, v any, indent bool) error {
 	return err
 }
 
-// formula matches where a spreadsheet might start to calculate. Where the
-// comma is the decimal mark, spreadsheets also begin a cell after a semicolon.
-var formula = regexp.MustCompile(`(^|;)([ "]*[=+\-@＝＋－＠])`)
-
-// CSV writes rows, with an apostrophe before anything that looks like a formula.
-func CSV(w io.Writer, rows [][]string) error {
-	out := csv.NewWriter(w)
-	for _, row := range rows {
-		cells := make([]string, len(row))
-		for i, cell := range row {
-			cells[i] = formula.ReplaceAllString(Safe(cell), "$1'$2")
-		}
-		if err := out.Write(cells); err != nil {
-			return err
-		}
-	}
-	out.Flush()
-	return out.Error()
-}
+// CSV writes rows that no spreadsheet takes for formulas.
+func CSV(w io.Writer, rows [][]string) error { return safetext.CSV(w, rows) }

@@ -72,7 +72,7 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 	mux := http.NewServeMux()
 	mux.Handle("/", Handler())
 	for path, reply := range map[string]func(*http.Request) any{
-		"top": p.top, "item": p.item, "history": p.history, "traffic": p.traffic, "questions": p.underway,
+		"top": p.top, "item": p.item, "history": p.history, "traffic": p.traffic, "report": p.report, "questions": p.underway,
 		"standing": func(*http.Request) any {
 			return map[string]any{"questions": []client.StandingQuestion{{Name: "hot", Query: "by=requests&last=15m&k=7", Status: client.Exact, AgeSeconds: new(12.0)}}}
 		},

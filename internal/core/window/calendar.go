@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -120,6 +121,8 @@ type Calendar struct {
 type era struct {
 	from Date
 	zone *time.Location
+	// start is that of the first day.
+	start int64
 }
 
 // Calendar returns that of a fleet with this hour. A zone that this machine does not know is UTC.
@@ -131,13 +134,15 @@ func (z Zones) Calendar(hour int64) Calendar {
 	var changed int64
 	for _, next := range append(slices.Clip(z.EarlierZones), EarlierZone{Zone: z.Zone}) {
 		zone, _ := LoadZone(next.Zone)
-		e := era{zone: zone}
+		e := era{from: math.MinInt64, zone: zone}
 		if len(c.eras) > 0 {
 			// The first day of a new zone is one that had not begun in either.
 			e.from = c.DateOf(changed) + 1
-			for c.midnight(e.from, zone) <= max(changed, c.Start(e.from-1)) {
+			for c.midnight(e.from, zone) <= changed {
 				e.from++
 			}
+			// Two zones can be over a day apart.
+			e.start = max(c.midnight(e.from, zone), c.Start(e.from-1)+Step(hour))
 		}
 		c.eras, changed = append(c.eras, e), next.Until
 	}
@@ -145,13 +150,15 @@ func (z Zones) Calendar(hour int64) Calendar {
 }
 
 // ZoneOf returns the zone in which a day starts.
-func (c Calendar) ZoneOf(d Date) *time.Location {
+func (c Calendar) ZoneOf(d Date) *time.Location { return c.eraOf(d).zone }
+
+func (c Calendar) eraOf(d Date) era {
 	for i, e := range slices.Backward(c.eras) {
 		if d >= e.from || i == 0 {
-			return e.zone
+			return e
 		}
 	}
-	return time.UTC
+	return era{zone: time.UTC}
 }
 
 func (c Calendar) midnight(d Date, zone *time.Location) int64 {
@@ -163,7 +170,11 @@ func (c Calendar) Start(d Date) int64 {
 	if len(c.eras) == 0 {
 		return int64(d) * hoursPerDay * c.Hour
 	}
-	return c.midnight(d, c.ZoneOf(d))
+	e := c.eraOf(d)
+	if d == e.from {
+		return e.start
+	}
+	return c.midnight(d, e.zone)
 }
 
 // DateOf returns the day that has the second t.

@@ -17,11 +17,11 @@ import (
 // An empty text is an open end, and gives the zero time.
 //
 // It widens a recent time so that the window holds all that was asked for: to a step within the last two hours, and else to a
-// whole hour. One that is older, or is written in UTC, may be a midnight of the fleet, and is left for the coordinator to widen.
+// whole hour. A midnight of the fleet stays as it is, and the coordinator widens what is older than the hours.
 func Resolve(sinceText, untilText string, now time.Time, c Calendar) (since, until time.Time, err error) {
-	round := func(t time.Time, text string, up bool) time.Time {
+	round := func(t time.Time, up bool) time.Time {
 		grid, step := c.Grid(now), c.Hour
-		if _, isDay := c.ParseDay(text, now); isDay || strings.HasSuffix(text, "Z") || t.Unix() < grid.hoursFrom {
+		if t.Unix() == c.DayStart(t.Unix()) || t.Unix() < grid.hoursFrom {
 			return t.Truncate(time.Second)
 		} else if t.Unix() >= grid.stepsFrom {
 			step = Step(c.Hour)
@@ -41,14 +41,14 @@ func Resolve(sinceText, untilText string, now time.Time, c Calendar) (since, unt
 		if t.After(now) {
 			return since, until, fmt.Errorf("the window starts in the future, at %s", sinceText)
 		}
-		start, since = t, round(t, sinceText, false)
+		start, since = t, round(t, false)
 	}
 	if untilText != "" {
 		t, err := c.Parse(untilText, now)
 		if err != nil {
 			return since, until, err
 		}
-		until = round(t, untilText, true)
+		until = round(t, true)
 		if !until.After(since) || t.Before(start) {
 			return since, until, errors.New("the window must end after it starts: all of yesterday is since yesterday, until today")
 		}

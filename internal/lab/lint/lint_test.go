@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/ship/varnish"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/coordinator/console", "internal/coordinator/desk", "internal/coordinator/mirror", "internal/cli/display", "internal/coordinator/engine"},
-	{"internal/coordinator/engine/replybudget"},
+	{"internal/coordinator/engine/replybudget", "internal/coordinator/totals"},
 	{"internal/ship/accesslog", "internal/transport/enrol", "internal/coordinator/fleet", "internal/coordinator/schedule"},
 	{"internal/coordinator/answer", "internal/coordinator/plan", "internal/core/proof/prooftest", "internal/core/report/reporttest"},
 	{"internal/core/outline"},
@@ -47,7 +47,7 @@ var layers = [][]string{
 	{"internal/core/anonymous", "internal/core/item", "internal/lab/testkit/knownbug", "internal/lab/testkit/mutation", "internal/transport/peeraddr", "internal/sys/prefetch", "internal/lab/testkit/poison", "internal/lab/testkit/testlog", "internal/core/window"},
 	{"internal/lab/testkit/tier"},
 	{"internal/ship/spool"},
-	{"internal/sys/adminsocket", "internal/sys/datafolder", "internal/core/missing", "internal/sys/cores", "internal/sys/crew", "internal/sys/durable", "internal/sys/logqueue", "internal/sys/machine", "internal/sys/offheap", "internal/sys/textfile", "internal/sys/uptime"},
+	{"internal/sys/adminsocket", "internal/sys/safetext", "internal/sys/datafolder", "internal/core/missing", "internal/sys/cores", "internal/sys/crew", "internal/sys/durable", "internal/sys/logqueue", "internal/sys/machine", "internal/sys/offheap", "internal/sys/textfile", "internal/sys/uptime"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

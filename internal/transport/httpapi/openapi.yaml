@@ -167,6 +167,37 @@ paths:
         "503": {$ref: "#/components/responses/Later"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/report:
+    get:
+      tags: [coordinator]
+      operationId: report
+      summary: A month's totals by group and by branch, and its top objects
+      description: Needs `ask`. A branch that is away, has lost its disk or has left the roster counts with what headquarters has stored of it.
+      parameters:
+        - {name: month, in: query, description: "Such as `2026-12`, by the fleet's zone. The default is the last that has ended.", schema: {type: string}}
+        - {name: compare, in: query, description: "Months or years, as `1mo` or `1y`. The earlier month's report is in `before`.", schema: {type: string}}
+        - {name: group, in: query, description: "A label of the roster. The default is `region`, or else the first.", schema: {type: string}}
+        - {name: by, in: query, description: The counter to rank by., schema: {type: string, default: bytes_saved}}
+        - {name: k, in: query, description: How many objects., schema: {type: integer, minimum: 1, maximum: 100, default: 20}}
+        - {name: format, in: query, schema: {type: string, enum: [json, csv], default: json}}
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200": {description: The report., content: {application/json: {schema: {$ref: "#/components/schemas/Report"}}, text/csv: {schema: {type: string}}}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/totals/backup:
+    get:
+      tags: [coordinator]
+      operationId: backUpTotals
+      summary: A copy of this coordinator's totals.db
+      description: Needs `admin`. It is empty if nothing has been stored.
+      responses:
+        "200": {description: The file., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/standing:
     get:
       tags: [coordinator]
@@ -1238,6 +1269,51 @@ components:
         byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
         link_kbps: {type: integer, description: The sum of the links' rates on the roster.}
         link_share: {type: number, minimum: 0, description: "The part of that which `bytes_missed` took, on average over a window with a start. It can pass 1."}
+
+    Report:
+      type: object
+      required: [status, month, zone, since, until, counters, total, groups, branches, days, top, missing]
+      properties:
+        status: {type: string, enum: [exact, stored, incomplete], description: "Of the totals, with those of `before`. `stored` lacks nothing, but has figures from headquarters' store."}
+        month: {type: string}
+        zone: {type: string}
+        since: {type: string, format: date-time}
+        until: {type: string, format: date-time}
+        under_way: {type: boolean}
+        counters: {type: array, items: {type: string}}
+        group: {type: string, description: The label of `groups`.}
+        total: {$ref: "#/components/schemas/ReportRow"}
+        groups: {type: array, items: {$ref: "#/components/schemas/ReportRow"}}
+        branches: {type: array, items: {$ref: "#/components/schemas/ReportRow"}}
+        days: {type: array, description: "Each day that has ended, from the store.", items: {$ref: "#/components/schemas/ReportRow"}}
+        top:
+          type: object
+          properties:
+            status: {type: string, enum: [exact, stored, incomplete], description: Only `exact` objects are proven. Other values are lower bounds.}
+            by: {type: string}
+            objects: {type: array, items: {type: object, properties: {key: {type: string}, value: {$ref: "#/components/schemas/Count"}, stored: {type: boolean}}}}
+        missing: {$ref: "#/components/schemas/Missing"}
+        unverified: {$ref: "#/components/schemas/Unverified"}
+        bytes_served: {$ref: "#/components/schemas/BytesServed"}
+        min_coverage: {$ref: "#/components/schemas/MinCoverage"}
+        before: {type: object, description: "With `compare`, the Report of the earlier month, without objects."}
+
+    ReportRow:
+      type: object
+      required: [name, branches, counts]
+      properties:
+        name: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        branches: {type: integer}
+        stored: {type: integer, description: How many of them have their figures from the store.}
+        missing: {type: integer, description: "How many lack some of the time, so that `counts` are lower bounds."}
+        late_start: {type: integer, description: How many were not counting yet at its start.}
+        removed: {type: integer, description: How many are off the roster.}
+        counts: {$ref: "#/components/schemas/Counts"}
+        partly_counted: {type: array, items: {type: string}}
+        hit_ratio: {type: number}
+        byte_hit_ratio: {type: number}
+        snapshot: {type: object, description: "What a branch's counts are from, as in `snapshots`, unless they are added up from stored days and hours."}
 
     History:
       type: object

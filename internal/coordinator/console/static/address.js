@@ -6,15 +6,15 @@ export function read() {
   const given = new URLSearchParams(location.search);
   const texts = (...names) => Object.fromEntries(names.map((name) => [name, given.get(name) ?? ""]));
   const lists = (...names) => Object.fromEntries(names.map((name) => [name, given.getAll(name)]));
-  return { ...texts("view", "period", "colour", "label", "filter", "k", "by", "prefix", "depth", "group", "compare", "sort"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
+  return { ...texts("view", "period", "colour", "label", "filter", "month", "against", "k", "by", "prefix", "depth", "group", "compare", "sort"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
 }
 
 // questionOf leaves out what belongs to the other views, and the open key.
-export const questionOf = ({ view, period, colour, label, filter, key, ...question }) => question;
+export const questionOf = ({ view, period, colour, label, filter, month, against, key, ...question }) => question;
 
 // viewOf returns the view that an address shows. One that has a question and no view means that question.
 export function viewOf(state) {
-  if (["overview", "top", "fleet"].includes(state.view)) return state.view;
+  if (["overview", "top", "fleet", "report"].includes(state.view)) return state.view;
   return state.key || query(questionOf(state)).size > 0 ? "top" : "overview";
 }
 

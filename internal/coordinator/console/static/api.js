@@ -56,7 +56,7 @@ async function getWithToken(path, values, signal) {
       throw signal?.aborted ? error : new Unanswered("The coordinator cannot be reached.");
     });
     byId("token-refused").hidden = true;
-    if (reply.ok) return reply.json();
+    if (reply.ok) return values.format === "csv" ? reply.blob() : reply.json();
     const problem = await reply.json().catch(() => ({}));
     const message = problem.detail ?? problem.title ?? `The coordinator replied with HTTP ${reply.status}.`;
     const pause = Number(reply.headers.get("Retry-After"));

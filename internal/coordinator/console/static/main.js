@@ -4,6 +4,7 @@ import { askForToken, poll, Unanswered } from "./api.js";
 import { byId, fill, set } from "./dom.js";
 import { leaveFleet, showFleet } from "./fleet.js";
 import { showOverview } from "./overview.js";
+import { showReport } from "./report.js";
 import { offerSignIn } from "./session.js";
 import { leaveTop, showTop } from "./top.js";
 import { fleetTimes } from "./window.js";
@@ -36,7 +37,7 @@ async function show() {
   if (view !== "fleet") leaveFleet();
   if (byId(`${view}-view`).hidden) scrollTo(0, 0);
   if (fleet) byId("problem").hidden = true;
-  for (const name of ["overview", "top", "fleet"]) {
+  for (const name of ["overview", "top", "fleet", "report"]) {
     byId(`${name}-view`).hidden = name !== view || !fleet;
     byId(`to-${name}`).ariaCurrent = name === view ? "page" : null;
   }
@@ -53,10 +54,11 @@ async function show() {
   byId(`${view}-view`).hidden = false;
   if (view === "fleet") showFleet(fleet, state, signal);
   else if (view === "overview") showOverview(fleet, state, signal);
+  else if (view === "report") showReport(state, signal);
   else showTop(fleet, state, signal);
 }
 
-for (const view of ["overview", "top", "fleet"]) byId(`to-${view}`).onclick = (event) => address.follow(event, { view, key: "" });
+for (const view of ["overview", "top", "fleet", "report"]) byId(`to-${view}`).onclick = (event) => address.follow(event, { view, key: "" });
 byId("token-open").onclick = async () => (await askForToken()) && show();
 addEventListener("popstate", show);
 // The Back button may bring a page out of the browser's memory, just as it was left.

@@ -66,8 +66,8 @@ function parse(text, now, fleet) {
 // resolve returns since and until in RFC 3339, or "" for an open end. It widens recent times to those that a fleet keeps. The coordinator widens others.
 export function resolve(sinceText, untilText, now, fleet) {
   const [hour, recentStep] = [1000 * fleet.hour_seconds, 1000 * fleet.step_seconds];
-  const round = (time, text, widen) => {
-    if (parseDay(text, now, fleet) || text.endsWith("Z") || time < (Math.floor(now / hour) - keptHours) * hour) return 1000 * Math.floor(time / 1000);
+  const round = (time, widen) => {
+    if (+time === dayStart(dayAt(+time, fleet), fleet) || time < (Math.floor(now / hour) - keptHours) * hour) return 1000 * Math.floor(time / 1000);
     const step = time >= Math.ceil((now - stepHours * hour) / recentStep) * recentStep ? recentStep : hour;
     return widen(time / step) * step;
   };
@@ -75,11 +75,11 @@ export function resolve(sinceText, untilText, now, fleet) {
   if (sinceText) {
     const time = parse(sinceText, now, fleet);
     if (time > now) throw new Error(`the window starts in the future, at ${sinceText}`);
-    since = round(time, sinceText, Math.floor);
+    since = round(time, Math.floor);
   }
   if (untilText) {
     const time = parse(untilText, now, fleet);
-    until = round(time, untilText, Math.ceil);
+    until = round(time, Math.ceil);
     if (until <= since || sinceText && time < parse(sinceText, now, fleet)) throw new Error("the window must end after it starts: all of yesterday is since yesterday, until today");
   }
   return { since: stamp(since), until: stamp(until) };

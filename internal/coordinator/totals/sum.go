@@ -1,0 +1,103 @@
+package totals
+
+import (
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
+)
+
+// PeriodOf returns the period of a kind that has the second t.
+func PeriodOf(c window.Calendar, kind Kind, t int64) Period {
+	switch d := c.DateOf(t); kind {
+	case Month:
+		return Period{Month, c.Start(d.Month()), c.Start(d.Month().AddMonths(1))}
+	case Day:
+		return Period{Day, c.Start(d), c.Start(d + 1)}
+	}
+	return Period{Hour, t / c.Hour * c.Hour, (t/c.Hour + 1) * c.Hour}
+}
+
+// Parts returns a month's days, or the whole hours in a day.
+func (p Period) Parts(c window.Calendar) (parts []Period) {
+	kind, splits := map[Kind]Kind{Month: Day, Day: Hour}[p.Kind]
+	for t := p.Since; splits && t < p.Until; {
+		part := PeriodOf(c, kind, t)
+		if part.Since >= p.Since && part.Until <= p.Until {
+			parts = append(parts, part)
+		}
+		t = part.Until
+	}
+	return parts
+}
+
+// A Sum is the most that is known of one branch in a period.
+type Sum struct {
+	Values [item.MaxCounters]uint64
+	Partly item.CounterSet
+	// Whole is how many of the period's seconds it has without a flaw.
+	Whole int64
+	// Began means that the branch had no batch before the period.
+	Began bool
+	// Entry is the one that it is from, or nil if it is added up from shorter periods.
+	Entry *Entry
+}
+
+// SumOf returns what an entry says of its period.
+func SumOf(e *Entry, p Period) Sum {
+	sum := Sum{Values: e.Values, Partly: e.Partly, Began: e.SinceSeq == 0, Entry: e}
+	if e.Flaws == 0 {
+		sum.Whole = p.Until - p.Since
+	}
+	return sum
+}
+
+// Exceeds reports whether a sum has more of a branch's traffic than another, or as much with fewer doubts.
+func (s Sum) Exceeds(other Sum) bool {
+	has, had := size(s.Values), size(other.Values)
+	return has > had || has == had && s.Whole > other.Whole && (other.Entry == nil || other.Entry.Flaws&Gap == 0)
+}
+
+// Sums returns what the store has of some branches in a period. Where the period's
+// own entry is absent or in doubt, its shorter periods are added up, and the larger counts.
+func (s *Store) Sums(c window.Calendar, p Period, wanted map[string]bool) (map[string]Sum, error) {
+	record, err := s.Get(p, wanted)
+	if err != nil {
+		return nil, err
+	}
+	sums, unsettled := map[string]Sum{}, map[string]bool{}
+	for branch := range wanted {
+		e := record.Of(branch)
+		if e != nil {
+			sums[branch] = SumOf(e, p)
+		}
+		if e == nil || !e.IsSettled() {
+			unsettled[branch] = true
+		}
+	}
+	if len(unsettled) == 0 {
+		return sums, nil
+	}
+	added := map[string]Sum{}
+	for _, part := range p.Parts(c) {
+		found, err := s.Sums(c, part, unsettled)
+		if err != nil {
+			return nil, err
+		}
+		for branch, more := range found {
+			sum := added[branch]
+			if more.Began && more.Whole > 0 && size(sum.Values) == 0 { // so it had nothing in the parts before
+				sum.Whole, sum.Began = part.Since-p.Since, true
+			}
+			for counter, value := range more.Values {
+				sum.Values[counter] += value
+			}
+			sum.Whole, sum.Partly = sum.Whole+more.Whole, sum.Partly|more.Partly
+			added[branch] = sum
+		}
+	}
+	for branch, sum := range added {
+		if own, found := sums[branch]; !found || sum.Exceeds(own) {
+			sums[branch] = sum
+		}
+	}
+	return sums, nil
+}

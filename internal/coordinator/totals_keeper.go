@@ -1,0 +1,304 @@
+package coordinator
+
+// The keeper fills the stored totals. It asks only while nobody else does, one question at a
+// time, and rests after each for as long as keeps it within its part of the slowest link.
+//
+// All branches are asked about a period once it has ended, and again whenever its age has doubled, which
+// finds late lines. A branch that comes back is asked at once about the periods that it is not settled in.
+// One that has had a replay, or tells of a new gap, is asked about them all.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/coordinator/totals"
+	"github.com/fernway/treetop/internal/core/window"
+)
+
+const (
+	totalsAsker = "stored totals"
+	// storedObjects is how many are kept of each day and month.
+	storedObjects = 100
+	// The keeper may take keeperShare of the slowest link. A question about totals takes about totalsBytes of it, packets and all.
+	keeperShare, totalsBytes = 0.02, 400
+	// The coordinator is idle once idleLooks in a row have found no question. With crowd questions under way, the keeper gives up its own.
+	idleLooks, crowd = 10, 4
+)
+
+// TotalsEvery returns the usual Config.TotalsEvery of a fleet with this hour.
+func TotalsEvery(hour time.Duration) time.Duration { return max(hour/120, time.Second) }
+
+// storedTotals is the coordinator's part of package totals.
+type storedTotals struct {
+	totals *totals.Store
+	// saving counts the reports' totals that are being written.
+	saving      sync.WaitGroup
+	savingCount atomic.Int64
+	// totalsFailedAt is the Unix time at which a failure of the store was last logged.
+	totalsFailedAt atomic.Int64
+}
+
+// noteTotals logs a failure of the store, at most once a minute.
+func (n *Node) noteTotals(err error) {
+	if now := time.Now().Unix(); err != nil && now-n.totalsFailedAt.Load() >= 60 {
+		n.totalsFailedAt.Store(now)
+		n.log.Error("cannot use the stored totals; if the file is damaged, restore it or move it away", "error", err)
+	}
+}
+
+// keepSoon stores what a report has read, without making it wait for the disk. The keeper fetches any that this has no time for.
+func (n *Node) keepSoon(r *totals.Record) {
+	if n.savingCount.Add(1) > crowd || len(r.Entries) == 0 {
+		n.savingCount.Add(-1)
+		return
+	}
+	n.saving.Go(func() {
+		defer n.savingCount.Add(-1)
+		_, err := n.totals.Add(r)
+		n.noteTotals(err)
+	})
+}
+
+func (n *Node) serveTotalsBackup(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	return n.totals.Backup(w)
+}
+
+type keeper struct {
+	*Node
+	// seen has how each branch was at the last look.
+	seen map[string]branchSigns
+	// pending has the branches to ask apart from the rest. True means about every period, and not only their unsettled ones.
+	pending map[string]bool
+	// kbps is the rate of the slowest link.
+	kbps float64
+	// idleAt is when the coordinator was last found to be idle.
+	idleAt time.Time
+	// pulled has the checksum of each record of another coordinator that has been merged.
+	pulled map[pulledRecord]uint64
+}
+
+// branchSigns change when a branch may have something new to say of its past.
+type branchSigns struct {
+	seen, away, behind, hasCounted bool
+	feeds                          string
+	gaps                           int
+}
+
+// keepTotals runs until ctx ends.
+func (n *Node) keepTotals(ctx context.Context) {
+	k := &keeper{Node: n, seen: map[string]branchSigns{}, pending: map[string]bool{}, pulled: map[pulledRecord]uint64{}}
+	for n.config.TotalsEvery > 0 && rest(ctx, n.config.TotalsEvery) == nil {
+		n.noteTotals(k.pullFromOthers(ctx))
+		if len(k.engine.Underway()) == 0 && k.lookAtBranches() && k.isActive() && k.pass(ctx) == nil {
+			clear(k.pending)
+		}
+	}
+}
+
+func rest(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err()
+}
+
+// isActive reports whether this is the coordinator that asks the branches.
+func (k *keeper) isActive() bool { return k.peers == nil || k.peers.Route().IsLocal() }
+
+// lookAtBranches notes which have changed, and reports whether any can be asked.
+func (k *keeper) lookAtBranches() (anyUp bool) {
+	seen := map[string]branchSigns{}
+	k.kbps = 0
+	for _, b := range k.fleet.Branches().Branches {
+		was := k.seen[b.Name]
+		is := branchSigns{seen: true, behind: b.State == client.StateBehind, gaps: b.Gaps, hasCounted: b.Seq > 0}
+		for _, f := range b.Feeds {
+			is.feeds += fmt.Sprintln(f.Name, f.InTrouble())
+		}
+		if b.State == client.StateDown {
+			was.away = true
+			seen[b.Name] = was
+			continue
+		}
+		seen[b.Name] = is
+		if is != was {
+			k.pending[b.Name] = k.pending[b.Name] || was.behind || was.seen && is.gaps != was.gaps
+		}
+		kbps := min(float64(b.Kbps), cmp.Or(b.MeasuredKbps, float64(b.Kbps)))
+		k.kbps, anyUp = min(cmp.Or(k.kbps, kbps), kbps), true
+	}
+	k.seen = seen
+	return anyUp
+}
+
+// pass asks about every period that needs it, the newest of each kind first.
+func (k *keeper) pass(ctx context.Context) error {
+	c, now := k.calendar(), k.config.Now().Unix()
+	firstMonth := c.Start(c.DateOf(now).Month().AddMonths(-window.KeptMonths))
+	list, err := k.totals.Heads(firstMonth)
+	if err != nil {
+		k.noteTotals(err)
+		return err
+	}
+	heads := map[totals.Period]totals.Head{}
+	for _, h := range list {
+		heads[h.Period] = h
+	}
+	// Lines may count a minute late, which is a thirtieth of an hour with a minute to spare.
+	ended := now - c.Hour/30
+	for _, kind := range []totals.Kind{totals.Month, totals.Hour, totals.Day} {
+		oldest, pending, fleetHasOlder := max(firstMonth, k.oldestKept()), maps.Clone(k.pending), true
+		if kind == totals.Hour {
+			oldest = max(oldest, now-window.KeptHours*c.Hour)
+		}
+		for p := totals.PeriodOf(c, kind, ended); fleetHasOlder || len(pending) > 0; {
+			p = totals.PeriodOf(c, kind, p.Since-1)
+			if p.Since < oldest {
+				break
+			}
+			head := heads[p]
+			head.Period = p
+			isDue := fleetHasOlder && (head.Fetched == 0 || now-head.Fetched >= max(head.Fetched-p.Until, c.Hour))
+			if isDue || len(pending) > 0 {
+				err = k.fetch(ctx, &head, isDue, pending)
+			}
+			if err != nil {
+				return err
+			}
+			fleetHasOlder = fleetHasOlder && !head.Oldest
+		}
+	}
+	return nil
+}
+
+// fetch asks all branches about a period, or else those of pending that need it.
+// It takes out of pending those that have nothing older, and renews head.Oldest.
+func (k *keeper) fetch(ctx context.Context, head *totals.Head, all bool, pending map[string]bool) error {
+	p := head.Period
+	had, err := k.totals.Get(p, pending)
+	if err != nil {
+		return err
+	}
+	q, names := &question{read: k.config.Now()}, []string{}
+	for name, always := range pending {
+		if e := had.Of(name); always || e == nil || e.Flaws != 0 || e.Seq == 0 {
+			names = append(names, name)
+		} else if e.SinceSeq == 0 {
+			delete(pending, name)
+		}
+	}
+	if !all && len(names) == 0 {
+		return nil
+	} else if !all {
+		q.Where = map[string][]string{nameLabel: names}
+	}
+	q.Asker = totalsAsker
+	var news *totals.Record
+	var traffic *client.Traffic
+	err = k.whenIdle(ctx, func(ctx context.Context) (bytes float64, err error) {
+		news, traffic, err = k.askTotals(ctx, q, p)
+		return totalsBytes, err
+	})
+	refused := errors.Is(err, schedule.ErrWindow)
+	switch {
+	case errors.Is(err, answer.ErrWhere): // they have left the roster, or are closed
+		clear(pending)
+		return nil
+	case err != nil && !refused:
+		return err
+	case traffic.Unverified != nil:
+		return errors.New(traffic.Unverified.Reason)
+	}
+	for _, name := range names {
+		if e := news.Of(name); refused || e != nil && e.SinceSeq == 0 && e.Flaws == 0 {
+			delete(pending, name)
+		}
+	}
+	if all {
+		news.Fetched, news.Refused = q.read.Unix(), refused
+	} else if len(news.Entries) == 0 {
+		return nil
+	}
+	if err := k.addTop(ctx, had, news); err != nil {
+		return err
+	}
+	merged, err := k.totals.Add(news)
+	k.noteTotals(err)
+	head.Oldest = err == nil && merged.IsOldest()
+	return err
+}
+
+// addTop gives the news of a day or a month its objects, if branches keep those and the stored ones are of less traffic.
+// A fleet with a retention is to forget its keys, so it has none stored.
+func (k *keeper) addTop(ctx context.Context, had, news *totals.Record) error {
+	c, counter := k.calendar(), max(slices.Index(k.config.Counters, defaultCounter), 0)
+	isKept := news.Kind == totals.Month || news.Kind == totals.Day && c.DateOf(news.Since) >= c.DateOf(k.config.Now().Unix())-window.KeptDays
+	if !isKept || k.config.Retention > 0 {
+		return nil
+	}
+	// The totals are saved first, since a busy coordinator may not get to the objects for hours.
+	merged, err := k.totals.Add(&totals.Record{Period: news.Period, Entries: news.Entries})
+	if err != nil || merged.Traffic(counter) <= cmp.Or(had.Top, new(totals.Top)).Traffic {
+		return err
+	}
+	q := &question{read: k.config.Now()}
+	// It is cold so that it takes no memory from the views that people use.
+	q.Selection.Counter, q.K, q.Asker, q.Cold, q.Explain = counter, storedObjects, totalsAsker, true, true
+	return k.whenIdle(ctx, func(ctx context.Context) (bytes float64, _ error) {
+		a, err := k.askTop(ctx, q, news.Period)
+		if a == nil || a.Unverified != nil {
+			return totalsBytes, err
+		}
+		news.Top = topOf(a, counter, merged)
+		for _, round := range a.Explain.Rounds { // one link may carry twice the average
+			bytes += totalsBytes + 2*float64(round.BytesSent+round.BytesReceived)/float64(max(round.Asked, 1))
+		}
+		return bytes, nil
+	})
+}
+
+var errStandby = errors.New("another coordinator has become the active one")
+
+// whenIdle asks once nobody else does, gives up if a crowd comes, and then rests for the bytes that it took of a link.
+func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes float64, _ error)) error {
+	look := k.config.TotalsEvery / (10 * idleLooks)
+	for quiet := 0; ; quiet++ {
+		if len(k.engine.Underway()) > 0 {
+			quiet, k.idleAt = -1, time.Time{}
+		} else if quiet >= idleLooks || time.Since(k.idleAt) < idleLooks*look {
+			break
+		}
+		if err := rest(ctx, look); err != nil {
+			return err
+		}
+	}
+	if !k.isActive() {
+		return errStandby
+	}
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for rest(asking, look) == nil && len(k.engine.Underway()) <= crowd {
+		}
+		cancel()
+	}()
+	bytes, err := ask(asking)
+	if asking.Err() == nil {
+		k.idleAt = time.Now()
+	}
+	cancel()
+	return cmp.Or(rest(ctx, seconds(8*bytes/(1000*max(k.kbps, 1)*keeperShare))), err)
+}
