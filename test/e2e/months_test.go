@@ -67,7 +67,9 @@ func (n node) awaitReadyOrWaiting() {
 func (y *yearOfShops) hour() time.Duration { return time.Hour / time.Duration(y.speed) }
 
 func (y *yearOfShops) startHQ(i int) node {
-	return y.coordinator(i, func(c *coordinator.Config) { c.Hour, c.Uptime, c.TotalsEvery = y.hour(), y.uptime, 100*time.Millisecond })
+	return y.coordinator(i, func(c *coordinator.Config) {
+		c.Hour, c.Uptime, c.TotalsEvery = y.hour(), y.uptime, 100*time.Millisecond
+	})
 }
 
 // start starts a branch, and waits until it has the fleet's settings.
