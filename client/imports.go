@@ -22,6 +22,10 @@ type ImportPlan struct {
 type ImportRun struct {
 	FirstBatch uint64        `json:"first_batch"`
 	Files      []PlannedFile `json:"files"`
+	// Newest is the Unix time of its newest line. Batches end at the edges that a branch in these Zones kept then.
+	// With 0 they end as in earlier releases, at every step since its last file began.
+	Newest int64 `json:"newest,omitzero"`
+	Zones  Zones `json:"zones,omitzero"`
 }
 
 // A PlannedFile is the part of a file's text, as it is when unpacked, that belongs to an ImportRun.

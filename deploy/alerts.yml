@@ -58,6 +58,15 @@ groups:
           branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" "not_fed" | query }}{{ .Labels.branch }} {{ end }}'
           runbook: docs/shipping.md#a-branch-is-not-fed
 
+      - alert: TreetopBackupOld
+        expr: max(treetop_branch_warnings{code="backup_old"}) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} branches have no recent backup."
+          branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" "backup_old" | query }}{{ .Labels.branch }} {{ end }}'
+          runbook: docs/runbook-branches.md#backup-and-restore
+
       - alert: TreetopBranchRefusingUpdates
         expr: max by (code) (treetop_branch_warnings{code=~"disk|nearly_full"}) > 0
         for: 10m

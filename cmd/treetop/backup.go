@@ -227,9 +227,5 @@ func readBackup(folder *os.Root, name string) (*store.Archive, error) {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	return store.ReadArchive(io.NewSectionReader(file, 0, info.Size()))
+	return store.ReadArchiveFile(file)
 }

@@ -24,7 +24,8 @@ func newBranchCommand() *cobra.Command {
 	var f nodeFlags
 	var coordinators []string
 	var keyLimit, memoryKeys int
-	var shortenTo time.Duration
+	var shortenTo, backupEvery time.Duration
+	var backupDir string
 	cmd := &cobra.Command{
 		Use:   "branch",
 		Short: "Run a branch: count a cache's updates, and answer coordinators",
@@ -46,6 +47,9 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			if memoryKeys < 1 || memoryKeys > store.MaxMemoryKeys {
 				return usagef("--memory-keys must be 1 to %d, not %d", store.MaxMemoryKeys, memoryKeys)
 			}
+			if backupEvery < time.Second {
+				return usagef("--backup-every must be at least 1s, not %v", backupEvery)
+			}
 			if err := f.prepare(cmd); err != nil {
 				return err
 			}
@@ -56,7 +60,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			node, err := branch.Open(branch.Config{
 				Dir: f.dir, Identity: f.identity, ProgressFile: f.identityFile + branch.ProgressSuffix, HTTP: f.http, Coordinators: coordinators,
 				Counters: f.counters, Hour: f.hour, Retention: f.retention, Shorten: shortenTo != 0 && shortenTo == f.retention, KeyLimit: keyLimit,
-				MemoryKeys: memoryKeys, Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
+				MemoryKeys: memoryKeys, BackupDir: backupDir, BackupEvery: backupEvery, Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})
 			if err != nil {
 				return err
@@ -71,6 +75,10 @@ so it needs no open port, and goes on counting while none can be reached.`,
 	// cannot be undone, and --retention may be a typo that 'treetop join' copied. Give it when you
 	// shorten the fleet's retention on purpose (journal decision 322).
 	cmd.Flags().DurationVar(&shortenTo, "shorten-retention-to", 0, "let a data folder that has kept more forget by --retention, if that is this `DURATION`")
+	// This keeps a shop's keys through the loss of its data folder. It is off because only the
+	// installer knows a folder with room. The package sets it (journal decision 3552).
+	cmd.Flags().StringVar(&backupDir, "backup-dir", "", "a `FOLDER`, best on another disk, in which the branch keeps its last two backups")
+	cmd.Flags().DurationVar(&backupEvery, "backup-every", 24*time.Hour, "how often it takes one")
 	f.register(cmd, "127.0.0.1:7071")
 	cobra.CheckErr(cmd.MarkFlagRequired("coordinator"))
 	return cmd

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/roster"
+	"github.com/fernway/treetop/internal/coordinator/totals"
 )
 
 // against runs a command against a coordinator that a handler stands for.
@@ -29,6 +31,35 @@ func against(t *testing.T, handler http.HandlerFunc, cmd *cobra.Command, args ..
 	cmd.SilenceErrors, cmd.SilenceUsage = true, true
 	err := cmd.ExecuteContext(t.Context())
 	return out.String(), err
+}
+
+// serving stands for a coordinator with these two backups.
+func serving(fleet, stored []byte) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(map[string][]byte{"/v1/fleet/backup": fleet, "/v1/totals/backup": stored}[r.URL.Path])
+	}
+}
+
+func TestABackupOfTotalsReplacesOnlyOneWithNoFurtherPeriods(t *testing.T) {
+	t.Parallel()
+	quiet, dir := slog.New(slog.DiscardHandler), t.TempDir()
+	store := totals.New(filepath.Join(dir, totals.FileName), "ours", quiet)
+	defer store.Close()
+	after := func(hour int64) []byte {
+		var backup bytes.Buffer
+		_, err := store.Add(&totals.Record{Period: totals.Period{Kind: totals.Hour, Since: hour, Until: hour + 1}})
+		if err := errors.Join(err, store.Backup(&backup)); err != nil {
+			t.Fatal(err)
+		}
+		return backup.Bytes()
+	}
+	fleet, older, newer := roster.NewLedger(nil, quiet).Backup("ours"), after(1), after(2)
+	for i, step := range []struct{ gets, want []byte }{{older, older}, {newer, newer}, {older, newer}, {newer[:len(newer)/2], newer}} {
+		out, err := against(t, serving(fleet, step.gets), newCoordinatorBackupCommand(), filepath.Join(dir, "backup"))
+		if got, _ := os.ReadFile(filepath.Join(dir, "backup.totals")); !bytes.Equal(got, step.want) || (err == nil) != (i < 2) {
+			t.Errorf("step %d: it said %q and %v, and left %d bytes", i, out, err, len(got))
+		}
+	}
 }
 
 func TestACoordinatorsBackupReplacesOnlyABackupThatItDescendsFrom(t *testing.T) {
@@ -65,7 +96,7 @@ func TestACoordinatorsBackupReplacesOnlyABackupThatItDescendsFrom(t *testing.T) 
 		if c.replaced {
 			want = c.gets
 		}
-		out, err := against(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(c.gets) }, newCoordinatorBackupCommand(), path)
+		out, err := against(t, serving(c.gets, nil), newCoordinatorBackupCommand(), path)
 		if got, _ := os.ReadFile(path); !bytes.Equal(got, want) || c.replaced != (err == nil) || c.replaced != strings.Contains(out, "2 revocations") {
 			t.Errorf("%s: it said %q and %v, and left %d bytes of %d", name, out, err, len(got), len(want))
 		}

@@ -50,6 +50,9 @@ type Config struct {
 	KeyLimit int
 	// MemoryKeys is how many keys stay in memory. Zero means store.DefaultMemoryKeys.
 	MemoryKeys int
+	// BackupDir, if set, is a folder that gets a backup every BackupEvery.
+	BackupDir   string
+	BackupEvery time.Duration
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -71,6 +74,7 @@ type Node struct {
 	shippers *shippers
 	witness  *witness
 	settings *settings
+	backups  *timedBackups
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
@@ -150,6 +154,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.settings = openSettings(config.Dir, n.store, config.Coordinators, n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())
+	n.backups = n.newTimedBackups()
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil
@@ -209,6 +214,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.config.Identity.LogChanges(ctx, n.log)
+		return nil
+	})
+	group.Go(func() error {
+		n.backups.run(ctx)
 		return nil
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)

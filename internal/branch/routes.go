@@ -33,22 +33,23 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch's disk is full, read-only or failing: see its log")
 	}
 	ready := struct {
-		Status             string            `json:"status"`
-		Behind             bool              `json:"behind"`
-		IdentityTrouble    bool              `json:"identity_trouble,omitempty"`
-		Owed               map[string]uint64 `json:"owed,omitempty"`
-		Unheard            []string          `json:"unheard,omitempty"`
-		Feeds              []client.Feed     `json:"feeds,omitempty"`
-		Coordinators       *int64            `json:"coordinators,omitempty"`
-		Dialled            []string          `json:"dialled,omitempty"`
-		InReserve          int64             `json:"in_reserve,omitempty"`
-		Disagreement       string            `json:"disagreement,omitempty"`
-		ClockOffsetSeconds *float64          `json:"clock_offset_seconds,omitempty"`
+		Status             string              `json:"status"`
+		Behind             bool                `json:"behind"`
+		IdentityTrouble    bool                `json:"identity_trouble,omitempty"`
+		Owed               map[string]uint64   `json:"owed,omitempty"`
+		Unheard            []string            `json:"unheard,omitempty"`
+		Feeds              []client.Feed       `json:"feeds,omitempty"`
+		Coordinators       *int64              `json:"coordinators,omitempty"`
+		Dialled            []string            `json:"dialled,omitempty"`
+		InReserve          int64               `json:"in_reserve,omitempty"`
+		Disagreement       string              `json:"disagreement,omitempty"`
+		ClockOffsetSeconds *float64            `json:"clock_offset_seconds,omitempty"`
+		Backup             *client.BackupState `json:"backup,omitempty"`
 	}{Status: "ready", Behind: health.Behind, IdentityTrouble: n.config.Identity.InTrouble()}
 	if n.http.Authorize(r, httpapi.Ingest) == nil || n.http.Authorize(r, httpapi.Admin) == nil {
 		ready.Owed, ready.Unheard, ready.Dialled = health.Owed, health.Unheard, n.settings.coordinators()
 		ready.Feeds, ready.Coordinators = n.feeds.list(), new(n.sessions.Load())
-		ready.InReserve = n.inReserve.Load()
+		ready.InReserve, ready.Backup = n.inReserve.Load(), n.backups.state()
 		for _, why := range n.disagreements.Range {
 			ready.Disagreement = why.(string)
 		}

@@ -433,6 +433,9 @@ func (n *Node) troubles() uint32 {
 	if health.NearKeyLimit() || health.DiskLow {
 		sum |= wire.Trouble_TROUBLE_NEARLY_FULL
 	}
+	if n.backups != nil && n.backups.overdue.Load() {
+		sum |= wire.Trouble_TROUBLE_BACKUP_OLD
+	}
 	if health.Unvouched() {
 		sum |= wire.Trouble_TROUBLE_UNVOUCHED
 	}

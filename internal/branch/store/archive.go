@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/fernway/treetop/internal/branch/repair"
@@ -62,6 +63,15 @@ func ReadArchive(contents *io.SectionReader) (*Archive, error) {
 	a.fillers, failures = verifyFiles(f, st)
 	a.KeysWithoutText, a.LacksBaseline, a.LacksCounts = keysOf(a.fillers), lacksBaseline(a.fillers), lacksCounts(a.fillers)
 	return a, cmp.Or(err, cmp.Or(failures...))
+}
+
+// ReadArchiveFile is ReadArchive for all of a file.
+func ReadArchiveFile(file *os.File) (*Archive, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return ReadArchive(io.NewSectionReader(file, 0, info.Size()))
 }
 
 // follow applies an entry of the log to the manifest alone.

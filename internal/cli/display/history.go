@@ -45,6 +45,9 @@ func (p Page) History(q client.HistoryQuestion, by string, h *client.History) st
 	seen := false
 	for _, point := range h.Points {
 		row := []string{moment(point.Since, p.Now)}
+		if h.Period == client.Month { // its middle is in that month in any zone
+			row[0] = point.Since.Add(point.Until.Sub(point.Since) / 2).UTC().Format("2006-01")
+		}
 		for _, counter := range counters {
 			bounds := client.Bounds{Lower: point.Lower[counter]}
 			if point.Status == client.Exact {

@@ -70,12 +70,13 @@ type state struct {
 	// LimitedBy is a coordinator's.
 	LimitedBy []string `json:"limited_by"`
 	// A branch gives these only on loopback, or for a token.
-	Coordinators       *int          `json:"coordinators"`
-	Dialled            []string      `json:"dialled"`
-	InReserve          int           `json:"in_reserve"`
-	ClockOffsetSeconds *float64      `json:"clock_offset_seconds"`
-	Disagreement       string        `json:"disagreement"`
-	Feeds              []client.Feed `json:"feeds"`
+	Coordinators       *int                `json:"coordinators"`
+	Dialled            []string            `json:"dialled"`
+	InReserve          int                 `json:"in_reserve"`
+	ClockOffsetSeconds *float64            `json:"clock_offset_seconds"`
+	Disagreement       string              `json:"disagreement"`
+	Feeds              []client.Feed       `json:"feeds"`
+	Backup             *client.BackupState `json:"backup"`
 }
 
 // checkRunning asks the node whether it is ready. The state is nil unless it is.
@@ -184,6 +185,10 @@ func (s *state) findings(dialled int) (findings []Finding) {
 		}
 	}
 
+	if s.Backup != nil {
+		findings = append(findings, checkBackup(*s.Backup))
+	}
+
 	if len(s.Feeds) == 0 {
 		findings = append(findings, fed.warn("no shipper has reported to it", "Start one, as with 'systemctl enable --now treetop-ship@nginx', unless another program sends its updates."))
 	}
@@ -197,4 +202,19 @@ func (s *state) findings(dialled int) (findings []Finding) {
 		}
 	}
 	return findings
+}
+
+func checkBackup(b client.BackupState) Finding {
+	const c = check("backup")
+	found := "it has taken none yet"
+	if b.File != "" {
+		found = fmt.Sprintf("the newest is %s, from %v ago", b.File, time.Duration(b.AgeSeconds)*time.Second)
+	}
+	if b.Problem != "" {
+		found += "; the last attempt failed: " + b.Problem
+	}
+	if b.Overdue || b.Problem != "" {
+		return c.warn(found, "See that --backup-dir has room, and that the branch may write to it. The branch tries again by itself.")
+	}
+	return c.ok("%s", found)
 }

@@ -46,7 +46,7 @@ func TestAskingByKeyboard(t *testing.T) {
 	b.press("region=r00, region=r,1" + kb.Tab + "2020-01-04T09:17:00Z" + kb.Enter)
 	b.see("#ranking-scope", "Keys under /a b · region=r00, region=r,1 · since ")
 	q := p.questions()[1].URL.Query()
-	if q.Get("prefix") != "/a b" || !slices.Equal(q["where"], []string{"region=r00", "region=r,1"}) || q.Get("since") != "2020-01-04T00:00:00Z" {
+	if q.Get("prefix") != "/a b" || !slices.Equal(q["where"], []string{"region=r00", "region=r,1"}) || q.Get("since") != "2020-01-04T09:17:00Z" || q.Get("widen") != "true" {
 		t.Errorf("asked %v", q)
 	}
 

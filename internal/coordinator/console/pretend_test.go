@@ -41,6 +41,8 @@ type pretend struct {
 
 	// mood, if set, stands in for the prefix of a question that has none.
 	mood atomic.Value
+	// zone is the fleet's, if it is set.
+	zone atomic.Value
 
 	mu    sync.Mutex
 	asked []*http.Request
@@ -88,7 +90,8 @@ func startPretendOf(t *testing.T, token string, branches int, down func(i int) b
 			if p.mood.Load() == "incident" {
 				counters = append(counters, "bytes_missed")
 			}
-			return client.Fleet{Counters: counters, HourSeconds: 3600, StepSeconds: 300, RetentionSeconds: 3 * 86400, Labels: map[string][]string{"region": {"r00", "r01"}}}
+			zone, _ := p.zone.Load().(string)
+			return client.Fleet{Zones: client.Zones{Zone: zone}, Counters: counters, HourSeconds: 3600, StepSeconds: 300, RetentionSeconds: 3 * 86400, Labels: map[string][]string{"region": {"r00", "r01"}}}
 		},
 	} {
 		mux.HandleFunc("/v1/"+path, func(w http.ResponseWriter, r *http.Request) {

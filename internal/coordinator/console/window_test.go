@@ -179,6 +179,7 @@ func TestAWindowAcrossAChangeOfSummerTime(t *testing.T) {
 		}
 	}
 	b.moveTo("Europe/Oslo")
+	p.zone.Store("Europe/Oslo")
 	b.prepare(`window.Date = class extends Date { constructor(...given) { super(...(given.length ? given : ["2026-10-26T09:00:00Z"])) } }`)
 	b.open(p.url + "?since=yesterday&until=today")
 	b.see("#ranking-scope", "from Sun 25 Oct 00:00 CEST to Mon 26 Oct 00:00 CET")

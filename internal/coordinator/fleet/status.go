@@ -31,12 +31,13 @@ const (
 	warnProducers   = "many_producers"
 	warnNotFed      = "not_fed"
 	warnGap         = "gap"
+	warnBackup      = "backup_old"
 )
 
 // manyProducers is a tenth of what branchmark.MaxProgressBytes holds, with names of the usual length.
 const manyProducers = 256
 
-var warningCodes = []string{warnBehind, warnUnvouched, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers, warnNotFed, warnGap}
+var warningCodes = []string{warnBehind, warnUnvouched, warnDuplicate, warnViolation, warnSettings, warnRefused, warnCertificate, warnClock, warnDisk, warnFull, warnProducers, warnNotFed, warnGap, warnBackup}
 
 // Branches describes every branch on the roster, in order of name.
 func (f *Fleet) Branches() client.Branches {
@@ -119,6 +120,9 @@ func (b *branch) describe(entry roster.Entry) client.Branch {
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_NEARLY_FULL) != 0 {
 		warn(warnFull, "its disk is nearly full, or it is at or near its limit of keys, beyond which new ones are counted as (other) or refused: make room, or set --retention on every node")
+	}
+	if known.troubles&uint32(wire.Trouble_TROUBLE_BACKUP_OLD) != 0 {
+		warn(warnBackup, "its timed backups are failing: run 'treetop doctor' there")
 	}
 	if known.troubles&uint32(wire.Trouble_TROUBLE_CERTIFICATE) != 0 {
 		warn(warnCertificate, "its certificate expires soon, or its identity file cannot be read or written: its log says why it has not renewed itself")

@@ -39,6 +39,7 @@ const (
 	Trouble_TROUBLE_UNHEARD Trouble = 128
 	// No replay can end its loss.
 	Trouble_TROUBLE_BEYOND_REPLAY Trouble = 256
+	Trouble_TROUBLE_BACKUP_OLD    Trouble = 512
 )
 
 // Enum value maps for Trouble.
@@ -52,6 +53,7 @@ var (
 		64:  "TROUBLE_UNCONFIRMED",
 		128: "TROUBLE_UNHEARD",
 		256: "TROUBLE_BEYOND_REPLAY",
+		512: "TROUBLE_BACKUP_OLD",
 	}
 	Trouble_value = map[string]int32{
 		"TROUBLE_NONE":          0,
@@ -62,6 +64,7 @@ var (
 		"TROUBLE_UNCONFIRMED":   64,
 		"TROUBLE_UNHEARD":       128,
 		"TROUBLE_BEYOND_REPLAY": 256,
+		"TROUBLE_BACKUP_OLD":    512,
 	}
 )
 
@@ -1955,7 +1958,7 @@ const file_session_proto_rawDesc = "" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x13\n" +
 	"\x0fWINDOW_NOT_KEPT\x10\x03\x12\r\n" +
-	"\tTOO_LARGE\x10\x04*\xc1\x01\n" +
+	"\tTOO_LARGE\x10\x04*\xda\x01\n" +
 	"\aTrouble\x12\x10\n" +
 	"\fTROUBLE_NONE\x10\x00\x12\x10\n" +
 	"\fTROUBLE_DISK\x10\x01\x12\x17\n" +
@@ -1964,7 +1967,8 @@ const file_session_proto_rawDesc = "" +
 	"\x11TROUBLE_UNVOUCHED\x10\b\x12\x17\n" +
 	"\x13TROUBLE_UNCONFIRMED\x10@\x12\x14\n" +
 	"\x0fTROUBLE_UNHEARD\x10\x80\x01\x12\x1a\n" +
-	"\x15TROUBLE_BEYOND_REPLAY\x10\x80\x02B/Z-github.com/fernway/treetop/internal/core/wireb\x06proto3"
+	"\x15TROUBLE_BEYOND_REPLAY\x10\x80\x02\x12\x17\n" +
+	"\x12TROUBLE_BACKUP_OLD\x10\x80\x04B/Z-github.com/fernway/treetop/internal/core/wireb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once

@@ -51,6 +51,8 @@ type file struct {
 	first   int64
 	head    [sha256.Size]byte
 	opening opening
+	// last is the time of its newest line.
+	last int64
 	// name is what the branch knows it by. It is a digest of its text up to the first line with a time, so a live file keeps it.
 	name [sha256.Size]byte
 	// start is that digest's id, even if the file has had to take another name.

@@ -7,6 +7,7 @@
 package oldlogs
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/window"
@@ -34,7 +37,7 @@ type Config struct {
 	Paths []string
 	// Rules say how to read them. With no counters, they have those of the branch's that a log can give.
 	Rules accesslog.Rules
-	// Progress is called about every second, and Retrying after each failure that will be tried again. Either may be nil.
+	// Progress is called about every second, and Retrying after each failure that will be tried again. Either may be nil, and both may run at once.
 	Progress func(Progress)
 	Retrying func(error)
 }
@@ -117,6 +120,11 @@ func (im *importer) load(ctx context.Context) error {
 	}
 	im.noteImported(branch.Imported)
 	rest, err := im.rest()
+	for _, f := range rest.files {
+		if !im.ofEarlierRelease {
+			rest.Newest, rest.Zones = max(rest.Newest, f.last), branch.Zones
+		}
+	}
 	if err == nil && len(im.runs) == 0 {
 		err = im.planAnew(ctx, rest)
 		rest = run{}
@@ -172,11 +180,14 @@ type importer struct {
 	known    client.Imports
 	// unsaved means that the branch lacks the plan. isWhole means that it is to get no more of its batches.
 	unsaved, isWhole bool
+	// ofEarlierRelease means that the branch has had batches of it that were cut at every step.
+	ofEarlierRelease bool
 	// rulesUnknown means that a query may have a token which the fleet drops.
 	rulesUnknown bool
 	hour         time.Duration
 	// grid has every edge that a window of these lines can have. It does not depend on when the import runs.
-	grid window.Grid
+	grid  window.Grid
+	zones client.Zones
 	// The branch had so many of the batches at the start, and so many have been made since.
 	had, made uint64
 	// countedUntil is the time of the branch's newest counts at the start.
@@ -185,6 +196,10 @@ type importer struct {
 	handedOver bool
 	// others spans the lines that it has from other imports. A restored branch takes old lines, so only this keeps those apart.
 	others window.Period
+
+	// sending delivers the last batch, and sets receipt. It is nil once that has been awaited.
+	sending *errgroup.Group
+	receipt client.Receipt
 
 	batch *client.Batch
 	// newest is the time of its newest line, or 0, and partial has the counters that it has been marked for.
@@ -210,6 +225,12 @@ func (im *importer) chooseNames(ctx context.Context, files []*file, imported []c
 		}
 	}
 	im.name = arrange(files)
+	// An import that is cut otherwise has another name, so that one whose plan is lost is still cut as it was.
+	im.ofEarlierRelease = slices.ContainsFunc(im.known.Plans, func(p client.ImportPlan) bool { return p.Name == im.name })
+	if !im.ofEarlierRelease {
+		sum := sha256.Sum256([]byte(im.name))
+		im.name = fmt.Sprintf("%s%x", client.ImportPrefix, sum[:6])
+	}
 	return err
 }
 
@@ -230,7 +251,6 @@ func (im *importer) begin(ctx context.Context) error {
 	}
 	im.had, im.hour, im.reported, im.told = expected-1, branch.Hour(), time.Now(), time.Now()
 	im.countedUntil = branch.CountedUntil
-	im.open()
 	return nil
 }
 
@@ -299,18 +319,19 @@ func (im *importer) sendRun(ctx context.Context, r run) error {
 		return errChanged
 	}
 	files := r.confine()
-	im.grid = window.At(time.Unix(files[len(files)-1].first, 0), int64(im.hour/time.Second))
+	im.zones, im.grid = r.Zones, r.Zones.Calendar(int64(im.hour/time.Second)).Grid(time.Unix(cmp.Or(r.Newest, files[len(files)-1].first), 0))
+	im.open()
 	err := merge(ctx, files, im.Rules, func(f *file, l *line) error { return im.add(ctx, f, l) }, func(read int64) { im.advance(ctx, read) })
-	if err != nil {
-		return err
+	if err == nil {
+		err = im.send(ctx)
 	}
-	return im.send(ctx)
+	return cmp.Or(im.awaitSent(), err)
 }
 
 var errChanged = errors.New("an import of these files has been made with other contents or other flags, or under other settings of the fleet")
 
 func (im *importer) open() {
-	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...), 0, nil, 0
+	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...).InZones(im.zones), 0, nil, 0
 	im.batch.AllowOverflow()
 	im.reached = nil
 }
@@ -392,7 +413,11 @@ func (im *importer) reach(f *file, l *line) {
 }
 
 // send ends the open batch. Of those that the branch had, only the last is sent again, for the branch to compare.
+// It does not wait for the branch, so that the next batch is made meanwhile.
 func (im *importer) send(ctx context.Context) error {
+	if err := im.awaitSent(); err != nil {
+		return err
+	}
 	defer im.open()
 	im.made++
 	if im.made < im.had {
@@ -408,16 +433,31 @@ func (im *importer) send(ctx context.Context) error {
 		return fmt.Errorf("the branch has its lost batches again, and the rest is left to its shipper; %w", ErrNotNew)
 	}
 	im.batch.MarkImported(im.reached...)
-	receipt, err := im.Client.Deliver(ctx, client.Delivery{
+	delivery := client.Delivery{
 		Producer: im.name, Number: im.made, Batch: im.batch, Asked: im.made <= im.had+1, Rerun: true, Retrying: im.Retrying,
 		Earlier: func(uint64) (*client.Batch, error) { return nil, errGoneBack },
+	}
+	im.sending = new(errgroup.Group)
+	im.sending.Go(func() (err error) {
+		im.receipt, err = im.Client.Deliver(ctx, delivery)
+		return err
 	})
+	return nil
+}
+
+// awaitSent waits until the branch has the batch that is on its way, if there is one.
+func (im *importer) awaitSent() error {
+	if im.sending == nil {
+		return nil
+	}
+	err := im.sending.Wait()
+	im.sending = nil
 	if errors.As(err, new(*client.TakenError)) {
 		return errChanged
 	} else if p, ok := errors.AsType[*client.Problem](err); ok && p.Rival != "" {
 		return fmt.Errorf("the shipper %q has counted the same time; %w", p.Rival, ErrNotNew)
 	}
-	if err == nil && !receipt.Duplicate {
+	if err == nil && !im.receipt.Duplicate {
 		im.progress.Sent++
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,6 +13,7 @@ import (
 
 // checkLayouts refuses files with lines whose layout is unclear. It reads them to their ends, since
 // a layout may change anywhere, and what has been imported cannot be counted again with a flag.
+// It notes the time of each file's newest line on the way.
 func checkLayouts(ctx context.Context, files []*file, rules accesslog.Rules) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -22,7 +24,7 @@ func checkLayouts(ctx context.Context, files []*file, rules accesslog.Rules) err
 				return err
 			}
 			// A file that cannot be read to its end is left to the import, which has its own rule for that.
-			_ = readChunks(ctx, f, parser, vote, func([]byte, int64, struct{}) {})
+			_ = readChunks(ctx, f, parser, vote, func(_ []byte, _, newest int64) { f.last = max(f.last, newest) })
 			if err := parser.Settle(); err != nil {
 				return fmt.Errorf("%s: %w", f.path, err)
 			}
@@ -32,9 +34,11 @@ func checkLayouts(ctx context.Context, files []*file, rules accesslog.Rules) err
 	return group.Wait()
 }
 
-// vote reads lines only for what they show of their layout.
-func vote(parser *accesslog.Parser, text []byte) (_ struct{}) {
-	for range parser.Records(text) {
+// vote reads lines for what they show of their layout, and returns the time of the newest.
+func vote(parser *accesslog.Parser, text []byte) (newest int64) {
+	now := time.Now()
+	for r := range parser.Records(text) {
+		newest = max(newest, timeOf(r, now))
 	}
-	return
+	return newest
 }

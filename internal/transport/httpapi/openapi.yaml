@@ -842,6 +842,10 @@ paths:
                   disagreement: {type: string, description: The setting for which one of those does not count it.}
                   dialled: {type: array, items: {type: string}, description: "The coordinators that the branch dials, by its flags and the fleet's settings."}
                   identity_trouble: {type: boolean, description: "The node cannot use or save its identity file, and goes on with the last good certificate."}
+                  backup:
+                    type: object
+                    description: A branch's timed backups, if it takes any.
+                    properties: {file: {type: string}, age_seconds: {type: integer}, overdue: {type: boolean}, problem: {type: string}}
                   clock_offset_seconds: {type: number, description: Its clock less the time in a coordinator's last request.}
         "503": {$ref: "#/components/responses/Later"}
 

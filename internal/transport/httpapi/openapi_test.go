@@ -201,7 +201,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("branch", "/v1/imports", 200)
 
 	// A node that refuses a parameter lists those that it takes.
-	for path, node := range map[string]string{"/v1/top": "coordinator", "/v1/item": "coordinator", "/v1/traffic": "coordinator", "/v1/history": "coordinator", "/v1/updates": "branch"} {
+	for path, node := range map[string]string{"/v1/top": "coordinator", "/v1/item": "coordinator", "/v1/traffic": "coordinator", "/v1/history": "coordinator", "/v1/report": "coordinator", "/v1/updates": "branch"} {
 		for method, operation := range document.Paths.Value(path).Operations() {
 			var problem struct{ Detail string }
 			json.Unmarshal(a.call(node, method, path+"?nonsense=1", "", "", 400), &problem)
@@ -234,6 +234,9 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.get("coordinator", "/v1/history?prefix=/&period=5m", 200)
 	a.get("coordinator", "/v1/traffic?prefix=/&sort=requests"+window, 200)
 	a.get("coordinator", "/v1/traffic?group=region", 200)
+	a.get("coordinator", "/v1/traffic?since=today&compare=1mo&widen=true&suffix=a", 200)
+	a.get("coordinator", "/v1/report?compare=1y&month="+time.Now().UTC().Format("2006-01"), 200)
+	a.get("coordinator", "/v1/report?format=csv", 200)
 	a.await("/v1/standing", `"age_seconds"`)
 	a.get("coordinator", "/v1/standing/hot", 200)
 	a.get("coordinator", "/v1/standing/nowhere", 503)
@@ -302,7 +305,8 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 	a.call("coordinator", "POST", "/v1/invitations", "application/json", `{"branch": "stranger", "expires_in": "1h"}`, 200)
 	a.get("coordinator", "/v1/invitations", 200)
 	a.get("coordinator", "/v1/fleet/backup", 200)
-	a.call("coordinator", "PUT", "/v1/settings", "application/json", `{"drop_params": ["token"], "min_coverage": "99%"}`, 200)
+	a.get("coordinator", "/v1/totals/backup", 200)
+	a.call("coordinator", "PUT", "/v1/settings", "application/json", `{"drop_params": ["token"], "min_coverage": "99%", "zone": "Europe/Berlin"}`, 200)
 	a.get("coordinator", "/v1/settings", 200)
 	a.call("coordinator", "POST", "/v1/closures", "application/json", `{"branches": ["stranger"], "since": "2020-01-01T00:00:00Z"}`, 200)
 	a.await("/v1/top?last=1h", `"closed":[`)

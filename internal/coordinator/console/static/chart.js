@@ -38,6 +38,9 @@ export function historySection(subject, { by, where = [], wait = "" }, signal, {
   return el("section", el("header.tabs", el("h3", `History of ${words(by)}`), buttons), body);
 }
 
+// The middle of a month is in that month in any zone.
+const monthOf = ({ since, until }) => new Date((Date.parse(since) + Date.parse(until)) / 2).toISOString().slice(0, 7);
+
 function chart({ points, period, branches, zone = "UTC" }, by) {
   const largest = points.reduce((most, p) => (BigInt(p.lower[by]) > most ? BigInt(p.lower[by]) : most), 0n);
   const whole = (p) => p.status === "exact" && !mayBeShort(by, p);
@@ -49,7 +52,7 @@ function chart({ points, period, branches, zone = "UTC" }, by) {
     const missing = p.missing.length > 0 ? `; ${counted(p.missing.length, "branch", "branches")} missing` : "";
     const late = lateStarters(p) > 0 && !before(p) ? `; ${counted(lateStarters(p), "branch", "branches")} began counting late` : "";
     const doubts = `${hasLoss(p) ? "; some counts were written off" : ""}${p.unverified ? "; unverified" : ""}${p.bytes_served && by.includes("bytes") ? "; bytes as served" : ""}`;
-    return `From ${moment(p.since)}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${p.closed ? `; ${grouped(p.closed.length)} closed` : ""}${late}${doubts}`;
+    return `${period === "month" ? monthOf(p) : `From ${moment(p.since)}`}: ${value}${p === points.at(-1) ? " so far" : ""}${missing}${p.closed ? `; ${grouped(p.closed.length)} closed` : ""}${late}${doubts}`;
   };
   const reading = el("p.reading", describe(points.at(-1)));
   const column = (p) => {
