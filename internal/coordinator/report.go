@@ -71,12 +71,10 @@ func (n *Node) readReport(query *httpapi.Query) reportQuestion {
 	q := reportQuestion{question: n.readBranches(query), calendar: n.calendar()}
 	q.read = n.config.Now()
 	q.Selection.Counter, q.K = n.readCounter(query), int(query.Uint("k", usualReportObjects, 1, storedObjects))
-	if labels := n.ledger.Roster().Values(); query.Has("group") {
-		q.label = n.readLabel(query, "group", query.Text("group"))
-	} else if _, has := labels["region"]; has {
-		q.label = "region"
-	} else if len(labels) > 0 {
-		q.label = slices.Min(slices.Collect(maps.Keys(labels)))
+	if labels, given := n.ledger.Roster().Values(), query.Text("group"); given != "" {
+		q.label = n.readLabel(query, "group", given)
+	} else if names := slices.Sorted(maps.Keys(labels)); len(names) > 0 {
+		q.label = names[max(0, slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, "region") }))]
 	}
 	present := q.calendar.DateOf(q.read.Unix()).Month()
 	text := cmp.Or(query.Text("month"), present.AddMonths(-1).MonthName())

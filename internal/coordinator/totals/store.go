@@ -264,12 +264,20 @@ func (s *Store) Backup(w io.Writer) error {
 func Verify(open func(name string, flag int, perm os.FileMode) (*os.File, error), name string) (map[string]bool, error) {
 	periods := map[string]bool{}
 	return periods, guarded(func() error {
+		file, err := open(name, os.O_RDONLY, 0)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
 		db, err := bolt.Open(name, 0o600, &bolt.Options{Timeout: time.Second, ReadOnly: true, OpenFile: open})
 		if err != nil {
 			return err
 		}
 		defer db.Close()
 		return db.View(func(tx *bolt.Tx) error {
+			if info, err := file.Stat(); err != nil || info.Size() < tx.Size() {
+				return errors.Join(errors.New("it is cut short"), err)
+			}
 			return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 				if !bytes.HasPrefix(name, []byte(bucketPrefix)) {
 					return errors.New("it is not a " + FileName)
