@@ -71,7 +71,7 @@ func TestOneKeysHistory(t *testing.T) {
 	b.stop()
 	c.await("b1", client.StateDown)
 	c.wantHistory(client.HistoryQuestion{Points: 3}, "incomplete 05T00≥13 05T01≥0 05T02≥15")
-	for query, want := range map[string]string{"period=week": "hour or day", "points=49": "1 to 48", "period=day&points=36": "1 to 35", "last=1h": "unknown parameter", "where=region=x": "region"} {
+	for query, want := range map[string]string{"period=week": "day or month", "points=49": "1 to 48", "period=day&points=36": "1 to 35", "last=1h": "unknown parameter", "where=region=x": "region"} {
 		c.wantReply("GET", "/v1/history?key=/a&"+query, "", 400, want)
 	}
 }
