@@ -173,7 +173,7 @@ var plantedBugs = []struct {
 		{"coordinator/traffic.go", "bounded && s.part != nil && ", "bounded && "},
 	}},
 	{"ends a history with the last whole period", Histories, []Kind{kill}, []edit{
-		{"coordinator/history.go", "- count + 1) * seconds", "- count) * seconds"},
+		{"coordinator/history.go", "now, count-1-i))", "now, count-i))"},
 	}},
 	{"gives every point of a history the counts since its start", Windows, []Kind{kill}, []edit{
 		{"coordinator/history.go", "found, err := n.lookUp(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nfound, err := n.lookUp(ctx, &one)\nif err == nil {\nfound.Until = windowEnd(until)\n}"},

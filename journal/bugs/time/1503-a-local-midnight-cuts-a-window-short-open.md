@@ -1,11 +1,11 @@
-# Bug 1503: a local midnight cuts a window short (open)
+# Bug 1503: a local midnight cuts a window short
 
-**How it showed.** In India, `--since yesterday --until today` ends at 23:30, in the command line and the console. The answer shows that window, but P35 and the help say that widening moves an end only outwards.
+**How it showed.** In India, `--since yesterday --until today` ended at 23:30, in the command line and the console. The answer showed that window, but P35 and the help say that widening moves an end only outwards.
 
 **Found by** a model comparing the documents with each other.
 
-**Cause.** Branches keep whole hours of UTC. `window.Resolve` rounds a local midnight down at both ends, so that days do not overlap.
+**Cause.** Branches kept whole hours of UTC. `window.Resolve` rounded a local midnight down at both ends, so that days did not overlap.
 
-**Fix.** None, and no code was tried. To round the end up would count one hour in the reports of two days, which the manual promises not to do. Both promises hold only if branches keep an edge at the local midnight, which changes what they store.
+**Fix.** Days are the fleet's, and branches keep an edge at each of its midnights ([decision 3550](../../decisions/time/3550-months-and-the-fleets-zone.md)). No end is rounded inwards any more.
 
-**Test.** `window.TestALocalMidnightIsWidenedOutwards`, which is expected to fail.
+**Test.** `window.TestYesterdayEndsAtTheFleetsMidnight`, and `TestFourteenMonthsThroughRestartsARestoreAndAChangeOfZone`, which ends in that zone.
