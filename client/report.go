@@ -50,8 +50,11 @@ type Report struct {
 	Days []ReportRow `json:"days"`
 	Top  ReportTop   `json:"top"`
 	// Missing has the branches of which neither they nor headquarters have the whole month.
-	Missing     []Missing    `json:"missing"`
-	Unverified  *Unverified  `json:"unverified,omitempty"`
+	Missing    []Missing   `json:"missing"`
+	Unverified *Unverified `json:"unverified,omitempty"`
+	// WrittenOff names the losses that headquarters could not make up for. It and the next two are as in a Coverage.
+	WrittenOff  []WriteOff   `json:"written_off,omitempty"`
+	NotFed      []string     `json:"not_fed,omitempty"`
 	BytesServed *BytesServed `json:"bytes_served,omitempty"`
 	MinCoverage MinCoverage  `json:"min_coverage,omitempty"`
 	// Before is the month to compare with. It has no objects.

@@ -131,7 +131,7 @@ func (t *trial) start(ctx context.Context, nodes *errgroup.Group, dir string, lo
 	counters := slices.Clone(t.logs.Rules.Counters)
 	hq, err := coordinator.Open(coordinator.Config{
 		Dir: filepath.Join(dir, "coordinator"), Identity: hqIdentity, HTTP: httpapi.Config{Addr: t.address()}, BranchAddr: anyLocalPort,
-		RosterFile: roster, Counters: counters, Build: buildVersion(), Logger: log,
+		RosterFile: roster, Counters: counters, TotalsEvery: time.Second, Build: buildVersion(), Logger: log,
 	})
 	if err != nil {
 		return "", "", err

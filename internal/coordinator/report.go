@@ -159,7 +159,7 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		Month: month.MonthName(), Zone: q.calendar.ZoneOf(month).String(), Since: *windowEnd(p.Since), Until: *windowEnd(p.Until), UnderWay: p.Until > q.read.Unix(),
 		Counters: n.config.Counters, Group: q.label, Groups: []client.ReportRow{}, Branches: []client.ReportRow{}, Days: []client.ReportRow{}, Missing: []client.Missing{},
 		Top:        client.ReportTop{Status: client.Incomplete, By: n.config.Counters[q.Selection.Counter], Objects: []client.ReportObject{}},
-		Unverified: cmp.Or(traffic.Unverified, n.ledger.Unverified()), BytesServed: traffic.BytesServed, MinCoverage: n.ledger.Settings().MinCoverage,
+		Unverified: cmp.Or(traffic.Unverified, n.ledger.Unverified()), BytesServed: traffic.BytesServed, NotFed: traffic.NotFed, MinCoverage: n.ledger.Settings().MinCoverage,
 	}
 	n.fillIn(q.calendar, p, branches, fresh)
 	if refusal == nil && report.Unverified == nil && !report.UnderWay {
@@ -178,6 +178,9 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		}
 		if row.Missing > 0 {
 			report.Missing = append(report.Missing, b.whyMissing(reasons[b.Name], refusal, p))
+			if w := writeOffOf(traffic.WrittenOff, b.Name); w != nil {
+				report.WrittenOff = append(report.WrittenOff, *w)
+			}
 		}
 		report.Branches, byValue[b.Labels[q.label]] = append(report.Branches, row), append(byValue[b.Labels[q.label]], b)
 	}

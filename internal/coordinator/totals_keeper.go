@@ -83,10 +83,12 @@ type keeper struct {
 	pending map[string]bool
 	// kbps is the rate of the slowest link.
 	kbps float64
-	// idleAt is when the coordinator was last found to be idle.
-	idleAt time.Time
-	// pulled has the checksum of each record of another coordinator that has been merged.
-	pulled map[pulledRecord]uint64
+	// idleAt is when the coordinator was last found to be idle, and caughtUpAt when the keeper last had nothing to fetch.
+	idleAt, caughtUpAt time.Time
+	// topsTried has the days and months whose objects need not be asked for, until their totals are fetched again.
+	topsTried map[totals.Period]bool
+	// pulled is by the other coordinator's ID.
+	pulled map[string]*pulled
 }
 
 // branchSigns change when a branch may have something new to say of its past.
@@ -98,13 +100,24 @@ type branchSigns struct {
 
 // keepTotals runs until ctx ends.
 func (n *Node) keepTotals(ctx context.Context) {
-	k := &keeper{Node: n, seen: map[string]branchSigns{}, pending: map[string]bool{}, pulled: map[pulledRecord]uint64{}}
+	k := &keeper{Node: n, pending: map[string]bool{}, caughtUpAt: time.Now(), topsTried: map[totals.Period]bool{}, pulled: map[string]*pulled{}}
 	for n.config.TotalsEvery > 0 && rest(ctx, n.config.TotalsEvery) == nil {
 		n.noteTotals(k.pullFromOthers(ctx))
-		if len(k.engine.Underway()) == 0 && k.lookAtBranches() && k.isActive() && k.pass(ctx) == nil {
-			clear(k.pending)
+		if k.isBusy() || !k.lookAtBranches() || !k.isActive() || k.pass(ctx) != nil {
+			continue
+		}
+		clear(k.pending)
+		if k.fetchTops(ctx) == nil {
+			k.caughtUpAt = time.Now()
 		}
 	}
+}
+
+// isBusy reports whether others are asking. Standing questions may leave no pause
+// at all, so after an hour of waiting the keeper makes do with few being under way.
+func (k *keeper) isBusy() bool {
+	underway := len(k.engine.Underway())
+	return underway > crowd/2 || underway > 0 && time.Since(k.caughtUpAt) < k.config.Hour
 }
 
 func rest(ctx context.Context, d time.Duration) error {
@@ -232,41 +245,65 @@ func (k *keeper) fetch(ctx context.Context, head *totals.Head, all bool, pending
 	} else if len(news.Entries) == 0 {
 		return nil
 	}
-	if err := k.addTop(ctx, had, news); err != nil {
-		return err
-	}
+	delete(k.topsTried, p)
 	merged, err := k.totals.Add(news)
 	k.noteTotals(err)
 	head.Oldest = err == nil && merged.IsOldest()
 	return err
 }
 
-// addTop gives the news of a day or a month its objects, if branches keep those and the stored ones are of less traffic.
-// A fleet with a retention is to forget its keys, so it has none stored.
-func (k *keeper) addTop(ctx context.Context, had, news *totals.Record) error {
-	c, counter := k.calendar(), max(slices.Index(k.config.Counters, defaultCounter), 0)
-	isKept := news.Kind == totals.Month || news.Kind == totals.Day && c.DateOf(news.Since) >= c.DateOf(k.config.Now().Unix())-window.KeptDays
-	if !isKept || k.config.Retention > 0 {
-		return nil
+// fetchTops asks for the objects of the days and months that branches keep. Each is followed by a long rest,
+// so it leaves some to the next pass. A fleet with a retention is to forget its keys, so it has none stored.
+func (k *keeper) fetchTops(ctx context.Context) error {
+	c, now, began := k.calendar(), k.config.Now().Unix(), time.Now()
+	tried := map[totals.Period]bool{}
+	var wanted []totals.Period
+	for kind, kept := range map[totals.Kind]int{totals.Month: window.KeptMonths, totals.Day: window.KeptDays} {
+		p := totals.PeriodOf(c, kind, now)
+		for i := 0; i < kept && k.config.Retention == 0; i++ {
+			p = totals.PeriodOf(c, kind, p.Since-1)
+			tried[p] = k.topsTried[p]
+			if !tried[p] {
+				wanted = append(wanted, p)
+			}
+		}
 	}
-	// The totals are saved first, since a busy coordinator may not get to the objects for hours.
-	merged, err := k.totals.Add(&totals.Record{Period: news.Period, Entries: news.Entries})
-	if err != nil || merged.Traffic(counter) <= cmp.Or(had.Top, new(totals.Top)).Traffic {
+	k.topsTried = tried
+	slices.SortFunc(wanted, func(a, b totals.Period) int {
+		return cmp.Or(cmp.Compare(b.Kind, a.Kind), cmp.Compare(b.Since, a.Since))
+	})
+	for _, p := range wanted {
+		if time.Since(began) > idleLooks*k.config.TotalsEvery {
+			break
+		} else if err := k.fetchTop(ctx, p); err != nil {
+			return err
+		}
+		tried[p] = true
+	}
+	return nil
+}
+
+// fetchTop asks for a period's objects, if the stored ones are of less traffic than its totals.
+func (k *keeper) fetchTop(ctx context.Context, p totals.Period) error {
+	counter := max(slices.Index(k.config.Counters, defaultCounter), 0)
+	record, err := k.totals.Get(p, nil)
+	if err != nil || record.Traffic(counter) <= cmp.Or(record.Top, new(totals.Top)).Traffic {
 		return err
 	}
 	q := &question{read: k.config.Now()}
 	// It is cold so that it takes no memory from the views that people use.
 	q.Selection.Counter, q.K, q.Asker, q.Cold, q.Explain = counter, storedObjects, totalsAsker, true, true
 	return k.whenIdle(ctx, func(ctx context.Context) (bytes float64, _ error) {
-		a, err := k.askTop(ctx, q, news.Period)
+		a, err := k.askTop(ctx, q, p)
 		if a == nil || a.Unverified != nil {
 			return totalsBytes, err
 		}
-		news.Top = topOf(a, counter, merged)
+		_, err = k.totals.Add(&totals.Record{Period: p, Top: topOf(a, counter, record)})
+		k.noteTotals(err)
 		for _, round := range a.Explain.Rounds { // one link may carry twice the average
 			bytes += totalsBytes + 2*float64(round.BytesSent+round.BytesReceived)/float64(max(round.Asked, 1))
 		}
-		return bytes, nil
+		return bytes, err
 	})
 }
 
@@ -276,7 +313,7 @@ var errStandby = errors.New("another coordinator has become the active one")
 func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes float64, _ error)) error {
 	look := k.config.TotalsEvery / (10 * idleLooks)
 	for quiet := 0; ; quiet++ {
-		if len(k.engine.Underway()) > 0 {
+		if k.isBusy() {
 			quiet, k.idleAt = -1, time.Time{}
 		} else if quiet >= idleLooks || time.Since(k.idleAt) < idleLooks*look {
 			break

@@ -4,10 +4,12 @@ package coordinator
 // active one has fetched, and one that starts on an empty disk gets them back whatever its role.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 
 	"github.com/fernway/treetop/internal/coordinator/mirror"
@@ -18,17 +20,21 @@ import (
 // Only other coordinators can reach these.
 const totalsHeadsPath, totalsRecordPath = "/v1/totals/heads", "/v1/totals/record"
 
-type pulledRecord struct {
-	from string
-	totals.Period
+// A totalsListing has a coordinator's records after so many Writes. Whoever names that number gets no Heads.
+type totalsListing struct {
+	Writes uint64
+	Heads  []totals.Head
 }
 
-func (n *Node) serveTotalsHeads(w http.ResponseWriter, _ *http.Request) error {
-	heads, err := n.totals.Heads(0)
+func (n *Node) serveTotalsHeads(w http.ResponseWriter, r *http.Request) (err error) {
+	listing := totalsListing{Writes: n.totals.Writes()}
+	if r.URL.RawQuery != fmt.Sprint(listing.Writes) {
+		listing.Heads, err = n.totals.Heads(0)
+	}
 	if err != nil {
 		return err
 	}
-	return httpapi.WriteJSON(w, heads)
+	return httpapi.WriteJSON(w, listing)
 }
 
 func (n *Node) serveTotalsRecord(w http.ResponseWriter, r *http.Request) error {
@@ -43,41 +49,59 @@ func (n *Node) serveTotalsRecord(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
+// pulled is what has been merged of another coordinator's store.
+type pulled struct {
+	// writes is that of the last listing that was merged in full, or empty.
+	writes    string
+	checksums map[totals.Period]uint64
+}
+
 // pullFromOthers returns only this coordinator's own failures. What another cannot give now, it is asked for next time.
-func (k *keeper) pullFromOthers(ctx context.Context) error {
+func (k *keeper) pullFromOthers(ctx context.Context) (err error) {
 	if k.peers == nil {
 		return nil
 	}
-	own, err := k.totals.Heads(0)
+	routes := k.peers.ToOthers()
+	maps.DeleteFunc(k.pulled, func(id string, _ *pulled) bool {
+		_, isThere := routes[id]
+		return !isThere || k.totals.HasDamage()
+	})
+	for id, route := range routes {
+		if k.pulled[id] == nil {
+			k.pulled[id] = &pulled{checksums: map[totals.Period]uint64{}}
+		}
+		err = cmp.Or(err, k.pull(ctx, route, k.pulled[id]))
+	}
+	return err
+}
+
+func (k *keeper) pull(ctx context.Context, route mirror.Route, had *pulled) error {
+	var theirs totalsListing
+	if json.Unmarshal(getFrom(ctx, route, totalsHeadsPath+"?"+had.writes), &theirs) != nil || had.writes == fmt.Sprint(theirs.Writes) {
+		return nil
+	}
+	heads, err := k.totals.Heads(0)
 	if err != nil {
 		return err
 	}
-	checksums, pulled := map[totals.Period]uint64{}, map[pulledRecord]uint64{}
-	for _, h := range own {
-		checksums[h.Period] = h.Checksum
+	own := map[totals.Period]uint64{}
+	for _, h := range heads {
+		own[h.Period] = h.Checksum
 	}
-	defer func() { k.pulled = pulled }()
-	for id, route := range k.peers.ToOthers() {
-		var heads []totals.Head
-		if json.Unmarshal(getFrom(ctx, route, totalsHeadsPath), &heads) != nil {
+	for _, h := range theirs.Heads {
+		if own[h.Period] == h.Checksum || had.checksums[h.Period] == h.Checksum {
 			continue
 		}
-		for _, h := range heads {
-			name := pulledRecord{id, h.Period}
-			if checksums[h.Period] == h.Checksum {
-				continue
-			} else if k.pulled[name] != h.Checksum {
-				record, err := totals.Decode(h.Period, getFrom(ctx, route, fmt.Sprintf("%s?%d,%d,%d", totalsRecordPath, h.Kind, h.Since, h.Until)), nil)
-				if err != nil {
-					break
-				}
-				if _, err := k.totals.Add(record); err != nil {
-					return err
-				}
-			}
-			pulled[name] = h.Checksum
+		record, err := totals.Decode(h.Period, getFrom(ctx, route, fmt.Sprintf("%s?%d,%d,%d", totalsRecordPath, h.Kind, h.Since, h.Until)), nil)
+		if err != nil {
+			return nil
 		}
+		if _, err := k.totals.Add(record); err != nil {
+			return err
+		}
+		had.checksums[h.Period] = h.Checksum
 	}
+	had.writes = fmt.Sprint(theirs.Writes)
 	return nil
 }
 

@@ -311,7 +311,7 @@ func TestMonthsOutliveADiskThePlaceOnTheRosterAndACoordinator(t *testing.T) {
 	// Of the month of the loss, the stored day and hours have all that was sent, but cannot prove that.
 	y.awaitReport(day(3, 1), day(4, 1), "incomplete incomplete a2:incomplete")
 	march := must(y.hq.api.Report(t.Context(), client.ReportQuestion{Month: "2027-03", Where: []string{"name=a2"}}))(t)
-	if _, want := y.truth(day(3, 1), day(4, 1), ""); march.Total.Counts["bytes_saved"] != want["a2"] || march.Total.Stored != 1 {
+	if _, want := y.truth(day(3, 1), day(4, 1), ""); march.Total.Counts["bytes_saved"] != want["a2"] || march.Total.Stored != 1 || len(march.WrittenOff) != 1 {
 		t.Errorf("March has %+v of a2, want %d", march.Total, want["a2"])
 	}
 

@@ -47,7 +47,7 @@ func (p Page) Report(where []string, r *client.Report, limit int) string {
 		client.Stored:     "The objects are as headquarters stored them, and were not asked for again.",
 		client.Incomplete: "The objects' figures are lower bounds, and others may belong among them.",
 	}[r.Top.Status])
-	s += p.coverageNotes(client.Coverage{BytesServed: r.BytesServed}, r.Total.Branches)
+	s += p.coverageNotes(client.Coverage{BytesServed: r.BytesServed, WrittenOff: r.WrittenOff, NotFed: r.NotFed}, r.Total.Branches)
 	for month := r; month != nil; month = month.Before {
 		s += p.paragraph(style, ReportVerdict(month, p.Now)) + p.MissingBranches(month.Missing)
 	}

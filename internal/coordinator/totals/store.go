@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -56,6 +57,10 @@ type Store struct {
 	mu     sync.Mutex
 	db     *bolt.DB
 	closed bool
+
+	// damaged has the periods whose records could not be read, until they are written again.
+	damaged sync.Map
+	writes  atomic.Uint64
 }
 
 const bucketPrefix = "treetop-totals-v1 "
@@ -201,7 +206,9 @@ func (s *Store) read(bucket *bolt.Bucket, p Period, wanted map[string]bool) *Rec
 		if err == nil {
 			return r
 		}
-		s.log.Error("a record of stored totals is damaged, and counts as missing", "file", s.path, "since", time.Unix(p.Since, 0).UTC(), "error", err)
+		if _, known := s.damaged.LoadOrStore(p, true); !known {
+			s.log.Error("a record of stored totals is damaged, and counts as missing", "file", s.path, "since", time.Unix(p.Since, 0).UTC(), "error", err)
+		}
 	}
 	return &Record{Period: p}
 }
@@ -223,7 +230,22 @@ func (s *Store) Add(news *Record) (merged *Record, _ error) {
 		merged.merge(news)
 		return bucket.Put(news.key(), merged.Encode())
 	})
+	if err == nil {
+		s.damaged.Delete(news.Period)
+		s.writes.Add(1)
+	}
 	return merged, err
+}
+
+// Writes returns how many there have been since New.
+func (s *Store) Writes() uint64 { return s.writes.Load() }
+
+// HasDamage reports whether a record has been found damaged, and not yet been replaced.
+func (s *Store) HasDamage() bool {
+	for range s.damaged.Range {
+		return true
+	}
+	return false
 }
 
 // A Head is what can be told of a record without reading its entries.
@@ -235,14 +257,14 @@ type Head struct {
 	Oldest bool
 }
 
-// Heads lists the records of periods that start at since or later.
+// Heads lists the records of periods that start at since or later, but for those that are known to be damaged.
 func (s *Store) Heads(since int64) (heads []Head, _ error) {
 	err := s.transact(false, func(bucket *bolt.Bucket) error {
 		for _, kind := range []Kind{Month, Day, Hour} {
 			c, last := bucket.Cursor(), Period{kind, math.MaxInt64, 0}.key()
 			for key, value := c.Seek(Period{kind, max(since, 0), 0}.key()); len(key) == len(last) && bytes.Compare(key, last) < 0; key, value = c.Next() {
-				if len(value) >= headBytes {
-					p := Period{kind, int64(binary.BigEndian.Uint64(key[1:])), int64(binary.BigEndian.Uint64(key[9:]))}
+				p := Period{kind, int64(binary.BigEndian.Uint64(key[1:])), int64(binary.BigEndian.Uint64(key[9:]))}
+				if _, isDamaged := s.damaged.Load(p); !isDamaged && len(value) >= headBytes {
 					heads = append(heads, Head{p, binary.LittleEndian.Uint64(value), int64(binary.LittleEndian.Uint64(value[8:])), value[headBytes-1]&oldestFlag != 0})
 				}
 			}

@@ -99,6 +99,9 @@ func TestDamageIsNeverReadAsCounts(t *testing.T) {
 		if r, _ := s.Get(december, nil); len(r.Entries) > 0 {
 			t.Errorf("damage to byte %d gives %+v", i, r)
 		}
+		if heads, err := s.Heads(0); len(heads) > 0 || err != nil {
+			t.Errorf("after damage to byte %d the record would not be fetched again: %v", i, err)
+		}
 		s.Close()
 	}
 }

@@ -1300,6 +1300,8 @@ components:
         unverified: {$ref: "#/components/schemas/Unverified"}
         bytes_served: {$ref: "#/components/schemas/BytesServed"}
         min_coverage: {$ref: "#/components/schemas/MinCoverage"}
+        written_off: {$ref: "#/components/schemas/WrittenOff"}
+        not_fed: {$ref: "#/components/schemas/NotFed"}
         before: {type: object, description: "With `compare`, the Report of the earlier month, without objects."}
 
     ReportRow:

@@ -61,7 +61,7 @@ function verdict(report) {
     `${report.month} is summed over ${counted(total.branches, "branch", "branches")}.`,
     total.stored && `The figures of ${grouped(total.stored)} are those that headquarters has stored.`,
     total.late_start && `${counted(total.late_start, "was", "were")} not counting yet when it began.`,
-    whoIsMissing(missing, total.branches, new Date()), unverifiedNote(unverified, new Date()), ...coverageNotes({ bytes_served: report.bytes_served }, total.branches),
+    whoIsMissing(missing, total.branches, new Date()), unverifiedNote(unverified, new Date()), ...coverageNotes(report, total.branches),
   ].filter(Boolean).join(" ");
   if (missing.length > 0 || unverified) return banner("incomplete", "Incomplete", text);
   return total.stored ? banner("enough", "Stored", text) : banner("exact", "Exact", text);
