@@ -29,11 +29,15 @@ func asItem(t *client.Traffic) *client.ItemAnswer {
 	return a
 }
 
-// held returns what a span has of one counter, in the key, the path or under the prefix that an exchange asks about.
+// held returns what a span has of one counter, in the key, the path or the selected keys that an exchange asks about.
 func (j *judge) held(x *Exchange, s span, counter int) (value uint64) {
 	totals := make([]uint64, len(j.traffic.keys))
+	q := client.Question{Prefix: x.Question.Prefix}
+	if x.Points == 0 { // a history is asked without them
+		q.Contains, q.Exclude, q.Suffix = x.Question.Contains, x.Question.Exclude, x.Question.Suffix
+	}
 	// All traffic includes that for which a branch had no names.
-	if !x.Sums || x.Question.Prefix != "" {
+	if !x.Sums || x.Question.Prefix != "" || filtered(q) {
 		s = s.named()
 	}
 	j.count(totals, s, counter)
@@ -42,7 +46,8 @@ func (j *judge) held(x *Exchange, s span, counter int) (value uint64) {
 	}
 	path, _, _ := strings.Cut(x.Key, "?")
 	for i, key := range j.traffic.keys {
-		if own, _, _ := strings.Cut(key, "?"); x.Sums && strings.HasPrefix(key, x.Question.Prefix) || !x.Sums && own == path {
+		_, selected := itemOf(q, key)
+		if own, _, _ := strings.Cut(key, "?"); x.Sums && selected || !x.Sums && own == path {
 			value += totals[i]
 		}
 	}

@@ -108,7 +108,7 @@ type Exchange struct {
 	Question    client.Question
 	// Key is set in a question about one item.
 	Key string `json:",omitempty"`
-	// Sums takes the place of Key, and asks for all the traffic under the question's prefix.
+	// Sums takes the place of Key, and asks for the traffic of the keys that the question's prefix and filters select.
 	Sums bool `json:",omitempty"`
 	// Points, if above 0, asks for that item's history over so many of Period.
 	Points int           `json:",omitempty"`

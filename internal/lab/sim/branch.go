@@ -298,7 +298,9 @@ func (b *branch) read(now time.Time, reporter answerer, seq uint64, read *wire.R
 		send(&wire.Part{SinceSeq: since, Ahead: seq - end, Tell: tell})
 		return nil
 	}
-	if id := read.Ask.GetLookup(); id != nil {
+	if id := read.Ask.GetLookup(); report.IsSums(id) {
+		return 0, tell(&wire.Tell{Values: b.sums(now, selection, string(id) == item.AllKeys, since, end)})
+	} else if id != nil {
 		var values workload.Values
 		all := b.countsOf(item.Selection{}, seq)
 		if s, ok := all.find(item.ReadID(id)); ok && since < end {
