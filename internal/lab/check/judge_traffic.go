@@ -32,10 +32,8 @@ func asItem(t *client.Traffic) *client.ItemAnswer {
 // held returns what a span has of one counter, in the key, the path or the selected keys that an exchange asks about.
 func (j *judge) held(x *Exchange, s span, counter int) (value uint64) {
 	totals := make([]uint64, len(j.traffic.keys))
-	q := client.Question{Prefix: x.Question.Prefix}
-	if x.Points == 0 { // a history is asked without them
-		q.Contains, q.Exclude, q.Suffix = x.Question.Contains, x.Question.Exclude, x.Question.Suffix
-	}
+	q := x.Question
+	q.ByPath = false // traffic is not asked by path
 	// All traffic includes that for which a branch had no names.
 	if !x.Sums || x.Question.Prefix != "" || filtered(q) {
 		s = s.named()
