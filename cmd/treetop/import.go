@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -82,6 +84,10 @@ func importLogs(cmd *cobra.Command, config oldlogs.Config) (oldlogs.Progress, er
 		cmd.PrintErrf("%3d%%  %s, up to %s\n", 100*p.Read/max(p.Bytes, p.Read, 1), counted(p.Lines, "line", "lines"), p.Last.UTC().Format(time.RFC3339))
 	}
 	config.Retrying = func(err error) { cmd.PrintErrf("waiting for the branch: %v\n", err) }
+	// Nearly all that an import allocates is garbage, so collecting less often saves a fifth of its time.
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(300))
+	}
 	return oldlogs.Import(cmd.Context(), config)
 }
 
