@@ -19,6 +19,10 @@ import (
 // So the successor of a coordinator that has died or frozen has its part at once, and two that both ask divide the share.
 const askingLasts, askingWeight = 10 * time.Second, 9
 
+// One that has stopped gives way sooner to one that has gone on asking for givesWayAfter. Otherwise a frozen
+// coordinator that wakes with calls open, or a standby that asks once by itself, would halve a rush's share for askingLasts.
+const givesWayAfter = 2 * time.Second
+
 // An odometer is an account of a whole way, in bytes.
 type odometer struct{ account }
 
@@ -37,7 +41,8 @@ func (j *Job) isQuestion() bool { return j.header.flags.priority() != Background
 func (call *Call) isQuestion() bool { return call.sent.flags.priority() != Background || call.paged }
 
 func (e *End) weight(now time.Duration) float64 {
-	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt {
+	goesOn := func(other *End) bool { return other.askedAt-e.askedAt > givesWayAfter }
+	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !slices.ContainsFunc(e.way.ends, goesOn) {
 		return askingWeight
 	}
 	return 1
@@ -88,7 +93,8 @@ func (s *Server) takePart(now time.Duration) {
 // That is only for one that has stood by while another asked. Idle ones that began together would overfill the link.
 func (c *Caller) setPace(now time.Duration) {
 	paced := c.part
-	if paced < 1.0/askingWeight && c.due > paced && slices.ContainsFunc(c.calls, (*Call).isQuestion) {
+	c.takingOver = paced < 1.0/askingWeight && c.due > paced && slices.ContainsFunc(c.calls, (*Call).isQuestion)
+	if c.takingOver {
 		paced = c.due
 	}
 	// At a tenth of a slow link, the last packet would hold up the next for most of a second.
