@@ -113,3 +113,4 @@
 | [2960](2960-the-promises-of-0.3.0.md) | The promises of 0.3.0 under faults, and through an upgrade. No loss or wrong figure; `removed` could come from the wrong roster. | |
 | [3220](3220-the-promises-with-a-standby.md) | The promises with a standby, rough values and TCP | |
 | [3162](3162-where-the-time-goes.md) | Where the time goes in a rush | |
+| [3401](3401-where-the-time-goes-on-the-whole-fleet.md) | Where the time goes on the whole fleet | |

@@ -24,3 +24,4 @@
 | [3080](3080-a-mirrored-standby.md) | A mirrored standby | |
 | [3280](3280-trading-heads.md) | Coordinators trade heads around a forwarded ranking | |
 | [3283](3283-a-successors-first-round.md) | A successor's first round | |
+| [3551](3551-headquarters-stores-the-totals.md) | Headquarters stores the totals | |

@@ -31,3 +31,4 @@
 | [770](770-familiar-reads-first.md) | Where the whole fleet's branches spent their time: codes in the log of changes, ranks of work, and touched slots. | |
 | [772](772-a-bulk-load-again.md) | A bulk load again: the undo log, watches and smaller moves. | |
 | [3121](3121-four-packages-under-the-store.md) | `rows`, `disk`, `manifest` and `backup`, and why small files keep their frames. | |
+| [3552](3552-timed-backups.md) | A branch backs itself up | |
