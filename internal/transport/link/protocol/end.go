@@ -207,6 +207,9 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 	e.startTest(now)
 	m, messageAt, starved := e.choose(now)
 	e.shareWait.set(now, m == nil && messageAt != Never && e.dataWaits())
+	if e.shareWait.running && e.questionWaits() {
+		e.way.noteHeld(now)
+	}
 	wire := maxWire
 	if m != nil {
 		wire = m.wire()

@@ -108,6 +108,11 @@ func (e *End) dataWaits() bool {
 	return slices.ContainsFunc(e.queue, func(m *outgoing) bool { return !m.dataSent() })
 }
 
+// questionWaits reports whether someone waits for any of that.
+func (e *End) questionWaits() bool {
+	return slices.ContainsFunc(e.queue, func(m *outgoing) bool { return m.rank() <= pageRank && !m.dataSent() })
+}
+
 // quotaAt returns when a quota has room.
 func (e *End) quotaAt(now time.Duration, q quota) time.Duration {
 	_, at := e.room(now, q)

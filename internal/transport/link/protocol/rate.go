@@ -40,16 +40,20 @@ type way struct {
 	tester                            *End
 	// orphan is a test whose connection has ended, until it is paid for.
 	orphan *test
-	// books means that messages leave room for the next long test, which does not wait for any. That is for the first
-	// on a link that was already in use, and for one after a spoilt first, since calls could put that off for ever.
-	books bool
+	// owed means that the next long test waits for nothing but room, since the usual rate is in doubt.
+	// That is for the first on a link that was already in use, and for one after a spoilt first.
+	owed bool
+	// A question last waited for the share at heldAt, in a run of such waits that began at heldSince.
+	// wanted means that one has since the last long test, or that this showed nothing.
+	heldAt, heldSince time.Duration
+	wanted            bool
 	// checkSize is the bytes of the short test that is to check the usual rate, or 0.
 	checkSize int
 }
 
 // newWay returns a way that is not due for any test.
 func newWay(now time.Duration, roster float64) way {
-	w := way{fellAt: longAgo, shortTestAt: Never, longTestAt: Never}
+	w := way{fellAt: longAgo, heldAt: longAgo, shortTestAt: Never, longTestAt: Never}
 	w.setRoster(now, roster)
 	return w
 }

@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A test sends faster than the link is believed to go, for about half a second. Messages that are
 // ready go in it, and padding fills the rest. It is judged when all of it has arrived or been lost
@@ -37,9 +34,9 @@ const (
 	fewLost = 40
 	// A rate is not worth a long test unless it is leastGain times the usual one.
 	leastGain = 1.25
-	// A link that has less than the roster says has another long test after retestAfter, and then ever more rarely. It comes after
-	// retryAfter if the last showed nothing. It waits until each connection could send retestRoom of its allowance at once.
-	retestAfter, retryAfter, retestRoom = time.Hour, time.Minute, 0.6
+	// A link that has less than the roster says is due for another long test after retestAfter, and then
+	// ever more rarely. It is due after retryAfter if the last showed nothing. It may wait (ratetest_room.go).
+	retestAfter, retryAfter = time.Hour, time.Minute
 	// A short test checks the first long one after retryAfter, unless it would need over longestCheck of the link to outlast its bucket.
 	// So much fits in what the quotas leave of a window.
 	longestCheck = 500 * time.Millisecond
@@ -48,8 +45,8 @@ const (
 	shortTest, shortGain = 250 * time.Millisecond, 4
 	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began, up to mostWait. If not, the waits double.
 	leastWait, mostWait, waitPart = 3 * time.Second, time.Minute, 20
-	// It waits at most roomWait for room in the share.
-	roomWait = 7 * time.Second
+	// It waits at most roomWait for room in the share, and a check waits at most checkWait for a rush to pass.
+	roomWait, checkWait = 7 * time.Second, 2 * ShareWindow
 )
 
 // A test is one that is under way.
@@ -135,7 +132,7 @@ func (w *way) planShortTest(now time.Duration) {
 
 // planLongTest has a long test made at some time, if the link may be much faster than its usual rate.
 func (w *way) planLongTest(at time.Duration) {
-	w.longTestAt, w.books = Never, false
+	w.longTestAt, w.owed = Never, false
 	if w.roster >= leastGain*w.usual {
 		w.longTestAt = at
 	}
@@ -161,19 +158,8 @@ func (w *way) changeRoster(now time.Duration, roster float64, testAt time.Durati
 	w.tested = w.tested && !(raised && w.longTestAt != Never)
 }
 
-// booked returns how much of an allowance messages must leave for the next long test. None is made after a fall.
-func (w *way) booked() float64 {
-	return retestRoom * float64(bit(w.books && (!w.tested || w.rate >= w.usual)))
-}
-
-// isQuiet reports whether a long test that is due would hold up no question, or has waited retestAfter for such a time.
-// It can take over a third of a window, and every question on the whole fleet waits for this link.
-func (w *way) isQuiet(now time.Duration) bool {
-	return now-w.longTestAt >= retestAfter || !slices.ContainsFunc(w.ends, func(e *End) bool { return now-e.askedAt < askingLasts })
-}
-
 // payForUnanswered pays for a long test whose coordinator has gone, since others go on using the link.
-// The next one waits for a window, and has room kept for it.
+// The next one waits for a window, and then for room.
 func (w *way) payForUnanswered(now time.Duration) {
 	t := w.orphan
 	if e := w.tester; e != nil && len(w.ends) > 1 && now-max(e.test.began, e.lastAnswered) > e.test.rtt+unansweredAfter {
@@ -183,35 +169,33 @@ func (w *way) payForUnanswered(now time.Duration) {
 	if t == nil || !t.long || t.paid > 0 || now-t.began > ShareWindow {
 		return
 	}
-	t.paid = min(t.sent, max(t.arrived, largestBucket+int(w.usual*(testTime+unansweredAfter).Seconds())))
+	t.paid = min(t.sent, max(t.arrived, w.longTestCost()))
 	w.charge(now, t.paid)
-	w.longTestAt, w.books = max(w.longTestAt, now+ShareWindow), !w.tested
+	w.longTestAt, w.owed = max(w.longTestAt, now+ShareWindow), !w.tested
 }
 
-// startTest begins a test if one is due. All that are not first or booked wait for room in the share.
+// startTest begins a test if one is due. All but the first on an unused link wait for room in the share.
 func (e *End) startTest(now time.Duration) {
 	w := e.way
 	w.payForUnanswered(now)
 	if now < min(w.shortTestAt, w.longTestAt) || w.tester != nil || e.congested {
 		return
 	}
-	room := 1.0
-	for _, payer := range w.ends {
-		own, _ := payer.account.room(now, quotas[briefQuota])
-		room = min(room, own)
-	}
 	var t test
 	switch {
-	case now >= w.longTestAt && e.mayTestLong(now) && (!w.tested || (w.books || room >= retestRoom && w.isQuiet(now)) && w.rate >= w.usual):
+	case now >= w.longTestAt && e.mayTestLong(now) && e.affordsLongTest(now):
 		t = newLongTest(w.roster)
 	case now < w.shortTestAt:
 		return
 	case !w.tested:
 		t.size, t.pace = int(testTime.Seconds()*w.usual), w.usual
-	case room <= 0 && now < w.shortTestAt+roomWait: // at a few Kb/s, signals may take all the room for good
-		return
 	case w.rate >= w.usual && w.checkSize > 0:
+		if e.spareAfterLongTest(now) < 0 && now < w.shortTestAt+checkWait {
+			return
+		}
 		t.check, t.size, t.pace = true, w.checkSize, shortGain*w.usual
+	case w.isFull(now) && now < w.shortTestAt+roomWait: // at a few Kb/s, signals may take all the room for good
+		return
 	default:
 		t.size, t.pace = shortTestSize(w.rate), min(shortGain*w.rate, w.usual, fastestTest)
 	}
@@ -219,6 +203,10 @@ func (e *End) startTest(now time.Duration) {
 		t.size, t.cut = most, true
 	}
 	t.began, t.rtt = now, e.path.rtt()
+	if t.check {
+		t.rtt = min(t.rtt, e.path.usual.get()) // one that a stall has lengthened would make the check seem quick
+	}
+	w.wanted = w.wanted && !t.long
 	w.tester, e.test = e, t
 	w.pacer.spend(now, t.size, float64(t.size)/t.due(t.size).Seconds())
 }
@@ -249,7 +237,7 @@ func (e *End) endTest(now time.Duration) {
 	switch {
 	case t.long && shown == 0:
 		w.planLongTest(now + max(retryAfter, now-w.rosterAt))
-		w.books = first && w.longTestAt != Never && carried < largestBucket/8
+		w.wanted, w.owed = true, first && w.longTestAt != Never && carried < largestBucket/8
 	case t.long:
 		w.planLongTest(now + max(retestAfter, now-w.rosterAt))
 		size := (t.hidden(w.usual)+carried-t.arrived)*3/2 + shortTestSize(w.usual)
@@ -257,7 +245,7 @@ func (e *End) endTest(now time.Duration) {
 	case t.check:
 		w.checkSize = 0
 		if t.passed() && t.outran(w.usual) {
-			w.longTestAt, w.books = now+ShareWindow, true
+			w.longTestAt, w.owed = now, true
 		}
 	}
 	w.planShortTest(now)

@@ -66,7 +66,7 @@ func TestACheckThatNothingTimedKeepsNoRoom(t *testing.T) {
 	e.way.tester, e.test = e, test{check: true, size: 7423, pace: shortGain * e.way.usual, began: r.now, sent: 7608, settled: 7608, arrived: 7608, rtt: time.Second}
 	e.test.time(r.now+110*time.Millisecond, 0, r.now+time.Second)
 	e.endTest(r.now + time.Second)
-	if e.way.booked() > 0 {
-		t.Errorf("%.0f%% of the allowance is kept for another test", 100*e.way.booked())
+	if e.way.owed {
+		t.Error("another test is owed, and room may be kept for it")
 	}
 }

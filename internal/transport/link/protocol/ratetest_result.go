@@ -157,10 +157,11 @@ func (t *test) hidden(rate float64) int {
 	return max(t.latest.arrived-int(rate/headroom*took.Seconds()), 0)
 }
 
-// outran reports whether all of the test was acknowledged sooner than twice some rate explains.
-// Room is then kept for a long test, which holds questions up, so the receiver's word is not enough.
+// outran reports whether all of the test was acknowledged sooner than three times some rate explains.
+// A long test then follows, so the receiver's word is not enough. At twice the rate, a bucket
+// that the first test had shown 2 KB too small was.
 func (t *test) outran(rate float64) bool {
-	return t.arrived == t.sent && max(t.sinceLeft, t.sinceAcked) < airtime(t.sent, 2*rate)
+	return t.arrived == t.sent && max(t.sinceLeft, t.sinceAcked) < airtime(t.sent, 3*rate)
 }
 
 // passed reports whether most of the test has arrived, as fast as it left. What the first acknowledgement covers cannot be timed.

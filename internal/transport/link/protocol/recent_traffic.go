@@ -103,7 +103,7 @@ func (s *Site) planFirstTest(now time.Duration, b beat) {
 		b.testAfter = max(b.testAfter, ShareWindow)
 	}
 	s.up.planFirstTest(now, now+b.testAfter, b.usual)
-	s.up.books = (b.before != nil || busy) && !s.up.tested
+	s.up.owed = (b.before != nil || busy) && !s.up.tested
 }
 
 // afterDeath returns how many bytes busy coordinators send to a process that has died: all that they may have in flight, and then probes.

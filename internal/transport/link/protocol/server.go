@@ -236,7 +236,7 @@ func (s *Server) tick(now time.Duration) time.Duration {
 	}
 	site := s.site
 	s.takePart(now)
-	s.account.booked, s.account.bookedAt = site.up.booked()*float64(bit(!s.onStream())), site.up.longTestAt
+	s.account.booked = s.booking(now)
 	site.handshakes, site.dialled = site.handshakes+site.dialled, 0
 	if s.challenged != nil || s.report(now) != s.reported {
 		return now

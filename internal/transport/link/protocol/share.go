@@ -51,9 +51,7 @@ const slots = int(ShareWindow/time.Second) + 1
 
 // An account is what one connection has sent lately, in allowances.
 type account struct {
-	// booked is kept free for a test, in every window that closes after bookedAt.
-	booked   float64
-	bookedAt time.Duration
+	booked booking
 	// slots[i] is of the second that ended i seconds before end.
 	end   time.Duration
 	slots [slots]usage
@@ -89,7 +87,7 @@ func (a *account) room(now time.Duration, t quota) (room float64, at time.Durati
 	release := t.keep / t.limit / float64(ShareWindow) // of a window's size, in a nanosecond
 	for i := 0; i < len(a.slots) && closes > now; i, closes = i+1, closes-time.Second {
 		lost, spent = lost+a.slots[i].lost, spent+a.slots[i].spent
-		size := t.limit - lost - a.booked*float64(bit(closes > a.bookedAt))
+		size := t.limit - lost - a.booked.kept(t, closes)
 		if spent >= size {
 			return 0, max(at, closes)
 		}

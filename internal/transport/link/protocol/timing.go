@@ -2,7 +2,7 @@ package protocol
 
 import "time"
 
-// This file measures where a call's time goes, for an answer's explanation. No rule depends on it.
+// This file measures where a call's time goes, for an answer's explanation.
 
 // A Timing divides the time of a call whose reply has come whole.
 type Timing struct {
