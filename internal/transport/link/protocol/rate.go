@@ -2,7 +2,7 @@ package protocol
 
 import "time"
 
-// This file lowers a link's rate, and only a test (ratetest.go) raises it. The reason is that a link with a token
+// This file lowers a link's rate, and only a test (ratetest.go) raises the usual one. The reason is that a link with a token
 // bucket passes its first bytes at any speed, so bytes that arrive quickly prove little. Falling behind does prove something.
 // When several acknowledgements show a way delivering less than it is sent, by delay or by loss, its rate becomes what it delivered.
 const (
@@ -35,6 +35,8 @@ type way struct {
 	// The rate last fell at fellAt, from before, in a run of falls that began at fallsSince.
 	fellAt, fallsSince time.Duration
 	before             float64
+	// sinceFall is what has been delivered since then, of the packets that had already left.
+	sinceFall sample
 	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
 	rosterAt, shortTestAt, longTestAt time.Duration
 	tester                            *End
@@ -95,6 +97,7 @@ func (w *way) fall(now time.Duration, rate float64) {
 		w.fallsSince = now
 	}
 	w.rate, w.before, w.fellAt = min(rate, w.rate), max(w.before, w.rate), now
+	w.sinceFall = sample{}
 }
 
 // excuse takes back the latest falls, because the coordinator's port may have caused them.
@@ -174,4 +177,16 @@ func (e *End) observe(now time.Duration, s sample) {
 	w.fall(now, rate)
 	w.charge(now, int(underpaid))
 	w.planShortTest(now)
+}
+
+// observeAfterFall takes a sample of packets that left at some pace before the last fall. A link that
+// has slowed has no bucket left by then, so it cannot deliver them at the old rate. If they come so
+// fast, a host or the network had only stalled and is catching up, and the fall is taken back.
+func (e *End) observeAfterFall(now time.Duration, s sample, pace float64) {
+	w := e.way
+	w.sinceFall = w.sinceFall.plus(s)
+	if all := w.sinceFall; w.before > w.rate && all.bytes >= 2*maxWire && all.took < airtime(all.bytes, max(pace, w.before*e.paced)) {
+		w.correct(w.before, w.usual)
+		w.planShortTest(now)
+	}
 }

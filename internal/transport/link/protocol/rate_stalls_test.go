@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,5 +25,45 @@ func TestStallsThatAreFarApartDoNotLowerARate(t *testing.T) {
 		if r.site.up.fellAt != longAgo {
 			t.Errorf("seed %d: the rate fell after %v", seed, r.site.up.fellAt)
 		}
+	}
+}
+
+// The network passes a third of what it is sent for 0.9 s, and then all the rest at once.
+func TestAFallIsTakenBackWhenTheLinkCatchesUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 400 * time.Millisecond}, 128, 1)
+	r.run(30 * time.Second)
+	from, until := r.now+time.Second, r.now+2800*time.Millisecond
+	r.ends[1].config.Send = func(p Packet) {
+		due, _ := r.link.Up.Enter(r.shape, r.now, len(p.Body)+SealBytes)
+		p.Body = slices.Clone(p.Body)
+		r.deliver(min(due+2*max(due-from, 0), max(due, until)), p, r.ends[0])
+	}
+	r.call(r.callers[0], Ordinary, 80, 60e3)
+	r.run(until + 500*time.Millisecond - r.now)
+	if w := &r.site.up; w.fellAt == longAgo || w.rate != w.usual {
+		t.Errorf("the rate fell after %v, and is %.0f Kb/s", w.fellAt, w.rate/BytesPerKbit)
+	}
+}
+
+// A busy coordinator goes on sending calls while the branch's packets wait for it to read them.
+func TestPacketsThatWaitToBeReadAreNotAllSentAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 1)
+	r.run(30 * time.Second)
+	r.call(r.callers[0], Ordinary, 80, 60e3)
+	r.run(2 * time.Second)
+	readAt := r.now + 600*time.Millisecond
+	r.ends[1].config.Send = func(p Packet) {
+		due, _ := r.link.Up.Enter(r.shape, r.now, len(p.Body)+SealBytes)
+		p.Body = slices.Clone(p.Body)
+		r.deliver(max(due, readAt+300*time.Millisecond), p, r.ends[0])
+	}
+	for range 20 {
+		r.call(r.callers[0], Urgent, 80, 10)
+		r.run(100 * time.Millisecond)
+	}
+	if repairs := r.ends[1].Repairs; repairs > 1 {
+		t.Errorf("%d pieces were sent again, though none was lost", repairs)
 	}
 }

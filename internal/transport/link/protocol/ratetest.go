@@ -245,7 +245,7 @@ func (e *End) endTest(now time.Duration) {
 	case t.check:
 		w.checkSize = 0
 		if t.passed() && t.outran(w.usual) {
-			w.longTestAt, w.owed = now, true
+			w.longTestAt, w.owed = now+ShareWindow, true
 		}
 	}
 	w.planShortTest(now)

@@ -158,8 +158,8 @@ func (t *test) hidden(rate float64) int {
 }
 
 // outran reports whether all of the test was acknowledged sooner than three times some rate explains.
-// A long test then follows, so the receiver's word is not enough. At twice the rate, a bucket
-// that the first test had shown 2 KB too small was.
+// A long test then follows, so the receiver's word is not enough.
+// Twice the rate would let a bucket pass that the first test had shown only 2 KB too small.
 func (t *test) outran(rate float64) bool {
 	return t.arrived == t.sent && max(t.sinceLeft, t.sinceAcked) < airtime(t.sent, 3*rate)
 }

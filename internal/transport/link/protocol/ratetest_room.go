@@ -8,13 +8,9 @@ import (
 // This file decides when a link that is in use may have a long test. One can take over half of the
 // slowest link's allowance, and every question on the whole fleet waits for that link. So a test
 // takes only room that questions have left, and none is kept from a question that it could carry.
-const (
-	// A test is taken to cost at most mostTestRoom of an allowance. So much is kept for one that is owed.
-	mostTestRoom = 0.6
-	// A link is overloaded once questions have waited for the share for a whole window, with no
-	// pause of heldGap. A rush that fits the allowance is over before that.
-	heldGap = 5 * time.Second
-)
+
+// A test is taken to cost at most mostTestRoom of an allowance. So much is kept for one that is owed.
+const mostTestRoom = 0.6
 
 // longTestCost returns the most bytes that a long test takes of a link which has its usual rate.
 func (w *way) longTestCost() int {
@@ -68,7 +64,7 @@ func (e *End) booking(now time.Duration) booking {
 	switch w := e.way; {
 	case !w.owed || w.hasFallen() || e.onStream():
 		return booking{}
-	case now-w.heldAt < heldGap && now-w.heldSince >= ShareWindow:
+	case w.isOverloaded(now):
 		return booking{from: max(w.longTestAt, w.heldSince+2*ShareWindow), all: true}
 	default:
 		return booking{from: w.longTestAt, background: true}
@@ -77,10 +73,16 @@ func (e *End) booking(now time.Duration) booking {
 
 // noteHeld notes that a question is waiting for the share.
 func (w *way) noteHeld(now time.Duration) {
-	if now-w.heldAt >= heldGap {
+	if now-w.heldAt >= ShareWindow {
 		w.heldSince = now
 	}
 	w.heldAt, w.wanted = now, true
+}
+
+// isOverloaded reports whether questions have waited for the share in one window after another.
+// A rush that fits the allowance is over sooner.
+func (w *way) isOverloaded(now time.Duration) bool {
+	return now-w.heldAt < ShareWindow && w.heldAt-w.heldSince >= ShareWindow
 }
 
 // hasFallen reports whether the way has less than its tests have shown.

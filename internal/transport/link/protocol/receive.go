@@ -169,8 +169,12 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) || e.onStream() {
 		return
 	}
+	// A host that has stalled says the same while they wait for it to read them. So this stops at the
+	// first that asks for an acknowledgement, which will show what became of the others.
 	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {
-		e.lose(&p.flight[i])
+		if e.lose(&p.flight[i]); p.flight[i].awaited {
+			return
+		}
 	}
 }
 
@@ -218,6 +222,8 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		// A policer passes a small packet while it saves up for a long one, which would then seem to have taken no time.
 	case newest.tested:
 		e.test.time(newest.at, a.arrived, now-a.delay)
+	case newest.at <= e.way.fellAt && pace > e.pace():
+		e.observeAfterFall(now, timed, pace)
 	case pace != e.pace(), e.way.tester != nil:
 		// The packets left at another rate, or shared the link with a test.
 	case follow && offered.took > 0, e.path.delay > longDelay && timed.idle < e.path.delay:

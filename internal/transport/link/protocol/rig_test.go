@@ -93,14 +93,19 @@ func (r *rig) carry(line *netmodel.Line, p Packet, to *End) {
 }
 
 func (r *rig) deliver(due time.Duration, p Packet, to *End) {
-	i := sort.Search(len(r.events), func(i int) bool { return r.events[i].at > due })
-	r.events = slices.Insert(r.events, i, event{due, func() {
+	r.schedule(due, func() {
 		if to == r.stalled && r.now <= r.wakesAt {
 			r.deliver(r.wakesAt+1, p, to)
 		} else {
 			to.Receive(r.now, p)
 		}
-	}})
+	})
+}
+
+// schedule runs a function at some time, after all that are already due by then.
+func (r *rig) schedule(at time.Duration, run func()) {
+	i := sort.Search(len(r.events), func(i int) bool { return r.events[i].at > at })
+	r.events = slices.Insert(r.events, i, event{at, run})
 }
 
 // run lets some time pass. Timers go off on whole milliseconds.
