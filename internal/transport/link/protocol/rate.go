@@ -46,7 +46,7 @@ type way struct {
 	// That is for the first on a link that was already in use, and for one after a spoilt first.
 	owed bool
 	// A question last waited for the share at heldAt, in a run of such waits that began at heldSince.
-	// wanted means that one has since the last long test, or that this showed nothing.
+	// wanted means that one has since the last long test, or that none has shown a rate.
 	heldAt, heldSince time.Duration
 	wanted            bool
 	// checkSize is the bytes of the short test that is to check the usual rate, or 0.

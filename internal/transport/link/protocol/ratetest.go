@@ -224,6 +224,7 @@ func (e *End) endTest(now time.Duration) {
 		// A test that a fault has spoilt takes nothing from what an earlier one has shown.
 	case t.long || first:
 		w.measured(now, shown)
+		w.wanted = w.wanted || !t.long
 	case t.passed():
 		again = w.regain(t.pace)
 	}
