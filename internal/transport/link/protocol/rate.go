@@ -36,7 +36,9 @@ type way struct {
 	fellAt, fallsSince time.Duration
 	before             float64
 	// sinceFall is what has been delivered since then, of the packets that had already left.
+	// underpaid is what the fall was charged for earlier packets.
 	sinceFall sample
+	underpaid int
 	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
 	rosterAt, shortTestAt, longTestAt time.Duration
 	tester                            *End
@@ -71,14 +73,15 @@ func (w *way) setRoster(now time.Duration, roster float64) {
 func (w *way) slowed() bool { return w.rate < min(w.usual, fastestTest)/slowedBy }
 
 // charge divides bytes that belong to no call, such as a test's, among the connections' accounts.
+// Negative bytes take back what was charged at that time.
 func (w *way) charge(now time.Duration, bytes int) {
-	w.odometer.at(now).lost += float64(bytes)
+	w.odometer.lose(now, float64(bytes))
 	for _, e := range w.ends {
 		own := float64(bytes)
 		if _, shared := e.role.(*Server); shared {
 			own *= e.part
 		}
-		e.account.at(now).lost += own / e.allowance(w.rate)
+		e.account.lose(now, own/e.allowance(w.rate))
 	}
 }
 
@@ -97,7 +100,7 @@ func (w *way) fall(now time.Duration, rate float64) {
 		w.fallsSince = now
 	}
 	w.rate, w.before, w.fellAt = min(rate, w.rate), max(w.before, w.rate), now
-	w.sinceFall = sample{}
+	w.sinceFall, w.underpaid = sample{}, 0
 }
 
 // excuse takes back the latest falls, because the coordinator's port may have caused them.
@@ -175,7 +178,8 @@ func (e *End) observe(now time.Duration, s sample) {
 	// The sample lacks the first strikes' bytes, which are taken to be as many again.
 	underpaid := float64(2*l.bytes+queued) * max(1-rate/w.rate, 0)
 	w.fall(now, rate)
-	w.charge(now, int(underpaid))
+	w.underpaid = int(underpaid)
+	w.charge(now, w.underpaid)
 	w.planShortTest(now)
 }
 
@@ -186,6 +190,7 @@ func (e *End) observeAfterFall(now time.Duration, s sample, pace float64) {
 	w := e.way
 	w.sinceFall = w.sinceFall.plus(s)
 	if all := w.sinceFall; w.before > w.rate && all.bytes >= 2*maxWire && all.took < airtime(all.bytes, max(pace, w.before*e.paced)) {
+		w.charge(w.fellAt, -w.underpaid)
 		w.correct(w.before, w.usual)
 		w.planShortTest(now)
 	}

@@ -44,6 +44,9 @@ func TestAFallIsTakenBackWhenTheLinkCatchesUp(t *testing.T) {
 	if w := &r.site.up; w.fellAt == longAgo || w.rate != w.usual {
 		t.Errorf("the rate fell after %v, and is %.0f Kb/s", w.fellAt, w.rate/BytesPerKbit)
 	}
+	if r.site.up.odometer.hasLost(r.now) {
+		t.Error("the share is still charged for the fall")
+	}
 }
 
 // A busy coordinator goes on sending calls while the branch's packets wait for it to read them.

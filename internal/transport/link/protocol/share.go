@@ -73,6 +73,14 @@ func (a *account) at(now time.Duration) *usage {
 	return &a.slots[0]
 }
 
+// lose adds to what was lost in the second of some time, which may be past.
+func (a *account) lose(at time.Duration, lost float64) {
+	a.at(at)
+	if i := int((a.end - at - 1) / time.Second); i < len(a.slots) {
+		a.slots[i].lost = max(a.slots[i].lost+lost, 0)
+	}
+}
+
 // scale revalues what has been sent since some time, when the allowance turns out to have been a different number of bytes.
 func (a *account) scale(since time.Duration, by float64) {
 	for i := 0; i < len(a.slots) && a.end-time.Duration(i)*time.Second > since; i++ {
