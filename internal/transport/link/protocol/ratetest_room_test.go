@@ -44,7 +44,8 @@ func TestATestThatIsOwedTakesNoRoomFromARush(t *testing.T) {
 			w.longTestAt, w.owed = r.now+12*time.Second, true
 		}
 		longest[owed] = r.longestWait(drawRush(rand.New(rand.NewPCG(1, 0)), 120e3))
-		if r.run(time.Minute); r.site.up.owed || r.busiest() > 0.5 {
+		r.run(time.Minute)
+		if r.site.up.owed || r.busiest() > 0.5 {
 			t.Errorf("a test is still owed: %t, and %.1f%% was used", r.site.up.owed, 100*r.busiest())
 		}
 	}
