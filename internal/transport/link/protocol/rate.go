@@ -183,13 +183,13 @@ func (e *End) observe(now time.Duration, s sample) {
 	w.planShortTest(now)
 }
 
-// observeAfterFall takes a sample of packets that left at some pace before the last fall. A link that
+// observeAfterFall takes a sample of packets that left before the last fall. A link that
 // has slowed has no bucket left by then, so it cannot deliver them at the old rate. If they come so
 // fast, a host or the network had only stalled and is catching up, and the fall is taken back.
-func (e *End) observeAfterFall(now time.Duration, s sample, pace float64) {
+func (e *End) observeAfterFall(now time.Duration, s sample) {
 	w := e.way
 	w.sinceFall = w.sinceFall.plus(s)
-	if all := w.sinceFall; w.before > w.rate && all.bytes >= 2*maxWire && all.took < airtime(all.bytes, max(pace, w.before*e.paced)) {
+	if all := w.sinceFall; w.before > w.rate && all.bytes >= 2*maxWire && all.took < airtime(all.bytes, w.before) {
 		w.charge(w.fellAt, -w.underpaid)
 		w.correct(w.before, w.usual)
 		w.planShortTest(now)
