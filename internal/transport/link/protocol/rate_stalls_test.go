@@ -48,25 +48,3 @@ func TestAFallIsTakenBackWhenTheLinkCatchesUp(t *testing.T) {
 		t.Error("the share is still charged for the fall")
 	}
 }
-
-// A busy coordinator goes on sending calls while the branch's packets wait for it to read them.
-func TestPacketsThatWaitToBeReadAreNotAllSentAgain(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 1)
-	r.run(30 * time.Second)
-	r.call(r.callers[0], Ordinary, 80, 60e3)
-	r.run(2 * time.Second)
-	readAt := r.now + 600*time.Millisecond
-	r.ends[1].config.Send = func(p Packet) {
-		due, _ := r.link.Up.Enter(r.shape, r.now, len(p.Body)+SealBytes)
-		p.Body = slices.Clone(p.Body)
-		r.deliver(max(due, readAt+300*time.Millisecond), p, r.ends[0])
-	}
-	for range 20 {
-		r.call(r.callers[0], Urgent, 80, 10)
-		r.run(100 * time.Millisecond)
-	}
-	if repairs := r.ends[1].Repairs; repairs > 1 {
-		t.Errorf("%d pieces were sent again, though none was lost", repairs)
-	}
-}

@@ -169,13 +169,8 @@ func (e *End) acknowledged(now time.Duration, a ack, wire int) {
 	if a.delay < ackDelay+airtime(2*maxWire, e.way.rate) || e.onStream() {
 		return
 	}
-	// A host that has stalled says the same while they wait for it to read them. So unless room is
-	// ample, this stops at the first that asks for an acknowledgement, which will show what became of the others.
 	for i := 0; i < len(p.flight) && now-p.flight[i].at > p.latestRTT+jitter+airtime(maxWire, e.way.rate); i++ {
 		e.lose(&p.flight[i])
-		if p.flight[i].awaited && !e.hasAmpleRoom(now) {
-			return
-		}
 	}
 }
 

@@ -156,11 +156,6 @@ func (e *End) credit(now time.Duration, quota int) float64 {
 	return room * e.allowance(e.way.rate)
 }
 
-// hasAmpleRoom reports whether all that is in flight could go again, and leave as much room as the slowest link has when idle.
-func (e *End) hasAmpleRoom(now time.Duration) bool {
-	return e.credit(now, ordinaryQuota)-float64(e.path.inFlight) >= usualBurst*e.allowance(slowestRate)
-}
-
 // Packets leave a little slower than the link's rate, and never more than one full packet
 // ahead of it. So they queue here, where urgent ones can pass, and a policer finds none to drop.
 const (
