@@ -19,14 +19,14 @@ We did not delete the check, since a link with few calls would then stay underra
 
 `TestNoLinkHoldsARushUp` gives each reference link a rush of 100 to 140 KB. Its bound is 2.5 to 4 s beyond an ideal link of 128 Kb/s, and a second more for each 3 KB over 110.
 
-| Links of 2,400 beyond the bound, seed 7 | Before | After, with the repair patch below |
-| --- | --- | --- |
-| at the test that is due after two busy hours | 36 | 0 |
-| a network that stalls for up to 0.9 s | 9 | 0 |
-| hosts that stall for up to 0.4 s | 7 | 0 |
-| five other cases | 0 | 0 |
+| Links of 2,400 beyond the bound, seed 7 | Before | As built | With the repair patch below |
+| --- | --- | --- | --- |
+| at the test that is due after two busy hours | 36 | not run again | 0 |
+| a network that stalls for up to 0.9 s | 9 | 5 | 0 |
+| hosts that stall for up to 0.4 s | 7 | 7 | 0 |
+| five other cases | 0 | not run again | 0 |
 
-Seeds 770113 and 385943 each had one, about 0.3 and 1.5 s over. On a quiet host, real rushes had a p99 of 2.59, 2.40 and 2.41 s, also with that patch. The build before had 2.78, 3.68 (its emulator was late) and 2.50. Neither stalled, so these show only that nothing got worse.
+With the patch, seeds 770113 and 385943 each had one, about 0.3 and 1.5 s over. On a quiet host, real rushes had a p99 of 2.59, 2.40 and 2.41 s, also with that patch. The build before had 2.78, 3.68 (its emulator was late) and 2.50. Neither stalled, so these show only that nothing got worse.
 
 **The bend is at 110 KB, not 150.** Parity and copies add 10 to 17 KB, and the reserve for short calls holds 26 KB at the rush's end. At 140 KB the longest reply is 8 to 10 s late on a healthy link.
 
