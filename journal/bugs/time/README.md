@@ -11,7 +11,7 @@
 | [1200](1200-rises-from-a-window-counted-in-part.md) | Rises were exact from a window that was counted in part |
 | [1201](1201-the-last-hour-could-not-be-compared.md) | The last hour could not be ranked by rise against the one before |
 | [1502](1502-a-wrong-clock-leaves-a-branch-unbounded.md) | A late request or a wrong clock left a branch unbounded |
-| [1503](1503-a-local-midnight-cuts-a-window-short-open.md) | A local midnight cuts a window short (open) |
+| [1503](1503-a-local-midnight-cuts-a-window-short.md) | A local midnight cuts a window short |
 | [1603](1603-a-boot-made-wrong-times-final.md) | A boot made wrong times final |
 | [1608](1608-a-fast-fleet-is-mended-while-off.md) | A wrong step forward outlasts its end |
 | [1852](1852-a-held-question-invented-a-rise.md) | A held question invented a rise |
