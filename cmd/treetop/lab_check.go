@@ -85,6 +85,10 @@ Give --dir to keep the nodes' logs.`,
 	flags.BoolVar(&config.Forgetful, "forgetful", false, "give the fleet a retention, so that branches forget idle keys")
 	flags.BoolVar(&config.Rogue, "rogue", false, "have one branch taken over: it changes any field of its replies at random")
 	flags.BoolVar(&config.Crowds, "crowds", false, "besides a dashboard's bursts, ask many questions at once, at times more than a coordinator admits")
+	// These two are off so that a seed's plain run stays what it was. Turn them on after a change to
+	// closures or to TCP. Journal 3600 has their runs.
+	flags.BoolVar(&config.Closures, "closures", false, "mark branches as closed for a while, whether they are off, cut off or counting")
+	flags.BoolVar(&config.Proxy, "proxy", false, "send the branches' TCP through a proxy that at times ends their tunnels; give --no-udp too")
 	flags.StringVar(&save, "save", "check.json.gz", "where to write the record")
 	flags.StringVar(&judge, "judge", "", "judge this saved record again, and start no fleet")
 	flags.IntVar(&show, "show", 3, "how many violations of each promise to print")

@@ -56,6 +56,10 @@ type Config struct {
 	Rogue bool
 	// Crowds adds larger bursts of questions than the dashboard's, and at times more than a coordinator admits.
 	Crowds bool
+	// Closures has branches marked as closed for a while, beside the faults.
+	Closures bool
+	// Proxy puts an HTTP proxy in the way of the branches' TCP, which at times ends their tunnels.
+	Proxy  bool
 	Logger *slog.Logger
 }
 
@@ -104,6 +108,8 @@ type run struct {
 	// etcd is nil with a lone coordinator. etcdBusy is held by whoever is doing something to it, and is taken after coordinatorsBusy.
 	etcd     *server
 	etcdBusy sync.Mutex
+	// proxy is nil without Config.Proxy.
+	proxy *proxy
 	// storming is set while faults may be made.
 	storming atomic.Bool
 	// abort ends the run when the lab itself fails, which says nothing of the promises.
@@ -140,6 +146,12 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	spec.CoordinatorArgs = append(spec.CoordinatorArgs, "--standing", standing, "--standing-every", standingEvery.String())
 	spec.TCP = config.draws(noUDP)
 	spec.Tokens = spec.Coordinators > 1
+	var proxy *proxy
+	if config.Proxy {
+		proxy = startProxy()
+		defer proxy.Close()
+		spec.Proxy = proxy.URL
+	}
 	fleet, err := launch.Start(ctx, spec)
 	if err != nil {
 		return nil, err
@@ -150,7 +162,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	defer abort(nil)
 	connections := &http.Transport{MaxIdleConnsPerHost: 32}
 	r := &run{
-		Config: config, calendar: calendar, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
+		Config: config, calendar: calendar, fleet: fleet, proxy: proxy, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
 		http:    &http.Client{Transport: bearer{adminsocket.Follow(connections), fleet}},
 		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
 		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Full: config.Full, Coordinators: len(fleet.Coordinators)},
@@ -232,6 +244,9 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 			s.kill(ctx)
 		}
 	})
+	if proxy != nil {
+		r.record.Tunnels = int(proxy.carried.Load())
+	}
 	return r.record, context.Cause(ctx)
 }
 
@@ -250,6 +265,12 @@ func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 		faults.Go(func() { worker.run(ctx, r.random("faults", i), over, &strikes) })
 	}
 	faults.Go(func() { r.changeFirewalls(ctx, over, &strikes) })
+	if r.Closures {
+		faults.Go(func() { r.keepClosing(ctx, over) })
+	}
+	if r.Proxy {
+		faults.Go(func() { r.keepResetting(ctx, over) })
+	}
 	// These have their own random numbers, and count towards the run's faults only if it has no others.
 	mirrorFaults := slices.DeleteFunc([]Kind{staleMirror, damagedMirror, splitMirror}, func(k Kind) bool { return !r.draws(k) })
 	if len(r.coordinators) > 1 && len(mirrorFaults) > 0 {

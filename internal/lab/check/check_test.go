@@ -35,8 +35,8 @@ func TestFleetKeepsItsPromises(t *testing.T) {
 		t.Log("etcd is not installed, so there is only one coordinator")
 	}
 	_, verdict, saved := mustKeepPromises(t, config, "")
-	// These need luck, or crowds, to come up in so short a run; TestJudge has them for sure.
-	rare := []Promise{StaysBounded, WindowBounded, NewestReport, AcceptedLoss, RefusesSoon, FallsBack}
+	// These need luck, crowds or closures to come up in so short a run; the judge's tests have them for sure.
+	rare := []Promise{StaysBounded, WindowBounded, NewestReport, AcceptedLoss, RefusesSoon, FallsBack, Closures}
 	for _, promise := range promises {
 		if verdict.Tests[promise] == 0 && !slices.Contains(rare, promise) {
 			t.Errorf("the run never put %q to the test", promise)

@@ -35,6 +35,7 @@ const (
 	Healthy       Promise = "healthy"        // and a branch that has no fault seldom is
 	FallsBack     Promise = "falls-back"     // nor is one 30 s after its link has lost UDP or long packets
 	Rosters       Promise = "roster"         // a confirmed roster is the one in force
+	Closures      Promise = "closures"       // only a branch that is closed, and has not been seen to count, is left out
 	Unverified    Promise = "unverified"     // only a coordinator without its store says so, and claims nothing
 	Fresh         Promise = "fresh"          // snapshots are no older than asked
 	Behind        Promise = "behind"         // a branch known to have lost batches is left out
@@ -51,7 +52,7 @@ const (
 
 var promises = []Promise{
 	Durable, Once, OneSnapshot, Exact, Bounds, Certain, Answered, Also, Compared, Counted, StaysBounded, WindowBounded, NewestReport, AcceptedLoss,
-	MissingListed, Healthy, FallsBack, Rosters, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
+	MissingListed, Healthy, FallsBack, Rosters, Closures, Unverified, Fresh, Behind, Windows, Last, Histories, Scraped, ThreeRounds, Available, RefusesSoon, Deadline, Recovers,
 }
 
 // A Violation is evidence that a promise was broken.
@@ -148,6 +149,7 @@ func Judge(record *Record) *Verdict {
 		j.countedOnce(byBranch[branch])
 		j.healthy(record.Branches[branch])
 		j.fallsBack(branch)
+		j.closures(branch, byBranch[branch])
 	})
 	j.rounds()
 	j.hold(Recovers, true, nil)

@@ -117,9 +117,9 @@ func (j *judge) attendance(i int) map[string]bool {
 		}
 		missing[m.Branch], listed[m.Branch] = !m.Answered(), true
 	}
-	got := x.branches()
+	got, all := x.branches(), x.accountedFor()
 	one, other := selected(j.Branches, x.Question.Where, 0), selected(j.Branches, x.Question.Where, 1)
-	j.ofExchange(i, MissingListed, slices.Equal(got, one) || slices.Equal(got, other), "it accounts for %v, but the roster selects %v or %v", got, one, other)
+	j.ofExchange(i, MissingListed, slices.Equal(all, one) || slices.Equal(all, other), "it accounts for %v, but the roster selects %v or %v", all, one, other)
 	j.writtenOff(i)
 
 	for branch, name := range j.Branches {

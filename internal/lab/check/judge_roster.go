@@ -14,15 +14,16 @@ func (j *judge) rosterUsed(i int) {
 	if x.Answer == nil {
 		return
 	}
-	version, got := x.Answer.RosterVersion, x.branches()
+	version, got := x.Answer.RosterVersion, x.accountedFor()
 	fits := func(shift int) bool { return slices.Equal(got, selected(j.Branches, x.Question.Where, shift)) }
+	explains := func(e *Edit) bool { return fits(e.Shift) || e.Closures != nil && fits(1-e.Shift) }
 	// A store that has lost its disk gives out the same versions again.
 	open := j.storeLost(time.Time{}, x.Received) || !slices.ContainsFunc(j.Edits, func(e *Edit) bool {
 		// An edit that changed nothing did not make the version, but does show what is in it.
-		return e.Version == version && !j.storeLost(time.Time{}, e.Received) && !(e.Unchanged && fits(e.Shift))
+		return e.Version == version && !j.storeLost(time.Time{}, e.Received) && !(e.Unchanged && explains(e))
 	})
 	explained := version == 1 && fits(0) || slices.ContainsFunc(j.Edits, func(e *Edit) bool {
-		return e.Sent.Before(x.Received) && (e.Version == version || e.Version == 0 && open) && fits(e.Shift)
+		return e.Sent.Before(x.Received) && (e.Version == version || e.Version == 0 && open) && explains(e)
 	})
 	j.ofExchange(i, Rosters, explained, "it accounts for %v, which version %d of the roster does not select", got, version)
 

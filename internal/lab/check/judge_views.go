@@ -159,9 +159,8 @@ func seriesOf(a *client.Answer) map[string]float64 {
 	add("bytes_served_branches", float64(cmp.Or(a.BytesServed, new(client.BytesServed)).Branches))
 	add("written_off_branches", float64(len(a.WrittenOff)))
 	add("removed_branches", float64(len(a.Removed)))
-	// The check closes no branch.
-	add("closed_branches", 0)
-	add("closed_but_counting_branches", 0)
+	add("closed_branches", float64(len(a.Closed)))
+	add("closed_but_counting_branches", float64(len(a.ClosedButCounting)))
 	add("not_fed_branches", float64(len(a.NotFed)))
 	add("unlisted_upper", outwards(a.UnlistedUpper, big.Above))
 	add("late_start_branches", float64(cmp.Or(a.LateStart, new(client.LateStart)).Branches))

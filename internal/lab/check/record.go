@@ -28,6 +28,8 @@ type Record struct {
 	Rogue string `json:",omitempty"`
 	// Added has, by branch, each producer's first batch that may name the added counters. It is 0 if the branch never got them.
 	Added []Progress
+	// Tunnels counts the connections that went through the proxy, if there was one.
+	Tunnels int `json:",omitempty"`
 	// Sequences lists those that were played.
 	Sequences []Kind `json:",omitempty"`
 
@@ -234,7 +236,9 @@ func (f *Fault) overlaps(from, to time.Time) bool { return f.Began.Before(to) &&
 type Edit struct {
 	Coordinator int
 	// Shift says which of the two rosters it is.
-	Shift          int
+	Shift int
+	// Closures, if set, is the whole edit. It leaves whichever of the two was in force.
+	Closures       *client.ClosureChange `json:",omitempty"`
 	Sent, Received time.Time
 	// Version is 0 unless the edit was confirmed. It may then have been applied or not.
 	Version int64

@@ -37,6 +37,9 @@ func newVerdict(record *Record) *Verdict {
 	for _, fault := range record.Faults {
 		v.Seen["faults"][fmt.Sprint(fault.Part, " ", fault.Kind)]++
 	}
+	if record.Tunnels > 0 {
+		v.Seen["faults"]["tunnel through the proxy"] = record.Tunnels
+	}
 	for _, kind := range record.Sequences {
 		v.Seen["faults"][fmt.Sprint("sequence ", kind)]++
 	}

@@ -119,12 +119,19 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	}
 	args := []string{"treetop", "branch", "--data", b.Dir, "--identity", b.Identity, "--listen", addr}
 	for _, coordinator := range b.Link.Addrs() {
+		if f.spec.Proxy != "" {
+			// No proxy is used for an address on loopback, nor for localhost without the dot.
+			coordinator = strings.Replace(coordinator, "127.0.0.1:", "localhost.:", 1)
+		}
 		args = append(args, "--coordinator", coordinator)
 	}
 	// Go would give each branch threads for all of the machine's cores, and
 	// thousands of branches would then use up the machine's process ids.
-	cores := fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.NumCPU()/max(2, len(f.Branches))))
-	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", cores)
+	env := []string{fmt.Sprint("GOMAXPROCS=", max(1, 2*runtime.NumCPU()/max(2, len(f.Branches))))}
+	if f.spec.Proxy != "" {
+		env = append(env, "HTTPS_PROXY="+f.spec.Proxy, "NO_PROXY=", "no_proxy=")
+	}
+	b.Process = f.addProcess(processName, f.Binary, append(args, f.spec.BranchArgs...), b.URL+"/readyz", env...)
 	b.parent, b.outside = f.branchParent, b.Identity+".progress"
 	// A question wakes all branches at once. More of them than cores would keep the links
 	// and the coordinator, which in the field have their own machines, from running.

@@ -76,6 +76,8 @@ type Spec struct {
 	NoUDP, SmallMTU float64
 	// TCP has every link carry TCP, for a run that takes UDP away later. It costs a file for each.
 	TCP bool
+	// Proxy, if set, is the branches' HTTPS_PROXY.
+	Proxy string
 	// Unshaped puts the links' rates in the roster but passes packets at once,
 	// for a comparison that only counts bytes.
 	Unshaped bool
