@@ -85,7 +85,7 @@ type choice struct {
 func (q *Query) choose(curves []*curve, candidates []candidate, sure bool) choice {
 	proven, limit := kthOf(candidates, q.depth, candidate.proven), uint64(math.MaxUint64)
 	if sure {
-		limit = proven
+		limit = proven - q.reserveForTheLate(proven)
 	}
 	// Thresholds are safer for a τ that is too low, but names are better chosen for the likeliest.
 	low := kthOf(candidates, q.depth, func(c candidate) float64 { return c.low })

@@ -192,10 +192,11 @@ func (q *Query) open(round *Round, fps []item.Fingerprint, entries []float64) {
 		q.list = proof.NewList(q.question, nil, q.sift)
 	}
 	opening := proof.NewOpening(fps)
-	q.list.Open(q.present(), opening)
+	q.list.Open(q.listers(), opening)
 	q.promiseNames(opening)
 	q.opened, q.listing = q.opened+len(fps), true
 	list := report.NewListAsk(opening)
+	q.underList, q.listAsk = opening, list
 	for _, b := range q.present() {
 		if round.Reads[b] == nil {
 			round.Reads[b] = newRead(&wire.Ask{}, 0, 0)
@@ -269,7 +270,7 @@ func (q *Query) askToListAll(wholeKeys bool) *Round {
 	}
 	q.listing, q.listedAll, q.names, q.subtotals = true, true, proof.NoNames, nil
 	q.list = proof.NewList(q.question, nil, q.sift)
-	q.list.Open(q.present(), proof.Everything)
+	q.list.Open(q.listers(), proof.Everything)
 	q.promiseNames(proof.Everything)
 	round := q.askAll("everything", func(b int, _ *member) *Read {
 		return newRead(&wire.Ask{List: &wire.List{}, WholeKeys: wholeKeys}, 0, each*q.listable(b))

@@ -194,6 +194,8 @@ type member struct {
 	Branch
 	// said gathers what it has said about its pinned snapshot. It is nil before the first reply.
 	said *report.Reply
+	// late means that the second round has been planned without its first reply (overlap.go).
+	late bool
 	// standIn bounds it at an earlier snapshot. It is nil until it is needed.
 	standIn *report.Report
 	// owes has the items whose keys it must send in this round, since it has said that it holds them.
@@ -253,8 +255,7 @@ func (r *rounds) begin(round *Round) (begun *Round) {
 	}
 	for b, read := range round.Reads {
 		if read != nil {
-			read.Ask.SpareBits, read.Ask.Paged, read.Earlier = uint32(item.FingerprintBits-r.bits()), round.Paged, r.members[b].said
-			r.addAlso(read)
+			r.complete(read, b, round.Paged)
 			begun = round
 		}
 	}
@@ -262,6 +263,12 @@ func (r *rounds) begin(round *Round) (begun *Round) {
 		r.count++
 	}
 	return begun
+}
+
+// complete adds to branch b's read what all the reads of a round have.
+func (r *rounds) complete(read *Read, b int, paged bool) {
+	read.Ask.SpareBits, read.Ask.Paged, read.Earlier = uint32(item.FingerprintBits-r.bits()), paged, r.members[b].said
+	r.addAlso(read)
 }
 
 // addAlso has a read bring the job's other counters, if it has a report or a list.

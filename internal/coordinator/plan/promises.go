@@ -35,19 +35,23 @@ func (m *member) keeps(reply *report.Reply, bits int) bool {
 func (q *Query) promiseNames(o *proof.Opening) {
 	opened := map[*proof.Names][]int{}
 	for _, b := range q.present() {
-		m := &q.members[b]
-		m.quoted, m.toList = m.fresh(), nil
-		if m.quoted == nil {
-			continue
-		}
-		places, known := opened[m.quoted.Names]
-		for i := 0; !known && i < m.quoted.Names.Len(); i++ {
-			if o == proof.Everything || o.Has(m.quoted.Names.IDs()[i].Fingerprint(q.bits())) {
-				places = append(places, i)
-			}
-		}
-		opened[m.quoted.Names], m.toList = places, places
+		q.members[b].promiseNames(o, q.bits(), opened)
 	}
+}
+
+// promiseNames does that for one member. Opened keeps the places that it finds, for the others.
+func (m *member) promiseNames(o *proof.Opening, bits int, opened map[*proof.Names][]int) {
+	m.quoted, m.toList = m.fresh(), nil
+	if m.quoted == nil {
+		return
+	}
+	places, known := opened[m.quoted.Names]
+	for i := 0; !known && i < m.quoted.Names.Len(); i++ {
+		if o == proof.Everything || o.Has(m.quoted.Names.IDs()[i].Fingerprint(bits)) {
+			places = append(places, i)
+		}
+	}
+	opened[m.quoted.Names], m.toList = places, places
 }
 
 // omits takes a page of the member's list, and reports whether it has passed over an item that the member's report has.

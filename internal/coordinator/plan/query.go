@@ -88,6 +88,7 @@ type Query struct {
 	overran []int
 
 	assessment
+	overlap
 	list *proof.List
 	// opened counts the fingerprints that the list has been asked for. A list of everything, without keys, may keep mostTies.
 	opened, mostTies int
@@ -113,22 +114,31 @@ func NewQuery(fleet Fleet, k int, branches []Branch, options Options) *Query {
 
 // Next implements Job.
 func (q *Query) Next() *Round {
+	if len(q.late) > 0 {
+		return q.nextWithoutTheLate()
+	}
 	if q.round != nil && !q.round.Trial {
 		q.overran = append(q.overran, q.round.overran...)
 	}
 	round := q.begin(q.nextRound())
-	q.round = round
 	if round == nil {
+		q.round = nil
 		q.conclude()
 		return nil
 	}
+	q.account(round)
+	return round
+}
+
+// account notes the time and the memory of a round that has begun.
+func (q *Query) account(round *Round) {
+	q.round = round
 	q.spend(round)
 	q.shed(round)
 	round.State, round.Growth = q.stateBytes(round)
 	if q.Guess != nil {
 		round.Census = &CensusUse{q.Guess.hard, q.Guess.lift > 0}
 	}
-	return round
 }
 
 func (q *Query) nextRound() *Round {
@@ -163,7 +173,8 @@ var (
 // Accept implements Job.
 func (q *Query) Accept(b int, reply *report.Reply) error {
 	// Only a first round can be garbled through no fault of the branch, since later ones have longer names.
-	if q.count > 1 && (reply.Garbled || q.members[b].fresh() == nil && !reply.Reported) {
+	first := q.count == 1 || q.members[b].late
+	if !first && (reply.Garbled || q.members[b].fresh() == nil && !reply.Reported) {
 		return errGarbled
 	}
 	if reply.Leaders != nil {
@@ -174,7 +185,7 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 		}
 	}
 	err := q.rounds.Accept(b, reply)
-	if err != nil || !q.listing {
+	if err != nil || first || !q.listing {
 		return err
 	}
 	if !q.members[b].keeps(reply, q.bits()) {
@@ -203,7 +214,7 @@ func (q *Query) bestReports() []*report.Report {
 	for b := range q.members {
 		m := &q.members[b]
 		reports[b] = m.fresh()
-		if reports[b] == nil && m.Absent {
+		if reports[b] == nil && m.Absent && !m.late {
 			if m.standIn == nil {
 				m.standIn = q.standIn(b)
 			}

@@ -118,6 +118,7 @@ func (q *Query) askForReports() *Round {
 	}
 	q.Guess = q.guessOf(choice, q.items(), q.Newcomers.latest())
 	q.names = q.Guess.names
+	q.keepChoice(choice, capped, kthOf(candidates, q.depth, candidate.proven))
 	// The likely winners' keys come along. That often saves the last round, and gives rows to an answer whose last round fails.
 	keys, round := q.newKeyOrders(), q.askToReport(choice, capped)
 	keys.forLikelyWinners(candidates, q.openNameless(round, choice.nameless))

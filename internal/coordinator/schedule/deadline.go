@@ -123,7 +123,7 @@ func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 func (s *Scheduler) endRounds(now time.Time) {
 	for _, j := range s.jobs {
 		r := j.round
-		if r == nil {
+		if r == nil || s.setAside(now, r) {
 			continue
 		}
 		if !now.Before(r.deadline) {
@@ -197,7 +197,9 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, unproven []
 	// take, and long work counts only against a suspect.
 	mostAnswered := mostOfRound || r.among > r.asked && r.open <= r.among/2 && now.After(r.allDue.Add(leastGrace))
 	var doubtful []*Call
-	for _, c := range r.openCalls {
+	for member, c := range r.openCalls {
+		// Most branches have answered the first round, if the second has begun.
+		mostOfRound, mostAnswered := mostOfRound || r.owesFirst(member), mostAnswered || r.owesFirst(member)
 		switch {
 		case c != nil && c.paused:
 		case c == nil:

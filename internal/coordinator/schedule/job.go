@@ -99,6 +99,8 @@ type job struct {
 	started, planning, over bool
 	planned                 *plan.Round
 	round                   *round
+	// aside is nil unless its first round still has open calls while the second is being planned.
+	aside *aside
 	// rounds describes those that have started.
 	rounds []client.Round
 	// bytes is the memory that is held for its replies, and held has each member's part of that. Its planned round will need more.
@@ -197,6 +199,8 @@ func (s *Scheduler) planBranches(j *job) []plan.Branch {
 func (s *Scheduler) drop(now time.Time, j *job) {
 	if j.round != nil {
 		s.giveUp(now, j.round, anyCall)
+	} else if j.aside != nil {
+		s.dropAside(j)
 	}
 	// Calls that are still open refer to the job, and must not keep its replies alive.
 	j.over = true

@@ -163,7 +163,10 @@ func (s *Scheduler) chargedUp(p part) float64 {
 }
 
 // isUnsent reports whether the read is wanted, and has not left.
-func (p part) isUnsent() bool { return p.round.awaited[p.member] && p.round.calls[p.member] == nil }
+func (p part) isUnsent() bool {
+	r := p.round
+	return r.awaited[p.member] && r.calls[p.member] == nil && r.reads[p.member] == p.read
+}
 
 // chargePort pauses after a call, books its reply, and divides its time among its reads. Busy cores stretch the pause of an empty call, and
 // not that of its bytes: the stretch is there to make reads share calls, so it must not hold up the calls that they do share.

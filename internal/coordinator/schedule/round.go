@@ -39,6 +39,10 @@ type round struct {
 	// passed is when some of those last found no room at the port. They try again after retry.
 	passed time.Time
 	retry  time.Duration
+	// overlaps means that the next round may begin before this one's last few replies, and carried that this one has (overlap.go).
+	overlaps, carried bool
+	// settled is when a member last was.
+	settled time.Time
 	// paused has the paged calls whose next page is not wanted yet.
 	paused []*Call
 
@@ -117,7 +121,14 @@ func (s *Scheduler) hasLinks(now time.Time, j *job) bool {
 
 func (s *Scheduler) startRound(now time.Time, j *job) {
 	planned, n := j.planned, len(j.members)
-	r := &round{
+	r, first := &round{}, j.aside
+	var open []heldReply
+	// The calls that are still open refer to the first round, so the second takes its place in memory.
+	if first != nil {
+		r, open, j.aside = first.round, s.endAside(now, first), nil
+		defer s.takeHeld(now, first)
+	}
+	*r = round{
 		job: j, paged: planned.Paged, selection: wire.NewSelection(j.selection),
 		reads: planned.Reads, awaited: make([]bool, n), stillOpen: make([]int, 0, n), calls: make([]*Call, n), links: make([]float64, n),
 		start: now, heard: now, merging: now,
@@ -129,12 +140,15 @@ func (s *Scheduler) startRound(now time.Time, j *job) {
 	j.rounds = append(j.rounds, client.Round{Purpose: planned.Purpose, Alpha: planned.Alpha, StartSeconds: now.Sub(j.start).Seconds()})
 
 	expected := cost{port: s.lineUp(now, r)}
-	r.asked = len(r.unsent)
+	r.carryOver(open)
+	r.asked = len(r.unsent) + len(open)
+	_, isQuery := j.plan.(*plan.Query)
+	r.overlaps = isQuery && len(j.rounds) == 1 && !j.familiar && !j.isUpkeep() && r.asked >= leastOverlapped
 	r.open, r.among = r.asked, r.asked
 	if len(j.rounds) > 1 && !j.isUpkeep() && !r.paged {
 		r.among = n - j.missing
 	}
-	r.describe().Asked = len(r.unsent)
+	r.describe().Asked = r.asked
 	if r.open == 0 {
 		s.endRound(now, r)
 		return
@@ -220,14 +234,27 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	if got.Reply != nil && got.Reply.Report != nil && j.view != nil {
 		s.keepReport(j, c.branch, got.Reply.Report)
 	}
-	if r.calls[p.member] != c {
-		return
+	switch {
+	case r.calls[p.member] != c:
+	case j.aside != nil:
+		j.aside.replies = append(j.aside.replies, heldReply{c, p, got})
+	default:
+		s.take(now, c, p, got)
 	}
+}
+
+// take gives the plan a page that its round is waiting for.
+func (s *Scheduler) take(now time.Time, c *Call, p part, got Part) {
+	r, j := p.round, p.round.job
 	if got.Defect {
 		s.fail(now, j)
 		return
 	}
-	r.describe().BytesReceived += int64(got.Bytes)
+	described, late := r.describe(), r.owesFirst(p.member)
+	if late {
+		described = &j.rounds[0]
+	}
+	described.BytesReceived += int64(got.Bytes)
 	if r.open > r.asked/stragglers {
 		r.heard = now
 	}
@@ -243,6 +270,10 @@ func (s *Scheduler) accept(now time.Time, c *Call, p part, got Part) {
 	}
 	if got.Absence == nil && got.Reply.Unlike() {
 		got.Absence = answer.Unlike(&got.Reply.Source)
+	}
+	if got.Absence == nil && late {
+		s.catchUp(now, r, p.member)
+		return
 	}
 	if got.Absence == nil && got.Reply.More {
 		if listed := got.Reply.Listed; len(listed) > 0 {
@@ -278,6 +309,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	r.reads[member] = nil
 	r.calls[member] = nil
 	r.open--
+	r.settled = now
 	s.timeRound(now, r, replied)
 	if absence != tooLate && absence != fellSilent || r.waitedFor == nil || !j.waitUntil.IsZero() {
 		r.waitedFor = j.members[member]

@@ -16,6 +16,7 @@
 //   - round.go starts that round if there is memory for it (memory.go). A round is one read
 //     for each of some branches. Reads share (waves.go) calls (calls.go), which leave as the port allows (port.go, replyslots.go).
 //   - deadline.go ends the round when the replies that it lacks are not worth waiting for (straggler.go, blame.go, hopeless.go).
+//     A second round may begin before the first has its last few replies (overlap.go).
 //   - answer.go hands on the verdict, and a view (views.go) keeps what was learned.
 //     Each branch's record (records.go) bounds it if that is lost.
 //

@@ -168,6 +168,10 @@ func (s *Scheduler) Computed(now time.Time, t *Task) {
 			r.Survivors = interim.Survivors
 		}
 		j.planning, j.planned = false, t.rounds[i]
+		if j.planned == plan.Wait {
+			s.resumeAside(now, j)
+			continue
+		}
 		if j.planned != nil && s.yieldsToCensus(now, j) {
 			s.drop(now, j)
 			continue

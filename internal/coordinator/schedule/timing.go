@@ -16,14 +16,14 @@ func (s *Scheduler) timeRound(now time.Time, r *round, replied *Call) {
 	if settled == (9*r.asked+9)/10 {
 		described.NinetySeconds, described.Ninetieth = took, s.timeCall(now, r, replied)
 	}
-	if r.open == 0 {
+	if r.open == 0 || r.mayOverlap() {
 		described.Last = s.timeCall(now, r, replied)
 	}
 }
 
 // timeCall divides the time from a round's start until a reply. It returns nil if the link has not timed that.
 func (s *Scheduler) timeCall(now time.Time, r *round, c *Call) *client.CallTimes {
-	if c == nil || r.job.isUpkeep() || s.config.Progress == nil {
+	if c == nil || c.ended || r.job.isUpkeep() || s.config.Progress == nil {
 		return nil
 	}
 	link := s.config.Progress(c).Timing
