@@ -36,6 +36,8 @@ const (
 	ownRunners, mostOwn = 10, 1.5
 	// The fastest links list down to deepLeaders times k, if that takes at most rowSeconds for each of the k.
 	deepLeaders, rowSeconds = 24, 0.0004
+	// One link in deepestPart may have the longest of those lists.
+	deepestPart = 50
 	// The catalogue makes a guess only from deepEnough times k candidates. Its last are those that it underrates most.
 	deepEnough = 3
 	// Nor does it make one that is expected to miss over one part in missedParts of the winners.
@@ -218,6 +220,11 @@ func (q *Query) leaderDepths(spare []float64) []int {
 	depths, rates, farthest := make([]int, len(q.members)), q.spareRates(), q.slowest(roundTrip)
 	// The longest lists are for the links that can send most while the round waits anyway.
 	fastest := sortedBy(q.present(), func(b int) float64 { return -rates[b] * (farthest - q.members[b].Link.RTT + politeSeconds) })
+	// A dashboard's panels come together, so views differ in which of the fastest links has the longest list.
+	if few := len(fastest) / deepestPart; few > 1 {
+		turn := int(q.View % uint32(few))
+		fastest = slices.Concat(fastest[turn:few], fastest[:turn], fastest[few:])
+	}
 	// The last of k winners can be far down every list. The larger k is, the longer a second round takes if they are missed.
 	deepest := min(deepLeaders*float64(q.depth), max(2*float64(q.depth), cmp.Or(q.Replies, math.Inf(1))/32/report.EntryBytes))
 	for i, b := range fastest {

@@ -29,7 +29,7 @@ const (
 	// From busyBacklog on, bytes cost more time than round trips do. It then pays to wait for another job and share its work.
 	busyBacklog = 1.0
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
-	startBacklog, burstBacklog = 4.0, 6.0
+	startBacklog, burstBacklog = 4.0, 10.0
 	// A narrow job reads at most that part of the fleet.
 	narrow = 1.0 / 8
 	// An asker's light jobs are urgent while they take under urgentFraction of the coordinator.
