@@ -135,7 +135,8 @@ func (q *Query) CatchUp(b int) *Read {
 		m.promiseNames(q.underList, q.bits(), map[*proof.Names][]int{})
 	}
 	if read != nil {
-		q.complete(read, b, q.round.Paged)
+		// A report cannot go with pages.
+		q.complete(read, b, q.round.Paged && read.Ask.Report == nil)
 	}
 	return read
 }

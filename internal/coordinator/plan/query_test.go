@@ -301,7 +301,10 @@ func TestQueriesAgreeWithBruteForce(t *testing.T) {
 	rapid.Check(t, askAtRandom)
 }
 
-func askAtRandom(t *rapid.T) {
+func askAtRandom(t *rapid.T) { askWithLateBranches(t, 0) }
+
+// askWithLateBranches gives each branch some chance that a second round is planned without its first reply.
+func askWithLateBranches(t *rapid.T, lateRate float64) {
 	w := drawWorld(t)
 	r := w.rand
 	d := newDesk(w.sites(rapid.SampledFrom([]int{1, 2, 5, 12, 24}).Draw(t, "branches")), plainLink)
@@ -340,6 +343,9 @@ func askAtRandom(t *rapid.T) {
 			}
 			branches := d.branches(v)
 			p := pending{run: d.run(NewQuery(d.Fleet, k, branches, options), v, branches)}
+			if lateRate > 0 {
+				p.overlap(slices.DeleteFunc(r.Perm(len(branches)), func(int) bool { return r.Float64() > lateRate })...)
+			}
 			p.finish = func() {
 				result := p.run.finish(t, k)
 				if len(result.OverBudget) > 0 && result.Needed <= options.Budget {

@@ -141,7 +141,7 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	b := r.job.members[member]
 	firstPin := slices.IndexFunc(parts, part.isFirst)
 	c := &Call{
-		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
+		Place: b.place, Priority: r.job.priority, Paged: parts[0].read.Ask.Paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
 		firstPin: firstPin, hour: s.hour(), Reads: &wire.Reads{Take: firstPin >= 0, OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	if c.Priority == Exempt && !s.config.TPUTWholeLink {

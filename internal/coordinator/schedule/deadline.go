@@ -194,12 +194,14 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, unproven []
 	j := r.job
 	mostOfRound, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
 	// A later round may ask only a few. With no others to compare, it gives them the time that it should
-	// take, and long work counts only against a suspect.
-	mostAnswered := mostOfRound || r.among > r.asked && r.open <= r.among/2 && now.After(r.allDue.Add(leastGrace))
+	// take, unless they keep failing and the answer is incomplete. Long work counts only against a suspect.
+	few := r.among > r.asked && r.open <= r.among/2
+	mostAnswered := mostOfRound || few && now.After(r.allDue.Add(leastGrace))
 	var doubtful []*Call
 	for member, c := range r.openCalls {
 		// Most branches have answered the first round, if the second has begun.
-		mostOfRound, mostAnswered := mostOfRound || r.owesFirst(member), mostAnswered || r.owesFirst(member)
+		mostOfRound := mostOfRound || r.owesFirst(member)
+		mostAnswered := mostAnswered || mostOfRound || few && j.missing > 0 && j.members[member].keepsFailing(now)
 		switch {
 		case c != nil && c.paused:
 		case c == nil:

@@ -29,7 +29,7 @@ const (
 	// From busyBacklog on, bytes cost more time than round trips do. It then pays to wait for another job and share its work.
 	busyBacklog = 1.0
 	// startBacklog is enough work under way to keep the links busy, and little enough that a new job is not lost among it.
-	startBacklog, burstBacklog = 4.0, 10.0
+	startBacklog, burstBacklog = 4.0, 12.0
 	// A narrow job reads at most that part of the fleet.
 	narrow = 1.0 / 8
 	// An asker's light jobs are urgent while they take under urgentFraction of the coordinator.
@@ -319,13 +319,15 @@ func (s *Scheduler) workFor(j *job) float64 {
 	return all.of(j)
 }
 
-// backlogToStart is longer for a short job while its links have credit, since they then carry more than their share.
+// backlogToStart is longer for a short job while its slowest link has credit, which that spends at its
+// whole rate. Costs overrate bytes about twice, so the credit counts twice.
 // So all the panels of a new dashboard start together, and the last do not wait for a round trip of the first.
 func (j *job) backlogToStart() float64 {
-	if j.slowest == nil || j.isLong() || j.slowest.isShortOfCredit() {
+	if j.slowest == nil || j.isLong() {
 		return startBacklog
 	}
-	return burstBacklog
+	credit := min(j.slowest.Link.UpCredit, j.slowest.Link.DownCredit)
+	return max(startBacklog, min(2*credit*j.byteSeconds, burstBacklog))
 }
 
 // maySlipIn reports whether a short job on few branches may start behind a long queue. While the cores are pressed, that queue is
