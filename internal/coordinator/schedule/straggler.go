@@ -75,7 +75,12 @@ func (s *Scheduler) hasHadItsTime(now time.Time, r *round, c *Call) bool {
 	case r.job.isUnwanted():
 		return s.lagOf(now, c) >= leastGrace || r.job.warms && now.Sub(r.heard) > lenderPatience
 	case b.isSuspect(now), sinceLapse < lapseTime && b.lingering != nil:
-		return now.Sub(later(c.sent, s.resumed)) > seconds(b.pace.usualTrip)+suspectMargin
+		// One that was late in the first round gets no new time for the second.
+		sent := c.sent
+		if r.carried {
+			sent = earlier(sent, r.start)
+		}
+		return now.Sub(later(sent, s.resumed)) > seconds(b.pace.usualTrip)+suspectMargin
 	case sinceLapse < lapseTime, sinceLapse >= lapseEvery:
 		return !now.Before(later(s.graceEnd(r), r.answered.Add(leastGrace)))
 	}

@@ -87,9 +87,10 @@ func (s *Scheduler) width(priority Priority) int {
 	return [priorities]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[priority]
 }
 
-// hasCoreFor reports whether a job may be planned now. One small question always may, since the plans of large ones would hold it up for seconds.
+// hasCoreFor reports whether a job may be planned now. Small questions have as many cores to
+// themselves, since the plans of large ones, or of a first survey, would hold them up for seconds.
 func (s *Scheduler) hasCoreFor(j *job) bool {
-	return s.computing[j.priority] < s.width(j.priority) || j.priority == Ordinary && j.isSmall() && s.computingSmall == 0
+	return s.computing[j.priority] < s.width(j.priority) || j.priority == Ordinary && j.isSmall() && s.computingSmall < s.width(Ordinary)
 }
 
 // needsCore reports whether the job is waiting for its next round to be planned.
