@@ -18,8 +18,6 @@ const (
 	// It keeps failing if evidence has come for over a second, and the last within recoveryTime.
 	// For so long after a fault it may owe whole reports.
 	recoveryTime = 20 * time.Second
-	// Lag is evidence only against a branch that has answered keptUpCalls without any.
-	keptUpCalls = 3
 	// Faults begin one at a time. If over two more than a laggardsPart of the fleet begin to lag
 	// within suspectFor, the cause is seldom theirs.
 	laggardsPart = 200
@@ -96,7 +94,7 @@ func (s *Scheduler) noteLag(now time.Time, c *Call) {
 		return
 	}
 	// A silent branch is judged by that, and many can fall silent at once.
-	if lag < seconds(b.pace.usualTrip)+repairMargin || b.pace.inTime < keptUpCalls || b.isDoubted(now) || s.isPastRepair(now, c) {
+	if lag < seconds(b.pace.usualTrip)+repairMargin || !b.pace.keptUp || b.isDoubted(now) || s.isPastRepair(now, c) {
 		return
 	}
 	if s.laggards == nil {

@@ -83,10 +83,11 @@ func (j *job) canFollow(other *job) bool {
 const aloneSeconds = 1.0
 
 // shouldFollow reports whether a job should follow the one at some place in the queue. That costs it the rest of that
-// job and then a round, so a cheap one goes alone, unless it would have to queue anyway or is the third of a crowd.
+// job and then a round, so a cheap one goes alone, unless the links have much work or is the third of a crowd.
 func (s *Scheduler) shouldFollow(j *job, place int) bool {
+	work := s.workFor(j)
 	cheap := j.reserved.links <= aloneSeconds && !s.jobs[place].isLong()
-	return s.workFor(j) >= busyBacklog && (!cheap || s.backlogOf(j) >= j.backlogToStart() || slices.ContainsFunc(s.jobs[place+1:], j.canFollow))
+	return work >= busyBacklog && (!cheap || work >= 2*startBacklog || slices.ContainsFunc(s.jobs[place+1:], j.canFollow))
 }
 
 // releaseFollowers places anew the jobs that have waited for one that is over. It may have left no guess.

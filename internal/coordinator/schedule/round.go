@@ -319,7 +319,7 @@ func (s *Scheduler) settle(now time.Time, r *round, member int, absence *Absence
 	} else {
 		r.describe().Answered++
 		if b := j.members[member]; !replied.lagged {
-			b.pace.inTime++
+			b.pace.keptUp = true
 			if r.open <= r.among/stragglers && !b.isSuspect(now) {
 				r.answered = now
 			}

@@ -26,8 +26,8 @@ const (
 type pace struct {
 	// usualTrip is about the shortest round trip that its connections have lately had, in seconds.
 	usualTrip float64
-	// inTime counts the calls that it has answered without lag.
-	inTime int
+	// keptUp means that it has answered a call without lag. Only then is lag evidence against it.
+	keptUp bool
 	// lapsed is when its last lapse began.
 	lapsed time.Time
 }

@@ -46,7 +46,7 @@ func TestARushDoesNotWaitForABranchThatHasBegunToLag(t *testing.T) {
 
 func TestABranchThatHasAlwaysLaggedIsInMostAnswers(t *testing.T) {
 	t.Parallel()
-	if n := leftOutOfARush(worldWithOneDown(t, 1)); n > 1+100/12 {
+	if n := leftOutOfARush(worldWithOneDown(t, 0)); n > 1+100/12 {
 		t.Errorf("%d answers lack it", n)
 	}
 }
@@ -73,7 +73,7 @@ func TestLagIsNoEvidenceIfSeveralBranchesThatHadKeptUpBeginToLagAtOnce(t *testin
 	for range 2*stragglers + 10 {
 		w.add(200*time.Millisecond, 512, "west", 5)
 	}
-	for range keptUpCalls {
+	for range 3 {
 		w.await(t, &Question{K: 3})
 	}
 	for _, s := range w.sites[2:5] {
@@ -89,7 +89,7 @@ func TestLagIsNoEvidenceIfSeveralBranchesThatHadKeptUpBeginToLagAtOnce(t *testin
 // A congested link lags for many minutes, and is never seen to have slowed.
 func TestABranchThatKeepsLaggingHoldsUpOnlyAnswersThatCanBeExact(t *testing.T) {
 	t.Parallel()
-	w := worldWithOneDown(t, keptUpCalls)
+	w := worldWithOneDown(t, 3)
 	congested := w.sites[0]
 	congested.lagging, congested.delay = true, 2*time.Second
 	for i := range 100 {
