@@ -33,6 +33,8 @@ const (
 	repairMargin = 250 * time.Millisecond
 	// mostWork is how long a branch may work on a reply. The time starts again whenever it finishes another slow one.
 	mostWork = 5 * time.Second
+	// A question that is hard for all branches allows workFactor times as long as nine tenths took over its first round.
+	workFactor = 5
 	// The last few branches are one in stragglers.
 	stragglers = 50
 	// Long lists are merged in step, so the others stand still behind the slowest. Once laggingAfter
@@ -251,9 +253,13 @@ func (s *Scheduler) isPastRepair(now time.Time, c *Call) bool {
 	return s.isSilentFor(now, c, repairMargin) || s.config.Progress(c).Unanswered > 1 && s.resumed.Before(c.sent)
 }
 
-// isOverworked reports whether the branch has spent mostWork on the call, and finished no other slow one meanwhile.
+// isOverworked reports whether the branch has spent too long on the call, and finished no other slow one meanwhile.
 func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
-	return min(s.config.Progress(c).Work, now.Sub(c.branch.caughtUp)) > mostWork
+	allowed := mostWork
+	for _, p := range c.parts {
+		allowed = max(allowed, seconds(workFactor*p.round.job.rounds[0].NinetySeconds))
+	}
+	return min(s.config.Progress(c).Work, now.Sub(c.branch.caughtUp)) > allowed
 }
 
 // isFailing reports whether there is evidence, short of silence on this call, that its branch is in trouble.

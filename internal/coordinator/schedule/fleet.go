@@ -175,6 +175,9 @@ func (s *Scheduler) ObserveBranch(place int, seen *Branch) {
 	if b.Absence == nil {
 		b.pace.usualTrip = min(cmp.Or(b.pace.usualTrip, b.Link.RTT)+tripDrift, b.Link.RTT)
 	}
+	if b.Absence == nil && !b.Untested {
+		b.pace.usualRate = max(rateDrift*b.pace.usualRate, min(b.Link.Up, b.Link.Down))
+	}
 	if b.Absence == nil && !b.Slowed {
 		b.byteSeconds = min(seen.claimedByteSeconds(), s.mostByteSeconds(b))
 	}

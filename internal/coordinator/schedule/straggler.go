@@ -12,8 +12,10 @@ const (
 	// A link is delayed if its round trip is longDelay seconds over the usual one. That rises by
 	// tripDrift with each look at the fleet, so a lasting change becomes usual.
 	longDelay, tripDrift = 0.75, 0.001
-	// A branch that is not suspect is left out only in a lapse. That lasts as long as it takes to
-	// show that a branch is overworked, and begins at most once in lapseEvery.
+	// A link's rate has fallen if it is under half of the usual one, which sinks by rateDrift with each look.
+	rateDrift = 0.995
+	// A branch that is not suspect is left out only in a lapse, or while its rate has fallen. A lapse
+	// lasts as long as it takes to show that a branch is overworked, and begins at most once in lapseEvery.
 	lapseTime, lapseEvery = mostWork, time.Minute
 	// The reply of a suspect, or of one that still owes the reply for which it lapsed, is due
 	// suspectMargin after its usual round trip.
@@ -28,6 +30,8 @@ type pace struct {
 	usualTrip float64
 	// keptUp means that it has answered a call without lag. Only then is lag evidence against it.
 	keptUp bool
+	// usualRate is about the highest rate that its slower way has lately had, since its link was tested.
+	usualRate float64
 	// lapsed is when its last lapse began.
 	lapsed time.Time
 }
@@ -81,7 +85,7 @@ func (s *Scheduler) hasHadItsTime(now time.Time, r *round, c *Call) bool {
 			sent = earlier(sent, r.start)
 		}
 		return now.Sub(later(sent, s.resumed)) > seconds(b.pace.usualTrip)+suspectMargin
-	case sinceLapse < lapseTime, sinceLapse >= lapseEvery:
+	case sinceLapse < lapseTime, sinceLapse >= lapseEvery, b.hasFallen():
 		return !now.Before(later(s.graceEnd(r), r.answered.Add(leastGrace)))
 	}
 	return false
@@ -115,6 +119,10 @@ func (j *job) noteUnproven(now time.Time, branches []*branch) {
 func (s *Scheduler) lagOf(now time.Time, c *Call) time.Duration {
 	return min(s.config.Progress(c).Lag, now.Sub(s.resumed))
 }
+
+// hasFallen reports whether the branch's link has lost over half of its rate. It then soon waits for
+// its share, which is no lag, so no other evidence may ever come.
+func (b *branch) hasFallen() bool { return min(b.Link.Up, b.Link.Down) < b.pace.usualRate/2 }
 
 // isDelayed reports whether the branch's round trip has grown far too long. A link says that it has
 // slowed only while it has nothing of ours to blame.

@@ -169,3 +169,33 @@ func TestABranchThatIsLeftOutOnSlightEvidenceLeavesNoneToSpare(t *testing.T) {
 		t.Errorf("missing: %+v", a.Missing)
 	}
 }
+
+// A congested link is soon out of its share, and then shows no lag.
+func TestABranchWhoseRateHasFallenCanBeTheOneInAThousandForLong(t *testing.T) {
+	t.Parallel()
+	w := worldWithOneToSpare(t)
+	w.sites[0].queued, w.sites[0].delay = true, 2*time.Second
+	w.sites[0].Link.Up /= 3
+	w.observe()
+	for began := w.now; w.now.Sub(began) < 2*lapseTime; w.run(time.Second) {
+		if _, took := w.await(t, &Question{K: 1}); took > time.Second {
+			t.Fatalf("after %v a question took %v", w.now.Sub(began), took)
+		}
+	}
+}
+
+// A filter has every branch go through the text of all its keys, and the largest have several times as many.
+func TestLongWorkIsNoEvidenceIfTheQuestionIsHardForAll(t *testing.T) {
+	t.Parallel()
+	for others, want := range map[time.Duration]client.Status{0: client.Incomplete, 2 * time.Second: client.Exact} {
+		w := newWorld(Config{NoUpkeep: true})
+		for i := range 20 {
+			w.add(200*time.Millisecond, 512, "west", 5)
+			w.sites[i].working, w.sites[i].delay = true, others
+		}
+		w.sites[0].delay = 8 * time.Second
+		if a, _ := w.await(t, &Question{K: 3}); a.Status != want {
+			t.Errorf("if the others work for %v, the answer is %s", others, a.Status)
+		}
+	}
+}
