@@ -520,6 +520,11 @@ func TestAShortWaitGetsItsTurnInAFullQueue(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
 	w := slowWorld()
+	// A full queue leaves its links no credit.
+	for _, s := range w.sites {
+		s.Link.UpCredit, s.Link.DownCredit = 0, 0
+	}
+	w.observe()
 	all := w.record()
 	var short, usual []*Question
 	for i := range 1200 {
