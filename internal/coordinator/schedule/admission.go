@@ -181,7 +181,7 @@ func (s *Scheduler) hasRoomAtTheHead(j *job) bool {
 			head.add(other)
 		}
 	}
-	return head.of(j) < 2*startBacklog
+	return head.of(j) < burstBacklog+longCost
 }
 
 // hasPinFor reports whether a pin is free for a new job, and its asker may have it. Pins that are held for long are counted apart too.
