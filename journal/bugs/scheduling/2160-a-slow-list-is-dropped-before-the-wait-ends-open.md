@@ -11,3 +11,6 @@
 **Test.** `schedule.TestASlowListIsNotGivenUpBeforeTheWaitHasEnded` is expected to fail.
 
 **Cost, and what is left.** The answer is incomplete, and says so.
+
+**Tried again.** [A patch](2160-until-the-wait-ends.patch) keeps the slow list until the wait has ended, but only if the others' pages show that they can end within 20 s after that. This test then passes, and a list that never resumes costs only its own branch.
+But such a list then costs the whole wait, which `TestAStalledListCostsNeitherTheOthersNorTheWait` forbids. Until the page comes, the two cases look the same, so one of the two tests must give way.

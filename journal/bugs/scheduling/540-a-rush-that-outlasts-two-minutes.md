@@ -32,3 +32,5 @@ Questions have since become cheaper, and twenty fit. The cause is unchanged, so 
 **Sharing the work.** We let equal `cold` questions share a job, as others do. The marked test then had no refusal. But 40 questions with different filters were still refused for 244 s, so that would only have hidden the bug, and was not kept. They take 1.16 MB of a link whose share is 8 KB a second, which is 145 s at best. It carried 4.6 KB a second, so there is speed to gain, but 60 such questions could not fit.
 
 **Test.** `sim.TestNoQuestionOfALargeRushIsRefusedForMinutes`, marked as expected to fail. `sim.TestARushIsRefusedNoLongerThanItsWorkTakes` holds what is true: each gets an exact answer in its turn.
+
+With short jobs starting by their links' credit ([3460](../../decisions/scheduling/3460-overlapping-rounds.md)), the marked test's longest refusal is 239 s. The bytes are still the limit.
