@@ -228,6 +228,8 @@ func (s *Scheduler) OpenCalls(yield func(*Call) bool) {
 	for _, j := range s.jobs {
 		if j.round != nil {
 			all = append(all, j.round.calls...)
+		} else if j.aside != nil {
+			all = append(all, j.aside.round.calls...)
 		}
 	}
 	for _, b := range s.branches {

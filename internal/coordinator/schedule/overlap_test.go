@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,9 @@ func TestAQuestionThatIsWithdrawnBetweenOverlappingRoundsLeavesNothing(t *testin
 	w.run(400 * time.Millisecond)
 	if q.job.aside == nil {
 		t.Fatal("the first round has not been set aside")
+	}
+	if open := slices.Collect(w.OpenCalls); len(open) != 1 || open[0].Place != 0 {
+		t.Errorf("the open calls are %v", open)
 	}
 	w.Withdraw(w.now, q)
 	w.run(2 * lingerTime)
