@@ -36,6 +36,9 @@ func (n *Node) addRoutes() {
 	s.HandleQuestion("GET /v1/item", n.routed(n.serveItem))
 	s.HandleQuestion("GET /v1/traffic", n.routed(n.serveTraffic))
 	s.HandleQuestion("GET /v1/history", n.routed(n.serveHistory))
+	s.HandleQuestion("GET /v1/report", n.routed(n.serveReport))
+	s.HandleForwarded("GET "+totalsHeadsPath, n.serveTotalsHeads)
+	s.HandleForwarded("GET "+totalsRecordPath, n.serveTotalsRecord)
 	s.HandleForwarded("GET "+standingPath, n.serveForwardedStanding)
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
@@ -52,6 +55,7 @@ func (n *Node) addRoutes() {
 	s.Handle("PUT /v1/roster", httpapi.Admin, httpapi.FewAtOnce(n.changeRoster))
 	s.Handle("POST /v1/closures", httpapi.Admin, n.current(n.changeClosures))
 	s.Handle("GET /v1/fleet/backup", httpapi.Admin, n.current(n.serveBackup))
+	s.Handle("GET /v1/totals/backup", httpapi.Admin, httpapi.NoParameters(n.serveTotalsBackup))
 	s.Handle("GET /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))
 	s.Handle("POST /v1/branches/{name}/accept-loss", httpapi.Admin, n.plain(n.acceptLoss))
@@ -167,6 +171,7 @@ func (n *Node) serveFleet(w http.ResponseWriter, _ *http.Request) error {
 		Counters:         n.config.Counters,
 		HourSeconds:      n.hourSeconds(),
 		StepSeconds:      window.Step(n.hourSeconds()),
+		Zones:            n.ledger.Settings().Zones,
 		RetentionSeconds: int64(n.config.Retention / time.Second),
 		Labels:           n.ledger.Roster().Values(),
 		Version:          n.config.Build,

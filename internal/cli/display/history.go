@@ -31,9 +31,9 @@ func HistoryCounters(h *client.History) []string {
 }
 
 // History writes a line for each period, with a bar for the counter by.
-func (p Page) History(where []string, by string, h *client.History) string {
+func (p Page) History(q client.HistoryQuestion, by string, h *client.History) string {
 	counters := HistoryCounters(h)
-	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, ByPath: h.ByPath, Where: where}, nil, nil)), good
+	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, ByPath: h.ByPath, Where: q.Where, Contains: q.Contains, Exclude: q.Exclude, Suffix: q.Suffix}, nil, nil)), good
 	if h.Status != client.Exact {
 		title, style = "INCOMPLETE: "+title, warning
 	}
@@ -45,6 +45,9 @@ func (p Page) History(where []string, by string, h *client.History) string {
 	seen := false
 	for _, point := range h.Points {
 		row := []string{moment(point.Since, p.Now)}
+		if h.Period == client.Month { // its middle is in that month in any zone
+			row[0] = point.Since.Add(point.Until.Sub(point.Since) / 2).UTC().Format("2006-01")
+		}
 		for _, counter := range counters {
 			bounds := client.Bounds{Lower: point.Lower[counter]}
 			if point.Status == client.Exact {
