@@ -32,9 +32,23 @@ Only a branch that replied to both coordinators could do better, at twice the by
 | killed | before | 3.11 | 20 | 3.05 |
 | | with 1 | 2.85 | 13 | 2.46 |
 | killed, and back 5 s later | before | 3.11 | 19 | |
-SIMROWS
+| frozen for 10 s | before | 3.38 | 28 | 3.32 |
+| | with 1 and 2 | 3.41 | 25 | 3.22 |
+| upgraded, and then the other | before | 2.63 | 9 | 1.83 |
+| | with 1 and 2 | 2.47 | 5 | 1.82 |
 
-REALROWS
+Real processes on a host of their own, with `59b83127`, which also has cheaper reads and fewer bytes. Each row is one run, with none refused or wrong.
+
+| The first coordinator is | p99, s | Over 2.5 s | Worst familiar small in the rush, s; worst panel |
+| --- | --- | --- | --- |
+| killed | 3.53 | 42 | 3.1; 3.6 |
+| frozen for 8 s | 3.69 | 56 | 3.8; 3.7 |
+| upgraded, and then the other | **6.77** | 55 | 4.4; 6.8 |
+
+So **the real runs show no gain yet:** the kill is within the range from before, and a repair on one link still ended its first round, at 2.0 s.
+
+**The upgrade misses by 4 s, which the simulation does not show.** The hand-over at 55 s is in none of its slowest waits. Those were asked from 63.7 to 65 s, and waited up to 5.4 s for the share of a few links (`b2050`, `b1220`).
+The cause is not traced, and no run from before says whether change 2 has a part in it. The suspects are what a new process costs a link that the rush has filled: its handshake, the account that it starts with, and a standby's own survey.
 
 ## Wrong guesses
 
