@@ -148,7 +148,7 @@ func (s *Scheduler) sendCall(now time.Time, parts []part, pins *wire.Reads) {
 	b := r.job.members[member]
 	firstPin := slices.IndexFunc(parts, part.isFirst)
 	c := &Call{
-		Place: b.place, Priority: r.job.priority, Paged: r.paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
+		Place: b.place, Priority: r.job.priority, Paged: parts[0].read.Ask.Paged, secret: s.config.Secret, branch: b, epoch: b.Epoch, parts: parts, sent: now,
 		firstPin: firstPin, hour: s.hour(), request: wire.Reads{Take: firstPin >= 0, OldestPin: pins.OldestPin, LingeringPins: pins.LingeringPins},
 	}
 	c.Reads = &c.request
@@ -228,6 +228,8 @@ func (s *Scheduler) OpenCalls(yield func(*Call) bool) {
 	for _, j := range s.jobs {
 		if j.round != nil {
 			all = append(all, j.round.calls...)
+		} else if j.aside != nil {
+			all = append(all, j.aside.round.calls...)
 		}
 	}
 	for _, b := range s.branches {

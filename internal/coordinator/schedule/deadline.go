@@ -33,6 +33,8 @@ const (
 	repairMargin = 250 * time.Millisecond
 	// mostWork is how long a branch may work on a reply. The time starts again whenever it finishes another slow one.
 	mostWork = 5 * time.Second
+	// A question that is hard for all branches allows workFactor times as long as nine tenths took over its first round.
+	workFactor = 5
 	// The last few branches are one in stragglers.
 	stragglers = 50
 	// Long lists are merged in step, so the others stand still behind the slowest. Once laggingAfter
@@ -127,7 +129,7 @@ func (s *Scheduler) latestEnd(now time.Time, r *round) time.Time {
 func (s *Scheduler) endRounds(now time.Time) {
 	for _, j := range s.jobs {
 		r := j.round
-		if r == nil {
+		if r == nil || s.setAside(now, r) {
 			continue
 		}
 		if !now.Before(r.deadline) {
@@ -198,10 +200,14 @@ func (s *Scheduler) isWorthWaiting(now time.Time, r *round) (_ bool, unproven []
 	j := r.job
 	mostOfRound, incomplete := r.open-len(r.paused) <= r.asked/2, j.missing > 0
 	// A later round may ask only a few. With no others to compare, it gives them the time that it should
-	// take, and long work counts only against a suspect.
-	mostAnswered := mostOfRound || r.among > r.asked && r.open <= r.among/2 && now.After(r.allDue.Add(leastGrace))
+	// take, unless they keep failing and the answer is incomplete. Long work counts only against a suspect.
+	few := r.among > r.asked && r.open <= r.among/2
+	mostAnswered := mostOfRound || few && now.After(r.allDue.Add(leastGrace))
 	var doubtful []*Call
-	for _, c := range r.openCalls {
+	for member, c := range r.openCalls {
+		// Most branches have answered the first round, if the second has begun.
+		mostOfRound := mostOfRound || r.owesFirst(member)
+		mostAnswered := mostAnswered || mostOfRound || few && j.missing > 0 && j.members[member].keepsFailing(now)
 		switch {
 		case c != nil && c.paused:
 		case c == nil:
@@ -247,9 +253,13 @@ func (s *Scheduler) isPastRepair(now time.Time, c *Call) bool {
 	return s.isSilentFor(now, c, repairMargin) || s.config.Progress(c).Unanswered > 1 && s.resumed.Before(c.sent)
 }
 
-// isOverworked reports whether the branch has spent mostWork on the call, and finished no other slow one meanwhile.
+// isOverworked reports whether the branch has spent too long on the call, and finished no other slow one meanwhile.
 func (s *Scheduler) isOverworked(now time.Time, c *Call) bool {
-	return min(s.config.Progress(c).Work, now.Sub(c.branch.caughtUp)) > mostWork
+	allowed := mostWork
+	for _, p := range c.parts {
+		allowed = max(allowed, seconds(workFactor*p.round.job.rounds[0].NinetySeconds))
+	}
+	return min(s.config.Progress(c).Work, now.Sub(c.branch.caughtUp)) > allowed
 }
 
 // isFailing reports whether there is evidence, short of silence on this call, that its branch is in trouble.
