@@ -47,7 +47,9 @@ Each cell has the waits over 2.5 s, the eighth longest and the longest.
 | the same, after the first 10 s | 1; 2.00; 2.61 | 0; 2.14; 2.45 |
 | 690100, heavy dashboards | 11; 2.86; 3.75 | 7; 2.47; 3.14 |
 
-No answer was wrong or lacked too many branches, and none of the first 10 s took a third round.
+No answer was wrong or lacked too many branches, and none in those runs took a third round.
+With the same day's other changes, the whole 110 s with 1% away had a p99 of 2.67 s, and 11 of its 12 waits over 2.5 s in the first 10 s. Seed 41207, to 68 s, had 6; 2.29; 4.38.
+**None of this has been timed with a real coordinator on a quiet host.**
 
 **Starting by credit is a trade-off.** A first dashboard is bound by its bytes. Started together, its large panels end 0.9 s sooner and its small ones 0.2 s later, which on one seed put more of them over 2.5 s. On 690100 the median of the first 10 s rose from 1.6 to 1.9 s.
 
@@ -63,3 +65,4 @@ It gains 0.5 s where a guess is followed by survivors (2.2 to 2.4 s became 1.7 t
 - A branch that is throttled before its first call has never kept up, so its lag is no evidence.
 - A poll of familiar panels takes 0.8 s, or 1.1 to 1.6 in a rush. Its 2 KB on the slowest link make the floor 0.73.
 - A question on a region can spare no branch, and so waits for evidence.
+- Where each winner is one branch's own, a late branch often has one, which costs a third round. That was not measured on 400 branches or more.
