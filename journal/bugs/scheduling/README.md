@@ -90,4 +90,4 @@
 | [3502](3502-a-rush-between-two-periods.md) | A limit was missed unless the rush began with a period |
 | [3581](3581-one-accepted-loss-cost-an-answer.md) | One accepted loss cost a question its answer |
 | [3461](3461-a-hard-question-left-out-healthy-branches.md) | A question that is hard for all left out its largest branches |
-| [3462](3462-three-minutes-on-a-starved-core-open.md) | (open): a question took three minutes on a starved core |
+| [3462](3462-three-minutes-on-a-starved-core.md) | A question took three minutes on a starved core: a cause of 222 |

@@ -1,4 +1,4 @@
-# Bug 3462 (open): a question took three minutes on a starved core
+# Bug 3462: a cause of bug 222, which is still open
 
 **How it showed.** At `b80f9220`, `go test -tags e2e ./internal/lab/sim -run 'TestPromises$' -fleets 1 -branches 200 -seed 140` had two questions of 182 and 184 s. No answer was wrong.
 Later builds take another course with that seed and pass, but nothing has mended the cause.
