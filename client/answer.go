@@ -149,6 +149,8 @@ type Unverified struct {
 // A Coverage says what the batches of an answer have really counted. An exact answer has the true
 // sums of those batches, but a batch adds 0 to a counter that it leaves out.
 type Coverage struct {
+	// Of is the key space of the question, or empty for objects. The other fields speak of that space.
+	Of string `json:"of,omitempty"`
 	// PartlyCounted has each counter of the question that some of the batches left out, or may have.
 	// Its figures then say too little of the traffic, and the answer has no ratio with it.
 	PartlyCounted map[string]PartialCount `json:"partly_counted,omitempty"`
@@ -332,6 +334,9 @@ type Missing struct {
 	// Gap is set, with the reason Behind, if the branch answered but lacks lines of its log that
 	// could change the answer. What it does have is in the lower bounds.
 	Gap bool `json:"gap,omitempty"`
+	// NotCounted is set beside Gap if the branch has no counts in the question's key space for some of
+	// the window: its logs do not give such keys, it had not begun to count them, or it has deleted them.
+	NotCounted bool `json:"not_counted,omitempty"`
 	// Lost is set if the window overlaps a loss of the branch's batches that has been written off. The bounds
 	// hold for all that it still has. If nothing else is amiss, the reason is Behind.
 	Lost *Loss `json:"lost,omitempty"`
@@ -363,9 +368,11 @@ func (m Missing) Answered() bool {
 	return !m.Silent && (m.Full || m.Gap || m.Unproven || m.Lost != nil)
 }
 
-// Why returns "full", "gap", "loss" or "unproven" for a branch that is marked so, and the Reason of any other.
+// Why returns "full", "gap", "not_counted", "loss" or "unproven" for a branch that is marked so, and the Reason of any other.
 func (m Missing) Why() string {
 	switch {
+	case m.NotCounted:
+		return "not_counted"
 	case m.Gap:
 		return "gap"
 	case m.Unproven:

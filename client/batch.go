@@ -29,6 +29,9 @@ type Batch struct {
 	rows     map[string]int // keys[rows[k]] == k. Only Add needs it, and makes it if it is nil.
 	values   []uint64       // len(counters) for each key
 	size     int            // ≥ len(encode())
+	// hasSpaces means that some row is not of an object: see spaceOf.
+	hasSpaces bool
+	scratch   []byte
 
 	// ofLog means that the batch was made from a log, which lines describes. hour is the fleet's in seconds, or 0.
 	ofLog bool
@@ -52,6 +55,14 @@ func NewBatch(counters ...string) *Batch {
 
 // Add adds one increment for each counter to key. After an error the batch is unchanged.
 func (b *Batch) Add(key string, values ...uint64) error {
+	if of, _ := spaceOf(key); of != item.Objects {
+		return item.CheckKey([]byte(key))
+	}
+	return b.addRow(key, values)
+}
+
+// addRow takes a key of any space, as spaceOf reads it.
+func (b *Batch) addRow(key string, values []uint64) error {
 	n := len(b.counters)
 	if len(values) != n {
 		return fmt.Errorf("give one value for each of %s, not %d values", strings.Join(b.counters, ", "), len(values))
@@ -76,14 +87,18 @@ func (b *Batch) Add(key string, values ...uint64) error {
 		}
 		return nil
 	}
-	if err := item.CheckKey([]byte(key)); err != nil {
+	of, text := spaceOf(key)
+	if err := item.CheckKey([]byte(text)); err != nil {
 		return err
 	}
-	size := b.size + b.rowSize(key)
+	size, hasSpaces := b.size+b.rowSize(key), b.hasSpaces || of != item.Objects
+	if hasSpaces && !b.hasSpaces { // every line gains a column
+		size += len("\tof") + len(b.keys)
+	}
 	if size > maxBatchBytes {
 		return ErrBatchFull
 	}
-	b.rows[key], b.size = len(b.keys), size
+	b.rows[key], b.size, b.hasSpaces = len(b.keys), size, hasSpaces
 	b.keys = append(b.keys, key)
 	b.values = append(b.values, values...)
 	return nil
@@ -92,8 +107,15 @@ func (b *Batch) Add(key string, values ...uint64) error {
 // rowSize returns the most that a key's row can take.
 func (b *Batch) rowSize(key string) int {
 	const valueBytes = 17 // a tab, and the 16 digits of 2^50
-	return len(key) + len(b.counters)*valueBytes + 1
+	size := len(key) + len(b.counters)*valueBytes + 1
+	if of, _ := spaceOf(key); of != item.Objects || b.hasSpaces {
+		size += 1 + len(of.Name())
+	}
+	return size
 }
+
+// Room returns about how many more bytes the batch can take. A row takes those of its key and space, and 17 for each counter.
+func (b *Batch) Room() int { return maxBatchBytes - b.size }
 
 // empty returns a batch with no keys, and with all else that has been said of b.
 func (b *Batch) empty(counters []string) *Batch {
@@ -103,12 +125,16 @@ func (b *Batch) empty(counters []string) *Batch {
 	return e
 }
 
-// Without returns a copy of the batch that adds nothing to key.
+// Without returns a copy of the batch that adds nothing to the object key.
 func (b *Batch) Without(key string) *Batch {
+	return b.without(func(row string) bool { return row == key })
+}
+
+func (b *Batch) without(drops func(row string) bool) *Batch {
 	rest, n := b.empty(b.counters), len(b.counters)
 	for row, other := range b.keys {
-		if other != key {
-			_ = rest.Add(other, b.values[row*n:(row+1)*n]...) // what fitted b fits rest
+		if !drops(other) {
+			_ = rest.addRow(other, b.values[row*n:(row+1)*n]) // what fitted b fits rest
 		}
 	}
 	return rest
@@ -124,6 +150,9 @@ func (b *Batch) Only(counters ...string) *Batch {
 		for row := range b.keys {
 			rest.values[row*len(kept)+i] = b.values[row*len(b.counters)+column]
 		}
+	}
+	if rest.hasSpaces = b.hasSpaces; b.hasSpaces {
+		rest.size += len("\tof")
 	}
 	for _, key := range b.keys {
 		rest.size += rest.rowSize(key)
@@ -157,7 +186,7 @@ func (b *Batch) MarkKeysLeftOut() { b.lacksKeys = true }
 // A Producer does that by itself.
 func (b *Batch) SetID(id uint64) { b.id = id }
 
-// Len returns the number of distinct keys.
+// Len returns the number of distinct keys, in all spaces.
 func (b *Batch) Len() int { return len(b.keys) }
 
 // Largest returns the most that the batch adds to one counter of one key.
@@ -170,9 +199,17 @@ func (b *Batch) Largest() (most uint64) {
 
 // encode returns the batch as tab-separated values.
 func (b *Batch) encode() []byte {
-	out := append(make([]byte, 0, b.size), "key\t"+strings.Join(b.counters, "\t")+"\n"...)
+	out := make([]byte, 0, b.size)
+	if b.hasSpaces {
+		out = append(out, "of\t"...)
+	}
+	out = append(out, "key\t"+strings.Join(b.counters, "\t")+"\n"...)
 	n := len(b.counters)
-	for row, key := range b.keys {
+	for row, name := range b.keys {
+		of, key := spaceOf(name)
+		if b.hasSpaces {
+			out = append(append(out, of.Name()...), '\t')
+		}
 		out = append(out, key...)
 		for _, value := range b.values[row*n : (row+1)*n] {
 			out = strconv.AppendUint(append(out, '\t'), value, 10)

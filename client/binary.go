@@ -13,6 +13,7 @@ import (
 
 // storedVersion is the first byte of a stored batch. A storedHead follows, as a line of JSON.
 // Then each key has its length, its bytes, and a value for each counter. Numbers are uvarints.
+// A key that is not an object's starts with a byte for its space.
 const storedVersion = 1
 
 type storedHead struct {
@@ -80,7 +81,7 @@ func (b *Batch) UnmarshalBinary(data []byte) error {
 				return errNotBatch
 			}
 		}
-		if err := read.Add(key, values...); err != nil {
+		if err := read.addRow(key, values); err != nil {
 			return fmt.Errorf("%w: %w", errNotBatch, err)
 		}
 	}

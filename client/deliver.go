@@ -42,7 +42,7 @@ const (
 // In any other the branch may have another disk, so it applies nothing, and replies with a Problem that says Overtaken.
 const EpochHeader = "Treetop-Replay-Epoch"
 
-// PartialHeader lists, with commas between, the counters that a batch has for only part of its traffic.
+// PartialHeader lists, with commas between, the counters that a batch has for only part of its traffic, and such spaces after PartialSpace.
 const PartialHeader = "Treetop-Partial-Counters"
 
 // LossHeader is on the empty batch that stands in for one that is gone. It has the number under which the loss was reported,
@@ -88,6 +88,8 @@ type Receipt struct {
 	OwedBatch uint64 `json:"owed_batch,omitempty"`
 	// History is a digest of the producer's batches up to this one. A duplicate has the same, unless the branch has other batches by then.
 	History string `json:"history,omitempty"`
+	// Withheld lists, with commas between, the personal spaces of the batch that were not stored, because the fleet has not turned them on.
+	Withheld string `json:"withheld,omitempty"`
 }
 
 // A TakenError says that a batch was not applied, because the branch has a batch under its number

@@ -20,6 +20,9 @@ type Fleet struct {
 	StepSeconds int64 `json:"step_seconds"`
 	// RetentionSeconds is 0 when branches forget nothing.
 	RetentionSeconds int64 `json:"retention_seconds"`
+	// Spaces names the key spaces that can be asked about, beside that of objects. PersonalSeconds is as in Settings.
+	Spaces          []string `json:"spaces,omitempty"`
+	PersonalSeconds int64    `json:"personal_seconds,omitempty"`
 	// Labels maps each label of the roster to its values, sorted.
 	Labels  map[string][]string `json:"labels"`
 	Version string              `json:"version"`

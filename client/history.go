@@ -31,7 +31,8 @@ type HistoryQuestion struct {
 	Period Period
 	// Points is how many periods, the present one included: up to 24 of five minutes, 48 hours or 35 days. Zero means 12, 24 or 7.
 	Points int
-	// Where and Wait are as in a Question.
+	// Of, Where and Wait are as in a Question.
+	Of    string
 	Where []string
 	Wait  time.Duration
 	// NoSnapshots leaves out each point's Snapshots, which in a large fleet are nearly all of the reply.
@@ -70,7 +71,7 @@ type Point struct {
 
 // History returns the counters of one key, of a prefix or of all traffic, period by period.
 func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, error) {
-	v := Question{Where: q.Where, Wait: q.Wait}.scope()
+	v := Question{Of: q.Of, Where: q.Where, Wait: q.Wait}.scope()
 	set(v, "key", q.Key, q.Key != "")
 	set(v, "group", "path", q.ByPath)
 	set(v, "prefix", q.Prefix, q.Prefix != "")

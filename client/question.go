@@ -12,6 +12,8 @@ import (
 // A Question asks for the top K keys by one counter. The zero Question asks
 // for the coordinator's defaults: the top 100 by bytes_saved, over everything.
 type Question struct {
+	// Of is the key space, such as OfStatus. It is empty for objects.
+	Of string
 	By string
 	K  int
 	// Also names more counters to give for each item.
@@ -78,6 +80,7 @@ type Question struct {
 // scope returns the parameters that Top and Item share.
 func (q Question) scope() url.Values {
 	v := url.Values{}
+	set(v, "of", q.Of, q.Of != "")
 	for _, where := range q.Where {
 		v.Add("where", where)
 	}
@@ -121,7 +124,7 @@ func (c *Client) Top(ctx context.Context, q Question) (*Answer, error) {
 }
 
 // Item returns one key's totals for every counter, and the branches that they
-// come from. Of q it uses only Where, the window, Wait, ByPath, and By, which the answer has even if no branch counts it.
+// come from. Of q it uses only Of, Where, the window, Wait, ByPath, and By, which the answer has even if no branch counts it.
 // With ByPath it adds up all the keys that have this key's path, as a row of Top does.
 func (c *Client) Item(ctx context.Context, key string, q Question) (*ItemAnswer, error) {
 	v := q.scope()

@@ -16,6 +16,9 @@ type Settings struct {
 	Params
 	// MinCoverage is what commands take for good enough unless told otherwise, and the console too.
 	MinCoverage MinCoverage `json:"min_coverage,omitempty"`
+	// PersonalSeconds is how long branches keep their counts by client and by agent. With 0 they keep none, and delete any that they have.
+	// They show who fills a link. They are off because they are personal data. Turn them on where you may keep that (journal 3520).
+	PersonalSeconds int64 `json:"personal_seconds,omitempty"`
 	// Unwitnessed is as in a RosterChange. Only SetSettings sets it.
 	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }

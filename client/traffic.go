@@ -7,7 +7,7 @@ import (
 
 // A TrafficQuestion asks for every counter's total at each branch, or for each value of a label.
 type TrafficQuestion struct {
-	// Of Question it uses only Prefix, Where, the window and Wait.
+	// Of Question it uses only Of, Prefix, Where, the window and Wait.
 	Question
 	// Group is a label, such as "region". The default is "name", which gives each branch.
 	Group string

@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // askingFlags are what the commands that ask a coordinator share.
@@ -38,6 +39,12 @@ func (f *askingFlags) registerOutput(cmd *cobra.Command) {
 func (f *askingFlags) register(cmd *cobra.Command) {
 	f.registerWhere(cmd)
 	f.registerOutput(cmd)
+}
+
+// registerOf adds the flag that chooses the key space.
+func registerOf(cmd *cobra.Command, of *string) {
+	cmd.Flags().StringVar(of, "of", "", "count the same requests under other keys than objects; the `space` is status, type, origin, client or agent")
+	completeFlag(cmd, "of", cobra.FixedCompletions(item.SpaceNames(true), cobra.ShellCompDirectiveNoFileComp))
 }
 
 func (f *askingFlags) registerDetails(cmd *cobra.Command) {

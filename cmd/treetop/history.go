@@ -45,6 +45,7 @@ unless every period meets --min-coverage.`,
 	flags.StringVar(&h.by, "by", "", "the `counter` that the bars show (default bytes_saved); without a key only that is read, which is faster")
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&h.question.Wait, "wait", 0, "wait up to this long for slow branches")
+	registerOf(cmd, &h.question.Of)
 	h.coverage.register(cmd)
 	h.register(cmd)
 	completeFlag(cmd, "by", h.completeCounters())

@@ -41,6 +41,7 @@ When branches are missing the totals are only lower bounds, and the command exit
 	flags.StringVar(&it.question.By, "by", "", "the `counter` to rank regions and branches by (default bytes_saved)")
 	flags.StringArrayVar(&it.groups, "group", nil, "path, to add up the keys that differ only after the first ?; or the `label` by which the table groups branches (default region); repeat it for both")
 	flags.IntVar(&it.rows, "rows", 10, "how many groups and branches the table shows")
+	registerOf(cmd, &it.question.Of)
 	it.window.register(cmd)
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&it.question.Wait, "wait", 0, "wait up to this long for slow branches")

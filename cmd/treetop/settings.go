@@ -11,6 +11,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 func newSettingsCommand() *cobra.Command {
@@ -26,6 +27,8 @@ next connects, and keeps it on its disk. NAME= with no values clears a setting.
   keep-param    the only parameters that they leave in it
   min-coverage  the default of --min-coverage, such as 99%. An incomplete answer that meets it
                 exits with 0, and is grey in the console and not amber. It is still incomplete
+  personal      how long branches keep counts by client and by agent, such as 48h, up to 30d.
+                Without it they count none, and delete what they have
 
 A shipper's own --drop-query, --drop-param or --keep-param comes before the fleet's.`,
 		Example: `  treetop settings coordinators=hq1.example:7070,hq2.example:7070
@@ -57,7 +60,7 @@ A shipper's own --drop-query, --drop-param or --keep-param comes before the flee
 	return cmd
 }
 
-var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage"}
+var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage", "personal"}
 
 // settingList returns the list that has a name, or nil.
 func settingList(s *client.Settings, name string) *[]string {
@@ -67,6 +70,9 @@ func settingList(s *client.Settings, name string) *[]string {
 func settingText(s *client.Settings, name string) string {
 	if list := settingList(s, name); list != nil {
 		return strings.Join(*list, ",")
+	}
+	if name == "personal" {
+		return personalText(s.PersonalSeconds)
 	}
 	return string(s.MinCoverage)
 }
@@ -85,10 +91,34 @@ func changeSettings(s *client.Settings, changes []string) error {
 			*list = strings.FieldsFunc(values, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 			continue
 		}
+		if name == "personal" {
+			if err := setPersonal(s, values); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			continue
+		}
 		s.MinCoverage = client.MinCoverage(values)
 		if err := s.MinCoverage.Check(); err != nil && values != "" {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+func personalText(seconds int64) string {
+	if seconds == 0 {
+		return ""
+	} else if seconds%3600 == 0 {
+		return fmt.Sprintf("%dh", seconds/3600)
+	}
+	return fmt.Sprint(time.Duration(seconds) * time.Second)
+}
+
+func setPersonal(s *client.Settings, text string) (err error) {
+	var retention time.Duration
+	if text != "" && text != "off" {
+		retention, err = window.ParseLast(text)
+	}
+	s.PersonalSeconds = int64((retention + time.Second - 1) / time.Second)
+	return err
 }

@@ -24,9 +24,10 @@ func newTokenCommand() *cobra.Command {
 		Long: `Make a token for HTTP, print it, and add its hash to a node's tokens file.
 
 The rights are separate, and none implies another:
-  ask     questions, the fleet's state, and /metrics
-  ingest  updates, at a branch
-  admin   the roster, accept-loss, revocations, backups, /debug/ and the measuring parameters
+  ask       questions, the fleet's state, and /metrics
+  personal  beside ask, questions about clients and agents
+  ingest    updates, at a branch
+  admin     the roster, accept-loss, revocations, backups, /debug/ and the measuring parameters
 
 The token is shown only this once. To withdraw it, delete its line. Nodes need no restart.`,
 		Example: "  treetop token --tokens tokens --rights ask dashboards\n  treetop token --tokens tokens --rights ask,admin --expires-in 2160h --out maria.token maria",
@@ -62,7 +63,7 @@ The token is shown only this once. To withdraw it, delete its line. Nodes need n
 		},
 	}
 	cmd.Flags().StringVar(&file, "tokens", "", "the `FILE` to add it to, made if it does not exist (required)")
-	cmd.Flags().StringSliceVar(&names, "rights", nil, "any of ask, ingest and admin (required)")
+	cmd.Flags().StringSliceVar(&names, "rights", nil, "any of ask, personal, ingest and admin (required)")
 	// An expiry limits the use of a leaked token. It is off because nothing renews a token, so a shipper would stop. Give it for a person or a
 	// passing job. The gain was not measured, and no journal entry covers it.
 	cmd.Flags().DurationVar(&life, "expires-in", 0, "how long the token works, such as 720h (default: until its line is deleted)")

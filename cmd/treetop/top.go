@@ -66,6 +66,8 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
   treetop top -k 10 --prefix /video/ --sources region,name
   treetop top --depth 2 --suffix .mp4 --suffix .ts --exclude /preview/
   treetop top --group path --last 10m --compare 1h --sort rise -k 10
+  treetop top --of status --by errors_5xx --prefix 502/ --last 1h
+  treetop top --of client --depth 1 --by bytes_missed --where name=truro --last 15m
   treetop top -k 20 --last 15m --watch
   treetop top --server https://a.example:7070 --server https://b.example:7070 --explain`,
 		Args: cobra.NoArgs,
@@ -74,6 +76,7 @@ whole hours before that, and beyond 48 hours ago to midnights UTC.`,
 	flags, q := cmd.Flags(), &t.question
 	flags.IntVarP(&q.K, "k", "k", 100, "how many keys, 1 to 10,000")
 	flags.StringVar(&q.By, "by", "", "the `counter` to rank by (default bytes_saved)")
+	registerOf(cmd, &q.Of)
 	flags.StringSliceVar(&q.Also, "also", nil, "more `counters` to show for each key, with the hit ratios that they give")
 	flags.StringSliceVar(&q.Sources, "sources", nil, "also show which values of these `labels` carry the most, such as region, or name for branches")
 	flags.StringVar(&q.Prefix, "prefix", "", "only keys that start with this `text`")

@@ -40,6 +40,7 @@ When branches are missing their groups have only lower bounds, and the command e
 	flags.StringVar(&t.question.Sort, "sort", "link_share", "the `figure` to sort by, worst first: link_share, hit_ratio, byte_hit_ratio, a counter, or name")
 	flags.StringVar(&t.question.Prefix, "prefix", "", "only keys that start with this `text`")
 	flags.IntVar(&t.rows, "rows", 20, "how many groups the table shows")
+	registerOf(cmd, &t.question.Of)
 	t.window.register(cmd)
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&t.question.Wait, "wait", 0, "wait up to this long for slow branches")

@@ -194,3 +194,10 @@ treetop_fetched(const treetop_fetch_t *list)
     }
     return bytes;
 }
+
+/* The server that gave the newest fetch of a list, or NULL. */
+const ngx_str_t *
+treetop_fetch_peer(const treetop_fetch_t *list)
+{
+    return list ? list->u->state->peer : NULL;
+}

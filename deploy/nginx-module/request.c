@@ -8,6 +8,9 @@
 /* More than a line takes without the text of its quoted fields. */
 #define LINE_ROOM 512
 
+/* The most that a line has of each of the four texts that describe_parties writes. */
+#define PARTY_BYTES 200
+
 /* The reply that a request or a subrequest has begun to send. */
 typedef struct {
     const ngx_http_request_t *r;
@@ -15,6 +18,7 @@ typedef struct {
     const char *source;
     off_t cached; /* the size of its body, if that comes from the cache */
     ngx_uint_t status;
+    ngx_str_t type;
     ngx_flag_t counted; /* whether the block that gave it is */
 } reply_t;
 
@@ -86,12 +90,11 @@ treetop_request_fetches(ngx_http_request_t *r)
     return t ? t->fetches : NULL;
 }
 
-/* Takes at most 3 + 4 * text->len bytes. */
+/* Takes at most 3 + 4 * text->len bytes beside the label. */
 static u_char *
-quote(u_char *p, const ngx_str_t *text)
+quote(u_char *p, const char *label, const ngx_str_t *text)
 {
-    *p++ = ' ';
-    *p++ = '"';
+    p = ngx_sprintf(p, " %s\"", label);
     for (size_t i = 0; i < text->len; i++) {
         u_char c = text->data[i];
 
@@ -155,17 +158,60 @@ describe_reply(u_char *p, const request_t *t, ngx_uint_t status)
     return p;
 }
 
+static u_char *
+quote_start(u_char *p, const char *label, const ngx_str_t *text)
+{
+    ngx_str_t start = ngx_null_string;
+
+    if (text) {
+        start = (ngx_str_t){ngx_min(text->len, PARTY_BYTES), text->data};
+    }
+    return quote(p, label, &start);
+}
+
+/* The server that was last tried, by the request itself or else by a subrequest, or NULL. */
+static const ngx_str_t *
+origin_of(const request_t *t)
+{
+    const ngx_http_upstream_state_t *tries;
+
+    if (!has_asked_upstream(t->r)) {
+        return treetop_fetch_peer(t->fetches);
+    }
+    tries = t->r->upstream_states->elts;
+    for (ngx_uint_t i = t->r->upstream_states->nelts; i > 0; i--) {
+        if (tries[i - 1].peer) {
+            return tries[i - 1].peer;
+        }
+    }
+    return NULL;
+}
+
+/* Writes the fields that every line has for the other key spaces. */
+static u_char *
+describe_parties(u_char *p, const request_t *t)
+{
+    const ngx_http_request_t *r = t->r;
+    const ngx_table_elt_t *agent = r->headers_in.user_agent;
+
+    p = quote_start(p, "type=", &t->reply.type);
+    p = quote_start(p, "origin=", origin_of(t));
+    p = quote_start(p, "client=", &r->connection->addr_text);
+    return quote_start(p, "agent=", agent ? &agent->value : NULL);
+}
+
 /* Writes a request's last line if it has ended, and otherwise what it has fetched since its latest.
  */
 static void
 write_line(request_t *t, ngx_uint_t status)
 {
-    u_char small[2048], *line = small, *p;
+    u_char small[6144], *line = small, *p;
     ngx_http_request_t *r = t->r;
     const ngx_time_t *now = ngx_timeofday();
     const ngx_http_core_srv_conf_t *server = ngx_http_get_module_srv_conf(r, ngx_http_core_module);
     const ngx_str_t *host = r->headers_in.server.len ? &r->headers_in.server : &server->server_name;
-    size_t size = LINE_ROOM + 4 * (r->method_name.len + host->len + r->unparsed_uri.len);
+    size_t texts = r->method_name.len + host->len + r->unparsed_uri.len + 4 * PARTY_BYTES;
+    size_t size = LINE_ROOM + 4 * texts;
     ngx_flag_t counted = t->reply.r ? t->reply.counted : treetop_is_counted(r);
     off_t fetched = treetop_fetched(t->fetches) - t->reported;
 
@@ -182,14 +228,16 @@ write_line(request_t *t, ngx_uint_t status)
     }
     p = ngx_sprintf(line, "\ttreetop nginx2%s %T.%03M", t->ended ? "" : "part", now->sec,
                     now->msec);
-    p = quote(p, &r->method_name);
-    p = quote(p, host);
-    p = quote(p, &r->unparsed_uri);
+    p = quote(p, "", &r->method_name);
+    p = quote(p, "", host);
+    p = quote(p, "", &r->unparsed_uri);
     p = ngx_sprintf(p, " %O", fetched);
     if (t->ended) {
         p = describe_reply(p, t, status);
+    } else {
+        p = ngx_sprintf(p, " status=%03ui", t->reply.status);
     }
-    treetop_spool_append(line, p);
+    treetop_spool_append(line, describe_parties(p, t));
     t->reported += fetched;
     if (line != small) {
         ngx_free(line);
@@ -276,6 +324,7 @@ treetop_request_reply(ngx_http_request_t *r)
         .u = r->upstream,
         .source = miss_or_own(r),
         .status = status_of(r),
+        .type = r->headers_out.content_type,
         .counted = treetop_is_counted(r),
     };
 

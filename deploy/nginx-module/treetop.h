@@ -34,6 +34,7 @@ treetop_fetch_t *treetop_request_fetches(ngx_http_request_t *r);
 
 ngx_int_t treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list);
 off_t treetop_fetched(const treetop_fetch_t *list);
+const ngx_str_t *treetop_fetch_peer(const treetop_fetch_t *list);
 
 /* spool.c: appends lines, reports those that are lost, and holds the worker's lock. */
 

@@ -38,12 +38,17 @@ func (s *session) own(selection item.Selection) item.Selection {
 
 func (s *session) unnamed(snap *store.Snapshot, selection item.Selection) (item.Unnamed, error) {
 	unnamed, err := snap.Unnamed(s.own(selection))
+	return s.shown(unnamed), err
+}
+
+// shown returns unnamed traffic without that of the hidden counters.
+func (s *session) shown(unnamed item.Unnamed) item.Unnamed {
 	for i := range unnamed {
 		if s.hides(i % item.MaxCounters) {
 			unnamed[i] = 0
 		}
 	}
-	return unnamed, err
+	return unnamed
 }
 
 // withoutLast returns a coverage without its last counters.

@@ -17,22 +17,27 @@ import (
 
 // A decoder streams the updates of one body to add, which must not keep its
 // arguments. It allocates nothing for each update, and holds only one at a time.
-type decoder func(body io.Reader, counters []string, add func(key []byte, values []uint64) error) (naming, error)
+type decoder func(body io.Reader, counters []string, add adder) (namings, error)
+
+type adder = func(of item.Space, key []byte, values []uint64) error
 
 // A naming has the counters that some update of a body names, and those that some update does not.
 type naming struct{ named, omitted item.CounterSet }
+
+// namings has one for each space. It is zero for a space other than that of objects if no update is in it.
+type namings [item.Spaces]naming
 
 // lineBuffer holds the longest TSV line several times over.
 const lineBuffer = 16 << 10
 
 var lineReaders = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, lineBuffer) }}
 
-// keyColumn stands for the key among the counters' positions.
-const keyColumn = -1
+// These stand for the key and its space among the counters' positions.
+const keyColumn, ofColumn = -1, -2
 
 var tab = []byte{'\t'}
 
-func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) error) (n naming, _ error) {
+func decodeTSV(body io.Reader, counters []string, add adder) (n namings, _ error) {
 	reader := lineReaders.Get().(*bufio.Reader)
 	reader.Reset(body)
 	defer func() {
@@ -55,26 +60,27 @@ func decodeTSV(body io.Reader, counters []string, add func([]byte, []uint64) err
 		switch {
 		case number == 1:
 			columns, err = parseHeader(line, counters)
+			for _, column := range columns {
+				if column >= 0 {
+					n[item.Objects].named = n[item.Objects].named.With(column)
+				}
+			}
 		case len(line) > 0:
+			var of item.Space
 			var key []byte
-			key, err = parseRow(line, columns, counters, values)
+			of, key, err = parseRow(line, columns, counters, values)
 			if err == nil {
-				err = add(key, values)
+				n[of], err = n[item.Objects], add(of, key, values)
 			}
 		}
 		if err != nil {
 			return n, fmt.Errorf("line %d: %w", number, err)
 		}
 	}
-	for _, column := range columns {
-		if column != keyColumn {
-			n.named = n.named.With(column)
-		}
-	}
 	return n, nil
 }
 
-// parseHeader returns the counter that each column holds, or keyColumn.
+// parseHeader returns the counter that each column holds, or keyColumn or ofColumn.
 func parseHeader(line []byte, counters []string) ([]int, error) {
 	columns := make([]int, 0, len(counters)+1)
 	for name := range bytes.SplitSeq(bytes.TrimPrefix(line, []byte("\ufeff")), tab) {
@@ -87,7 +93,7 @@ func parseHeader(line []byte, counters []string) ([]int, error) {
 		}
 		columns = append(columns, column)
 	}
-	if len(columns) < 2 || !slices.Contains(columns, keyColumn) {
+	if slices.Max(columns) < 0 || !slices.Contains(columns, keyColumn) {
 		return nil, fmt.Errorf("the header must name key and at least one of %s", strings.Join(counters, ", "))
 	}
 	return columns, nil
@@ -99,26 +105,32 @@ func findColumn(name []byte, counters []string) (int, bool) {
 			return i, true
 		}
 	}
+	if string(name) == "of" {
+		return ofColumn, true
+	}
 	return keyColumn, string(name) == "key"
 }
 
-func parseRow(line []byte, columns []int, counters []string, values []uint64) (key []byte, err error) {
+func parseRow(line []byte, columns []int, counters []string, values []uint64) (of item.Space, key []byte, err error) {
 	for i, column := range columns {
 		field, rest, found := bytes.Cut(line, tab)
 		if found == (i == len(columns)-1) {
-			return nil, fmt.Errorf("it must have %d fields, as the header does, with tabs between", len(columns))
+			return 0, nil, fmt.Errorf("it must have %d fields, as the header does, with tabs between", len(columns))
 		}
 		line = rest
-		if column == keyColumn {
-			key = field
-		} else {
+		switch {
+		case column >= 0:
 			values[column], err = parseValue(field, counters[column])
-			if err != nil {
-				return nil, err
-			}
+		case column == keyColumn:
+			key = field
+		case len(field) > 0:
+			of, err = item.ParseSpace(string(field))
+		}
+		if err != nil {
+			return 0, nil, err
 		}
 	}
-	return key, nil
+	return of, key, nil
 }
 
 func parseValue(text []byte, counter string) (value uint64, err error) {
@@ -140,14 +152,14 @@ var errJSONShape = errors.New(`the body must be one object such as {"updates": [
 
 // decodeJSON uses jsontext because encoding/json would turn a key that is not
 // UTF-8 into another key, and needs the whole body in memory.
-func decodeJSON(body io.Reader, counters []string, add func([]byte, []uint64) error) (naming, error) {
+func decodeJSON(body io.Reader, counters []string, add adder) (namings, error) {
 	// Names are few, so repeats are found more cheaply below.
 	d := &jsonDecoder{Decoder: jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true)), counters: counters, values: make([]uint64, len(counters))}
 	err := d.body(add)
-	return d.naming, err
+	return d.namings, err
 }
 
-func (d *jsonDecoder) body(add func([]byte, []uint64) error) error {
+func (d *jsonDecoder) body(add adder) error {
 	if err := d.expect('{'); err != nil {
 		return err
 	}
@@ -160,7 +172,7 @@ func (d *jsonDecoder) body(add func([]byte, []uint64) error) error {
 	for number := 1; d.PeekKind() != ']'; number++ {
 		err := d.update()
 		if err == nil {
-			err = add(d.key, d.values)
+			err = add(d.of, d.key, d.values)
 		}
 		if err != nil {
 			return fmt.Errorf("update %d: %w", number, err)
@@ -180,8 +192,9 @@ func (d *jsonDecoder) body(add func([]byte, []uint64) error) error {
 type jsonDecoder struct {
 	*jsontext.Decoder
 	counters []string
-	naming
-	// key and values are those of the last update; scratch is for anything else.
+	namings  namings
+	// of, key and values are those of the last update; scratch is for anything else.
+	of           item.Space
 	key, scratch []byte
 	values       []uint64
 }
@@ -211,8 +224,8 @@ func (d *jsonDecoder) update() (err error) {
 		return err
 	}
 	clear(d.values)
-	d.key = d.key[:0]
-	var seen [1 + item.MaxCounters]bool
+	d.of, d.key = item.Objects, d.key[:0]
+	var seen [2 + item.MaxCounters]bool
 	var named item.CounterSet
 	for d.PeekKind() != '}' {
 		d.scratch, err = d.text(d.scratch)
@@ -223,20 +236,25 @@ func (d *jsonDecoder) update() (err error) {
 		switch {
 		case !ok:
 			return fmt.Errorf("it names %.40q, but its members must be key and any of %s", d.scratch, strings.Join(d.counters, ", "))
-		case seen[1+column]:
+		case seen[2+column]:
 			return fmt.Errorf("it names %q twice", d.scratch)
 		case column == keyColumn:
 			d.key, err = d.text(d.key)
+		case column == ofColumn:
+			if d.scratch, err = d.text(d.scratch); err == nil {
+				d.of, err = item.ParseSpace(string(d.scratch))
+			}
 		default:
 			named = named.With(column)
 			d.values[column], err = d.value(d.counters[column])
 		}
-		seen[1+column] = true
+		seen[2+column] = true
 		if err != nil {
 			return err
 		}
 	}
-	d.named, d.omitted = d.named|named, d.omitted|^named
+	n := &d.namings[d.of]
+	n.named, n.omitted = n.named|named, n.omitted|^named
 	return d.expect('}')
 }
 

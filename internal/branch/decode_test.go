@@ -16,8 +16,8 @@ import (
 
 // decoded returns a body's updates as "key[values]", or its error.
 func decoded(decode decoder, body string) (updates []string, err error) {
-	_, err = decode(iotest.OneByteReader(strings.NewReader(body)), item.DefaultCounters()[:2], func(key []byte, values []uint64) error {
-		updates = append(updates, fmt.Sprintf("%s%d", key, values))
+	_, err = decode(iotest.OneByteReader(strings.NewReader(body)), item.DefaultCounters()[:2], func(of item.Space, key []byte, values []uint64) error {
+		updates = append(updates, strings.TrimPrefix(fmt.Sprintf("%s:%s%d", of.Name(), key, values), ":"))
 		return item.CheckKey(key)
 	})
 	return updates, err
@@ -119,7 +119,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte("key\trequests\tbytes_saved\n/a\t1\t2\n"))
 	f.Add([]byte(`{"updates": [{"key": "/a", "requests": 1, "bytes_saved": "2"}]}`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		add := func(_ []byte, values []uint64) error {
+		add := func(_ item.Space, _ []byte, values []uint64) error {
 			if slices.Max(values) > item.MaxValue {
 				t.Fatalf("got the values %d", values)
 			}

@@ -377,7 +377,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found.Branch, found.Fleet = n.config.Identity.Name(), pki.FleetDigest(n.config.Identity.Secret())
 	found.SettingsUnheard = n.settings.unheard() // first, so that the settings are no older
 	settings := n.settings.current()
-	found.Params, found.SettingsVersion = settings.Params, settings.Version
+	found.Params, found.PersonalSeconds, found.SettingsVersion = settings.Params, settings.PersonalSeconds, settings.Version
 	// This comes first, so that the snapshot has all of an import that has ended.
 	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
 	snap := n.store.Pin()

@@ -108,7 +108,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		return err
 	}
 	batch := n.store.NewBatch(producer, number)
-	told, err := decode(textfile.NewReader(body), n.config.Counters, batch.Add)
+	told, err := decode(textfile.NewReader(body), n.config.Counters, batch.AddOf)
 	if body.err != nil || err != nil {
 		batch.Discard()
 	}
@@ -128,7 +128,14 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	batch.Numbered(numbering, marks.isNew)
 	batch.Identify(r.Header.Get(client.BatchIDHeader))
 	onlyIfSeen(batch, producer, r.Header.Get(client.NamesakesHeader))
-	batch.Names(told.named)
+	for of, n := range told {
+		if partly := partial[of] | n.named&n.omitted; item.Space(of) == item.Objects {
+			batch.Names(n.named)
+			batch.Partial(partly)
+		} else if n != (naming{}) || partial[of] != partial[item.Objects] {
+			batch.NamesOf(item.Space(of), n.named, partly)
+		}
+	}
 	ofLog := lines != nil
 	// An old shipper announces itself so before it can be known, which must not stand in the way of its old lines.
 	if lines == nil && number == 1 && batch.Len() == 0 {
@@ -140,7 +147,6 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	if text := r.Header.Get(client.BookmarkHeader); len(text) <= client.MaxBookmarkBytes {
 		batch.Bookmark(text)
 	}
-	batch.Partial(partial | told.named&told.omitted)
 	if marks.overflow {
 		batch.AllowOverflow()
 	}
@@ -173,7 +179,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	}
 	receipt := client.Receipt{
 		Epoch: wire.FormatEpoch(applied.Epoch), Seq: applied.Seq, Duplicate: applied.Duplicate,
-		OwedBatch: n.store.Health().Owed[producer], LastBatch: applied.Through,
+		OwedBatch: n.store.Health().Owed[producer], LastBatch: applied.Through, Withheld: strings.Join(applied.Withheld.Names(), ","),
 	}
 	if history := n.store.History(producer, number); history != 0 {
 		receipt.History = strconv.FormatUint(history, 16)
@@ -186,15 +192,20 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	return httpapi.WriteJSON(w, receipt)
 }
 
-// partialCounters returns the counters that a batch says it has for only part of its traffic.
+// partialCounters returns for each space the counters that a batch says it has for only part of its traffic.
 // A name that means nothing here may be a misspelling of one that does, so it is refused.
-func partialCounters(header http.Header, counters []string) (partial item.CounterSet, _ error) {
+func partialCounters(header http.Header, counters []string) (partial [item.Spaces]item.CounterSet, _ error) {
 	for name := range strings.SplitSeq(strings.Join(header.Values(client.PartialHeader), ","), ",") {
 		name = strings.TrimSpace(name)
+		space, isSpace := strings.CutPrefix(name, client.PartialSpace)
 		if i := slices.Index(counters, name); i >= 0 {
-			partial = partial.With(i)
+			for of := range partial {
+				partial[of] = partial[of].With(i)
+			}
+		} else if of, _ := item.ParseSpace(space); isSpace && of != item.Objects {
+			partial[of] = ^item.CounterSet(0)
 		} else if name != "" && !slices.Contains(item.DefaultCounters(), name) { // a shipper lists those at any branch
-			return 0, httpapi.Problemf(http.StatusBadRequest, "%s names %.40q, but the counters are %s; nothing was applied", client.PartialHeader, name, strings.Join(counters, ", "))
+			return partial, httpapi.Problemf(http.StatusBadRequest, "%s names %.40q, but the counters are %s; nothing was applied", client.PartialHeader, name, strings.Join(counters, ", "))
 		}
 	}
 	return partial, nil

@@ -178,7 +178,7 @@ func BenchmarkDecode(b *testing.B) {
 			body, counters := bodies(mediaType, 1, updates)[0], []string{"requests", "bytes_saved"}
 			b.ReportAllocs()
 			for b.Loop() {
-				_, err := decode(bytes.NewReader(body), counters, func([]byte, []uint64) error { return nil })
+				_, err := decode(bytes.NewReader(body), counters, func(item.Space, []byte, []uint64) error { return nil })
 				check(b, err)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*updates), "ns/update")

@@ -212,7 +212,9 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 	defer context.AfterFunc(ctx, t.abandon)()
 	table, unnamed, failure, earlier := t.open[0], t.unnamed, t.failure, t.compare(p, selection)
 	first := p.rounds.Load() == 1
+	coverage := s.spaceCoverage(p, selection.Space, t)
 	tell := func(tell *wire.Tell) error {
+		tell.SpaceCoverage = coverage
 		tell.Unnamed, tell.LostSince, tell.LostUntil = report.TellUnnamed(unnamed), table.Lost().Since, table.Lost().Until
 		tell.Before = earlier
 		// A table that met damage gives zeros, and those must never leave the branch.
@@ -225,7 +227,7 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 		return send(&wire.Part{SinceSeq: table.SinceSeq(), Ahead: p.Seq() - table.Seq(), Tell: tell})
 	}
 	if id := read.Ask.GetLookup(); id != nil {
-		values, err := s.lookUp(p.snapshot, selection, unnamed, id)
+		values, err := s.lookUp(p.snapshot, selection, &unnamed, id)
 		if err != nil {
 			return err
 		}
@@ -245,8 +247,8 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 }
 
 // byName returns a table without item.OtherKey, if that holds unnamed traffic and so is no key of anyone's.
-func (s *session) byName(t *store.Table, unnamed item.Level) report.Table {
-	if unnamed == 0 {
+func (s *session) byName(t *store.Table, of item.Space, unnamed item.Level) report.Table {
+	if unnamed == 0 || of != item.Objects {
 		return t
 	}
 	return report.Without(t, s.node.config.Identity.Secret().ID([]byte(item.OtherKey)))
@@ -304,9 +306,13 @@ func (s *session) serveFresh(r *replier, request *wire.Request) (err error) {
 }
 
 // lookUp returns each of the coordinator's counters of a key, or their sums, in the selection's window.
-func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.Unnamed, id []byte) (values []uint64, err error) {
+// It lowers unnamed by what the sums have of that.
+func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed *item.Unnamed, id []byte) (values []uint64, err error) {
 	if len(id) != item.IDBytes && !report.IsSums(id) {
 		return nil, errors.New("the lookup has no id")
+	}
+	if selection.Space != item.Objects && report.IsSums(id) {
+		return s.spaceTotals(snap, selection, unnamed, string(id) == item.AllKeysInOneCounter)
 	}
 	asked := selection.Counter
 	for selection.Counter = range int(s.counters.Load()) {
@@ -322,7 +328,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed item.U
 		if err != nil {
 			return nil, err
 		}
-		switch named := s.byName(table, unnamed[selection.Counter]); {
+		switch named := s.byName(table, selection.Space, unnamed[selection.Counter]); {
 		case !report.IsSums(id):
 			values = append(values, named.Value(item.ReadID(id)))
 		case selection.Prefix == "":

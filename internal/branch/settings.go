@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch/store"
@@ -51,18 +52,36 @@ func openSettings(dir string, st *store.Store, own []string, log *slog.Logger) *
 	if json.Unmarshal(text, &found) == nil {
 		s.held = found
 	}
+	s.keepPersonal()
 	return s
 }
 
 // hear takes the settings in a request, if it has any.
 func (s *settings) hear(text []byte) {
-	defer s.greeted.Store(true)
+	defer func() {
+		if !s.greeted.Swap(true) || len(text) > 0 {
+			s.keepPersonal()
+		}
+	}()
 	var told client.Settings
 	if len(text) == 0 || json.Unmarshal(text, &told) != nil {
 		return
 	}
 	if s.take(told, text) || !s.copied.Load() {
 		s.scribe.write(s.save)
+	}
+}
+
+// keepPersonal gives the store the retention of the personal spaces. A branch that cannot know it yet, as
+// on a new disk, keeps what its producers send it. They have heard the setting before.
+func (s *settings) keepPersonal() {
+	unheard := s.unheard()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if unheard && !s.greeted.Load() {
+		s.store.KeepPersonal(store.PersonalUnknown)
+	} else {
+		s.store.KeepPersonal(time.Duration(s.held.PersonalSeconds) * time.Second)
 	}
 }
 
@@ -75,7 +94,7 @@ func (s *settings) take(told client.Settings, text []byte) (unsaved bool) {
 	}
 	if told.Version >= s.held.Version && !reflect.DeepEqual(told, s.held) {
 		s.held = told
-		s.log.Info("the fleet's settings have changed", "coordinators", told.Coordinators, "drop_params", told.DropParams, "keep_params", told.KeepParams)
+		s.log.Info("the fleet's settings have changed", "coordinators", told.Coordinators, "drop_params", told.DropParams, "keep_params", told.KeepParams, "personal_seconds", told.PersonalSeconds)
 		select {
 		case s.changed <- struct{}{}:
 		default:

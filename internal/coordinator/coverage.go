@@ -70,7 +70,7 @@ func namesOf(missing []client.Missing) map[string]bool {
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
 func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
 	var sums [item.MaxCounters]gapSum
-	coverage := client.Coverage{LateStart: lateStart(selection, parts, nil)}
+	coverage := client.Coverage{Of: selection.Space.Name(), LateStart: lateStart(selection, parts, nil)}
 	for counter, name := range n.config.Counters {
 		if counters.Has(counter) && (name == "bytes_saved" || name == "bytes_missed") {
 			coverage.BytesServed = bytesServed(parts)

@@ -282,9 +282,10 @@ func (n *Node) readScope(query *httpapi.Query) *question {
 	return q
 }
 
-// readBranches reads which branches to ask, and how long to wait for them.
+// readBranches reads which branches to ask about which key space, and how long to wait for them.
 func (n *Node) readBranches(query *httpapi.Query) *question {
 	q := &question{}
+	q.Selection.Space = readSpace(query)
 	for _, text := range query.All("where") {
 		label, value, ok := strings.Cut(text, "=")
 		if !ok {

@@ -10,6 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/fleet"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
@@ -32,10 +33,10 @@ func (n *Node) addRoutes() {
 	s.Mount("GET /{$}", httpapi.Public, console.Handler())
 	s.Mount("GET /static/", httpapi.Public, console.Handler())
 
-	s.HandleQuestion("GET /v1/top", n.routed(n.serveTop))
-	s.HandleQuestion("GET /v1/item", n.routed(n.serveItem))
-	s.HandleQuestion("GET /v1/traffic", n.routed(n.serveTraffic))
-	s.HandleQuestion("GET /v1/history", n.routed(n.serveHistory))
+	s.HandleQuestion("GET /v1/top", n.guardPersonal(n.routed(n.serveTop)))
+	s.HandleQuestion("GET /v1/item", n.guardPersonal(n.routed(n.serveItem)))
+	s.HandleQuestion("GET /v1/traffic", n.guardPersonal(n.routed(n.serveTraffic)))
+	s.HandleQuestion("GET /v1/history", n.guardPersonal(n.routed(n.serveHistory)))
 	s.HandleForwarded("GET "+standingPath, n.serveForwardedStanding)
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))
 	s.Handle("GET /v1/standing/{name}", httpapi.Ask, n.attended(n.plain(n.serveStandingAnswer)))
@@ -163,7 +164,10 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (n *Node) serveFleet(w http.ResponseWriter, _ *http.Request) error {
+	personal := n.ledger.Settings().PersonalSeconds
 	return httpapi.WriteJSON(w, client.Fleet{
+		Spaces:           item.SpaceNames(personal > 0),
+		PersonalSeconds:  personal,
 		Counters:         n.config.Counters,
 		HourSeconds:      n.hourSeconds(),
 		StepSeconds:      window.Step(n.hourSeconds()),

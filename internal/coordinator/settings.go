@@ -46,7 +46,8 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		return n.unsaved(err)
 	}
 	n.http.Audit("settings", "who", n.http.Caller(r), "from", r.RemoteAddr, "version", settings.Version,
-		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams, "min_coverage", settings.MinCoverage)
+		"coordinators", settings.Coordinators, "drop_params", settings.DropParams, "keep_params", settings.KeepParams, "min_coverage", settings.MinCoverage,
+		"personal_seconds", settings.PersonalSeconds)
 	settings.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, settings)
 }
@@ -65,6 +66,9 @@ func checkSettings(settings client.Settings) error {
 	}
 	if err := settings.MinCoverage.Check(); err != nil && settings.MinCoverage != "" {
 		return fmt.Errorf("min-coverage: %w", err)
+	}
+	if settings.PersonalSeconds < 0 || settings.PersonalSeconds > int64(mostPersonal.Seconds()) {
+		return fmt.Errorf("personal data may be kept for up to %.0f days, not %d seconds", mostPersonal.Hours()/24, settings.PersonalSeconds)
 	}
 	return item.CheckParams(false, settings.DropParams, settings.KeepParams)
 }

@@ -4,6 +4,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -136,6 +137,9 @@ func (n *Node) readStanding(text string) (q trafficQuestion, err error) {
 		q.question, err = n.readTop(query)
 	}
 	q.Asker = standingAsker
+	if err == nil && q.Selection.Space.Personal() {
+		err = errors.New("a standing question cannot be about clients or agents: any token could read its answer, and Prometheus would keep it")
+	}
 	return q, err
 }
 

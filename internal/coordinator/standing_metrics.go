@@ -225,7 +225,7 @@ func collectCaveats(status client.Status, missing []client.Missing, doubt *clien
 	gauge(missingDesc, float64(len(missing)))
 	gaps := 0.0
 	for i, m := range missing {
-		gaps += oneIf(m.Gap)
+		gaps += oneIf(m.Gap && !m.NotCounted)
 		if i < namedMissing {
 			gauge(whoDesc, 1, m.Branch, m.Why())
 		}

@@ -106,6 +106,9 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 	if at > c.open.Latest+2*disorder && c.open.Latest != 0 && !c.untimed && at > time.Now().Unix()+disorder && c.open.Latest < time.Now().Unix()-disorder {
 		c.seal()
 	}
+	if c.open.Batch != nil && !c.untimed && c.open.Room() < accesslog.MostOthersBytes {
+		c.seal()
+	}
 	if c.open.Batch == nil {
 		c.open, c.lines, c.silent = storedBatch{c.newBatch(), label{Earliest: noLines}}, 0, map[string]int{}
 	}
@@ -124,6 +127,7 @@ func (c *cutter) count(r accesslog.Record, at int64) {
 		}
 		return
 	}
+	r.Others.AddTo(c.open.Batch, r.Values)
 	c.Counted, c.lines, c.Hostless = c.Counted+1, c.lines+1, strings.HasPrefix(r.Key, "/")
 	c.open.Earliest, c.open.Latest = min(c.open.Earliest, at), max(c.open.Latest, at)
 	c.dates.add(at, c.present)

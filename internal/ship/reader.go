@@ -194,6 +194,9 @@ func (r *reader) step() (c chunk, err error) {
 		r.cut(*c)
 	}
 	err = r.outbox.makeRoom()
+	if failure := r.outbox.deletePersonal(r.Rules.Counters); failure != nil {
+		r.warn("cannot delete old counts by client and agent from the outbox", "error", failure)
+	}
 	if err == nil && !holdsBack() {
 		err = r.commit()
 	}
@@ -391,7 +394,7 @@ func (r *reader) cut(c chunk) {
 		r.hold(c)
 		return
 	}
-	r.parser.Redacted = c.isHeld
+	r.parser.Redacted, r.parser.CountsOthers, r.parser.CountsPersonal = c.isHeld, true, heard.PersonalSeconds > 0
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...) }}
 	if r.at.Unbounded {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true

@@ -23,6 +23,8 @@ type fleetRules struct {
 	// Params are the fleet's too, from the highest SettingsVersion heard: a branch on a new or old disk may not have that yet.
 	Params          client.Params `json:"params,omitzero"`
 	SettingsVersion int64         `json:"settings_version,omitzero"`
+	// PersonalSeconds is from those settings too.
+	PersonalSeconds int64 `json:"personal_seconds,omitzero"`
 	// Unheard means that the branch has been reached, but has never yet known the fleet's settings.
 	Unheard bool `json:"unheard,omitzero"`
 }
@@ -36,7 +38,7 @@ func (r fleetRules) after(branch client.Namesakes) fleetRules {
 	r.Unheard = branch.SettingsUnheard && !r.areKnown()
 	r.HourSeconds = branch.HourSeconds
 	if branch.SettingsVersion > r.SettingsVersion {
-		r.Params, r.SettingsVersion = branch.Params, branch.SettingsVersion
+		r.Params, r.PersonalSeconds, r.SettingsVersion = branch.Params, branch.PersonalSeconds, branch.SettingsVersion
 	}
 	return r
 }

@@ -122,9 +122,17 @@ func (c codec) readFrame(path string, e extent) (storedBatch, error) {
 	}
 	defer f.Close()
 	data, err := readUpTo(f, e.offset, int64(e.length))
-	head, length := frameAt(data)
-	if err != nil || length == 0 {
+	if err != nil {
 		return storedBatch{}, errors.Join(err, errDamaged)
+	}
+	return c.unpack(data)
+}
+
+// unpack returns the batch of the frame that starts data.
+func (c codec) unpack(data []byte) (storedBatch, error) {
+	head, length := frameAt(data)
+	if length == 0 {
+		return storedBatch{}, errDamaged
 	}
 	b := storedBatch{new(client.Batch), head.label}
 	plain, err := c.unpacker.DecodeAll(data[frameHeadBytes:length-sumBytes], nil)

@@ -41,6 +41,9 @@ type state struct {
 	Latest int64 `json:"latest"`
 	// LastFollowed is the newest batch that may be of a followed log.
 	LastFollowed uint64 `json:"last_followed,omitzero"`
+	// These two span the batches that may have counts by client or agent, or are 0.
+	FirstPersonal uint64 `json:"first_personal,omitzero"`
+	LastPersonal  uint64 `json:"last_personal,omitzero"`
 	// Position is where the lines of those batches end.
 	Position position `json:"position"`
 }

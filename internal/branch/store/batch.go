@@ -9,6 +9,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/repair"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
@@ -47,6 +48,12 @@ type Batch struct {
 	feeds     []string
 	condition func(progress iter.Seq2[string, uint64]) bool
 
+	// others has the updates of the other spaces, and then parts does. otherCount of those add something.
+	others       *spaces.Builder
+	parts        []byte
+	otherCount   int
+	otherDigests manifest.Digests
+
 	batchBuffers
 	outgrown []byte // the last of packed's arrays in the heap
 	count    int
@@ -80,6 +87,8 @@ type Receipt struct {
 	Duplicate  bool
 	// Through is the last number that RepeatThrough has used, or 0.
 	Through uint64
+	// Withheld has the personal spaces that the batch had, and that the store keeps nothing of.
+	Withheld spaces.Set
 }
 
 // NewBatch returns an empty batch. A producer numbers its batches from 1. The
@@ -95,24 +104,9 @@ func (s *Store) NewBatch(producer string, number uint64) *Batch {
 
 // Add appends increments for a key, one for each counter. It copies both.
 func (b *Batch) Add(key []byte, values []uint64) error {
-	if err := item.CheckKey(key); err != nil {
+	largest, err := b.checkUpdate(key, values)
+	if largest == 0 || err != nil {
 		return err
-	}
-	if len(values) != b.counters {
-		return fmt.Errorf("an update needs %d values, not %d", b.counters, len(values))
-	}
-	if b.count == maxUpdates {
-		return fmt.Errorf("a batch has at most %d updates", maxUpdates)
-	}
-	var largest uint64
-	for _, v := range values {
-		largest = max(largest, v)
-	}
-	if largest > item.MaxValue {
-		return ErrOverflow
-	}
-	if largest == 0 {
-		return nil
 	}
 	b.sum = min(b.sum+largest, item.MaxValue+1)
 	values = withoutLastZeros(values)
@@ -131,6 +125,26 @@ func (b *Batch) Add(key []byte, values []uint64) error {
 		b.ids = append(roomFor(b.ids, 1), id)
 	}
 	return nil
+}
+
+// checkUpdate returns the largest of an update's values, or says why the batch cannot take it.
+func (b *Batch) checkUpdate(key []byte, values []uint64) (largest uint64, _ error) {
+	if err := item.CheckKey(key); err != nil {
+		return 0, err
+	}
+	if len(values) != b.counters {
+		return 0, fmt.Errorf("an update needs %d values, not %d", b.counters, len(values))
+	}
+	if b.Len() == maxUpdates {
+		return 0, fmt.Errorf("a batch has at most %d updates", maxUpdates)
+	}
+	for _, v := range values {
+		largest = max(largest, v)
+	}
+	if largest > item.MaxValue {
+		return 0, ErrOverflow
+	}
+	return largest, nil
 }
 
 func (b *Batch) makeRoom(more int) {
@@ -193,9 +207,9 @@ func (g *group) addRepeated(b *Batch) (Receipt, error) {
 }
 
 // Len returns how many updates add something.
-func (b *Batch) Len() int { return b.count }
+func (b *Batch) Len() int { return b.count + b.otherCount }
 
-func (b *Batch) bytes() int { return len(b.packed) + item.IDBytes*len(b.ids) }
+func (b *Batch) bytes() int { return len(b.packed) + item.IDBytes*len(b.ids) + len(b.parts) }
 
 // runs yields the updates, PrefetchUpdates at a time. Each run overwrites the last.
 func (b *Batch) runs(yield func([]rows.Update) bool) { b.read(false, yield) }

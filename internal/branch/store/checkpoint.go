@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -48,6 +49,8 @@ type state struct {
 	Allowance int64                `json:"allowance,omitempty"`
 	Tail      editionInfo          `json:"tail,omitzero"`
 	Digests   manifest.DigestFiles `json:"digest_files,omitzero"`
+	// spaces is in the blocks after the first.
+	spaces *spaces.History
 }
 
 // files lists what the state needs besides itself and the log.
@@ -80,6 +83,9 @@ func writeState(f disk.Folder, st *state) error {
 	if err == nil {
 		err = f.WriteBlocks(disk.StateName, func(w *disk.BlockWriter) error {
 			w.Add(text)
+			for _, block := range st.spaces.Blocks() {
+				w.Add(block)
+			}
 			return nil
 		})
 	}
@@ -104,7 +110,7 @@ func readState(f disk.Folder) (*state, error) {
 		return nil, file.Malformed(0)
 	}
 	st.Manifest.Upgrade(len(st.Counters))
-	return st, nil
+	return st, st.readSpaces(file)
 }
 
 // backlog measures the updates that are in the log and in no checkpoint. Its unit is the amount that makes a
@@ -209,7 +215,7 @@ func (s *Store) newCheckpoint() (*checkpoint, error) {
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
 	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.End.Segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
-	cp.state.Tail = cp.edition.editionInfo
+	cp.state.Tail, cp.state.spaces = cp.edition.editionInfo, cp.pin.spaces
 	c.logged, c.changes = 0, 0
 	return cp, nil
 }

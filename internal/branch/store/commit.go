@@ -96,7 +96,10 @@ func (s *Store) Apply(ctx context.Context, b *Batch) (Receipt, error) {
 		b.Discard()
 		return Receipt{}, err
 	}
-	return s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addRepeated(b) }})
+	withheld := b.finishSpaces()
+	receipt, err := s.submit(ctx, &request{batch: b, bytes: requestBytes + b.bytes(), plan: func(g *group) (Receipt, error) { return g.addRepeated(b) }})
+	receipt.Withheld = withheld
+	return receipt, err
 }
 
 // alone runs plan on the committer as a group of its own, and waits until what
@@ -211,6 +214,7 @@ func (s *Store) commitLoop() {
 		default:
 		}
 		s.logTime()
+		s.tidySpaces()
 		held, refusal := s.paceCheckpoints()
 		patience = nil
 		delay, known := s.delay()
@@ -408,7 +412,7 @@ func (g *group) addEvent(e manifest.Event) {
 }
 
 func (g *group) addBatch(b *Batch) (Receipt, error) {
-	h := manifest.BatchHeader{Seq: g.manifest.Seq + 1, At: g.now, Producer: b.producer, Number: b.number, Digests: b.digests, Digested: true, Trimmed: true}
+	h := manifest.BatchHeader{Seq: g.manifest.Seq + 1, At: g.now, Producer: b.producer, Number: b.number, Digests: b.digests, Digested: true, Trimmed: true, Spaces: b.parts}
 	offer := offerOf(g.manifest, b)
 	if b.producer == "" {
 		h.Producer, h.Number = anonymous.Producer, g.manifest.Producers[anonymous.Producer].Batch+1
@@ -469,7 +473,7 @@ func (g *group) encode(h manifest.BatchHeader, b *Batch) []byte {
 	var entry []byte
 	header := h.Append(nil)
 	// Room for every key to be new costs nothing until it is written, and growing would leave copies.
-	most := len(header) + len(b.packed) + b.Len()*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes
+	most := len(header) + len(b.packed) + b.count*(binary.MaxVarintLen32+item.IDBytes) + item.MaxKeyBytes
 	switch room := g.committer.arena[g.arenaUsed:]; {
 	case most <= len(room):
 		entry = room[:0:most]
@@ -482,7 +486,7 @@ func (g *group) encode(h manifest.BatchHeader, b *Batch) []byte {
 	last := len(g.bound.entries)
 	g.bound.entries = append(g.bound.entries, entry)
 	for run := range b.lastRuns {
-		if b.Len() > pacedUpdates {
+		if b.count > pacedUpdates {
 			g.paceBatch()
 		}
 		g.committer.prefetched += g.rows.Prefetch(run)

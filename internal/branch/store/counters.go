@@ -31,7 +31,7 @@ func (g *group) noteNaming(b *Batch) {
 	if b.lacksKeys {
 		next.LeftOut = 1<<len(g.opts.Counters) - 1
 	}
-	if b.Len() > 0 {
+	if b.count > 0 {
 		var everNamed item.CounterSet
 		for counter, name := range g.opts.Counters {
 			if !b.unnamed.Has(counter) {
@@ -68,14 +68,7 @@ func (p *Snapshot) Coverage() *item.Coverage {
 		coverage.AddOmission(counter, omission)
 	}
 	if forgotten := p.keptSince(); forgotten > 0 {
-		last, step := l.LastBatch, p.store.stepSeconds()
-		if b, found := l.BaselineAt(forgotten); found {
-			last = b.After
-		}
-		if last.Provisional {
-			last.Unix += p.lag
-		}
-		coverage.KeptSince = (last.Unix/step + 1) * step
+		coverage.KeptSince = p.keptAfter(forgotten)
 	}
 	return coverage
 }

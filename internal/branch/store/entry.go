@@ -8,6 +8,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -77,6 +78,10 @@ func (s *Store) apply(entry []byte) error {
 		return fmt.Errorf("batch %d follows batch %d", h.Seq, s.manifest.Seq)
 	}
 	s.manifest.AddBatch(h)
+	s.spaces = s.spaces.With(spaces.Batch{Seq: h.Seq, Arrived: h.At, HasObjects: len(d.Rest) > 0, OfLog: h.Placement != nil, Parts: h.Spaces})
+	if s.spaces == nil {
+		return disk.ErrMalformed
+	}
 	return s.applyUpdates(&d, h.Trimmed)
 }
 

@@ -31,15 +31,19 @@ func (b *Batch) LacksKeys() { b.lacksKeys = true }
 // there, unless no batch of the window can have overflowed: any producer may use that text as a key of its own.
 // Nothing bounds it if the batches may not be the lines that the logs had in the window (gaps.go).
 func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
+	if sel.Space != item.Objects {
+		w, err := p.sumSpace(sel)
+		if err != nil {
+			return u, err
+		}
+		return w.unnamed(len(p.store.opts.Counters), w.Unnamed), nil
+	}
 	l := p.manifest
 	since, until, _, err := p.window(sel)
 	if err != nil {
 		return u, err
 	}
-	fault := p.logFault(sel, since, until)
-	if fault == 0 && l.LackedKeys.Overlaps(since, until) {
-		fault = item.Unbounded
-	}
+	fault := p.fault(sel, since, until)
 	for counter := range p.store.opts.Counters {
 		if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
 			t, err := p.table(item.Selection{Counter: counter, Since: sel.Since, Until: sel.Until})
@@ -57,6 +61,15 @@ func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 		}
 	}
 	return u, nil
+}
+
+// fault returns why nothing bounds what the batches since+1 to until lack of a selection's window, or 0.
+func (p *Snapshot) fault(sel item.Selection, since, until uint64) item.Level {
+	fault := p.logFault(sel, since, until)
+	if fault == 0 && p.manifest.LackedKeys.Overlaps(since, until) {
+		return item.Unbounded
+	}
+	return fault
 }
 
 // keys returns how many keys memory and the tail have. The caller may read the rows.

@@ -103,7 +103,7 @@ func (g *group) memoryFull() error {
 // is checked between batches, and one batch can have several times the spare room.
 func (g *group) makeRoomFor(b *Batch) error {
 	keys, most := g.rows.Keys+g.bound.keys, g.opts.MemoryKeys+g.opts.limits.spareKeys
-	if b.Len() <= g.opts.limits.manyKeys {
+	if b.count <= g.opts.limits.manyKeys {
 		return nil
 	}
 	// Ids are hashes, so one in so many is a fair sample.

@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -121,7 +122,7 @@ func initialize(f disk.Folder, o owner, first manifest.Policy) error {
 	if err := log.Rotate(); err != nil {
 		return err
 	}
-	return writeState(f, &state{owner: o, Segment: 1, Manifest: &manifest.Manifest{FirstPolicy: first}})
+	return writeState(f, &state{owner: o, Segment: 1, Manifest: &manifest.Manifest{FirstPolicy: first}, spaces: spaces.Begin(0)})
 }
 
 // recover loads the checkpoint s.saved and replays the log. It writes nothing,
@@ -132,7 +133,7 @@ func (s *Store) recover() (*disk.Segment, error) {
 	s.filed.Saved.Store(new(s.saved.Digests))
 	s.manifest.Upgrade5()
 	s.manifest.AssumeHindsight()
-	s.savedCounters = s.saved.Counters
+	s.savedCounters, s.spaces = s.saved.Counters, s.saved.spaces
 	s.rows = rows.New(len(s.opts.Counters), min(len(s.opts.Counters), s.opts.limits.denseCounters))
 	s.recapper.meter = item.NewMeter(len(s.opts.Counters), s.manifest.Seq)
 	s.undo.width = 2 + max(s.rows.Dense, len(s.rows.Sparse))
@@ -259,7 +260,13 @@ func (s *Store) loadIDs(free []bool) error {
 const mostSegments = 4
 
 func (s *Store) replay() (*disk.Segment, error) {
-	newest, bytes, err := s.folder.ReplayLog(s.saved.Segment, s.toWatermark, s.apply)
+	newest, bytes, err := s.folder.ReplayLog(s.saved.Segment, s.toWatermark, func(entry []byte) error {
+		err := s.apply(entry)
+		if err == nil {
+			s.tidySpaces()
+		}
+		return err
+	})
 	if err == nil && newest.Number-s.saved.Segment >= mostSegments {
 		s.committer.changes++
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -283,6 +284,7 @@ type Snapshot struct {
 	logsHeld bool // see HoldLogs
 	roofs    []item.Roof
 	sums     rows.Sums
+	spaces   *spaces.History
 
 	// Guarded by store.mu.
 	closed   bool
@@ -327,7 +329,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 func (s *Store) pinLocked(now time.Time, internal bool) *Snapshot {
 	h := &s.undo
 	p := &Snapshot{
-		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure, sums: s.rows.Sums,
+		store: s, epoch: s.epoch, manifest: s.manifest, takenAt: now, doubted: s.doubted || s.unsure, sums: s.rows.Sums, spaces: s.spaces,
 		slots: s.rows.Slots(), generation: h.generation, position: h.nextPosition(), internal: internal, roofs: s.recapper.meter.Roofs(),
 	}
 	for counter := range s.changes {

@@ -7,7 +7,8 @@
 // them. docs/format.md describes the files.
 //
 // Under it are the packages rows (that memory), manifest (all else that the store knows), disk (the
-// folder, its log and its files of blocks), tail (the keys that have left memory) and backup.
+// folder, its log and its files of blocks), tail (the keys that have left memory), spaces (the counts by status,
+// client and so on) and backup.
 //
 // One fact carries most of the design: a slot's counters only ever rise.
 //
@@ -58,6 +59,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/item"
@@ -106,8 +108,9 @@ type Options struct {
 	limits limits
 }
 
-// limits bound the store's memory and files. They affect cost, never an answer.
+// limits bound the store's memory and files. They affect cost, and but for spaceBytes never an answer.
 type limits struct {
+	spaceBytes      int   // of the rows of each space other than that of objects
 	denseCounters   int   // that every row has room for
 	queueBytes      int   // batches waiting for the log
 	minLogBytes     int64 // a checkpoint is never due sooner
@@ -141,7 +144,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	denseCounters: 4, queueBytes: 48 << 20, minLogBytes: 1 << 20, maxLogBytes: 32 << 20, freshBytes: 10 << 20, keyFiles: 48,
-	sortKeys: 1 << 12, invertSlots: 1 << 18, digestFiles: 1024,
+	sortKeys: 1 << 12, invertSlots: 1 << 18, digestFiles: 1024, spaceBytes: 4 << 20,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
 	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
@@ -252,6 +255,8 @@ type Store struct {
 	frozen   *freshKeys // being written by a checkpoint, or nil
 	undo     undoLog
 	recapper recapper
+	spaces   *spaces.History
+	personal atomic.Int64 // from KeepPersonal, and needs no lock
 	changes  [item.MaxCounters]changeLog
 	hearing  hearing
 	boundary boundary
@@ -319,6 +324,7 @@ func newStore(opts Options) *Store {
 		upkeepDue: make(chan struct{}, 1),
 	}
 	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
+	s.personal.Store(int64(PersonalUnknown))
 	s.queue.wake = make(chan struct{}, 1)
 	s.initEditions()
 	s.metrics = newMetrics(s)

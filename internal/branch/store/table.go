@@ -31,6 +31,8 @@ type Table struct {
 	giveUp func()
 	// halves is set instead of tally and join if the selection is by path.
 	halves *halves
+	// space is set instead of all three if the selection is not of objects.
+	space *spaceTable
 
 	loadOnce      sync.Once
 	summaryOnce   sync.Once
@@ -72,6 +74,9 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 	s := p.store
 	if sel.Counter < 0 || sel.Counter >= item.MaxCounters {
 		return nil, fmt.Errorf("no fleet has a counter number %d", sel.Counter)
+	}
+	if sel.Space != item.Objects {
+		return p.spaceTable(sel)
 	}
 	if err := sel.Check(); err != nil {
 		return nil, err

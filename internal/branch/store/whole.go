@@ -25,6 +25,9 @@ func (t *Table) joined() bool { return t.join != nil && t.ready() }
 
 // Total returns the sum of the values. With a filter, the tail's part may rest on a sample: see Sampled.
 func (t *Table) Total() float64 {
+	if t.space != nil {
+		return t.space.Total()
+	}
 	if h := t.halves; h != nil {
 		return h.queried.Total() + h.bare.Total()
 	}
@@ -51,6 +54,9 @@ func (t *Table) Sampled() bool {
 
 // Histogram counts the items by level. With a tail it is only a guide, but its two highest items still bound the two largest.
 func (t *Table) Histogram() *item.Histogram {
+	if t.space != nil {
+		return t.space.Histogram()
+	}
 	if h := t.halves; h != nil {
 		return new(*h.levels())
 	}
@@ -69,6 +75,9 @@ func (t *Table) Spilled() bool {
 
 // Value returns an item's value.
 func (t *Table) Value(id item.ID) uint64 {
+	if t.space != nil {
+		return t.space.Value(id)
+	}
 	if h := t.halves; h != nil {
 		return h.value(id)
 	}
@@ -86,6 +95,9 @@ func (t *Table) Value(id item.ID) uint64 {
 // Key returns the key of an item that is in the table. It does not read a window's baselines, so it may also find
 // a selected key whose value is 0.
 func (t *Table) Key(id item.ID) (string, bool) {
+	if t.space != nil {
+		return t.space.Key(id)
+	}
 	if h := t.halves; h != nil {
 		return h.key(id)
 	}
@@ -100,6 +112,9 @@ func (t *Table) Key(id item.ID) (string, bool) {
 // Above yields the items whose value is above threshold, in id order. It holds
 // no lock while the consumer runs.
 func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
+	if t.space != nil {
+		return t.space.Above(threshold)
+	}
 	if h := t.halves; h != nil {
 		return h.Above(threshold)
 	}
@@ -111,6 +126,9 @@ func (t *Table) Above(threshold uint64) iter.Seq2[item.ID, uint64] {
 
 // Under yields the items that have one of some rising fingerprints of so many bits, in id order.
 func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint64] {
+	if t.space != nil {
+		return t.space.Under(fps, bits)
+	}
 	if h := t.halves; h != nil {
 		return h.under(fps, bits)
 	}
@@ -123,6 +141,9 @@ func (t *Table) Under(fps []item.Fingerprint, bits int) iter.Seq2[item.ID, uint6
 // ByDirectory calls each with every item's part in memory, in no order, and with the place of its key's directory.
 // It returns bounds on the tail's part of each directory, or nil if there is none.
 func (t *Table) ByDirectory(dirs item.Directories, each func(dir int, id item.ID, value uint64)) []item.Rest {
+	if t.space != nil {
+		return t.space.ByDirectory(dirs, each)
+	}
 	if t.halves != nil { // outlines are of keys, so nobody needs a tighter bound
 		return slices.Repeat([]item.Rest{{Most: item.MaxValue, Sum: item.MaxValue}}, len(dirs))
 	}

@@ -79,6 +79,9 @@ func CoverageNotes(coverage client.Coverage, of int, now time.Time) (notes []str
 		case partial.Never == partial.Branches:
 			how = "not counted"
 		}
+		if coverage.Of != "" {
+			how = strings.Replace(how, "counted", "counted by "+coverage.Of, 1)
+		}
 		ending := fmt.Sprintf("%s at %s.", how, who(partial.Branches, partial.Examples))
 		if subjects[ending] == nil {
 			endings = append(endings, ending)
@@ -147,7 +150,7 @@ var caveatHeader = []string{"unverified", "gaps", "bytes_served"}
 func caveatCells(unverified *client.Unverified, missing []client.Missing, coverage client.Coverage) []string {
 	gaps := 0
 	for _, m := range missing {
-		if m.Gap {
+		if m.Gap && !m.NotCounted {
 			gaps++
 		}
 	}
@@ -215,6 +218,10 @@ func whyNoKeys(q client.Question, a *client.Answer) string {
 		return "nothing had been counted by the end of this window."
 	case nothingCounted(a.Coverage):
 		return "nothing has been counted yet. Feed each branch its cache's log, with 'treetop ship'."
+	case slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.NotCounted }):
+		return fmt.Sprintf("no %s has any %s%s, but some branches have not counted by %[1]s.", q.Of, a.By, window)
+	case q.Of != "" && a.Sort != client.ByRise && a.PartlyCounted[a.By].Branches == 0:
+		return fmt.Sprintf("no such %s has any %s%s. Errors count only as errors_4xx and errors_5xx, and origins have only what they were asked for.", q.Of, a.By, window)
 	case a.PartlyCounted[a.By].Never > 0:
 		s := fmt.Sprintf("no key has any %s, which some branches do not count.", a.By)
 		if slices.Contains([]string{"bytes_saved", "misses", "bytes_missed"}, a.By) {

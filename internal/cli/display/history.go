@@ -33,7 +33,7 @@ func HistoryCounters(h *client.History) []string {
 // History writes a line for each period, with a bar for the counter by.
 func (p Page) History(where []string, by string, h *client.History) string {
 	counters := HistoryCounters(h)
-	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Prefix: h.Prefix, ByPath: h.ByPath, Where: where}, nil, nil)), good
+	title, style := fmt.Sprintf("%s, %s by %s%s", cmp.Or(h.Key, "Traffic"), by, periodName(h.Period), p.scope(client.Question{Of: HistoryCoverage(h).Of, Prefix: h.Prefix, ByPath: h.ByPath, Where: where}, nil, nil)), good
 	if h.Status != client.Exact {
 		title, style = "INCOMPLETE: "+title, warning
 	}

@@ -106,6 +106,9 @@ func shorten(s string, width int) string {
 // scope describes what a question covered, with the window that the answer says it used.
 func (p Page) scope(q client.Question, since, until *time.Time) string {
 	var s string
+	if q.Of != "" {
+		s += ", of " + q.Of
+	}
 	if q.Prefix != "" {
 		s += fmt.Sprintf(", keys under %s", q.Prefix)
 	}

@@ -231,6 +231,7 @@ func (o *Outcome) asked(latest time.Time) time.Time {
 
 const (
 	detailFull        = "it was at its limit of keys, and counted new ones without their names: set --retention or raise --key-limit, and ask for a later window"
+	detailSpaceFull   = "it had more keys in this space than it has room for, and keeps the smallest only as sums: ask for depth 1, another prefix or another window"
 	detailTooLarge    = "its sums are too large to add up in 64 bits: ask for a shorter window, a prefix, or fewer branches"
 	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
 )
@@ -243,6 +244,8 @@ var logFaults = map[item.Level]string{
 	item.LinesLost:      "its log has a gap, so it may lack some requests: 'treetop branches' says why, and 'treetop accept-loss' ends that for questions without a window",
 	item.LinesMisplaced: "some lines of its log came late, and count at a later time than their own: this window may lack those, or have some from before it",
 	item.LinesAwaited:   DetailAwaited,
+	item.NotCounted:     "it has counted nothing in this key space in the window: its log does not give such keys, or it had not begun to count them",
+	item.NotKept:        "it keeps personal data only for the time that 'treetop settings' gives, and has none for the start of this window",
 }
 
 // missing lists the missing branches, with their reasons and the ages of their snapshots.
@@ -256,10 +259,13 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 			m = o.Reasons[names[b]]
 		case logFaults[p.Source.Unnamed[0]] != "":
 			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed[0]]}
+			m.NotCounted = p.Source.Unnamed[0] == item.NotCounted || p.Source.Unnamed[0] == item.NotKept
 		case p.Source.HasUnnamed(asked):
 			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
 			if slices.Contains(p.Source.Unnamed[:], item.Unbounded) {
 				m.Detail = detailCounterFull
+			} else if p.Source.Selection.Space != item.Objects {
+				m.Detail = detailSpaceFull
 			}
 		case p.Source.Lost.Any():
 			m = client.Missing{Reason: client.Behind, Detail: detailLost(p.Source.Lost)}

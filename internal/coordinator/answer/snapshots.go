@@ -32,7 +32,7 @@ func (o *Outcome) snapshots(names []string, parts []proof.Part) Snapshots {
 			if p.Source == nil {
 				continue
 			}
-			s := Snapshot{Snapshot: p.Source.Snapshot, HasSince: p.Source.Selection.Windowed() || p.Source.Snapshot.SinceSeq > 0, Coverage: p.Source.Coverage, Before: p.Source.Before}
+			s := Snapshot{Snapshot: p.Source.Snapshot, HasSince: p.Source.Selection.Windowed() || p.Source.Snapshot.SinceSeq > 0, Coverage: p.Source.Counted(), Before: p.Source.Before}
 			if b < len(o.Totals) {
 				s.Total = o.Totals[b]
 			}

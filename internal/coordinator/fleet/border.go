@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -78,24 +77,10 @@ func check(reply *wire.Reply, before basis) *Absence {
 	if bad := checkSnapshot(reply.Snapshot, before.seq); bad != nil {
 		return bad
 	}
-	if bad := checkCoverage(reply.Standing.GetCoverage(), reply.Snapshot.Seq); bad != nil {
-		return bad
-	}
-	return checkStanding(reply.Standing, before)
-}
-
-func checkCoverage(c *wire.Coverage, seq uint64) *Absence {
-	if c == nil {
-		return nil
-	}
-	isTime := func(unix int64) bool { return unix >= 0 && unix <= latestMillis/1000 }
-	impossible := func(g *wire.Gap) bool {
-		return g.Counters>>c.Counters != 0 || max(g.FirstLeftOut, g.AfterLeftOut, g.FirstNamed, g.LastNamed) > seq || !isTime(g.Since)
-	}
-	if c.Counters > item.MaxCounters || len(c.Gaps) > int(c.Counters) || !isTime(c.KeptSince) || slices.ContainsFunc(c.Gaps, impossible) {
+	if !reply.Standing.GetCoverage().Possible(reply.Snapshot.Seq) {
 		return violation(client.ViolationStanding, "it cannot have counted what it says")
 	}
-	return nil
+	return checkStanding(reply.Standing, before)
 }
 
 func checkSnapshot(s *wire.Snapshot, knownSeq uint64) *Absence {

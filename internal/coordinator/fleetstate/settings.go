@@ -17,7 +17,7 @@ var ErrStaleSettings = errors.New("someone else has changed the settings meanwhi
 func (s *State) SetSettings(to client.Settings, now time.Time, random Random) (*State, error) {
 	if to.Version != s.Settings.Version {
 		if slices.Equal(to.Coordinators, s.Settings.Coordinators) && to.Params.Equal(s.Settings.Params) &&
-			to.MinCoverage == s.Settings.MinCoverage {
+			to.MinCoverage == s.Settings.MinCoverage && to.PersonalSeconds == s.Settings.PersonalSeconds {
 			return s, nil
 		}
 		return nil, ErrStaleSettings

@@ -103,7 +103,7 @@ func (s *Scheduler) conclude(now time.Time, j *job, result plan.Result, explain 
 
 // sizes returns the sum of all of each member's values in the job's counter, or 0 where that is not known.
 func (s *Scheduler) sizes(j *job) []float32 {
-	totals, sizes := s.counters[j.selection.Counter].totals, make([]float32, len(j.members))
+	totals, sizes := s.counterOf(j.selection).totals, make([]float32, len(j.members))
 	for i, b := range j.members {
 		if b.number < len(totals) {
 			sizes[i] = float32(totals[b.number])

@@ -43,7 +43,7 @@ type census struct {
 // that wrongly counted on that would set its thresholds far too low. Nearly every key has some of the first counter.
 func (c *census) reaches(s item.Selection) bool {
 	counted := c.keys.Counter == 0 || c.keys.Counter == s.Counter
-	return c.table != nil && counted && s.Depth == 0 && s.Since >= c.keys.Since && strings.HasPrefix(s.Prefix, c.keys.Prefix)
+	return c.table != nil && isOfObjects(s) && counted && s.Depth == 0 && s.Since >= c.keys.Since && strings.HasPrefix(s.Prefix, c.keys.Prefix)
 }
 
 // hardness is a view's part of that.
@@ -187,7 +187,7 @@ func (s *Scheduler) forgetPrices() {
 // yieldsToCensus notes what a job's planned round makes of the census, and reports whether the job is upkeep that had better come later.
 func (s *Scheduler) yieldsToCensus(now time.Time, j *job) bool {
 	use := j.planned.Census
-	if j.view == nil || use == nil {
+	if j.view == nil || use == nil || !isOfObjects(j.selection) {
 		return false
 	}
 	j.view.hard = use.Hard

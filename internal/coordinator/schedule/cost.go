@@ -115,7 +115,7 @@ func (s *Scheduler) reserve(j *job) {
 // rowsOf returns how many rows a job is priced for. A large k costs no more than a small one under a prefix with few keys.
 func (s *Scheduler) rowsOf(j *job) float64 {
 	k := j.k
-	if c := s.counters[j.selection.Counter].catalogue; c != nil && j.selection.Prefix != "" && j.questions[0].learns() {
+	if c := s.counterOf(j.selection).catalogue; c != nil && j.selection.Prefix != "" && j.questions[0].learns() {
 		from, to := c.Under(j.selection.Prefix)
 		k = min(k, max(tiers[0], int(to-from)))
 	}

@@ -56,7 +56,7 @@ func (s *Scheduler) isStandbysUpkeep(j *job) bool { return s.standby && j.asker 
 
 // noteChange has the view of a job that has ended sent to the other coordinators.
 func (s *Scheduler) noteChange(j *job) {
-	if !s.isStandbysUpkeep(j) {
+	if !s.isStandbysUpkeep(j) && isOfObjects(j.selection) {
 		s.changes, s.allNumbered = s.changes+1, false
 		j.view.mirrorState = mirrorState{changed: s.changes}
 	}

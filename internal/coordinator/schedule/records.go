@@ -40,7 +40,7 @@ type recorded struct {
 	traded
 }
 
-type points [4 * item.MaxCounters]outline.Point
+type points [4 * (item.MaxCounters + item.Spaces - 1)]outline.Point
 
 type records struct {
 	// headsDue means that an answer rests on more than the heads had when they were saved. The records were saved at recordsSaved, and may have changed since.
@@ -81,6 +81,9 @@ func (e *encodedHeads) write(w io.Writer, records []*outline.Record) error {
 // kindOf numbers the selections that share what is forgotten. None includes a selection of another kind.
 func kindOf(s item.Selection) int {
 	kind := 4*s.Counter + 2*min(s.Depth, 1)
+	if !isOfObjects(s) { // its counters share theirs
+		kind += 4 * (item.MaxCounters + int(s.Space) - 1 - s.Counter)
+	}
 	if s.Windowed() {
 		kind++
 	}

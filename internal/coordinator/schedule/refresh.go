@@ -54,7 +54,7 @@ func (s *Scheduler) measureGrowth(j *job) {
 	}
 	v.read = j.start
 	v.total = total
-	v.counted = report.CappedSum(s.counters[v.selection.Counter].totals)
+	v.counted = report.CappedSum(s.counterOf(v.selection).totals)
 }
 
 // refreshViews works on the most valuable views that need it.
@@ -117,7 +117,7 @@ func (s *Scheduler) isAboutToSlide(now time.Time, v *view) (next item.Selection,
 // needsGuess reports whether a view is likely to be asked for, and has no guess that will do.
 func (s *Scheduler) needsGuess(now time.Time, v *view) bool {
 	// Without a catalogue a view costs several times as much, and the first is on its way.
-	c := &s.counters[v.selection.Counter]
+	c := s.counterOf(v.selection)
 	if c.catalogue == nil && c.inUse {
 		return false
 	}

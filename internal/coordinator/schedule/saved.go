@@ -63,7 +63,9 @@ func (h header) name() string {
 }
 
 func (key viewKey) name() string {
-	return fmt.Sprintf("%x", xxh3.HashString128(fmt.Sprintf("%#v", key)).Bytes())
+	// Only views of objects are saved, so the space is no part of a name.
+	text := strings.Replace(fmt.Sprintf("%#v", key), "Space:0x0, ", "", 1)
+	return fmt.Sprintf("%x", xxh3.HashString128(text).Bytes())
 }
 
 // file returns one that starts with a header, to which it adds the branches' names.
@@ -95,6 +97,9 @@ func (s *Scheduler) Unsaved(now time.Time, stopping bool) (files []File) {
 		views = slices.Values(s.byWorth(now))
 	}
 	for v := range views {
+		if !isOfObjects(v.selection) {
+			continue
+		}
 		pause := saveEvery + savePerBranch*time.Duration(len(v.reports))
 		if !v.standing {
 			pause *= 4

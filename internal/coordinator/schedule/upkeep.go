@@ -103,7 +103,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 func (s *Scheduler) chooseCounters(now time.Time) {
 	var ranked item.CounterSet
 	for _, v := range s.all {
-		if v.asks > 0 && now.Sub(v.asked) <= viewLife {
+		if v.asks > 0 && isOfObjects(v.selection) && now.Sub(v.asked) <= viewLife {
 			ranked = ranked.With(v.selection.Counter)
 		}
 	}

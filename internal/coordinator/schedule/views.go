@@ -267,7 +267,7 @@ func (f *fleet) away() []*branch {
 
 // hasLastWord reports whether without a view its question would go back to an older report of one of some branches.
 func (s *Scheduler) hasLastWord(v *view, branches []*branch) bool {
-	if v.selection.Windowed() || v.selection.Depth != 0 {
+	if v.selection.Windowed() || v.selection.Depth != 0 || !isOfObjects(v.selection) {
 		return false
 	}
 	standing, c := s.all[viewKey{Keys: item.Selection{Counter: v.selection.Counter}}], s.counters[v.selection.Counter].catalogue
@@ -297,7 +297,7 @@ func (v *view) report(number int) *report.Report {
 
 // recall adds to a job's branches and options what the guide and the other views know.
 func (s *Scheduler) recall(j *job, guide *view, branches []plan.Branch, options *plan.Options) {
-	c := &s.counters[j.selection.Counter]
+	c := s.counterOf(j.selection)
 	options.View, options.Guess, options.Newcomers, options.Catalogue = j.view.tag, guide.guess, c.newcomers, c.catalogue
 	if !j.isUpkeep() {
 		options.Shelf = s.shelf

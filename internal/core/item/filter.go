@@ -58,6 +58,9 @@ func NewFilter(contains, exclude, suffix []string) (Filter, error) {
 
 // Check says why a selection that came from outside cannot be served, or returns nil.
 func (s Selection) Check() error {
+	if s.Space >= Spaces {
+		return fmt.Errorf("no key space has the number %d", s.Space)
+	}
 	if s.Depth < 0 || s.Slashes() > MaxDepth {
 		return fmt.Errorf("depth must be 1 to %d, not %d", MaxDepth, s.Depth)
 	}

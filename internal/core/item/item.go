@@ -110,6 +110,8 @@ func (id ID) Fingerprint(bits int) Fingerprint { return Fingerprint(id.Hi >> (64
 
 // A Selection says which values of a branch a question is about.
 type Selection struct {
+	// Space is the one that has the keys.
+	Space Space `json:",omitzero"`
 	// Counter is a position in the fleet's list of counters.
 	Counter int
 	// Prefix keeps only the keys that start with it.

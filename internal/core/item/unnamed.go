@@ -8,8 +8,12 @@ type Unnamed [2 * MaxCounters]Level
 
 // These take a level's place in Unnamed where even the amount is not known, and say why.
 const (
+	// NotCounted means that the branch has had traffic in the window, and has counted none of it in the question's space.
+	NotCounted Level = 250 + iota
+	// NotKept means that the branch has deleted some of the window's counts in a personal space.
+	NotKept
 	// LinesAwaited means that a shipper has yet to send its log as far as an edge of the window.
-	LinesAwaited Level = 252 + iota
+	LinesAwaited
 	// LinesMisplaced means that lines came late, and count on the wrong side of an edge of the window.
 	LinesMisplaced
 	// LinesLost means that a log has a gap.

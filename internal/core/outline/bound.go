@@ -148,7 +148,10 @@ func isWider(p *proof.Bounds, q *proof.Question) bool {
 // choose returns the snapshot at which to bound the branch: the newest that a report or an outline reaches, so that a roof is needed
 // only below that. It takes the head if none is in the window, which has the batches since+1 to end, or if a newer report has been forgotten.
 func (r *Record) choose(q *proof.Question, b int, k Known, since, end uint64) (at proof.Snapshot, worthIt bool) {
-	ends := []proof.Snapshot{r.Outlined(q.Selection.Counter, end)}
+	var ends []proof.Snapshot
+	if q.Selection.Space == item.Objects { // no other has outlines
+		ends = append(ends, r.Outlined(q.Selection.Counter, end))
+	}
 	for _, p := range []*proof.Bounds{k.Moved, k.Listing} {
 		if q.IsPiece(b, p) && p.Selection.Windowed() == q.Selection.Windowed() {
 			ends = append(ends, p.Snapshot)

@@ -94,7 +94,7 @@ func (s *Shelf) Put(reply *report.Reply, slot uint8, directories uint64) (Stored
 
 // piece returns what an outline says of a question's items, or nil. The shelf may be nil.
 func (s *Shelf) piece(q *proof.Question, branch string, stored Stored) *proof.Bounds {
-	if s == nil || s.read == nil {
+	if s == nil || s.read == nil || q.Selection.Space != item.Objects {
 		return nil
 	}
 	key := cacheKey{branch, q.Selection.Prefix, stored, q.Selection.Depth, true}

@@ -77,6 +77,9 @@ func (h *History) Shares(s Snapshot) uint64 {
 
 // RoofPiece returns what a roof, which came from a source, says of the question's items, or nil. Only the sum bounds a group.
 func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
+	if q.Selection.Space != item.Objects { // branches make roofs only of those
+		return nil
+	}
 	p := &Bounds{Source: source, Names: NoNames, Bits: q.Bits}
 	p.Selection, p.Snapshot.SinceSeq, p.Unnamed = q.Selection, roof.SinceSeq, item.Unnamed{}
 	if !roof.Open {

@@ -70,6 +70,8 @@ type Source struct {
 	Generation uint64
 	// Coverage is what the branch said that this very snapshot had counted, or nil.
 	Coverage *item.Coverage
+	// SpaceCoverage is the same for the selection's space, unless that is of objects.
+	SpaceCoverage *item.Coverage
 	// Unnamed is the window's traffic that is in none of the reply's items.
 	Unnamed item.Unnamed
 	// Lost says when the window had batches that were written off. The snapshot has none of those.
@@ -78,9 +80,17 @@ type Source struct {
 	Before *Earlier
 }
 
+// Counted returns what the snapshot had counted in the selection's space, or nil if that is not known.
+func (s *Source) Counted() *item.Coverage {
+	if s.Selection.Space != item.Objects {
+		return s.SpaceCoverage
+	}
+	return s.Coverage
+}
+
 // Admits reports whether some bounds, which may be nil, hold for the question at the branch with place b.
 // They must be that branch's, from after its last accepted loss, from a sender that is not revoked,
-// and on the same counter and window. They may be on more keys.
+// and on the same space, counter and window. They may be on more keys.
 func (q *Question) Admits(b int, bounds *Bounds) bool {
 	if bounds == nil || bounds.Branch != q.Branches[b] || bounds.Bits != q.Bits || q.Generations != nil && bounds.Generation < q.Generations[b] {
 		return false

@@ -59,8 +59,8 @@ func (s *Source) Unlike() bool {
 		return false
 	}
 	var leftOut item.Span
-	if s.Coverage != nil {
-		leftOut = s.Coverage.Omission(counter).LeftOut
+	if counted := s.Counted(); counted != nil {
+		leftOut = counted.Omission(counter).LeftOut
 	}
 	_, bounded := e.Unnamed.Most(counter)
 	return !bounded || e.Lost.Any() || e.SinceSeq == 0 && s.Snapshot.Seq > 0 ||

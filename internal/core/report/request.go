@@ -292,9 +292,16 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	if err != nil {
 		return nil, err
 	}
+	if source.Selection.Space != item.Objects {
+		seq := page.Snapshot.Seq + page.Ahead
+		if !tell.SpaceCoverage.Possible(seq) {
+			return nil, errMalformed
+		}
+		source.SpaceCoverage = tell.SpaceCoverage.Item(page.Snapshot.Epoch, seq)
+	}
 	if r.Earlier != nil {
 		source.Asked, source.Generation = r.Earlier.Asked, r.Earlier.Generation
-		source.Coverage = r.Earlier.Coverage
+		source.Coverage, source.SpaceCoverage = r.Earlier.Coverage, r.Earlier.SpaceCoverage
 		if source != r.Earlier.Source {
 			return nil, errRepinned
 		}

@@ -19,7 +19,7 @@ func TellUnnamed(u item.Unnamed) []byte {
 
 func readUnnamed(told []byte) (u item.Unnamed, err error) {
 	for counter, level := range told {
-		if counter >= len(u) || level >= item.Levels && (item.Level(level) < item.LinesAwaited || counter >= item.MaxCounters) {
+		if counter >= len(u) || level >= item.Levels && (item.Level(level) < item.NotCounted || counter >= item.MaxCounters) {
 			return u, errMalformed
 		}
 		u[counter] = item.Level(level)

@@ -958,7 +958,9 @@ type Tell struct {
 	LostSince int64 `protobuf:"varint,30,opt,name=lost_since,json=lostSince,proto3" json:"lost_since,omitempty"`
 	LostUntil int64 `protobuf:"varint,31,opt,name=lost_until,json=lostUntil,proto3" json:"lost_until,omitempty"`
 	// Every page has it, if the ask has before.
-	Before        *Earlier `protobuf:"bytes,110,opt,name=before,proto3" json:"before,omitempty"`
+	Before *Earlier `protobuf:"bytes,110,opt,name=before,proto3" json:"before,omitempty"`
+	// What the snapshot has counted in the selection's space, unless that is of objects. Every page has it.
+	SpaceCoverage *Coverage `protobuf:"bytes,60,opt,name=space_coverage,json=spaceCoverage,proto3" json:"space_coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1108,6 +1110,13 @@ func (x *Tell) GetLostUntil() int64 {
 func (x *Tell) GetBefore() *Earlier {
 	if x != nil {
 		return x.Before
+	}
+	return nil
+}
+
+func (x *Tell) GetSpaceCoverage() *Coverage {
+	if x != nil {
+		return x.SpaceCoverage
 	}
 	return nil
 }
@@ -1541,7 +1550,7 @@ var File_ask_proto protoreflect.FileDescriptor
 
 const file_ask_proto_rawDesc = "" +
 	"\n" +
-	"\task.proto\x12\ftreetop.wire\x1a\vrecap.proto\"\x99\x05\n" +
+	"\task.proto\x12\ftreetop.wire\x1a\x0ecoverage.proto\x1a\vrecap.proto\"\x99\x05\n" +
 	"\x03Ask\x12\x18\n" +
 	"\aleaders\x18\x01 \x01(\rR\aleaders\x12&\n" +
 	"\x04list\x18\x02 \x01(\v2\x12.treetop.wire.ListR\x04list\x12\x1d\n" +
@@ -1630,7 +1639,7 @@ const file_ask_proto_rawDesc = "" +
 	"\n" +
 	"exact_from\x18\x12 \x01(\rR\texactFrom\x12\x18\n" +
 	"\apredict\x18\n" +
-	" \x01(\bR\apredictJ\x04\b\v\x10\f\"\xe2\x04\n" +
+	" \x01(\bR\apredictJ\x04\b\v\x10\f\"\xa1\x05\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +
@@ -1650,7 +1659,8 @@ const file_ask_proto_rawDesc = "" +
 	"lost_since\x18\x1e \x01(\x03R\tlostSince\x12\x1d\n" +
 	"\n" +
 	"lost_until\x18\x1f \x01(\x03R\tlostUntil\x12-\n" +
-	"\x06before\x18n \x01(\v2\x15.treetop.wire.EarlierR\x06beforeJ\x04\b\x18\x10\x19\"G\n" +
+	"\x06before\x18n \x01(\v2\x15.treetop.wire.EarlierR\x06before\x12=\n" +
+	"\x0espace_coverage\x18< \x01(\v2\x16.treetop.wire.CoverageR\rspaceCoverageJ\x04\b\x18\x10\x19\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\xb4\x01\n" +
@@ -1723,6 +1733,7 @@ var file_ask_proto_goTypes = []any{
 	(*Difference)(nil),  // 13: treetop.wire.Difference
 	(*RecapAsk)(nil),    // 14: treetop.wire.RecapAsk
 	(*Recap)(nil),       // 15: treetop.wire.Recap
+	(*Coverage)(nil),    // 16: treetop.wire.Coverage
 }
 var file_ask_proto_depIdxs = []int32{
 	6,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
@@ -1739,13 +1750,14 @@ var file_ask_proto_depIdxs = []int32{
 	2,  // 11: treetop.wire.Tell.declaration:type_name -> treetop.wire.Declaration
 	15, // 12: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
 	4,  // 13: treetop.wire.Tell.before:type_name -> treetop.wire.Earlier
-	12, // 14: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	12, // 15: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 14: treetop.wire.Tell.space_coverage:type_name -> treetop.wire.Coverage
+	12, // 15: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	12, // 16: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }
@@ -1753,6 +1765,7 @@ func file_ask_proto_init() {
 	if File_ask_proto != nil {
 		return
 	}
+	file_coverage_proto_init()
 	file_recap_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -29,6 +31,16 @@ func NewCoverage(c *item.Coverage) *Coverage {
 		})
 	}
 	return told
+}
+
+// Possible reports whether an honest branch can have told the coverage, which may be nil, of a snapshot with a seq.
+func (c *Coverage) Possible(seq uint64) bool {
+	const year10000 = 253402300800 // which JSON cannot hold
+	isTime := func(unix int64) bool { return unix >= 0 && unix < year10000 }
+	impossible := func(g *Gap) bool {
+		return g.Counters>>c.Counters != 0 || max(g.FirstLeftOut, g.AfterLeftOut, g.FirstNamed, g.LastNamed) > seq || !isTime(g.Since)
+	}
+	return c == nil || c.Counters <= item.MaxCounters && len(c.Gaps) <= int(c.Counters) && isTime(c.KeptSince) && !slices.ContainsFunc(c.Gaps, impossible)
 }
 
 // Item is the inverse of NewCoverage. It returns nil if the branch told none.

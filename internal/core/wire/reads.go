@@ -31,7 +31,7 @@ func (r *Reads) Leader(held func(i int) bool) int {
 // NewSelection returns a selection as it travels.
 func NewSelection(s item.Selection) *Selection {
 	return &Selection{
-		Counter: uint32(s.Counter), Prefix: []byte(s.Prefix), Since: s.Since, Until: s.Until,
+		Space: uint32(s.Space), Counter: uint32(s.Counter), Prefix: []byte(s.Prefix), Since: s.Since, Until: s.Until,
 		Contains: []byte(s.Filter.Contains), Exclude: []byte(s.Filter.Exclude), Suffix: []byte(s.Filter.Suffix), Depth: uint32(s.Depth),
 	}
 }
@@ -39,6 +39,7 @@ func NewSelection(s item.Selection) *Selection {
 // Item is the inverse of NewSelection.
 func (s *Selection) Item() item.Selection {
 	return item.Selection{
+		Space:   item.Space(min(s.GetSpace(), uint32(item.Spaces))),
 		Counter: int(s.GetCounter()), Prefix: shared(s.GetPrefix()), Since: s.GetSince(), Until: s.GetUntil(), Depth: int(s.GetDepth()),
 		Filter: item.Filter{Contains: item.Texts(shared(s.GetContains())), Exclude: item.Texts(shared(s.GetExclude())), Suffix: item.Texts(shared(s.GetSuffix()))},
 	}

@@ -1580,6 +1580,7 @@ type Selection struct {
 	Exclude       []byte `protobuf:"bytes,6,opt,name=exclude,proto3" json:"exclude,omitempty"`
 	Suffix        []byte `protobuf:"bytes,7,opt,name=suffix,proto3" json:"suffix,omitempty"`
 	Depth         uint32 `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`
+	Space         uint32 `protobuf:"varint,60,opt,name=space,proto3" json:"space,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1666,6 +1667,13 @@ func (x *Selection) GetSuffix() []byte {
 func (x *Selection) GetDepth() uint32 {
 	if x != nil {
 		return x.Depth
+	}
+	return 0
+}
+
+func (x *Selection) GetSpace() uint32 {
+	if x != nil {
+		return x.Space
 	}
 	return 0
 }
@@ -1931,7 +1939,7 @@ const file_session_proto_rawDesc = "" +
 	"\rlease_seconds\x18\x02 \x01(\rR\fleaseSeconds\x125\n" +
 	"\tselection\x18\x03 \x01(\v2\x17.treetop.wire.SelectionR\tselection\x12#\n" +
 	"\x03ask\x18\x04 \x01(\v2\x11.treetop.wire.AskR\x03ask\x12\x14\n" +
-	"\x05again\x18\x05 \x01(\bR\x05again\"\xcd\x01\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"\xe3\x01\n" +
 	"\tSelection\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\rR\acounter\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x14\n" +
@@ -1940,7 +1948,8 @@ const file_session_proto_rawDesc = "" +
 	"\bcontains\x18\x05 \x01(\fR\bcontains\x12\x18\n" +
 	"\aexclude\x18\x06 \x01(\fR\aexclude\x12\x16\n" +
 	"\x06suffix\x18\a \x01(\fR\x06suffix\x12\x14\n" +
-	"\x05depth\x18\b \x01(\rR\x05depth\"`\n" +
+	"\x05depth\x18\b \x01(\rR\x05depth\x12\x14\n" +
+	"\x05space\x18< \x01(\rR\x05space\"`\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12&\n" +

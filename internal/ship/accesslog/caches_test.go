@@ -321,7 +321,7 @@ func TestRealCachesGiveOneKey(t *testing.T) {
 				{"shop.example", `/a\`, "shop.example/a%5C"},
 				{"shop.example", signed + "boots.jpg", "shop.example" + signed + "boots.jpg"},
 				{"shop.example", signed + "tent.jpg", "shop.example" + signed + "tent.jpg"},
-				{"shop.example", long, shorten("shop.example" + long)},
+				{"shop.example", long, shortenTo("shop.example"+long, 2048)},
 			} {
 				if _, _, err := cache.Send(cache.Request(http.MethodGet, c.host, c.path)); err != nil {
 					t.Fatal(err)

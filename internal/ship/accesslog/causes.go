@@ -22,7 +22,7 @@ var (
 	errNoScheme    = errors.New("a URL does not start with a slash, http:// or https://: log $request_uri, and the host in a field of its own")
 	errBadKey      = errors.New("a key is empty, is not UTF-8, or has a control character")
 	errBadStatus   = errors.New("a status is not an HTTP status code")
-	errBadNumber   = errors.New("a size or an increment is not a whole number up to 2^40")
+	errBadNumber   = errors.New("a size or an increment is not a whole number up to 2^40: for decimals, name the counter with its unit, as rt_ms for the field rt")
 	errWhichHost   = errors.New("it is unclear which field is the host: label it host=, or give --log-format or --fields")
 	errLateLayout  = errors.New("up to 21 lines may have been in a new layout before that showed, and may have counted without their host")
 	errWhichURL    = errors.New("it is unclear which field is the URL: give --log-format or --fields")
@@ -51,6 +51,9 @@ var (
 	errManySteps    = errors.New("nothing shows what a request saved after several fetches and restarts at Varnish, or over 250 or so at nginx: run 'treetop spool setup' again")
 	errBadTime      = errors.New("a line's time cannot be read, so it counts on arrival: log it in ISO 8601, or in Unix seconds")
 	errRedacted     = errors.New("a line waited for its layout without the parameters that were dropped then, and its key needs one of them")
+	errNoExpiry     = errors.New("a line does not say whether its object had expired, as those of Varnish never do")
+	errNoCacheable  = errors.New("a line does not say whether its reply could be cached: use a spool, or add a field cacheable= with 0 or 1")
+	errNoFetchTime  = errors.New("a line does not say how long its fetch took: use a spool, or add urt=$upstream_response_time")
 	errNoField      = errors.New("a line lacks the field of a counter")
 )
 

@@ -81,6 +81,7 @@ func (p *Parser) readCombined(c *combinedLine) error {
 	p.line.form = combinedForm
 	c.findParts()
 	p.readLabels(c)
+	c.findVisitor(e)
 	e.ended, e.status, e.escaped = c.time(&p.lastTime), some(fields[c.status].text), true
 	if front := c.text[:fields[c.request].start]; e.ended.IsZero() {
 		e.hasOddTime = clockTime.MatchString(front) && strings.Contains(front, "[")
@@ -123,6 +124,7 @@ func (p *Parser) readExtras(c *combinedLine) error {
 		return errNoScheme
 	}
 	word := p.findCache(c)
+	e.noteCacheWord(word)
 	p.checkQueryIfSquids(word)
 	if err := p.splitJoinedURL(c, word); err != nil || e.host != "" {
 		return err
@@ -154,6 +156,19 @@ func (c *combinedLine) findParts() {
 		if a.quoted && b.quoted && a.label == "" && b.label == "" && !(c.fields[c.status].quoted && isDecimal(a.text)) {
 			c.agent = i
 		}
+	}
+}
+
+// findVisitor takes the client and the agent from their places, unless labelled fields have given them.
+func (c *combinedLine) findVisitor(e *entry) {
+	// The client is the last address before the user, since a host and its port may come first.
+	for i := c.user - 1; i >= c.client && !e.details[clientDetail].given; i-- {
+		if f := c.fields[i]; f.bare() && isAddress(f.text) {
+			e.details[clientDetail] = some(f.text)
+		}
+	}
+	if c.agent > 0 && !e.details[agentDetail].given {
+		e.details[agentDetail] = some(c.fields[c.agent].text)
 	}
 }
 

@@ -19,8 +19,12 @@ const (
 	bytesServed
 	bytesSaved
 	bytesMissed
+	expired
+	uncacheable
+	fetchTime
 	errors4xx
 	errors5xx
+	measures
 )
 
 // maxValue refuses a size that only a damaged line could have, before it fills a counter for good.
@@ -42,6 +46,8 @@ type entry struct {
 	status, size optional
 	outcome      outcome
 	own          [item.MaxCounters]optional // the fields of counters that are not Measures
+	ownInWholes  [item.MaxCounters]optional // the same in whole units: see unitOf
+	details      [details]optional
 	ended        time.Time
 	hasOddTime   bool   // a field looks like a time, and cannot be read
 	times        uint64 // how many requests the line stands for
@@ -66,6 +72,12 @@ type entry struct {
 	queued bool
 	// part means that the line is of work done for a request that has a line of its own.
 	part bool
+	// isFetch means that it is the line that Varnish has for a fetch.
+	isFetch bool
+
+	// expired and uncacheable are the reasons for a miss, and fetchTime is a spool's, in milliseconds.
+	expired, uncacheable answer
+	fetchTime            optional
 }
 
 // socketBuffer is Linux's first send buffer. Every cache counts as sent what the kernel has taken.
@@ -98,7 +110,7 @@ func (p *Parser) count(r *Record) error {
 	// Unless its class is counted, an error that fetched nothing makes no key: a scanner's thousands of paths would each take a row.
 	failed := !e.part && p.countsError(r.Status) && e.asksForObject()
 	onlyError := !served && e.fetched+e.saved == 0 && cmp.Or(e.whyMoreSaved, e.whyMoreFetched) == nil
-	if onlyError && !failed {
+	if onlyError && !failed && !(e.isFetch && e.details[originDetail].given) { // only a fetch shows that its origin failed
 		return errNoTraffic
 	}
 	key, err := p.key()
@@ -115,8 +127,11 @@ func (p *Parser) count(r *Record) error {
 		return err
 	}
 
-	amounts := [...]uint64{bytesSaved: e.saved, bytesMissed: e.fetched, errors5xx: 0}
+	amounts := [measures]uint64{bytesSaved: e.saved, bytesMissed: e.fetched}
 	doubts := [len(amounts)]error{bytesSaved: e.whyMoreSaved, bytesMissed: e.whyMoreFetched}
+	if slices.Contains(p.measures, fetchTime) {
+		amounts[fetchTime], doubts[fetchTime] = e.fetchMillis()
+	}
 	if e.whyMoreFetched == errCutOff { // a whole request is missing, of any kind
 		for i := range doubts {
 			doubts[i] = errCutOff
@@ -137,9 +152,10 @@ func (p *Parser) count(r *Record) error {
 			amounts[hits] = 1
 		case miss:
 			amounts[misses] = 1
+			e.countMiss(&amounts, &doubts)
 		case unknown:
 			doubts[hits] = cmp.Or(e.whyNoOutcome, errNoCache)
-			doubts[misses] = doubts[hits]
+			doubts[misses], doubts[expired], doubts[uncacheable] = doubts[hits], doubts[hits], doubts[hits]
 		}
 		if !e.size.given {
 			doubts[bytesServed] = cmp.Or(e.whyNoSize, errNoSize)
@@ -166,9 +182,9 @@ func (p *Parser) count(r *Record) error {
 			r.BytesServed = r.BytesServed || (measure == bytesSaved || measure == bytesMissed) && served && !e.measured && doubt == nil
 		} else if onlyError {
 			p.values[i] = 0
-		} else if n, ok := number(e.own[i].text); !ok {
+		} else if n, given, ok := p.ownValue(i); !ok {
 			return errBadNumber
-		} else if e.own[i].given {
+		} else if given {
 			p.values[i] = n
 		} else {
 			p.values[i], doubt = 0, errNoField
@@ -193,7 +209,8 @@ func (p *Parser) count(r *Record) error {
 			}
 		}
 	}
-	r.Key, r.Values = key, p.values
+	p.lastOthers = p.others(key)
+	r.Key, r.Values, r.Others = key, p.values, &p.lastOthers
 	return nil
 }
 

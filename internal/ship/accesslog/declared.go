@@ -163,11 +163,16 @@ func (p *Parser) readDeclared(m *fitting) error {
 	if cache.given {
 		e.outcome = outcomeInLog(cache.text)
 	}
-	for i, measure := range p.measures {
-		if measure < 0 {
-			if at := slices.IndexFunc(f.variables, func(v nginxVariable) bool { return cmp.Or(v.label, v.name) == p.rules.Counters[i] }); at >= 0 {
-				e.own[i] = some(m.values[at])
-			}
+	e.noteCacheWord(cache.text)
+	p.findOwn(func(name string) optional {
+		if at := slices.IndexFunc(f.variables, func(v nginxVariable) bool { return cmp.Or(v.label, v.name) == name }); at >= 0 {
+			return some(m.values[at])
+		}
+		return optional{}
+	})
+	for d, at := range f.detailsAt {
+		if at >= 0 {
+			e.details[d] = some(m.values[at])
 		}
 	}
 	if m.leeway == odd && !isLikeHost(e.host) {

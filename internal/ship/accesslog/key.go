@@ -48,7 +48,7 @@ func (p *Parser) key() (string, error) {
 	if e.redacted != "" {
 		p.checkRedacted(key, kept)
 	}
-	key = shorten(kept)
+	key = shortenTo(kept, item.MaxKeyBytes)
 	if key == "" || e.key != "" && item.CheckKey([]byte(key)) != nil {
 		return "", errBadKey
 	}
@@ -62,15 +62,15 @@ func (p *Parser) noteCutURL() {
 	}
 }
 
-// shorten makes a key fit. Its start keeps it with its host and its folders, and its sum apart
+// shortenTo makes a key fit so many bytes. Its start keeps it with its host and its folders, and its sum apart
 // from other objects. No URL's key has the ellipsis, which respell would escape.
-func shorten(key string) string {
-	if len(key) <= item.MaxKeyBytes {
+func shortenTo(key string, most int) string {
+	if len(key) <= most {
 		return key
 	}
 	sum := sha256.Sum256([]byte(key))
 	ending := fmt.Sprintf("…%x", sum[:16])
-	end := item.MaxKeyBytes - len(ending)
+	end := most - len(ending)
 	for end > 0 && !utf8.RuneStart(key[end]) {
 		end--
 	}

@@ -43,6 +43,15 @@ const unsuited = 10
 func (p *Parser) offer(m *meaning, text string) {
 	l := &p.labelled
 	l.signs |= m.signs
+	if m.detail > 0 && isEmpty(p.entry.details[m.detail-1].text) {
+		p.entry.details[m.detail-1] = some(text)
+	}
+	if m.inWholes > 0 {
+		p.entry.ownInWholes[m.inWholes-1] = some(text)
+	}
+	if m.name == "fetch_ms" {
+		p.entry.fetchTime = some(text)
+	}
 	if m.counter > 0 {
 		p.entry.own[m.counter-1] = some(text)
 		return
@@ -222,6 +231,7 @@ func (p *Parser) readLabelled() error {
 	if err := p.takeStatus(); err != nil {
 		return err
 	}
+	e.noteCacheWord(word)
 	p.checkQueryIfSquids(word)
 	_, err := p.partOddHost()
 	return err

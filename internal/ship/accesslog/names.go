@@ -2,7 +2,6 @@ package accesslog
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -92,6 +91,9 @@ type meaning struct {
 	signs        sign
 	// counter is 1 more than the index of the counter that has this name, or 0.
 	counter int
+	// inWholes is the same for a counter that takes the field in its own unit, and detail for a detail.
+	inWholes int
+	detail   detail
 }
 
 // declared is the tier of a name that the operator has given its role.
@@ -205,10 +207,14 @@ func (p *Parser) readFields() error {
 	for _, pair := range p.rules.Fields {
 		word, name, ok := strings.Cut(pair, "=")
 		word, name = strings.TrimSpace(word), strings.TrimSpace(name)
+		if d := slices.Index(detailWords[:], word); ok && d >= 0 && !p.detailFields[d].given {
+			p.detailFields[d] = some(name)
+			continue
+		}
 		all := fieldRoles[word]
 		if !ok || all == nil || seen[word] || p.roleOf[name] != noRole {
 			return fmt.Errorf("--fields takes pairs such as host=vhost, one for each field and each of %s, and not %q",
-				strings.Join(slices.Sorted(maps.Keys(fieldRoles)), ", "), pair)
+				strings.Join(fieldWords(), ", "), pair)
 		}
 		seen[word] = true
 		if name != "" {
@@ -238,6 +244,11 @@ func (p *Parser) meaningOf(name string) *meaning {
 	} else if p.absent[m.role] {
 		m.role = noRole
 	}
+	m.detail = p.detailOf(name)
+	m.inWholes = 1 + slices.IndexFunc(p.rules.Counters, func(counter string) bool {
+		field, scale := unitOf(counter)
+		return scale > 0 && field == name && !IsMeasure(counter)
+	})
 	if p.meanings == nil || len(p.meanings) >= mostMeanings {
 		p.meanings = map[string]*meaning{}
 	}

@@ -17,6 +17,8 @@ type nginxFormat struct {
 	variables    []nginxVariable
 	// at has, for each role, the index of its variable, or -1.
 	at [roles]int
+	// detailsAt is the same for each detail.
+	detailsAt [details]int
 	// isDecoded says that the path is nginx's $uri, in which a question mark starts no query.
 	isDecoded bool
 	// hasSiteLiteral says that the text itself has a domain name, which may be the host.
@@ -184,6 +186,7 @@ func parseNginxFormat(source, text string) *nginxFormat {
 		f.hasSiteLiteral = f.hasSiteLiteral || slices.ContainsFunc(words, isDomain) && !strings.HasPrefix(text, "{")
 	}
 	f.assignRoles()
+	f.detailsAt = f.findDetails()
 	return f
 }
 

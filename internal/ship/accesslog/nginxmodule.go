@@ -21,10 +21,13 @@ func (p *Parser) readNginxModule(format, line string) error {
 		return err
 	}
 	fields, _ := p.split(line)
+	var labelled []field
 	if i := slices.IndexFunc(fields, func(f field) bool { return f.label != "" }); i >= 0 {
-		fields = fields[:i] // the labelled fields come last, and no counter needs them
+		fields, labelled = fields[:i], fields[i:] // those come last
 	}
 	e := &p.entry
+	e.takeDetails(labelled)
+	e.expired, e.fetchTime = answerOf(labelledText(labelled, "cache").text == "EXPIRED"), some(labelledText(labelled, "fetch_ms").text)
 	if len(fields) > 1 {
 		e.ended = parseTime(fields[1].text)
 	}
@@ -32,7 +35,7 @@ func (p *Parser) readNginxModule(format, line string) error {
 	case format == "nginx2lost":
 		return errLostLines
 	case format == "nginx2part" && len(fields) == 6:
-		e.part = true
+		e.part, e.status = true, labelledText(labelled, "status")
 	case format != "nginx2" || len(fields) != 11:
 		return errUnfit
 	}

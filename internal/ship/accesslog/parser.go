@@ -28,6 +28,8 @@ type Record struct {
 	// Key and Values are set for Traffic. Values has an increment for each of the rules' counters.
 	Key    string
 	Values []uint64
+	// Others is set with them, and has the line's keys in the other spaces that the parser counts.
+	Others *Others
 	// Unknown lists the counters that a line of Traffic leaves partly counted. Silent lists those of
 	// them for which it does not give a lower bound either.
 	Unknown, Silent []string
@@ -59,6 +61,8 @@ type Parser struct {
 	Upgraded time.Time
 	// ByVarnish says that a varnishncsa has been seen to write the log.
 	ByVarnish bool
+	// CountsOthers has each record give its keys in the other key spaces, and CountsPersonal in the personal ones too.
+	CountsOthers, CountsPersonal bool
 	// Redacted says that the lines have been through Redact.
 	Redacted bool
 	// NginxFormats, if not nil, returns each log_format in which nginx is known to write the log.
@@ -83,22 +87,25 @@ type Parser struct {
 	roleOf   map[string]role
 	absent   [roles]bool
 	meanings map[string]*meaning
+	// detailFields has the names that Rules.Fields gives to details.
+	detailFields [details]optional
 
 	unsettled unsettled
 	// lastClear is the last line that counted with no doubt.
 	lastClear string
 
 	// The rest is reused from line to line.
-	entry    entry
-	line     reading
-	combined combinedLine
-	labelled labelledLine
-	fitting  fitting
-	fields   []field
-	json     jsonReader
-	values   []uint64
-	unknown  []string
-	silent   []string
+	entry      entry
+	line       reading
+	combined   combinedLine
+	labelled   labelledLine
+	fitting    fitting
+	fields     []field
+	json       jsonReader
+	values     []uint64
+	unknown    []string
+	silent     []string
+	lastOthers Others
 
 	lastTime knownTime
 }

@@ -3,7 +3,7 @@ package accesslog
 import "slices"
 
 func (p *Parser) hasGroup(name string) bool {
-	return p.pattern != nil && p.pattern.SubexpIndex(name) >= 0
+	return p.pattern != nil && name != "" && p.pattern.SubexpIndex(name) >= 0
 }
 
 // readPattern reads a line by the operator's regular expression.
@@ -34,12 +34,12 @@ func (p *Parser) readPattern(line string) error {
 	}
 	if cache := group("cache"); cache.given {
 		e.outcome = outcomeInLog(cache.text)
+		e.noteCacheWord(cache.text)
 		p.checkQueryIfSquids(cache.text)
 	}
-	for i, measure := range p.measures {
-		if measure < 0 {
-			e.own[i] = group(p.rules.Counters[i])
-		}
+	p.findOwn(group)
+	for d, word := range detailWords {
+		e.details[d] = group(word)
 	}
 	e.queued = p.ByVarnish
 	_, err := p.partOddHost()

@@ -31,7 +31,7 @@ type Rules struct {
 	// Fields give roles to labelled fields, as "host=vhost". "host=" says that no field has the role.
 	Fields []string `json:",omitempty"`
 	// Pattern, if set, replaces detection. It is a regular expression with the named groups url or
-	// key, and perhaps host, method, status, bytes, cache and time.
+	// key, and perhaps host, method, status, bytes, cache, time and those of detailWords.
 	Pattern string
 	// Counters are the fleet's counters to add to. One that fails IsMeasure takes its increment
 	// from the group or JSON field of its own name.
@@ -49,7 +49,7 @@ type Rules struct {
 var Formats = []string{"auto", "nginx", "varnish", "squid", "json"}
 
 // Measures are the counters whose increments follow from a line's sizes and cache status.
-var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed"}
+var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed", "expired", "uncacheable", "fetch_ms"}
 
 // IsMeasure reports whether a counter is one of Measures or item.ErrorCounters.
 func IsMeasure(counter string) bool { return measureOf(counter) >= 0 }
@@ -79,8 +79,10 @@ Declare any other with --log-format, in nginx's syntax, or give labelled fields 
 --fields. If it is unclear which field has a role, nothing is guessed: the lines wait, and the
 message has the flag to give.
 
-Counters: requests, hits, misses, errors_4xx, errors_5xx, bytes, bytes_saved, bytes_missed. Any
-other takes its increment from the labelled field, the variable or the pattern's group of its name.`
+Counters: requests, hits, misses, errors_4xx, errors_5xx, bytes, bytes_saved, bytes_missed,
+expired, uncacheable, fetch_ms. Any other takes its increment from the labelled field, the variable
+or the pattern's group of its name. For decimals, end its name in a unit: rt_ms counts rt=0.081 as
+81, and so do _us, _cents, _milli and _micro in their units.`
 
 // Check says what is wrong with the rules, or returns nil.
 func (r Rules) Check() error {
@@ -127,9 +129,10 @@ func NewParser(r Rules) (*Parser, error) {
 	mayBeLabelled := p.pattern == nil && (slices.Contains([]string{"", "auto", "json"}, r.Format) || len(r.LogFormats) > 0)
 	for _, counter := range r.Counters {
 		measure, lacking := measureOf(counter), ""
+		inWholes, _ := unitOf(counter)
 		p.measures = append(p.measures, measure)
 		switch {
-		case measure < 0 && !mayBeLabelled && !p.hasGroup(counter):
+		case measure < 0 && !mayBeLabelled && !p.hasGroup(counter) && !p.hasGroup(inWholes):
 			lacking = counter
 		case bytesServed <= measure && measure <= bytesMissed && p.pattern != nil && !p.hasGroup("bytes"):
 			lacking = "bytes"

@@ -13,7 +13,7 @@ import (
 const spoolMark, spoolEnd = "\ttreetop ", " ."
 
 // These lengths are set in deploy/caches. A field that has its full length was cut.
-const nginxPartsBytes, squidURLBytes, varnishURLBytes = 2000, 7600, 8191
+const nginxPartsBytes, squidURLBytes, varnishURLBytes = 2000, 7100, 8191
 
 // endOfSpoolRecord returns where a second record starts in a line, or else the line's length.
 func endOfSpoolRecord(line []byte) int {
@@ -72,6 +72,7 @@ func (p *Parser) readNginxSpool(line string) error {
 	e.part = isRequest == "0" && !isEmpty(e.url) // a subrequest has its request's URL
 	e.ended, e.status, e.size, e.escaped = parseTime(ended), some(status), some(size), true
 	e.outcome = outcomeOf(cache)
+	e.noteCacheWord(cache)
 	if isEmpty(cache) && isEmpty(bodies) {
 		e.outcome = local
 	}
@@ -146,7 +147,7 @@ func (p *Parser) unlistedFetches() (fetched uint64, known bool) {
 
 // sum adds up one of nginx's lists, which has a number for each server that it tried.
 func sum(list string) (total uint64, ok bool) {
-	for text := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ' ' || r == ',' || r == ':' }) {
+	for text := range strings.FieldsFuncSeq(list, isListSeparator) {
 		n, ok := number(text)
 		if !ok {
 			return 0, false

@@ -102,13 +102,18 @@ func (p *Parser) readSquidNative(line string) error {
 	e := &p.entry
 	e.ended, e.outcome, e.status = parseTime(words[0]), outcomeInLog(cache), some(status)
 	e.size, e.method, e.url = some(words[4]), words[5], words[6]
+	e.noteCacheWord(cache)
+	var last [3]string // the user, the peer, the type
+	added := cutWords(rest, last[:])
+	e.details[clientDetail] = some(words[2])
+	if _, peer, ok := strings.Cut(last[1], "/"); ok {
+		e.details[originDetail], e.details[typeDetail] = some(peer), some(last[2])
+	}
 	if rest == "" && len(line) >= squidRecordBytes {
 		p.noteCutURL()
 	}
 	// The native format has whole URLs. With a path it is the operator's, and may have a host.
 	if isPath(e.url) {
-		var last [3]string // the user, the peer, the type
-		added := cutWords(rest, last[:])
 		p.doubtHostIn(words[2] + " " + last[0] + " " + last[2] + added)
 		if slices.ContainsFunc(strings.Fields(strings.ReplaceAll(added, `"`, "")), mayBeHost) {
 			p.doubtMissingHost()
@@ -154,6 +159,9 @@ func (p *Parser) readSquidHTTPD(line string) error {
 	e := &p.entry
 	e.ended, e.outcome = parseTime(front[strings.LastIndexByte(front, '[')+1:]), outcomeInLog(cache)
 	e.method, e.url, e.status, e.size = words[0], words[1], some(words[3]), some(words[4])
+	e.noteCacheWord(cache)
+	cutWords(front, words[:1])
+	e.details[clientDetail] = some(words[0])
 	return nil
 }
 

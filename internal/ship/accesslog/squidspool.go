@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -9,11 +10,10 @@ import (
 const squid1URLBytes = 7900
 
 // readSquidSpool reads a line of Squid. Its URL comes last, since Squid escapes nothing in it.
-// Any labelled fields before that are passed over.
 func (p *Parser) readSquidSpool(line string, urlBytes int) error {
 	e := &p.entry
 	var w [9]string // by their places alone, since an origin chooses the last
-	_, url, whole := strings.Cut(cutWords(line, w[:]), " url=")
+	labelled, url, whole := strings.Cut(cutWords(line, w[:]), " url=")
 	if !whole || url == "" {
 		return ErrTorn
 	}
@@ -43,10 +43,55 @@ func (p *Parser) readSquidSpool(line string, urlBytes int) error {
 	} else if isEmpty(originStatus) && e.outcome != tunneled && !strings.Contains(cache, "MISS") {
 		e.outcome = local
 	}
+	e.noteCacheWord(cache)
+	e.takeSquidsLabels(labelled)
 	if len(e.url) >= urlBytes {
 		p.noteCutURL()
 	}
 	return nil
+}
+
+// takeSquidsLabels reads the labelled fields, each of which is one word in percent-encoding. It passes over those that it does not know.
+func (e *entry) takeSquidsLabels(text string) {
+	var control, vary string
+	authorized := false
+	for word := range strings.FieldsSeq(text) {
+		label, value, _ := strings.Cut(word, "=")
+		switch d := slices.Index(detailWords[:], label); {
+		case label == "origin" && strings.HasPrefix(value, "-:"):
+			e.details[originDetail] = some("")
+		case d >= 0:
+			e.details[d] = some(percentDecoded(value))
+		case label == "fetch_ms":
+			e.fetchTime = some(value)
+		case label == "cache_control":
+			control, e.uncacheable = strings.ToLower(value), no
+		case label == "vary":
+			vary = percentDecoded(value)
+		case label == "authorization":
+			authorized = !isEmpty(value)
+		}
+	}
+	// Squid does not log whether it kept a reply. These are the rules of HTTP, without any of the site's own.
+	has := func(directive string) bool { return strings.Contains(control, directive) }
+	if e.uncacheable == no {
+		e.uncacheable = answerOf(e.method != "GET" && e.method != "HEAD" || has("no-store") || has("private") || vary == "*" ||
+			authorized && !has("public") && !has("s-maxage") && !has("must-revalidate"))
+		e.expired = max(e.expired, no)
+	}
+}
+
+// percentDecoded leaves an escape that was cut off as it is.
+func percentDecoded(text string) string {
+	out := make([]byte, 0, len(text))
+	for i := 0; i < len(text); i++ {
+		b := text[i]
+		if b == '%' && isHex(text[i+1:]) {
+			b, i = unhex(text[i+1:]), i+2
+		}
+		out = append(out, b)
+	}
+	return string(out)
 }
 
 // isForSquidsManager reports whether a request that Squid did not pass on is for a page of its manager,

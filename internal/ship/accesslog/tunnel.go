@@ -24,6 +24,6 @@ func (e *entry) asTunnel() {
 		e.fetched = 0
 		return
 	}
-	e.status = some("200")
+	e.status, e.uncacheable = some("200"), yes
 	e.method, e.key, e.outcome, e.fetched, e.saved = "", host+tunnelPath, miss, size, 0
 }

@@ -134,6 +134,7 @@ func (p *Parser) readVarnishSpool(line string) error {
 		e.part, e.whyMoreFetched, e.whyMoreSaved = true, errCutOff, errCutOff
 		return nil
 	}
+	e.takeVarnishsLabels(p.fields, parent.side == "bereq", handling, began)
 	code, _ := statusCode(status)
 	if handling == "synth" && child.side == "" {
 		e.outcome = local
@@ -161,6 +162,32 @@ func (p *Parser) readVarnishSpool(line string) error {
 	}
 	e.saved = p.varnish.saved(id, parent, child, t)
 	return nil
+}
+
+// takeVarnishsLabels reads the labelled fields of a line, whose transaction began at a time.
+func (e *entry) takeVarnishsLabels(fields []field, isFetch bool, handling string, began time.Time) {
+	get := func(label string) string { return labelledText(fields, label).text }
+	e.takeDetails(fields)
+	e.isFetch, e.fetchTime = isFetch, some("0")
+	e.noteCacheWord(handling)
+	if labelledText(fields, "hit_miss").given && e.uncacheable != yes {
+		e.uncacheable = answerOf(!isEmpty(get("hit_miss")) || !isEmpty(get("hit_pass")))
+	}
+	if !isFetch {
+		return
+	}
+	e.fetchTime.text = strconv.FormatInt(max(e.ended.Sub(began).Milliseconds(), 0), 10)
+	// A fetch's peer is its backend. Varnish has added the client to the end of X-Forwarded-For.
+	if forwarded := get("forwarded"); e.details[clientDetail].given {
+		e.details[clientDetail].text = forwarded[strings.LastIndexAny(forwarded, ", ")+1:]
+	}
+	// One that could not connect names its backend only in the error, as in "backend shop: unhealthy".
+	if origin := &e.details[originDetail]; origin.given && isEmpty(origin.text) {
+		origin.text = noValue
+		if rest, named := strings.CutPrefix(get("failed"), "backend "); named {
+			origin.text, _, _ = strings.Cut(rest, ":")
+		}
+	}
 }
 
 // longestAttempts bounds the time from a fetch to a restart, which may follow several timeouts.

@@ -22,6 +22,8 @@ const (
 	Ask    Right = "ask"
 	Ingest Right = "ingest"
 	Admin  Right = "admin"
+	// Personal is needed beside Ask for a question about clients or agents.
+	Personal Right = "personal"
 )
 
 // A caller is who sent a request, as far as it proves.

@@ -76,13 +76,13 @@ func (tokens tokenSet) add(fields []string) error {
 // ParseRights checks the names of one or more rights.
 func ParseRights(names []string) ([]Right, error) {
 	if len(names) == 0 {
-		return nil, errors.New("name at least one right: ask, ingest or admin")
+		return nil, errors.New("name at least one right: ask, personal, ingest or admin")
 	}
 	rights := make([]Right, len(names))
 	for i, name := range names {
 		rights[i] = Right(name)
-		if rights[i] != Ask && rights[i] != Ingest && rights[i] != Admin {
-			return nil, fmt.Errorf("%q is not a right: use ask, ingest or admin", name)
+		if rights[i] != Ask && rights[i] != Ingest && rights[i] != Admin && rights[i] != Personal {
+			return nil, fmt.Errorf("%q is not a right: use ask, personal, ingest or admin", name)
 		}
 	}
 	return rights, nil

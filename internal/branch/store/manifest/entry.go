@@ -19,6 +19,7 @@ const (
 	trimmedEntry    = 8  // added to one of those two, since format 8: updates leave out the zeros at their ends
 	placedEntry     = 16 // a placement, and then a batch's entry
 	originEntry     = 17 // an origin and an id, and then a batch's entry or its placement
+	spacesEntry     = 18 // what the batch has in the other spaces, and then the rest of its entry
 )
 
 type BatchHeader struct {
@@ -33,12 +34,17 @@ type BatchHeader struct {
 	// Placement is nil unless the batch is of a log.
 	Placement  *Placement
 	Origin, ID uint32 // see origins.go
+	// Spaces has its parts in the spaces other than that of objects: see package spaces.
+	Spaces []byte
 }
 
 func (h BatchHeader) Append(b []byte) []byte {
 	kind := byte(batchEntry)
 	if h.LaterCounters > 0 {
 		kind = wideBatchEntry
+	}
+	if len(h.Spaces) > 0 {
+		b = coding.AppendBytes(append(b, spacesEntry), h.Spaces)
 	}
 	if both := uint64(h.ID)<<32 | uint64(h.Origin); both != 0 {
 		b = binary.AppendUvarint(append(b, originEntry), both)
@@ -66,6 +72,10 @@ func (e *Event) Encode() []byte {
 // ReadBatchHeader reads an entry that is no event, up to its updates.
 func ReadBatchHeader(d *coding.Decoder, first byte) (BatchHeader, error) {
 	var both uint64
+	var spaces []byte
+	if first == spacesEntry {
+		spaces, first = d.Bytes(), byte(d.Uvarint())
+	}
 	if first == originEntry {
 		both, first = d.Uvarint(), byte(d.Uvarint())
 	}
@@ -73,6 +83,7 @@ func ReadBatchHeader(d *coding.Decoder, first byte) (BatchHeader, error) {
 	h := BatchHeader{
 		Seq: d.Uvarint(), At: int64(d.Uvarint()), Producer: string(d.Bytes()), Number: d.Uvarint(),
 		Digested: kind != plainBatchEntry, Trimmed: kind > trimmedEntry, Placement: placement, Origin: uint32(both), ID: uint32(both >> 32),
+		Spaces: spaces,
 	}
 	switch kind {
 	case plainBatchEntry:

@@ -152,6 +152,14 @@ func (d *Digests) Add(id item.ID, values []uint64) {
 	}
 }
 
+// Join adds the digests of further updates.
+func (d *Digests) Join(other Digests) {
+	d.Leading, d.Rest = d.Leading+other.Leading, d.Rest+other.Rest
+	for i, digest := range other.later {
+		d.later[i] += digest
+	}
+}
+
 // lasting returns the digest that a replay must have.
 func (d Digests) lasting() uint64 { return cmp.Or(d.Leading, d.Rest) }
 
