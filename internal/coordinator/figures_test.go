@@ -85,7 +85,7 @@ func TestEveryCaveatReachesEveryOutput(t *testing.T) {
 		"NotFed":            []string{"shop"},
 		"BytesServed":       &client.BytesServed{Branches: 1},
 		// These are no caveats.
-		"CountedSince": nil, "KeptSince": nil, "Since": nil, "Until": nil, "LengthRatio": nil, "MinCoverage": nil,
+		"Of": nil, "CountedSince": nil, "KeptSince": nil, "Since": nil, "Until": nil, "LengthRatio": nil, "MinCoverage": nil,
 	}
 	plain := func() *client.Answer {
 		one := client.Count(1)

@@ -35,7 +35,8 @@ type modelBranch struct {
 	fails func() bool
 }
 
-type applied struct{ producer, body, lines, partial, lacksKeys, bookmark, id string }
+// An applied batch has the rows of its objects in body, and those of the other key spaces in others.
+type applied struct{ producer, body, lines, partial, lacksKeys, bookmark, id, others string }
 
 func (b *modelBranch) with(change func()) {
 	b.mu.Lock()
@@ -74,8 +75,9 @@ func (b *modelBranch) serve(r *http.Request) (status int, reply any) {
 	batch := applied{
 		r.URL.Query().Get("producer"), string(body), r.Header.Get(client.LinesHeader),
 		r.Header.Get(client.PartialHeader), r.Header.Get(client.LacksKeysHeader), r.Header.Get(client.BookmarkHeader),
-		r.Header.Get(client.BatchIDHeader),
+		r.Header.Get(client.BatchIDHeader), "",
 	}
+	batch.setOthersApart()
 	own := slices.DeleteFunc(slices.Clone(b.applied), func(a applied) bool { return a.producer != batch.producer })
 	number, _ := strconv.Atoi(r.URL.Query().Get("batch"))
 	epoch, seen := fmt.Sprint("e", b.epoch), r.Header.Get(client.NamesakesHeader)
@@ -98,6 +100,22 @@ func (b *modelBranch) serve(r *http.Request) (status int, reply any) {
 	}
 	b.applied = append(b.applied, batch)
 	return 200, client.Receipt{Epoch: epoch}
+}
+
+func (a *applied) setOthersApart() {
+	a.partial = strings.Join(slices.DeleteFunc(strings.Split(a.partial, ","), func(name string) bool { return strings.HasPrefix(name, client.PartialSpace) }), ",")
+	rows, hasOthers := strings.CutPrefix(a.body, "of")
+	if !hasOthers {
+		return
+	}
+	a.body = ""
+	for row := range strings.Lines(rows) {
+		if object, isObject := strings.CutPrefix(row, "\t"); isObject {
+			a.body += object
+		} else {
+			a.others += row
+		}
+	}
 }
 
 func (a applied) rows() (rows [][]string) {

@@ -215,7 +215,8 @@ func (s *Store) newCheckpoint() (*checkpoint, error) {
 	s.frozen, s.fresh = s.fresh, &freshKeys{home: s.unusedHome()}
 	s.mu.Unlock()
 	cp.state = state{owner: s.owner, Number: s.saved.Number + 1, Segment: c.log.End.Segment, Slots: cp.pin.slots, Manifest: cp.pin.manifest}
-	cp.state.Tail, cp.state.spaces = cp.edition.editionInfo, cp.pin.spaces
+	cp.state.Tail = cp.edition.editionInfo
+	cp.state.spaces = cp.pin.spaces
 	c.logged, c.changes = 0, 0
 	return cp, nil
 }

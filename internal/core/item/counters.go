@@ -15,6 +15,9 @@ func TrafficCounters() []string { return []string{"requests", "bytes_saved", "mi
 // ErrorCounters returns the counters of the replies of two classes of status.
 func ErrorCounters() []string { return []string{"errors_4xx", "errors_5xx"} }
 
+// MissCounters returns the counters that say why requests missed, and how long their fetches took.
+func MissCounters() []string { return []string{"expired", "uncacheable", "fetch_ms"} }
+
 // ReadyCounters is how many of a fleet's counters, from the first, are kept ready for questions
 // whether anyone asks or not. Until they are ranked by, the others are only surveyed, so that they bound a branch that goes away.
 const ReadyCounters = 2

@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 )
 
-// The indexes of Measures, and then of item.ErrorCounters.
+// The indexes of Measures, and then of item.MissCounters and item.ErrorCounters.
 const (
 	requests = iota
 	hits

@@ -49,13 +49,13 @@ type Rules struct {
 var Formats = []string{"auto", "nginx", "varnish", "squid", "json"}
 
 // Measures are the counters whose increments follow from a line's sizes and cache status.
-var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed", "expired", "uncacheable", "fetch_ms"}
+var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed"}
 
-// IsMeasure reports whether a counter is one of Measures or item.ErrorCounters.
+// IsMeasure reports whether a counter is one of Measures, item.MissCounters or item.ErrorCounters.
 func IsMeasure(counter string) bool { return measureOf(counter) >= 0 }
 
 func measureOf(counter string) int {
-	return slices.Index(slices.Concat(Measures, item.ErrorCounters()), counter)
+	return slices.Index(slices.Concat(Measures, item.MissCounters(), item.ErrorCounters()), counter)
 }
 
 // Help describes the formats, for a command's help.

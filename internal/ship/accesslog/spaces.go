@@ -40,8 +40,11 @@ const MostOthersBytes = 8 << 10
 
 var noValues [item.MaxCounters]uint64
 
-// AddTo adds a line with some values to a batch. The batch says so of each space that it could not be added to.
+// AddTo adds a line with some values to a batch, unless o is nil. The batch says so of each space that it could not be added to.
 func (o *Others) AddTo(b Batch, values []uint64) {
+	if o == nil {
+		return
+	}
 	for of, key := range &o.keys {
 		added, name := values, item.Space(of).Name()
 		switch {

@@ -50,15 +50,13 @@ const mostRecentSums = 64
 // Sum adds up a query in so many counters. It calls pace between the steps of its work.
 func (h *History) Sum(q Query, counters int, secret item.Secret, pace func()) *Sum {
 	r := h.sums
-	r.mu.Lock()
+	r.mu.Lock() // one sum at a time, since that of a full space takes tens of megabytes
+	defer r.mu.Unlock()
 	sum := r.sums[q].Value()
-	r.mu.Unlock()
 	if sum != nil {
 		return sum
 	}
 	sum = h.addUp(q, counters, secret, pace)
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	if r.sums == nil || len(r.sums) == mostRecentSums {
 		r.sums = map[Query]weak.Pointer[Sum]{}
 	}
