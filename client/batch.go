@@ -151,7 +151,8 @@ func (b *Batch) Only(counters ...string) *Batch {
 			rest.values[row*len(kept)+i] = b.values[row*len(b.counters)+column]
 		}
 	}
-	if rest.hasSpaces = b.hasSpaces; b.hasSpaces {
+	rest.hasSpaces = b.hasSpaces
+	if b.hasSpaces {
 		rest.size += len("\tof")
 	}
 	for _, key := range b.keys {

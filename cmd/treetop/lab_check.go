@@ -77,10 +77,12 @@ Give --dir to keep the nodes' logs.`,
 	// This is off so that a seed keeps its faults. Turn it on after a change to the ledger, to marks or to the roster file. Journal 260 has the bugs that it finds.
 	flags.BoolVar(&config.Sequences, "sequences", false, "also lose a disk or restart a node just after a roster change or an answer")
 	flags.DurationVar(&config.Hour, "hour", check.ShortHour, "the length of the fleet's hour; 12s has twelve steps, as a real one does")
-	// Each of the next four adds a hard case to the check. They are off because the plain run stands for a fleet with default settings, honest
-	// branches and ordinary load. Turn on --full after a change to the key limit (journal 162), --forgetful to time or retention (66), --rogue to
+	// Each of the next five adds a hard case to the check. They are off because the plain run stands for a fleet with default settings, honest
+	// branches and ordinary load. Turn on --spaces after a change to those (journal 3520),
+	// --full to the key limit (journal 162), --forgetful to time or retention (66), --rogue to
 	// what a coordinator believes (34), and --crowds to the scheduler (151). Those entries have their runs; how many more bugs each finds was not
 	// measured.
+	flags.BoolVar(&config.Spaces, "spaces", false, "count every update in a second key space too, and ask half of the questions about that")
 	flags.BoolVar(&config.Full, "full", false, "have every branch at its key limit, so that some keys are counted without their names")
 	flags.BoolVar(&config.Forgetful, "forgetful", false, "give the fleet a retention, so that branches forget idle keys")
 	flags.BoolVar(&config.Rogue, "rogue", false, "have one branch taken over: it changes any field of its replies at random")

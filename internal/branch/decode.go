@@ -241,7 +241,8 @@ func (d *jsonDecoder) update() (err error) {
 		case column == keyColumn:
 			d.key, err = d.text(d.key)
 		case column == ofColumn:
-			if d.scratch, err = d.text(d.scratch); err == nil {
+			d.scratch, err = d.text(d.scratch)
+			if err == nil {
 				d.of, err = item.ParseSpace(string(d.scratch))
 			}
 		default:

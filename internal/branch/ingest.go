@@ -132,7 +132,7 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		if partly := partial[of] | n.named&n.omitted; item.Space(of) == item.Objects {
 			batch.Names(n.named)
 			batch.Partial(partly)
-		} else if n != (naming{}) || partial[of] != partial[item.Objects] {
+		} else if n != (naming{}) || partial[of] != partial[item.Objects] || lines != nil && partial[of] != 0 {
 			batch.NamesOf(item.Space(of), n.named, partly)
 		}
 	}

@@ -46,7 +46,8 @@ func (o *outbox) deletePersonalUnlessLast() (isLast bool, _ error) {
 		return false, nil
 	}
 	next := o.state
-	if next.FirstPersonal = o.segments[i+1].first; next.FirstPersonal > next.LastPersonal {
+	next.FirstPersonal = o.segments[i+1].first
+	if next.FirstPersonal > next.LastPersonal {
 		next.FirstPersonal, next.LastPersonal = 0, 0
 	}
 	return false, o.save(next)

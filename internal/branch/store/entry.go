@@ -78,7 +78,9 @@ func (s *Store) apply(entry []byte) error {
 		return fmt.Errorf("batch %d follows batch %d", h.Seq, s.manifest.Seq)
 	}
 	s.manifest.AddBatch(h)
-	s.spaces = s.spaces.With(spaces.Batch{Seq: h.Seq, Arrived: h.At, HasObjects: len(d.Rest) > 0, OfLog: h.Placement != nil, Parts: h.Spaces})
+	s.spaces = s.spaces.With(spaces.Batch{
+		Seq: h.Seq, Arrived: h.At, HasObjects: len(d.Rest) > 0, OfLog: h.Placement != nil, Counters: s.opts.Counters[:s.loggedCounters], Parts: h.Spaces,
+	})
 	if s.spaces == nil {
 		return disk.ErrMalformed
 	}

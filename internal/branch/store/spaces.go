@@ -39,10 +39,10 @@ func (b *Batch) AddOf(of item.Space, key []byte, values []uint64) error {
 }
 
 // NamesOf says which counters the batch's producer gave in a space other than that of objects,
-// and which it has there for only part of its traffic. The batch leaves out all that it does not name.
+// and which it has there for only part of its traffic.
 func (b *Batch) NamesOf(of item.Space, named, partial item.CounterSet) {
 	all := item.CounterSet(1<<b.counters - 1)
-	b.builder().Name(of, named&all, (partial|^named)&all)
+	b.builder().Name(of, named&all, partial&all)
 }
 
 func (b *Batch) builder() *spaces.Builder {
@@ -59,7 +59,8 @@ func (b *Batch) finishSpaces() (withheld spaces.Set) {
 	if b.lines == nil || b.count == 0 {
 		b.digests.Join(b.otherDigests)
 	}
-	if b.others != nil {
+	// A batch that stands for no traffic neither names a space nor leaves one out.
+	if b.others != nil && (b.Len() > 0 || b.partial != 0) {
 		b.parts, withheld = b.others.Finish(b.store.personal.Load() != 0)
 		b.others = nil
 	}
@@ -155,7 +156,8 @@ func (p *Snapshot) spaceTable(sel item.Selection) (*Table, error) {
 		return t, nil
 	}
 	var fits bool
-	if t.space.Table, fits = w.Table(sel.Counter); !fits {
+	t.space.Table, fits = w.Table(sel.Counter)
+	if !fits {
 		return nil, fmt.Errorf("%w: ask for a shorter window", ErrGroupOverflow)
 	}
 	return t, nil
@@ -185,7 +187,8 @@ func (p *Snapshot) SpaceTotals(sel item.Selection) (totals []uint64, _ item.Unna
 	}
 	unnamed := w.unnamed(len(p.store.opts.Counters), func(counter int) item.Level {
 		total, lacks, fits := w.Total(counter)
-		if totals = append(totals, total); !fits {
+		totals = append(totals, total)
+		if !fits {
 			err = ErrGroupOverflow
 		}
 		return lacks
@@ -227,7 +230,8 @@ func (st *state) readSpaces(file *disk.BlockFile) error {
 		}
 		blocks = append(blocks, block)
 	}
-	if st.spaces = spaces.Load(blocks, st.Manifest.Seq-st.Manifest.Blank); st.spaces == nil {
+	st.spaces = spaces.Load(blocks, st.Manifest.Seq-st.Manifest.Blank)
+	if st.spaces == nil {
 		return file.Malformed(1)
 	}
 	return nil

@@ -177,7 +177,7 @@ func (s *Scheduler) unsavedBases(now time.Time, stopping bool) (files []File) {
 		return files
 	}
 	for _, v := range s.byWorth(now) {
-		if v.guess != nil && v.reports != nil && v.regular() {
+		if v.guess != nil && v.reports != nil && v.regular() && isOfObjects(v.selection) {
 			files = append(files, File{v.key.name() + basesSuffix, s.mirroredView(v, true)})
 		}
 	}

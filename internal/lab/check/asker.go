@@ -93,6 +93,7 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 	if len(r.fleet.Coordinators) > 1 && !x.windowed() && rng.IntN(4) == 0 {
 		x.Coordinator = anyCoordinator
 	}
+	r.drawSpace(rng, x)
 	return x
 }
 
@@ -183,7 +184,7 @@ func (r *run) ask(ctx context.Context, x *Exchange) int {
 	case x.Standing != "":
 		err = r.readStanding(limited, x)
 	case x.Points > 0:
-		x.History, err = c.History(limited, client.HistoryQuestion{Key: x.Key, Prefix: q.Prefix, Period: x.Period, Points: x.Points, Where: q.Where, Wait: q.Wait})
+		x.History, err = c.History(limited, client.HistoryQuestion{Of: q.Of, Key: x.Key, Prefix: q.Prefix, Period: x.Period, Points: x.Points, Where: q.Where, Wait: q.Wait})
 	case x.Sums:
 		x.Traffic, err = c.Traffic(limited, client.TrafficQuestion{Question: q})
 		if err == nil {

@@ -52,6 +52,8 @@ type Config struct {
 	Forgetful bool
 	// Full has every branch reach its key limit with its first batch, and lets the others overflow.
 	Full bool
+	// Spaces has every update count in a second key space too, which half of the questions are about.
+	Spaces bool
 	// Rogue makes the last branch one that has been taken over, for the whole run.
 	Rogue bool
 	// Crowds adds larger bursts of questions than the dashboard's, and at times more than a coordinator admits.
@@ -69,6 +71,9 @@ func (c Config) Validate() error {
 	}
 	if c.Full && c.Forgetful {
 		return errors.New("a branch that forgets keys does not stay full: leave out --full or --forgetful")
+	}
+	if c.Full && c.Spaces {
+		return errors.New("only objects have a key limit: leave out --full or --spaces")
 	}
 	if used, _ := os.ReadDir(c.Fleet.Dir); len(used) > 0 {
 		return errors.New("the check must see every batch that the fleet has ever had: give an empty --dir")
@@ -153,8 +158,9 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 		Config: config, calendar: calendar, fleet: fleet, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
 		http:    &http.Client{Transport: bearer{adminsocket.Follow(connections), fleet}},
 		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
-		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Full: config.Full, Coordinators: len(fleet.Coordinators)},
+		record: &Record{Seed: spec.Seed, Calendar: calendar, Forgetful: config.Forgetful, Full: config.Full, Spaces: config.Spaces, Coordinators: len(fleet.Coordinators)},
 	}
+	r.traffic.spaces = config.Spaces
 	if config.Full {
 		r.traffic.fill()
 	}

@@ -180,6 +180,8 @@ type span struct {
 	start, end Progress
 	// byName leaves out the keys that the branch has no room for.
 	byName bool
+	// of is the key space.
+	of string
 }
 
 // spans returns the branch's spans from one of some starts to one of some ends.
@@ -187,7 +189,7 @@ func (r *reading) spans(starts, ends []Progress) (spans []span) {
 	for _, end := range ends {
 		for _, start := range starts {
 			if end.covers(start) {
-				spans = append(spans, span{branch: r.life.Branch, start: start, end: end})
+				spans = append(spans, span{branch: r.life.Branch, start: start, end: end, of: r.Question.Of})
 			}
 		}
 	}
@@ -247,7 +249,7 @@ func (j *judge) count(totals []uint64, s span, counter int) {
 		for _, batch := range batches[min(s.start[p], maxBatches):min(s.end[p], maxBatches)] {
 			for _, u := range batch {
 				if !s.byName || !j.traffic.lacks(s.branch, u.key) {
-					totals[u.key] += u.values[counter]
+					totals[u.key] += j.traffic.valueIn(s.of, u, counter)
 				}
 			}
 		}

@@ -191,11 +191,16 @@ func (t *traffic) encode(branch, producer int, number uint64) (contentType, body
 	if number%4 == 3 {
 		var updates []map[string]any
 		for _, u := range batch {
-			fields := map[string]any{"key": t.keys[u.key]}
-			for _, c := range names {
-				fields[counters[c]] = u.values[c]
+			for _, of := range t.spacesInUse() {
+				fields := map[string]any{"key": t.keys[u.key]}
+				if of != "" {
+					fields["of"] = of
+				}
+				for _, c := range names {
+					fields[counters[c]] = t.valueIn(of, u, c)
+				}
+				updates = append(updates, fields)
 			}
-			updates = append(updates, fields)
 		}
 		text, _ := json.Marshal(map[string]any{"updates": updates}) // strings and numbers cannot fail
 		return "application/json", string(text)
@@ -204,10 +209,18 @@ func (t *traffic) encode(branch, producer int, number uint64) (contentType, body
 	for _, c := range names {
 		text = fmt.Appendf(text, "\t%s", counters[c])
 	}
+	if t.spaces {
+		text = append(text, "\tof"...)
+	}
 	for _, u := range batch {
-		text = fmt.Appendf(text, "\n%s", t.keys[u.key])
-		for _, c := range names {
-			text = fmt.Appendf(text, "\t%d", u.values[c])
+		for _, of := range t.spacesInUse() {
+			text = fmt.Appendf(text, "\n%s", t.keys[u.key])
+			for _, c := range names {
+				text = fmt.Appendf(text, "\t%d", t.valueIn(of, u, c))
+			}
+			if t.spaces {
+				text = fmt.Appendf(text, "\t%s", of)
+			}
 		}
 	}
 	return "text/tab-separated-values", string(text) + "\n"

@@ -22,6 +22,7 @@ type Record struct {
 	Calendar
 	Forgetful    bool
 	Full         bool `json:",omitempty"`
+	Spaces       bool `json:",omitempty"`
 	Branches     []string
 	Coordinators int
 	// Rogue names the branch whose replies were changed at random, if there was one.

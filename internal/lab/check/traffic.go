@@ -77,8 +77,8 @@ type traffic struct {
 	keys []string
 	// added is as in Record.
 	added []Progress
-	// full is as in Config.
-	full bool
+	// full and spaces are as in Config.
+	full, spaces bool
 
 	shared family   // one catalogue, popular everywhere
 	own    []family // seen at one branch only

@@ -110,7 +110,8 @@ func (p *Parser) count(r *Record) error {
 	// Unless its class is counted, an error that fetched nothing makes no key: a scanner's thousands of paths would each take a row.
 	failed := !e.part && p.countsError(r.Status) && e.asksForObject()
 	onlyError := !served && e.fetched+e.saved == 0 && cmp.Or(e.whyMoreSaved, e.whyMoreFetched) == nil
-	if onlyError && !failed && !(e.isFetch && e.details[originDetail].given) { // only a fetch shows that its origin failed
+	showsOrigin := p.CountsOthers && e.isFetch && e.details[originDetail].given
+	if onlyError && !failed && !showsOrigin {
 		return errNoTraffic
 	}
 	key, err := p.key()

@@ -46,8 +46,8 @@ func (p *Parser) offer(m *meaning, text string) {
 	if m.detail > 0 && isEmpty(p.entry.details[m.detail-1].text) {
 		p.entry.details[m.detail-1] = some(text)
 	}
-	if m.inWholes > 0 {
-		p.entry.ownInWholes[m.inWholes-1] = some(text)
+	for _, counter := range m.inWholes.All() {
+		p.entry.ownInWholes[counter] = some(text)
 	}
 	if m.name == "fetch_ms" {
 		p.entry.fetchTime = some(text)

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // A role is what a field of a line is for.
@@ -91,8 +93,8 @@ type meaning struct {
 	signs        sign
 	// counter is 1 more than the index of the counter that has this name, or 0.
 	counter int
-	// inWholes is the same for a counter that takes the field in its own unit, and detail for a detail.
-	inWholes int
+	// inWholes has the counters that take the field in their own units, and detail is 1 more than its detail, or 0.
+	inWholes item.CounterSet
 	detail   detail
 }
 
@@ -245,10 +247,11 @@ func (p *Parser) meaningOf(name string) *meaning {
 		m.role = noRole
 	}
 	m.detail = p.detailOf(name)
-	m.inWholes = 1 + slices.IndexFunc(p.rules.Counters, func(counter string) bool {
-		field, scale := unitOf(counter)
-		return scale > 0 && field == name && !IsMeasure(counter)
-	})
+	for i, counter := range p.rules.Counters {
+		if field, _ := unitOf(counter); field == name && !IsMeasure(counter) {
+			m.inWholes = m.inWholes.With(i)
+		}
+	}
 	if p.meanings == nil || len(p.meanings) >= mostMeanings {
 		p.meanings = map[string]*meaning{}
 	}

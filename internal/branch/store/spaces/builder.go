@@ -32,7 +32,7 @@ type update struct {
 
 // A part is what one batch has of one space.
 type part struct {
-	named, leftOut item.CounterSet
+	named, partial item.CounterSet
 	// withheld means that the batch had some, which the branch may not store.
 	withheld bool
 	rows     rows
@@ -49,9 +49,9 @@ func (b *Builder) Add(of item.Space, key []byte, increments []uint64) {
 	}
 }
 
-// Name says which counters the batch has in a space, and which it has for only part of its traffic or not at all.
-func (b *Builder) Name(of item.Space, named, leftOut item.CounterSet) {
-	b.spaces[of].named, b.spaces[of].leftOut = named, leftOut
+// Name says which counters the batch has in a space, and which it has for only part of its traffic.
+func (b *Builder) Name(of item.Space, named, partial item.CounterSet) {
+	b.spaces[of].named, b.spaces[of].partial = named, partial
 }
 
 func (s *building) sort(room int) {
@@ -85,19 +85,19 @@ func (set Set) Names() (names []string) {
 }
 
 // Finish returns the batch's parts as the log has them, which is no bytes if it has none. Each is the uvarints
-// 2 × its space + withheld, named and leftOut, and then its rows as bytes. It also returns the spaces
+// 2 × its space + withheld, named and partial, and then its rows as bytes. It also returns the spaces
 // that it has withheld: unless personal is set, it has nothing of a personal one but that.
 func (b *Builder) Finish(personal bool) (parts []byte, withheld Set) {
 	for of := item.Objects + 1; of < item.Spaces; of++ {
 		s := &b.spaces[of]
-		if s.named|s.leftOut == 0 {
+		if s.named|s.partial == 0 {
 			continue
 		}
-		if of.Personal() && !personal {
-			*s, withheld = building{part: part{withheld: true}}, withheld|1<<of
+		if of.Personal() && !personal && s.named != 0 {
+			*s, withheld = building{}, withheld|1<<of
 		}
 		s.sort(b.Room)
-		for _, n := range []uint64{uint64(of)<<1 | bit(s.withheld), uint64(s.named), uint64(s.leftOut)} {
+		for _, n := range []uint64{uint64(of)<<1 | uint64(withheld>>of&1), uint64(s.named), uint64(s.partial)} {
 			parts = binary.AppendUvarint(parts, n)
 		}
 		parts = coding.AppendBytes(parts, s.rows)

@@ -29,8 +29,8 @@ type History struct {
 type space struct {
 	// slices are in order of their batches, and do not overlap.
 	slices []slice
-	// begun means that some batch has named the space.
-	begun bool
+	// named has the counters that some batch has named in the space.
+	named item.CounterSet
 	// deleted is the last batch of which counts were deleted or never stored, or 0.
 	deleted uint64
 }
@@ -62,6 +62,8 @@ type Batch struct {
 	Arrived int64
 	// HasObjects means that it adds to some object, and OfLog that it was made from a log.
 	HasObjects, OfLog bool
+	// Counters has the names of the folder's.
+	Counters []string
 	// Parts is what Builder.Finish returned. It is not kept.
 	Parts []byte
 }
@@ -81,14 +83,16 @@ func (h *History) With(b Batch) *History {
 	next := &History{spaces: h.spaces, sums: new(recentSums)}
 	for of := item.Objects + 1; of < item.Spaces; of++ {
 		s, part := &next.spaces[of], parts[of]
-		added := slice{batches: item.Span{b.Seq, b.Seq}, named: part.named, leftOut: part.leftOut, rows: slices.Clone(part.rows)}
+		added := slice{batches: item.Span{b.Seq, b.Seq}, named: part.named, rows: slices.Clone(part.rows)}
 		switch {
 		case part.withheld:
 			s.deleted = b.Seq
 			continue
 		case part.named != 0:
-			s.begun, added.arrived = true, b.Arrived
-		case part.leftOut != 0, b.HasObjects && (b.OfLog || !s.begun):
+			yetToBeAdded := everyCounter >> len(b.Counters) << len(b.Counters)
+			added.leftOut = part.partial | item.LeftOut(b.Counters, part.named, s.named) | yetToBeAdded
+			s.named, added.arrived = s.named|part.named, b.Arrived
+		case part.partial != 0, b.HasObjects && (b.OfLog || s.named == 0):
 			added.leftOut = everyCounter
 		default:
 			continue
@@ -204,7 +208,7 @@ func (h *History) Coverage(of item.Space, counters int, since, seq uint64) *item
 // Blocks returns what Load reads: a block for each space after that of objects.
 func (h *History) Blocks() (blocks [][]byte) {
 	for _, s := range h.spaces[1:] {
-		b := binary.AppendUvarint(nil, s.deleted<<1|bit(s.begun))
+		b := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(s.named)), s.deleted)
 		for _, one := range s.slices {
 			for _, n := range []uint64{one.batches[0], one.batches[1], uint64(one.named), uint64(one.leftOut), uint64(one.arrived)} {
 				b = binary.AppendUvarint(b, n)
@@ -225,8 +229,7 @@ func Load(blocks [][]byte, seq uint64) *History {
 	h := Begin(seq)
 	for i, block := range blocks {
 		d := coding.Decoder{Rest: block}
-		word := d.Uvarint()
-		s := space{deleted: word >> 1, begun: word&1 == 1}
+		s := space{named: item.CounterSet(d.Uvarint()), deleted: d.Uvarint()}
 		for len(d.Rest) > 0 {
 			one := slice{item.Span{d.Uvarint(), d.Uvarint()}, item.CounterSet(d.Uvarint()), item.CounterSet(d.Uvarint()), int64(d.Uvarint()), slices.Clone(d.Bytes())}
 			if !one.rows.sound() {
@@ -240,11 +243,4 @@ func Load(blocks [][]byte, seq uint64) *History {
 		h.spaces[i+1] = s
 	}
 	return h
-}
-
-func bit(set bool) uint64 {
-	if set {
-		return 1
-	}
-	return 0
 }

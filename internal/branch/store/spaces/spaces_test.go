@@ -43,7 +43,7 @@ func (w *world) add(ofLog bool, updates ...sent) {
 	}
 	parts, _ := b.Finish(true)
 	w.batches = append(w.batches, updates)
-	w.History = w.With(Batch{Seq: w.seq(), Arrived: 1000 + int64(w.seq()), HasObjects: true, OfLog: ofLog, Parts: parts})
+	w.History = w.With(Batch{Seq: w.seq(), Arrived: 1000 + int64(w.seq()), HasObjects: true, OfLog: ofLog, Counters: item.DefaultCounters()[:counters], Parts: parts})
 	w.tidy(0)
 }
 
@@ -94,7 +94,9 @@ func TestSumsAgreeWithAPlainListOfBatches(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(rapid.SampledFrom([]int{200, 600, 1 << 20}).Draw(t, "room"))
 		t.Repeat(map[string]func(*rapid.T){
-			"add": func(t *rapid.T) { w.add(rapid.Bool().Draw(t, "of log"), rapid.SliceOfN(update, 0, 40).Draw(t, "updates")...) },
+			"add": func(t *rapid.T) {
+				w.add(rapid.Bool().Draw(t, "of log"), rapid.SliceOfN(update, 0, 40).Draw(t, "updates")...)
+			},
 			"cut": func(*rapid.T) { w.cut() },
 			"retire": func(t *rapid.T) {
 				if i := rapid.IntRange(0, len(w.edges)-1).Draw(t, "edge"); i > 0 {
@@ -195,6 +197,9 @@ func TestWhichBatchesLeaveASpaceOut(t *testing.T) {
 	w.tidy(0)
 	if o := w.Coverage(item.Statuses, counters, 0, w.seq()).Omission(0); o.LeftOut != (item.Span{1, 5}) || o.Since != 1006 {
 		t.Errorf("got %+v", o)
+	}
+	if o := w.Coverage(item.Statuses, counters+1, 0, w.seq()).Omission(counters); o.LeftOut != (item.Span{1, 6}) {
+		t.Errorf("a counter that is added later has %+v", o)
 	}
 }
 

@@ -89,7 +89,8 @@ func (h *History) addUp(q Query, counters int, secret item.Secret, pace func()) 
 		sum.Straddled = sum.Straddled || len(s.rows) > 0 && (s.batches[0] <= q.Since || s.batches[1] > q.Until)
 		named, leftOut = named|s.named, leftOut|s.leftOut
 		for c := s.rows.cursor(); c.next(); {
-			if read++; read%pacedRows == 0 {
+			read++
+			if read%pacedRows == 0 {
 				pace()
 			}
 			directory, isRemainder := bytes.CutSuffix(c.key, []byte(remainderMark))
