@@ -29,11 +29,13 @@ next connects, and keeps it on its disk. NAME= with no values clears a setting.
                 exits with 0, and is grey in the console and not amber. It is still incomplete
   personal      how long branches keep counts by client and by agent, such as 48h, up to 30d.
                 Without it they count none, and delete what they have
+  zone          the time zone of days and months, such as Europe/Berlin; UTC until it is set.
+                Once the fleet has counted, days that have begun keep their zone
 
 A shipper's own --drop-query, --drop-param or --keep-param comes before the fleet's.`,
 		Example: `  treetop settings coordinators=hq1.example:7070,hq2.example:7070
   treetop settings 'drop-param=token,sig,utm_*'
-  treetop settings min-coverage=99%`,
+  treetop settings min-coverage=99% zone=Europe/Berlin`,
 		Args: cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, changes []string) error {
 			if err := changeSettings(&client.Settings{}, changes); err != nil {
@@ -60,7 +62,7 @@ A shipper's own --drop-query, --drop-param or --keep-param comes before the flee
 	return cmd
 }
 
-var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage", "personal"}
+var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage", "personal", "zone"}
 
 // settingList returns the list that has a name, or nil.
 func settingList(s *client.Settings, name string) *[]string {
@@ -70,6 +72,8 @@ func settingList(s *client.Settings, name string) *[]string {
 func settingText(s *client.Settings, name string) string {
 	if list := settingList(s, name); list != nil {
 		return strings.Join(*list, ",")
+	} else if name == "zone" {
+		return s.Zone
 	}
 	if name == "personal" {
 		return personalText(s.PersonalSeconds)
@@ -93,6 +97,13 @@ func changeSettings(s *client.Settings, changes []string) error {
 		}
 		if name == "personal" {
 			if err := setPersonal(s, values); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			continue
+		}
+		if name == "zone" {
+			s.Zone = values
+			if _, err := window.LoadZone(values); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
 			}
 			continue

@@ -38,11 +38,10 @@ func (s *session) own(selection item.Selection) item.Selection {
 
 func (s *session) unnamed(snap *store.Snapshot, selection item.Selection) (item.Unnamed, error) {
 	unnamed, err := snap.Unnamed(s.own(selection))
-	return s.shown(unnamed), err
+	return s.withoutHidden(unnamed), err
 }
 
-// shown returns unnamed traffic without that of the hidden counters.
-func (s *session) shown(unnamed item.Unnamed) item.Unnamed {
+func (s *session) withoutHidden(unnamed item.Unnamed) item.Unnamed {
 	for i := range unnamed {
 		if s.hides(i % item.MaxCounters) {
 			unnamed[i] = 0

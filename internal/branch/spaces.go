@@ -23,7 +23,7 @@ func (s *session) spaceCoverage(p *pin, of item.Space, t *tables) *wire.Coverage
 // spaceTotals is lookUp for the sums over a selection's keys, in all counters or in only its own.
 func (s *session) spaceTotals(snap snapshot, selection item.Selection, unnamed *item.Unnamed, onlyOwn bool) ([]uint64, error) {
 	totals, lacks, err := snap.SpaceTotals(selection)
-	*unnamed = s.shown(lacks)
+	*unnamed = s.withoutHidden(lacks)
 	values := make([]uint64, s.counters.Load())
 	for counter := range min(len(values), len(totals)) {
 		if !s.hides(counter) && (!onlyOwn || counter == selection.Counter) {

@@ -25,6 +25,8 @@ type fleetRules struct {
 	SettingsVersion int64         `json:"settings_version,omitzero"`
 	// PersonalSeconds is from those settings too.
 	PersonalSeconds int64 `json:"personal_seconds,omitzero"`
+	// Zones are of the same version.
+	Zones client.Zones `json:"zones,omitzero"`
 	// Unheard means that the branch has been reached, but has never yet known the fleet's settings.
 	Unheard bool `json:"unheard,omitzero"`
 }
@@ -38,7 +40,8 @@ func (r fleetRules) after(branch client.Namesakes) fleetRules {
 	r.Unheard = branch.SettingsUnheard && !r.areKnown()
 	r.HourSeconds = branch.HourSeconds
 	if branch.SettingsVersion > r.SettingsVersion {
-		r.Params, r.PersonalSeconds, r.SettingsVersion = branch.Params, branch.PersonalSeconds, branch.SettingsVersion
+		r.Params, r.Zones, r.PersonalSeconds = branch.Params, branch.Zones, branch.PersonalSeconds
+		r.SettingsVersion = branch.SettingsVersion
 	}
 	return r
 }
