@@ -139,9 +139,9 @@ func Judge(record *Record) *Verdict {
 		j.dates(branch, byBranch[branch])
 		j.rollbacks(branch, byBranch[branch])
 		for _, by := range j.sides() {
-			j.memory(branch, ofObjects(byBranch[branch]), by)
-			j.windowMemory(branch, ofObjects(byBranch[branch]), by)
-			j.newestReports(ofObjects(byBranch[branch]), by)
+			j.memory(branch, byBranch[branch], by)
+			j.windowMemory(branch, byBranch[branch], by)
+			j.newestReports(byBranch[branch], by)
 		}
 		j.acceptedLosses(branch, byBranch[branch])
 		j.restores(branch, byBranch[branch])

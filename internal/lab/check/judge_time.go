@@ -149,10 +149,10 @@ func remembering(x *Exchange) bool {
 	return usesMemory(x) && x.Answer.Since == nil && x.Answer.Until == nil
 }
 
-// usesMemory is remembering for any window.
+// usesMemory is remembering for any window. Only for objects does a coordinator keep what bounds a missing branch.
 func usesMemory(x *Exchange) bool {
 	q := x.Question
-	return x.Answer != nil && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0
+	return x.Answer != nil && q.Of == "" && x.Coordinator != anyCoordinator && q.Plan != "tput" && !q.Cold && q.Alpha == 0
 }
 
 func filtered(q client.Question) bool { return len(q.Contains)+len(q.Exclude)+len(q.Suffix) > 0 }

@@ -34,13 +34,3 @@ func (r *run) drawSpace(rng *rand.Rand, x *Exchange) {
 		x.Question.Of = otherSpace
 	}
 }
-
-// ofObjects returns the readings of questions about objects. Only for those does a coordinator keep what bounds a missing branch.
-func ofObjects(readings []*reading) (kept []*reading) {
-	for _, r := range readings {
-		if r.Question.Of == "" {
-			kept = append(kept, r)
-		}
-	}
-	return kept
-}

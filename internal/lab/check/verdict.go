@@ -236,6 +236,7 @@ func (x *Exchange) String() string {
 		}
 	}
 	add("via", x.asked(), x.Via != nil)
+	add("of", q.Of, q.Of != "")
 	add("key", x.Key, x.Key != "")
 	add("sums", "true", x.Sums)
 	add("points", fmt.Sprint(x.Points, " ", x.Period), x.Points > 0)
