@@ -49,7 +49,6 @@ func runDemo(ctx context.Context, out io.Writer, spec launch.Spec) error {
 	defer fleet.Stop()
 
 	start, shops := time.Now().Truncate(time.Second), make([]demo.Shop, len(sites))
-	var group errgroup.Group
 	for i, site := range sites {
 		branch, err := client.New(client.Config{Servers: []string{fleet.Branches[i].URL}})
 		if err != nil {
@@ -57,6 +56,17 @@ func runDemo(ctx context.Context, out io.Writer, spec launch.Spec) error {
 		}
 		defer branch.Close()
 		shops[i] = demo.Shop{Name: site.Name, Region: site.Region, Kbps: site.NominalKbps, Branch: branch, Start: start}
+	}
+	coordinator, err := fleet.Client()
+	if err != nil {
+		return err
+	}
+	defer coordinator.Close()
+	if err := demo.CountPersonal(ctx, coordinator, shops); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for i := range shops {
 		group.Go(func() error { return shops[i].Load(ctx) })
 	}
 	if err := group.Wait(); err != nil {
@@ -74,6 +84,7 @@ func runDemo(ctx context.Context, out io.Writer, spec launch.Spec) error {
 	}
 	printLabAddresses(out, fleet)
 	fmt.Fprintln(out, "\nA link in the north is nearly full. To see why, start with: treetop traffic --last 10m --where region=north")
+	fmt.Fprintln(out, "Then add --where name=hull to: treetop top --by bytes_missed --last 10m --of client (or status, or origin)")
 	new(labUpCommand).watch(ctx, out, fleet)
 	return nil
 }

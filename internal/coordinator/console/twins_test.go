@@ -91,6 +91,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 	reasons := []client.Reason{client.Unreachable, client.Unreachable, client.Late, client.OverBudget}
 	for range 100 {
 		a := client.Answer{Status: client.Incomplete, By: "bytes_saved", K: 1 + random.IntN(3) + 20*random.IntN(2), Branches: 2400, Items: []client.Item{}}
+		a.Of = []string{"", "", client.OfType}[random.IntN(3)]
 		if random.IntN(6) > 0 {
 			a.UnlistedUpper = new(client.Count(random.IntN(2)))
 		}
@@ -115,6 +116,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 				}
 			case 1, 2:
 				m.Reason, m.Gap, m.Detail = client.Behind, true, fmt.Sprint("kind ", random.IntN(4))
+				m.NotCounted = a.Of != "" && random.IntN(2) == 0
 			}
 			m.Silent = m.Answered() && random.IntN(4) == 0
 			a.Missing = append(a.Missing, m)
@@ -190,7 +192,7 @@ func TestTheConsoleSaysWhatTheCommandLineSays(t *testing.T) {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}
 		prefix, suffix := []string{"", "/img/"}[random.IntN(2)], []string{".js"}[random.IntN(2):]
-		if got, want := b.call("verdict.js", "m.whyEmpty", now, map[string]any{"prefix": prefix, "suffix": suffix}, a), display.WhyEmpty(client.Question{Prefix: prefix, Suffix: suffix}, &a); got != want {
+		if got, want := b.call("verdict.js", "m.whyEmpty", now, map[string]any{"of": a.Of, "prefix": prefix, "suffix": suffix}, a), display.WhyEmpty(client.Question{Of: a.Of, Prefix: prefix, Suffix: suffix}, &a); got != want {
 			t.Fatalf("the console says\n%s\nand the command line\n%s", got, want)
 		}
 		if got, want := "INCOMPLETE: "+b.call("verdict.js", "m.doubts", now, a), display.Verdict(&a, now); got != want {

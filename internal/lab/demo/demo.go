@@ -23,9 +23,9 @@ type counts = [6]uint64
 
 const producer = "demo"
 
-// In the incident, a till at TroubledShop keeps asking for TroubledKey, and gets a large error each time.
+// In the incident, TroubledTill at TroubledShop keeps asking for TroubledKey, and gets a large error each time.
 const (
-	TroubledShop, TroubledKey = "hull", "shop.example/api/stock"
+	TroubledShop, TroubledTill, TroubledKey = "hull", "10.1.0.23", "shop.example/api/stock"
 	// TroubleLength is how long that has gone on when the demo starts.
 	TroubleLength = 25 * time.Minute
 	// troubleShare is the part of the link that it takes.
@@ -109,6 +109,8 @@ func (s *Shop) send(ctx context.Context, batch *client.Batch, from, until time.T
 	traffic := s.between(from, until)
 	for _, key := range slices.Sorted(maps.Keys(traffic)) {
 		if err := add(key, traffic[key]); err != nil {
+			return err
+		} else if err := s.addOthers(batch, key, traffic[key]); err != nil {
 			return err
 		}
 	}

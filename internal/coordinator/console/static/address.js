@@ -6,7 +6,7 @@ export function read() {
   const given = new URLSearchParams(location.search);
   const texts = (...names) => Object.fromEntries(names.map((name) => [name, given.get(name) ?? ""]));
   const lists = (...names) => Object.fromEntries(names.map((name) => [name, given.getAll(name)]));
-  return { ...texts("view", "period", "colour", "label", "filter", "month", "against", "k", "by", "prefix", "depth", "group", "compare", "sort"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
+  return { ...texts("view", "period", "colour", "label", "filter", "month", "against", "k", "of", "by", "prefix", "depth", "group", "compare", "sort"), ...lists("contains", "exclude", "suffix", "also", "where"), ...texts("last", "since", "until", "wait", "key") };
 }
 
 // questionOf leaves out what belongs to the other views, and the open key.

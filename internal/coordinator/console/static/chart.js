@@ -11,7 +11,7 @@ const renewMillis = 60_000;
 
 // historySection returns a section that fetches the history of a key or a prefix, for whichever period the reader picks.
 // Without a first one it asks the branches nothing until then.
-export function historySection(subject, { by, where = [], wait = "" }, signal, { first = "", renews = false } = {}) {
+export function historySection(subject, { of = "", by, where = [], wait = "" }, signal, { first = "", renews = false } = {}) {
   const body = el("div.history", el("p.note", "Pick a period to see how this has changed."));
   const late = (error) => fill(body, banner("problem", "No answer yet", error.message));
   const buttons = Object.entries(periods).map(([period, text]) => set(el("button.quiet", text), { value: period, onclick: () => show(period) }));
@@ -27,7 +27,7 @@ export function historySection(subject, { by, where = [], wait = "" }, signal, {
   }
   async function ask(period, asking) {
     try {
-      const history = await watched("history", { ...subject, by, where, wait, period, points: points[period], snapshots: "false" }, asking, late);
+      const history = await watched("history", { ...subject, of, by, where, wait, period, points: points[period], snapshots: "false" }, asking, late);
       const focused = [...body.querySelectorAll(".column")].indexOf(document.activeElement);
       fill(body, chart(history, by)).querySelectorAll(".column")[focused]?.focus({ preventScroll: true });
     } catch (error) {

@@ -143,7 +143,7 @@ export function csv(given, also, askedAt) {
   const rows = answer.items.map((item) => [item.rank, item.key, item.total, item.lower, item.upper, item.certain, ...about,
     ...also.flatMap((counter) => [item.also[counter].lower, Object.hasOwn(given.partly_counted ?? {}, counter) ? null : item.also[counter].upper]), ...fields.map((field) => item[field])]);
   if (rows.length === 0 && (answer.status !== "exact" || hasLoss(answer))) rows.push([...Array(6).fill(""), ...about, ...more.map(() => "")]);
-  const caveats = [answer.unverified?.reason, answer.missing?.filter((m) => m.gap).length ?? 0, answer.bytes_served?.branches ?? 0];
+  const caveats = [answer.unverified?.reason, answer.missing?.filter((m) => m.gap && !m.not_counted).length ?? 0, answer.bytes_served?.branches ?? 0];
   const { answered } = answer;
   const turnout = [answer.branches, answered?.branches ?? answer.branches, someNames(answer.missing ?? [], 20, " "), answered && Math.round(1e6 * answered.others_share_estimate) / 1e6];
   const own = (item) => {

@@ -7,9 +7,11 @@ import { age, asOf, counted, grouped, hasAnswered, hasLoss, isOffAndClosed, isPa
 import { incomplete, isEnough, isMet, sumsLead } from "./lead.js";
 import { rankingTable, ratioNote } from "./ranking.js";
 import { answered, groupLabel, sourceTable } from "./sources.js";
+import { serverErrors } from "./spaces.js";
 import { allClosures, allLosses, coverageNotes, lackNotes, unverifiedNote, whoIsMissing } from "./verdict.js";
 
 const rows = "8";
+const worstBranches = 3;
 const refreshMillis = 30_000;
 // An answer up to this old is shown at once, until the fresh one arrives.
 const recent = "10m";
@@ -59,12 +61,14 @@ export function showOverview(fleet, state, signal) {
   // The fleet's list, and why it could not be renewed, come later.
   const page = { label, panels, ratio: undefined, branches: undefined, outdated: undefined, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
   if (["requests", "misses"].every((counter) => fleet.counters.includes(counter))) page.ratio = { question: { ...ratioQuestion, last } };
-  fill(byId("panels"), panels.map((panel) => panel.card), page.sources,
+  // The errors' answer is about other keys, and may be incomplete by itself, so the summary leaves it out.
+  const errors = serverErrors(fleet) ? [{ title: "Server errors", question: { ...serverErrors(fleet), also: [], k: rows, last, where: [] }, card: set(el("section.card.errors"), { hidden: true }) }] : [];
+  fill(byId("panels"), [...errors, ...panels].map((panel) => panel.card), page.sources,
     el("section.card.over-time", historySection({}, { by: fleet.counters.includes("bytes_missed") ? "bytes_missed" : fleet.counters[0] }, signal, { renews: true })), page.standing);
   panels.forEach(drawPanel);
   drawSummary(page);
   // The questions leave together, so they share their calls to each branch, and mostly their snapshots.
-  keepFresh(signal, refreshMillis, ({ first, slept }) => Promise.all(panels.concat(page.ratio ?? []).map(async (panel) => {
+  keepFresh(signal, refreshMillis, ({ first, slept }) => Promise.all(panels.concat(page.ratio ?? [], errors).map(async (panel) => {
     if (slept && panel.card) drawPanel(set(panel, { updating: true }));
     await ask(panel, page, first ? recent : shared, signal);
     if (panel.updating) await ask(panel, page, "", signal);
@@ -90,7 +94,7 @@ async function ask(panel, page, max_age, signal) {
   const { question, otherwise } = panel;
   const askedAt = Date.now();
   try {
-    const answer = await get("top", { ...question, sources: page.label, max_age }, signal);
+    const answer = await get("top", { ...question, sources: question.of ? "name" : page.label, max_age }, signal);
     // A log without a cache status still has directories.
     if (answer.items.length === 0 && isPartly(question.by, answer) && question.also.includes(otherwise)) {
       set(panel, { otherwise: null, question: { ...question, by: otherwise } });
@@ -120,10 +124,12 @@ function drawPanel(panel) {
   const heading = set(el("a", title), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
   card.classList.toggle("nothing", answer?.items.length === 0);
   card.ariaBusy = String(!answer && !error);
+  if (question.of) card.hidden = !(answer?.items.length > 0);
   refill(card,
     el("header", el("h2", heading), status(panel)),
     error && banner("problem", answer ? "No new answer" : "No answer", error.message),
-    answer ? rankingTable(question, answer, changes) : !error && el("p.empty", "Waiting for the branches…"));
+    answer ? rankingTable(question, answer, changes) : !error && el("p.empty", "Waiting for the branches…"),
+    question.of && answer && el("div", sourceTable(changes, answer, "name", worstBranches)));
 }
 
 function traffic({ answer, error }) {

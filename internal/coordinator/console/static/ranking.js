@@ -5,6 +5,7 @@ import { arrowKeys, byId, el, fill, paged, percent, set, shareFigure, styled } f
 import { compared } from "./earlier.js";
 import { amount, figure, grouped, hasAnswered, hasLoss, isPartly, measure, ratios, safe, sentence, share, windowUsed, words } from "./format.js";
 import { isEnough } from "./lead.js";
+import { spaceTitle } from "./spaces.js";
 import { whyEmpty } from "./verdict.js";
 import { wasWidened, windowOf } from "./window.js";
 
@@ -102,7 +103,7 @@ function drawRanking(table, more, question, answer, { brief = false, changes = {
   if (items.length === 0) return fill(table, fill(body, el("tr", el("td.empty", whyEmpty(question, answer)))));
 
   const noun = question.group ? "path" : "key";
-  const head = el("thead", el("tr", el("th.number", "#"), el("th.name", question.depth ? `Directory or ${noun}` : sentence(noun)), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
+  const head = el("thead", el("tr", el("th.number", "#"), el("th.name", answer.of ? sentence(answer.of) : question.depth ? `Directory or ${noun}` : sentence(noun)), !brief && el("th.plot"), columns.map(({ title }) => el("th.number", title))));
   const restBar = bar(0, rest, scale);
   restBar.classList.add("rest");
   const foot = !brief && rest !== "0" && el("tfoot", el("tr.soft",
@@ -118,7 +119,7 @@ export function rankingTable(question, answer, changes) {
 }
 
 export function showRanking(question, answer) {
-  fill(byId("ranking-title"), `Top ${grouped(answer.k)} by ${words(measure(answer))}`);
+  fill(byId("ranking-title"), `Top ${grouped(answer.k)}${answer.of ? ` ${spaceTitle(answer.of).toLowerCase()}` : ""} by ${words(measure(answer))}`);
   fill(byId("ranking-scope"), [
     question.prefix ? `Keys under ${question.prefix}` : "All keys",
     question.contains.length > 0 && `containing ${question.contains.join(" and ")}`,

@@ -17,7 +17,7 @@ export function groupLabel({ labels }) {
 export const answered = (sources) => sources.reduce((sum, source) => sum + source.traffic, 0);
 
 // sourceTable lists one label's values. Each links to the question, narrowed to those branches.
-export function sourceTable(question, answer, label) {
+export function sourceTable(question, answer, label, shown = rowsAtFirst) {
   const sources = answer.sources[label];
   const [whole, times] = [answered(sources), windowOf(answer)];
   // The answer does not have the labels of a branch that answered with a lack, so it may be in any source.
@@ -33,7 +33,7 @@ export function sourceTable(question, answer, label) {
       el("td.number", shareFigure(traffic, whole, answer.by, answer)));
   };
   const more = el("footer", el("button.quiet"));
-  return [el("table.sources", paged(el("tbody"), more, sources, row, rowsPerPage, rowsAtFirst)), more];
+  return [el("table.sources", paged(el("tbody"), more, sources, row, rowsPerPage, shown)), more];
 }
 
 // showSources fills a card with a tab for each label of the answer.

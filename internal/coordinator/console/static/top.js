@@ -9,6 +9,7 @@ import { closeItem, showBarePath, showItem } from "./item.js";
 import { ratioNote, showRanking } from "./ranking.js";
 import { showMissing, showRounds } from "./rounds.js";
 import { groupLabel, showSources } from "./sources.js";
+import { spaceLinks, spaceTitle } from "./spaces.js";
 import { joinTexts, splitTexts, splitWhere } from "./terms.js";
 import { outsiders, turnout } from "./turnout.js";
 import { incomplete, lead } from "./lead.js";
@@ -16,7 +17,7 @@ import { coverageNotes, doubts } from "./verdict.js";
 import { anchored, inLocalTime, resolve, widerWindows, windowOf } from "./window.js";
 
 const form = byId("question");
-const fields = ["k", "by", "prefix", "depth", "group", "last", "compare", "sort", "wait"];
+const fields = ["k", "of", "by", "prefix", "depth", "group", "last", "compare", "sort", "wait"];
 const ends = ["since", "until"];
 const filters = ["contains", "exclude", "suffix"];
 
@@ -58,6 +59,8 @@ export function showTop(fleet, state, signal) {
 function fillForm(fleet, question) {
   formFleet = fleet;
   fill(form.elements.by, fleet.counters.map((counter) => option(counter, words(counter))));
+  const spaces = new Set(["", ...(fleet.spaces ?? []), question.of]);
+  fill(form.elements.of, [...spaces].map((of) => option(of, spaceTitle(of)))).parentElement.hidden = spaces.size === 1;
   fill(byId("labels"), Object.entries(fleet.labels).flatMap(([label, values]) => values.slice(0, 200).map((value) => option(`${label}=${value}`))));
   const choices = new Map([["", "Nothing"], [fleet.counters.join(), "Every counter"], ...fleet.counters.map((counter) => [counter, words(counter)])]);
   if (!choices.has(question.also.join())) choices.set(question.also.join(), words(question.also.join(", ")));
@@ -91,6 +94,10 @@ form.onsubmit = (event) => {
 // A window either has its times or is the last so long, so writing one clears the other.
 form.elements.since.oninput = () => (form.elements.last.value = "");
 form.elements.last.oninput = () => (form.elements.since.value = form.elements.until.value = "");
+// A prefix or a filter speaks of one space's keys.
+form.elements.of.onchange = () => {
+  for (const name of ["prefix", "depth", "group", ...filters]) form.elements[name].value = "";
+};
 // A rise needs two windows.
 form.elements.sort.onchange = () => {
   const { sort, compare, last, since } = form.elements;
@@ -141,10 +148,11 @@ async function ask(fleet, question, asking) {
   followProgress(tag, AbortSignal.any([signal, answered.signal]));
   let answer;
   try {
-    asking.scope = { where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
+    asking.scope = { of: question.of, where: question.where, wait: question.wait, last: question.last, widen: "true", ...resolve(question.since, question.until, askedAt, fleet) };
     answer = await getTop({ ...question, ...asking.scope, sources: question.sort !== "rise" && [groupLabel(fleet), "name"], explain: "true", tag }, signal);
     set(asking.scope, windowOf(answer));
     showAnswer(question, answer, askedAt, signal);
+    fill(byId("other-spaces"), spaceLinks(fleet, question, answer));
     restoreFocus(focused);
     showBarePath(question, asking.scope, signal);
   } catch (error) {
@@ -185,7 +193,7 @@ async function followProgress(tag, signal) {
 
 // exportName has all of the question, since the file's columns have only its counter and window.
 function exportName(question, answer) {
-  const terms = ["prefix", ...filters, "depth", "group", "where", "last", "since", "until", "compare", "sort"].flatMap((name) => [question[name]].flat().filter(Boolean).map((value) => `${name}-${value}`));
+  const terms = ["of", "prefix", ...filters, "depth", "group", "where", "last", "since", "until", "compare", "sort"].flatMap((name) => [question[name]].flat().filter(Boolean).map((value) => `${name}-${value}`));
   const scope = terms.join("-").replaceAll("!=", "-not-").replace(/[^\p{L}\p{N}_.]+/gu, "-").replace(/-$/, "");
   // A file's name may have 255 bytes, and a character four.
   return `${["top", answer.k, answer.by, [...scope].slice(0, /^[ -~]*$/.test(scope) ? 160 : 40).join(""), answer.status].filter(Boolean).join("-")}.csv`;

@@ -4,7 +4,7 @@ import { age, ageOf, counted, grouped, hasAnswered, hasLoss, lateStarters, leftO
 
 const namedMissing = 3;
 
-const whyMissing = (m) => (m.gap ? "gap" : m.unproven ? "unproven" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
+const whyMissing = (m) => (m.not_counted ? "not_counted" : m.gap ? "gap" : m.unproven ? "unproven" : m.full ? "full" : m.lost && !m.silent ? "loss" : m.reason);
 
 export function absence(missing, now) {
   if (missing.reason !== "unreachable") return words(whyMissing(missing));
@@ -79,7 +79,7 @@ export function coverageNotes(coverage, of) {
     if (Object.hasOwn(counted_since, counter)) return `counted in full only since ${moment(counted_since[counter])}`;
     return never === branches ? "not counted" : "only partly counted";
   };
-  const endingOf = (counter, partial = partly_counted[counter]) => `${how(counter, partial)} at ${who(partial.branches, partial.examples)}.`;
+  const endingOf = (counter, partial = partly_counted[counter]) => `${how(counter, partial).replace("counted", coverage.of ? `counted by ${coverage.of}` : "counted")} at ${who(partial.branches, partial.examples)}.`;
   const notes = [...Map.groupBy(Object.keys(partly_counted).sort(), (counter) => endingOf(counter))].map(([ending, counters]) =>
     (counters.length > 1 ? `${counters.slice(0, -1).join(", ")} and ${counters.at(-1)} were ${ending}` : `${counters[0]} was ${ending}`));
   const losses = written_off.slice(0, namedMissing).map((w) => `${w.branch} ${whenLost(w)}`);
@@ -130,10 +130,15 @@ export function whyEmpty(question, answer) {
 }
 
 // whyNoKeys speaks only of the branches that answered. It starts in lower case.
-function whyNoKeys(question, { by, sort, since, until, late_start, partly_counted = {}, written_off = [] }) {
+function whyNoKeys(question, { by, sort, since, until, missing, late_start, partly_counted = {}, written_off = [] }) {
   if (late_start?.nothing_counted && written_off.length > 0) return `no counts are left${since || until ? " in this window" : ""}: they were lost and written off.`;
   if (late_start?.nothing_counted) {
     return until ? "nothing had been counted by the end of this window." : "nothing has been counted yet. Feed each branch its cache's log, with 'treetop ship'.";
+  }
+  const any = `has any ${by}${since || until ? " in this window" : ""}`;
+  if (missing.some((m) => m.not_counted)) return `no ${question.of} ${any}, but some branches have not counted by ${question.of}.`;
+  if (question.of && !sort && !Object.hasOwn(partly_counted, by)) {
+    return `no such ${question.of} ${any}. Errors count only as errors_4xx and errors_5xx, and origins have only what they were asked for.`;
   }
   if (Object.hasOwn(partly_counted, by) && partly_counted[by].never > 0) {
     const advice = cacheCounters.includes(by) ? " A log without a cache status counts only requests: rank by those, or add the status to the log's format." : "";
@@ -142,9 +147,9 @@ function whyNoKeys(question, { by, sort, since, until, late_start, partly_counte
   if (Object.hasOwn(partly_counted, by)) return `no such key is known to have any ${by}${since || until ? " in this window" : ""}.`;
   if (sort) return `no such key was found to have more ${by} than in the earlier window.`;
   if (["contains", "exclude", "suffix"].some((name) => question[name]?.length > 0)) {
-    return `no key that passes the filters has any ${by}${since || until ? " in this window" : ""}. Filters match the whole ${question.group ? "path" : "key"}, and are case-sensitive.`;
+    return `no key that passes the filters ${any}. Filters match the whole ${question.group ? "path" : "key"}, and are case-sensitive.`;
   }
-  if (question.prefix) return `no key that starts with ${question.prefix} has any ${by}${since || until ? " in this window" : ""}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
+  if (question.prefix) return `no key that starts with ${question.prefix} ${any}. A key from a log with hosts starts with its host, as in shop.example/img/.`;
   if (since || until) return `no key has any ${by} in this window. Try a longer one.`;
   return `no key has any ${by} yet. See that the branches are being fed.`;
 }
