@@ -69,6 +69,27 @@ type Group struct {
 	// LinkShare is the part of that which bytes_missed took, on average over the window. It needs a window with a start.
 	// It is above 1 if a link is faster than the roster says, or a download began before the window.
 	LinkShare *float64 `json:"link_share,omitempty"`
+	// FetchingNow needs a question about all objects, whose window has no end. It is nil where nothing was seen, which does not prove a link idle.
+	FetchingNow *Fetching `json:"fetching_now,omitempty"`
+}
+
+// Fetching is a sample of what caches were receiving within the last minute. It shows downloads and tunnels
+// that are still open, and so in no log. It is in no sum, and nothing proves it.
+type Fetching struct {
+	Kbps float64 `json:"kbps"`
+	// LinkShare is the part of the group's LinkKbps that this is.
+	LinkShare float64 `json:"link_share"`
+	// Peers are the MostPeers servers from which the most came.
+	Peers []Peer `json:"peers,omitempty"`
+}
+
+// MostPeers is how many servers a sample names.
+const MostPeers = 3
+
+// A Peer is a server from which a cache is fetching.
+type Peer struct {
+	Address string  `json:"address"`
+	Kbps    float64 `json:"kbps"`
 }
 
 // Traffic returns the totals of each branch, or of each value of a label, in one round.

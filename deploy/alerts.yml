@@ -3,7 +3,7 @@
 # The first group needs only the coordinators to be scraped, since they know the
 # state of every branch. Scraping a branch costs its link more than Treetop does,
 # so the other groups are for a Prometheus on site. To name branches, the first needs
-# /metrics/branches too, and TreetopLinkFull a standing question: see docs/dashboards.md.
+# /metrics/branches too, and those on traffic a standing question: see docs/dashboards.md.
 groups:
   - name: treetop-fleet
     rules:
@@ -77,12 +77,36 @@ groups:
           runbook: docs/runbook-branches.md#a-branch-has-a-warning
 
       - alert: TreetopLinkFull
-        expr: max by (branch, region) (treetop_traffic_link_share{branch!=""}) > 0.8
+        expr: >-
+          max by (branch, region) (treetop_traffic_link_share{branch!=""}) > 0.8
+          or max by (branch, region) (treetop_traffic_fetching_link_share{branch!=""}) > 0.8
         for: 10m
         labels: {severity: ticket}
         annotations:
           summary: "The cache at {{ $labels.branch }} is fetching {{ $value | humanizePercentage }} of what its link can carry."
           runbook: docs/asking.md#an-incident
+
+      # An error counts as no request. The floors keep a quiet shop's few failures or misses from raising these two.
+      - alert: TreetopServerErrors
+        expr: >-
+          (max by (branch, region) (treetop_traffic_per_second{branch!="", counter="errors_5xx"}) > 0.1)
+          > 0.05 * max by (branch, region) (treetop_traffic_per_second{branch!="", counter="requests"})
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cache at {{ $labels.branch }} gives {{ $value | humanize }} server errors a second."
+          runbook: docs/asking.md#who-and-why
+
+      - alert: TreetopHitRatioFell
+        expr: >-
+          max by (branch, region) (treetop_traffic_hit_ratio{branch!=""})
+          < 0.5 * max by (branch, region) (avg_over_time(treetop_traffic_hit_ratio{branch!=""}[1d]))
+          and max by (branch, region) (treetop_traffic_per_second{branch!="", counter="requests"}) > 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The hit ratio at {{ $labels.branch }} is {{ $value | humanizePercentage }}, under half of its mean for the last day."
+          runbook: docs/asking.md#who-and-why
 
       - alert: TreetopCertificateExpiring
         expr: treetop_certificate_expiry_timestamp_seconds - time() < 21 * 86400

@@ -35,7 +35,7 @@ func TestAlertsNameRealSeries(t *testing.T) {
 	t.Parallel()
 	exported := scrapeEverything(t)
 	// Series that name a branch are there only while it is in trouble. TestPrometheusNamesTheShop in test/e2e brings those about.
-	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_link_share)\b`).ReplaceAllString(read(t, "alerts.yml"), "")
+	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_(fetching_link_share|link_share|per_second|hit_ratio))\b`).ReplaceAllString(read(t, "alerts.yml"), "")
 	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(alerts, -1)
 	if len(selectors) == 0 {
 		t.Fatal("the alerts name no series")
@@ -105,9 +105,7 @@ func TestEachAlertHasARunbook(t *testing.T) {
 // A shipper finds a loss as it starts, so the first sample already has it.
 func TestALossThatIsFoundAtAStartRaisesTheAlert(t *testing.T) {
 	t.Parallel()
-	launchtest.Need(t, "promtool")
-	dir := t.TempDir()
-	for name, text := range map[string]string{"alerts.yml": read(t, "alerts.yml"), "test.yml": `
+	testRules(t, `
 rule_files: [alerts.yml]
 tests:
   - interval: 1m
@@ -123,7 +121,41 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="TreetopLogLinesLost"})', eval_time: 140m, exp_samples: [{labels: '{}', value: 4}]}
       - {expr: 'count(ALERTS{alertname="TreetopLogLinesLost"})', eval_time: 240m, exp_samples: []}
-`} {
+`)
+}
+
+func TestErrorsAFallenHitRatioAndALongDownloadRaiseAlerts(t *testing.T) {
+	t.Parallel()
+	testRules(t, `
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'treetop_traffic_per_second{branch="hull",counter="errors_5xx"}', values: '2x300'}
+      - {series: 'treetop_traffic_per_second{branch="hull",counter="requests"}', values: '0x300'}
+      - {series: 'treetop_traffic_per_second{branch="york",counter="errors_5xx"}', values: '0.2x300'}
+      - {series: 'treetop_traffic_per_second{branch="york",counter="requests"}', values: '9x300'}
+      - {series: 'treetop_traffic_per_second{branch="ely",counter="requests"}', values: '9x300'}
+      - {series: 'treetop_traffic_hit_ratio{branch="hull"}', values: '0.9x240 0.1x60'}
+      - {series: 'treetop_traffic_hit_ratio{branch="york"}', values: '0.9x240 0.1x60'}
+      - {series: 'treetop_traffic_hit_ratio{branch="ely"}', values: '0.1x300'}
+      - {series: 'treetop_traffic_link_share{branch="ely"}', values: '0x300'}
+      - {series: 'treetop_traffic_fetching_link_share{branch="ely"}', values: '0.95x300'}
+    promql_expr_test:
+      - expr: 'count by (alertname, branch) (ALERTS{alertstate="firing"})'
+        eval_time: 290m
+        exp_samples:
+          - {labels: '{alertname="TreetopServerErrors",branch="hull"}', value: 1}
+          - {labels: '{alertname="TreetopHitRatioFell",branch="york"}', value: 1}
+          - {labels: '{alertname="TreetopLinkFull",branch="ely"}', value: 1}
+`)
+}
+
+// testRules has promtool run a file of tests on the alerts.
+func testRules(t *testing.T, tests string) {
+	launchtest.Need(t, "promtool")
+	dir := t.TempDir()
+	for name, text := range map[string]string{"alerts.yml": read(t, "alerts.yml"), "test.yml": tests} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}

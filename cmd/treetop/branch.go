@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/branch/fetching"
 	"github.com/fernway/treetop/internal/branch/store"
 )
 
@@ -56,7 +57,7 @@ so it needs no open port, and goes on counting while none can be reached.`,
 			node, err := branch.Open(branch.Config{
 				Dir: f.dir, Identity: f.identity, ProgressFile: f.identityFile + branch.ProgressSuffix, HTTP: f.http, Coordinators: coordinators,
 				Counters: f.counters, Hour: f.hour, Retention: f.retention, Shorten: shortenTo != 0 && shortenTo == f.retention, KeyLimit: keyLimit,
-				MemoryKeys: memoryKeys, Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
+				MemoryKeys: memoryKeys, Sockets: fetching.Kernel, Build: buildVersion(), Now: f.now, Logger: f.log, Registry: f.registry,
 			})
 			if err != nil {
 				return err

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fernway/treetop/internal/branch/fetching"
 	"github.com/fernway/treetop/internal/branch/store"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/report"
@@ -50,6 +51,8 @@ type Config struct {
 	KeyLimit int
 	// MemoryKeys is how many keys stay in memory. Zero means store.DefaultMemoryKeys.
 	MemoryKeys int
+	// Sockets lists the machine's, for the samples of what its cache is fetching. It may be nil.
+	Sockets func() ([]fetching.Socket, error)
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -67,6 +70,7 @@ type Node struct {
 	losses   *losses
 	note     *noteFile
 	feeds    *feeds
+	fetching fetching.Sampler
 	imports  importPlans
 	shippers *shippers
 	witness  *witness
@@ -113,6 +117,7 @@ func Open(config Config) (_ *Node, err error) {
 	secret := config.Identity.Secret()
 	n := &Node{
 		config:   config,
+		fetching: fetching.Sampler{Sockets: config.Sockets},
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		hello:    wire.NewHello(config.Build, secret, config.Counters, config.Hour, config.Retention),
 		reporter: report.NewReporter(secret, report.PageBytes),

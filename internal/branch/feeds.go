@@ -19,6 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/sys/uptime"
 	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/peeraddr"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
@@ -321,6 +322,12 @@ func (n *Node) serveFeed(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	n.feeds.pass(n.store)
+	// A log that is shipped from this machine shows that the cache is here. A sample is only a hint, so it may fail.
+	if log && peeraddr.IsLoopbackName(r.RemoteAddr) {
+		if err := n.fetching.Read(n.feeds.now()); err != nil {
+			n.log.Debug("the cache's sockets cannot be sampled", "error", err)
+		}
+	}
 	reply := client.FeedReply{HourSeconds: int64(n.config.Hour / time.Second)}
 	if _, owed := n.store.Health().Owed[name]; !owed {
 		reply.CountedUntil = n.store.LastPlaced()

@@ -234,7 +234,11 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 		if err != nil {
 			return err
 		}
-		return tell(&wire.Tell{Values: values})
+		told := &wire.Tell{Values: values}
+		if string(id) == item.AllKeys && selection == (item.Selection{Counter: selection.Counter, Since: selection.Since}) {
+			told.Fetching = s.node.fetching.Latest(s.node.feeds.now())
+		}
+		return tell(told)
 	}
 	// In a bulk load what rises says nothing, and each look would scan anew both memory and the tail.
 	if isWatch(read.Ask) && s.node.store.Flooded() {

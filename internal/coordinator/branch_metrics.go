@@ -32,6 +32,7 @@ var (
 	groupSumDesc     = trafficSeries("sum", "A counter's sum in the window, unless some batch left it out. Only a question whose window has no start has it.", "counter")
 	groupRateDesc    = trafficSeries("per_second", "A counter's sum in the window, divided by the window's length, unless some batch left it out.", "counter")
 	groupLinkDesc    = trafficSeries("link_share", "The part of the roster's rates that bytes_missed took in the window.")
+	groupNowDesc     = trafficSeries("fetching_link_share", "The part of them that a sample saw being fetched when the question was last asked, if it saw any.")
 	groupHitsDesc    = trafficSeries("hit_ratio", "The share of the requests that were not misses.")
 	groupBytesDesc   = trafficSeries("byte_hit_ratio", "The share of the bytes that were saved.")
 )
@@ -46,7 +47,7 @@ func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error 
 		// These series have no age beside them, so an old answer must not pass for the present.
 		stale := state.failure != nil && n.ageSeconds(state) > staleAfter*n.config.StandingEvery.Seconds()
 		if t := state.traffic; t != nil && !stale && n.ledger.Outdated() == nil {
-			series, answers[s.name] = series+len(t.Groups)*(6+len(n.config.Counters)), t
+			series, answers[s.name] = series+len(t.Groups)*(7+len(n.config.Counters)), t
 		}
 	}
 	return scrape(w, r, series, func(gauge gauger) {
@@ -91,6 +92,9 @@ func collectGroup(g client.Group, seconds float64, gauge gauger) {
 	}
 	if g.WrittenOff > 0 {
 		gauge(groupLossDesc, float64(g.WrittenOff))
+	}
+	if g.FetchingNow != nil {
+		gauge(groupNowDesc, g.FetchingNow.LinkShare)
 	}
 	for desc, ratio := range map[*prometheus.Desc]*float64{groupLinkDesc: g.LinkShare, groupHitsDesc: g.HitRatio, groupBytesDesc: g.ByteHitRatio} {
 		if ratio != nil {

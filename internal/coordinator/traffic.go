@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -159,6 +160,7 @@ type share struct {
 	missing *client.Missing
 	// writtenOff means that the answer names a loss of the branch.
 	writtenOff bool
+	fetching   *wire.Fetching
 }
 
 func sharesOf(found answer.Lookup) []*share {
@@ -167,6 +169,9 @@ func sharesOf(found answer.Lookup) []*share {
 	for i, entry := range found.Entries {
 		shares[i] = &share{Entry: entry, writtenOff: writeOffOf(found.WrittenOff, entry.Name) != nil}
 		byName[entry.Name] = shares[i]
+		if !found.Parts[i].Missing {
+			shares[i].fetching = found.Replies[i].Fetching
+		}
 	}
 	for _, h := range found.Holders {
 		byName[h.Branch].values = h.Values
@@ -218,6 +223,7 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 	if fetched, counted := sums[fetchedCounter]; counted && !g.NothingCounted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
 		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
 	}
+	g.FetchingNow = fetchingOf(members, g.LinkKbps)
 	return g
 }
 
@@ -234,7 +240,7 @@ func sortGroups(groups []client.Group, order string) {
 		switch order {
 		case nameLabel:
 		case byLinkShare:
-			c = cmp.Or(cmp.Compare(rising(a.LinkShare, -1), rising(b.LinkShare, -1)), falling(fetchedCounter), falling("requests"))
+			c = cmp.Or(cmp.Compare(rising(fullest(a), -1), rising(fullest(b), -1)), falling(fetchedCounter), falling("requests"))
 		case "hit_ratio":
 			c = cmp.Compare(rising(a.HitRatio, 1), rising(b.HitRatio, 1))
 		case "byte_hit_ratio":

@@ -69,13 +69,29 @@ func (p Page) Traffic(q client.Question, t *client.Traffic, limit int) string {
 	if t.Seconds == 0 {
 		s += p.paragraph(plain, "Give a window, such as --last 10m, to see how much of each link was taken.")
 	}
-	if slices.Contains(header, "LINK_SHARE") {
+	if t.Total.FetchingNow != nil {
+		s += p.paragraph(plain, fetchingNote(shown))
+	} else if slices.Contains(header, "LINK_SHARE") {
 		s += p.paragraph(plain, downloadsNote)
 	}
 	if t.Total.Answered > 0 && len(t.Missing) > 0 {
 		s += p.paragraph(plain, aboutNote)
 	}
 	return s + p.coverageNotes(t.Coverage, t.Total.Branches) + p.paragraph(style, TrafficVerdict(t, p.Now)) + p.MissingBranches(t.Missing)
+}
+
+// fetchingNote explains the column of samples, and names the peers of the first group that has one.
+func fetchingNote(groups []client.Group) string {
+	note := "FETCHING_NOW is a sample of open connections, as a share of the link. It is in no sum: a download may count only when it ends."
+	i := slices.IndexFunc(groups, func(g client.Group) bool { return g.FetchingNow != nil && len(g.FetchingNow.Peers) > 0 })
+	if i < 0 {
+		return note
+	}
+	var peers []string
+	for _, peer := range groups[i].FetchingNow.Peers {
+		peers = append(peers, fmt.Sprintf("%s (%.0f Kb/s)", peer.Address, peer.Kbps))
+	}
+	return fmt.Sprintf("%s %s is fetching from %s.", note, cmp.Or(groups[i].Name, "(none)"), strings.Join(peers, ", "))
 }
 
 // groupChanges returns so many cells, which start with each counter's change. That is unknown unless both windows were counted in full.
@@ -131,6 +147,9 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 			header, ratios = append(header, strings.ToUpper(r.name)), append(ratios, r)
 		}
 	}
+	if t.Total.FetchingNow != nil {
+		header = append(header, "FETCHING_NOW")
+	}
 	return header, func(g client.Group) (row []string) {
 		for _, counter := range counters {
 			row = append(row, figure(counter, g.Counters[counter], coverageOfGroup(g)))
@@ -146,6 +165,11 @@ func trafficColumns(t *client.Traffic) (header []string, cells func(client.Group
 			default:
 				row = append(row, fmt.Sprintf("%.1f%%", 100**value))
 			}
+		}
+		if now := g.FetchingNow; now != nil {
+			row = append(row, fmt.Sprintf("%s%.0f%%", about, 100*now.LinkShare))
+		} else if t.Total.FetchingNow != nil {
+			row = append(row, "-")
 		}
 		return row
 	}

@@ -298,6 +298,8 @@ type Lookup struct {
 	Entries []Entry
 	// Parts has the source of each branch's figures.
 	Parts []proof.Part
+	// Replies has each one's reply. Only those of parts that are not missing are to this question.
+	Replies []*report.Reply
 }
 
 // Item is Look for a caller that needs only what the asker gets.
@@ -358,5 +360,5 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return Lookup{a, named, o.Roster, entries, parts}, nil
+	return Lookup{a, named, o.Roster, entries, parts, o.Lookups}, nil
 }

@@ -136,6 +136,17 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.see("#item-key", "?sig=0") // the calls tie, so the first leads
 	b.see("#item-body .history", "The tallest is")
 	seeStart("#item-body")
+
+	// The overview has the failing path with its status, and leads by its shop to the server that gives it.
+	b.open(fleet.CoordinatorURLs[0] + "/?period=15m")
+	b.see(".errors .ranking tbody tr", fmt.Sprintf("503/%s%s %d", cachetest.Host, failing, failures))
+	b.photograph("errors")
+	b.click(".errors .sources a")
+	b.see("#ranking-scope", "name=hull")
+	b.click(`#other-spaces a[href*="of=origin"]`)
+	b.see("#ranking-title", "origins by errors 5xx")
+	b.click("#ranking tbody a")
+	b.see("#ranking tbody tr", "/503/")
 }
 
 // sendPast gives a new branch one miss of a key, a little over an hour ago.

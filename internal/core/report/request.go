@@ -177,6 +177,8 @@ type Reply struct {
 	Recap      *wire.Recap
 	SlowMillis int64
 	Ahead      uint64
+	// Fetching is nil unless the branch has sent a sample with a lookup. It is not checked.
+	Fetching *wire.Fetching
 	// Listed has the entries of a list, with any keys that came beside them.
 	Listed []proof.Entry
 	// ListedAlso has their other counters.
@@ -308,6 +310,9 @@ func (r *Request) Read(secret item.Secret, page Page) (*Reply, error) {
 	}
 	reply := &Reply{Source: source, Total: float64(tell.Total), Sampled: tell.Sampled && (source.Selection.Filter != item.Filter{} || source.Selection.Paths()), More: tell.More, Values: tell.Values, Recap: tell.Recap, Ahead: page.Ahead, bits: bits, ask: ask}
 	reply.SlowMillis = page.SlowMillis
+	if ask.Lookup != nil {
+		reply.Fetching = tell.Fetching
+	}
 	reply.Listable = item.Level(tell.Before.GetItems())
 	// A branch that is sent all the names needs no base, so it has no reason to send no report.
 	if ask.Report.GetPrefixBits() > 0 && tell.Report == nil {

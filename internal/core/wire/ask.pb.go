@@ -961,6 +961,8 @@ type Tell struct {
 	Before *Earlier `protobuf:"bytes,110,opt,name=before,proto3" json:"before,omitempty"`
 	// What the snapshot has counted in the selection's space, unless that is of objects. Every page has it.
 	SpaceCoverage *Coverage `protobuf:"bytes,60,opt,name=space_coverage,json=spaceCoverage,proto3" json:"space_coverage,omitempty"`
+	// Beside the sums of all objects up to now, if the branch has a sample.
+	Fetching      *Fetching `protobuf:"bytes,61,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,119 @@ func (x *Tell) GetSpaceCoverage() *Coverage {
 	return nil
 }
 
+func (x *Tell) GetFetching() *Fetching {
+	if x != nil {
+		return x.Fetching
+	}
+	return nil
+}
+
+// Fetching is a sample of how fast a branch's cache is receiving, and of its largest peers. No snapshot has it.
+type Fetching struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kbps          uint64                 `protobuf:"varint,1,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	Peers         []*Peer                `protobuf:"bytes,2,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fetching) Reset() {
+	*x = Fetching{}
+	mi := &file_ask_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fetching) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fetching) ProtoMessage() {}
+
+func (x *Fetching) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fetching.ProtoReflect.Descriptor instead.
+func (*Fetching) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Fetching) GetKbps() uint64 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
+func (x *Fetching) GetPeers() []*Peer {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+type Peer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 4 or 16 bytes.
+	Address       []byte `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Kbps          uint64 `protobuf:"varint,2,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Peer) Reset() {
+	*x = Peer{}
+	mi := &file_ask_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Peer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Peer) ProtoMessage() {}
+
+func (x *Peer) ProtoReflect() protoreflect.Message {
+	mi := &file_ask_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Peer.ProtoReflect.Descriptor instead.
+func (*Peer) Descriptor() ([]byte, []int) {
+	return file_ask_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Peer) GetAddress() []byte {
+	if x != nil {
+		return x.Address
+	}
+	return nil
+}
+
+func (x *Peer) GetKbps() uint64 {
+	if x != nil {
+		return x.Kbps
+	}
+	return 0
+}
+
 // An Outline has one ceiling for each item that is above its directory's threshold.
 type Outline struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1135,7 +1250,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_ask_proto_msgTypes[10]
+	mi := &file_ask_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1262,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[10]
+	mi := &file_ask_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1275,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{10}
+	return file_ask_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outline) GetDirectories() []byte {
@@ -1196,7 +1311,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_ask_proto_msgTypes[11]
+	mi := &file_ask_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1323,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[11]
+	mi := &file_ask_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1336,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{11}
+	return file_ask_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Leaders) GetEntries() *Entries {
@@ -1281,7 +1396,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_ask_proto_msgTypes[12]
+	mi := &file_ask_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1408,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[12]
+	mi := &file_ask_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1421,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{12}
+	return file_ask_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Entries) GetIds() []byte {
@@ -1385,7 +1500,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_ask_proto_msgTypes[13]
+	mi := &file_ask_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1512,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_ask_proto_msgTypes[13]
+	mi := &file_ask_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1525,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_ask_proto_rawDescGZIP(), []int{13}
+	return file_ask_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Difference) GetDigest() uint64 {
@@ -1639,7 +1754,7 @@ const file_ask_proto_rawDesc = "" +
 	"\n" +
 	"exact_from\x18\x12 \x01(\rR\texactFrom\x12\x18\n" +
 	"\apredict\x18\n" +
-	" \x01(\bR\apredictJ\x04\b\v\x10\f\"\xa1\x05\n" +
+	" \x01(\bR\apredictJ\x04\b\v\x10\f\"\xd5\x05\n" +
 	"\x04Tell\x12\x12\n" +
 	"\x04more\x18\x01 \x01(\bR\x04more\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x02R\x05total\x12\x18\n" +
@@ -1660,7 +1775,14 @@ const file_ask_proto_rawDesc = "" +
 	"\n" +
 	"lost_until\x18\x1f \x01(\x03R\tlostUntil\x12-\n" +
 	"\x06before\x18n \x01(\v2\x15.treetop.wire.EarlierR\x06before\x12=\n" +
-	"\x0espace_coverage\x18< \x01(\v2\x16.treetop.wire.CoverageR\rspaceCoverageJ\x04\b\x18\x10\x19\"G\n" +
+	"\x0espace_coverage\x18< \x01(\v2\x16.treetop.wire.CoverageR\rspaceCoverage\x122\n" +
+	"\bfetching\x18= \x01(\v2\x16.treetop.wire.FetchingR\bfetchingJ\x04\b\x18\x10\x19\"H\n" +
+	"\bFetching\x12\x12\n" +
+	"\x04kbps\x18\x01 \x01(\x04R\x04kbps\x12(\n" +
+	"\x05peers\x18\x02 \x03(\v2\x12.treetop.wire.PeerR\x05peers\"4\n" +
+	"\x04Peer\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\fR\aaddress\x12\x12\n" +
+	"\x04kbps\x18\x02 \x01(\x04R\x04kbps\"G\n" +
 	"\aOutline\x12 \n" +
 	"\vdirectories\x18\x01 \x01(\fR\vdirectories\x12\x1a\n" +
 	"\bceilings\x18\x02 \x01(\fR\bceilings\"\xb4\x01\n" +
@@ -1715,7 +1837,7 @@ func file_ask_proto_rawDescGZIP() []byte {
 	return file_ask_proto_rawDescData
 }
 
-var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ask_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ask_proto_goTypes = []any{
 	(*Ask)(nil),         // 0: treetop.wire.Ask
 	(*CensusAsk)(nil),   // 1: treetop.wire.CensusAsk
@@ -1727,37 +1849,41 @@ var file_ask_proto_goTypes = []any{
 	(*KeysAsk)(nil),     // 7: treetop.wire.KeysAsk
 	(*ReportAsk)(nil),   // 8: treetop.wire.ReportAsk
 	(*Tell)(nil),        // 9: treetop.wire.Tell
-	(*Outline)(nil),     // 10: treetop.wire.Outline
-	(*Leaders)(nil),     // 11: treetop.wire.Leaders
-	(*Entries)(nil),     // 12: treetop.wire.Entries
-	(*Difference)(nil),  // 13: treetop.wire.Difference
-	(*RecapAsk)(nil),    // 14: treetop.wire.RecapAsk
-	(*Recap)(nil),       // 15: treetop.wire.Recap
-	(*Coverage)(nil),    // 16: treetop.wire.Coverage
+	(*Fetching)(nil),    // 10: treetop.wire.Fetching
+	(*Peer)(nil),        // 11: treetop.wire.Peer
+	(*Outline)(nil),     // 12: treetop.wire.Outline
+	(*Leaders)(nil),     // 13: treetop.wire.Leaders
+	(*Entries)(nil),     // 14: treetop.wire.Entries
+	(*Difference)(nil),  // 15: treetop.wire.Difference
+	(*RecapAsk)(nil),    // 16: treetop.wire.RecapAsk
+	(*Recap)(nil),       // 17: treetop.wire.Recap
+	(*Coverage)(nil),    // 18: treetop.wire.Coverage
 }
 var file_ask_proto_depIdxs = []int32{
 	6,  // 0: treetop.wire.Ask.list:type_name -> treetop.wire.List
 	8,  // 1: treetop.wire.Ask.report:type_name -> treetop.wire.ReportAsk
 	7,  // 2: treetop.wire.Ask.keys:type_name -> treetop.wire.KeysAsk
 	5,  // 3: treetop.wire.Ask.outline:type_name -> treetop.wire.OutlineAsk
-	14, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
+	16, // 4: treetop.wire.Ask.recap:type_name -> treetop.wire.RecapAsk
 	1,  // 5: treetop.wire.Ask.census:type_name -> treetop.wire.CensusAsk
 	3,  // 6: treetop.wire.Ask.before:type_name -> treetop.wire.Window
-	11, // 7: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
-	12, // 8: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
-	13, // 9: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
-	10, // 10: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
+	13, // 7: treetop.wire.Tell.leaders:type_name -> treetop.wire.Leaders
+	14, // 8: treetop.wire.Tell.listed:type_name -> treetop.wire.Entries
+	15, // 9: treetop.wire.Tell.report:type_name -> treetop.wire.Difference
+	12, // 10: treetop.wire.Tell.outline:type_name -> treetop.wire.Outline
 	2,  // 11: treetop.wire.Tell.declaration:type_name -> treetop.wire.Declaration
-	15, // 12: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
+	17, // 12: treetop.wire.Tell.recap:type_name -> treetop.wire.Recap
 	4,  // 13: treetop.wire.Tell.before:type_name -> treetop.wire.Earlier
-	16, // 14: treetop.wire.Tell.space_coverage:type_name -> treetop.wire.Coverage
-	12, // 15: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
-	12, // 16: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 14: treetop.wire.Tell.space_coverage:type_name -> treetop.wire.Coverage
+	10, // 15: treetop.wire.Tell.fetching:type_name -> treetop.wire.Fetching
+	11, // 16: treetop.wire.Fetching.peers:type_name -> treetop.wire.Peer
+	14, // 17: treetop.wire.Leaders.entries:type_name -> treetop.wire.Entries
+	14, // 18: treetop.wire.Difference.twins:type_name -> treetop.wire.Entries
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ask_proto_init() }
@@ -1773,7 +1899,7 @@ func file_ask_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ask_proto_rawDesc), len(file_ask_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

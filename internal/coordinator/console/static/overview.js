@@ -129,7 +129,8 @@ function drawPanel(panel) {
     el("header", el("h2", heading), status(panel)),
     error && banner("problem", answer ? "No new answer" : "No answer", error.message),
     answer ? rankingTable(question, answer, changes) : !error && el("p.empty", "Waiting for the branches…"),
-    question.of && answer && el("div", sourceTable(changes, answer, "name", worstBranches)));
+    question.of && answer?.items.length > 0 && el("div", el("h3", "Where they are"),
+      sourceTable(changes, { ...answer, sources: { name: answer.sources.name.filter((source) => source.traffic > 0) } }, "name", worstBranches)));
 }
 
 function traffic({ answer, error }) {
