@@ -53,6 +53,9 @@ type Config struct {
 	MemoryKeys int
 	// Sockets lists the machine's, for the samples of what its cache is fetching. It may be nil.
 	Sockets func() ([]fetching.Socket, error)
+	// BackupDir, if set, is a folder that gets a backup every BackupEvery.
+	BackupDir   string
+	BackupEvery time.Duration
 	// Build is the version of the binary.
 	Build    string
 	Now      func() time.Time
@@ -75,6 +78,7 @@ type Node struct {
 	shippers *shippers
 	witness  *witness
 	settings *settings
+	backups  *timedBackups
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
@@ -155,6 +159,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.settings = openSettings(config.Dir, n.store, config.Coordinators, n.log)
 	n.hello.Place = placeOf(config.Dir, secret)
 	n.shippers = awaitShippers(n.feeds.list())
+	n.backups = n.newTimedBackups()
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil
@@ -214,6 +219,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.config.Identity.LogChanges(ctx, n.log)
+		return nil
+	})
+	group.Go(func() error {
+		n.backups.run(ctx)
 		return nil
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
