@@ -105,7 +105,7 @@ takes a followed log only if one of the two shippers names the other in --apart-
 	flags.StringSliceVar(&config.ApartFrom, "apart-from", nil, "the `NAMES` of the branch's shippers that have none of this log's requests; needed between a followed log and any other")
 	flags.StringVar(&config.Rules.Format, "format", "auto", "the log's `FORMAT`: "+strings.Join(accesslog.Formats, ", "))
 	registerLayout(flags, &config.Rules)
-	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named like the JSON fields (url or key, host, status, method, bytes, cache), in place of --format")
+	flags.StringVar(&config.Rules.Pattern, "pattern", "", "a `REGEXP` whose groups are named as for --fields, in place of --format")
 	flags.StringSliceVar(&config.Rules.Counters, "counters", item.DefaultCounters(), "the `NAMES` of the fleet's counters to add to; of the default ones, those that the branch has")
 	// This counts an object once, whatever its query, so a branch has fewer keys. It is off because a query may name the object, and what is cut
 	// cannot be had back. Turn it on, at every shipper and from the start, if queries carry sessions or signatures. The keys saved were not

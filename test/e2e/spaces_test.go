@@ -178,3 +178,31 @@ func TestPersonalDataNeedsItsOwnRight(t *testing.T) {
 		c.wantReply("GET", "/v1/top?of=status", "", want[rights != "personal"], "")
 	}
 }
+
+func TestAnImportCountsByStatusButNotByClient(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	r.changeSettings(c, func(s *client.Settings) { s.PersonalSeconds = 30 * 86400 })
+	text := oldLog("/a", daysAgo(3), daysAgo(1))
+	must(b.importLogs(map[string][]byte{"a.log": bytes.Replace(text, []byte(" 200 "), []byte(" 502 "), 10)}))(t)
+	c.want("of=status&by=errors_5xx", "exact 502/a=10")
+	c.want("of=status&"+between(daysAgo(2), daysAgo(1)), "exact 200/=1440")
+	c.want("of=type", "incomplete b1:behind")
+	c.want("of=client", "incomplete b1:behind")
+	c.wantReply("GET", "/v1/report?of=status", "", 400, "a report is about objects")
+}
+
+func TestStandingQuestionsTakeEverySpaceThatIsNotPersonal(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0, r.standing("objects k=5\nstatuses k=5&of=status\n"))
+	r.branch("b1").post(withSpaces + "\t/a\t1\t1\nstatus\t200/\t1\t1\n")
+	metrics := c.url + "/metrics/standing"
+	r.awaitPage(metrics, `(?s)lower{[^}]*key="/a",question="objects"} 1.*lower{[^}]*key="200/",question="statuses"} 1`)
+	if _, page := c.do("GET", "/metrics/standing", ""); strings.Count(page, "treetop_standing_lower{") != 2 {
+		t.Error(page)
+	}
+	r.standing("tills k=5&of=client\n")
+	r.awaitPage(metrics, `file_valid 0`)
+}

@@ -51,6 +51,8 @@ type file struct {
 	first   int64
 	head    [sha256.Size]byte
 	opening opening
+	// countsOthers has its lines count in the other key spaces too.
+	countsOthers bool
 	// last is the time of its newest line.
 	last int64
 	// name is what the branch knows it by. It is a digest of its text up to the first line with a time, so a live file keeps it.
@@ -78,6 +80,7 @@ type line struct {
 	key         string
 	values      [item.MaxCounters]uint64
 	unknown     []string
+	others      *accesslog.Others
 	bytesServed bool
 	// Its text has so many bytes and this XXH3, and ends at an offset.
 	length, end int64
@@ -157,6 +160,9 @@ func keepRecords(parser *accesslog.Parser, text []byte) []accesslog.Record {
 	records := make([]accesslog.Record, 0, len(text)/200)
 	for r := range parser.Records(text) {
 		r.Values, r.Unknown, r.Silent = slices.Clone(r.Values), slices.Clone(r.Unknown), nil
+		if r.Others != nil {
+			r.Others = new(*r.Others)
+		}
 		records = append(records, r)
 	}
 	return records
@@ -305,6 +311,8 @@ type parsed struct {
 // Unreadable lines are from between their neighbours' times.
 func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parsed)) {
 	parser, _ := f.newParser(rules) // the survey has made one
+	// It leaves out the personal spaces, since the same files must give the same batches whatever the fleet's settings.
+	parser.CountsOthers = f.countsOthers
 	var unread line
 	var offset int64
 	newest, now := f.after, time.Now()
@@ -342,7 +350,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 			case accesslog.Unreadable:
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.Cause), unread.unreadable+1
 			case accesslog.Traffic:
-				l := line{at: timeOf(r, now), orAt: r.OrEnded, key: r.Key, unknown: r.Unknown, bytesServed: r.BytesServed}
+				l := line{at: timeOf(r, now), orAt: r.OrEnded, key: r.Key, unknown: r.Unknown, others: r.Others, bytesServed: r.BytesServed}
 				l.length, l.end, l.sum = int64(len(whole)), offset+int64(r.End), xxh3.Hash(whole)
 				if l.at != 0 {
 					lines = endGap(lines, l.at)

@@ -180,7 +180,7 @@ type importer struct {
 	known    client.Imports
 	// unsaved means that the branch lacks the plan. isWhole means that it is to get no more of its batches.
 	unsaved, isWhole bool
-	// ofEarlierRelease means that the branch has had batches of it that were cut at every step.
+	// ofEarlierRelease means that the branch has had batches of it that were cut at every step, and had only objects.
 	ofEarlierRelease bool
 	// rulesUnknown means that a query may have a token which the fleet drops.
 	rulesUnknown bool
@@ -319,6 +319,9 @@ func (im *importer) sendRun(ctx context.Context, r run) error {
 		return errChanged
 	}
 	files := r.confine()
+	for _, f := range files {
+		f.countsOthers = !im.ofEarlierRelease
+	}
 	im.zones, im.grid = r.Zones, r.Zones.Calendar(int64(im.hour/time.Second)).Grid(time.Unix(cmp.Or(r.Newest, files[len(files)-1].first), 0))
 	im.open()
 	err := merge(ctx, files, im.Rules, func(f *file, l *line) error { return im.add(ctx, f, l) }, func(read int64) { im.advance(ctx, read) })
@@ -355,7 +358,8 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		return errors.New("the branch has not yet heard from a coordinator which parameters to drop from a query: let it connect first")
 	}
 	err := client.ErrBatchFull
-	if im.batch.Len() < batchKeys && len(im.reached) < window.MaxImportedInBatch && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
+	hasRoom := im.batch.Len() < batchKeys && (im.ofEarlierRelease || im.batch.Room() >= accesslog.MostOthersBytes)
+	if hasRoom && len(im.reached) < window.MaxImportedInBatch && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
 		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
 	}
 	if errors.Is(err, client.ErrBatchFull) {
@@ -385,6 +389,7 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 			im.batch.MarkPartial(counter)
 		}
 	}
+	l.others.AddTo(im.batch, l.values[:len(im.Rules.Counters)])
 	im.batch.MarkEarlier(l.orAt)
 	if l.bytesServed {
 		im.batch.MarkBytesServed()

@@ -6,7 +6,7 @@ info:
     Updates go to a **branch**, and questions to a **coordinator**. Each operation is tagged with the nodes that serve it.
 
     A node on a loopback address without `--tokens` needs no token, unless the request comes through a proxy. Any other needs TLS and a bearer token with the right that the
-    operation names: `ask`, `ingest` or `admin`. None implies another.
+    operation names: `ask`, `ingest` or `admin`. A question about clients or agents also needs `personal`. None implies another.
 
     A node without tokens gives `admin` on its Unix socket, which a 403 names in the header `Treetop-Admin-Socket`, to root and its own user.
     A call that needs `admin` may have the header `Treetop-Deadline`, a time in RFC 3339 by the node's clock, after which it changes nothing and gets 503. Give it if you will try another coordinator.
@@ -66,6 +66,7 @@ paths:
             It gets 400 if the earlier window would have to be widened by more than the rest of the present step, or if no branch had counted by its end.
             Unless three rounds have proven every row, the branches that leave it open are listed as `unproven`. If a branch does not answer, only the figures of those that answered are bounded.
           schema: {type: string, enum: [total, rise], default: total}
+        - $ref: "#/components/parameters/of"
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
@@ -103,6 +104,7 @@ paths:
         - {name: key, in: query, required: true, schema: {$ref: "#/components/schemas/Key"}}
         - {name: group, in: query, description: "`path` adds up all the keys with the text of `key` before its first `?`, as a row of `/v1/top` does.", schema: {type: string, enum: [path]}}
         - {name: also, in: query, description: A counter of errors to give even if no branch counts it., schema: {type: string}}
+        - $ref: "#/components/parameters/of"
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
@@ -129,6 +131,7 @@ paths:
         - {name: exclude, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
         - {name: suffix, in: query, description: As in `/v1/top`., schema: {type: array, items: {type: string, minLength: 1}}}
         - {name: compare, in: query, description: "As in `/v1/top`. The answer for the earlier window is in `before`.", schema: {type: string}}
+        - $ref: "#/components/parameters/of"
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
@@ -159,6 +162,7 @@ paths:
         - {name: period, in: query, description: Days and months go by the fleet's zone., schema: {type: string, enum: [5m, hour, day, month], default: hour}}
         - {name: points, in: query, description: "How many periods, the present one included: up to 24 of five minutes, 48 hours, 35 days or 14 months. The default is 12, 24, 7 or 13.", schema: {type: integer, minimum: 1, maximum: 48}}
         - {name: snapshots, in: query, description: "`false` leaves out the snapshots, which in a large fleet are nearly all of the reply.", schema: {type: boolean, default: true}}
+        - $ref: "#/components/parameters/of"
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/wait"
       responses:
@@ -328,6 +332,8 @@ paths:
                   zone: {type: string, description: "That of the fleet's days and months, such as `Europe/Berlin`. It is UTC if absent."}
                   earlier_zones: {$ref: "#/components/schemas/EarlierZones"}
                   retention_seconds: {type: integer, description: 0 when branches forget nothing.}
+                  spaces: {type: array, items: {$ref: "#/components/schemas/Space"}, description: Those that can be asked about.}
+                  personal_seconds: {type: integer, description: As in the settings.}
                   labels: {type: object, description: Each label's values., additionalProperties: {type: array, items: {type: string}}}
                   version: {type: string}
         default: {$ref: "#/components/responses/Problem"}
@@ -611,12 +617,12 @@ paths:
             * `bytes_served`: the log does not say what the cache fetched.
             * `imported`: for `treetop import`, how far the batch reaches in each file.
           schema: {type: string, example: '{"ended":[1799020800,1799020859]}'}
-        - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
+        - {name: Treetop-Partial-Counters, in: header, schema: {type: string}, description: "Counters, or key spaces as `of=type`, with commas between, that the batch has for only part of its traffic. Their increments count, and answers treat them as they do counters that a batch leaves out. So they do a counter that only some updates of a JSON batch name. An unknown name is 400."}
       requestBody:
         required: true
         content:
           text/tab-separated-values:
-            schema: {type: string, description: A header that names `key` and some counters; then a line for each update.}
+            schema: {type: string, description: A header that names `key`, some counters, and perhaps `of`, which is empty for an object; then a line for each update.}
             example: "key\trequests\tbytes_saved\n/img/logo.png\t3\t18432\n"
           application/json:
             schema:
@@ -631,6 +637,7 @@ paths:
                     required: [key]
                     properties:
                       key: {$ref: "#/components/schemas/Key"}
+                      of: {$ref: "#/components/schemas/Space"}
                     additionalProperties: {type: integer, format: int64, minimum: 0, maximum: 1125899906842623}
             example: {updates: [{key: /img/logo.png, requests: 3, bytes_saved: 18432}]}
       responses:
@@ -645,6 +652,7 @@ paths:
                   epoch: {$ref: "#/components/schemas/Epoch"}
                   seq: {$ref: "#/components/schemas/Seq"}
                   duplicate: {type: boolean, description: These very contents had been applied under this number. `seq` is then the branch's present one.}
+                  withheld: {type: string, description: "The personal spaces whose updates were dropped, since the fleet does not count them, with commas between."}
                   last_batch: {type: integer, format: int64, description: "With a duplicate or `Treetop-Gone-Through`, the producer's last batch, if that is a later one."}
                   owed_batch: {type: integer, format: int64, description: A later batch of this producer that the branch once had and has lost. It is behind until that is sent again.}
                   history: {type: string, description: "A digest of the producer's batches up to this one. A duplicate has the same, unless the branch has other batches by then."}
@@ -873,6 +881,11 @@ components:
     token: {type: http, scheme: bearer, description: Made by `treetop token`.}
 
   parameters:
+    of:
+      name: of
+      in: query
+      description: The key space, if not that of objects. `client` and `agent` need the right `personal`, and are 400 unless the setting `personal_seconds` is on.
+      schema: {$ref: "#/components/schemas/Space"}
     where:
       name: where
       in: query
@@ -926,6 +939,10 @@ components:
         lower: {$ref: "#/components/schemas/Count"}
         upper: {$ref: "#/components/schemas/Bound"}
     Counts: {type: object, description: By counter., additionalProperties: {$ref: "#/components/schemas/Count"}}
+    Space:
+      type: string
+      enum: [status, type, origin, client, agent]
+      description: A key space other than that of objects. The same requests count once in each.
     NotFed:
       type: array
       description: The branches in the answer whose shipper has stopped or is far behind. Their counts are true but old, and `status` is unaffected.
@@ -1130,6 +1147,7 @@ components:
             since: {type: string, format: date-time}
             until: {type: string, format: date-time}
             length_ratio: {type: number, description: Its length over that of the answer's own window up to its snapshots.}
+            of: {$ref: "#/components/schemas/Space"}
             partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
             late_start: {$ref: "#/components/schemas/LateStart"}
             bytes_served: {$ref: "#/components/schemas/BytesServed"}
@@ -1147,6 +1165,7 @@ components:
         since: {type: string, format: date-time, description: "The window really used."}
         kept_since: {type: string, format: date-time, description: "Given with a retention, for a question without a window. The answer covers all that each branch keeps, which is at least every batch since this time."}
         until: {type: string, format: date-time}
+        of: {$ref: "#/components/schemas/Space"}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
         late_start: {$ref: "#/components/schemas/LateStart"}
@@ -1206,6 +1225,7 @@ components:
         since: {type: string, format: date-time}
         kept_since: {type: string, format: date-time}
         until: {type: string, format: date-time}
+        of: {$ref: "#/components/schemas/Space"}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
         late_start: {$ref: "#/components/schemas/LateStart"}
@@ -1235,6 +1255,7 @@ components:
         since: {type: string, format: date-time}
         kept_since: {type: string, format: date-time}
         until: {type: string, format: date-time}
+        of: {$ref: "#/components/schemas/Space"}
         partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
         counted_since: {$ref: "#/components/schemas/CountedSince"}
         late_start: {$ref: "#/components/schemas/LateStart"}
@@ -1273,6 +1294,14 @@ components:
         byte_hit_ratio: {type: number, minimum: 0, maximum: 1}
         link_kbps: {type: integer, description: The sum of the links' rates on the roster.}
         link_share: {type: number, minimum: 0, description: "The part of that which `bytes_missed` took, on average over a window with a start. It can pass 1."}
+        fetching_now:
+          type: object
+          description: A sample of what their caches were receiving within the last minute, which is in no sum. It needs all objects and no `until`, and is absent where nothing was seen.
+          required: [kbps, link_share]
+          properties:
+            kbps: {type: number}
+            link_share: {type: number}
+            peers: {type: array, maxItems: 3, items: {type: object, properties: {address: {type: string}, kbps: {type: number}}}}
 
     Report:
       type: object
@@ -1344,6 +1373,7 @@ components:
               totals: {description: In exact points only., allOf: [{$ref: "#/components/schemas/Counts"}]}
               missing: {$ref: "#/components/schemas/Missing"}
               snapshots: {$ref: "#/components/schemas/Snapshots"}
+              of: {$ref: "#/components/schemas/Space"}
               partly_counted: {$ref: "#/components/schemas/PartlyCounted"}
               counted_since: {$ref: "#/components/schemas/CountedSince"}
               late_start: {$ref: "#/components/schemas/LateStart"}
@@ -1398,6 +1428,7 @@ components:
             description: |
               Present, with the reason `over_budget`, if the branch answered but had no room to count some of the window's traffic by name.
               What it did count is in the lower bounds, and the rest in every upper bound. Neither a `wait` nor another coordinator helps.
+          not_counted: {type: boolean, description: "Present beside `gap` if the branch has not counted in the question's key space, or has deleted those counts."}
           gap:
             type: boolean
             description: |
@@ -1565,6 +1596,7 @@ components:
         coordinators: {type: array, maxItems: 8, items: {type: string}, description: "Addresses that every branch dials besides its own, as HOST:PORT."}
         drop_params: {type: array, items: {type: string}, description: "Parameters that shippers take out of each key's query, such as `token` or `utm_*`."}
         keep_params: {type: array, items: {type: string}, description: The only ones that they leave in it.}
+        personal_seconds: {type: integer, minimum: 0, maximum: 2592000, description: "For how long branches keep counts by client and agent. Without it they count none, and delete what they have."}
         zone: {type: string, description: "That of the fleet's days and months, such as `Europe/Berlin`. It is UTC if absent."}
         earlier_zones: {$ref: "#/components/schemas/EarlierZones"}
         min_coverage: {$ref: "#/components/schemas/MinCoverage"}

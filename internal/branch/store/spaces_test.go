@@ -1,0 +1,70 @@
+package store
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+// sendStatus sends a batch with one request, which counts as an object and by its status.
+func sendStatus(t *testing.T, s *Store, value uint64) {
+	t.Helper()
+	b, values := s.NewBatch("", 0), []uint64{value, value}
+	b.NamesOf(item.Statuses, 3, 0)
+	wantError(t, b.Add([]byte("/new"), values), nil)
+	wantError(t, b.AddOf(item.Statuses, []byte("502/new"), values), nil)
+	must(s.Apply(t.Context(), b))
+}
+
+func wantStatuses(t *testing.T, s *Store, since, until int64, want uint64, lacks item.Level) {
+	t.Helper()
+	p := s.Pin()
+	defer p.Close()
+	totals, unnamed, err := p.SpaceTotals(item.Selection{Space: item.Statuses, Since: since, Until: until})
+	if err != nil || totals[0] != want || (unnamed[0] == 0) != (lacks == 0) {
+		t.Fatalf("from %d to %d it has %v and lacks %v, want %d and %v: %v", since, until, totals, unnamed, want, lacks, err)
+	}
+}
+
+// e805e1da wrote the fixture, and counted no other space.
+func TestAnOldFolderSaysSinceWhenASpaceHasCounted(t *testing.T) {
+	t.Parallel()
+	d, c := newDisk(readImage("testdata/format9")), newClock()
+	c.Store(at(3) + 20)
+	s := mustOpen(t, testOptions(d, c))
+	wantStatuses(t, s, 0, 0, 0, item.NotCounted)
+	sendStatus(t, s, 7)
+	for range 2 {
+		wantValue(t, s, "/a", at(1), at(2), 5)
+		wantStatuses(t, s, at(1), at(2), 0, item.NotCounted)
+		wantStatuses(t, s, at(3), 0, 7, 0)
+		p := s.Pin()
+		if counted := p.SpaceCoverage(item.Statuses, 0).Gaps[0]; counted.LeftOut[1] != p.Seq()-1 || counted.Since != at(3)+20 {
+			t.Errorf("at batch %d it has counted %+v", p.Seq(), counted)
+		}
+		p.Close()
+		s = reopen(t, s)
+	}
+}
+
+func TestSpacesSurviveAPowerLossAndABackup(t *testing.T) {
+	t.Parallel()
+	d, c, random := newDisk(nil), newClock(), rand.New(rand.NewPCG(1, 2))
+	s := mustOpen(t, testOptions(d, c))
+	for hour := range int64(4) {
+		c.Store(at(hour) + 20)
+		sendStatus(t, s, 1<<hour)
+		settle(s)
+		restored := testOptions(vfs.NewMem(), c)
+		must(Restore(restored.FS, restored.Dir, bytes.NewReader(backupOf(t, s))))
+		wantStatuses(t, mustOpen(t, restored), 0, 0, 2<<hour-1, 0)
+		again := mustOpen(t, testOptions(newDisk(d.powerLoss(random)), c))
+		wantStatuses(t, again, 0, 0, 2<<hour-1, 0)
+		wantStatuses(t, again, at(hour), 0, 1<<hour, 0)
+		wantValue(t, again, "502/new", 0, 0, 0)
+	}
+}
