@@ -622,7 +622,7 @@ paths:
         required: true
         content:
           text/tab-separated-values:
-            schema: {type: string, description: A header that names `key`, some counters, and perhaps `of`, which is empty for an object; then a line for each update.}
+            schema: {type: string, description: "A header that names `key`, some counters, and perhaps `of`, which is empty for an object; then a line for each update."}
             example: "key\trequests\tbytes_saved\n/img/logo.png\t3\t18432\n"
           application/json:
             schema:
