@@ -139,7 +139,7 @@ func TestWorkingAnIncident(t *testing.T) {
 
 	// The overview has the failing path with its status, and leads by its shop to the server that gives it.
 	b.open(fleet.CoordinatorURLs[0] + "/?period=15m")
-	b.see(".errors .ranking tbody tr", fmt.Sprintf("503/%s%s %d", cachetest.Host, failing, failures))
+	b.await(`document.querySelector(".errors .ranking tbody tr")?.textContent`, fmt.Sprintf("503/%s%s%d", cachetest.Host, failing, failures))
 	b.photograph("errors")
 	b.click(".errors .sources a")
 	b.see("#ranking-scope", "name=hull")

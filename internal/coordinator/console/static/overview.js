@@ -62,8 +62,8 @@ export function showOverview(fleet, state, signal) {
   const page = { label, panels, ratio: undefined, branches: undefined, outdated: undefined, sources: el("section.card"), standing: set(el("section.card"), { hidden: true }) };
   if (["requests", "misses"].every((counter) => fleet.counters.includes(counter))) page.ratio = { question: { ...ratioQuestion, last } };
   // The errors' answer is about other keys, and may be incomplete by itself, so the summary leaves it out.
-  const errors = serverErrors(fleet) ? [{ title: "Server errors", question: { ...serverErrors(fleet), also: [], k: rows, last, where: [] }, card: set(el("section.card.errors"), { hidden: true }) }] : [];
-  fill(byId("panels"), [...errors, ...panels].map((panel) => panel.card), page.sources,
+  const errors = serverErrors(fleet) ? [{ title: "Server errors", question: { ...serverErrors(fleet), also: [], k: rows, last, where: [] }, card: el("section.card.errors") }] : [];
+  fill(byId("panels"), panels.map((panel) => panel.card), page.sources,
     el("section.card.over-time", historySection({}, { by: fleet.counters.includes("bytes_missed") ? "bytes_missed" : fleet.counters[0] }, signal, { renews: true })), page.standing);
   panels.forEach(drawPanel);
   drawSummary(page);
@@ -124,12 +124,14 @@ function drawPanel(panel) {
   const heading = set(el("a", title), { href: address.link(changes), onclick: (event) => address.follow(event, changes) });
   card.classList.toggle("nothing", answer?.items.length === 0);
   card.ariaBusy = String(!answer && !error);
-  if (question.of) card.hidden = !(answer?.items.length > 0);
+  // The errors come first, and only while there are any.
+  if (question.of && !answer?.items.length) return card.remove();
+  if (question.of && !card.isConnected) byId("panels").prepend(card);
   refill(card,
     el("header", el("h2", heading), status(panel)),
     error && banner("problem", answer ? "No new answer" : "No answer", error.message),
     answer ? rankingTable(question, answer, changes) : !error && el("p.empty", "Waiting for the branches…"),
-    question.of && answer?.items.length > 0 && el("div", el("h3", "Where they are"),
+    question.of && el("div", el("h3", "Where they are"),
       sourceTable(changes, { ...answer, sources: { name: answer.sources.name.filter((source) => source.traffic > 0) } }, "name", worstBranches)));
 }
 
