@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
@@ -21,9 +22,16 @@ type Builder struct {
 
 type building struct {
 	part
+	*pending // or nil
+}
+
+// pending has the updates that are yet to be sorted. It is used again, since it is most of what a batch would allocate.
+type pending struct {
 	keys     []byte
 	unsorted []update
 }
+
+var spare = sync.Pool{New: func() any { return new(pending) }}
 
 type update struct {
 	start, end int // of its key
@@ -41,6 +49,9 @@ type part struct {
 // Add takes an update, whose key passes item.CheckKey and whose increments are at most item.MaxValue. It copies both.
 func (b *Builder) Add(of item.Space, key []byte, increments []uint64) {
 	s := &b.spaces[of]
+	if s.pending == nil {
+		s.pending = spare.Get().(*pending)
+	}
 	u := update{start: len(s.keys), end: len(s.keys) + len(key)}
 	copy(u.values[:], increments)
 	s.keys, s.unsorted = append(s.keys, key...), append(s.unsorted, u)
@@ -55,9 +66,12 @@ func (b *Builder) Name(of item.Space, named, partial item.CounterSet) {
 }
 
 func (s *building) sort(room int) {
+	if s.pending == nil {
+		return
+	}
 	key := func(u *update) []byte { return s.keys[u.start:u.end] }
 	slices.SortFunc(s.unsorted, func(x, y update) int { return bytes.Compare(key(&x), key(&y)) })
-	var w writer
+	w := newWriter()
 	for i := range s.unsorted {
 		if u := &s.unsorted[i]; i+1 < len(s.unsorted) && bytes.Equal(key(u), key(&s.unsorted[i+1])) {
 			s.unsorted[i+1].values.add(&u.values)
@@ -65,7 +79,9 @@ func (s *building) sort(room int) {
 			w.add(key(u), &u.values)
 		}
 	}
-	s.rows, s.keys, s.unsorted = s.rows.plus(w.rows), s.keys[:0], s.unsorted[:0]
+	s.keys, s.unsorted = s.keys[:0], s.unsorted[:0]
+	spare.Put(s.pending)
+	s.rows, s.pending = s.rows.plus(w.finish()), nil
 	if len(s.rows) > room {
 		s.rows = s.rows.trim(room / 2)
 	}

@@ -3,6 +3,7 @@ package spaces
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 
 	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
@@ -70,6 +71,18 @@ type writer struct {
 	last []byte
 }
 
+var writers = sync.Pool{New: func() any { return new(writer) }}
+
+func newWriter() *writer { return writers.Get().(*writer) }
+
+// finish returns a copy of its rows, which has no spare room. The writer must not be used after.
+func (w *writer) finish() rows {
+	all := bytes.Clone(w.rows)
+	w.rows, w.last = w.rows[:0], w.last[:0]
+	writers.Put(w)
+	return all
+}
+
 func (w *writer) add(key []byte, v *values) {
 	var set item.CounterSet
 	for c, value := range v {
@@ -91,7 +104,7 @@ func (r rows) plus(other rows) rows {
 	} else if len(other) == 0 {
 		return r
 	}
-	w, a, b := writer{rows: make(rows, 0, len(r)+len(other))}, r.cursor(), other.cursor()
+	w, a, b := newWriter(), r.cursor(), other.cursor()
 	for inA, inB := a.next(), b.next(); inA || inB; {
 		switch order := bytes.Compare(a.key, b.key); {
 		case inA && inB && order == 0:
@@ -106,5 +119,5 @@ func (r rows) plus(other rows) rows {
 			inB = b.next()
 		}
 	}
-	return bytes.Clone(w.rows) // which has no spare room
+	return w.finish()
 }
