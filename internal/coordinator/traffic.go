@@ -167,11 +167,8 @@ func sharesOf(found answer.Lookup) []*share {
 	shares := make([]*share, len(found.Entries))
 	byName := make(map[string]*share, len(shares))
 	for i, entry := range found.Entries {
-		shares[i] = &share{Entry: entry, writtenOff: writeOffOf(found.WrittenOff, entry.Name) != nil}
+		shares[i] = &share{Entry: entry, writtenOff: writeOffOf(found.WrittenOff, entry.Name) != nil, fetching: found.Fetching[entry.Name]}
 		byName[entry.Name] = shares[i]
-		if !found.Parts[i].Missing {
-			shares[i].fetching = found.Replies[i].Fetching
-		}
 	}
 	for _, h := range found.Holders {
 		byName[h.Branch].values = h.Values

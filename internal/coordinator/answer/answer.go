@@ -19,6 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // A Question asks for the top K items of a selection, over the branches that
@@ -298,8 +299,8 @@ type Lookup struct {
 	Entries []Entry
 	// Parts has the source of each branch's figures.
 	Parts []proof.Part
-	// Replies has each one's reply. Only those of parts that are not missing are to this question.
-	Replies []*report.Reply
+	// Fetching has the samples that some of them have sent, by their names.
+	Fetching map[string]*wire.Fetching
 }
 
 // Item is Look for a caller that needs only what the asker gets.
@@ -325,7 +326,7 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	id := report.LookupOf(secret, q.Key)
 	// One key's counters are always below this. A branch with larger sums is left out, so that no total overflows.
 	most, tooLarge := uint64(math.MaxUint64-1)/uint64(len(places)), map[string]bool{}
-	entries := make([]Entry, len(places))
+	entries, fetching := make([]Entry, len(places)), map[string]*wire.Fetching{}
 	names, parts := make([]string, len(places)), make([]proof.Part, len(places))
 	for b, reply := range o.Lookups {
 		entry := o.Roster.Entries[places[b]]
@@ -340,6 +341,9 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 			continue
 		}
 		parts[b].Source = &reply.Source
+		if reply.Fetching != nil {
+			fetching[entry.Name] = reply.Fetching
+		}
 		if slices.Max(reply.Values) == 0 {
 			continue
 		}
@@ -360,5 +364,5 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return Lookup{a, named, o.Roster, entries, parts, o.Lookups}, nil
+	return Lookup{a, named, o.Roster, entries, parts, fetching}, nil
 }
