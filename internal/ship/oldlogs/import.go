@@ -320,7 +320,7 @@ func (im *importer) sendRun(ctx context.Context, r run) error {
 	}
 	files := r.confine()
 	for _, f := range files {
-		f.countsOthers = !im.ofEarlierRelease
+		f.countsOthers = r.Newest != 0 // a run of an earlier release has none, and must give the same batches again
 	}
 	im.zones, im.grid = r.Zones, r.Zones.Calendar(int64(im.hour/time.Second)).Grid(time.Unix(cmp.Or(r.Newest, files[len(files)-1].first), 0))
 	im.open()
@@ -358,7 +358,7 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		return errors.New("the branch has not yet heard from a coordinator which parameters to drop from a query: let it connect first")
 	}
 	err := client.ErrBatchFull
-	hasRoom := im.batch.Len() < batchKeys && (im.ofEarlierRelease || im.batch.Room() >= accesslog.MostOthersBytes)
+	hasRoom := im.batch.Len() < batchKeys && (!f.countsOthers || im.batch.Room() >= accesslog.MostOthersBytes)
 	if hasRoom && len(im.reached) < window.MaxImportedInBatch && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
 		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
 	}
