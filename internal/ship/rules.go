@@ -23,6 +23,8 @@ type fleetRules struct {
 	// Params are the fleet's too, from the highest SettingsVersion heard: a branch on a new or old disk may not have that yet.
 	Params          client.Params `json:"params,omitzero"`
 	SettingsVersion int64         `json:"settings_version,omitzero"`
+	// PersonalSeconds is from those settings too.
+	PersonalSeconds int64 `json:"personal_seconds,omitzero"`
 	// Zones are of the same version.
 	Zones client.Zones `json:"zones,omitzero"`
 	// Unheard means that the branch has been reached, but has never yet known the fleet's settings.
@@ -38,7 +40,8 @@ func (r fleetRules) after(branch client.Namesakes) fleetRules {
 	r.Unheard = branch.SettingsUnheard && !r.areKnown()
 	r.HourSeconds = branch.HourSeconds
 	if branch.SettingsVersion > r.SettingsVersion {
-		r.Params, r.Zones, r.SettingsVersion = branch.Params, branch.Zones, branch.SettingsVersion
+		r.Params, r.Zones, r.PersonalSeconds = branch.Params, branch.Zones, branch.PersonalSeconds
+		r.SettingsVersion = branch.SettingsVersion
 	}
 	return r
 }

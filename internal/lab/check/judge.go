@@ -114,6 +114,7 @@ func Judge(record *Record) *Verdict {
 		verdict: newVerdict(record),
 	}
 	copy(j.traffic.added, record.Added)
+	j.traffic.spaces = record.Spaces
 	if record.Full {
 		j.traffic.fill()
 	}
