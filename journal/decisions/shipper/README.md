@@ -36,3 +36,4 @@
 | [2701](2701-the-plan-of-an-import.md) | The plan of an import | |
 | [2920](2920-an-import-parses-on-several-cores.md) | An import parses a file on several cores | |
 | [3160](3160-a-trial-in-one-command.md) | A trial in one command | |
+| [3521](3521-what-is-being-fetched-now.md) | What is being fetched now | |

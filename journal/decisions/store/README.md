@@ -32,3 +32,4 @@
 | [772](772-a-bulk-load-again.md) | A bulk load again: the undo log, watches and smaller moves. | |
 | [3121](3121-four-packages-under-the-store.md) | `rows`, `disk`, `manifest` and `backup`, and why small files keep their frames. | |
 | [3552](3552-timed-backups.md) | A branch backs itself up | |
+| [3520](3520-other-key-spaces.md) | Other key spaces | |
