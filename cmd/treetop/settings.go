@@ -27,6 +27,8 @@ next connects, and keeps it on its disk. NAME= with no values clears a setting.
   keep-param    the only parameters that they leave in it
   min-coverage  the default of --min-coverage, such as 99%. An incomplete answer that meets it
                 exits with 0, and is grey in the console and not amber. It is still incomplete
+  personal      how long branches keep counts by client and by agent, such as 48h, up to 30d.
+                Without it they count none, and delete what they have
   zone          the time zone of days and months, such as Europe/Berlin; UTC until it is set.
                 Once the fleet has counted, days that have begun keep their zone
 
@@ -60,7 +62,7 @@ A shipper's own --drop-query, --drop-param or --keep-param comes before the flee
 	return cmd
 }
 
-var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage", "zone"}
+var settingNames = []string{"coordinators", "drop-param", "keep-param", "min-coverage", "personal", "zone"}
 
 // settingList returns the list that has a name, or nil.
 func settingList(s *client.Settings, name string) *[]string {
@@ -72,6 +74,9 @@ func settingText(s *client.Settings, name string) string {
 		return strings.Join(*list, ",")
 	} else if name == "zone" {
 		return s.Zone
+	}
+	if name == "personal" {
+		return personalText(s.PersonalSeconds)
 	}
 	return string(s.MinCoverage)
 }
@@ -90,6 +95,12 @@ func changeSettings(s *client.Settings, changes []string) error {
 			*list = strings.FieldsFunc(values, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 			continue
 		}
+		if name == "personal" {
+			if err := setPersonal(s, values); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			continue
+		}
 		if name == "zone" {
 			s.Zone = values
 			if _, err := window.LoadZone(values); err != nil {
@@ -103,4 +114,22 @@ func changeSettings(s *client.Settings, changes []string) error {
 		}
 	}
 	return nil
+}
+
+func personalText(seconds int64) string {
+	if seconds == 0 {
+		return ""
+	} else if seconds%3600 == 0 {
+		return fmt.Sprintf("%dh", seconds/3600)
+	}
+	return fmt.Sprint(time.Duration(seconds) * time.Second)
+}
+
+func setPersonal(s *client.Settings, text string) (err error) {
+	var retention time.Duration
+	if text != "" && text != "off" {
+		retention, err = window.ParseLast(text)
+	}
+	s.PersonalSeconds = int64((retention + time.Second - 1) / time.Second)
+	return err
 }
