@@ -154,7 +154,8 @@ func (t *target) echoed(id uint64, wire int) {
 func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 	defer t.choice.change(udp.Route{})
 	// The last look ended at looked. confirmed means that it found the transport in use to work.
-	looked, confirmed, complaint := time.Now(), false, ""
+	// amidLosses means that packets were being lost when it began, so that more losses are no news.
+	looked, confirmed, amidLosses, complaint := time.Now(), false, false, ""
 	for {
 		select {
 		case <-time.After(lookEvery):
@@ -164,9 +165,10 @@ func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 		t.choice.mu.Lock()
 		current, since, transport := t.choice.current, t.choice.since, t.choice.transport
 		t.choice.mu.Unlock()
-		if since.IsZero() || !t.needsLook(current, since, looked, confirmed) {
+		if since.IsZero() || !t.needsLook(current, since, looked, confirmed, amidLosses) {
 			continue
 		}
+		amidLosses = current != nil && current.losing()
 		best, err := t.look(ctx, current, transport)
 		looked, confirmed = time.Now(), err == nil && best.Transport() == transport
 		switch {
@@ -181,7 +183,7 @@ func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 }
 
 // needsLook reports whether there is reason to doubt the transport. The arguments are as in choice and keepBestTransport.
-func (t *target) needsLook(current *server, since, looked time.Time, confirmed bool) bool {
+func (t *target) needsLook(current *server, since, looked time.Time, confirmed, amidLosses bool) bool {
 	age, rested := time.Since(since), time.Since(looked)
 	switch {
 	case age < doubtAfter:
@@ -202,7 +204,7 @@ func (t *target) needsLook(current *server, since, looked time.Time, confirmed b
 	// A handshake's packets are not quite the longest, so a new connection has one look. That waits
 	// while the link is busy: the share may have no room for it, and long packets that are lost show anyway.
 	unproven := looked.Before(since) || !confirmed && rested >= confirmationStands
-	return unproven && !t.busy() || current.losing() && (rested >= confirmationStands || looked.Before(since))
+	return unproven && !t.busy() || current.losing() && (!amidLosses || rested >= confirmationStands || looked.Before(since))
 }
 
 func (d *dialer) busy() bool {

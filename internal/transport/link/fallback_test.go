@@ -102,16 +102,15 @@ func (f *firewalled) connectTCP(ctx context.Context, _ string) (net.Conn, error)
 }
 
 // start runs the branch until the test ends, or it is stopped.
-func (f *firewalled) start() (stop func()) {
+func (f *firewalled) start(others ...string) (stop func()) {
 	ctx, cancel := context.WithCancel(f.t.Context())
-	var opened int
+	var opened atomic.Int32
 	var running sync.WaitGroup
 	running.Go(func() {
 		must(0, dial(ctx, func() (net.PacketConn, error) {
-			opened++
-			return f.open(branchPort+opened, &f.up), nil
+			return f.open(branchPort+int(opened.Add(1)), &f.up), nil
 		}, DialConfig{
-			Identity: f.identity, Coordinators: []string{"127.0.0.1:1"}, AddressFile: f.file,
+			Identity: f.identity, Coordinators: append([]string{"127.0.0.1:1"}, others...), AddressFile: f.file,
 			NewHandler: func() Handler { return serveFunc(supply) }, streams: &stream.Dialer{Connect: f.connectTCP},
 		}))
 	})
