@@ -13,6 +13,8 @@ import (
 )
 
 // A branch repeats its debts, its history and its stamp to every coordinator, so it must take none that the border refuses.
+//
+//test:alone
 func TestAThiefOfTheCoordinatorsIdentityCannotHaveABranchBreakTheProtocol(t *testing.T) {
 	t.Parallel()
 	owe := func(debt *wire.Debt) *wire.Request { return &wire.Request{Body: &wire.Request_Owe{Owe: debt}} }

@@ -21,7 +21,9 @@ const askingLasts, askingWeight = 10 * time.Second, 9
 
 // One that has stopped gives way sooner to one that has gone on asking for givesWayAfter. Otherwise a frozen
 // coordinator that wakes with calls open, or a standby that asks once by itself, would halve a rush's share for askingLasts.
-const givesWayAfter = 2 * time.Second
+// That holds among fewConnections. Among more, one that still asks can go unheard for as long on a
+// full link, and the parts would change faster than the coordinators are told of them.
+const givesWayAfter, fewConnections = 2 * time.Second, 3
 
 // An odometer is an account of a whole way, in bytes.
 type odometer struct{ account }
@@ -42,7 +44,8 @@ func (call *Call) isQuestion() bool { return call.sent.flags.priority() != Backg
 
 func (e *End) weight(now time.Duration) float64 {
 	goesOn := func(other *End) bool { return other.askedAt-e.askedAt > givesWayAfter }
-	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !slices.ContainsFunc(e.way.ends, goesOn) {
+	givesWay := len(e.way.ends) <= fewConnections && slices.ContainsFunc(e.way.ends, goesOn)
+	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !givesWay {
 		return askingWeight
 	}
 	return 1
