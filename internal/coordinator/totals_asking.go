@@ -32,7 +32,10 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 	if err != nil {
 		return record, new(client.Traffic), err
 	}
-	traffic := n.trafficOf(q, found, asked)
+	traffic, lacksLines := n.trafficOf(q, found, asked), map[string]bool{}
+	for _, m := range traffic.Missing {
+		lacksLines[m.Branch] = m.Gap || m.Full
+	}
 	for _, g := range traffic.Groups {
 		s, named := traffic.Snapshots[g.Name]
 		if g.Answered == 0 || !named {
@@ -45,8 +48,10 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 		}
 		if g.WrittenOff > 0 {
 			e.Flaws = totals.WrittenOff
-		} else if g.Missing > 0 {
-			e.Flaws = totals.Gap
+		}
+		// A loss may leave the stored counts whole, but the lines of a gap were never counted.
+		if lacksLines[g.Name] || g.Missing > g.WrittenOff {
+			e.Flaws |= totals.Gap
 		}
 		for counter, name := range n.config.Counters {
 			bounds, counted := g.Counters[name]

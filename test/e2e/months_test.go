@@ -39,14 +39,16 @@ type sentUpdate struct {
 }
 
 func newYearOfShops(t *testing.T, hour time.Duration, coordinators int, zone string, names ...string) *yearOfShops {
-	y := &yearOfShops{
-		rig: newRig(t, coordinators, names...), speed: int64(time.Hour / hour),
-		branches: map[string]node{}, batches: map[string]int{}, random: rand.New(rand.NewPCG(76, 1)),
-	}
+	r := newRig(t, coordinators, names...)
 	if coordinators > 1 {
-		y.useEtcd()
+		r.useEtcd()
 	}
-	y.setHour(0)
+	r.setHour(0)
+	return startYearOfShops(r, hour, zone, names...)
+}
+
+func startYearOfShops(r *rig, hour time.Duration, zone string, names ...string) *yearOfShops {
+	y := &yearOfShops{rig: r, speed: int64(time.Hour / hour), branches: map[string]node{}, batches: map[string]int{}, random: rand.New(rand.NewPCG(76, 1))}
 	y.hq = y.startHQ(0)
 	y.hq.awaitReadyOrWaiting()
 	y.changeSettings(y.hq, func(s *client.Settings) { s.Zone = zone })
@@ -187,20 +189,26 @@ func (y *yearOfShops) awaitReport(since, until time.Time, want string) {
 // awaitStored waits until a coordinator has stored every branch's totals of the period of a kind that has some time, and the objects of a month.
 func (y *yearOfShops) awaitStored(c node, kind totals.Kind, at time.Time) {
 	y.Helper()
+	y.awaitRecord(c, kind, at, func(r *totals.Record) bool {
+		lacks := slices.ContainsFunc(slices.Collect(maps.Keys(y.branches)), func(name string) bool { return r.Of(name) == nil })
+		return !lacks && (kind != totals.Month || r.Top != nil && r.Top.Traffic == r.Traffic(1))
+	})
+}
+
+func (y *yearOfShops) awaitRecord(c node, kind totals.Kind, at time.Time, holds func(*totals.Record) bool) {
+	y.Helper()
 	fleet := must(c.api.Fleet(y.Context()))(y)
 	p := totals.PeriodOf(fleet.Calendar(fleet.HourSeconds), kind, y.onClock(at).Unix())
 	y.eventually(func() error {
 		_, backup := c.do("GET", "/v1/totals/backup", "")
-		path := y.TempDir() + "/copy"
+		path := y.path("copy")
 		y.check(os.WriteFile(path, []byte(backup), 0o600))
 		store := totals.New(path, pki.FleetDigest(y.branchConfig("a1").Identity.Secret()), y.logger("copy"))
 		defer os.Remove(path)
 		defer store.Close()
 		r, err := store.Get(p, nil)
-		for name := range y.branches {
-			if err == nil && (r.Of(name) == nil || kind == totals.Month && (r.Top == nil || r.Top.Traffic != r.Traffic(1))) {
-				err = fmt.Errorf("%+v is not yet stored for %s", r, name)
-			}
+		if err == nil && !holds(r) {
+			err = fmt.Errorf("the store has %+v", r)
 		}
 		return err
 	})
@@ -323,4 +331,40 @@ func TestMonthsOutliveADiskThePlaceOnTheRosterAndACoordinator(t *testing.T) {
 	for query, want := range map[string]string{"month=2027-04": "has begun", "month=2027-02-01": "such as 2027-02", "compare=7d": "1mo or 1y", "where=region=x": "region", "k=101": "1 to 100"} {
 		y.hq.wantReply("GET", "/v1/report?"+query, "", 400, want)
 	}
+}
+
+func TestAnImportIsCutOnlyAtTheFleetsMidnightsUntilItsLastHours(t *testing.T) {
+	r := newRig(t, 1, "a1")
+	r.setMinute(1)
+	y := startYearOfShops(r, time.Hour, "Asia/Kolkata", "a1")
+	y.hq.await("a1", client.StateUp)
+	progress := must(y.branches["a1"].importLogs(map[string][]byte{"a.log": oldLog("/a", daysAgo(10), pastNoon(-10))}))(t)
+	if most := 10 + 48 + 24; progress.Sent > most {
+		t.Errorf("it took %d batches, want at most %d", progress.Sent, most)
+	}
+	day := func(ago int) string { return daysAgo(ago).Format(time.DateOnly) }
+	for _, ago := range []int{7, 1} {
+		answer := y.hq.want("since="+day(ago)+"&until="+day(ago-1), "exact /a=1440")
+		if want := daysAgo(ago).Add(-330 * time.Minute); !answer.Since.Equal(want) {
+			t.Errorf("the day starts at %v, want %v", answer.Since, want)
+		}
+	}
+}
+
+func TestAStoredMonthIsFetchedAgainWhenAGapComesToLight(t *testing.T) {
+	y := newYearOfShops(t, time.Hour, 1, "", "a1", "b1")
+	february, march := time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC), time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
+	for _, at := range []time.Time{february.Add(-time.Hour), february.Add(time.Hour), march.Add(time.Hour)} {
+		y.trade(at)
+	}
+	y.awaitStored(y.hq, totals.Month, february)
+	gap := fmt.Sprintf(`{"gaps":[{"since":%d,"until":%d,"reason":"truncated"}]}`, february.Unix()+100, february.Unix()+200)
+	y.branches["b1"].wantReply("POST", "/v1/updates?producer=log&batch=1", "key\trequests\n", 200, "", "Treetop-Lines", gap)
+	y.hq.top("") // its reply tells of the gap
+	y.awaitRecord(y.hq, totals.Month, february, func(r *totals.Record) bool { return r.Of("b1").Flaws == totals.Gap })
+	must(y.hq.api.AcceptGaps(t.Context(), "b1", "the log was cut"))(t)
+	y.awaitReport(february, march, "incomplete incomplete b1:incomplete")
+	y.stop("b1")
+	y.hq.awaitSummary("", "incomplete b1:unreachable")
+	y.awaitReport(february, march, "incomplete incomplete b1:incomplete")
 }

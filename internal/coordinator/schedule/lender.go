@@ -36,7 +36,9 @@ func (s *Scheduler) keepLender(now time.Time, counter int) {
 // isLenderIncomplete reports whether a view lends, and it is time to ask for a base that it lacks: that of a branch which
 // was late for it, or has restarted. Until then each borrower would send that branch all its names, and wait for it.
 func (s *Scheduler) isLenderIncomplete(now time.Time, v *view) bool {
-	lacksBase := func(b *branch) bool { return b.Absence == nil && !b.isLagging() && !v.base(b.number).IsBaseFor(b.Epoch) }
+	lacksBase := func(b *branch) bool {
+		return b.Absence == nil && !b.isLagging() && !v.base(b.number).IsBaseFor(b.Epoch)
+	}
 	return v.lends && v.hasReports() && now.Sub(v.refreshed) > leastRefresh && slices.ContainsFunc(s.roster, lacksBase)
 }
 

@@ -70,7 +70,7 @@ func better(a, b Entry) Entry {
 	if a.TakenAtMillis > b.TakenAtMillis {
 		a, b = b, a
 	}
-	if had, has := size(a.Values), size(b.Values); b.IsSettled() || has > had || has == had && b.Flaws&WrittenOff == 0 {
+	if had, has := size(a.Values), size(b.Values); b.IsSettled() || has > had || has == had && b.Flaws != WrittenOff {
 		return b
 	}
 	return a

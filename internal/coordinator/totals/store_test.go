@@ -45,6 +45,7 @@ func TestANewerEntryCorrectsButALossTakesNothingAway(t *testing.T) {
 	}{
 		"a replay has put lines right":  {entry(2, 5, 0, 90), true},
 		"late lines have come to light": {entry(2, 5, Gap, 100), true},
+		"a gap has been accepted":       {entry(2, 5, Gap|WrittenOff, 100), true},
 		"it has more, though not all":   {entry(2, 5, WrittenOff, 120), true},
 		"its disk has died":             {entry(2, 0, WrittenOff, 0), false},
 		"a loss has cost it nothing":    {entry(2, 5, WrittenOff, 100), false},
