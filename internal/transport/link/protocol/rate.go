@@ -2,7 +2,7 @@ package protocol
 
 import "time"
 
-// This file lowers a link's rate, and only a test (ratetest.go) raises it. The reason is that a link with a token
+// This file lowers a link's rate, and only a test (ratetest.go) raises the usual one. The reason is that a link with a token
 // bucket passes its first bytes at any speed, so bytes that arrive quickly prove little. Falling behind does prove something.
 // When several acknowledgements show a way delivering less than it is sent, by delay or by loss, its rate becomes what it delivered.
 const (
@@ -35,21 +35,29 @@ type way struct {
 	// The rate last fell at fellAt, from before, in a run of falls that began at fallsSince.
 	fellAt, fallsSince time.Duration
 	before             float64
+	// sinceFall is what has been delivered since then, of the packets that had already left.
+	// underpaid is what the fall was charged for earlier packets.
+	sinceFall sample
+	underpaid int
 	// The roster's rate has stood since rosterAt. Only one test runs at a time, for tester.
 	rosterAt, shortTestAt, longTestAt time.Duration
 	tester                            *End
 	// orphan is a test whose connection has ended, until it is paid for.
 	orphan *test
-	// books means that messages leave room for the next long test, which does not wait for any. That is for the first
-	// on a link that was already in use, and for one after a spoilt first, since calls could put that off for ever.
-	books bool
+	// owed means that the next long test waits for nothing but room, since the usual rate is in doubt.
+	// That is for the first on a link that was already in use, and for one after a spoilt first.
+	owed bool
+	// A question last waited for the share at heldAt, in a run of such waits that began at heldSince.
+	// wanted means that one has since the last long test, or that none has shown a rate.
+	heldAt, heldSince time.Duration
+	wanted            bool
 	// checkSize is the bytes of the short test that is to check the usual rate, or 0.
 	checkSize int
 }
 
 // newWay returns a way that is not due for any test.
 func newWay(now time.Duration, roster float64) way {
-	w := way{fellAt: longAgo, shortTestAt: Never, longTestAt: Never}
+	w := way{fellAt: longAgo, heldAt: longAgo, shortTestAt: Never, longTestAt: Never}
 	w.setRoster(now, roster)
 	return w
 }
@@ -65,14 +73,15 @@ func (w *way) setRoster(now time.Duration, roster float64) {
 func (w *way) slowed() bool { return w.rate < min(w.usual, fastestTest)/slowedBy }
 
 // charge divides bytes that belong to no call, such as a test's, among the connections' accounts.
+// Negative bytes take back what was charged at that time.
 func (w *way) charge(now time.Duration, bytes int) {
-	w.odometer.at(now).lost += float64(bytes)
+	w.odometer.lose(now, float64(bytes))
 	for _, e := range w.ends {
 		own := float64(bytes)
 		if _, shared := e.role.(*Server); shared {
 			own *= e.part
 		}
-		e.account.at(now).lost += own / e.allowance(w.rate)
+		e.account.lose(now, own/e.allowance(w.rate))
 	}
 }
 
@@ -91,6 +100,7 @@ func (w *way) fall(now time.Duration, rate float64) {
 		w.fallsSince = now
 	}
 	w.rate, w.before, w.fellAt = min(rate, w.rate), max(w.before, w.rate), now
+	w.sinceFall, w.underpaid = sample{}, 0
 }
 
 // excuse takes back the latest falls, because the coordinator's port may have caused them.
@@ -168,6 +178,20 @@ func (e *End) observe(now time.Duration, s sample) {
 	// The sample lacks the first strikes' bytes, which are taken to be as many again.
 	underpaid := float64(2*l.bytes+queued) * max(1-rate/w.rate, 0)
 	w.fall(now, rate)
-	w.charge(now, int(underpaid))
+	w.underpaid = int(underpaid)
+	w.charge(now, w.underpaid)
 	w.planShortTest(now)
+}
+
+// observeAfterFall takes a sample of packets that left before the last fall. A link that
+// has slowed has no bucket left by then, so it cannot deliver them at the old rate. If they come so
+// fast, a host or the network had only stalled and is catching up, and the fall is taken back.
+func (e *End) observeAfterFall(now time.Duration, s sample) {
+	w := e.way
+	w.sinceFall = w.sinceFall.plus(s)
+	if all := w.sinceFall; w.before > w.rate && all.bytes >= 2*maxWire && all.took < airtime(all.bytes, w.before) {
+		w.charge(w.fellAt, -w.underpaid)
+		w.correct(w.before, w.usual)
+		w.planShortTest(now)
+	}
 }
