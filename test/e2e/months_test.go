@@ -324,7 +324,7 @@ func TestMonthsOutliveADiskThePlaceOnTheRosterAndACoordinator(t *testing.T) {
 	}
 
 	y.stop("b1")
-	y.hq.wantReply("PUT", "/v1/roster", string(rosterOf("a1", "a2")), 200, "", "Content-Type", "text/csv")
+	y.hq.wantReply("PUT", "/v1/roster?remove=true", string(rosterOf("a1", "a2")), 200, "", "Content-Type", "text/csv")
 	y.awaitReport(day(2, 1), day(3, 1), "stored stored a2:stored b1:stored")
 	_, want := y.truth(day(2, 1), day(3, 1), "")
 	y.hq.wantReply("GET", "/v1/report?month=2027-02&where=region=b&format=csv", "", 200, fmt.Sprintf("2027-02,branch,b1,b,stored,6,%d,", want["b1"]))

@@ -38,7 +38,11 @@ func (g *group) cut(slots uint32, late int64) {
 	}
 	b := manifest.Baseline{
 		Seq: l.Seq, After: l.LastArrival(), AfterLate: l.Late, Through: l.Stamp(g.now), ThroughLate: late,
-		Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters, Zone: calendar.ZoneOf(calendar.DateOf(g.now - late)).String(),
+		Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters,
+	}
+	// One at a midnight UTC gets a Day too, which tells it from those of earlier formats. Its sums are filled in when it applies.
+	if b.CoversOne(calendar.DayStart) || b.Covers(manifest.HoursPerDay*g.hourSeconds()) {
+		b.Day = &manifest.Day{Zone: calendar.ZoneOf(calendar.DateOf(g.now - late)).String()}
 	}
 	// Midnights are kept for months, and are whole so that they keep no other file.
 	if g.allowance.Load() > 0 && !b.CoversOne(calendar.DayStart) {
@@ -101,10 +105,10 @@ func keptScales(c window.Calendar, days int64) []keptScale {
 	step, day := window.Step(c.Hour), manifest.HoursPerDay*c.Hour
 	// Settings that have been lost, and made anew with another zone, must not cost a year of months.
 	startedMonth := func(b manifest.Baseline) bool {
-		if b.Zone == "" {
+		if b.Day == nil {
 			return b.Covers(32 * day) // what earlier formats kept
 		}
-		return b.CoversOne(window.Zones{Zone: b.Zone}.Calendar(c.Hour).MonthStart)
+		return b.CoversOne(window.Zones{Zone: b.Day.Zone}.Calendar(c.Hour).MonthStart)
 	}
 	return []keptScale{
 		{func(b manifest.Baseline) bool { return b.Covers(step) }, step, window.StepHours*c.Hour/step + 2},

@@ -176,8 +176,8 @@ func (s *Store) applyEvent(e *manifest.Event) error {
 	if e.Retire != nil && e.Retire.Horizon > s.manifest.Horizon {
 		s.committer.changes++
 	}
-	if e.Baseline != nil {
-		e.Baseline.Sums = s.rows.Sums
+	if e.Baseline != nil && e.Baseline.Day != nil {
+		e.Baseline.Day.Sums = s.rows.Sums
 	}
 	s.manifest.AddEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {

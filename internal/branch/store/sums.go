@@ -52,20 +52,21 @@ type Totals struct {
 // It returns nil for any other.
 func (p *Snapshot) OldTotals(sel item.Selection) (*Totals, error) {
 	l := p.manifest
-	if len(l.Midnights) == 0 || sel != (item.Selection{Counter: sel.Counter, Since: sel.Since, Until: sel.Until}) {
+	if len(l.PackedMidnights) == 0 || sel != (item.Selection{Counter: sel.Counter, Since: sel.Since, Until: sel.Until}) {
 		return nil, nil
 	} else if _, _, _, err := p.window(sel); !errors.Is(err, ErrWindowNotKept) {
 		return nil, nil
 	}
-	since, until, lost, err := p.windowWith(sel, l.Midnights)
+	midnights := l.Midnights()
+	since, until, lost, err := p.windowWith(sel, midnights)
 	if err != nil {
 		return nil, err
 	}
 	var ends [2]rows.Sums
 	for end, seq := range [...]uint64{since, until} {
 		known := true
-		if i := slices.IndexFunc(l.Midnights, func(b manifest.Baseline) bool { return b.Seq == seq }); i >= 0 {
-			ends[end] = l.Midnights[i].Sums
+		if i := slices.IndexFunc(midnights, func(b manifest.Baseline) bool { return b.Seq == seq }); i >= 0 {
+			ends[end] = midnights[i].Day.Sums
 		} else {
 			ends[end], known = p.sumsAt(seq)
 		}

@@ -4,10 +4,8 @@ package manifest
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
-	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
 
@@ -35,10 +33,8 @@ type Baseline struct {
 	Counters int    `json:"counters"`
 	// Base is the Seq of the baseline on which the file builds, or 0 if it is whole. See copies.go.
 	Base uint64 `json:"base,omitempty"`
-	// Zone is that of the fleet's days when it was cut. It is empty before format 10.
-	Zone string `json:"zone,omitempty"`
-	// Sums has each counter's over all slots, as its file does. It is zero before format 10.
-	Sums [item.MaxCounters]uint64 `json:"sums,omitzero"`
+	// Day is nil unless it stood for a midnight when it was cut, in format 10 or later. It never changes.
+	Day *Day `json:"day,omitempty"`
 }
 
 // The baseline stands for each time t with after < t ≤ through.
@@ -67,38 +63,6 @@ type Retirement struct {
 	Horizon uint64   `json:"horizon,omitempty"`
 	// Midnights has those of Drop whose sums are still wanted.
 	Midnights []uint64 `json:"midnights,omitempty"`
-}
-
-// keptMidnights is enough for every day of the months that are kept, and of the present one.
-const keptMidnights = 31 * (window.KeptMonths + 1)
-
-func (l *Manifest) retire(r *Retirement) {
-	if len(r.Midnights) > 0 || r.Horizon != l.Horizon {
-		all := slices.Clone(l.Midnights)
-		for _, seq := range r.Midnights {
-			if b, _ := l.BaselineAt(seq); b.Sums != [item.MaxCounters]uint64{} {
-				all = append(all, Baseline{Seq: seq, After: b.After, Through: b.Through, AfterLate: b.AfterLate, ThroughLate: b.ThroughLate, Sums: b.Sums})
-			}
-		}
-		all = slices.DeleteFunc(all, func(b Baseline) bool { return b.Seq < r.Horizon })
-		slices.SortFunc(all, func(a, b Baseline) int { return cmp.Compare(a.Seq, b.Seq) })
-		l.Midnights = all[max(0, len(all)-keptMidnights):]
-	}
-	l.Baselines = slices.DeleteFunc(l.Baselines, func(b Baseline) bool { return slices.Contains(r.Drop, b.Seq) })
-	l.Horizon = r.Horizon
-}
-
-// edges yields the baselines, and then the midnights that have only their sums.
-func (l *Manifest) edges() iter.Seq[*Baseline] {
-	return func(yield func(*Baseline) bool) {
-		for _, list := range [...][]Baseline{l.Baselines, l.Midnights} {
-			for i := range list {
-				if !yield(&list[i]) {
-					return
-				}
-			}
-		}
-	}
 }
 
 func (l *Manifest) BaselineAt(seq uint64) (Baseline, bool) {

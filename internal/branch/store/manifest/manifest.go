@@ -36,8 +36,6 @@ type Manifest struct {
 
 	// Baselines are in order of Seq.
 	Baselines []Baseline `json:"baselines,omitempty"`
-	// Midnights are older ones that have no file, so only their Sums can be asked for. It is replaced and never changed.
-	Midnights []Baseline `json:"midnights,omitempty"`
 	// Damaged has the baselines that were dropped for damage. It is replaced and never changed.
 	Damaged []LostEdge `json:"lost_edges,omitempty"`
 	// Horizon is the Seq of the oldest baseline at which a window may start. Keys
@@ -52,6 +50,7 @@ type Manifest struct {
 	// Texts is replaced and never changed (texts.go).
 	Texts map[string]Text `json:"texts,omitempty"`
 
+	midnights
 	leaping
 	descent
 	clockRecords
@@ -180,7 +179,7 @@ func (l *Manifest) AddBatch(h BatchHeader) {
 
 func (l *Manifest) AddEvent(e *Event) {
 	if e.Clock != nil || e.Coordinator != nil { // these may move their times
-		l.Midnights = slices.Clone(l.Midnights)
+		defer l.unpackMidnights()()
 	}
 	l.addEvent5(e)
 	l.addRepair(e)
