@@ -114,3 +114,4 @@
 | [3220](3220-the-promises-with-a-standby.md) | The promises with a standby, rough values and TCP | |
 | [3162](3162-where-the-time-goes.md) | Where the time goes in a rush | |
 | [3401](3401-where-the-time-goes-on-the-whole-fleet.md) | Where the time goes on the whole fleet | |
+| [3584](3584-a-soak-of-the-tests.md) | A soak of the tests | |
