@@ -49,3 +49,5 @@
 | [3343](3343-a-password-that-spoils-the-proxys-url.md) | A password that spoilt the proxy's URL |
 | [3344](3344-a-long-queue-was-rated-too-low.md) | A link with a long queue was rated 6% too low |
 | [3345](3345-a-change-of-transport-passed-the-share.md) | A change of transport passed the share |
+| [3582](3582-a-narrowed-path-was-found-late.md) | A path that narrowed was found after a minute |
+| [3583](3583-five-askers-passed-the-share.md) | Five coordinators that all asked passed a link's share |
