@@ -200,6 +200,7 @@ func (q *Query) Accept(b int, reply *report.Reply) error {
 // Lose implements Job.
 func (q *Query) Lose(b int) {
 	q.rounds.Lose(b)
+	q.members[b].late = false // so that an earlier report stands in for it
 	if q.listing {
 		q.list.Abandon(b)
 	}
