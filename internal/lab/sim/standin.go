@@ -161,7 +161,6 @@ func (*standIn) Close() {}
 func (h *standIn) Serve(_ context.Context, body []byte, send func([]byte) error) error {
 	h.turns.take()
 	defer h.turns.give()
-	growStack(0)
 	request, now := &wire.Request{}, time.Now()
 	answering, err := h.session.callee.Hear(body, request)
 	write := func(reply *wire.Reply) {
@@ -188,15 +187,6 @@ func (h *standIn) Serve(_ context.Context, body []byte, send func([]byte) error)
 	}
 	write(reply)
 	return err
-}
-
-// growStack gives a new goroutine all the stack that a call needs, while there is little on it to move.
-//
-//go:noinline
-func growStack(at int) byte {
-	var room [12 << 10]byte
-	room[at]++
-	return room[0]
 }
 
 // fresh returns a seq that the model has had since each of the reads' questions began, and that is no less than any that the process has given.
