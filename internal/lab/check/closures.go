@@ -9,6 +9,9 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
+// closureLasts outlasts the 20 s for which a silent branch stays connected, and so is not left out.
+const closureLasts = 35 * time.Second
+
 // keepClosing closes one branch after another, until over is closed. It has its own random
 // numbers, and adds nothing to the count of faults, so a seed has the others with it as without.
 func (r *run) keepClosing(ctx context.Context, over <-chan struct{}) {
@@ -28,12 +31,18 @@ func (r *run) closeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 	if s.life == nil {
 		return
 	}
-	since := r.calendar.hoursAgo(oneOf(rng, 0, 10))
-	r.changeClosures(ctx, rng, client.ClosureChange{Branches: []string{s.Name}, Closure: client.Closure{Since: since}})
-	defer r.changeClosures(ctx, rng, client.ClosureChange{Branches: []string{s.Name}, Reopen: true})
+	began := r.calendar.hoursAgo(0)
+	closure := client.ClosureChange{Branches: []string{s.Name}, Closure: client.Closure{Since: r.calendar.hoursAgo(oneOf(rng, 0, 10))}}
+	defer r.changeClosures(ctx, rng, client.ClosureChange{Branches: closure.Branches, Reopen: true})
 	ask := func() {
-		for end := now().Add(2*r.calendar.tolerance() + 6*r.calendar.step()); now().Before(end) && sleep(ctx, 200*time.Millisecond); {
+		for end := now().Add(closureLasts); now().Before(end) && sleep(ctx, 200*time.Millisecond); {
+			// Each of the check's rosters reopens every branch.
+			r.changeClosures(ctx, rng, closure)
+			aroundStart := began.Add(time.Duration(rng.IntN(5)-2) * r.calendar.Hour)
 			x := topTen(client.Question{Since: r.calendar.stepsAgo(rng.IntN(4))})
+			if rng.IntN(2) == 0 && aroundStart.Before(x.Question.Since) {
+				x.Question.Since = aroundStart
+			}
 			x.Coordinator = rng.IntN(len(r.coordinators))
 			r.ask(ctx, x)
 		}

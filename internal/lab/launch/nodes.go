@@ -120,8 +120,8 @@ func (f *Fleet) addBranch(b *Branch, processName string) error {
 	args := []string{"treetop", "branch", "--data", b.Dir, "--identity", b.Identity, "--listen", addr}
 	for _, coordinator := range b.Link.Addrs() {
 		if f.spec.Proxy != "" {
-			// No proxy is used for an address on loopback, nor for localhost without the dot.
-			coordinator = strings.Replace(coordinator, "127.0.0.1:", "localhost.:", 1)
+			// No proxy is used for an address on loopback, nor for localhost in lower case.
+			coordinator = strings.Replace(coordinator, "127.0.0.1:", "LOCALHOST:", 1)
 		}
 		args = append(args, "--coordinator", coordinator)
 	}
