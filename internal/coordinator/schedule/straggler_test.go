@@ -46,7 +46,7 @@ func TestARushDoesNotWaitForABranchThatHasBegunToLag(t *testing.T) {
 
 func TestABranchThatHasAlwaysLaggedIsInMostAnswers(t *testing.T) {
 	t.Parallel()
-	if n := leftOutOfARush(worldWithOneDown(t, 1)); n > 1+100/12 {
+	if n := leftOutOfARush(worldWithOneDown(t, 0)); n > 1+100/12 {
 		t.Errorf("%d answers lack it", n)
 	}
 }
@@ -73,7 +73,7 @@ func TestLagIsNoEvidenceIfSeveralBranchesThatHadKeptUpBeginToLagAtOnce(t *testin
 	for range 2*stragglers + 10 {
 		w.add(200*time.Millisecond, 512, "west", 5)
 	}
-	for range keptUpCalls {
+	for range 3 {
 		w.await(t, &Question{K: 3})
 	}
 	for _, s := range w.sites[2:5] {
@@ -89,7 +89,7 @@ func TestLagIsNoEvidenceIfSeveralBranchesThatHadKeptUpBeginToLagAtOnce(t *testin
 // A congested link lags for many minutes, and is never seen to have slowed.
 func TestABranchThatKeepsLaggingHoldsUpOnlyAnswersThatCanBeExact(t *testing.T) {
 	t.Parallel()
-	w := worldWithOneDown(t, keptUpCalls)
+	w := worldWithOneDown(t, 3)
 	congested := w.sites[0]
 	congested.lagging, congested.delay = true, 2*time.Second
 	for i := range 100 {
@@ -167,5 +167,35 @@ func TestABranchThatIsLeftOutOnSlightEvidenceLeavesNoneToSpare(t *testing.T) {
 	}
 	if a, _ := w.await(t, &Question{K: 1}); len(a.Missing) > 2 {
 		t.Errorf("missing: %+v", a.Missing)
+	}
+}
+
+// A congested link is soon out of its share, and then shows no lag.
+func TestABranchWhoseRateHasFallenCanBeTheOneInAThousandForLong(t *testing.T) {
+	t.Parallel()
+	w := worldWithOneToSpare(t)
+	w.sites[0].queued, w.sites[0].delay = true, 2*time.Second
+	w.sites[0].Link.Up /= 3
+	w.observe()
+	for began := w.now; w.now.Sub(began) < 2*lapseTime; w.run(time.Second) {
+		if _, took := w.await(t, &Question{K: 1}); took > time.Second {
+			t.Fatalf("after %v a question took %v", w.now.Sub(began), took)
+		}
+	}
+}
+
+// A filter has every branch go through the text of all its keys, and the largest have several times as many.
+func TestLongWorkIsNoEvidenceIfTheQuestionIsHardForAll(t *testing.T) {
+	t.Parallel()
+	for others, want := range map[time.Duration]client.Status{0: client.Incomplete, 2 * time.Second: client.Exact} {
+		w := newWorld(Config{NoUpkeep: true})
+		for i := range 20 {
+			w.add(200*time.Millisecond, 512, "west", 5)
+			w.sites[i].working, w.sites[i].delay = true, others
+		}
+		w.sites[0].delay = 8 * time.Second
+		if a, _ := w.await(t, &Question{K: 3}); a.Status != want {
+			t.Errorf("if the others work for %v, the answer is %s", others, a.Status)
+		}
 	}
 }
