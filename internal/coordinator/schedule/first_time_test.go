@@ -53,6 +53,34 @@ func TestSmallQuestionsCannotKeepThePortFromALargeOne(t *testing.T) {
 	}
 }
 
+func TestALinkThatProvesFastListsMoreWithTheDeepLists(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for b := range 120 {
+		w.add(200*time.Millisecond, []int{128, 512, 512, 512, 512, 512, 512, 512, 512, 2000}[b%10], "west", 20)
+		w.sites[b].Untested = b >= 100
+	}
+	w.observe()
+	w.run(10 * time.Second)
+	first, leaders := uint64(0), make([]uint32, len(w.sites))
+	w.sent = func(calls []*Call) {
+		for _, c := range calls {
+			if p := c.parts[0]; p.read.Ask.Leaders > 0 && p.round.job.view == nil && cmp.Or(first, p.round.job.pin) == p.round.job.pin {
+				first, leaders[c.Place] = p.round.job.pin, p.read.Ask.Leaders
+			}
+		}
+	}
+	for _, s := range w.sites {
+		s.Untested = false
+	}
+	w.observe()
+	w.run(10 * time.Second)
+	// Of these, 9 has a deep list, 110 and 111 were untested, and 110 is slow.
+	if leaders[1] != 0 || leaders[9] == 0 || leaders[110] != 0 || leaders[111] < 300 {
+		t.Errorf("the next survey asked for %v", leaders)
+	}
+}
+
 func TestADashboardsPanelsStartTogetherOnlyWhileTheLinksHaveCredit(t *testing.T) {
 	t.Parallel()
 	started := func(credit float64) (n int) {

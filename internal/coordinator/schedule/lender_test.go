@@ -83,6 +83,25 @@ func TestAFirstQuestionOnAWindowBorrowsNamesFromAllTime(t *testing.T) {
 	}
 }
 
+func TestOnlyTheFirstSurveyStartsWhileManyLinksAreUntested(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 120 {
+		w.add(200*time.Millisecond, 128, "west", 20)
+	}
+	got := w.surveys()
+	for _, step := range []struct{ tested, surveys int }{{99, 0}, {100, 1}, {110, 1}, {120, 2}} {
+		for b, s := range w.sites {
+			s.Untested = b >= step.tested
+		}
+		w.observe()
+		w.run(20 * time.Second)
+		if len(*got) != step.surveys {
+			t.Fatalf("with %d links tested the surveys were %v", step.tested, *got)
+		}
+	}
+}
+
 func TestACheapQuestionDoesNotWaitForTheJobThatMakesItsView(t *testing.T) {
 	t.Parallel()
 	w := slowWorld()

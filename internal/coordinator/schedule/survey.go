@@ -28,7 +28,9 @@ const (
 	outlineEvery = 20 * time.Minute
 	// mostTestWait is how long surveys wait for links to be tested. Only a branch can say that its own has been.
 	mostTestWait = 2 * time.Minute
-	formerPart   = 32
+	// A first survey may start once leastTested links have been.
+	leastTested = 100
+	formerPart  = 32
 )
 
 // change returns by what factor a branch's total has risen or fallen since it was surveyed, or 0 if that is not known.
@@ -77,6 +79,24 @@ func (s *Scheduler) awaitsLinkTests(now time.Time) bool {
 	}
 	s.untestedSince = cmp.Or(s.untestedSince, now)
 	return now.Sub(s.untestedSince) <= mostTestWait
+}
+
+// cannotAwaitTests reports whether a counter's first survey should start while links are still being tested. Until it has
+// ended every question takes two rounds. In a large fleet an eighth of the links are enough for the deep lists, and the next survey soon follows.
+func (s *Scheduler) cannotAwaitTests(c *counter) bool {
+	if !c.inUse || c.catalogue != nil {
+		return false
+	}
+	up, tested := 0, 0
+	for _, b := range s.roster {
+		if b.Absence == nil {
+			up++
+			if !b.Untested {
+				tested++
+			}
+		}
+	}
+	return 20*up >= 19*len(s.roster) && tested >= max(len(s.roster)/8, leastTested)
 }
 
 // isSurveyDue reports whether over a tenth of a counter's listings are out of date, and more than one. A
@@ -138,6 +158,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
+	c.untested = append(c.untested, make([]bool, len(s.branches)-len(c.untested))...)
 	if !s.isSurveyDue(now, c) {
 		return
 	}
@@ -158,10 +179,15 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	for place, b := range j.members {
 		// Branches that are halfway to being stale are asked too.
 		due := s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) && (deep == nil || deep[b])
-		if j.absences[place] == nil && (!due || b.Slowed) {
+		// A link that has proved faster than it was taken for lists more, and need not wait for its turn to be outlined.
+		faster := c.untested[b.number] && !b.Untested && b.Link.Up > 1.25*untestedRate
+		if j.absences[place] == nil && (!due && !faster || b.Slowed) {
 			j.absences[place] = notAsked
 		}
-		full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number)
+		if j.absences[place] == nil {
+			c.untested[b.number] = b.Untested
+		}
+		full[place] = j.absences[place] == nil && due && c.worthOutlining(now, b.number)
 		if full[place] {
 			c.outlined[b.number] = j.start
 		}

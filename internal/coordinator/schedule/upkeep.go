@@ -54,6 +54,8 @@ type counter struct {
 	unsaved    bool
 	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
 	outlined []time.Time
+	// untested says whose links had not been tested when they were last surveyed. Their lists are short.
+	untested []bool
 
 	// warmingBytes is what a row of its standing view took of a slow link, when that was last warmed.
 	warmingBytes float64
@@ -89,8 +91,9 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	s.chooseCounters(now)
 	s.expire(now)
 	s.watch(now)
-	if !s.awaitsLinkTests(now) {
-		for i := range s.counters {
+	awaits := s.awaitsLinkTests(now)
+	for i := range s.counters {
+		if !awaits || s.cannotAwaitTests(&s.counters[i]) {
 			s.survey(now, i)
 		}
 	}
