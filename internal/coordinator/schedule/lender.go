@@ -12,7 +12,7 @@ import (
 // A first-time question for many items would send thousands of names down every link, and their values
 // up. But the wide ones mostly name the same items. So upkeep keeps one view of the top lenderK of all
 // keys, whose reports they take as bases: they send only which of its names they want, and get increments.
-// It is made anew when it has had a view's life, and gives way to questions like any other.
+// It is made anew when it has had a view's life or has been outgrown, and gives way to questions like any other.
 const (
 	lenderK = 1000
 	// It is worth as much as a view that has had lenderAsks questions.
@@ -26,6 +26,9 @@ const (
 // keepLender has upkeep make a counter's lender, if the standing view shows that to be cheap.
 func (s *Scheduler) keepLender(now time.Time, counter int) {
 	key := viewKey{Keys: item.Selection{Counter: counter}, Tier: tierOf(lenderK)}
+	if v := s.all[key]; v != nil && v.lends && s.isOutgrown(v) && !s.isInUse(v) {
+		s.forget(v)
+	}
 	if v := s.all[key]; v != nil && v.lends || !s.affordsLender(counter) {
 		return
 	}
@@ -33,10 +36,24 @@ func (s *Scheduler) keepLender(now time.Time, counter int) {
 	v.lends, v.k, v.asked = true, max(v.k, lenderK), now
 }
 
+// isOutgrown reports whether more than a few branches have grown since a lender's reports by as much as renews the catalogue.
+// Its totals and thresholds would then mislead a question, which does better with the catalogue alone.
+func (s *Scheduler) isOutgrown(v *view) bool {
+	totals, grown := s.counters[v.selection.Counter].totals, 0
+	for _, b := range s.roster {
+		if r := v.base(b.number); r != nil && b.number < len(totals) && totals[b.number] > surveyGrowth*r.Total {
+			grown++
+		}
+	}
+	return grown > s.fewBranches()
+}
+
 // isLenderIncomplete reports whether a view lends, and it is time to ask for a base that it lacks: that of a branch which
 // was late for it, or has restarted. Until then each borrower would send that branch all its names, and wait for it.
 func (s *Scheduler) isLenderIncomplete(now time.Time, v *view) bool {
-	lacksBase := func(b *branch) bool { return b.Absence == nil && !b.isLagging() && !v.base(b.number).IsBaseFor(b.Epoch) }
+	lacksBase := func(b *branch) bool {
+		return b.Absence == nil && !b.isLagging() && !v.base(b.number).IsBaseFor(b.Epoch)
+	}
 	return v.lends && v.hasReports() && now.Sub(v.refreshed) > leastRefresh && slices.ContainsFunc(s.roster, lacksBase)
 }
 
@@ -45,6 +62,10 @@ func (s *Scheduler) affordsLender(counter int) bool {
 	v, c := s.standingView(counter), s.counters[counter].catalogue
 	// With few keys, every question is cheap.
 	if !v.hasReports() || v.hard || c == nil || c.Len() < 4*lenderK || times*v.bytes > s.memory()/lenderPart {
+		return false
+	}
+	// While the branches are being loaded, it would be outgrown at once.
+	if 1+v.growth*standingRefresh.Seconds() > surveyGrowth {
 		return false
 	}
 	var seconds []float64

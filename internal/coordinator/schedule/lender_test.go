@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -139,5 +140,30 @@ func TestTheLenderAsksOnlyARestartedBranchForTheBaseThatItLost(t *testing.T) {
 	a, _ := w.await(t, &Question{K: 500, Where: map[string][]string{"region": {"west"}}, Explain: true})
 	if round := a.Explain.Rounds[0]; !slices.Equal(asked, []int{0}) || round.BytesSent/3 > int64(round.Candidates) {
 		t.Errorf("the lender asked %v, and a borrower then took %+v", asked, round)
+	}
+}
+
+func TestALenderThatTheBranchesHaveOutgrownMisleadsNoQuestion(t *testing.T) {
+	t.Parallel()
+	w := newWorld(Config{})
+	for range 6 {
+		w.add(200*time.Millisecond, 8000, "west", 9000)
+	}
+	// Branches are loaded key by key, and the lender is made half way through.
+	var loaded []map[string]uint64
+	for _, s := range w.sites {
+		loaded = append(loaded, maps.Clone(s.counts))
+		maps.DeleteFunc(s.counts, func(key string, _ uint64) bool { return key[1] > '4' })
+	}
+	w.run(30 * time.Second)
+	early := w.hasLender()
+	for i, s := range w.sites {
+		s.counts = loaded[i]
+		s.batches++
+	}
+	w.run(time.Minute)
+	a, _ := w.await(t, &Question{K: lenderK, Explain: true})
+	if !early || !a.Explain.Familiar || len(a.Explain.Rounds) != 1 {
+		t.Errorf("there was a lender early: %v, and the question took %+v", early, a.Explain)
 	}
 }

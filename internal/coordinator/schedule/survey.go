@@ -111,9 +111,11 @@ func (s *Scheduler) isSurveyDue(now time.Time, c *counter) bool {
 		_, _, listed := c.catalogue.Surveyed(b.number)
 		poorlyBounded = poorlyBounded || !listed || c.lacksOutline(now, b.number)
 	}
-	few := max(len(s.roster)/10, min(1, len(s.roster)-1))
-	return stale > few || poorlyBounded && now.Sub(c.nextSurvey) > time.Minute
+	return stale > s.fewBranches() || poorlyBounded && now.Sub(c.nextSurvey) > time.Minute
 }
+
+// fewBranches is a tenth of the roster, but at least one unless that is all.
+func (s *Scheduler) fewBranches() int { return max(len(s.roster)/10, min(1, len(s.roster)-1)) }
 
 // lacksCatalogue reports whether over a tenth of the branches that are up have no listing, or one of under half their counts.
 func (s *Scheduler) lacksCatalogue(c *counter) bool {

@@ -235,7 +235,7 @@ func (s *Scheduler) unlist(v *view) {
 func (s *Scheduler) expire(now time.Time) {
 	away := s.away()
 	for _, v := range s.all {
-		if !v.standing && now.Sub(v.asked) > viewLife && !slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v }) {
+		if !v.standing && now.Sub(v.asked) > viewLife && !s.isInUse(v) {
 			// It gets no more upkeep, and is the first to give way.
 			v.asks, v.hinted, v.lends = 0, false, false
 			if !s.hasLastWord(v, away) {
@@ -259,6 +259,10 @@ func (s *Scheduler) expire(now time.Time) {
 			}
 		}
 	}
+}
+
+func (s *Scheduler) isInUse(v *view) bool {
+	return slices.ContainsFunc(s.jobs, func(j *job) bool { return j.view == v })
 }
 
 func (f *fleet) away() []*branch {
