@@ -167,3 +167,18 @@ func TestALenderThatTheBranchesHaveOutgrownMisleadsNoQuestion(t *testing.T) {
 		t.Errorf("there was a lender early: %v, and the question took %+v", early, a.Explain)
 	}
 }
+
+func TestASlowLinkSendsOneFullOutlineInAWindow(t *testing.T) {
+	t.Parallel()
+	for kbps, apart := range map[int]bool{128: true, 2000: false} {
+		w := newWorld(Config{Counters: 2})
+		for range 2 {
+			w.add(200*time.Millisecond, kbps, "west", 100)
+		}
+		w.run(time.Minute)
+		first, second := w.counters[0].outlined[0], w.counters[1].outlined[0]
+		if first.IsZero() || second.IsZero() || second.Sub(first) > outlinePause != apart {
+			t.Errorf("at %d Kb/s the outlines were asked for at %v and %v", kbps, first, second)
+		}
+	}
+}

@@ -24,6 +24,9 @@ const (
 	untestedRate = 16e3
 	// After a survey the counter's next waits surveyPause.
 	surveyPause = 2 * time.Second
+	// A full outline takes a seventh of the allowance of a link of under slowOutlineRate bytes a second. So the
+	// next counter's waits outlinePause, and a rush never finds two of them in the link's window.
+	slowOutlineRate, outlinePause = 32e3, 20 * time.Second
 	// A branch is asked for a full outline at most every outlineEvery, which takes 0.3% of the slowest link.
 	outlineEvery = 20 * time.Minute
 	// mostTestWait is how long surveys wait for links to be tested. Only a branch can say that its own has been.
@@ -172,7 +175,8 @@ func (s *Scheduler) survey(now time.Time, i int) {
 			return
 		}
 		deep = s.dueDeepLists(now, c)
-		if deep == nil && slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) {
+		isAhead := func(other counter) bool { return other.surveying || now.Sub(other.slowOutlined) < outlinePause }
+		if deep == nil && slices.ContainsFunc(s.counters, isAhead) {
 			return
 		}
 	}
@@ -214,6 +218,9 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		for place, b := range j.members {
 			if j.pinned[place] {
 				c.surveyed[b.number] = j.start
+			}
+			if full[place] && b.Link.Up < slowOutlineRate {
+				c.slowOutlined = now
 			}
 		}
 		c.catalogueBytes = c.catalogue.Bytes()

@@ -54,6 +54,8 @@ type counter struct {
 	unsaved    bool
 	// outlined has when each was last asked for a full outline. Its listing has one if it was surveyed then.
 	outlined []time.Time
+	// slowOutlined is when the last survey ended that asked a slow link for one.
+	slowOutlined time.Time
 	// untested says whose links had not been tested when they were last surveyed. Their lists are short.
 	untested []bool
 
