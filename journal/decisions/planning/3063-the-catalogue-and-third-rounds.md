@@ -22,6 +22,8 @@ We did not run these changes one by one. The deep lists turned the top 500 under
 
 ## The first survey
 
+[3161](3161-the-simulation-missed-two-stalls.md) took this early survey out again, after real stalls. [3441](3441-the-early-survey-again.md) has their cause, and puts it back.
+
 On real links the tests of 2,400 rates took 8 s, and the survey waited for them and then took 3.5 s. Every question until then took two rounds, and a dashboard that opened then took over 3 s.
 We first thought that an earlier survey would only wait for the slow links' tests. But most untested links are waiting for their turn, and answer at once.
 So the first survey of a large fleet now starts when an eighth of the links are tested, and takes the others for slow. Later surveys still wait.

@@ -15,7 +15,7 @@ A dozen links of 128 Kb/s each had three to six replies of 25 to 32 KB in their 
 | **the first survey waits for the links' tests again** | 12.7, from the other stall | none of this kind |
 | the same, and the lender waits for every branch | 3.7 | none |
 
-So the earlier survey of [3063](3063-the-catalogue-and-third-rounds.md) is taken out, with the second listing of [3240](3240-the-slowest-first-time-questions.md) that served it. [The patch](3161-the-early-survey.patch) puts both back. [3162](../../checks/3162-where-the-time-goes.md) has the quiet runs.
+So the earlier survey of [3063](3063-the-catalogue-and-third-rounds.md) is taken out, with the second listing of [3240](3240-the-slowest-first-time-questions.md) that served it. [3441](3441-the-early-survey-again.md) has since put both back. [3162](../../checks/3162-where-the-time-goes.md) has the quiet runs.
 We did not find out why it did harm. Our guess is that it leaves slow links too short a listing to show that they are heavy. It had cut a cold start's waits in the simulation, so it is worth another try once that is known.
 
 ## A check that books a second test (not ended)

@@ -32,6 +32,7 @@ All figures are from `lab sim --stand-ins 48 --loading 0s` with the benchmark's 
 - **A short job starts behind 6 s of work, not 4, while its links have credit.** Costs are in seconds of the share, and an idle link sends over twice as fast. A dashboard's last panels had queued for 1.2 s. The longest of them is no shorter, but two fewer pass 2.5 s.
 - **Links that were untested at the first survey list again with the deep lists.** We printed each survivor of a guess with its sightings. Those of large guesses were on 7 or 8 lists of the 50 that held them, just below the end of the lists of 192 that untested links had sent.
   Those lists stayed until the slow links' outlines were due, 45 s on. Now 3 of the rush's 10 large first-time questions take two rounds, where 7 did.
+  [3161](3161-the-simulation-missed-two-stalls.md) took this out with the early survey, and [3441](3441-the-early-survey-again.md) puts both back.
 
 | Other seeds | Over 2.5 s | The eighth longest | The longest |
 | --- | --- | --- | --- |
