@@ -11,7 +11,7 @@ import (
 
 const (
 	// Another view's base must cut a read to borrowedFraction of its bytes. The branch may have forgotten it, which costs a round.
-	borrowedFraction = 0.95
+	borrowedFraction = 0.85
 	// changedFraction of a base's values are expected to have changed, and a quarter as many of its ceilings.
 	changedFraction = 0.25
 	// Any branch may have chanceCeilings more than were expected, and a new threshold ceilingsDoubt times as many.
