@@ -140,8 +140,10 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	if r.Guess.lift > 0 {
 		most += liftDoubt * float64(planned.ceilings)
 	}
-	if r.byCount && planned.level > 0 {
-		planned.level, planned.cap, wanted = 0, 0, r.windowCeilings(b, float64(planned.ceilings))
+	// Its cells then reach as far above the threshold that it takes as they did above the planned one.
+	counted := r.byCount && planned.level > 0
+	if counted {
+		planned.level, planned.cap, wanted = 0, max(planned.cap, planned.level)-planned.level, r.windowCeilings(b, float64(planned.ceilings))
 		most = wanted
 	}
 	values := float64(r.names.Len())
@@ -158,7 +160,7 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 		wire.Ask
 		report wire.ReportAsk
 	}{report: wire.ReportAsk{View: r.View, Threshold: uint32(planned.level), MostCeilings: uint32(min(most, report.MaxCeilings)), WiderBase: wider, CellCap: uint32(planned.cap)}}
-	both.report.NamesOnly = namesOnly
+	both.report.NamesOnly, both.report.RelativeCap = namesOnly, counted
 	read := newRead(&both.Ask, float64(renaming.Bytes()), up+r.celledBytes(max(0, wanted-held), planned.level, planned.cap))
 	both.report.Predict = m.Link.Up < predictingRate
 	read.AskForReport(&both.report, base, renaming)

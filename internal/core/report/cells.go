@@ -7,6 +7,7 @@ import (
 
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/proof"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 const (
@@ -15,6 +16,19 @@ const (
 	// CellCeilingBytes is about what a cell's ceiling takes on the wire.
 	CellCeilingBytes = 0.75
 )
+
+// capOf returns the highest level of a cell's ceiling, in a report with some threshold.
+func capOf(ask *wire.ReportAsk, threshold item.Level) item.Level {
+	if !ask.RelativeCap {
+		return item.Level(ask.CellCap)
+	}
+	level := item.Level(min(uint32(max(threshold, exactLevels))+ask.CellCap, item.Levels-1))
+	if threshold < exactLevels {
+		// These levels are their values, and so are further apart.
+		return item.LevelOf(level.Ceiling() * threshold.Ceiling() / exactLevels)
+	}
+	return level
+}
 
 // gather moves the ceilings up to some level to their cells. What the base has costs nothing, so a ceiling
 // stays whole if it is so there, and the base's cells are kept unless they have become too full.

@@ -160,7 +160,7 @@ func (r *Request) apply(d *wire.Difference, bits int) (*Report, error) {
 	old, carried := w.carry(base, ask.WiderBase, m, len(r.names.short), counters)
 	made := &draft{workspace: w, columns: old, names: r.names, encoding: r.encoding, exactFrom: ask.ExactFrom, threshold: item.Level(ask.Threshold + d.Raised), shared: d.Shared, bits: bits, size: base.size, lots: d.Lots}
 	if d.CellShift > 0 {
-		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: item.Level(ask.CellCap)}
+		made.cells = proof.Cells{Shift: uint8(d.CellShift), Cap: capOf(ask, made.threshold)}
 	}
 	if d.Size > 0 {
 		made.size = item.Level(d.Size - 1)

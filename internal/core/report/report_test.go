@@ -184,7 +184,7 @@ func TestEveryReportIsTrueOrGarbled(t *testing.T) {
 			}
 			r, ask := &Request{Ask: w.ask()}, &wire.ReportAsk{
 				View: 1, Threshold: pick[uint32](w.Rand, 0, 1, 8, 12, 40, item.Levels-1), MostCeilings: pick[uint32](w.Rand, 0, 3, 30, 1000), FallbackLeaders: 2,
-				Predict: w.IntN(2) == 0, WiderBase: w.IntN(4) == 0, CellCap: pick[uint32](w.Rand, 0, 0, 2, 12, 50, item.Levels-1),
+				Predict: w.IntN(2) == 0, WiderBase: w.IntN(4) == 0, RelativeCap: w.IntN(3) == 0, CellCap: pick[uint32](w.Rand, 0, 0, 2, 12, 50, item.Levels-1),
 			}
 			r.AskForReport(ask, base, renaming)
 			if w.IntN(3) == 0 {

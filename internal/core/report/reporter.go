@@ -180,7 +180,7 @@ func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *lotL
 		return nothing, &wire.Difference{}, false, nil
 	}
 	draft.cover(t, found.ids, item.Level(ask.Threshold), int(ask.MostCeilings), lots, ask.Lift)
-	draft.gather(item.Level(ask.CellCap), base)
+	draft.gather(capOf(ask, draft.threshold), base)
 	d, fresh := difference(base, ask.WiderBase, draft, o.counters)
 	made = draft.seal()
 	made.Total = t.Total()

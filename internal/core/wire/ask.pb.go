@@ -737,6 +737,8 @@ type ReportAsk struct {
 	Lift   uint64 `protobuf:"varint,96,opt,name=lift,proto3" json:"lift,omitempty"`
 	// The ceilings up to this level may each stand for a cell.
 	CellCap uint32 `protobuf:"varint,5,opt,name=cell_cap,json=cellCap,proto3" json:"cell_cap,omitempty"`
+	// The cap is instead so many quarter doublings above the threshold that the branch takes.
+	RelativeCap bool `protobuf:"varint,21,opt,name=relative_cap,json=relativeCap,proto3" json:"relative_cap,omitempty"`
 	// Pairs (slot among the new names, unit), where that differs from the base's. With prefix_bits the base's do not count.
 	Units []byte `protobuf:"bytes,16,opt,name=units,proto3" json:"units,omitempty"`
 	// Like units. Without exact_from the base's do not count either.
@@ -896,6 +898,13 @@ func (x *ReportAsk) GetCellCap() uint32 {
 		return x.CellCap
 	}
 	return 0
+}
+
+func (x *ReportAsk) GetRelativeCap() bool {
+	if x != nil {
+		return x.RelativeCap
+	}
+	return false
 }
 
 func (x *ReportAsk) GetUnits() []byte {
@@ -1591,7 +1600,7 @@ const file_ask_proto_rawDesc = "" +
 	"\x05under\x18\x03 \x01(\fR\x05under\"5\n" +
 	"\aKeysAsk\x12\x14\n" +
 	"\x05under\x18\x01 \x01(\fR\x05under\x12\x14\n" +
-	"\x05above\x18\x02 \x01(\x04R\x05above\"\xbb\x04\n" +
+	"\x05above\x18\x02 \x01(\x04R\x05above\"\xde\x04\n" +
 	"\tReportAsk\x12\x12\n" +
 	"\x04view\x18\x01 \x01(\rR\x04view\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x06R\x04base\x12\x12\n" +
@@ -1612,7 +1621,8 @@ const file_ask_proto_rawDesc = "" +
 	"names_only\x18\x14 \x01(\bR\tnamesOnly\x12\x16\n" +
 	"\x06permit\x18_ \x01(\x06R\x06permit\x12\x12\n" +
 	"\x04lift\x18` \x01(\x04R\x04lift\x12\x19\n" +
-	"\bcell_cap\x18\x05 \x01(\rR\acellCap\x12\x14\n" +
+	"\bcell_cap\x18\x05 \x01(\rR\acellCap\x12!\n" +
+	"\frelative_cap\x18\x15 \x01(\bR\vrelativeCap\x12\x14\n" +
 	"\x05units\x18\x10 \x01(\fR\x05units\x12\x1e\n" +
 	"\n" +
 	"priorities\x18\x11 \x01(\fR\n" +
