@@ -140,10 +140,10 @@ func (r reportReads) readFrom(b int, base *report.Report, renaming *report.Renam
 	if r.Guess.lift > 0 {
 		most += liftDoubt * float64(planned.ceilings)
 	}
-	// Its cells then reach as far above the threshold that it takes as they did above the planned one.
+	// The cap of its cells follows the threshold that it takes. It is a level lower than planned, since a window's counts stray more.
 	counted := r.byCount && planned.level > 0
 	if counted {
-		planned.level, planned.cap, wanted = 0, max(planned.cap, planned.level)-planned.level, r.windowCeilings(b, float64(planned.ceilings))
+		planned.level, planned.cap, wanted = 0, max(planned.cap, planned.level+1)-planned.level-1, r.windowCeilings(b, float64(planned.ceilings))
 		most = wanted
 	}
 	values := float64(r.names.Len())
