@@ -33,7 +33,32 @@ The trace now picks the window that *needs* the most, which leaves out tests, pa
 | **A slow link's outlines are 20 s apart.** | With short directories, two had come in one window: 43 KB. |
 | [An unlisted branch sends few ceilings](../../bugs/scheduling/3442-an-unlisted-branch-sent-32-kb.md), and [the lender is kept whole and fresh](../../bugs/scheduling/3443-a-lender-from-half-way-through-a-load.md). | Nothing in the simulation, which has neither case. Each was 30 KB a question in a real run. |
 
-RESULTS
+## A window's first report has cells
+
+On the whole fleet, 39 panels of two new dashboards set the p99. A window's first report is asked for by its number of ceilings, since nobody knows its threshold, so it had no cap for cells.
+The cap is now relative to the threshold that the branch takes. These runs are stand-ins with that fleet's seed, 990622, and `--loading 40s`, up to 30 s.
+
+| | Windows' ceilings up a slow link, KB | First polls' median, s | Over 2.5 s, of 166 | Later polls with a second round, of 58 |
+| --- | --- | --- | --- | --- |
+| no cells | 10.2 | 2.61 | 27 | 0 |
+| a cap as far up as for all time | 5.0 | 2.16 | 7 | 3 |
+| **a level lower** | 5.3 | 2.13 | 5 | 1 |
+
+## The whole
+
+The later runs also have that day's overlapping rounds, and [the early survey](3441-the-early-survey-again.md). Only the first has the cells above.
+
+| | KB up in 20 s, before: mean | Since: mean; fullest | Of which needed | p99, s |
+| --- | --- | --- | --- | --- |
+| stand-ins, 770113 | 116 | 98; 99 | 69; 86 | 3.37 to 2.19 |
+| stand-ins, 690100, before outlines were kept apart | 107 | 97; 106 | 83; 104 | 2.89 to 2.17 |
+| 60 branches of 5M counters, 783217 | 97 | 100; 114 | 88; 109 | 2.48 and 2.48 |
+
+**So the aim of 80 KB is missed.** A link needs about 80 for its questions, and 20 more if an outline falls in the same window. In the first row most outlines fell outside it, which is partly luck.
+A small fleet gains nothing: its slow links send 9 to 30 KB of keys, and their outlines came earlier.
+
+On 100 branches, with the first three changes and the two fixes, `drifting` had p99s of 1.47 and 2.08 s on seeds 4101 and 4102, where it had had 1.42 and 2.20.
+`compound` had 24 and 11 s with every answer useful, where it had had 34 s and lacking answers. But 127 and 29 of its waits were over 2.5 s, where 99 and 31 had been.
 
 ## What was not built
 
