@@ -44,6 +44,7 @@ When branches are missing their groups have only lower bounds, and the command e
 	registerFilters(cmd, &t.question.Contains, &t.question.Exclude, &t.question.Suffix)
 	flags.StringVar(&t.compare, "compare", "", "also show each total's change since the same window this `long` earlier, such as 1d, 1mo or 1y")
 	flags.IntVar(&t.rows, "rows", 20, "how many groups the table shows")
+	registerOf(cmd, &t.question.Of)
 	t.window.register(cmd)
 	// client.Question.Wait says what this gains, why it is off, and when to use it.
 	flags.DurationVar(&t.question.Wait, "wait", 0, "wait up to this long for slow branches")

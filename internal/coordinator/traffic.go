@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -159,13 +160,14 @@ type share struct {
 	missing *client.Missing
 	// writtenOff means that the answer names a loss of the branch.
 	writtenOff bool
+	fetching   *wire.Fetching
 }
 
 func sharesOf(found answer.Lookup) []*share {
 	shares := make([]*share, len(found.Entries))
 	byName := make(map[string]*share, len(shares))
 	for i, entry := range found.Entries {
-		shares[i] = &share{Entry: entry, writtenOff: writeOffOf(found.WrittenOff, entry.Name) != nil}
+		shares[i] = &share{Entry: entry, writtenOff: writeOffOf(found.WrittenOff, entry.Name) != nil, fetching: found.Fetching[entry.Name]}
 		byName[entry.Name] = shares[i]
 	}
 	for _, h := range found.Holders {
@@ -218,6 +220,7 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 	if fetched, counted := sums[fetchedCounter]; counted && !g.NothingCounted && seconds > 0 && g.LinkKbps > 0 && !slices.Contains(g.PartlyCounted, fetchedCounter) {
 		g.LinkShare = new(8 * float64(fetched) / seconds / (1000 * float64(g.LinkKbps)))
 	}
+	g.FetchingNow = fetchingOf(members, g.LinkKbps)
 	return g
 }
 
@@ -234,7 +237,7 @@ func sortGroups(groups []client.Group, order string) {
 		switch order {
 		case nameLabel:
 		case byLinkShare:
-			c = cmp.Or(cmp.Compare(rising(a.LinkShare, -1), rising(b.LinkShare, -1)), falling(fetchedCounter), falling("requests"))
+			c = cmp.Or(cmp.Compare(rising(fullest(a), -1), rising(fullest(b), -1)), falling(fetchedCounter), falling("requests"))
 		case "hit_ratio":
 			c = cmp.Compare(rising(a.HitRatio, 1), rising(b.HitRatio, 1))
 		case "byte_hit_ratio":

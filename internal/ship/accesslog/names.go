@@ -2,10 +2,11 @@ package accesslog
 
 import (
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/fernway/treetop/internal/core/item"
 )
 
 // A role is what a field of a line is for.
@@ -92,6 +93,9 @@ type meaning struct {
 	signs        sign
 	// counter is 1 more than the index of the counter that has this name, or 0.
 	counter int
+	// inWholes has the counters that take the field in their own units, and detail is 1 more than its detail, or 0.
+	inWholes item.CounterSet
+	detail   detail
 }
 
 // declared is the tier of a name that the operator has given its role.
@@ -205,10 +209,14 @@ func (p *Parser) readFields() error {
 	for _, pair := range p.rules.Fields {
 		word, name, ok := strings.Cut(pair, "=")
 		word, name = strings.TrimSpace(word), strings.TrimSpace(name)
+		if d := slices.Index(detailWords[:], word); ok && d >= 0 && !p.detailFields[d].given {
+			p.detailFields[d] = some(name)
+			continue
+		}
 		all := fieldRoles[word]
 		if !ok || all == nil || seen[word] || p.roleOf[name] != noRole {
 			return fmt.Errorf("--fields takes pairs such as host=vhost, one for each field and each of %s, and not %q",
-				strings.Join(slices.Sorted(maps.Keys(fieldRoles)), ", "), pair)
+				strings.Join(fieldWords(), ", "), pair)
 		}
 		seen[word] = true
 		if name != "" {
@@ -237,6 +245,12 @@ func (p *Parser) meaningOf(name string) *meaning {
 		m.role, m.tier = r, declared
 	} else if p.absent[m.role] {
 		m.role = noRole
+	}
+	m.detail = p.detailOf(name)
+	for i, counter := range p.rules.Counters {
+		if field, _ := unitOf(counter); field == name && !IsMeasure(counter) {
+			m.inWholes = m.inWholes.With(i)
+		}
 	}
 	if p.meanings == nil || len(p.meanings) >= mostMeanings {
 		p.meanings = map[string]*meaning{}
