@@ -37,3 +37,4 @@
 | [2920](2920-an-import-parses-on-several-cores.md) | An import parses a file on several cores | |
 | [3160](3160-a-trial-in-one-command.md) | A trial in one command | |
 | [3521](3521-what-is-being-fetched-now.md) | What is being fetched now | |
+| [3553](3553-an-import-by-days.md) | An import goes by its newest line | |
