@@ -5,11 +5,13 @@ package console
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/ship/setup"
 )
 
 // Three real caches serve their shops, until a till at hull starts to retry a call that fails, with a new signature each time.
@@ -44,6 +47,9 @@ func TestWorkingAnIncident(t *testing.T) {
 			return os.Chmod(cache.Spool, 0o666) // for Squid's user
 		})
 		caches[shops[i]] = cache.Start("")
+		if program == "squid" {
+			keepComparing(t, cache)
+		}
 		for _, path := range []string{"/kept/a", "/kept/a", "/absent/b", "/error/c"} {
 			get(shops[i], path)
 		}
@@ -147,6 +153,14 @@ func TestWorkingAnIncident(t *testing.T) {
 	b.see("#ranking-title", "origins by errors 5xx")
 	b.click("#ranking tbody a")
 	b.see("#ranking tbody tr", "/503/")
+}
+
+// keepComparing does the keeper's work, without which Squid's shipper is never caught up once it has read a line.
+func keepComparing(t *testing.T, squid *cachetest.Cache) {
+	cachetest.Eventually(t, func() error { return setup.AskSquid(t.Context(), squid.Spool, squid.Address, false) })
+	var running sync.WaitGroup
+	running.Go(func() { setup.WitnessSquid(t.Context(), squid.Spool, time.Second, slog.New(slog.DiscardHandler)) })
+	t.Cleanup(running.Wait)
 }
 
 // sendPast gives a new branch one miss of a key, a little over an hour ago.
