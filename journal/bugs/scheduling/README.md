@@ -91,3 +91,4 @@
 | [3581](3581-one-accepted-loss-cost-an-answer.md) | One accepted loss cost a question its answer |
 | [3461](3461-a-hard-question-left-out-healthy-branches.md) | A question that is hard for all left out its largest branches |
 | [3462](3462-three-minutes-on-a-starved-core.md) | A question took three minutes on a starved core: a cause of 222 |
+| [3601](3601-a-late-branch-lost-its-bounds.md) | A branch that was lost after rounds had overlapped had no bounds |
