@@ -188,9 +188,12 @@ func examineWithAlias(t *testing.T, byFlag bool) {
 	if byFlag {
 		line += " --coordinator " + alias
 	}
-	spawn(t, binary, "coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen "+hq+" --listen-branches "+hq)
+	coordinator := "coordinator --data hq --identity pki/coordinator.pem --roster roster.csv --listen " + hq + " --listen-branches " + hq
+	spawn(t, binary, coordinator)
 	spawn(t, binary, line)
 	if !byFlag {
+		// A branch can connect before the coordinator has read its store.
+		expectDoctor(t, coordinator, 0, "ok running")
 		expectDoctor(t, line, 0, "ok connected")
 		if code, _, stderr := runAsking(t.Context(), "settings", "--server", "http://"+hq, "coordinators="+alias); code != 0 {
 			t.Fatal(stderr)
