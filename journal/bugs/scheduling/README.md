@@ -92,3 +92,5 @@
 | [3461](3461-a-hard-question-left-out-healthy-branches.md) | A question that is hard for all left out its largest branches |
 | [3462](3462-three-minutes-on-a-starved-core.md) | A question took three minutes on a starved core: a cause of 222 |
 | [3601](3601-a-late-branch-lost-its-bounds.md) | A branch that was lost after rounds had overlapped had no bounds |
+| [3442](3442-an-unlisted-branch-sent-32-kb.md) | A branch that a survey had missed sent up to 32 KB for each large question |
+| [3443](3443-a-lender-from-half-way-through-a-load.md) | A lender from half way through a load misled its questions |

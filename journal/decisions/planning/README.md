@@ -34,3 +34,5 @@
 | [3042](3042-predicted-increments.md) | Increments are predicted from the base, on slow links. | |
 | [3240](3240-the-slowest-first-time-questions.md) | The slowest first-time questions, from a cold start | |
 | [3161](3161-the-simulation-missed-two-stalls.md) | Two stalls that the simulation missed | |
+| [3440](3440-what-fills-the-fullest-link.md) | What fills the fullest link | |
+| [3441](3441-the-early-survey-again.md) | The early survey, again | |
