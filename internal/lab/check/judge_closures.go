@@ -3,6 +3,8 @@ package check
 import (
 	"slices"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // accountedFor lists the branches that an answer counts, lists as missing or names as closed, sorted.
@@ -13,6 +15,11 @@ func (x *Exchange) accountedFor() []string {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// leavesOut reports whether an answer names a branch as closed.
+func (x *Exchange) leavesOut(name string) bool {
+	return slices.ContainsFunc(x.coverage().Closed, func(c client.ClosedBranch) bool { return c.Branch == name })
 }
 
 // firstInstant returns where the earlier of an answer's windows starts, or the zero time.
@@ -29,7 +36,7 @@ func (x *Exchange) firstInstant() time.Time {
 func (j *judge) closures(branch int, readings []*reading) {
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
-		if x.Answer == nil && x.Item == nil || !slices.Contains(x.accountedFor(), name) || slices.Contains(x.branches(), name) {
+		if x.Answer == nil && x.Item == nil || !x.leavesOut(name) {
 			continue
 		}
 		first := x.firstInstant()

@@ -126,6 +126,9 @@ func (j *judge) sourcesFlaw(x *Exchange, spans []span, shift int) string {
 	for _, label := range x.Question.Sources {
 		want := map[string]client.Source{}
 		for _, name := range selected(j.Branches, x.Question.Where, shift) {
+			if x.leavesOut(name) {
+				continue
+			}
 			value := name
 			if label == "region" {
 				value = region(slices.Index(j.Branches, name), len(j.Branches), shift)
