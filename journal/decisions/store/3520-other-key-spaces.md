@@ -32,6 +32,6 @@ These three were weighed by reading the code, and not built.
 
 The batches have 11% more rows, so the limit cannot be met on this mix while a row costs what an object's does. It is 0.08% of a core. The simulation has no spaces: it asked about objects with no memory, which is the same plan.
 
-**The check.** `lab check --spaces` counts every update in a second space, under the same key and with other values, and asks half of its questions there. Seed 11, with 8 branches, 360 faults and 719 answers, had no wrong answer. Its first verdict named 8 answers about the second space whose missing branch had no bounds: the judge had taken an answer about objects for their witness. That is the price above, and the judge now applies those promises only to objects.
+**The check.** `lab check --spaces` counts every update in a second space, under the same key and with other values, and asks half of its questions there. Seed 12, with two coordinators, 229 faults and 378 answers, kept every promise. Seed 11, with 360 faults and 719 answers, had no wrong answer. Its first verdict named 8 answers about the second space whose missing branch had no bounds: the judge had taken an answer about objects for their witness. That is the price above, and the judge now applies those promises only to objects.
 
 **Misses and times.** `expired`, `uncacheable` and `fetch_ms` are ordinary counters, and are not defaults: `fetch_ms` takes 8 bytes for every key that ever missed. A fleet has room for 8 counters, so only two fit beside the defaults. More would change the log's entries, the claims and the stored totals, and was not tried.
