@@ -282,8 +282,14 @@ func (n *Node) readScope(query *httpapi.Query) *question {
 
 // readBranches reads which branches to ask about which key space, and how long to wait for them.
 func (n *Node) readBranches(query *httpapi.Query) *question {
-	q := &question{}
+	q := readWhereAndWait(query)
 	q.Selection.Space = readSpace(query)
+	return q
+}
+
+// readWhereAndWait is readBranches for a route that is only about objects.
+func readWhereAndWait(query *httpapi.Query) *question {
+	q := &question{}
 	for _, text := range query.All("where") {
 		label, value, ok := strings.Cut(text, "=")
 		if !ok {

@@ -68,10 +68,7 @@ func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (n *Node) readReport(query *httpapi.Query) reportQuestion {
-	q := reportQuestion{question: n.readBranches(query), calendar: n.calendar()}
-	if q.Selection.Space != item.Objects {
-		query.Failf("a report is about objects: for another key space, ask /v1/top with the month as its window")
-	}
+	q := reportQuestion{question: readWhereAndWait(query), calendar: n.calendar()}
 	q.read = n.config.Now()
 	q.Selection.Counter, q.K = n.readCounter(query), int(query.Uint("k", usualReportObjects, 1, storedObjects))
 	if labels, given := n.ledger.Roster().Values(), query.Text("group"); given != "" {

@@ -191,7 +191,7 @@ func TestAnImportCountsByStatusButNotByClient(t *testing.T) {
 	c.want("of=status&"+between(daysAgo(2), daysAgo(1)), "exact 200/=1440")
 	c.want("of=type", "incomplete b1:behind")
 	c.want("of=client", "incomplete b1:behind")
-	c.wantReply("GET", "/v1/report?of=status", "", 400, "a report is about objects")
+	c.wantReply("GET", "/v1/report?of=status", "", 400, "unknown parameter")
 }
 
 func TestStandingQuestionsTakeEverySpaceThatIsNotPersonal(t *testing.T) {

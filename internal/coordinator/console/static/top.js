@@ -60,7 +60,7 @@ function fillForm(fleet, question) {
   formFleet = fleet;
   fill(form.elements.by, fleet.counters.map((counter) => option(counter, words(counter))));
   const spaces = new Set(["", ...(fleet.spaces ?? []), question.of]);
-  fill(form.elements.of, [...spaces].map((of) => option(of, spaceTitle(of)))).parentElement.hidden = spaces.size === 1;
+  fill(form.elements.of, [...spaces].map((of) => option(of, spaceTitle(of))));
   fill(byId("labels"), Object.entries(fleet.labels).flatMap(([label, values]) => values.slice(0, 200).map((value) => option(`${label}=${value}`))));
   const choices = new Map([["", "Nothing"], [fleet.counters.join(), "Every counter"], ...fleet.counters.map((counter) => [counter, words(counter)])]);
   if (!choices.has(question.also.join())) choices.set(question.also.join(), words(question.also.join(", ")));
