@@ -51,7 +51,7 @@ func forEachCache(cmd *cobra.Command, work func(setup.Machine, context.Context, 
 }
 
 func newSpoolSetupCommand() *cobra.Command {
-	return forEachCache(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "setup CACHE...",
 		Short: "Have nginx, varnish or squid write to a spool, and start its shipper",
 		Long: `Have nginx, varnish or squid write to a spool, and start its shipper.
@@ -60,7 +60,18 @@ It needs root and the package. It reloads the cache, and does not restart it. A 
 followed the cache's own log moves to the spool, and each request still counts once.
 If it fails or is cut short, run it again.`,
 		Example: "  sudo treetop spool setup nginx",
-	}, setup.Machine.Setup, "has a spool, and its shipper is started. 'treetop doctor' checks them.")
+	}
+	// It shows which client fills a link. It is off because addresses and agents are personal data.
+	// Turn it on where the fleet has the setting personal (journal 3660).
+	personal := cmd.Flags().Bool("personal", false, "write clients and agents too, for 'treetop settings personal=', until --personal=false")
+	return forEachCache(cmd, func(m setup.Machine, ctx context.Context, name string) error {
+		if cmd.Flags().Changed("personal") {
+			if err := m.SetPersonal(name, *personal); err != nil {
+				return err
+			}
+		}
+		return m.Setup(ctx, name)
+	}, "has a spool, and its shipper is started. 'treetop doctor' checks them.")
 }
 
 func newSpoolRemoveCommand() *cobra.Command {

@@ -5,6 +5,7 @@
 typedef struct {
     ngx_open_file_t *spool;
     ngx_open_file_t *lost;
+    ngx_flag_t personal;
 } main_conf_t;
 
 typedef struct {
@@ -22,6 +23,14 @@ treetop_is_counted(ngx_http_request_t *r)
     const loc_conf_t *conf = ngx_http_get_module_loc_conf(r, ngx_http_treetop_module);
 
     return conf->count;
+}
+
+ngx_flag_t
+treetop_writes_personal(ngx_http_request_t *r)
+{
+    const main_conf_t *conf = ngx_http_get_module_main_conf(r, ngx_http_treetop_module);
+
+    return conf->personal;
 }
 
 /*
@@ -119,6 +128,17 @@ add_handlers(ngx_conf_t *cf)
     return NGX_OK;
 }
 
+/* Root asks for clients and agents, which are personal data, with a file PATH.personal. */
+static ngx_flag_t
+wants_personal(const ngx_str_t *spool)
+{
+    u_char name[NGX_MAX_PATH];
+    ngx_file_info_t info;
+
+    *ngx_snprintf(name, sizeof(name) - 1, "%V.personal", spool) = '\0';
+    return ngx_file_info(name, &info) != NGX_FILE_ERROR;
+}
+
 /* The master opens both files as it does a log, and they are opened again with the logs. */
 static char *
 set_spool(ngx_conf_t *cf, ngx_command_t *cmd, void *data)
@@ -141,7 +161,11 @@ set_spool(ngx_conf_t *cf, ngx_command_t *cmd, void *data)
     ngx_sprintf(lost.data, "%V.lost%Z", path);
     conf->spool = ngx_conf_open_file(cf->cycle, path);
     conf->lost = ngx_conf_open_file(cf->cycle, &lost);
-    return conf->spool && conf->lost ? NGX_CONF_OK : NGX_CONF_ERROR;
+    if (conf->spool == NULL || conf->lost == NULL) {
+        return NGX_CONF_ERROR;
+    }
+    conf->personal = wants_personal(&conf->spool->name);
+    return NGX_CONF_OK;
 }
 
 static void *

@@ -196,6 +196,9 @@ describe_parties(u_char *p, const request_t *t)
 
     p = quote_start(p, "type=", &t->reply.type);
     p = quote_start(p, "origin=", origin_of(t));
+    if (!treetop_writes_personal(t->r)) {
+        return p;
+    }
     p = quote_start(p, "client=", &r->connection->addr_text);
     return quote_start(p, "agent=", agent ? &agent->value : NULL);
 }

@@ -17,6 +17,7 @@ extern ngx_module_t ngx_http_treetop_module;
 /* module.c: the directives, and the hooks into nginx. */
 
 ngx_flag_t treetop_is_counted(ngx_http_request_t *r);
+ngx_flag_t treetop_writes_personal(ngx_http_request_t *r);
 
 /* request.c: what is known of each request, and its lines. */
 

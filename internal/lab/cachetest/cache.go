@@ -59,6 +59,12 @@ func New(t testing.TB, name string) *Cache {
 	return c
 }
 
+// Personal has the cache write clients and agents, once it is started.
+func (c *Cache) Personal() *Cache {
+	c.must(os.WriteFile(c.Spool+spool.PersonalSuffix, nil, 0o644))
+	return c
+}
+
 // Start starts the cache, and waits until it logs. site holds the operator's own settings: those
 // of nginx's http block, VCL, or lines of squid.conf.
 func (c *Cache) Start(site string) *Cache {
@@ -119,7 +125,7 @@ func (c *Cache) startSquid(site string) {
 		http_access allow all
 		maximum_object_size_in_memory 4 MB
 		minimum_expiry_time 0 seconds
-		` + c.Deployed("squid.conf") + "\n" + site)
+		` + spool.SquidsSettings(c.Spool, c.Deployed("squid.conf")) + "\n" + site)
 }
 
 // RunSquid starts Squid with some rules, and does not wait for it.

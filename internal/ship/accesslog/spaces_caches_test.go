@@ -5,6 +5,7 @@ package accesslog
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -18,7 +19,7 @@ func TestRealCachesGiveTheOtherSpaces(t *testing.T) {
 	for _, name := range []string{"nginx", "varnish", "squid"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cache := cachetest.New(t, name).Start("")
+			cache := cachetest.New(t, name).Personal().Start("")
 			for _, path := range []string{"/kept/a", "/kept/a", "/private/b", "/error/c?token=1", "/error/c?token=2", "/absent/d"} {
 				visit{cache, t}.send(http.MethodGet, path, "User-Agent: "+agent)
 			}
@@ -44,6 +45,26 @@ func TestRealCachesGiveTheOtherSpaces(t *testing.T) {
 					if !strings.HasPrefix(fmt.Sprint(got.rows[row]), want) || len(got.partial) > 0 {
 						return fmt.Errorf("%s has %v, want %s; all are %v, and %v partly", row, got.rows[row], want, got.rows, got.partial)
 					}
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestSpoolsHaveNoClientOrAgentUnlessAsked(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"nginx", "varnish", "squid"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cache := cachetest.New(t, name).Start("")
+			visit{cache, t}.send(http.MethodGet, "/kept/a", "User-Agent: Till/2.0", "X-Forwarded-For: 10.1.0.23")
+			cachetest.Eventually(t, func() error {
+				lines := string(cache.Log(cache.Spool))
+				got := countOthers(t, Rules{Counters: []string{"requests", "bytes_missed"}}, lines)
+				if fmt.Sprint(got.rows["status 200/shop.example/"]) != "[1 1000000]" || len(got.partial) != 2 ||
+					regexp.MustCompile(`Till|10\.1\.0\.23|client=`).MatchString(lines) {
+					return fmt.Errorf("got %v, and %v partly, from\n%s", got.rows, got.partial, lines)
 				}
 				return nil
 			})

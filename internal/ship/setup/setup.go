@@ -112,6 +112,14 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	return errors.Join(s.Start(ctx, s.units...), err)
 }
 
+// SetPersonal says whether a cache is to write clients and agents to its spool, from the next Setup on.
+func (m Machine) SetPersonal(name string, on bool) error {
+	if on {
+		return write(m.spool(name)+spool.PersonalSuffix, "")
+	}
+	return remove(m.spool(name) + spool.PersonalSuffix)
+}
+
 // setOn notes in the spool whether it is in the cache's settings.
 func (s site) setOn(on bool) error {
 	err := spool.SetOff(s.spool(s.name), !on)
@@ -254,7 +262,7 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	if s.followedLog() != "" {
 		s.units = []string{"treetop-spool@" + name}
 	}
-	err = errors.Join(err, s.stop(ctx, s.units...), s.setOn(false))
+	err = errors.Join(err, s.stop(ctx, s.units...), s.setOn(false), m.SetPersonal(name, false))
 	if err != nil {
 		return err
 	}

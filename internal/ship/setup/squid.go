@@ -51,7 +51,7 @@ func (s squid) install(ctx context.Context) error {
 		return err
 	}
 	ports := squidPorts.FindString(text)
-	text = strings.TrimSuffix(text, ports)
+	text = spool.SquidsSettings(s.spool("squid"), strings.TrimSuffix(text, ports))
 	// The first write must already keep that log, since this may be killed. Squid has the last word below.
 	ownLog := map[bool]string{true: strings.Replace(squidsOwnLog, "/var/", s.Root+"/var/", 1)}
 	before, _ := parseSquid(s.Root + SquidSettings) // the next reading reports a failure

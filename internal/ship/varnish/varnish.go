@@ -99,10 +99,14 @@ func Run(ctx context.Context, config Config) error {
 	if !slices.ContainsFunc(c.workdirs(), exists) {
 		c.Logger.Warn("Varnish has not run here yet: if it is running, give this logger the same -n", "folder", c.workdir())
 	}
+	c.Format = slices.Clone(c.Format)
+	for i, arg := range c.Format {
+		c.Format[i] = spool.VarnishsFormat(c.Spool, arg)
+	}
 	// Before Varnish 6.4, varnishncsa has no -E.
 	if flags, err := runTool(toolPatience, nil, "varnishncsa", "--optstring"); err == nil && !bytes.ContainsRune(flags, 'E') {
 		c.disguisesParts = slices.Contains(c.Format, "-E")
-		c.Format = slices.DeleteFunc(slices.Clone(c.Format), func(arg string) bool { return arg == "-E" })
+		c.Format = slices.DeleteFunc(c.Format, func(arg string) bool { return arg == "-E" })
 	}
 	for said := ""; ; time.Sleep(retryEvery) {
 		last := ctx.Err() != nil
