@@ -88,6 +88,7 @@ func (s *Scheduler) startUpkeep(now time.Time) {
 	}
 	s.chooseCounters(now)
 	s.expire(now)
+	s.expirePersonal(now)
 	s.watch(now)
 	if !s.awaitsLinkTests(now) {
 		for i := range s.counters {
