@@ -22,6 +22,8 @@ const (
 	shortest = client.FeedEvery / 2
 	// longest is both the most time that a sample may span, and for how long it is shown.
 	longest = 3 * client.FeedEvery
+	// The kernel gives no port below lowestDialling to a socket that dials.
+	lowestDialling = 1024
 )
 
 // A Socket is one of the machine's TCP sockets.
@@ -32,6 +34,7 @@ type Socket struct {
 	Listens       bool
 	Port          uint16
 	Peer          netip.Addr
+	PeerPort      uint16
 	BytesReceived uint64
 }
 
@@ -85,6 +88,9 @@ func (s *Sampler) Read(now time.Time) error {
 
 // roles tells which sockets lead to other machines' servers, and which users have a client connected. A cache
 // that is fetching has one, unlike a backup or an update of the machine. No client's address is ever kept.
+//
+// A client's socket need not have a port that is listened on: not under TPROXY, nor once its listener
+// has closed. But the side that dials has the higher port, so a socket must show both signs.
 func roles(sockets []Socket) (isOutgoing func(Socket) bool, serves map[uint32]bool) {
 	listened, serves := map[uint16]bool{}, map[uint32]bool{}
 	for _, socket := range sockets {
@@ -94,11 +100,13 @@ func roles(sockets []Socket) (isOutgoing func(Socket) bool, serves map[uint32]bo
 	}
 	for _, socket := range sockets {
 		// Root has every login, and no cache fetches as root.
-		if !socket.Listens && listened[socket.Port] && socket.User != 0 {
+		if !socket.Listens && (listened[socket.Port] || socket.Port < lowestDialling) && socket.User != 0 {
 			serves[socket.User] = true
 		}
 	}
-	return func(socket Socket) bool { return !listened[socket.Port] && !socket.Peer.IsLoopback() }, serves
+	return func(socket Socket) bool {
+		return !listened[socket.Port] && socket.Port > socket.PeerPort && !socket.Peer.IsLoopback()
+	}, serves
 }
 
 // rates returns nil for less than 1 Kb/s: a cache that cannot be seen from here must not pass for an idle one.

@@ -1,6 +1,7 @@
 package fetching
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -54,6 +55,27 @@ func TestOnlyWhatACacheFetchesIsSampled(t *testing.T) {
 	}
 }
 
+func TestAnInterceptedClientIsNoPeer(t *testing.T) {
+	t.Parallel()
+	var received uint64
+	s := Sampler{Sockets: func() ([]Socket, error) {
+		received += 10 * 125
+		return []Socket{
+			{ID: 1, User: 13, Listens: true, Port: 3129},
+			{ID: 2, User: 13, Port: 80, Peer: netip.MustParseAddr("10.0.0.23"), PeerPort: 50001, BytesReceived: 9 * received},
+			{ID: 3, User: 13, Port: 8080, Peer: netip.MustParseAddr("10.0.0.24"), PeerPort: 50002, BytesReceived: 9 * received},
+			{ID: 4, User: 13, Port: 40001, Peer: netip.MustParseAddr("192.0.2.1"), PeerPort: 80, BytesReceived: received},
+		}, nil
+	}}
+	now := time.Unix(1_800_000_000, 0)
+	if err := errors.Join(s.Read(now.Add(-10*time.Second)), s.Read(now)); err != nil {
+		t.Fatal(err)
+	}
+	if got := s.Latest(now); got.GetKbps() != 1 || net.IP(got.Peers[0].Address).String() != "192.0.2.1" {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestTheKernelTellsWhatASocketHasReceived(t *testing.T) {
 	t.Parallel()
 	must := func(err error) {
@@ -78,7 +100,8 @@ func TestTheKernelTellsWhatASocketHasReceived(t *testing.T) {
 	port := func(addr net.Addr) uint16 { return addr.(*net.TCPAddr).AddrPort().Port() }
 	listens := func(s Socket) bool { return s.Listens && s.Port == port(listener.Addr()) }
 	received := func(s Socket) bool {
-		return !s.Listens && s.Port == port(out.LocalAddr()) && s.BytesReceived == 1234 && s.User == uint32(os.Getuid()) && s.Peer.String() == "127.0.0.1"
+		return !s.Listens && s.Port == port(out.LocalAddr()) && s.BytesReceived == 1234 && s.User == uint32(os.Getuid()) &&
+			s.Peer.String() == "127.0.0.1" && s.PeerPort == port(listener.Addr())
 	}
 	// A listing may skip a socket while others come and go.
 	for deadline := time.Now().Add(time.Minute); ; {

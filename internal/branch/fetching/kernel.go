@@ -22,7 +22,7 @@ func Kernel() (sockets []Socket, _ error) {
 			peer, _ := netip.AddrFromSlice(id.Destination)
 			sockets = append(sockets, Socket{
 				ID: uint64(id.Cookie[1])<<32 | uint64(id.Cookie[0]), User: about.UID, Listens: about.State == netlink.TCP_LISTEN,
-				Port: id.SourcePort, Peer: peer.Unmap(), BytesReceived: one.TCPInfo.Bytes_received,
+				Port: id.SourcePort, Peer: peer.Unmap(), PeerPort: id.DestinationPort, BytesReceived: one.TCPInfo.Bytes_received,
 			})
 		}
 	}
