@@ -117,6 +117,10 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 	} else if err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "%v; nothing was applied", err)
 	}
+	if told[item.Clients].named|told[item.Agents].named != 0 && n.settings.unheard() {
+		batch.Discard()
+		return errPersonalUnheard
+	}
 	if err := n.noteReportedLoss(r, producer, number, marks.isNew, batch); err != nil {
 		batch.Discard()
 		return err

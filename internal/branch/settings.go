@@ -73,7 +73,7 @@ func (s *settings) hear(text []byte) {
 }
 
 // keepPersonal gives the store the retention of the personal spaces. A branch that cannot know it yet, as
-// on a new disk, keeps what its producers send it. They have heard the setting before.
+// on a new disk, deletes nothing, and has batches with such counts wait.
 func (s *settings) keepPersonal() {
 	unheard := s.unheard()
 	s.mu.Lock()

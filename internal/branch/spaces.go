@@ -3,9 +3,16 @@ package branch
 // What a read needs beside its tables, if it is not about objects.
 
 import (
+	"net/http"
+
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/transport/httpapi"
 )
+
+// errPersonalUnheard is the one reply that neither stores what the fleet forbids, nor loses what it wants.
+var errPersonalUnheard = httpapi.Laterf(http.StatusServiceUnavailable,
+	"this branch has yet to hear from a coordinator whether it may keep clients and agents; nothing was applied")
 
 // spaceCoverage returns what the batches of a read's windows have counted in its space. It is nil
 // for objects, whose coverage is in the reply's standing.

@@ -157,6 +157,18 @@ func TestPersonalDataIsKeptOnlyAsTheFleetSays(t *testing.T) {
 	r.coordinator(0).want("", "exact /a=4")
 }
 
+func TestPersonalDataWaitsUntilABranchHasHeardTheSettings(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	b, visit := r.branch("b1"), withSpaces+"\t/a\t1\t1\nagent\ttoo-early\t1\t1\n"
+	b.wantReply("POST", "/v1/updates", visit, 503, "whether it may keep clients and agents")
+	b.post(withSpaces + "\t/a\t1\t1\nstatus\t200/\t1\t1\n")
+	c := r.coordinator(0)
+	c.await("b1", client.StateUp)
+	c.want("", "exact /a=1")
+	b.wantReply("POST", "/v1/updates", visit, 200, `"withheld":"agent"`)
+	r.check(r.holding("too-early"))
+}
+
 func TestPersonalDataNeedsItsOwnRight(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	tokens := map[string]string{}
