@@ -28,7 +28,8 @@ next connects, and keeps it on its disk. NAME= with no values clears a setting.
   min-coverage  the default of --min-coverage, such as 99%. An incomplete answer that meets it
                 exits with 0, and is grey in the console and not amber. It is still incomplete
   personal      how long branches keep counts by client and by agent, such as 48h, up to 30d.
-                Without it they count none, and delete what they have
+                Without it they count none, and delete what they have.
+                A spool gives them only after 'treetop spool setup CACHE --personal'
   zone          the time zone of days and months, such as Europe/Berlin; UTC until it is set.
                 Once the fleet has counted, days that have begun keep their zone
 

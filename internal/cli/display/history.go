@@ -64,7 +64,7 @@ func (p Page) History(q client.HistoryQuestion, by string, h *client.History) st
 	header := strings.Split(strings.ToUpper("from\t"+strings.Join(counters, "\t")+"\t"), "\t")
 	s := p.paragraph(bold, title) + "\n" + p.table("l"+strings.Repeat("r", len(counters)), header, rows) + "\n"
 	if !seen && h.Key != "" {
-		s += p.paragraph(plain, noSuchKey(h.ByPath))
+		s += p.paragraph(plain, noSuchKey(q.Of, h.ByPath))
 	}
 	return s + p.paragraph(style, HistoryVerdict(h, p.Now))
 }

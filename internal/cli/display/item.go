@@ -12,7 +12,10 @@ import (
 )
 
 // noSuchKey says why no branch has a key or a path, and what to try.
-func noSuchKey(byPath bool) string {
+func noSuchKey(of string, byPath bool) string {
+	if of != "" {
+		return "No branch that answered has this key. It must be whole, as 'treetop top --of " + of + "' lists it. For the start of keys, use --prefix."
+	}
 	const form = "A key has no scheme, and from a log with hosts it starts with its host, as in shop.example/img/a.png."
 	if byPath {
 		return "No branch that answered has counted this path, with or without a query. " + form
@@ -131,7 +134,7 @@ func (p Page) Item(q client.Question, a *client.ItemAnswer, group string, limit 
 		})
 	}
 	if len(a.Holders) == 0 {
-		s += "\n" + p.paragraph(plain, noSuchKey(a.ByPath))
+		s += "\n" + p.paragraph(plain, noSuchKey(a.Of, a.ByPath))
 	} else {
 		branches := sources(a, q.By, func(h client.Holder) string { return strings.TrimSpace(h.Branch + "  " + h.Labels[group]) },
 			func(h client.Holder) client.Coverage { return atBranch(a.Coverage, h.Branch) })

@@ -232,7 +232,7 @@ func (o *Outcome) asked(latest time.Time) time.Time {
 
 const (
 	detailFull        = "it was at its limit of keys, and counted new ones without their names: set --retention or raise --key-limit, and ask for a later window"
-	detailSpaceFull   = "it had more keys in this space than it has room for, and keeps the smallest only as sums: ask for depth 1, another prefix or another window"
+	detailSpaceFull   = "it had more keys in this space than it has room for, and keeps the smallest only as sums: ask about another window, or if its keys have few first parts, for depth 1 or another prefix"
 	detailTooLarge    = "its sums are too large to add up in 64 bits: ask for a shorter window, a prefix, or fewer branches"
 	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
 )
@@ -245,8 +245,9 @@ var logFaults = map[item.Level]string{
 	item.LinesLost:      "its log has a gap, so it may lack some requests: 'treetop branches' says why, and 'treetop accept-loss' ends that for questions without a window",
 	item.LinesMisplaced: "some lines of its log came late, and count at a later time than their own: this window may lack those, or have some from before it",
 	item.LinesAwaited:   DetailAwaited,
-	item.NotCounted:     "it has counted nothing in this key space in the window: its log does not give such keys, or it had not begun to count them",
-	item.NotKept:        "it keeps personal data only for the time that 'treetop settings' gives, and has none for the start of this window",
+	item.NotCounted: "it has counted nothing in this key space in the window: its log does not give such keys, " +
+		"or it had not begun to count them. A spool gives clients and agents only after 'treetop spool setup --personal'",
+	item.NotKept: "it keeps personal data only for the time that 'treetop settings' gives, and has none for the start of this window",
 }
 
 // missing lists the missing branches, with their reasons and the ages of their snapshots.
