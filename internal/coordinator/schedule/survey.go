@@ -24,11 +24,16 @@ const (
 	untestedRate = 16e3
 	// After a survey the counter's next waits surveyPause.
 	surveyPause = 2 * time.Second
+	// A full outline takes a seventh of the allowance of a link of under slowOutlineRate bytes a second. So the
+	// next counter's waits outlinePause, and a rush never finds two of them in the link's window.
+	slowOutlineRate, outlinePause = 32e3, 20 * time.Second
 	// A branch is asked for a full outline at most every outlineEvery, which takes 0.3% of the slowest link.
 	outlineEvery = 20 * time.Minute
 	// mostTestWait is how long surveys wait for links to be tested. Only a branch can say that its own has been.
 	mostTestWait = 2 * time.Minute
-	formerPart   = 32
+	// A first survey may start once leastTested links have been.
+	leastTested = 100
+	formerPart  = 32
 )
 
 // change returns by what factor a branch's total has risen or fallen since it was surveyed, or 0 if that is not known.
@@ -79,6 +84,24 @@ func (s *Scheduler) awaitsLinkTests(now time.Time) bool {
 	return now.Sub(s.untestedSince) <= mostTestWait
 }
 
+// cannotAwaitTests reports whether a counter's first survey should start while links are still being tested. Until it has
+// ended every question takes two rounds. In a large fleet an eighth of the links are enough for the deep lists, and the next survey soon follows.
+func (s *Scheduler) cannotAwaitTests(c *counter) bool {
+	if !c.inUse || c.catalogue != nil {
+		return false
+	}
+	up, tested := 0, 0
+	for _, b := range s.roster {
+		if b.Absence == nil {
+			up++
+			if !b.Untested {
+				tested++
+			}
+		}
+	}
+	return 20*up >= 19*len(s.roster) && tested >= max(len(s.roster)/8, leastTested)
+}
+
 // isSurveyDue reports whether over a tenth of a counter's listings are out of date, and more than one. A
 // branch with no listing, or no full outline, would be poorly bounded if it went away. It waits only a minute for others to join it.
 func (s *Scheduler) isSurveyDue(now time.Time, c *counter) bool {
@@ -91,9 +114,11 @@ func (s *Scheduler) isSurveyDue(now time.Time, c *counter) bool {
 		_, _, listed := c.catalogue.Surveyed(b.number)
 		poorlyBounded = poorlyBounded || !listed || c.lacksOutline(now, b.number)
 	}
-	few := max(len(s.roster)/10, min(1, len(s.roster)-1))
-	return stale > few || poorlyBounded && now.Sub(c.nextSurvey) > time.Minute
+	return stale > s.fewBranches() || poorlyBounded && now.Sub(c.nextSurvey) > time.Minute
 }
+
+// fewBranches is a tenth of the roster, but at least one unless that is all.
+func (s *Scheduler) fewBranches() int { return max(len(s.roster)/10, min(1, len(s.roster)-1)) }
 
 // lacksCatalogue reports whether over a tenth of the branches that are up have no listing, or one of under half their counts.
 func (s *Scheduler) lacksCatalogue(c *counter) bool {
@@ -138,6 +163,7 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	}
 	c.surveyed = append(c.surveyed, make([]time.Time, len(s.branches)-len(c.surveyed))...)
 	c.outlined = append(c.outlined, make([]time.Time, len(s.branches)-len(c.outlined))...)
+	c.untested = append(c.untested, make([]bool, len(s.branches)-len(c.untested))...)
 	if !s.isSurveyDue(now, c) {
 		return
 	}
@@ -149,7 +175,8 @@ func (s *Scheduler) survey(now time.Time, i int) {
 			return
 		}
 		deep = s.dueDeepLists(now, c)
-		if deep == nil && slices.ContainsFunc(s.counters, func(other counter) bool { return other.surveying }) {
+		isAhead := func(other counter) bool { return other.surveying || now.Sub(other.slowOutlined) < outlinePause }
+		if deep == nil && slices.ContainsFunc(s.counters, isAhead) {
 			return
 		}
 	}
@@ -158,10 +185,15 @@ func (s *Scheduler) survey(now time.Time, i int) {
 	for place, b := range j.members {
 		// Branches that are halfway to being stale are asked too.
 		due := s.isStale(now, c, b.number, math.Sqrt(surveyGrowth)) && (deep == nil || deep[b])
-		if j.absences[place] == nil && (!due || b.Slowed) {
+		// A link that has proved faster than it was taken for lists more, and need not wait for its turn to be outlined.
+		faster := c.untested[b.number] && !b.Untested && b.Link.Up > 1.25*untestedRate
+		if j.absences[place] == nil && (!due && !faster || b.Slowed) {
 			j.absences[place] = notAsked
 		}
-		full[place] = j.absences[place] == nil && c.worthOutlining(now, b.number)
+		if j.absences[place] == nil {
+			c.untested[b.number] = b.Untested
+		}
+		full[place] = j.absences[place] == nil && due && c.worthOutlining(now, b.number)
 		if full[place] {
 			c.outlined[b.number] = j.start
 		}
@@ -186,6 +218,9 @@ func (s *Scheduler) survey(now time.Time, i int) {
 		for place, b := range j.members {
 			if j.pinned[place] {
 				c.surveyed[b.number] = j.start
+			}
+			if full[place] && b.Link.Up < slowOutlineRate {
+				c.slowOutlined = now
 			}
 		}
 		c.catalogueBytes = c.catalogue.Bytes()
