@@ -110,9 +110,6 @@ type dialer struct {
 	// detoured is the target of the newest handshake, if another address answered that. directLost is when a direct connection last failed.
 	detoured   *target
 	directLost time.Time
-	// narrowing, unless nil, ends when some target next finds that its packets must be split.
-	narrowing    context.Context
-	endNarrowing context.CancelFunc
 }
 
 func newDialer(openSocket func() (net.PacketConn, error), config DialConfig) (*dialer, error) {

@@ -156,67 +156,30 @@ func (t *target) keepBestTransport(ctx context.Context, log *slog.Logger) {
 	// The last look ended at looked. confirmed means that it found the transport in use to work.
 	// amidLosses means that packets were being lost when it began, so that more losses are no news.
 	looked, confirmed, amidLosses, complaint := time.Now(), false, false, ""
-	for narrowed := t.nextNarrowing(); ; {
+	for {
 		select {
 		case <-time.After(lookEvery):
-		case <-narrowed.Done():
 		case <-ctx.Done():
 			return
 		}
 		t.choice.mu.Lock()
 		current, since, transport := t.choice.current, t.choice.since, t.choice.transport
 		t.choice.mu.Unlock()
-		if narrowed.Err() != nil {
-			narrowed = t.nextNarrowing()
-			if current != nil && transport == udp.TransportUDP {
-				log.Info("changing the transport, as for another coordinator", "from", transport, "to", udp.TransportSplit)
-				t.choice.change(udp.Route{Remote: current.route.Remote, Split: true})
-			}
-			continue
-		}
 		if since.IsZero() || !t.needsLook(current, since, looked, confirmed, amidLosses) {
 			continue
 		}
 		amidLosses = current != nil && current.losing()
-		looking, stop := context.WithCancel(ctx)
-		keep := context.AfterFunc(narrowed, stop)
-		best, err := t.look(looking, current, transport)
-		keep()
-		stop()
+		best, err := t.look(ctx, current, transport)
 		looked, confirmed = time.Now(), err == nil && best.Transport() == transport
 		switch {
 		case err == nil && (!confirmed || best.Stream != nil):
 			log.Info("changing the transport", "from", transport, "to", best.Transport())
 			t.choice.change(best)
-			if best.Split && transport == udp.TransportUDP {
-				t.noteNarrowing()
-			}
 		case errors.Is(err, errNoStream) && err.Error() != complaint && ctx.Err() == nil:
 			complaint = err.Error()
 			log.Warn("neither UDP nor TCP gets through", "error", err)
 		}
 	}
-}
-
-// nextNarrowing returns a context that ends when any target next changes from whole packets to halves.
-// The narrow hop is nearly always the shop's own, and the share may have no room for a look by each
-// target. Halves get through wherever whole packets do, and a later look finds any path that is wide.
-func (d *dialer) nextNarrowing() context.Context {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.narrowing == nil {
-		d.narrowing, d.endNarrowing = context.WithCancel(context.Background())
-	}
-	return d.narrowing
-}
-
-func (d *dialer) noteNarrowing() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.narrowing != nil {
-		d.endNarrowing()
-	}
-	d.narrowing = nil
 }
 
 // needsLook reports whether there is reason to doubt the transport. The arguments are as in choice and keepBestTransport.
