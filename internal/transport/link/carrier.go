@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/fernway/treetop/internal/transport/link/protocol"
 	"github.com/fernway/treetop/internal/transport/link/stream"
 	"github.com/fernway/treetop/internal/transport/link/udp"
 )
@@ -25,8 +26,6 @@ const (
 	typeFirstHalf
 	typeSecondHalf
 
-	// longestHalf lets a split route pass an MTU of 700 bytes.
-	longestHalf = 640
 	// A half waits for the other until between one and two times keptHalves more have come.
 	keptHalves = 4096
 	// A fleet that connects at once is answered within a few seconds. A flood draws 25 Mb/s.
@@ -62,7 +61,7 @@ func (c *carrier) Send(packet []byte, to udp.Route) {
 		to.Stream.Send(packet)
 	case !to.Split:
 		c.Socket.Send(packet, to)
-	case len(packet) <= longestHalf:
+	case len(packet) <= protocol.LongestHalf:
 		c.sendPart(typeUnsplit, 0, packet, to)
 	default:
 		number := uint16(c.splits.Add(1))
@@ -72,15 +71,15 @@ func (c *carrier) Send(packet []byte, to udp.Route) {
 }
 
 func (c *carrier) sendPart(kind byte, number uint16, part []byte, to udp.Route) {
-	header := binary.BigEndian.AppendUint16(append(make([]byte, 0, udp.SplitBytes+len(part)), kind), number)
+	header := binary.BigEndian.AppendUint16(append(make([]byte, 0, protocol.SplitBytes+len(part)), kind), number)
 	c.Socket.Send(append(header, part...), to)
 }
 
 func (c *carrier) Receive(take func(packet []byte, from udp.Route)) error {
 	return c.Socket.Receive(func(packet []byte, from udp.Route) {
-		if len(packet) > udp.SplitBytes && packet[0] >= typeUnsplit && packet[0] <= typeSecondHalf {
+		if len(packet) > protocol.SplitBytes && packet[0] >= typeUnsplit && packet[0] <= typeSecondHalf {
 			from.Split = true
-			packet = c.join(halfID{from, binary.BigEndian.Uint16(packet[1:]), packet[0]}, packet[udp.SplitBytes:])
+			packet = c.join(halfID{from, binary.BigEndian.Uint16(packet[1:]), packet[0]}, packet[protocol.SplitBytes:])
 		}
 		switch {
 		case len(packet) < leastEcho || packet[0] != typeEcho && packet[0] != typeEchoReply:
@@ -97,7 +96,7 @@ func (c *carrier) Receive(take func(packet []byte, from udp.Route)) error {
 
 // join returns the packet that a part completes, or nil.
 func (c *carrier) join(id halfID, part []byte) []byte {
-	if len(part) > longestHalf {
+	if len(part) > protocol.LongestHalf {
 		return nil
 	}
 	if id.kind == typeUnsplit {

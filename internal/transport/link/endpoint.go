@@ -61,7 +61,10 @@ func (e *endpoint) open(q *quic.Conn, took time.Duration, coordinator bool) (con
 		e.write(p, e.route)
 		e.role.sent(p)
 	}
-	return protocol.Config{RTT: firstRTT(s, took), HeaderBytes: e.route.HeaderBytes(), Stream: e.protocolStream(), HandshakeSent: sent, HandshakeReceived: received, Send: send, Backlog: e.mux.socket.Backlog}, err
+	return protocol.Config{
+		RTT: firstRTT(s, took), HeaderBytes: e.route.HeaderBytes(), CanHalve: e.route.Transport() == udp.TransportUDP, Stream: e.protocolStream(),
+		HandshakeSent: sent, HandshakeReceived: received, Send: send, Backlog: e.mux.socket.Backlog,
+	}, err
 }
 
 // start puts an end to work. The caller has entered.
@@ -141,13 +144,17 @@ func (e *endpoint) take(packet []byte, from udp.Route) {
 		e.role.disowned(now, from)
 		return
 	}
+	wire := len(packet) + from.HeaderBytes()
+	if from.Split && !e.route.Split {
+		p.Halved, from.Split = true, false
+	}
 	if !e.role.takes(now, from) {
 		e.role.arrived(now, from, p, e.end.IsNewest(p))
 		return
 	}
 	fresh := e.end.Receive(now, p)
 	if fresh {
-		e.metrics.received.Add(float64(len(packet) + from.HeaderBytes()))
+		e.metrics.received.Add(float64(wire))
 	}
 	e.role.arrived(now, from, p, fresh)
 }
@@ -158,6 +165,7 @@ func (e *endpoint) write(p protocol.Packet, to udp.Route) {
 	buffer := packetBuffers.Get().(*[maxPacket]byte)
 	defer packetBuffers.Put(buffer)
 	packet := e.keys.seal(buffer[:0], p)
+	to.Split = to.Split || p.Halved
 	e.mux.socket.Send(packet, to)
 	e.metrics.sent.Add(float64(len(packet) + to.HeaderBytes()))
 }

@@ -18,6 +18,8 @@ type Config struct {
 	RTT time.Duration
 	// HeaderBytes is IPv4Bytes or IPv6Bytes, or more with another transport.
 	HeaderBytes int
+	// CanHalve means that packets travel whole, unless Send is given one that is Halved.
+	CanHalve bool
 	// Stream, if not nil, is what carries the packets.
 	Stream Stream
 	// At a coordinator, the handshake has taken so many wire bytes.
@@ -76,6 +78,7 @@ type End struct {
 	leeway time.Duration
 
 	path    path
+	halving halving
 	lag     lag
 	test    test
 	account account
@@ -235,7 +238,8 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 	case now >= messageAt:
 		e.transmit(now, sentPacket{}, padding(testPadding))
 	case now >= max(e.ackAt, smallAt):
-		e.spend(now, e.write(now, Untracked, nil))
+		wire, _ := e.write(now, Untracked, nil)
+		e.spend(now, wire)
 	default:
 		next := min(messageAt, max(min(probeAt, signalAt, e.ackAt), smallAt))
 		if testAt := min(e.way.shortTestAt, e.way.longTestAt); testAt > now {
@@ -265,7 +269,8 @@ func (e *End) transmit(now time.Duration, s sentPacket, f frame) {
 	case s.tested || s.bulk && !e.way.tested:
 		s.wire = e.role.escort(now, e.test.escortWeight())
 	}
-	s.wire += e.write(now, packetType, f)
+	wire, halved := e.write(now, packetType, f)
+	s.wire, s.halved = s.wire+wire, halved
 	s.number, s.at, e.trackedUntil = e.tracked, now, max(e.trackedUntil, now)+airtime(s.wire, paceGain*s.pace)
 	if s.tested {
 		e.test.sent, e.trackedUntil = e.test.sent+s.wire, now
@@ -278,18 +283,18 @@ func (e *End) transmit(now time.Duration, s sentPacket, f frame) {
 var bodies = sync.Pool{New: func() any { return new([MaxBody]byte) }}
 
 // write sends a packet, and returns its wire bytes. Every packet acknowledges.
-func (e *End) write(now time.Duration, packetType byte, f frame) int {
+func (e *End) write(now time.Duration, packetType byte, f frame) (wire int, halved bool) {
 	buffer := bodies.Get().(*[MaxBody]byte)
 	defer bodies.Put(buffer)
 	p := e.build(now, buffer[:0], packetType, f)
-	wire := len(p.Body) + SealBytes + e.config.HeaderBytes
+	wire = e.wire(p)
 	e.config.Send(p)
 	e.past.add(now, wire, 0)
 	if e.test.nextAt() == Never {
 		e.way.pacer.spend(now, wire, e.pace()) // startTest has already paced all of a test's packets
 	}
 	e.acked, e.ackAt = e.received.newest, Never
-	return wire
+	return wire, p.Halved
 }
 
 func (e *End) build(now time.Duration, body []byte, packetType byte, f frame) Packet {
@@ -304,5 +309,5 @@ func (e *End) build(now time.Duration, body []byte, packetType byte, f frame) Pa
 	if f != nil {
 		body = f.appendTo(body)
 	}
-	return Packet{packetType, *number, body}
+	return Packet{packetType, *number, body, e.halves(now, body)}
 }

@@ -60,7 +60,7 @@ func FuzzRoles(f *testing.F) {
 		for number := uint32(1); len(script) >= 2; number, now = number+1, now+400*time.Millisecond {
 			end := min(2+int(binary.BigEndian.Uint16(script)), len(script))
 			for _, e := range []*End{&s.End, &c.End} {
-				e.Receive(now, Packet{Awaited, number, script[2:end]})
+				e.Receive(now, Packet{Type: Awaited, Number: number, Body: script[2:end]})
 				if e.Advance(now) <= now {
 					t.Fatal("the next step is due at once")
 				}

@@ -64,7 +64,7 @@ func TestNoLieBreaksACallerOrHasItSendBeyondTheRoster(t *testing.T) {
 				arrived: pick(random, 0, uint16(now/timeUnit), uint16(random.Uint32())), delay: pick(random, 0, pause, maxDelay), slowed: random.IntN(2) == 0,
 			}
 			number += pick[uint32](random, 1, 1, 100)
-			c.Receive(now, Packet{byte(Untracked + random.IntN(3)), number, lie(random, c).appendTo(a.appendTo(nil))})
+			c.Receive(now, Packet{Type: byte(Untracked + random.IntN(3)), Number: number, Body: lie(random, c).appendTo(a.appendTo(nil))})
 			s := c.Stats(now)
 			for _, figure := range []float64{s.Up, s.Down, s.UpCredit, s.DownCredit, s.Share, s.RTT.Seconds()} {
 				if !(figure >= 0 && figure < 1e10) || min(s.Up, s.Down) == 0 || max(s.Up, s.Down) > float64(kbps)*BytesPerKbit {

@@ -13,6 +13,8 @@ type Packet struct {
 	Number uint32
 	// Body is an acknowledgement and then at most one frame.
 	Body []byte
+	// Halved means that it travels in two datagrams, on a connection whose packets are usually whole.
+	Halved bool
 }
 
 // The types are first bytes that RFC 9443 leaves unassigned, so no QUIC packet starts with one.

@@ -43,6 +43,7 @@ type sentPacket struct {
 	wire    int
 	at      time.Duration
 	awaited bool
+	halved  bool
 
 	// It left at this pace. If follows, the link had no time to rest before it, beyond idle.
 	pace    float64

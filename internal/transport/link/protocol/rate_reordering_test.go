@@ -55,7 +55,9 @@ func TestAnOvertakenReportOrBeatIsIgnored(t *testing.T) {
 	// withheld returns the packet that an end sends next.
 	withheld := func(e *End) (late Packet) {
 		send := e.config.Send
-		e.config.Send = func(p Packet) { late, e.config.Send = Packet{p.Type, p.Number, slices.Clone(p.Body)}, send }
+		e.config.Send = func(p Packet) {
+			late, e.config.Send = Packet{Type: p.Type, Number: p.Number, Body: slices.Clone(p.Body)}, send
+		}
 		r.run(time.Millisecond)
 		return late
 	}

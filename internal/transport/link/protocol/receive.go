@@ -31,7 +31,7 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 		e.receivedAt = now
 		e.noteLosses(now, e.received, p.Number > expected)
 	}
-	r, wire := reader{rest: p.Body}, len(p.Body)+SealBytes+e.config.HeaderBytes
+	r, wire := reader{rest: p.Body}, e.wire(p)
 	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
 	e.past.add(now, 0, wire)
 	a := r.ack()
@@ -73,7 +73,7 @@ func (e *End) receiveLate(now time.Duration, p Packet) {
 	if own := uint64(1) << (e.untrackedReceived - p.Number); own&^e.untrackedSeen != 0 {
 		e.untrackedSeen |= own
 		if challenge, ok := p.frame().(Challenge); ok {
-			_ = e.role.receive(now, challenge, len(p.Body)+SealBytes+e.config.HeaderBytes) // it cannot fail
+			_ = e.role.receive(now, challenge, e.wire(p)) // it cannot fail
 		}
 	}
 }
@@ -182,14 +182,14 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 	// they left without a pause. In offered, they took as long as they took to send, so only a loss can lower the rate.
 	timed := sample{took: time.Duration(a.arrived-e.path.lastArrival) * timeUnit}
 	var offered sample
-	follow := true
+	follow, tooLong := true, e.weighLengths(now, a, settled)
 	for i := range settled {
 		s := &settled[i]
 		arrived := a.has(s.number)
 		e.path.inFlight -= s.wire
 		e.path.learn(now, fate{
 			number: s.number, wire: s.wire, at: s.at, arrived: arrived, bulk: s.bulk, tested: s.tested,
-			tooFast: s.tested || s.pace > e.pace() || e.lag.strikes >= 1,
+			tooFast: s.tested || s.pace > e.pace() || e.lag.strikes >= 1 || tooLong,
 		})
 		delivered := bit(arrived) * s.wire
 		timed, follow = timed.plus(sample{delivered, 0, s.idle}), follow && s.follows && s.pace == pace
@@ -218,6 +218,8 @@ func (e *End) settle(now time.Duration, a ack, settled []sentPacket) {
 		// A policer passes a small packet while it saves up for a long one, which would then seem to have taken no time.
 	case newest.tested:
 		e.test.time(newest.at, a.arrived, now-a.delay)
+	case tooLong:
+		// The path has narrowed, which says nothing about its rate.
 	case newest.at <= e.way.fellAt && pace > e.pace():
 		e.observeAfterFall(now, timed)
 	case pace != e.pace(), e.way.tester != nil:

@@ -29,6 +29,8 @@ type rig struct {
 	// The host of stalled stands still until wakesAt.
 	stalled *End
 	wakesAt time.Duration
+	// mtu, unless 0, is the longest datagram that passes.
+	mtu int
 	// detour, if set, returns how much longer the next packet takes.
 	detour func() time.Duration
 }
@@ -70,7 +72,7 @@ func (r *rig) restart() {
 func (r *rig) connectTo(fleet *Fleet) {
 	var caller *Caller
 	var server *Server
-	config := Config{RTT: r.shape.RTT, HeaderBytes: IPv4Bytes, Send: func(p Packet) { r.carry(&r.link.Down, p, &server.End) }}
+	config := Config{RTT: r.shape.RTT, HeaderBytes: IPv4Bytes, CanHalve: true, Send: func(p Packet) { r.carry(&r.link.Down, p, &server.End) }}
 	caller = NewCaller(r.now, config, fleet, r.name, r.rosterKbps)
 	config.Send = func(p Packet) { r.carry(&r.link.Up, p, &caller.End) }
 	server = NewServer(r.now, config, r.site, func(j *Job) {
@@ -81,11 +83,26 @@ func (r *rig) connectTo(fleet *Fleet) {
 }
 
 func (r *rig) carry(line *netmodel.Line, p Packet, to *End) {
-	due, ok := line.Enter(r.shape, r.now, len(p.Body)+SealBytes)
-	if !ok {
+	size := len(p.Body) + SealBytes
+	datagrams := []int{size}
+	if p.Halved {
+		datagrams = []int{SplitBytes + size/2, SplitBytes + size - size/2}
+	}
+	due, whole := r.now, true
+	for _, size := range datagrams {
+		if r.mtu > 0 && size+IPv4Bytes > r.mtu {
+			return
+		}
+		at, ok := line.Enter(r.shape, r.now, size)
+		if ok {
+			r.passed[line] = append(r.passed[line], passage{at, line.Flow.Bytes})
+		}
+		due, whole = max(due, at), whole && ok
+	}
+	if !whole {
 		return
 	}
-	p.Body, r.passed[line] = slices.Clone(p.Body), append(r.passed[line], passage{due, line.Flow.Bytes})
+	p.Body = slices.Clone(p.Body)
 	if r.detour != nil {
 		due += r.detour()
 	}

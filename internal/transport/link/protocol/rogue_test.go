@@ -23,7 +23,7 @@ func unconnected(sent *int) *Caller {
 }
 
 func packetOf(packetType byte, number uint32, f frame) Packet {
-	return Packet{packetType, number, f.appendTo(ack{}.appendTo(nil))}
+	return Packet{Type: packetType, Number: number, Body: f.appendTo(ack{}.appendTo(nil))}
 }
 
 // What the coordinator sends takes its port and its processor, and memory until it is acknowledged.
@@ -43,7 +43,7 @@ func TestABranchCannotDrawAFloodOfAnswers(t *testing.T) {
 		for i := range packets {
 			now := time.Duration(i) * lasts / packets
 			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1, slowed: i%2 == 0}.appendTo(nil))
-			c.Receive(now, Packet{Awaited, uint32(2*i + 2), body})
+			c.Receive(now, Packet{Type: Awaited, Number: uint32(2*i + 2), Body: body})
 			call.Resume(now)
 			c.Advance(now)
 		}
@@ -68,7 +68,7 @@ func TestABranchOnAFastLinkCannotDrawAFloodOfPackets(t *testing.T) {
 		for i := range 1000 {
 			now := time.Duration(i) * time.Millisecond
 			body := frame(i).appendTo(ack{newest: c.tracked, missing: 1<<windowPackets - 1, slowed: i%2 == 0}.appendTo(nil))
-			c.Receive(now, Packet{Tracked, uint32(i + 1), body})
+			c.Receive(now, Packet{Type: Tracked, Number: uint32(i + 1), Body: body})
 			c.Advance(now)
 		}
 		if drawn > 300 || c.err != nil {

@@ -25,9 +25,6 @@ type Route struct {
 // The transports of routes, as users see them.
 const TransportUDP, TransportSplit, TransportTCP = "udp", "udp-split", "tcp"
 
-// SplitBytes begin each datagram of a split route.
-const SplitBytes = 3
-
 // Transport returns how the route's packets travel.
 func (r Route) Transport() string {
 	switch {
@@ -58,7 +55,7 @@ func (r Route) HeaderBytes() int {
 	case r.Stream != nil:
 		return r.Stream.HeaderBytes()
 	case r.Split:
-		return 2 * (header + SplitBytes)
+		return 2 * (header + protocol.SplitBytes)
 	}
 	return header
 }
