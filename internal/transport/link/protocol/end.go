@@ -223,8 +223,8 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 	messageAt = max(messageAt, e.way.pacer.readyAt(wire, e.pace()))
 	if at := e.test.nextAt(); at != Never {
 		smallAt, messageAt = at, at
-		if e.test.size <= briefRun {
-			m = nil // padding is acknowledged at once, but one acknowledgement could cover so few pieces, and time nothing
+		if e.test.needsPadding() {
+			m = nil
 		}
 	}
 	switch {

@@ -35,6 +35,8 @@ type way struct {
 	// The rate last fell at fellAt, from before, in a run of falls that began at fallsSince.
 	fellAt, fallsSince time.Duration
 	before             float64
+	// doubts is how many more short tests must fail before the way is believed to have slowed.
+	doubts int
 	// sinceFall is what has been delivered since then, of the packets that had already left.
 	// underpaid is what the fall was charged for earlier packets.
 	sinceFall sample
@@ -98,6 +100,9 @@ func (w *way) correct(rate, usual float64) {
 func (w *way) fall(now time.Duration, rate float64) {
 	if now-w.fellAt > 3*ShareWindow {
 		w.fallsSince = now
+	}
+	if w.rate >= w.usual {
+		w.doubts = promptTests
 	}
 	w.rate, w.before, w.fellAt = min(rate, w.rate), max(w.before, w.rate), now
 	w.sinceFall, w.underpaid = sample{}, 0

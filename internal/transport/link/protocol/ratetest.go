@@ -45,6 +45,9 @@ const (
 	shortTest, shortGain = 250 * time.Millisecond, 4
 	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began, up to mostWait. If not, the waits double.
 	leastWait, mostWait, waitPart = 3 * time.Second, time.Minute, 20
+	// A host that stalls can make a link seem to have slowed, and its branch is left out of answers meanwhile.
+	// So until promptTests have failed, each follows after promptWait and needs no room.
+	promptTests, promptWait = 2, time.Second
 	// It waits at most roomWait for room in the share, and a check waits at most checkWait for a rush to pass.
 	roomWait, checkWait = 7 * time.Second, 2 * ShareWindow
 )
@@ -107,11 +110,20 @@ func (t *test) nextAt() time.Duration {
 	return t.began + t.due(t.sent)
 }
 
+// needsPadding reports whether the test's next packet must be padding, which is acknowledged at once. One
+// acknowledgement could cover all of a short test's pieces, or its last with later packets, and time nothing.
+func (t *test) needsPadding() bool {
+	return t.size <= briefRun || !t.long && (t.sent == 0 || t.sent+maxWire >= t.size)
+}
+
 // shortTestSize returns the bytes of a short test, on a link that has some rate and no bucket.
 func shortTestSize(rate float64) int { return max(int(shortTest.Seconds()*rate), 2*maxWire) }
 
 // holdsUp reports whether the rate has fallen so low that questions wait for this link, or leave it out.
 func (w *way) holdsUp() bool { return w.rate < min(w.before, keptUp*slowestRate) || w.slowed() }
+
+// isInDoubt reports whether the way counts as slowed, though tests have yet to confirm that.
+func (w *way) isInDoubt() bool { return w.doubts > 0 && w.slowed() }
 
 // planShortTest says when the rate is to be tested again, if it is less than usual or the usual one is to be checked.
 func (w *way) planShortTest(now time.Duration) {
@@ -120,6 +132,8 @@ func (w *way) planShortTest(now time.Duration) {
 		w.shortTestAt = now + retryAfter
 	case w.rate >= w.usual:
 		w.shortTestAt = Never
+	case w.isInDoubt():
+		w.shortTestAt = now + min(max(promptWait, (now-w.fallsSince)/waitPart), leastWait)
 	case w.holdsUp():
 		w.shortTestAt = now + min(max(leastWait, (now-w.fallsSince)/waitPart), mostWait)
 	case now == w.fallsSince && (w.before == 0 || w.rate < w.usual/2):
@@ -194,7 +208,7 @@ func (e *End) startTest(now time.Duration) {
 			return
 		}
 		t.check, t.size, t.pace = true, w.checkSize, shortGain*w.usual
-	case w.isFull(now) && now < w.shortTestAt+roomWait: // at a few Kb/s, signals may take all the room for good
+	case w.isFull(now) && now < w.shortTestAt+roomWait && !w.isInDoubt(): // at a few Kb/s, signals may take all the room for good
 		return
 	default:
 		t.size, t.pace = shortTestSize(w.rate), min(shortGain*w.rate, w.usual, fastestTest)
@@ -227,6 +241,8 @@ func (e *End) endTest(now time.Duration) {
 		w.wanted = w.wanted || !t.long
 	case t.passed():
 		again = w.regain(t.pace)
+	default:
+		w.doubts = max(w.doubts-1, 0)
 	}
 	// Few losses were by chance, and say how much parity the link needs. More were the test's own doing.
 	if lost := t.sent - t.arrived; lost < t.sent/fewLost {
