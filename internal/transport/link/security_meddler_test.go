@@ -101,7 +101,7 @@ func serves(t *testing.T, l *Listener, within time.Duration) bool {
 }
 
 func isHandshake(packet []byte) bool {
-	return packet[0] < protocol.Untracked || packet[0] > typeUnknown
+	return packet[0] < protocol.Untracked || packet[0] > typeUnknown && packet[0] < typeFirstHalf
 }
 
 func shortOnes(packet []byte) bool { return isHandshake(packet) || len(packet) < 200 }

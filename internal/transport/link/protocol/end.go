@@ -68,6 +68,8 @@ type End struct {
 	way        *way
 	peerRate   float64
 	peerSlowed bool
+	// The other end is taken to halve its long packets before peerHalvesUntil.
+	peerHalvesUntil time.Duration
 	// congested means that the coordinator's own port is in trouble, which is then no fault of this link.
 	congested bool
 	// links is how many the coordinator has.

@@ -34,6 +34,9 @@ func (e *End) Receive(now time.Duration, p Packet) bool {
 	r, wire := reader{rest: p.Body}, e.wire(p)
 	e.lastHeard, e.receivedBytes = now, e.receivedBytes+int64(wire)
 	e.past.add(now, 0, wire)
+	if p.Halved {
+		e.peerHalvesUntil = now + troubleLasts
+	}
 	a := r.ack()
 	f, err := decode(r.rest)
 	if a.newest > e.tracked {

@@ -56,7 +56,7 @@ func (e *End) streamStall() time.Duration {
 }
 
 // Losing reports whether several packets at once are being missed, either way, for a reason other
-// than the coordinator's own port.
+// than the coordinator's own port, or long ones would be if they went whole.
 func (e *End) Losing(now time.Duration) bool {
-	return now-e.manyLostAt < time.Second+e.path.rtt() && !e.congested
+	return now-e.manyLostAt < time.Second+e.path.rtt() && !e.congested || now < max(e.halving.until, e.peerHalvesUntil)
 }
