@@ -17,5 +17,4 @@ The second try stays: it keeps a full queue from passing for a narrow path, and 
 
 **Test.** `link.TestABranchThatIsBeingAskedFallsBackToEachCoordinatorSoon`.
 
-**What is left.** A branch with two coordinators that is being asked can still take over a minute, if its link is slow or its rate has already fallen. The run above was probably of that kind, since other faults had just lowered the rate.
-To split the packets of the connection that exists would need no handshake, and one finding could serve every coordinator. Neither was built.
+**What was left.** A branch with two coordinators that was being asked could still take over a minute, if its link was slow or its rate had already fallen. [Bug 3680](3680-a-narrow-path-passed-for-a-slow-one.md) mends that.
