@@ -96,6 +96,12 @@ func newLongTest(rate float64) test {
 // longTestSize returns the bytes of that test.
 func longTestSize(rate float64) int { return newLongTest(rate).size }
 
+// needsPadding reports whether the test's next packet must be padding, which is acknowledged at once. One
+// acknowledgement could cover all of a short test's pieces, or its last with later packets, and time nothing.
+func (t *test) needsPadding() bool {
+	return t.size <= briefRun || !t.long && (t.sent == 0 || t.sent+maxWire >= t.size)
+}
+
 // due returns how long after the test began so many of its bytes are to have left.
 func (t *test) due(bytes int) time.Duration {
 	burst := min(bytes, t.burst)
@@ -108,12 +114,6 @@ func (t *test) nextAt() time.Duration {
 		return Never
 	}
 	return t.began + t.due(t.sent)
-}
-
-// needsPadding reports whether the test's next packet must be padding, which is acknowledged at once. One
-// acknowledgement could cover all of a short test's pieces, or its last with later packets, and time nothing.
-func (t *test) needsPadding() bool {
-	return t.size <= briefRun || !t.long && (t.sent == 0 || t.sent+maxWire >= t.size)
 }
 
 // shortTestSize returns the bytes of a short test, on a link that has some rate and no bucket.
