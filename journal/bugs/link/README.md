@@ -51,3 +51,5 @@
 | [3345](3345-a-change-of-transport-passed-the-share.md) | A change of transport passed the share |
 | [3582](3582-a-narrowed-path-was-found-late.md) | A path that narrowed was found after a minute |
 | [3583](3583-five-askers-passed-the-share.md) | Five coordinators that all asked passed a link's share |
+| [3680](3680-a-narrow-path-passed-for-a-slow-one.md) | A narrow path passed for a slow one |
+| [3681](3681-a-wrong-fall-lasted-ten-seconds.md) | A wrong fall lasted for ten seconds |
