@@ -14,6 +14,7 @@ A full queue also drops long packets first, so halving stops, and rests for 5 s,
 | Halving | 10 | 7.5 |
 
 With halving alone, 2 of 24 took 73 s, since the losses were over before the branch could look. So it now also looks while either end halves.
+A path that narrowed during a first short test still got a third of its rate, and a call took 14 s. That test now carries no piece longer than its padding.
 
 **Cost.** A halved packet has 34 more bytes, or 54 with IPv6, and two chances of loss. A burst that takes only long packets starts a minute of that. The simulation's links do not halve.
 

@@ -225,7 +225,7 @@ func (e *End) sendOne(now time.Duration) time.Duration {
 	messageAt = max(messageAt, e.way.pacer.readyAt(wire, e.pace()))
 	if at := e.test.nextAt(); at != Never {
 		smallAt, messageAt = at, at
-		if e.test.needsPadding() {
+		if !e.mayTestWith(wire) {
 			m = nil
 		}
 	}

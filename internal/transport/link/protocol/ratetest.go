@@ -96,10 +96,19 @@ func newLongTest(rate float64) test {
 // longTestSize returns the bytes of that test.
 func longTestSize(rate float64) int { return newLongTest(rate).size }
 
-// needsPadding reports whether the test's next packet must be padding, which is acknowledged at once. One
-// acknowledgement could cover all of a short test's pieces, or its last with later packets, and time nothing.
-func (t *test) needsPadding() bool {
-	return t.size <= briefRun || !t.long && (t.sent == 0 || t.sent+maxWire >= t.size)
+// mayTestWith reports whether a piece of so many wire bytes may be the test's next packet.
+// Otherwise that is padding, which is acknowledged at once.
+func (e *End) mayTestWith(wire int) bool {
+	switch t := &e.test; {
+	case t.size <= briefRun:
+		return false // one acknowledgement could cover so few pieces, and time nothing
+	case t.long:
+		return true
+	case t.sent == 0 || t.sent+maxWire >= t.size:
+		return false // so could one that covers the last pieces together with later packets
+	}
+	// The first test sets the rate, and pieces that a narrow path drops would lower that.
+	return e.way.tested || wire <= testPadding+usualOverhead
 }
 
 // due returns how long after the test began so many of its bytes are to have left.
