@@ -68,3 +68,16 @@ func TestAWrongFallIsTestedThoughItHasFilledTheShare(t *testing.T) {
 		t.Errorf("the link was slowed for %v", took)
 	}
 }
+
+// The link's rate is only assumed, and is so near the roster's that a test's result would be rounded up.
+func TestARestartDoesNotRaiseARateToTheRosters(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 400 * time.Millisecond}, 134, 1)
+	r.run(5 * time.Second)
+	before := r.site.up.usual
+	r.restart()
+	r.run(5 * time.Second)
+	if w := &r.site.up; before != slowestRate || w.usual != before || w.rate != before {
+		t.Errorf("the link had %.0f bytes a second, and now has %.0f", before, w.rate)
+	}
+}

@@ -166,6 +166,8 @@ func (w *way) planLongTest(at time.Duration) {
 func (w *way) planFirstTest(now, at time.Duration, remembered float64) {
 	if remembered > 0 {
 		w.measured(now, remembered)
+		// It may be an assumed rate, which has no headroom, and so must not be rounded up to the roster's.
+		w.correct(min(w.rate, remembered), min(w.usual, remembered))
 		at += retestAfter
 	} else {
 		w.shortTestAt = at
