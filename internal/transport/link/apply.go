@@ -170,7 +170,7 @@ func (a applicant) dial(ctx context.Context, to udp.Route, config *tls.Config) (
 	if to.Stream != nil {
 		go m.readStream(to.Stream)
 	}
-	m.helloAt.Store(unsent)
+	m.flights.begin()
 	transport := newTransport(m)
 	q, err = transport.Dial(ctx, to, config, quicConfig())
 	if err == nil && a.keys != nil {

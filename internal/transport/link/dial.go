@@ -172,6 +172,8 @@ type target struct {
 	// unanswered is where the last dial went, if nothing came back. answersPings means that the last ping was answered.
 	unanswered   udp.Route
 	answersPings bool
+	// spared counts the dials that were not made because no ping was answered.
+	spared int
 	// finishing is how many bytes the last dial has offered since it was answered.
 	finishing atomic.Int64
 	// strangeAuthority names that of a coordinator whose certificate the branch could not verify, until a handshake succeeds.
@@ -360,6 +362,10 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	if err != nil {
 		return nil, err
 	}
+	if old == nil && !t.isWorthAHello(ctx, to) {
+		t.unanswered = to
+		return nil, errNoPong
+	}
 	kind := t.nextKind(addresses)
 	if to.Stream != nil {
 		kind = plainDial
@@ -378,10 +384,10 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 		config = unlessRevived(config, old)
 	}
 	t.mux.envelopes.begin(to.Remote, kind)
-	t.mux.helloAt.Store(unsent)
+	t.mux.flights.begin()
 	t.finishing.Store(0)
 	q, err := t.transport.Dial(ctx, to, config, quicConfig())
-	if t.mux.helloAt.Load() != answered && to.Stream == nil {
+	if !t.mux.flights.wasAnswered() && to.Stream == nil {
 		t.unanswered = to
 	} else {
 		t.answersPings = false

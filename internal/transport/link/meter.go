@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/quic-go/qlog"
@@ -39,6 +40,9 @@ type meteredRoute struct {
 	kept bool
 	// conn is set when the handshake is complete. The peer may then move to an address whose writes would not fail.
 	conn atomic.Pointer[quic.Conn]
+	// The handshake began at began. repeating means that QUIC has given up waiting for the peer, and heard nothing since (repeats.go).
+	began     time.Time
+	repeating atomic.Bool
 }
 
 // unmetered returns the route of one of QUIC's addresses.
@@ -66,7 +70,10 @@ func (m *meteredRoute) RecordEvent(event qlogwriter.Event) {
 		if !m.kept {
 			m.drawn.Add(udp.MaxReceived)
 		}
+	case qlog.PTOCountUpdated:
+		m.repeating.Store(event.PTOCount > 0)
 	case qlog.PacketReceived:
+		m.repeating.Store(false)
 		for _, f := range event.Frames {
 			m.drawn.Add(frameCost + held(f))
 		}

@@ -36,8 +36,8 @@ type mux struct {
 	// drew, if set, is told of the wire bytes that a branch's handshakes receive.
 	drew func(wire int)
 
-	// helloAt is when a branch's present dial first sent, as a time since origin, or else unsent or answered.
-	helloAt atomic.Int64
+	// flights is about a branch's present dial.
+	flights flights
 
 	// pongs is told when the id of a branch's pings is disowned.
 	pinged atomic.Uint64
@@ -130,25 +130,12 @@ func (m *mux) takeHandshake(packet []byte, from udp.Route) {
 		m.drew(len(packet) + from.HeaderBytes())
 	}
 	if d.Data != nil {
-		m.helloAt.Store(answered)
+		m.flights.heard(packet[0] == typeEnvelope)
 		select {
 		case m.handshakes <- d:
 		default:
 		}
 	}
-}
-
-// QUIC repeats a hello after 200 and 600 ms, which on a long link doubles a handshake's bytes for nothing.
-// So what follows the hello's own packets, which leave within helloTakes, is dropped until an answer has come or helloWaits has passed.
-const helloTakes, helloWaits = 150 * time.Millisecond, time.Second
-
-const unsent, answered = -1, -2
-
-func (m *mux) repeatsTooSoon() bool {
-	now := time.Since(m.origin)
-	m.helloAt.CompareAndSwap(unsent, int64(now))
-	at := time.Duration(m.helloAt.Load())
-	return at >= 0 && now-at > helloTakes && now-at < helloWaits
 }
 
 func (m *mux) add(e *endpoint) error {
@@ -202,7 +189,7 @@ type handshakeSocket struct{ mux *mux }
 func (s handshakeSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	select {
 	case p := <-s.mux.handshakes:
-		return copy(b, p.Data), &meteredRoute{Route: p.Peer, keys: p.keys, dial: dialOf(p.Data)}, nil
+		return copy(b, p.Data), &meteredRoute{Route: p.Peer, keys: p.keys, dial: dialOf(p.Data), began: time.Now()}, nil
 	case <-s.mux.stopped:
 		return 0, nil, s.mux.err
 	}
@@ -213,7 +200,7 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 	switch peer, metered := to.(*meteredRoute); {
 	case s.mux.dialled != nil:
 		packet = s.mux.envelopes.fromBranch(b)
-		if s.mux.repeatsTooSoon() || !s.mux.dialled(len(packet)+unmetered(to).HeaderBytes(), s.mux.helloAt.Load() == answered) {
+		if s.mux.flights.repeatsTooSoon(b) || !s.mux.dialled(len(packet)+unmetered(to).HeaderBytes(), s.mux.flights.wasAnswered()) {
 			return len(b), nil // QUIC takes it for lost
 		}
 	case metered && peer.overdrawn():
@@ -223,6 +210,8 @@ func (s handshakeSocket) WriteTo(b []byte, to net.Addr) (int, error) {
 		if packet == nil {
 			return len(b), nil
 		}
+	case metered && peer.repeatsTooSoon():
+		return len(b), nil
 	}
 	s.mux.socket.Send(packet, unmetered(to))
 	return len(b), nil

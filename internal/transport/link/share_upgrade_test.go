@@ -1,0 +1,39 @@
+package link
+
+import (
+	"testing"
+	"time"
+)
+
+// What a branch sends to find a coordinator again is missing for the other one's questions. The link is busy,
+// as in a rush, and the new process asks for proof of the address, as it does when a whole fleet dials.
+func TestACoordinatorsRestartTakesLittleOfALongLink(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{0, time.Second, 3 * time.Second, 8 * time.Second, 12 * time.Second} {
+		simulate(t, slowest, func(t *testing.T, bed *testbed) {
+			active, standby := bed.listen(1), bed.listen(2)
+			bed.dial(2, func() Handler { return serveFunc(supply) })
+			c := bed.accept(active)
+			bed.accept(standby)
+			time.Sleep(time.Minute)
+			fetch(t, c, Request{Body: order(80, 1, 50_000)})
+
+			stopped := time.Now()
+			standby.Close()
+			time.Sleep(away)
+			standby, started := bed.listen(2), time.Now()
+			standby.handshakes.mu.Lock()
+			standby.handshakes.most = 3
+			standby.handshakes.mu.Unlock()
+			bed.accept(standby)
+			took := time.Since(started)
+			time.Sleep(2 * time.Second)
+
+			up, down := bed.up.busiest(stopped, shareWindow), bed.down.busiest(stopped, shareWindow)
+			t.Logf("after %v away it was found in %v, for %d bytes up and %d down", away, took.Round(100*time.Millisecond), up, down)
+			if took > 4*time.Second || up > 14_000 || down > 7_000 {
+				t.Error("that is too much")
+			}
+		})
+	}
+}
