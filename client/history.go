@@ -35,7 +35,8 @@ type HistoryQuestion struct {
 	// Points is how many periods, the present one included: up to 24 of five minutes, 48 hours, 35 days or 14 months.
 	// Zero means 12, 24, 7 or 13.
 	Points int
-	// Where and Wait are as in a Question.
+	// Of, Where and Wait are as in a Question.
+	Of    string
 	Where []string
 	Wait  time.Duration
 	// NoSnapshots leaves out each point's Snapshots, which in a large fleet are nearly all of the reply.
@@ -76,7 +77,7 @@ type Point struct {
 
 // History returns the counters of one key, of a prefix or of all traffic, period by period.
 func (c *Client) History(ctx context.Context, q HistoryQuestion) (*History, error) {
-	v := Question{Where: q.Where, Wait: q.Wait}.scope()
+	v := Question{Of: q.Of, Where: q.Where, Wait: q.Wait}.scope()
 	set(v, "key", q.Key, q.Key != "")
 	set(v, "group", "path", q.ByPath)
 	Question{Prefix: q.Prefix, Contains: q.Contains, Exclude: q.Exclude, Suffix: q.Suffix}.setKeysAndComparison(v)
