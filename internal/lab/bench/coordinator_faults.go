@@ -6,19 +6,24 @@ import (
 )
 
 // What can befall a coordinator in place of a kill.
-const freeze, upgrade = "freeze", "upgrade"
+const freeze, cutOff, upgrade = "freeze", "cut", "upgrade"
+
+var coordinatorFaults = []string{freeze, cutOff, upgrade}
 
 // failCoordinator carries out the conditions' fault of the first coordinator, and mends it in time, or when ctx ends.
 func (w *weather) failCoordinator(ctx context.Context, c Conditions) {
-	victim := w.fleet.Coordinators[0]
 	switch c.CoordinatorFault {
 	case upgrade:
 		w.upgradeCoordinators(ctx)
 		return
 	case freeze:
-		victim.Pause()
-		defer victim.Resume()
+		w.fleet.Coordinators[0].Pause()
+		defer w.fleet.Coordinators[0].Resume()
+	case cutOff:
+		w.cutCoordinator(true)
+		defer w.cutCoordinator(false)
 	default:
+		victim := w.fleet.Coordinators[0]
 		victim.Kill()
 		if c.WipeCoordinator {
 			w.note(victim.Wipe())
@@ -29,6 +34,13 @@ func (w *weather) failCoordinator(ctx context.Context, c Conditions) {
 		sleepUntil(ctx, time.Now().Add(c.ReviveCoordinator))
 	} else {
 		<-ctx.Done()
+	}
+}
+
+// cutCoordinator cuts or mends the first coordinator's line to the branches. It still reaches etcd, the others and its askers.
+func (w *weather) cutCoordinator(cut bool) {
+	for _, b := range w.here {
+		b.Link.CutTarget(0, cut)
 	}
 }
 

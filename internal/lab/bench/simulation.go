@@ -133,6 +133,9 @@ func Simulate(ctx context.Context, config Config, settings Simulation) (Report, 
 	if spec.NoUDP > 0 || spec.SmallMTU > 0 {
 		return Report{}, errors.New("a simulation has only whole UDP: use --no-udp and --small-mtu with 'lab bench'")
 	}
+	if slices.ContainsFunc(config.Phases, func(p *Phase) bool { return p.CoordinatorFault == cutOff }) {
+		return Report{}, errors.New("a simulation cannot cut a coordinator off: use 'lab bench'")
+	}
 	settings.Cores = cmp.Or(spec.Cores, settings.Cores)
 	if settings.Cores < 1 {
 		return Report{}, errors.New("a coordinator needs at least one core")

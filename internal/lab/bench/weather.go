@@ -28,7 +28,7 @@ type Conditions struct {
 	// killed. It stays down for ReviveCoordinator, or if that is 0 until the conditions change.
 	KillCoordinator   time.Duration `json:"kill_coordinator_ns,omitempty"`
 	ReviveCoordinator time.Duration `json:"revive_coordinator_ns,omitempty"`
-	// CoordinatorFault is "" or what befalls it in place of a kill: freeze or upgrade.
+	// CoordinatorFault is "" or what befalls it in place of a kill: freeze, cut or upgrade.
 	CoordinatorFault string `json:"coordinator_fault,omitempty"`
 	// WipeCoordinator means that it loses its disk too.
 	WipeCoordinator bool `json:"wipe_coordinator,omitempty"`
@@ -57,7 +57,7 @@ func (c *Conditions) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.Burst, "burst", 0, "the mean number of packets lost in a row, in place of --burst")
 	flags.DurationVar(&c.KillCoordinator, "kill-coordinator", 0, "kill the first coordinator after this long")
 	flags.DurationVar(&c.ReviveCoordinator, "revive-coordinator", 0, "start it again so long after that (default: when the faults change)")
-	flags.StringVar(&c.CoordinatorFault, "coordinator-fault", "", "in place of that kill: freeze, or upgrade, which stops and starts each coordinator in turn")
+	flags.StringVar(&c.CoordinatorFault, "coordinator-fault", "", "in place of that kill: freeze; cut, from the branches alone; or upgrade, which stops and starts each coordinator in turn")
 	// This measures a coordinator that has forgotten every view. It is off because a restart usually keeps its disk. Turn it on after a change to
 	// how one warms up. Journal 79 has the waits; there is no gain to measure.
 	flags.BoolVar(&c.WipeCoordinator, "wipe-coordinator", false, "true if it is to lose its disk too")
@@ -69,8 +69,8 @@ func (c Conditions) validate() error {
 	if c.ReviveCoordinator > 0 && c.KillCoordinator == 0 {
 		return errors.New("revive-coordinator needs kill-coordinator")
 	}
-	if c.CoordinatorFault != "" && (c.KillCoordinator == 0 || c.WipeCoordinator || c.CoordinatorFault != freeze && c.CoordinatorFault != upgrade) {
-		return errors.New("coordinator-fault is freeze or upgrade, needs kill-coordinator, and does not go with wipe-coordinator")
+	if c.CoordinatorFault != "" && (c.KillCoordinator == 0 || c.WipeCoordinator || !slices.Contains(coordinatorFaults, c.CoordinatorFault)) {
+		return errors.New("coordinator-fault is freeze, cut or upgrade, needs kill-coordinator, and does not go with wipe-coordinator")
 	}
 	return cmp.Or(c.Scenario.Validate(), netmodel.Shape{Loss: c.Loss, Burst: c.Burst}.Validate())
 }
@@ -173,7 +173,9 @@ func (w *weather) join(c Conditions, n uint64, start time.Time) {
 			w.faults.Go(func() { w.killLeader(ctx, member, start.Add(c.KillEtcd)) })
 		}
 	}
-	if c.KillCoordinator > 0 && len(w.fleet.Coordinators) > 0 && w.fleet.Coordinators[0].URL == w.fleet.CoordinatorURLs[0] {
+	// Each host cuts its own links.
+	hasFirst := len(w.fleet.Coordinators) > 0 && w.fleet.Coordinators[0].URL == w.fleet.CoordinatorURLs[0]
+	if c.KillCoordinator > 0 && (hasFirst || c.CoordinatorFault == cutOff) {
 		w.faults.Go(func() {
 			if sleepUntil(ctx, start.Add(c.KillCoordinator)) {
 				w.failCoordinator(ctx, c)

@@ -132,7 +132,7 @@ func (e *Emulator) add(shape netmodel.Shape, targets []string, withTCP bool) (*L
 		opened, err := e.relays[n].open(link, target, e.ports[target])
 		// The kernel picks a port that is free for UDP. One that TCP has taken is left unused.
 		for tries := 0; withTCP && err == nil; tries++ {
-			err = link.relayTCP(e.ctx, netip.MustParseAddrPort(opened.addr.String()), target)
+			err = link.relayTCP(e.ctx, opened)
 			if err == nil || tries == 20 {
 				break
 			}

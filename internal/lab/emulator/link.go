@@ -79,6 +79,9 @@ func (l *Link) Cut(cutUp, cutDown bool) {
 	l.lines[up].Cut, l.lines[down].Cut = cutUp, cutDown
 }
 
+// CutTarget cuts or mends the far end of the way to one of the link's targets. What the branch sends there still takes the link.
+func (l *Link) CutTarget(target int, cut bool) { l.routes[target].cut.Store(cut) }
+
 // Counts returns the link's totals.
 func (l *Link) Counts() Counts {
 	l.mu.Lock()

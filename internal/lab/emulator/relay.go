@@ -21,6 +21,8 @@ type route struct {
 	addr   *net.UDPAddr
 	target netip.AddrPort
 	port   *port // nil: the target has no limit
+	// cut means that the target's own line is.
+	cut atomic.Bool
 	// The branch was last heard from inner, or if that is nil from sender. Only the relay's loop uses these.
 	sender netip.AddrPort
 	inner  *innerSocket
@@ -184,9 +186,11 @@ func (r *relay) receive(route *route) {
 // enter puts a packet on its next hop, which it reached at p.due.
 func (r *relay) enter(p *packet) {
 	var ok bool
-	if p.onLink {
+	switch {
+	case p.way == down && p.route.cut.Load():
+	case p.onLink:
 		p.due, ok = p.route.link.enter(p.way, p.due, len(p.data))
-	} else {
+	default:
 		p.due, ok = p.route.port.enter(p.way, p.due, len(p.data))
 	}
 	if !ok {
@@ -205,6 +209,7 @@ func (r *relay) deliver() {
 		due := p.due
 		switch {
 		case p.onLink && !p.route.link.leave(p.way):
+		case p.way == up && p.route.cut.Load():
 		case p.route.port != nil && p.onLink == (p.way == up):
 			// The way up is the link and then the port; the way down is the reverse.
 			p.onLink = !p.onLink

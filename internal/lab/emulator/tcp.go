@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net"
-	"net/netip"
 	"sync"
 	"syscall"
 	"time"
@@ -51,9 +50,9 @@ func (l *Link) Firewall() Firewall {
 	return l.firewall
 }
 
-// relayTCP carries the connections to an address over the link, until ctx ends.
-func (l *Link) relayTCP(ctx context.Context, addr, target netip.AddrPort) error {
-	listener, err := (&net.ListenConfig{Control: limitBuffer}).Listen(ctx, "tcp4", addr.String())
+// relayTCP carries the connections to a route's address over the link, until ctx ends.
+func (l *Link) relayTCP(ctx context.Context, r *route) error {
+	listener, err := (&net.ListenConfig{Control: limitBuffer}).Listen(ctx, "tcp4", r.addr.String())
 	if err != nil {
 		return err
 	}
@@ -64,7 +63,7 @@ func (l *Link) relayTCP(ctx context.Context, addr, target netip.AddrPort) error 
 			if err != nil {
 				return
 			}
-			go l.carryTCP(ctx, near.(*net.TCPConn), target)
+			go l.carryTCP(ctx, near.(*net.TCPConn), r)
 		}
 	}()
 	return nil
@@ -90,19 +89,19 @@ func segmentOf(conn *net.TCPConn) int {
 	return segment
 }
 
-func (l *Link) carryTCP(ctx context.Context, near *net.TCPConn, target netip.AddrPort) {
+func (l *Link) carryTCP(ctx context.Context, near *net.TCPConn, r *route) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { near.Close() })
 	ways := [2]*tcpWay{}
 	for way := range ways {
-		ways[way] = &tcpWay{link: l, way: way, segment: segmentOf(near), cancel: cancel, threshold: 1 << 20, freed: make(chan struct{}, 1)}
+		ways[way] = &tcpWay{link: l, route: r, way: way, segment: segmentOf(near), cancel: cancel, threshold: 1 << 20, freed: make(chan struct{}, 1)}
 	}
 	// TCP's handshake takes a round trip.
 	if !ways[up].cross(ctx, up, 0) || !ways[up].cross(ctx, down, 0) {
 		return
 	}
-	far, err := (&net.Dialer{Control: limitBuffer}).DialContext(ctx, "tcp4", target.String())
+	far, err := (&net.Dialer{Control: limitBuffer}).DialContext(ctx, "tcp4", r.target.String())
 	if err != nil {
 		return
 	}
@@ -116,6 +115,7 @@ func (l *Link) carryTCP(ctx context.Context, near *net.TCPConn, target netip.Add
 // A tcpWay is the sender of one direction of a connection.
 type tcpWay struct {
 	link         *Link
+	route        *route
 	way, segment int
 	// cancel ends the connection.
 	cancel func()
@@ -221,7 +221,7 @@ func (w *tcpWay) enter(way, bytes int) (due time.Duration, ok bool) {
 	l := w.link
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.firewall.fits(bytes + tcpExtra) {
+	if !l.firewall.fits(bytes+tcpExtra) || w.route.cut.Load() {
 		return 0, false
 	}
 	return l.lines[way].Enter(l.shape, time.Since(l.relay.start), bytes+tcpExtra)
