@@ -138,7 +138,7 @@ func (t *target) sendEcho(packet []byte, to udp.Route) bool {
 	t.choice.mu.Lock()
 	socket := t.choice.socket
 	t.choice.mu.Unlock()
-	if socket == nil || !t.dialled(len(packet)+to.HeaderBytes(), false) {
+	if socket == nil || t.testing() || !t.dialled(len(packet)+to.HeaderBytes(), false) {
 		return false
 	}
 	socket.Send(packet, to)
@@ -211,6 +211,13 @@ func (d *dialer) busy() bool {
 	d.siteMu.Lock()
 	defer d.siteMu.Unlock()
 	return d.site.RecentTraffic(time.Since(d.origin)).Busy()
+}
+
+// testing reports whether an echo would fall among a test's packets, and make the link seem slower.
+func (d *dialer) testing() bool {
+	d.siteMu.Lock()
+	defer d.siteMu.Unlock()
+	return d.site.IsSendingTest()
 }
 
 func (s *server) unheardFor() time.Duration {

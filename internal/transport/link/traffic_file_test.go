@@ -29,7 +29,7 @@ func TestAnIdleLinksTestsAreNoted(t *testing.T) {
 		bed.setNominal(2000) // so that a second test follows the first
 		l, path := bed.listen(1), filepath.Join(t.TempDir(), "traffic")
 		config := DialConfig{
-			Identity: must(pki.Load(must(bed.authority.Issue("b0", time.Hour)))), Coordinators: []string{"127.0.0.1:1"},
+			Identity: must(pki.Load(must(bed.authority.Issue("b0", pki.DefaultLifetime)))), Coordinators: []string{"127.0.0.1:1"},
 			NewHandler: func() Handler { return serveFunc(supply) }, TrafficFile: path,
 		}
 		var running sync.WaitGroup

@@ -107,6 +107,9 @@ func (t *test) nextAt() time.Duration {
 	return t.began + t.due(t.sent)
 }
 
+// IsSendingTest reports whether a test's packets are leaving.
+func (s *Site) IsSendingTest() bool { return s.up.tester != nil && s.up.tester.test.nextAt() != Never }
+
 // shortTestSize returns the bytes of a short test, on a link that has some rate and no bucket.
 func shortTestSize(rate float64) int { return max(int(shortTest.Seconds()*rate), 2*maxWire) }
 
