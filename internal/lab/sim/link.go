@@ -14,8 +14,8 @@ import (
 // packet crosses the models of the line and the port. Only the handshake is modelled, and nothing is sealed.
 
 const (
-	// A handshake moves about this many bytes each way.
-	handshakeBytes = 6000
+	// A handshake is charged about this many bytes each way, as in link.TestACoordinatorsRestartTakesLittleOfALongLink.
+	handshakeBytes = 8200
 	// A line is first in, first out. So a packet takes its place at most lineAhead early, or it would hold up other coordinators' while it waits for a core.
 	lineAhead = 100 * time.Millisecond
 	// timerGrain is what the link's alarms are rounded up to.
