@@ -3,7 +3,21 @@ package link
 import (
 	"testing"
 	"time"
+
+	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
+
+// besidesEchoes returns the bytes since some time, without the long echoes of a look, whose number is left to chance.
+func (l *line) besidesEchoes(since time.Time) (bytes int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range l.log {
+		if p.at.After(since) && p.size != maxPacket+protocol.IPv4Bytes {
+			bytes += p.size
+		}
+	}
+	return bytes
+}
 
 // What a branch sends to find a coordinator again is missing for the other one's questions. The link is busy,
 // as in a rush, and the new process asks for proof of the address, as it does when a whole fleet dials.
@@ -29,9 +43,9 @@ func TestACoordinatorsRestartTakesLittleOfALongLink(t *testing.T) {
 			took := time.Since(started)
 			time.Sleep(2 * time.Second)
 
-			up, down := bed.up.busiest(stopped, shareWindow), bed.down.busiest(stopped, shareWindow)
+			up, down := bed.up.besidesEchoes(stopped), bed.down.besidesEchoes(stopped)
 			t.Logf("after %v away it was found in %v, for %d bytes up and %d down", away, took.Round(100*time.Millisecond), up, down)
-			if took > 4*time.Second || up > 14_000 || down > 7_000 {
+			if took > 4*time.Second || up > 11_000 || down > 6_000 {
 				t.Error("that is too much")
 			}
 		})
