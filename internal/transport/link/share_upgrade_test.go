@@ -45,7 +45,7 @@ func TestACoordinatorsRestartTakesLittleOfALongLink(t *testing.T) {
 
 			up, down := bed.up.besidesEchoes(stopped), bed.down.besidesEchoes(stopped)
 			t.Logf("after %v away it was found in %v, for %d bytes up and %d down", away, took.Round(100*time.Millisecond), up, down)
-			if took > 4*time.Second || up > 11_000 || down > 6_000 {
+			if took > 5*time.Second || up > 11_000 || down > 6_000 {
 				t.Error("that is too much")
 			}
 		})

@@ -38,7 +38,7 @@ Each by itself, on an idle link, which also carries 2.5 KB of echoes: the pings 
 
 With the old cost the slow links are full from 9 s after the first stop, as in the real run. But the wait is far short of 5.4 s. These builds also send fewer bytes than that one did, so **the cause is inferred, and not reproduced in full.**
 
-REAL
+We have no real rush of this build: the host lost up to 906 s of processor time to its neighbours in our two runs.
 
 ## Not chosen
 
