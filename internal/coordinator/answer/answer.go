@@ -19,6 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 // A Question asks for the top K items of a selection, over the branches that
@@ -231,6 +232,7 @@ func (o *Outcome) asked(latest time.Time) time.Time {
 
 const (
 	detailFull        = "it was at its limit of keys, and counted new ones without their names: set --retention or raise --key-limit, and ask for a later window"
+	detailSpaceFull   = "it had more keys in this space than it has room for, and keeps the smallest only as sums: ask for depth 1, another prefix or another window"
 	detailTooLarge    = "its sums are too large to add up in 64 bits: ask for a shorter window, a prefix, or fewer branches"
 	detailCounterFull = "a key's counter had reached 2^50, so its lines were left out: the shipper's log names the key"
 )
@@ -243,6 +245,8 @@ var logFaults = map[item.Level]string{
 	item.LinesLost:      "its log has a gap, so it may lack some requests: 'treetop branches' says why, and 'treetop accept-loss' ends that for questions without a window",
 	item.LinesMisplaced: "some lines of its log came late, and count at a later time than their own: this window may lack those, or have some from before it",
 	item.LinesAwaited:   DetailAwaited,
+	item.NotCounted:     "it has counted nothing in this key space in the window: its log does not give such keys, or it had not begun to count them",
+	item.NotKept:        "it keeps personal data only for the time that 'treetop settings' gives, and has none for the start of this window",
 }
 
 // missing lists the missing branches, with their reasons and the ages of their snapshots.
@@ -256,10 +260,13 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 			m = o.Reasons[names[b]]
 		case logFaults[p.Source.Unnamed[0]] != "":
 			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed[0]]}
+			m.NotCounted = p.Source.Unnamed[0] == item.NotCounted || p.Source.Unnamed[0] == item.NotKept
 		case p.Source.HasUnnamed(asked):
 			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
 			if slices.Contains(p.Source.Unnamed[:], item.Unbounded) {
 				m.Detail = detailCounterFull
+			} else if p.Source.Selection.Space != item.Objects {
+				m.Detail = detailSpaceFull
 			}
 		case p.Source.Lost.Any():
 			m = client.Missing{Reason: client.Behind, Detail: detailLost(p.Source.Lost)}
@@ -292,6 +299,8 @@ type Lookup struct {
 	Entries []Entry
 	// Parts has the source of each branch's figures.
 	Parts []proof.Part
+	// Fetching has the samples that some of them have sent, by their names.
+	Fetching map[string]*wire.Fetching
 }
 
 // Item is Look for a caller that needs only what the asker gets.
@@ -317,7 +326,7 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	id := report.LookupOf(secret, q.Key)
 	// One key's counters are always below this. A branch with larger sums is left out, so that no total overflows.
 	most, tooLarge := uint64(math.MaxUint64-1)/uint64(len(places)), map[string]bool{}
-	entries := make([]Entry, len(places))
+	entries, fetching := make([]Entry, len(places)), map[string]*wire.Fetching{}
 	names, parts := make([]string, len(places)), make([]proof.Part, len(places))
 	for b, reply := range o.Lookups {
 		entry := o.Roster.Entries[places[b]]
@@ -332,6 +341,9 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 			continue
 		}
 		parts[b].Source = &reply.Source
+		if reply.Fetching != nil {
+			fetching[entry.Name] = reply.Fetching
+		}
 		if slices.Max(reply.Values) == 0 {
 			continue
 		}
@@ -352,5 +364,5 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 	if len(a.Missing) == 0 {
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
-	return Lookup{a, named, o.Roster, entries, parts}, nil
+	return Lookup{a, named, o.Roster, entries, parts, fetching}, nil
 }
