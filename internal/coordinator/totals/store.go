@@ -57,6 +57,8 @@ type Store struct {
 	mu     sync.Mutex
 	db     *bolt.DB
 	closed bool
+	// crashed is the file whose opening has crashed. bbolt then keeps its lock, for which each further try would wait.
+	crashed fs.FileInfo
 
 	// damaged has the periods whose records could not be read, until they are written again.
 	damaged sync.Map
@@ -91,6 +93,8 @@ func guarded(use func() error) (err error) {
 	return use()
 }
 
+var errCrashed = errors.New("it is damaged, and cannot be opened")
+
 // open returns nil if there is no file, and none is to be made.
 func (s *Store) open(create bool) (*bolt.DB, error) {
 	s.mu.Lock()
@@ -102,7 +106,10 @@ func (s *Store) open(create bool) (*bolt.DB, error) {
 	}
 	// With a large mapping, a write need not wait for a backup to end.
 	options := &bolt.Options{Timeout: time.Second, InitialMmapSize: 1 << 30}
-	if _, err := os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
+	info, err := os.Stat(s.path)
+	if os.SameFile(info, s.crashed) {
+		return nil, errCrashed
+	} else if errors.Is(err, fs.ErrNotExist) {
 		if !create {
 			return nil, nil
 		}
@@ -110,7 +117,9 @@ func (s *Store) open(create bool) (*bolt.DB, error) {
 			return nil, err
 		}
 	}
+	s.crashed = info
 	db, err := bolt.Open(s.path, 0o600, options)
+	s.crashed = nil
 	if err == nil {
 		db.AllocSize, s.db = 1<<20, db
 	}
