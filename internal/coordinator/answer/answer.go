@@ -58,6 +58,8 @@ type Notes struct {
 	Explanation client.Explanation
 	// Reasons says, by a branch's name, why it is missing.
 	Reasons map[string]client.Missing
+	// Refusal is not nil if most branches have let the window go.
+	Refusal error
 	// Needed is the wait in seconds that would have been enough, if the proof was over budget.
 	Needed float64
 	// Totals has about the sum of each branch's selected values.
@@ -101,6 +103,9 @@ func (o *Outcome) Rank(q Question, counters []string) (Ranking, error) {
 	}
 	verdict, asked := o.Verdict.Top(q.K), q.Also.With(q.Selection.Counter)
 	names, parts := verdict.Question().Branches, verdict.Parts()
+	if err := o.refusal(parts); err != nil {
+		return Ranking{}, err
+	}
 	a := &client.Answer{
 		Status: client.Incomplete, By: counters[q.Selection.Counter], K: q.K, Rounds: len(o.Explanation.Rounds), Items: []client.Item{},
 		Branches: len(names), RosterVersion: o.Roster.Version, Missing: o.missing(names, parts, asked),
@@ -354,6 +359,9 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 		}
 		a.Holders = append(a.Holders, holder)
 	}
+	if err := o.refusal(parts); err != nil {
+		return Lookup{}, err
+	}
 	named := o.snapshots(names, parts)
 	a.Snapshots, a.Missing = named.byName(), o.missing(names, parts, all)
 	for i, m := range a.Missing {
@@ -365,4 +373,12 @@ func (o *Outcome) Look(q Question, secret item.Secret, counters []string) (Looku
 		a.Status, a.Totals = client.Exact, a.Lower
 	}
 	return Lookup{a, named, o.Roster, entries, parts, fetching}, nil
+}
+
+// refusal returns the Refusal, unless a branch that has counted has answered. One that began after a window keeps every edge of it.
+func (o *Outcome) refusal(parts []proof.Part) error {
+	if o.Refusal != nil && slices.ContainsFunc(parts, func(p proof.Part) bool { return !p.Missing && p.Source.Snapshot.Seq > 0 }) {
+		return nil
+	}
+	return o.Refusal
 }

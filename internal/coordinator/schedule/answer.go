@@ -150,8 +150,12 @@ func newOutcome(now time.Time, j *job, explain client.Explanation) (*answer.Outc
 			refused = append(refused, m)
 		}
 	}
-	if len(reasons) == len(j.members) && len(refused) > len(j.members)/2 {
-		return nil, fmt.Errorf("%w (%s: %s)", ErrWindow, refused[0].Branch, refused[0].Detail)
+	notes := answer.Notes{Start: j.start, End: now, Explanation: explain, Reasons: reasons}
+	if len(refused) > len(j.members)/2 {
+		notes.Refusal = fmt.Errorf("%w (%s: %s)", ErrWindow, refused[0].Branch, refused[0].Detail)
+		if len(reasons) == len(j.members) {
+			return nil, notes.Refusal
+		}
 	}
-	return &answer.Outcome{Roster: j.roster, Notes: answer.Notes{Start: j.start, End: now, Explanation: explain, Reasons: reasons}}, nil
+	return &answer.Outcome{Roster: j.roster, Notes: notes}, nil
 }
