@@ -5,7 +5,6 @@ package coordinator
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -164,7 +163,7 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		Top:        client.ReportTop{Status: client.Incomplete, By: n.config.Counters[q.Selection.Counter], Objects: []client.ReportObject{}},
 		Unverified: cmp.Or(traffic.Unverified, n.ledger.Unverified()), BytesServed: traffic.BytesServed, NotFed: traffic.NotFed, MinCoverage: n.ledger.Settings().MinCoverage,
 	}
-	n.fillIn(q.calendar, p, branches, fresh)
+	branches = n.fillIn(q.calendar, p, branches, fresh)
 	if refusal == nil && report.Unverified == nil && !report.UnderWay {
 		n.keepSoon(fresh)
 	}
@@ -219,74 +218,6 @@ func (n *Node) storedRecords(periods ...totals.Period) (records []*totals.Record
 	}
 	n.noteTotals(failure)
 	return records
-}
-
-// branchesOfMonth returns the branches that a report covers: those of the roster but any that
-// were closed throughout, and those that have left it and had stored counts in the month.
-func (n *Node) branchesOfMonth(q reportQuestion, p totals.Period, days []*totals.Record, traffic *client.Traffic) ([]*monthsBranch, error) {
-	roster := n.ledger.Roster()
-	all, onRoster := answer.Roster{Labels: slices.Sorted(maps.Keys(roster.Values()))}, map[string]bool{}
-	for _, entry := range roster.Entries {
-		all.Entries, onRoster[entry.Name] = append(all.Entries, answer.Entry{Name: entry.Name, Labels: entry.Labels}), true
-	}
-	records, counted := slices.Concat(n.storedRecords(p), days), map[string]bool{}
-	for _, day := range days {
-		if day.Fetched == 0 && day.Since <= q.read.Unix() && day.Until+q.calendar.Hour*window.KeptHours > q.read.Unix() {
-			records = append(records, n.storedRecords(day.Parts(q.calendar)...)...)
-		}
-	}
-	for _, r := range records {
-		for i := range r.Entries {
-			if e := &r.Entries[i]; !counted[e.Branch] && e.Values != [item.MaxCounters]uint64{} {
-				counted[e.Branch] = true
-				if !onRoster[e.Branch] {
-					former := answer.Entry{Name: e.Branch}
-					_ = json.Unmarshal([]byte(e.Labels), &former.Labels) // an hour has none
-					all.Entries = append(all.Entries, former)
-				}
-			}
-		}
-	}
-	slices.SortFunc(all.Entries, func(a, b answer.Entry) int { return cmp.Compare(a.Name, b.Name) })
-	where := maps.Clone(q.Where)
-	_, onlyOpen := where[openLabel]
-	onlyOpen = onlyOpen && !slices.Contains(all.Labels, openLabel)
-	if onlyOpen {
-		delete(where, openLabel)
-	}
-	places, err := all.Select(where)
-	closed := map[string]bool{}
-	for _, c := range traffic.Closed {
-		closed[c.Branch] = onlyOpen || !counted[c.Branch]
-	}
-	var branches []*monthsBranch
-	for _, place := range places {
-		if entry := all.Entries[place]; !closed[entry.Name] && (onRoster[entry.Name] || !onlyOpen) {
-			branches = append(branches, &monthsBranch{Entry: entry, removed: !onRoster[entry.Name]})
-		}
-	}
-	return branches, err
-}
-
-// fillIn gives each branch its fresh entry, or what is stored if that is more.
-func (n *Node) fillIn(c window.Calendar, p totals.Period, branches []*monthsBranch, fresh *totals.Record) {
-	doubted := map[string]bool{}
-	for _, b := range branches {
-		e := fresh.Of(b.Name)
-		if e != nil {
-			b.Sum = totals.SumOf(e, p)
-		}
-		if e == nil || !e.IsSettled() {
-			doubted[b.Name] = true
-		}
-	}
-	stored, err := n.totals.Sums(c, p, doubted)
-	n.noteTotals(err)
-	for _, b := range branches {
-		if sum, found := stored[b.Name]; found && sum.Exceeds(b.Sum) {
-			b.Sum, b.stored = sum, true
-		}
-	}
 }
 
 func (b *monthsBranch) whyMissing(m client.Missing, refusal error, p totals.Period) client.Missing {

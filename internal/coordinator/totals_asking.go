@@ -60,6 +60,10 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 				e.Partly = e.Partly.With(counter)
 			}
 		}
+		// The entry outlives the fleet's list of counters, and has counted none that is added later.
+		for counter := len(n.config.Counters); counter < item.MaxCounters && e.Seq > e.SinceSeq; counter++ {
+			e.Partly = e.Partly.With(counter)
+		}
 		record.Entries = append(record.Entries, e)
 	}
 	return record, traffic, nil

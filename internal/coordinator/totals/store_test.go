@@ -72,7 +72,7 @@ func TestAMonthIsAddedUpFromDaysAndHoursAndIsWholeOnlyWithAllOfThem(t *testing.T
 	}
 	for i, hour := range days[30].Parts(utc) {
 		add(t, s, hour, entry(1, 5, 0, 1))
-		sums, err := s.Sums(utc, december, map[string]bool{"a": true, "b": true})
+		sums, err := s.MonthSums(utc, december, map[string]bool{"a": true, "b": true}, noLoss)
 		if a := sums["a"]; err != nil || len(sums) != 1 || a.Values[1] != uint64(3001+i) || a.Whole != hour.Until-december.Since {
 			t.Fatalf("after hour %d: %+v, %v", i, sums, err)
 		}
@@ -149,7 +149,7 @@ func BenchmarkAMonthOf2400Branches(b *testing.B) {
 		fill(day, 24)
 	}
 	for b.Loop() {
-		if sums, err := s.Sums(utc, december, away); err != nil || len(sums) != 24 {
+		if sums, err := s.MonthSums(utc, december, away, noLoss); err != nil || len(sums) != 24 {
 			b.Fatal(len(sums), err)
 		}
 	}

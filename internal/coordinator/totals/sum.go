@@ -1,6 +1,8 @@
 package totals
 
 import (
+	"maps"
+
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -56,9 +58,43 @@ func (s Sum) Exceeds(other Sum) bool {
 	return has > had || has == had && s.Whole > other.Whole && (other.Entry == nil || other.Entry.Flaws&Gap == 0)
 }
 
-// Sums returns what the store has of some branches in a period. Where the period's
-// own entry is absent or in doubt, its shorter periods are added up, and the larger counts.
-func (s *Store) Sums(c window.Calendar, p Period, wanted map[string]bool) (map[string]Sum, error) {
+// Lost reports whether a branch has had a loss written off that touches the time from since to until.
+// One with no batch before some time may have been new then, or may have been given a new disk: only this tells which.
+type Lost func(branch string, since, until int64) bool
+
+// laterMonths is how far MonthSums looks for a branch's first entry.
+const laterMonths = 120
+
+// MonthSums returns what the store has of some branches in a month. Those that began after it have all of it, with no counts.
+func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
+	sums, err := s.sums(c, month, wanted, lost)
+	if err != nil {
+		return nil, err
+	}
+	unknown := maps.Clone(wanted)
+	maps.DeleteFunc(unknown, func(branch string, _ bool) bool {
+		_, found := sums[branch]
+		return found
+	})
+	later := month
+	for i := 0; i < laterMonths && len(unknown) > 0; i++ {
+		later = PeriodOf(c, Month, later.Until)
+		record, err := s.Get(later, unknown)
+		if err != nil {
+			return sums, err
+		}
+		for _, e := range record.Entries {
+			if e.SinceSeq == 0 && !lost(e.Branch, month.Since, later.Since) {
+				sums[e.Branch] = Sum{Whole: month.Until - month.Since, Began: true}
+			}
+			delete(unknown, e.Branch)
+		}
+	}
+	return sums, nil
+}
+
+// sums takes a period's own entries. Where one is absent or in doubt, the shorter periods are added up, and the larger counts.
+func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
 	record, err := s.Get(p, wanted)
 	if err != nil {
 		return nil, err
@@ -78,13 +114,13 @@ func (s *Store) Sums(c window.Calendar, p Period, wanted map[string]bool) (map[s
 	}
 	added := map[string]Sum{}
 	for _, part := range p.Parts(c) {
-		found, err := s.Sums(c, part, unsettled)
+		found, err := s.sums(c, part, unsettled, lost)
 		if err != nil {
 			return nil, err
 		}
 		for branch, more := range found {
 			sum := added[branch]
-			if more.Began && more.Whole > 0 && size(sum.Values) == 0 { // so it had nothing in the parts before
+			if more.Began && more.Whole > 0 && size(sum.Values) == 0 && !lost(branch, p.Since, part.Since) { // so it had nothing before
 				sum.Whole, sum.Began = part.Since-p.Since, true
 			}
 			for counter, value := range more.Values {
