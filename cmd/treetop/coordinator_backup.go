@@ -113,12 +113,16 @@ func backUpTotals(cmd *cobra.Command, c *client.Client, path string) error {
 		return nil
 	}
 	var fresh map[string]bool
+	var damage string
 	err = replaceChecked(path, func(w io.Writer) error {
 		_, err := reader.WriteTo(w)
 		return err
 	}, func(folder *os.Root, tempName, name string) (err error) {
 		fresh, err = totals.Verify(folder.OpenFile, tempName)
-		if err != nil {
+		// A record that no branch can give again stays damaged, and must not end all backups.
+		if errors.Is(err, totals.ErrDamagedRecords) {
+			damage = " Others are damaged, and count as missing."
+		} else if err != nil {
 			return fmt.Errorf("the new totals do not read back, so %s is unchanged: %w", name, err)
 		}
 		old, err := totals.Verify(folder.OpenFile, name)
@@ -126,13 +130,13 @@ func backUpTotals(cmd *cobra.Command, c *client.Client, path string) error {
 		if len(old) > 0 {
 			err = errors.New("it has periods that the coordinator lacks")
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, totals.ErrDamagedRecords) {
 			return fmt.Errorf("the totals were not saved, in order to keep %s: %w; move it aside, or name another file", name, err)
 		}
 		return nil
 	})
 	if err == nil {
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s: the totals of %s.\n", path, counted(len(fresh), "period", "periods"))
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s: the totals of %s.%s\n", path, counted(len(fresh), "period", "periods"), damage)
 	}
 	return err
 }

@@ -151,9 +151,14 @@ func (b *timedBackups) take(ctx context.Context) error {
 		return err
 	}
 	b.log.Info("saved a backup", "file", path)
-	for _, number := range older[:max(0, len(older)+1-keptBackups)] {
-		// Even a damaged one may be the last trace of some batches.
+	kept := 1
+	for _, number := range slices.Backward(older) {
 		old, err := readArchive(b.path(number))
+		if err == nil && kept < keptBackups {
+			kept++
+			continue
+		}
+		// Even a damaged one may be the last trace of some batches.
 		if old != nil {
 			err = fresh.Lacks(old)
 		}

@@ -2,6 +2,7 @@ package totals
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -291,7 +292,10 @@ func (s *Store) Backup(w io.Writer) error {
 	})
 }
 
-// Verify checks every record of a file that is not in use, and returns the keys of its periods.
+// ErrDamagedRecords means that a file can be used, but for some records that count as missing.
+var ErrDamagedRecords = errors.New("some of its records are damaged")
+
+// Verify checks every record of a file that is not in use, and returns the keys of the sound ones.
 func Verify(open func(name string, flag int, perm os.FileMode) (*os.File, error), name string) (map[string]bool, error) {
 	periods := map[string]bool{}
 	return periods, guarded(func() error {
@@ -309,18 +313,21 @@ func Verify(open func(name string, flag int, perm os.FileMode) (*os.File, error)
 			if info, err := file.Stat(); err != nil || info.Size() < tx.Size() {
 				return errors.Join(errors.New("it is cut short"), err)
 			}
-			return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
+			var damage error
+			err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 				if !bytes.HasPrefix(name, []byte(bucketPrefix)) {
 					return errors.New("it is not a " + FileName)
 				}
 				return bucket.ForEach(func(key, value []byte) error {
-					periods[string(name)+string(key)] = true
-					if !isSound(key, value) {
-						return errChecksum
+					if isSound(key, value) {
+						periods[string(name)+string(key)] = true
+					} else {
+						damage = ErrDamagedRecords
 					}
 					return nil
 				})
 			})
+			return cmp.Or(err, damage)
 		})
 	})
 }
