@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -81,8 +82,6 @@ type keeper struct {
 	seen map[string]branchSigns
 	// pending has the branches to ask apart from the rest. True means about every period, and not only their unsettled ones.
 	pending map[string]bool
-	// kbps is the rate of the slowest link.
-	kbps float64
 	// idleAt is when the coordinator was last found to be idle, and caughtUpAt when the keeper last had nothing to fetch.
 	idleAt, caughtUpAt time.Time
 	// topsTried has the days and months whose objects need not be asked for, until their totals are fetched again.
@@ -134,7 +133,6 @@ func (k *keeper) isActive() bool { return k.peers == nil || k.peers.Route().IsLo
 // lookAtBranches notes which have changed, and reports whether any can be asked.
 func (k *keeper) lookAtBranches() (anyUp bool) {
 	seen := map[string]branchSigns{}
-	k.kbps = 0
 	for _, b := range k.fleet.Branches().Branches {
 		was := k.seen[b.Name]
 		is := branchSigns{seen: true, behind: b.State == client.StateBehind, gaps: b.Gaps, hasCounted: b.Seq > 0}
@@ -150,8 +148,7 @@ func (k *keeper) lookAtBranches() (anyUp bool) {
 		if is != was {
 			k.pending[b.Name] = k.pending[b.Name] || was.behind || was.seen && is.gaps != was.gaps
 		}
-		kbps := min(float64(b.Kbps), cmp.Or(b.MeasuredKbps, float64(b.Kbps)))
-		k.kbps, anyUp = min(cmp.Or(k.kbps, kbps), kbps), true
+		anyUp = true
 	}
 	k.seen = seen
 	return anyUp
@@ -337,5 +334,16 @@ func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes 
 		k.idleAt = time.Now()
 	}
 	cancel()
-	return cmp.Or(rest(ctx, seconds(8*bytes/(1000*max(k.kbps, 1)*keeperShare))), err)
+	return cmp.Or(rest(ctx, seconds(8*bytes/(1000*k.slowestKbps()*keeperShare))), err)
+}
+
+// slowestKbps is read for each rest, since links come, go and are measured during a pass. With none up, no rest is needed.
+func (k *keeper) slowestKbps() float64 {
+	slowest := math.Inf(1)
+	for _, b := range k.fleet.Branches().Branches {
+		if b.State != client.StateDown {
+			slowest = min(slowest, float64(b.Kbps), cmp.Or(b.MeasuredKbps, slowest))
+		}
+	}
+	return max(slowest, 1)
 }

@@ -19,17 +19,6 @@ func in2027(month time.Month, day int) time.Time {
 	return time.Date(2027, month, day, 0, 0, 0, 0, time.UTC)
 }
 
-// restartHQ returns once each branch that is on has connected.
-func (y *yearOfShops) restartHQ(change func(*coordinator.Config)) {
-	y.hq.stop()
-	y.hq = y.coordinator(0, func(c *coordinator.Config) { c.Uptime, c.TotalsEvery = y.uptime, 100*time.Millisecond }, change)
-	for name := range y.branches {
-		y.hq.awaitConnected(name)
-	}
-}
-
-func storesNothing(c *coordinator.Config) { c.TotalsEvery = 0 }
-
 func TestAReportListsAShopThatWasRemovedBeforeItsDayWasStored(t *testing.T) {
 	r := newRig(t, 1, "a1", "b1")
 	month := time.Now().UTC().Format("2006-01") // marks go by the real clock
@@ -47,7 +36,6 @@ func TestAReportListsAShopThatWasRemovedBeforeItsDayWasStored(t *testing.T) {
 
 func TestAWindowThatOnlyANewShopKeepsIsRefused(t *testing.T) {
 	y := newYearOfShops(t, time.Hour, 1, "", "a1", "a2", "b1")
-	y.restartHQ(storesNothing)
 	y.stop("b1")
 	for _, at := range []time.Time{in2027(2, 2), in2027(2, 10), in2027(2, 20), in2027(3, 2)} {
 		y.trade(at.Add(time.Hour))
@@ -66,8 +54,8 @@ func TestAWindowThatOnlyANewShopKeepsIsRefused(t *testing.T) {
 
 func TestAMonthWithALostDiskIsNotTakenForAShopsFirst(t *testing.T) {
 	y := newYearOfShops(t, time.Hour, 1, "", "a1")
-	y.restartHQ(storesNothing)
 	y.trade(in2027(2, 26).Add(9 * time.Hour))
+	y.hq.top("") // the coordinator learns of the batch, whose hour has not ended
 	y.hq.awaitSeq("a1", 1)
 	y.stop("a1")
 	y.wipe("a1")
@@ -80,7 +68,6 @@ func TestAMonthWithALostDiskIsNotTakenForAShopsFirst(t *testing.T) {
 		y.branches["a1"].wantReply("POST", fmt.Sprint("/v1/updates?producer=q&batch=", i+1), allCounters+"/a\t1\t9\t0\t0\n", 200, "", client.NumberingHeader, client.NumberRemembered)
 		y.sent = append(y.sent, sentUpdate{y.today(), "a1", "/a", 9})
 	}
-	y.restartHQ(func(*coordinator.Config) {})
 	y.awaitStored(y.hq, totals.Day, in2027(2, 28))
 	y.awaitReport(in2027(2, 1), in2027(3, 1), "incomplete incomplete a1:incomplete")
 }
@@ -91,7 +78,8 @@ func TestAStoredMonthHasNoFigureOfACounterThatWasAddedLater(t *testing.T) {
 	y.trade(in2027(3, 2))
 	y.awaitStored(y.hq, totals.Month, in2027(2, 1))
 	y.stop("a1")
-	y.restartHQ(func(c *coordinator.Config) { c.Counters = append(item.DefaultCounters(), "slow") })
+	y.hq.stop()
+	y.hq = y.coordinator(0, func(c *coordinator.Config) { c.Uptime, c.Counters = y.uptime, append(item.DefaultCounters(), "slow") })
 	y.hq.awaitReady()
 	r := must(y.hq.api.Report(t.Context(), client.ReportQuestion{Month: "2027-02"}))(t)
 	if r.Status != client.Stored || !slices.Contains(r.Total.PartlyCounted, "slow") {
