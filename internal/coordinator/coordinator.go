@@ -52,6 +52,8 @@ type Config struct {
 	StandingEvery time.Duration
 	// TotalsEvery is how often it looks for totals to store; 0 means never.
 	TotalsEvery time.Duration
+	// TotalsShare is the part of the slowest link that fetching them may take; 0 means 2%.
+	TotalsShare float64
 	// Etcd holds the URLs of the store that coordinators share. With or without it, the
 	// fleet's state is kept in Dir. EtcdTLS may be nil.
 	Etcd    []string

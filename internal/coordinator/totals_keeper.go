@@ -334,7 +334,7 @@ func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes 
 		k.idleAt = time.Now()
 	}
 	cancel()
-	return cmp.Or(rest(ctx, seconds(8*bytes/(1000*k.slowestKbps()*keeperShare))), err)
+	return cmp.Or(rest(ctx, seconds(8*bytes/(1000*k.slowestKbps()*cmp.Or(k.config.TotalsShare, keeperShare)))), err)
 }
 
 // slowestKbps is read for each rest, since links come, go and are measured during a pass. With none up, no rest is needed.

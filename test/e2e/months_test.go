@@ -71,6 +71,7 @@ func (y *yearOfShops) hour() time.Duration { return time.Hour / time.Duration(y.
 func (y *yearOfShops) startHQ(i int) node {
 	return y.coordinator(i, func(c *coordinator.Config) {
 		c.Hour, c.Uptime, c.TotalsEvery = y.hour(), y.uptime, 100*time.Millisecond
+		c.TotalsShare = 1 // a link whose test was spoilt counts as 128 Kb/s, at which 2% is a period in 1.25 s
 	})
 }
 
