@@ -87,7 +87,7 @@ func (n *Node) fillIn(c window.Calendar, p totals.Period, branches []*monthsBran
 			b.Sum = totals.SumOf(e, p)
 		}
 		if e == nil || !e.IsSettled() {
-			doubted[b.Name] = true
+			doubted[b.Name] = e == nil || e.Flaws != 0 // a large fleet always has a new branch, which needs no hours
 		}
 	}
 	stored, err := n.totals.MonthSums(c, p, doubted, func(branch string, since, until int64) bool {

@@ -66,6 +66,7 @@ type Lost func(branch string, since, until int64) bool
 const laterMonths = 120
 
 // MonthSums returns what the store has of some branches in a month. Those that began after it have all of it, with no counts.
+// Hours are read only for the branches that are true in wanted, since a large fleet's take a second.
 func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
 	sums, err := s.sums(c, month, wanted, lost)
 	if err != nil {
@@ -100,13 +101,13 @@ func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost L
 		return nil, err
 	}
 	sums, unsettled := map[string]Sum{}, map[string]bool{}
-	for branch := range wanted {
+	for branch, byHours := range wanted {
 		e := record.Of(branch)
 		if e != nil {
 			sums[branch] = SumOf(e, p)
 		}
-		if e == nil || !e.IsSettled() {
-			unsettled[branch] = true
+		if (e == nil || !e.IsSettled()) && (byHours || p.Kind == Month) {
+			unsettled[branch] = byHours
 		}
 	}
 	if len(unsettled) == 0 {

@@ -19,3 +19,14 @@ func TestABranchWithNoEarlierBatchIsNewOnlyIfItHasLostNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestHoursAreReadOnlyForTheBranchesThatNeedThem(t *testing.T) {
+	s, days := openAt(t, filepath.Join(t.TempDir(), FileName)), december.Parts(utc)
+	add(t, s, days[0], entry(1, 5, 0, 100))
+	add(t, s, days[1].Parts(utc)[0], entry(1, 5, 0, 1))
+	for byHours, want := range map[bool]uint64{false: 100, true: 101} {
+		if sums, err := s.MonthSums(utc, december, map[string]bool{"a": byHours}, noLoss); err != nil || sums["a"].Values[1] != want {
+			t.Errorf("by hours %v: got %+v, %v", byHours, sums, err)
+		}
+	}
+}
