@@ -115,3 +115,5 @@
 | [3162](3162-where-the-time-goes.md) | Where the time goes in a rush | |
 | [3401](3401-where-the-time-goes-on-the-whole-fleet.md) | Where the time goes on the whole fleet | |
 | [3584](3584-a-soak-of-the-tests.md) | A soak of the tests | |
+| [3622](3622-the-slow-successor.md) | The slow successor was short of processors | |
+| [3644](3644-months-as-a-new-user-tries-them.md) | Months, as a new user tries them | |

@@ -53,3 +53,5 @@
 | [3583](3583-five-askers-passed-the-share.md) | Five coordinators that all asked passed a link's share |
 | [3680](3680-a-narrow-path-passed-for-a-slow-one.md) | A narrow path passed for a slow one |
 | [3681](3681-a-wrong-fall-lasted-ten-seconds.md) | A wrong fall lasted for ten seconds |
+| [3621](3621-an-echo-spoilt-the-first-test.md) | An echo spoilt a slow link's first test |
+| [3682](3682-a-restart-raised-a-rate.md) | A restart raised a rate to the roster's |

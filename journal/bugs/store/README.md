@@ -139,3 +139,5 @@
 | [2061](2061-a-slow-clock-disowns-a-retry-open.md) | A slow clock makes a true retry pass for another batch (open) |
 | [2063](2063-two-arrivals-with-no-order.md) | A new batch still pays for a retried one, if the clock cannot order them |
 | [2800](2800-a-late-tip-prolonged-a-loss.md) | A late tip made a replayed loss last until it came |
+| [3642](3642-a-short-totals-file-stalled-reports.md) | A totals file that was cut short stalled every report |
+| [3643](3643-damage-cost-backups.md) | Damage cost backups that were sound |

@@ -24,3 +24,5 @@
 | [2062](2062-a-fast-branch-drops-out-of-rises-open.md) | A slightly fast branch drops out of rises (open) |
 | [2942](2942-branches-that-stayed-up-saw-the-step.md) | Branches that stayed up saw the step, and told nobody |
 | [3580](3580-a-held-request-put-off-an-agreement.md) | A request that was held up put off the logging of an agreement |
+| [3640](3640-a-report-took-what-it-lacked-for-nothing.md) | A report took what the store lacked for nothing |
+| [3641](3641-one-new-shop-stopped-a-refusal.md) | One new shop stopped the refusal of an old window |
