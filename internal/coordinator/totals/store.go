@@ -2,6 +2,7 @@ package totals
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -57,6 +58,8 @@ type Store struct {
 	mu     sync.Mutex
 	db     *bolt.DB
 	closed bool
+	// crashed is the file whose opening has crashed. bbolt then keeps its lock, for which each further try would wait.
+	crashed fs.FileInfo
 
 	// damaged has the periods whose records could not be read, until they are written again.
 	damaged sync.Map
@@ -91,6 +94,8 @@ func guarded(use func() error) (err error) {
 	return use()
 }
 
+var errCrashed = errors.New("it is damaged, and cannot be opened")
+
 // open returns nil if there is no file, and none is to be made.
 func (s *Store) open(create bool) (*bolt.DB, error) {
 	s.mu.Lock()
@@ -102,7 +107,10 @@ func (s *Store) open(create bool) (*bolt.DB, error) {
 	}
 	// With a large mapping, a write need not wait for a backup to end.
 	options := &bolt.Options{Timeout: time.Second, InitialMmapSize: 1 << 30}
-	if _, err := os.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
+	info, err := os.Stat(s.path)
+	if os.SameFile(info, s.crashed) {
+		return nil, errCrashed
+	} else if errors.Is(err, fs.ErrNotExist) {
 		if !create {
 			return nil, nil
 		}
@@ -110,7 +118,9 @@ func (s *Store) open(create bool) (*bolt.DB, error) {
 			return nil, err
 		}
 	}
+	s.crashed = info
 	db, err := bolt.Open(s.path, 0o600, options)
+	s.crashed = nil
 	if err == nil {
 		db.AllocSize, s.db = 1<<20, db
 	}
@@ -282,7 +292,10 @@ func (s *Store) Backup(w io.Writer) error {
 	})
 }
 
-// Verify checks every record of a file that is not in use, and returns the keys of its periods.
+// ErrDamagedRecords means that a file can be used, but for some records that count as missing.
+var ErrDamagedRecords = errors.New("some of its records are damaged")
+
+// Verify checks every record of a file that is not in use, and returns the keys of the sound ones.
 func Verify(open func(name string, flag int, perm os.FileMode) (*os.File, error), name string) (map[string]bool, error) {
 	periods := map[string]bool{}
 	return periods, guarded(func() error {
@@ -300,18 +313,21 @@ func Verify(open func(name string, flag int, perm os.FileMode) (*os.File, error)
 			if info, err := file.Stat(); err != nil || info.Size() < tx.Size() {
 				return errors.Join(errors.New("it is cut short"), err)
 			}
-			return tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
+			var damage error
+			err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
 				if !bytes.HasPrefix(name, []byte(bucketPrefix)) {
 					return errors.New("it is not a " + FileName)
 				}
 				return bucket.ForEach(func(key, value []byte) error {
-					periods[string(name)+string(key)] = true
-					if !isSound(key, value) {
-						return errChecksum
+					if isSound(key, value) {
+						periods[string(name)+string(key)] = true
+					} else {
+						damage = ErrDamagedRecords
 					}
 					return nil
 				})
 			})
+			return cmp.Or(err, damage)
 		})
 	})
 }
