@@ -35,10 +35,14 @@ Each by itself, on an idle link, which also carries 2.5 KB of echoes: the pings 
 | --- | --- | --- |
 | 16 KB | 2.37 | 0.74 |
 | 23 KB, and takes 3 s | 2.28 | 0.96 |
+| 8.2 KB, on a later build with the early survey | **4.07** | **3.17** |
 
-With the old cost the slow links are full from 9 s after the first stop, as in the real run. But the wait is far short of 5.4 s. These builds also send fewer bytes than that one did, so **the cause is inferred, and not reproduced in full.**
+With the old cost the slow links are full after the second restart, but the wait is far short of 5.4 s.
+**And the last row stalls with the new cost:** 9 s after the first stop, on `b1531` alone, though no slow link had over 125 KB. So the handshakes are not the whole cause, and the rest is not traced.
+We would look next at the accounts while the parts change: a coordinator that is stopping goes on with its questions, and halves its successor's part.
 
-We have no real rush of this build: the host lost up to 906 s of processor time to its neighbours in our two runs.
+One real rush of this build, in which the emulator was 14 ms late at the p99: **a p99 of 4.20 s,** against 6.77, with none refused or wrong. The share was in none of the six slowest, and the longest logged wait for it on a slow link was 1.0 s, at half of the share.
+Those six were under way at the first stop, and spent 1.4 to 2.9 s between rounds. So **the target of adding under 0.5 s is still missed.** Two earlier runs were void, since their host lost up to 906 s of processor time.
 
 ## Not chosen
 
