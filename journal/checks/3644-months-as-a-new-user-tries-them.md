@@ -2,7 +2,9 @@
 
 Real processes were given logs with real dates, and each report was held against a count of the lines. That found bugs 3640 to 3643.
 
-**What held.** Months and days in Berlin, Kathmandu and Lord Howe, over summer time and two changes of zone; late lines; an empty disk with a replay, without one, and accepted; a restore of a timed backup; a shop that is closed, or removed and added again; a retention that is set and lifted; damage to `totals.db`; four kills during a backup; a full or unusable backup folder; folders and a backup of e805e1da. An import of 411,907 lines over 410 days took 6 s on a crowded host.
+**What held.** Months and days in Berlin, Kathmandu and Lord Howe, over summer time and two changes of zone; late lines; an empty disk with a replay, without one, and accepted; a restore of a timed backup; a shop that is closed, revoked, or removed and added again; a retention that is set and lifted; damage to `totals.db`; four kills during a backup; a full or unusable backup folder; folders and a backup of e805e1da. An import of 411,907 lines over 410 days took 6 s on a crowded host.
+
+**At 2,400 stand-ins** of 50,000 counters, on the reference links and a host with a load of 90, six reports took 1.2, 1.3, 1.4, 1.5, 1.7 and 2.6 s. The last was by `requests`. All branches were up, and next to nothing was stored.
 
 **A report read all 744 hours for any new shop,** which takes 1.0 s at 2,400 branches, and a large fleet always has one. A shop that has just answered without a flaw is now compared with stored months and days only.
 
