@@ -50,8 +50,8 @@ func TestAskingByKeyboard(t *testing.T) {
 		t.Errorf("asked %v", q)
 	}
 
-	// Past eleven fields and three buttons, the whole table is one stop.
-	b.press(strings.Repeat(kb.Tab, 15) + strings.Repeat(kb.ArrowDown, 5) + kb.Enter)
+	// Past twelve fields and three buttons, the whole table is one stop.
+	b.press(strings.Repeat(kb.Tab, 16) + strings.Repeat(kb.ArrowDown, 5) + kb.Enter)
 	b.see("#item-key", hostileKeys[3])
 	b.see("#item-body", "Bytes saved by region r00 50 branches")
 	b.see("#item-body", "Bytes saved by branch b0000 r00 270.0 GB")
