@@ -58,7 +58,7 @@ This is `full`. Each part is that of the branch which ended the round.
 ## What it showed
 
 1. **A branch's reads cost 3.6 ms a question,** and a branch takes 0.06 of a core. Of its reads, scans are 28%, first filters and groups 21%, finding a new prefix's slots 11%, and catching up with changes 14%. A scan takes about 3 ns a slot. We found nothing there to halve, and changed nothing.
-2. **A successor was slow.** After the kill, familiar small questions had a median of 3.4 s, and large first-time ones took up to 23. Its lock was held for 9 s of 15, but on a processor for only 3 ([3500](../decisions/scheduling/3500-batches-and-the-flat-profile.md)). From the kill on, its host lost 33 to 45% of its time to neighbours, which explains that. It was also near its limit of memory, in the middle of a collection.
+2. **[A successor was slow.](3622-the-slow-successor.md)** After the kill, familiar small questions had a median of 3.4 s, and large first-time ones took up to 23. Its lock was held for 9 s of 15, but on a processor for only 3 ([3500](../decisions/scheduling/3500-batches-and-the-flat-profile.md)). From the kill on, its host lost 33 to 45% of its time to neighbours, which explains that. It was also near its limit of memory, in the middle of a collection.
 3. **Familiar panels take 1.7 s,** where a lone familiar question takes 0.9. They come 30 at a time.
 4. **A question about one region waits up to 10 s for a failing branch,** since so few can spare none.
 5. **The first top 1,000 took 15 s,** probably from a lender that was made while the branches were loading.

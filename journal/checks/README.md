@@ -118,3 +118,4 @@
 | [3622](3622-the-slow-successor.md) | The slow successor was short of processors | |
 | [3644](3644-months-as-a-new-user-tries-them.md) | Months, as a new user tries them | |
 | [3600](3600-the-promises-with-overlapping-rounds.md) | The promises with overlapping rounds, closures and reports | |
+| [3404](3404-the-whole-fleet-on-twice-the-hosts.md) | The whole fleet on twice the hosts | |
