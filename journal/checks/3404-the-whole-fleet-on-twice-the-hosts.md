@@ -13,7 +13,7 @@ One run of `82417bcf`, laid out as in [3401](3401-where-the-time-goes-on-the-who
 
 The build and the hosts both changed, so neither's gain is known alone. No link carried over 37% of its rate.
 
-CHECK
+None of the 3,035 answers was wrong, and all 4,677,656 acknowledged batches were kept.
 
 ## Where the time went in `full`
 
