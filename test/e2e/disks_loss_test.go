@@ -228,8 +228,8 @@ func TestTwoProcessesWithOneIdentityAreNotCounted(t *testing.T) {
 		twin.stop()
 		// The real branch is in debt only for what the twin has acknowledged.
 		if round == 1 {
+			c.awaitBehind("b1")
 			c.await("b1", client.StateBehind, "behind")
-			c.want("", "incomplete b1:behind")
 			must(c.api.AcceptLoss(t.Context(), "b1", "the twin was a mistake"))(t)
 		}
 		c.await("b1", client.StateUp)

@@ -181,14 +181,20 @@ func TestMarksThatMergeKeepTheEvidenceOfARevertWithMemory(t *testing.T) {
 	r.coordinator(1).awaitTop("", "exact /new=4 /a=1")
 	c = r.coordinator(0, answeringAlone)
 	c.awaitConnected("b1")
-	// The branch hangs up once it learns of its loss, and comes back in a new epoch.
-	r.eventually(func() error {
-		switch got := summary(c.top("")); got {
-		case "incomplete b1:unreachable", "incomplete b1:restarted":
+	c.awaitBehind("b1")
+}
+
+// awaitBehind waits until an answer lists a lone branch as behind. Meanwhile it may be out of reach, since it hangs
+// up once it learns of a loss, and a twin that has just stopped may still seem alive. Any other answer fails at once.
+func (n node) awaitBehind(name string) {
+	n.Helper()
+	n.eventually(func() error {
+		switch got := summary(n.top("")); got {
+		case "incomplete " + name + ":unreachable", "incomplete " + name + ":restarted":
 			return errors.New(got)
-		case "incomplete b1:behind":
+		case "incomplete " + name + ":behind":
 		default:
-			t.Fatalf("got %q, want b1 listed as behind", got)
+			n.Fatalf("got %q, want %s listed as behind", got, name)
 		}
 		return nil
 	})
