@@ -119,3 +119,4 @@
 | [3644](3644-months-as-a-new-user-tries-them.md) | Months, as a new user tries them | |
 | [3600](3600-the-promises-with-overlapping-rounds.md) | The promises with overlapping rounds, closures and reports | |
 | [3404](3404-the-whole-fleet-on-twice-the-hosts.md) | The whole fleet on twice the hosts | |
+| [3405](3405-the-rush-on-blind-seeds.md) | The rush on blind seeds | |
