@@ -13,7 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
 )
 
-// These are the steps of docs/operating.md, from a release that speaks another protocol.
+// These are the steps of docs/guide/operating.md, from a release that speaks another protocol.
 func TestAnUpgradeInWavesHasAnExactAnswerAfterEach(t *testing.T) {
 	t.Parallel()
 	old, present := launchtest.BinaryAt(t, "e805e1da"), launchtest.Binary(t)

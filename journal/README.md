@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options and their numbers, what we chose, and what we guessed wrong.
-An entry speaks of the code as it was then, sometimes in [words](../docs/glossary.md) that have since changed. [The documents](../docs/architecture.md) describe the present.
+An entry speaks of the code as it was then, sometimes in [words](../docs/internals/glossary.md) that have since changed. [The documents](../docs/internals/architecture.md) describe the present.
 
 ## Ten to read first
 
@@ -37,7 +37,7 @@ Each area has an index. Its last column marks an entry whose design or figures a
 
 ## Bugs
 
-Each entry says how a bug showed, who found it, what caused it, how it was fixed and which test shows it. [The known issues](../docs/known-issues.md) are those that are still open, in whole or in part.
+Each entry says how a bug showed, who found it, what caused it, how it was fixed and which test shows it. [The known issues](../docs/reference/known-issues.md) are those that are still open, in whole or in part.
 
 If a test that an entry names has since been taken out or replaced, the entry's last line says so. Entries in `checks` keep the names of their day.
 

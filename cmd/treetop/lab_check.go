@@ -25,7 +25,7 @@ func newLabCheckCommand() *cobra.Command {
 		Long: `Check starts a fleet, and records what producers and askers send and get back while
 nodes are killed, paused, cut off, slowed, wiped, rolled back, restored, cloned and given
 wrong clocks, disks that hang and bad links, singly and by the region. It then holds the
-record against each promise in docs/promises.md, and exits with 1 if any was broken.
+record against each promise in docs/reference/promises.md, and exits with 1 if any was broken.
 Give --dir to keep the nodes' logs.`,
 		Example: `  treetop lab check
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000

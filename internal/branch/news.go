@@ -108,7 +108,7 @@ func (n *Node) showLastBatch() {
 }
 
 // dateLastBatch waits until a request has confirmed the time of the last batch, if a boot would otherwise cost windows.
-// That request must come up to two seconds after the batch. See docs/time.md.
+// That request must come up to two seconds after the batch. See docs/reference/time.md.
 func (n *Node) dateLastBatch() {
 	deadline := time.Now().Add(2*time.Second + partingPatience)
 	for n.sessions.Load() > 0 && n.store.AwaitsAgreement() && time.Now().Before(deadline) {

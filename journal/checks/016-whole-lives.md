@@ -82,7 +82,7 @@ It allows 60 s at an edge. `treetop lab check` allows nothing at a branch whose 
 
 With both changes the same seed kept every promise. A seed fixes the faults but not their timing, so that is weaker evidence than it sounds. [Entry 66](066-reviewing-time-and-the-border.md) found a likelier cause of the two.
 
-The simulation also stays within [what is assumed](../../docs/time.md#what-is-assumed): no two clocks share an error, and a pause is followed by a contact. It has one producer and
+The simulation also stays within [what is assumed](../../docs/reference/time.md#what-is-assumed): no two clocks share an error, and a pause is followed by a contact. It has one producer and
 no coordinator's code. `internal/coordinator/time_test.go` covers the corrections and the majority on real nodes.
 
 ## A coordinator that is only a little wrong

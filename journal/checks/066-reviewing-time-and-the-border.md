@@ -29,7 +29,7 @@ told it of the loss. That backup was restored. Since [15](../decisions/time/015-
 
 The branch cannot tell a producer that is newer than the backup from one that the backup had lost. Assuming the worst refuses every earlier window after most restores, which
 was the defect that 15 mended. So a backup now vouches only for batches that are a day older than its last: the gap in which the lost ones arrived then lies inside the loss.
-That is an assumption, and [the limits](../../docs/fleet-state.md#limits) state it. A coordinator's word that the disk covered its mark would be better evidence, but the protocol does not carry it.
+That is an assumption, and [the limits](../../docs/internals/fleet-state.md#limits) state it. A coordinator's word that the disk covered its mark would be better evidence, but the protocol does not carry it.
 Afterwards that seed, `--only wipe,roll-back,restore,kill --faults 200` and `--coordinators 2 --forgetful --faults 150` kept every promise in 4,431 answers, and 100 more simulated years passed.
 
 ## Restarts filled the mark

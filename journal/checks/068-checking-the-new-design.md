@@ -4,9 +4,9 @@ The planner, the scheduler, the protocol and the link layer were replaced on one
 
 ## The promises
 
-They are the README's five, and those that [promises.md](../../docs/promises.md) adds: each batch counts once; `certain` rows are in the top k; a branch once counted stays
+They are the README's five, and those that [promises.md](../../docs/reference/promises.md) adds: each batch counts once; `certain` rows are in the top k; a branch once counted stays
 bounded; snapshots are fresh; a branch with an old or empty disk is left out until it has caught up; windows hold what arrived in them; questions are answered while one
-coordinator lives; answers are exact again after the faults. [scheduling.md](../../docs/scheduling.md) adds two that the outside check did not hold: a busy coordinator refuses
+coordinator lives; answers are exact again after the faults. [scheduling.md](../../docs/internals/scheduling.md) adds two that the outside check did not hold: a busy coordinator refuses
 within a second, and it keeps to `--memory`. The interface also names `last`, `widen`, `contains`, `exclude`, `suffix`, `depth`, `also` and `not_fed`, which were not built
 yet. The five of those parameters that we tried got 400.
 
@@ -181,7 +181,7 @@ The changes from D to E were run, but read only in haste.
 
 | Test | Verdict |
 | --- | --- |
-| Transcripts `admission`, `planning`, `port`, and 1.99 to 2.77 s in `doubts` | Each follows from a rule: the link's real credit, turns on the cores, two packets for a call, one more repair. The last was not in [scheduling.md](../../docs/scheduling.md), and now is. |
+| Transcripts `admission`, `planning`, `port`, and 1.99 to 2.77 s in `doubts` | Each follows from a rule: the link's real credit, turns on the cores, two packets for a call, one more repair. The last was not in [scheduling.md](../../docs/internals/scheduling.md), and now is. |
 | The times and rounds in all the others | They follow from whole ids and better names. First-time questions take up to 0.04 s longer, or 0.3 s in a flood of k=100, and three take a round less. `upkeep` gained the survey for outlines. |
 | `doubts`: a fifth for an eighth | **Looser.** It passed with the old limit of a tenth too. It now also shows that an eighth has collapsed. |
 | The scheduler's tests as a whole | They missed 7 of 18 breaks: that one, a reply that trickles, everyone's share, the longer burst of familiar questions, the slower refill, the width of a lane, and the port after planning. They now miss none. |

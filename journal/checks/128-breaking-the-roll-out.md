@@ -1,6 +1,6 @@
 # Breaking the roll-out
 
-The packages and the enrolment were built apart. After they were merged, a fresh reader followed [the guide](../../docs/install.md) on four Debian 12 machines under QEMU
+The packages and the enrolment were built apart. After they were merged, a fresh reader followed [the guide](../../docs/guide/install.md) on four Debian 12 machines under QEMU
 (systemd 252, one emulated core each), and then read the code. Unlike [the first trial](../decisions/security/126-packages.md), the caches had already been serving and logging.
 
 ## Found

@@ -59,7 +59,7 @@ Each has a test that failed before.
 ## Where the check or the lab was wrong
 
 - **A.** `kept_since` may be later than the retention's start, if a branch's clock is ahead. The judge now allows for that clock, and also checks that every batch since is there.
-- **B.** A coordinator that was 0.67 s slow corrected a branch that was 20 minutes fast, and left it up to 0.1 s slow. [That is allowed](../../docs/time.md#what-is-assumed), and the judge now allows it in just that case.
+- **B.** A coordinator that was 0.67 s slow corrected a branch that was 20 minutes fast, and left it up to 0.1 s slow. [That is allowed](../../docs/reference/time.md#what-is-assumed), and the judge now allows it in just that case.
   Keeping the error on one side would have doubled it.
 - **C.** The model of a line kept its debt in seconds. A bucket that was emptied at 1 Kb/s dropped every packet for minutes after the rate had returned. The debt is now paid at the present rate.
   Packets that are already queued still keep their times, so `TestPromises` waits for them before it calls its faults mended.

@@ -32,7 +32,7 @@ which [led to a mend](../decisions/scheduling/201-cores-and-short-waits.md), and
 
 `amnesia` broke `behind` 113 times in its first run (`--seed 2254 --links 20000kbps/40ms --only amnesia --faults 2 --answers 100`). The [first mend](../decisions/fleet/205-what-an-acceptance-forgives.md) kept that promise and broke `stays-bounded`. The second keeps both.
 
-Our first rule for `behind` was wrong: a branch whose clock is in doubt is called `behind` for a window, as [time.md](../../docs/time.md) says. The rule now applies without a window.
+Our first rule for `behind` was wrong: a branch whose clock is in doubt is called `behind` for a window, as [time.md](../../docs/reference/time.md) says. The rule now applies without a window.
 
 ## The runs
 

@@ -7,7 +7,7 @@ askers, reference links and branches that fail in the ways that we had thought o
 
 ## How
 
-Someone who had not seen the code read it against [its document](../../docs/scheduling.md), and wrote a short scenario in the tests' world for each
+Someone who had not seen the code read it against [its document](../../docs/internals/scheduling.md), and wrote a short scenario in the tests' world for each
 rule that seemed to allow what the document denies. Each mend was read and attacked again. The scenarios are now among the package's tests.
 
 `TestEveryQuestionEndsAndLeavesNothingBehind` plays questions, withdrawals, faults and stalls at random. In 300 histories it found no panic, leak, second

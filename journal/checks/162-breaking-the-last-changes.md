@@ -38,7 +38,7 @@ where it had taken 1.4 s. Seed 23, and seed 21 on 300 branches, refused as many 
 ## What is left
 
 - `lab check --rogue --seed 1622` broke `behind`, through no act of the rogue. A branch was restored from a backup while the coordinator's disk was wiped, so both forgot its generation. A copy of its disk from
-  before that then [outranked the mark](../../docs/fleet-state.md), and was counted for a few seconds until a producer met a gap. 368bc46 does the same. A coordinator cannot tell this from an acceptance that it has missed,
+  before that then [outranked the mark](../../docs/internals/fleet-state.md), and was counted for a few seconds until a producer met a gap. 368bc46 does the same. A coordinator cannot tell this from an acceptance that it has missed,
   unless generations are times. That would rest a promise on clocks, and we did not build it.
 - At the least memory, 256 MB, the first surveys hold over half of what one branch may. Each asker's jobs then run one at a time, and some waited 35 s where 368bc46 took 18 s. At 512 MB they do not.
 

@@ -1,6 +1,6 @@
 # What real hosts still miss
 
-[The results](../../docs/results.md) have the figures of `1476d9d`. We read the rounds of every slow question in those runs, and in one of `a1b8919` with seed 61.
+[The results](../../docs/results/README.md) have the figures of `1476d9d`. We read the rounds of every slow question in those runs, and in one of `a1b8919` with seed 61.
 Nothing below was traced on the hosts themselves, so each cause is an inference.
 
 | Miss | What the slow questions have in common | Next |

@@ -1,19 +1,19 @@
 # Results of the first design
 
-These figures are for commits up to `dc36fe0`, before the catalogue and the scheduler. [Results](../../docs/results.md) has the present ones.
+These figures are for commits up to `dc36fe0`, before the catalogue and the scheduler. [Results](../../docs/results/README.md) has the present ones.
 
 At full size, with 12.1 billion counters, 7.2M updates a second and 400 operators, **a familiar question took 0.73 s at the median and 0.98 s at p99**.
 The floor is 0.6 s. The first questions on its 20 popular views took 3.1 s at the median and 10.1 s at worst. No checked answer was wrong; a few runs that had plainly failed were stopped unchecked. [The misses](#the-misses) are listed together at the end of the targets.
 
 ![The share of questions still waiting, by class](results/waits.png)
 
-Every command is `treetop lab bench` with the flags and phases shown; [benchmarks.md](../../docs/benchmarks.md) explains them, the traffic and the check.
+Every command is `treetop lab bench` with the flags and phases shown; [benchmarks.md](../../docs/results/benchmarks.md) explains them, the traffic and the check.
 These runs used an earlier `load`, with a warm-up and no k over 100, and a `burst` phase: see [journal 49](../decisions/lab/049-the-operators-mix.md).
 With all branches up, an incomplete answer counts as an infinite wait. A p99 is given only from 1,000 questions, asked on a faster schedule.
 
 | Setting | Fleet | Machines |
 | --- | --- | --- |
-| **full size** | 2,400 × 5.04M counters × 3,000 updates/s, `mixed`, two coordinators and etcd: `--counters 5100000 --rate 3000 --interval 100ms` | 200 two-core VMs with 12 branches each, and 8-core VMs for the coordinators, joined by tunnels. Some VMs were 3.6 times slower than others. The coordinators' hosts had [the larger buffers and queue](../../docs/link.md), which were probably much of the last gain |
+| **full size** | 2,400 × 5.04M counters × 3,000 updates/s, `mixed`, two coordinators and etcd: `--counters 5100000 --rate 3000 --interval 100ms` | 200 two-core VMs with 12 branches each, and 8-core VMs for the coordinators, joined by tunnels. Some VMs were 3.6 times slower than others. The coordinators' hosts had [the larger buffers and queue](../../docs/internals/link.md), which were probably much of the last gain |
 | **one machine** | 2,400 processes × 100,000 counters × 100 updates/s, one coordinator: `--interval 5s` | 32 cores, so 75 branches to a core; often with other work on 4 to 8 of them. In most first-time runs with k = 1,000, and some others, the emulator ran 6 to 20 ms late at p99 |
 
 Both have the `fixed` links, with 0.1% loss unless a row says more.
@@ -105,7 +105,7 @@ The first three events below were run at full size with 300 operators, twice: wi
 | a coordinator is killed | no question failed, and the 57 asked from 2 s later were exact within 1.26 s (target: 1.5 s within 30 s). The earlier run: **waits of 6 to 15 s for 30 s**, and one slow link at **51.6%** over 20 s |
 | a coordinator restarts | 2,400 branches are back in 6 to 9 s (target: 30 s) |
 | branches return after a long absence | 96 branches, `--age 20m`, two cut off for 200 s, in which counters grow as day-old ones do in about 4 hours. The 79 questions after their return took 0.65 s at worst. A real absence of hours was not run |
-| [the check of the promises](../../docs/promises.md) | 10,034 answers under 2,021 faults, then 5,381 under 1,550, and on the final code 1,543 under 264: no promise broken |
+| [the check of the promises](../../docs/reference/promises.md) | 10,034 answers under 2,021 faults, then 5,381 under 1,550, and on the final code 1,543 under 264: no promise broken |
 
 ## A branch
 
@@ -156,7 +156,7 @@ On 31 VMs, waits through the emulator were from 9% shorter to 17% longer than wi
 - **With 1% failing,** the familiar p99 is 2.1 to 2.5 s, not 1.5 s, and one first-time question of 25 took 6.5 s.
 - **7,500 or 10,000 branches** are too many for one coordinator.
 - **`flat` at full size cannot be made exact.** It would take about 5 hours, `wait` is at most an hour, and a branch drops a snapshot after about half a million changed rows.
-- **Loss in bursts** (1%, three at a time) drops 65 of 240,000 simulated calls, so about half of the answers would be incomplete. [Links](../../docs/link.md) have two smaller misses.
+- **Loss in bursts** (1%, three at a time) drops 65 of 240,000 simulated calls, so about half of the answers would be incomplete. [Links](../../docs/internals/link.md) have two smaller misses.
 - **Overload of the links** by first-time questions makes the coordinator slow before it makes it refuse.
 - **A window that a full-size branch has not seen** costs it 170 to 380 ms, against a target of 100.
 - **Not measured:** shapes other than `mixed` at full size, a p99 for first-time questions, and windows at full size.

@@ -17,7 +17,7 @@ We read the branch, the store, the shipper, the client and the coordinator's edg
 | A random name for each folder, inside which serials count | It changes every anonymous name, and a copy of a folder has the same one. |
 | **Go on from the serial of what is owed** | Chosen: one number in the manifest, which follows from events that are logged already. |
 
-That leaves a case, which is now among the [limits](../../docs/fleet-state.md#limits): every anonymous batch that the empty folder took came before a coordinator told it of its loss.
+That leaves a case, which is now among the [limits](../../docs/internals/fleet-state.md#limits): every anonymous batch that the empty folder took came before a coordinator told it of its loss.
 
 For the kept answer, doubting every snapshot of another epoch was simpler. But then any restart would take the hit ratios from kept answers, and some branch among 2,400 has always just restarted.
 Our first mend doubted every branch that had had a loss. `TestAReplayDoesNotMakeAnEarlierSnapshotWhole` refused that, rightly: batches that may not overflow count the same each time.

@@ -1,6 +1,6 @@
 # The sixth check
 
-We repeated [the check](../../docs/promises.md) after the last mends, and audited the tests that had changed since `efd74c9`. No answer was wrong. Two runs broke `refuses-soon`, and one planted bug was missed.
+We repeated [the check](../../docs/reference/promises.md) after the last mends, and audited the tests that had changed since `efd74c9`. No answer was wrong. Two runs broke `refuses-soon`, and one planted bug was missed.
 
 ## The runs
 

@@ -1,6 +1,6 @@
 # The seventh check
 
-Someone who wrote none of the code held the builds to [the list of promises](../../docs/promise-list.md), while the fixes were still being merged. Every node was its own process on loopback.
+Someone who wrote none of the code held the builds to [the list of promises](../../docs/reference/promise-list.md), while the fixes were still being merged. Every node was its own process on loopback.
 The tools were the separate checker, which was written from the documents alone, `treetop lab check`, and an upgrade from `368bc46`.
 
 **Once the [histories](../bugs/store/019-lost-numbers-used-again.md) were in, every answer was true of the snapshots that it named.** But the documents excused many answers that lacked an acknowledged batch, and we count those as bugs too.

@@ -16,7 +16,7 @@ A model now says at each poll whether the alarm must come, may come, or must not
 
 ## `lab check`
 
-**A producer skips a number only after a batch that was no duplicate: as strict.** After a duplicate a gap may be a real loss, so the branch is [rightly behind](../../docs/fleet-state.md) and the old workload was wrong.
+**A producer skips a number only after a batch that was no duplicate: as strict.** After a duplicate a gap may be a real loss, so the branch is [rightly behind](../../docs/internals/fleet-state.md) and the old workload was wrong.
 The skip is put off, not dropped, the random draws are the same, and the judge is unchanged. Nothing here now sends a mistaken skip to a process that has given only duplicates.
 
 **The rogue's receipts may name another epoch: as strict as it can be.** Only that one rule is lifted, and only for the rogue. Its receipts are still held to `once` and `durable`.

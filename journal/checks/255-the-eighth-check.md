@@ -1,6 +1,6 @@
 # The eighth check
 
-Someone who wrote none of the code held the builds to [the list of promises](../../docs/promise-list.md), while the fixes were still being merged. Every node was its own process on loopback.
+Someone who wrote none of the code held the builds to [the list of promises](../../docs/reference/promise-list.md), while the fixes were still being merged. Every node was its own process on loopback.
 The tools were those of [the seventh check](252-the-seventh-check.md), and scripts for the shipper and for rows that the checker does not see. The machine's 32 cores were shared, with loads of 60 to 350.
 
 **In 29 random runs, with 4,909 faults and 50,034 answers, the separate checker found no promise broken that the documents do not excuse.** Ten of them fail `-strict`, and we count those excuses as bugs:

@@ -1,6 +1,6 @@
 # The ninth check
 
-Someone who wrote none of the code held the builds to [the list of promises](../../docs/promise-list.md), while the fixes were still being merged. Every node was its own process on loopback.
+Someone who wrote none of the code held the builds to [the list of promises](../../docs/reference/promise-list.md), while the fixes were still being merged. Every node was its own process on loopback.
 The machine's 32 cores were shared, with loads of 10 to 115. The last build was `051ccf0`, which had only a short batch. The last full batch was on `a51b8b5`.
 
 **In 26 random runs, with 3,807 faults and 28,116 answers, the separate checker found no wrong answer and no loss beyond the known issues.** But only 5 of them pass `-strict`.
@@ -104,7 +104,7 @@ One script, for an older snapshot after a flood of questions, missed its race te
 No node died of itself, in over 150 pauses of branches among other faults, so we cannot say why one did before. The checker's `Pdeathsig` is unlikely: it fires when a thread ends, the checker locks none, and we saw none end in 200 s.
 Two other ways would leave no word. A branch does not catch SIGHUP. And the checker itself kills a node that is not ready within a minute, and records that as a death.
 
-[The page on the promises](../../docs/promises.md) has the result for each.
+[The page on the promises](../../docs/reference/promises.md) has the result for each.
 
 ## Not checked
 

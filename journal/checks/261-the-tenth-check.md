@@ -1,6 +1,6 @@
 # The tenth check
 
-Someone who wrote none of the code held `036f43a` to [the list of promises](../../docs/promise-list.md). Every node was its own process on loopback.
+Someone who wrote none of the code held `036f43a` to [the list of promises](../../docs/reference/promise-list.md). Every node was its own process on loopback.
 The machine's 32 cores were shared, with loads of 10 to 195.
 
 **In 39 random runs, with 9,271 faults and 56,103 answers, the separate checker found no wrong answer and no loss beyond the known issues.** But only 12 of them pass `-strict`.
@@ -133,7 +133,7 @@ A death during the fault `writes-fail` could be silent too, since the limit on f
 
 ## The promises
 
-One verdict differs from [the table](../../docs/promises.md), so that 48 are kept and 26 are broken in some case. Four more have new evidence.
+One verdict differs from [the table](../../docs/reference/promises.md), so that 48 are kept and 26 are broken in some case. Four more have new evidence.
 
 | No. | Result | Checked by |
 | --- | --- | --- |

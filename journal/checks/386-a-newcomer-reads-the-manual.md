@@ -30,5 +30,5 @@ Not run: all that needs systemd, Varnish, Squid, sign-in, several coordinators, 
 
 ## Left
 
-- The command in [the proof](../../docs/proof.md#how-this-is-tested) fails at once. `testkit/mutation/source.go` looks for packages beside its own folder, which has moved. With `../..` in both places it passes, with two mutants.
-- The coordinator's 0.6 cores and 1.6 GB in [the sizing](../../docs/install.md#sizing) are not in the results that it links to.
+- The command in [the proof](../../docs/internals/proof.md#how-this-is-tested) fails at once. `testkit/mutation/source.go` looks for packages beside its own folder, which has moved. With `../..` in both places it passes, with two mutants.
+- The coordinator's 0.6 cores and 1.6 GB in [the sizing](../../docs/guide/install.md#sizing) are not in the results that it links to.

@@ -6,7 +6,7 @@ What users and operators will notice. [The journal](..) has the reasons.
 
 ## 0.1.0 (not yet released)
 
-The first version with a number. **From this release on, a coordinator serves the branches of the release before it**, so a fleet can be [upgraded](../../docs/operating.md#upgrading) a few shops at a time.
+The first version with a number. **From this release on, a coordinator serves the branches of the release before it**, so a fleet can be [upgraded](../../docs/guide/operating.md#upgrading) a few shops at a time.
 A build that is not of the tag `v0.1.0` calls itself `0.1.0-dev.TIME+COMMIT`.
 
 The changes are those since commit `dc36fe0`, the first design that ran a whole fleet.
@@ -14,7 +14,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 ### Before you upgrade
 
 - **Nodes of `368bc46` and earlier builds cannot talk to this release.** Those with protocol 4, such as `789d2df`, can. Nothing is lost, but each older branch is missing from a new coordinator's answers
-  until it is upgraded too. [The guide](../../docs/operating.md#upgrading) has the details.
+  until it is upgraded too. [The guide](../../docs/guide/operating.md#upgrading) has the details.
   Upgrade the coordinators first: an old one shows a new branch only as down, and may log `too many processes`. The branch's log has the reason.
 - **The shipper's keys change form**, from the URL as it was logged to `host/path?query`. Earlier counts keep their keys.
   Errors and tunnels are no longer counted.
@@ -38,12 +38,12 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 - The branch's unit now reads `/var/lib/treetop/identity/branch.pem`, where it can save a renewal. The package copies `/etc/treetop/branch.pem` there.
 - **Beside Squid, copy `/usr/share/treetop/caches/squid.conf` to `/etc/squid/conf.d/treetop.conf` again, and reload Squid.** Until now its visitors could fetch the branch's backup and send it counts.
   To see whether any did, search Squid's logs for `:7071/`.
-- A node without `--tokens` now [refuses requests that come through a proxy](../../docs/security.md#proxies-and-loopback), or from a cache's user such as `www-data`.
+- A node without `--tokens` now [refuses requests that come through a proxy](../../docs/reference/security.md#proxies-and-loopback), or from a cache's user such as `www-data`.
   If you reach a node that way on purpose, give it `--tokens` and the caller a token. Do the same for a branch in a container beside Squid.
   A producer without a token must wait for the reply: the batch of one that has hung up is dropped, with a warning. Under the units, the user `nobody` needs a token too.
   In units of your own, add `AF_NETLINK` to `RestrictAddressFamilies`, or each new connection costs a search of all the machine's sockets.
 - A node without `--tokens` also refuses `ssh -L`, `socat` and other known tunnels where it can see them, and gives `admin` only to root and its own user. **If another user runs `treetop backup`, run it as root**, or use tokens.
-- `treetop join` gives a new packaged branch tokens, so a producer of your own needs one there. [Give tokens to the branches that are already installed](../../docs/install.md#a-branchs-tokens); `treetop doctor` warns of a node that has none.
+- `treetop join` gives a new packaged branch tokens, so a producer of your own needs one there. [Give tokens to the branches that are already installed](../../docs/guide/install.md#a-branchs-tokens); `treetop doctor` warns of a node that has none.
 - `treetop backup` follows another user's link, to the file or to a folder, only into a folder of that user. A sign-in provider must use HTTPS at each address off loopback that the coordinator calls.
 - While a tokens file is gone or unreadable, no token works, and a line that does not parse gives no right. If a node has ever logged `cannot use a changed file` of its tokens, a deleted token may have gone on working: read its audit log.
 
@@ -60,7 +60,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 - Counters can be added to a running fleet.
 - Filters (`contains`, `exclude`, `suffix`), top hosts and directories (`depth`), and which regions and branches carry a selection (`sources`).
 - `treetop history`: one key by hour or by day.
-- [Standing questions](../../docs/dashboards.md), which a coordinator keeps asking and serves to Prometheus.
+- [Standing questions](../../docs/guide/dashboards.md), which a coordinator keeps asking and serves to Prometheus.
 - The console opens on an overview.
 - Answers say which counters some branch has not counted (`partly_counted`), and tables show those as unknown instead of 0.
   They also say which branches were not counting yet when the window began (`late_start`).
@@ -77,7 +77,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 - `not_fed` outlasts a branch's restart or restore, stays in a kept answer, and covers a log that is gone. A feed may name its `sender`.
 - A full branch counts a shipper's new URLs without their names, so a flood of them no longer holds up the log. `--key-limit` says when it is full.
 - **An answer whose window holds such traffic is `incomplete`.** It lists the branch as `over_budget` with `"full": true`, adds that traffic to every upper bound, and has no row `(other)`.
-  That goes for folders that have overflowed already. A branch of `789d2df` that may have overflowed gives no upper bounds until it is upgraded. [The guide](../../docs/runbook-branches.md#a-branch-is-full) has the ways back to exact answers.
+  That goes for folders that have overflowed already. A branch of `789d2df` that may have overflowed gives no upper bounds until it is upgraded. [The guide](../../docs/reference/runbook-branches.md#a-branch-is-full) has the ways back to exact answers.
   Replies carry the amount in `Tell.unnamed`, and `treetop_missing_branches_total` has the reason `full`.
 - So is an answer that lacks lines because a key's counter has reached 2^50, and it has no upper bounds. The shipper marks such a batch with `Treetop-Lacks-Keys`, and the data folder records that.
 - A branch starts on a full disk.
@@ -87,7 +87,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 ### Changed
 
 - A replay is compared with the lost batches in every counter that both disks had. Format 5 and protocol 4 carry a digest for each.
-- A [virtual machine](../../docs/time.md#virtual-machines) that boots before a coordinator has confirmed the time of its last batches refuses the edges from those to the boot. When it is stopped it waits up to 4 s for that confirmation.
+- A [virtual machine](../../docs/reference/time.md#virtual-machines) that boots before a coordinator has confirmed the time of its last batches refuses the edges from those to the boot. When it is stopped it waits up to 4 s for that confirmation.
   A request confirms only the time before it was sent, and only the batches that its coordinator had seen.
 - Once a backup has met a damaged file of keys, the next has every count, and says how many keys may lack their text. It replaces no backup that may have that text.
 - A branch that restarts, and cannot make sure that its last batch is on the disk, is behind until a write succeeds or the machine boots.
@@ -131,7 +131,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 - The CSV of `top`, `item`, `history` and the console has a column `not_fed` after `partly_counted`. The columns of `also` move one to the right.
 - Saved views keep what each report's snapshot had counted.
 - A question waits its turn. A coordinator that could not answer it within 20 s says so at once, with 429 and `Retry-After`.
-- A branch is listed as `late` only on evidence: silence, or a link that has slowed. Links with token buckets and rushes of questions cost healthy branches less often, but [still can](../../docs/known-issues.md).
+- A branch is listed as `late` only on evidence: silence, or a link that has slowed. Links with token buckets and rushes of questions cost healthy branches less often, but [still can](../../docs/reference/known-issues.md).
 - A link's rate is the roster's, or less if a test at the branch's start shows less. It is no longer raised by measurement, so keep the roster true. A changed rate applies within seconds.
 - A coordinator no longer measures its own line. If that is thinner than 1 Gb/s, give `--port-kbps` or `--port-pps`.
 - A link that tests below the roster's rate is tested again after a minute. Small questions no longer starve polls or longer replies, and a large TPUT question no longer holds up a small one.
@@ -159,7 +159,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
   Each answer first writes a file in the coordinator's `views` folder.
 - TPUT asks for the value of a key of over 256 bytes by its id (`values_of_ids`), and above k = 7,620 it fetches its leaders' keys in the second round.
 - A coordinator that is short of memory keeps part of each view instead of dropping whole ones, and reads its saved views while the branches connect.
-- An accepted loss forgives only the batches that came before it. If a coordinator or etcd comes back with a much older disk, [the loss may need accepting again](../../docs/disks.md#accepted-losses).
+- An accepted loss forgives only the batches that came before it. If a coordinator or etcd comes back with a much older disk, [the loss may need accepting again](../../docs/internals/disks.md#accepted-losses).
 - The shipper follows logs through every mode of logrotate, cronolog and rotatelogs, and stops at a file that seems to have been edited.
 
 ### Fixed
@@ -284,7 +284,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 - A branch leaves alone a file such as `keys-2027` in its folder.
 - A thief of `coordinator.pem` can no longer make a branch forget its counts, or shut it out for good.
 - A machine that is paused and then rebooted refuses the windows in doubt, instead of counting batches in an earlier hour. Its `kept_since` allows for the pause.
-- A wrong time makes a branch forget no keys. They [age by uptime](../../docs/time.md#when-keys-are-forgotten), so a machine that is off at night keeps them a few days longer.
+- A wrong time makes a branch forget no keys. They [age by uptime](../../docs/reference/time.md#when-keys-are-forgotten), so a machine that is off at night keeps them a few days longer.
 - A branch forgets only by a `--retention` that a coordinator has matched, and it starts again if the retention is taken away.
 - `treetop backup` reads back what it wrote, and follows links. It fails rather than replace a backup that has batches which the branch lacks, or a file that is no backup: move such a file aside.
 - A cache's visitors had every right at a node on the same machine, and another site's page could ask one at `[::ffff:127.0.0.1]`.
@@ -311,7 +311,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 - A benchmark on many hosts could start a phase before its faults, and end without waiting for a host that was starting again.
 - A Go client whose `Patience` was shorter than a busy server's `Retry-After` gave up without trying the next server.
 - A log without a cache status no longer counts every request as a miss.
-- What a web client puts in its request can no longer stop the shipper from reading a log, given the settings in `deploy/caches`. A flood of URLs still [costs new ones their names](../../docs/known-issues.md).
+- What a web client puts in its request can no longer stop the shipper from reading a log, given the settings in `deploy/caches`. A flood of URLs still [costs new ones their names](../../docs/reference/known-issues.md).
 - Lines written after a log was cut short are no longer lost in silence when it is rotated.
 - An old disk that remembered an accepted loss could be counted in exact answers although it lacked later batches, if the coordinators had lost their marks in between.
 - A branch that had been taken over could make a later exact answer leave out a key, by claiming an id close to that key's.

@@ -34,18 +34,18 @@ Each name below is one that the check prints. The README's five promises are `du
 | Promise | What it says | How it is checked |
 | --- | --- | --- |
 | `one-snapshot` | An answer names one snapshot of each branch, and every figure speaks of those. An epoch belongs to one process, and `taken_at` is when the snapshot was pinned. Two processes with one identity are never both counted. | Each `(epoch, seq)` must be a state that some process really had, within a second of `taken_at` by its clock. Mixing two snapshots, or counting a twin, then shows as a wrong figure. |
-| `exact` | An exact answer is the true top k at its snapshots: by total falling, then by key bytes rising, without zeros. Its totals are right. That holds for the keys that `contains`, `exclude` and `suffix` keep, for the groups of `depth`, and for one key and its history. No answer is exact if a [full branch](../../docs/runbook-branches.md#a-branch-is-full) had no room for some of its traffic. Just those branches are listed as `full`, and the bounds hold for the real keys. | Every answer is recounted. The data has ties, zeros, totals past 2^53, flat stretches, buried winners, sudden leaders, deep directories and awkward keys. With `--full`, each branch's first batch fixes which keys it has, and every other branch lacks some. |
+| `exact` | An exact answer is the true top k at its snapshots: by total falling, then by key bytes rising, without zeros. Its totals are right. That holds for the keys that `contains`, `exclude` and `suffix` keep, for the groups of `depth`, and for one key and its history. No answer is exact if a [full branch](../../docs/reference/runbook-branches.md#a-branch-is-full) had no room for some of its traffic. Just those branches are listed as `full`, and the bounds hold for the real keys. | Every answer is recounted. The data has ties, zeros, totals past 2^53, flat stretches, buried winners, sudden leaders, deep directories and awkward keys. With `--full`, each branch's first batch fixes which keys it has, and every other branch lacks some. |
 | `bounds` | `lower` ≤ the true total ≤ `upper`, and `unlisted_upper` bounds every other key. If a missing branch has no snapshot, every upper bound is null. An incomplete answer has no `total`, and falls by `lower`. `all_traffic` is never too large, and is right in an exact answer. So is each source's part, by the roster that chose the branches. | The same recount, with each missing branch at the snapshot named for it. |
 | `certain` | A row marked `certain` is in the top k at those snapshots. | The same recount. |
 | `also` | Each other counter of a row is bounded at the same snapshots, and is exact in an exact answer. A ratio is right, and is given only of two counters that are exact and were counted in full. `answered` has the exact sums over the branches that are not missing. | The same recount, for five counters that rank the keys in different orders. |
-| `counted` | No answer claims more than was counted. `partly_counted` has every branch with a batch in the window that left the counter out or overflowed, and no other unless [the rules](../../docs/fleet-state.md#what-a-branch-has-counted) leave a doubt. No batch after `counted_since` left it out. `late_start` counts the branches with no batch before the window. | The fleet starts with two counters and gains three, node by node, amid the other faults. Some producers never name them, some leave them out for stretches, and one counter has a producer of its own. With `--full`, the branches that have every key may not be named for being full. |
+| `counted` | No answer claims more than was counted. `partly_counted` has every branch with a batch in the window that left the counter out or overflowed, and no other unless [the rules](../../docs/internals/fleet-state.md#what-a-branch-has-counted) leave a doubt. No batch after `counted_since` left it out. `late_start` counts the branches with no batch before the window. | The fleet starts with two counters and gains three, node by node, amid the other faults. Some producers never name them, some leave them out for stretches, and one counter has a producer of its own. With `--full`, the branches that have every key may not be named for being full. |
 | `stays-bounded` | A missing branch that a coordinator has counted before has finite bounds, also after the coordinator restarts on its own disk. This holds for the default plan without a window or a `depth`, until a loss is accepted. | Such a branch must be in `snapshots`. Coordinators are restarted while a branch is cut off, and asked before it returns. |
 | `newest-report` | A missing branch is bounded by its own report, and by none older than the one that the same question last used. | Its epoch must be its own, and its snapshot is held against that of the last exact answer to that question. |
 | `accepted-loss` | Once `accept-loss` has returned, no report from before the loss bounds the branch. | The branch is often cut off at that moment. Other coordinators are held to it as they are to marks. |
 | `missing-listed` | Every branch asked about, in one version of the roster, is counted or listed as missing with a reason. An answer is exact just when none is missing. | The branches must be those that one of two alternating rosters selects. One that was dead, frozen or cut off for the whole question must be listed, and one that was left alone may not be called `restarted`. Without a window, only one that has had another disk may be called `behind`. |
 | `roster` | An answer goes by the roster whose version it names. A confirmed roster outlives any crash, and only the loss of the store's own disk can undo it. | The coordinator that confirmed a version may name no older one afterwards, also after a restart. The others are held to it as they are to marks. |
 | `fresh` | A branch that answers is read with all that it acknowledged before the question arrived, less `max_age`. | Receipts and questions are timed on one clock. |
-| `behind` | A branch known to have lost batches is left out until they are replayed, even if new ones carry its `seq` past the old mark, and across restarts. So is a restored one, until a mark [vouches for it](../../docs/disks.md#restores). Only `accept-loss` forgives it. | Disks are wiped, rolled back and restored. One producer then holds back while another rushes. No answer may count less than a gap, a restore or an earlier answer has shown. |
+| `behind` | A branch known to have lost batches is left out until they are replayed, even if new ones carry its `seq` past the old mark, and across restarts. So is a restored one, until a mark [vouches for it](../../docs/internals/disks.md#restores). Only `accept-loss` forgives it. | Disks are wiped, rolled back and restored. One producer then holds back while another rushes. No answer may count less than a gap, a restore or an earlier answer has shown. |
 | `windows` | A window holds the batches that first arrived in it. None counts in two windows, even if the clock jumps. A window that is no longer kept, that overlaps a loss or its replay, or whose edge the branch cannot place, makes the branch missing. A snapshot from before `since` bounds nothing. | Both ends of every window, on hours and on steps, are held against the times of the receipts, and against other windows. With `--forgetful` the fleet has a retention: forgetting a key must change no answer, and every batch since `kept_since` must be there. |
 | `last` | `last` starts at the newest edge that is at least that long ago, and `widen` moves each end outwards to the next. A coordinator whose clock most branches contradict refuses `last`. | The answer's window is held against the check's own clock, also while the coordinator's is wrong. |
 | `history` | A history has each of the periods asked for, up to the present one, but for those that are no longer kept. It is exact just when all its points are. | Its periods are held against the check's own clock. |
@@ -56,16 +56,16 @@ Each name below is one that the check prints. The README's five promises are `du
 
 | Promise | What it says | How it is checked |
 | --- | --- | --- |
-| `available` | No question fails while one coordinator lives. A running coordinator goes on answering while etcd is down, unless it [knows itself to be out of date](../../docs/fleet-state.md#witnesses), [hears from too few branches to tell](../../docs/fleet-state.md), or can save its marks nowhere. A branch that is behind still takes updates. | A coordinator that was left alone may not fail or say "not ready". A client that has all of them may not fail at all. Only a window older than the baselines may be refused, or `last` where a branch has had a wrong clock, or any question as out of date just after the store was lost or out of reach. |
+| `available` | No question fails while one coordinator lives. A running coordinator goes on answering while etcd is down, unless it [knows itself to be out of date](../../docs/internals/fleet-state.md#witnesses), [hears from too few branches to tell](../../docs/internals/fleet-state.md), or can save its marks nowhere. A branch that is behind still takes updates. | A coordinator that was left alone may not fail or say "not ready". A client that has all of them may not fail at all. Only a window older than the baselines may be refused, or `last` where a branch has had a wrong clock, or any question as out of date just after the store was lost or out of reach. |
 | `refuses-soon` | A coordinator that is too busy for a question says so within a second, with 429 and `Retry-After`. | With `--crowds`, up to 400 questions come at once, and are not asked again. Crowds also make questions share rounds and messages, and return to views that have lost their reports. |
-| `deadline` | A question that is admitted ends by [its deadline](../../docs/scheduling.md#when-a-round-ends) and two more rounds: within 70 s, unless its `wait` is over 30 s. | Dashboards and crowds are timed, less the time that their coordinator was paused or not yet ready. The check also prints how many were answered after their budget of 20 s. |
+| `deadline` | A question that is admitted ends by [its deadline](../../docs/internals/scheduling.md#when-a-round-ends) and two more rounds: within 70 s, unless its `wait` is over 30 s. | Dashboards and crowds are timed, less the time that their coordinator was paused or not yet ready. The check also prints how many were answered after their budget of 20 s. |
 | `recovers` | Once the faults end, answers are exact again, with no help but `accept-loss` for batches that nobody can replay, or for a restore that no coordinator can vouch for, and `accept-roster` once every copy of a change is lost. No node dies of itself or fails to start. | Within two minutes every coordinator must answer exactly, by both plans, for groups, for a new window, for `last` and to a standing question. The warning `unvouched` is followed as an operator would, and may come only from a coordinator that may have forgotten the branch. |
 
 ## The faults
 
 | Done to | Faults |
 | --- | --- |
-| a branch | killed, paused, cut off both ways or either way, slowed (to 32 Kb/s, 2 s and 30% loss), [flapping, throttled, lossy, congested, its disk hung](../../docs/lab.md#the-faults), wiped, rolled back to an old copy, restored from a backup, cloned, started with a wrong clock |
+| a branch | killed, paused, cut off both ways or either way, slowed (to 32 Kb/s, 2 s and 30% loss), [flapping, throttled, lossy, congested, its disk hung](../../docs/results/lab.md#the-faults), wiped, rolled back to an old copy, restored from a backup, cloned, started with a wrong clock |
 | a third of the branches, in step | killed, cut off, slowed, flapping |
 | a coordinator, one at a time | killed, paused, wiped, rolled back, started with a wrong clock, restarted while a branch is cut off |
 | a lone coordinator and a branch | both wiped after a loss was accepted; then the branch's old disk returns, and is asked before its producers send. Or the coordinator is wiped, and the branch restored from a backup that lacks a producer |
@@ -96,7 +96,7 @@ only its upper bounds and totals are checked: none may be below what the honest 
 | [The eighth check, repeated](255-the-eighth-check.md#on-the-merged-code) on `958af2a`: six runs of the separate checker and two of this one | 1,504 | 10,258 | Those runs broke nothing. Two scenarios still show bugs 20 and 100, and one stops at bug 198. |
 | [The eighth check](255-the-eighth-check.md): 29 runs of the separate checker, on builds from `084df5d` to `f03f400` | 4,909 | 50,034 | No answer was false of its snapshots, but ten runs had a case that only the documents excuse, mostly of bug 20. `refuses-soon` was broken on a starved machine. |
 | [2,400 branches as processes](255-the-eighth-check.md#with-2400-branches), with 1% of them failing and a coordinator killed | 24 at a time | 902 | No answer was wrong. One link carried 58% (bug 290). |
-| [The seventh check](252-the-seventh-check.md), of the fixes to the known bugs, mostly with the separate checker | see there | see there | No answer was false of its snapshots. `refuses-soon` was broken with crowds and etcd. What is still broken is among [the known issues](../../docs/known-issues.md). |
+| [The seventh check](252-the-seventh-check.md), of the fixes to the known bugs, mostly with the separate checker | see there | see there | No answer was false of its snapshots. `refuses-soon` was broken with crowds and etcd. What is still broken is among [the known issues](../../docs/reference/known-issues.md). |
 | Seven runs of `173f1c3` with 12 branches, on fast and reference links: with crowds, a rogue, full branches, a retention and restores | 2,862 | 25,238 | Every promise was kept. |
 | Nine such runs of `3382503` | 1,959 | 19,592 | Every promise was kept. |
 | Two runs of `3382503` with crowds and three coordinators, all on two cores | 441 | 7,595 | 75 refusals took up to 1.31 s, which [breaks `refuses-soon`](251-the-sixth-check.md#the-runs). The one run that was sampled was starved of processor time. Every other promise was kept. |
@@ -106,13 +106,13 @@ only its upper bounds and totals are checked: none may be below what the honest 
 | Three runs of `0a212ff`, on the reference links: two with 36 branches and three coordinators, and one with crowds | 3,450 | 6,005 | One question with k = 10,000 and a short `wait` was refused for two minutes, which [breaks `available`](../decisions/link/183-faults-on-the-slowest-links.md). Every other promise was kept. |
 | Three runs of `76faec6` and two of `3045d1b`, on fast links: with crowds, a rogue, a retention, and one to three coordinators | 1,719 | 28,609 | Every promise was kept. |
 | 25 runs of the builds just before those | 21,679 | 112,189 | Six defects were found, and are mended. On slow links with constant faults, `available` was broken in four runs: a question was refused, or TPUT kept waiting, for two minutes. |
-| 13,753 [simulated](../../docs/lab.md#simulating) fleets of up to 200 branches, on an earlier design | 985,429 | 1,903,862 | No breach, after the cures of three that earlier fleets had found. In those, healthy branches were left out for want of memory. |
+| 13,753 [simulated](../../docs/results/lab.md#simulating) fleets of up to 200 branches, on an earlier design | 985,429 | 1,903,862 | No breach, after the cures of three that earlier fleets had found. In those, healthy branches were left out for want of memory. |
 
 Journals [151](151-the-fourth-check.md), [152](152-auditing-the-tests.md) and [251](251-the-sixth-check.md) have the builds, commands and seeds, and all that is open. [Journal 68](068-checking-the-new-design.md#the-third-check) has those of the simulated fleets.
 
 ## Each promise
 
-These are the latest results for [the list](../../docs/promise-list.md): 46 are kept, and 28 are broken in some case. A name in code type is a rule of the separate checker, and "lab" is `treetop lab check`. A promise counts as broken if a run or one of the README's known issues breaks it. The commit is that of the evidence in the row, and the bugs are those of today. [The eleventh check](263-the-eleventh-check.md) also tried the rows of `036f43a` again, in shorter stories, and [the twelfth](264-the-twelfth-check.md) tried P71 to P73 and upgrades on `beeeaa2`.
+These are the latest results for [the list](../../docs/reference/promise-list.md): 46 are kept, and 28 are broken in some case. A name in code type is a rule of the separate checker, and "lab" is `treetop lab check`. A promise counts as broken if a run or one of the README's known issues breaks it. The commit is that of the evidence in the row, and the bugs are those of today. [The eleventh check](263-the-eleventh-check.md) also tried the rows of `036f43a` again, in shorter stories, and [the twelfth](264-the-twelfth-check.md) tried P71 to P73 and upgrades on `beeeaa2`.
 
 | No. | Result | Checked by | Commit |
 | --- | --- | --- | --- |
@@ -193,18 +193,18 @@ These are the latest results for [the list](../../docs/promise-list.md): 46 are 
 
 ## Where the promises stop
 
-[The README](../../docs/known-issues.md) lists the open bugs, and [fleet-state.md](../../docs/fleet-state.md#limits) has the details of the first three limits.
+[The README](../../docs/reference/known-issues.md) lists the open bugs, and [fleet-state.md](../../docs/internals/fleet-state.md#limits) has the details of the first three limits.
 
 - **A disk rolled back from outside can be noticed only by a producer's gap, or by falling below a coordinator's
   mark.** A mark is as new as the last snapshot that a coordinator saw. Until a producer next sends, a branch that
   has lost only later batches is counted as it stands, unless it can tell that its folder is a copy. The answer is still true of the snapshot that it names.
 - The marks that an answer rests on are synced before it leaves, but reach other coordinators in the background. The check holds a coordinator to its own marks at once, and to those of
   another, or of its own last run, after five seconds without a fault. That holds while the fleet's marks
-  [take up to 2 MB](../../docs/fleet-state.md#what-is-stored), as 16,384 ordinary ones do. If a lone coordinator loses its disk, its marks are gone. Those of one that cannot reach etcd reach no other until it can (bug 20).
+  [take up to 2 MB](../../docs/internals/fleet-state.md#what-is-stored), as 16,384 ordinary ones do. If a lone coordinator loses its disk, its marks are gone. Those of one that cannot reach etcd reach no other until it can (bug 20).
 - A right answer outranks an answer. A coordinator that knows its roster to be out of date, cannot tell because it reaches neither etcd nor most branches, or can save nothing, gives 503. A restore, a lost roster, or an old disk with an anonymous or finished producer
-  waits for a person. So P46, P55 and P60 of [the list](../../docs/promise-list.md) no longer hold word for word.
+  waits for a person. So P46, P55 and P60 of [the list](../../docs/reference/promise-list.md) no longer hold word for word.
 - Nothing bounds what a cut-off branch has counted since its last snapshot. `uncounted_share_estimate` is a guess.
-- Windows rest on [two clocks agreeing](../../docs/time.md#what-is-assumed). The check allows an edge to be off by as much as the branch's clock ever was, or that of a coordinator which passed for right and may have corrected it;
+- Windows rest on [two clocks agreeing](../../docs/reference/time.md#what-is-assumed). The check allows an edge to be off by as much as the branch's clock ever was, or that of a coordinator which passed for right and may have corrected it;
   `TestWholeLives` in `internal/store` holds it to the true time.
   A snapshot that holds batches of a window is not from before it, even if the clock has gone back and its `taken_at` says so.
 - With a retention, a question without a window may cover more than the retention at a branch that has had a wrong clock or a replay.
@@ -212,7 +212,7 @@ These are the latest results for [the list](../../docs/promise-list.md): 46 are 
 - A question whose replies do not fit `--memory` lists the branches that were left out as `over_budget`, and no `wait` cures that.
   Listing everything, as data without skew needs, takes 200 to 500 KB for each branch.
 - A 429 rests on estimates. A coordinator's very first questions have none, so a flood of those is admitted and may be [answered after its budget](../decisions/scheduling/201-cores-and-short-waits.md).
-- A stranger who can race a branch's packets can [keep it missing](../../docs/link.md). It can read and change nothing.
+- A stranger who can race a branch's packets can [keep it missing](../../docs/internals/link.md). It can read and change nothing.
 - A wrong clock is noticed only beyond 30 s, or a tenth of a short hour, plus the time that the question took. `last` may be off by that much.
 - A batch that adds 0 to everything is empty, and leaves no counter out.
 - A batch without a producer and a number is applied each time that it arrives, and cannot be replayed.
@@ -232,8 +232,8 @@ These are the latest results for [the list](../../docs/promise-list.md): 46 are 
 - Its administrator runs `accept-roster` once the store has lost its disk and every coordinator says that it is out of date. The roster then in force counts as a new edit.
   Any earlier edit excuses such a 503 for 10 s after a fault of etcd, and for 70 s after a lost store.
 - It does not ask again with the wait that an `over_budget` answer names. That is tested in `internal/plan`, on modelled links.
-- Only a few questions in a hundred start from the catalogue, and on slow links almost none. The [simulation](../../docs/lab.md#simulating) and the tests of `internal/plan` cover that.
-- Windows are [read ahead](../../docs/scheduling.md#upkeep) only if the steps are long: about a hundred times in a run with `--hour 48s` and no restarts, and hardly ever with `--hour 12s`.
+- Only a few questions in a hundred start from the catalogue, and on slow links almost none. The [simulation](../../docs/results/lab.md#simulating) and the tests of `internal/plan` cover that.
+- Windows are [read ahead](../../docs/internals/scheduling.md#upkeep) only if the steps are long: about a hundred times in a run with `--hour 48s` and no restarts, and hardly ever with `--hour 12s`.
 - It holds `newest-report` only to the same question, and without a window. That other views' reports are used is tested in `internal/plan` and `internal/schedule`.
 - It sees that a raised rate applies only when it times the rounds. That a lowered one does is tested in `internal/link` and `internal/fleet`.
 - With `--full`, a branch is full from its first batch and never has room again. Filling up, forgetting and the refusal with 507 are tested in `internal/store`.
@@ -241,8 +241,8 @@ These are the latest results for [the list](../../docs/promise-list.md): 46 are 
 - That twins are reported and left out is tested in `internal/coordinator`. Here a twin that is counted need only give true figures.
 - All its askers have one address. That one asker leaves room for others is tested in `internal/schedule`, and the limit on memory there and in the simulation.
 - No branch changes its address, and nobody forges or replays a packet. `internal/link` tests those.
-- Its branches start on empty disks, so it reads no [older format](../../docs/format.md#older-formats). `internal/store` does. Its answers cross loopback, and so are never in gzip.
-- It does not ask why a row is `certain`. The simulation often reaches the rule that [counts rivals](../../docs/proof.md#more-certain-rows), but seldom the one that weighs small values, which rests on the tests of `internal/proof`.
+- Its branches start on empty disks, so it reads no [older format](../../docs/internals/format.md#older-formats). `internal/store` does. Its answers cross loopback, and so are never in gzip.
+- It does not ask why a row is `certain`. The simulation often reaches the rule that [counts rivals](../../docs/internals/proof.md#more-certain-rows), but seldom the one that weighs small values, which rests on the tests of `internal/proof`.
 - Tokens, certificates and their renewal, `treetop ship` and `not_fed`, and the console have tests in their own packages. So do the ratios among a standing question's series.
 - Its `max_age` is at most 3 s. That a longer one serves nothing from before an accepted loss is tested in `internal/coordinator`.
 - When two producers' replies were both lost, nothing outside can tell whose batch went first. The judge accepts
@@ -255,7 +255,7 @@ demands that a run finds each. It tries a short run first, and a longer one if t
 ## What Treetop promises at 368bc46
 
 Taken from the requirements and the system's own documents, without reading its code. The list is the standard, and is not reworded.
-The last column names the rule that tests the promise in a separate checker, which was written from the documents alone. [How the promises are checked](../../docs/promises.md) has the results.
+The last column names the rule that tests the promise in a separate checker, which was written from the documents alone. [How the promises are checked](../../docs/reference/promises.md) has the results.
 "Interface" is the customer's list of fixed names, "API" is
 `internal/httpapi/openapi.yaml`, and other file names are in `docs/`.
 

@@ -51,10 +51,10 @@ A cell has the median and the worst wait of the answered questions, in seconds, 
 
 | What | Target | Measured |
 | --- | --- | --- |
-| the most of any link over 20 s, in any run above | 50% | 48.0%. [Dead coordinators, or a branch that restarts again and again](../../docs/known-issues.md), can take it to 64% |
+| the most of any link over 20 s, in any run above | 50% | 48.0%. [Dead coordinators, or a branch that restarts again and again](../../docs/reference/known-issues.md), can take it to 64% |
 | the coordinator's cores | 1.5 | 1.0 on ordinary traffic and 0.8 under dashboards; **1.6** with faults, **1.8** with rushes, **1.7 to 2.1** on hard traffic, **3.3** in overload |
 | its memory | 4 GB | 2.6 to 4.0 GB |
-| a branch of 5M counters under four dashboards, for two hours (`963f43d`) | 400 MB, 10% of a core, 8 GB written a day | 377 MB, 7.5%, 6.6 GB; [more](../../docs/benchmarks.md) |
+| a branch of 5M counters under four dashboards, for two hours (`963f43d`) | 400 MB, 10% of a core, 8 GB written a day | 377 MB, 7.5%, 6.6 GB; [more](../../docs/results/benchmarks.md) |
 
 ## Other fleets, at other commits
 

@@ -5,7 +5,7 @@ By a reader who wrote none of them. No answer was wrong, and none took a fourth 
 ## By reading
 
 - **A wrong report passes about once in 2^61.** A wrong digest spoils only syndrome 0, which is an error at a place that no name has, so it is never corrected away.
-  With *t* corrections among *n* names, 2*t* + 1 syndromes leave a chance below (*n*/2^61)^*t* / 2^61. So nearly all of the risk is in the first try, which corrects nothing. [The proof](../../docs/proof.md#how-bounds-reach-the-coordinator) named a 61-bit hash, and now gives the chance.
+  With *t* corrections among *n* names, 2*t* + 1 syndromes leave a chance below (*n*/2^61)^*t* / 2^61. So nearly all of the risk is in the first try, which corrects nothing. [The proof](../../docs/internals/proof.md#how-bounds-reach-the-coordinator) named a 61-bit hash, and now gives the chance.
 - Twins, two names in one slot, a wider base and changes of `also` all leave true bounds. A name that passes from one item to another garbles only a first round, since a second has a new salt.
 - Shorthand has no checksum, and rests on its three rules. We found no order of lost, late or dropped calls that breaks them.
 - **Mended: shorthand's guess of a read's base had stopped working.** It expects the last reply's digest, into which short names had since mixed a syndrome. Its own test made up its digests.

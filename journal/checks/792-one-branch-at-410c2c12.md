@@ -20,7 +20,7 @@ GOMAXPROCS=1 go test ./internal/store -run '^$' -benchtime 1x -bench Reads
 | `Memory` | the peak under abuse | 367 MB in a bulk load; 493 MB beside a replay in bodies of 32 MiB |
 | `Windows` | the disk after 37 days | 2,950 MB of baselines |
 
-`-bench LongTail -keys 100000000` has keys of 100 bytes, most of them [on disk](../../docs/format.md#the-tail). These figures are under a memory limit of 600 MB that includes the kernel's cache, on an overloaded machine, with the folder written beforehand ([the method, and worse runs](../decisions/store/442-the-tail-at-full-size.md)).
+`-bench LongTail -keys 100000000` has keys of 100 bytes, most of them [on disk](../../docs/internals/format.md#the-tail). These figures are under a memory limit of 600 MB that includes the kernel's cache, on an overloaded machine, with the folder written beforehand ([the method, and worse runs](../decisions/store/442-the-tail-at-full-size.md)).
 
 | At 100 million keys | Result |
 | --- | --- |

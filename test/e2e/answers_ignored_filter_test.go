@@ -72,7 +72,7 @@ func (r *rig) misreadingBranch(name string, change func(*wire.Read)) node {
 	return b
 }
 
-// "A branch that has a defect, or has been taken over, can spoil only its own counts", says docs/fleet-state.md. This one
+// "A branch that has a defect, or has been taken over, can spoil only its own counts", says docs/internals/fleet-state.md. This one
 // has a large item that a question's filter or prefix rules out, and lists it all the same. It may be believed, or be listed as
 // missing, but the branches that have answered truly must not be listed in its place.
 func TestABranchThatIgnoresAFilterGetsNoOtherListedAsMissing(t *testing.T) {

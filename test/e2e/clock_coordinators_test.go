@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// docs/time.md, of a coordinator whose clock is wrong: "other coordinators are answered as usual".
+// docs/reference/time.md, of a coordinator whose clock is wrong: "other coordinators are answered as usual".
 // That must hold while both are being asked.
 func TestAWrongCoordinatorCostsARightOneNoWindow(t *testing.T) {
 	r := newRig(t, 2, "b1", "b2")

@@ -50,7 +50,7 @@ func splinteredHello(t *testing.T) (packets [][]byte) {
 	return packets
 }
 
-// docs/security.md bounds what people without credentials can make a coordinator spend on handshakes: 4,096 of
+// docs/reference/security.md bounds what people without credentials can make a coordinator spend on handshakes: 4,096 of
 // about 55 KB each. This stranger opens only 250, for which it need not even have a real address.
 func TestStrangersHandshakesKeepToTheirMemoryHoweverTheyAreCutUp(t *testing.T) {
 	if tier.Alone(t) {

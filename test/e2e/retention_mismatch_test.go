@@ -12,7 +12,7 @@ import (
 )
 
 // One branch is started with a retention that is not the fleet's: 35 hours. The coordinator refuses to count it,
-// and advises to give both the same. docs/operating.md says that a difference "leaves each branch out of answers
+// and advises to give both the same. docs/guide/operating.md says that a difference "leaves each branch out of answers
 // until it and the coordinators agree again". So once the flag is put right, the branch starts and has all that it had.
 func TestARetentionThatTheFleetRefusesForgetsNothing(t *testing.T) {
 	t.Parallel()

@@ -19,7 +19,7 @@ import (
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
-// docs/security.md says what a stolen coordinator.pem is worth: reading a branch that dials the thief, and marking it
+// docs/reference/security.md says what a stolen coordinator.pem is worth: reading a branch that dials the thief, and marking it
 // as behind. It says that rotating loses no counts, and the guide that accept-loss undoes what the thief has marked.
 
 // survivesACoordinatorsThief has b1 count /a=7 and, an hour later, dial a thief, who makes some requests. The administrator then takes

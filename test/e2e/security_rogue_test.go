@@ -395,7 +395,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 	c.wantBlamed("", "b1", client.ViolationSize)
 }
 
-// sealer returns a function that makes a branch's packet of a frame, as docs/link.md lays it out.
+// sealer returns a function that makes a branch's packet of a frame, as docs/internals/link.md lays it out.
 func sealer(t *testing.T, conn *quic.Conn) func(frame []byte) []byte {
 	state := conn.ConnectionState().TLS
 	secret := must(state.ExportKeyingMaterial("EXPERIMENTAL treetop link", nil, 72))(t)

@@ -22,7 +22,7 @@ import (
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
-// A beatlessCoordinator speaks the packets of docs/link.md to one branch. It makes calls, and never sends a beat.
+// A beatlessCoordinator speaks the packets of docs/internals/link.md to one branch. It makes calls, and never sends a beat.
 type beatlessCoordinator struct {
 	*testing.T
 	transport          *quic.Transport
@@ -75,7 +75,7 @@ func (c *beatlessCoordinator) reads(key string) bool {
 	return false
 }
 
-// After a rotation a branch "drops every coordinator that is still under" its old authority, says docs/security.md.
+// After a rotation a branch "drops every coordinator that is still under" its old authority, says docs/reference/security.md.
 // One of this branch's two addresses has led it to a thief, once.
 func TestARotationDropsAThiefWhoNeverSentABeat(t *testing.T) {
 	r := newRig(t, 1, "b1")

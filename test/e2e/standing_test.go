@@ -35,7 +35,7 @@ func (r *rig) standing(questions string) func(*coordinator.Config) {
 
 // guideExample returns the i-th block of code in a language that the guide to dashboards has.
 func guideExample(t *testing.T, language string, i int) string {
-	rest := strings.Split(string(must(os.ReadFile("../../docs/dashboards.md"))(t)), "```"+language+"\n")[1+i]
+	rest := strings.Split(string(must(os.ReadFile("../../docs/guide/dashboards.md"))(t)), "```"+language+"\n")[1+i]
 	block, _, _ := strings.Cut(rest, "```")
 	return block
 }

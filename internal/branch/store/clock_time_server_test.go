@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// docs/time.md: if one bad time server misleads the whole fleet, "is put right within a day, and the branch has not booted
+// docs/reference/time.md: if one bad time server misleads the whole fleet, "is put right within a day, and the branch has not booted
 // meanwhile, … no key was forgotten for it". Here it is a year fast for two hours, and in that time steps by two minutes more.
 func TestATimeServerThatStepsAgainWhileItIsWrongForgetsNothing(t *testing.T) {
 	for _, again := range []int64{120, -120} {

@@ -18,7 +18,7 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 )
 
-// docs/format.md: damage in a key "is met when a question needs that block; the branch is then missing from that
+// docs/internals/format.md: damage in a key "is met when a question needs that block; the branch is then missing from that
 // answer". One flipped bit in the text of one old key must not make a disk that takes every write refuse all batches for good.
 func TestADamagedKeyStopsNoUpdates(t *testing.T) {
 	d, c := newDisk(nil), newClock()

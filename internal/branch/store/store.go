@@ -4,7 +4,7 @@
 // Every key is bound to a slot, a small number. Memory holds one row for each
 // slot (the key's id and its counters) and an index from ids to slots. The
 // keys themselves stay on disk, sorted, since only prefixes and winners need
-// them. docs/format.md describes the files.
+// them. docs/internals/format.md describes the files.
 //
 // Under it are the packages rows (that memory), manifest (all else that the store knows), disk (the
 // folder, its log and its files of blocks), tail (the keys that have left memory), spaces (the counts by status,

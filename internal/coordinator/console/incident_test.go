@@ -61,7 +61,7 @@ func TestWorkingAnIncident(t *testing.T) {
 	}
 	failures, ended := client.Count(caches["hull"].Origin.Fetches()[failing]), nextStep()
 
-	manual, err := os.ReadFile("../../../docs/asking.md")
+	manual, err := os.ReadFile("../../../docs/guide/asking.md")
 	if err != nil {
 		t.Fatal(err)
 	}

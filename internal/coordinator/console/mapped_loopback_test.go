@@ -14,7 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
-// docs/security.md says that no page of another site can have a browser of today call a node on loopback, "even a GET,
+// docs/reference/security.md says that no page of another site can have a browser of today call a node on loopback, "even a GET,
 // since a question costs every link in the fleet something". This page spells 127.0.0.1 as an IPv6 address.
 func TestAnotherSiteCannotAskAtAnotherSpellingOfLoopback(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
 package fleet
 
-// This file tells branches the time. docs/time.md has the whole design.
+// This file tells branches the time. docs/reference/time.md has the whole design.
 //
 // Every request carries the coordinator's time, and a branch believes it if one of its
 // own clocks agrees. If neither does, the branch needs a correction, which it cannot check.

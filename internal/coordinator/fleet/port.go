@@ -8,7 +8,7 @@ import (
 	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
-// A port that the operator has not described is taken to suit its fleet, as docs/install.md sizes it, unless the host shows otherwise.
+// A port that the operator has not described is taken to suit its fleet, as docs/guide/install.md sizes it, unless the host shows otherwise.
 const (
 	// In a rush, calls must leave at this rate a second for each branch if they are not to wait for the port.
 	packetsPerBranch, bytesPerBranch = 125, 50_000

@@ -1,7 +1,7 @@
 // Package plan decides what to ask each branch in each round. All of it is
 // guesswork: a poor plan costs time, and package proof alone says what an answer
 // may claim. Beyond that, a plan must keep one promise, that three rounds are
-// enough; docs/proof.md says which of its rules that rests on.
+// enough; docs/internals/proof.md says which of its rules that rests on.
 //
 // A [Query] answers a question. The other jobs run in the background, so that a
 // query's first round can be its last: a [Survey] makes the [Catalogue], a [Watch]

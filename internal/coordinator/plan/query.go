@@ -57,7 +57,7 @@ type Options struct {
 //     split less than τ into thresholds, and fetch reports.
 //  3. Open the fingerprints that survive (closing.go): fetch the exact values under them, and the keys.
 //
-// A stage with nothing to ask is skipped. docs/proof.md shows why stage 3 always ends the query.
+// A stage with nothing to ask is skipped. docs/internals/proof.md shows why stage 3 always ends the query.
 type Query struct {
 	rounds
 	Options

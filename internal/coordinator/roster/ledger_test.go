@@ -178,7 +178,7 @@ func TestSavingAMarkLosesNothing(t *testing.T) {
 	}
 }
 
-// docs/promises.md gives a mark five seconds to be saved, and the write itself needs one of them.
+// docs/reference/promises.md gives a mark five seconds to be saved, and the write itself needs one of them.
 func TestTheLargestFleetsMarksAreSavedInTime(t *testing.T) {
 	t.Parallel()
 	store := newMemoryStore()

@@ -1,4 +1,4 @@
-// Package coding reads and writes the fields of which a store's files are made. See docs/format.md.
+// Package coding reads and writes the fields of which a store's files are made. See docs/internals/format.md.
 package coding
 
 import (

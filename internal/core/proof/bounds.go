@@ -1,5 +1,5 @@
 // Package proof decides what an answer may claim: bounds in, verdict out. All
-// that exactness rests on is here, and docs/proof.md follows it step by step.
+// that exactness rests on is here, and docs/internals/proof.md follows it step by step.
 //
 //  1. [Bounds] is what one branch has said about one snapshot.
 //  2. A [Sum] adds up the bounds of all branches.

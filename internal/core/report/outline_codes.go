@@ -1,6 +1,6 @@
 package report
 
-// An outline travels as codes, one directory after another. docs/wire.md has their layout.
+// An outline travels as codes, one directory after another. docs/internals/wire.md has their layout.
 
 import (
 	"math/bits"

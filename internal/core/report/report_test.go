@@ -238,7 +238,7 @@ func TestBranchesWithDifferentBasesShareARenaming(t *testing.T) {
 	}
 }
 
-// The digest is made as docs/wire.md says, whatever the order of bytes in memory.
+// The digest is made as docs/internals/wire.md says, whatever the order of bytes in memory.
 func TestTheDigestIsAsDocumented(t *testing.T) {
 	table, request := reporttest.NewTable(harmonic(2000, 100_000)), &Request{Ask: &wire.Ask{}}
 	request.AskForReport(&wire.ReportAsk{Threshold: 20, MostCeilings: 1000}, nil, NewRenamer(proof.NewNames([]item.ID{idOf("/0"), idOf("/1")})).Whole(Form{20, 12, 7}))

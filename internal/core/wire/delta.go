@@ -1,6 +1,6 @@
 package wire
 
-// This file writes a message's fields as their differences from a template's, and reads them back. docs/wire.md has the format.
+// This file writes a message's fields as their differences from a template's, and reads them back. docs/internals/wire.md has the format.
 // Each way is one pass over the template, in order of id, which also makes the next template.
 
 import (

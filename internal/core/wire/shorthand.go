@@ -256,7 +256,7 @@ type Room struct {
 }
 
 // ReadInto is Read for a reply that holds only until the room is used again. So do its parts, and the
-// inner messages that docs/wire.md lists. Any other message, bytes, list or map in them may be kept.
+// inner messages that docs/internals/wire.md lists. Any other message, bytes, list or map in them may be kept.
 func (x *Exchange) ReadInto(page []byte, room *Room) (*Reply, error) {
 	room.Reply = Reply{Parts: room.Reply.Parts[:0]}
 	return &room.Reply, x.decode(page, &room.Reply, room)

@@ -1,5 +1,5 @@
 // Package wire holds the messages between coordinators and branches, and the
-// packed encodings inside them. docs/wire.md describes both.
+// packed encodings inside them. docs/internals/wire.md describes both.
 //
 // Nothing that a peer sends is trusted: every decoder checks its input, and
 // allocates no more than a small multiple of the input's length.

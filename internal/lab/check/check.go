@@ -6,7 +6,7 @@
 // acknowledgements which batches each named snapshot holds, recounts every answer
 // from those batches by brute force, and compares the times of things.
 //
-// The package is written from docs/promises.md, and uses only the public HTTP
+// The package is written from docs/reference/promises.md, and uses only the public HTTP
 // interface and command line. It must share no code with the nodes: a mistake
 // made in both places would cancel out.
 package check

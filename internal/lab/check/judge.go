@@ -12,7 +12,7 @@ import (
 	"github.com/fernway/treetop/client"
 )
 
-// A Promise is something that Treetop says of itself. docs/promises.md states each in full.
+// A Promise is something that Treetop says of itself. docs/reference/promises.md states each in full.
 type Promise string
 
 // The promises that the check holds a record against.

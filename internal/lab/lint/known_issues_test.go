@@ -11,11 +11,11 @@ import (
 
 // openBugs returns the numbers of those that the known issues list.
 func openBugs(t *testing.T) []string {
-	return append(wrongAnswers(t), bugsUnder(t, "docs/known-issues.md", "Other open bugs")...)
+	return append(wrongAnswers(t), bugsUnder(t, "docs/reference/known-issues.md", "Other open bugs")...)
 }
 
 func wrongAnswers(t *testing.T) []string {
-	return bugsUnder(t, "docs/known-issues.md", "Open losses and wrong answers")
+	return bugsUnder(t, "docs/reference/known-issues.md", "Open losses and wrong answers")
 }
 
 func bugsUnder(t *testing.T, path, heading string) (bugs []string) {
@@ -33,7 +33,7 @@ func bugsUnder(t *testing.T, path, heading string) (bugs []string) {
 
 func TestTheReadmeHasALineForEachOpenLossOrWrongAnswer(t *testing.T) {
 	if got, want := bugsUnder(t, "README.md", "Known issues"), wrongAnswers(t); !slices.Equal(got, want) {
-		t.Errorf("README.md lists %v, and docs/known-issues.md %v", got, want)
+		t.Errorf("README.md lists %v, and docs/reference/known-issues.md %v", got, want)
 	}
 }
 
@@ -49,7 +49,7 @@ func TestTheJournalCallsJustTheKnownIssuesOpen(t *testing.T) {
 	}
 	slices.Sort(open)
 	if listed := slices.Sorted(slices.Values(openBugs(t))); !slices.Equal(open, listed) {
-		t.Errorf("the indexes in journal/bugs call %v open, and docs/known-issues.md lists %v", open, listed)
+		t.Errorf("the indexes in journal/bugs call %v open, and docs/reference/known-issues.md lists %v", open, listed)
 	}
 }
 
@@ -64,13 +64,13 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			if _, listed := tested[bug]; listed {
 				tested[bug] = true
 			} else if bug != "" {
-				t.Errorf("%s: describe bug %s in docs/known-issues.md", file.fileSet.Position(node.Pos()), bug)
+				t.Errorf("%s: describe bug %s in docs/reference/known-issues.md", file.fileSet.Position(node.Pos()), bug)
 			}
 		}
 	}
 	for bug, hasTest := range tested {
 		if !hasTest {
-			t.Errorf("docs/known-issues.md lists bug %s, but no test is marked with it", bug)
+			t.Errorf("docs/reference/known-issues.md lists bug %s, but no test is marked with it", bug)
 		}
 	}
 }

@@ -23,7 +23,7 @@ var (
 // pages reads every Markdown file, without its blocks of code.
 func pages(t *testing.T) map[string]string {
 	root, all := os.DirFS("../../.."), map[string]string{}
-	for _, pattern := range []string{"*.md", "docs/*.md", "journal/*.md", "journal/*/*.md", "journal/*/*/*.md"} {
+	for _, pattern := range []string{"*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md", "journal/*/*/*.md"} {
 		names, err := fs.Glob(root, pattern)
 		if err != nil || len(names) == 0 {
 			t.Fatalf("%s matches %d files: %v", pattern, len(names), err)

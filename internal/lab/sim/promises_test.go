@@ -39,7 +39,7 @@ var (
 )
 
 // TestPromises holds promises 2 to 5, and the scheduler's own invariants, over
-// random fleets under random faults. docs/lab.md has the flags for a long run.
+// random fleets under random faults. docs/results/lab.md has the flags for a long run.
 //
 //test:heavy
 func TestPromises(t *testing.T) { holdPromises(t, ordinary) }
@@ -305,7 +305,7 @@ func starvedSince(t time.Time) func(*coordinator) bool {
 	return func(c *coordinator) bool { return c.process != nil && origin.Add(c.process.cores.starved).After(t) }
 }
 
-// mostTime is the bound that docs/scheduling.md gives.
+// mostTime is the bound that docs/internals/scheduling.md gives.
 func mostTime(q client.Question) time.Duration {
 	if q.Wait > 0 {
 		return q.Wait + 40*time.Second

@@ -102,7 +102,7 @@ func (v varnishd) install(ctx context.Context) error {
 	case theirs == "":
 		return errors.New("systemd has no service named varnish")
 	case strings.Contains(theirs, " -n") || strings.Contains(environment, "VARNISH_DEFAULT_N="):
-		return errors.New("varnishd has an -n or a VARNISH_DEFAULT_N, so its logger must be set up by hand: see docs/spool.md")
+		return errors.New("varnishd has an -n or a VARNISH_DEFAULT_N, so its logger must be set up by hand: see docs/reference/spool.md")
 	case isStock(theirs, ours) || isStock(theirs, stock):
 		start, _, _ := strings.Cut(text, "ExecStart=/")
 		err = write(v.dropIn(), start+"ExecStart="+stock+"\n"+tuneAtStart)

@@ -17,7 +17,7 @@
 // lines were never promised, so their remains are skipped with no Break. synced.go and sums.go
 // tell them from damage.
 //
-// docs/spool-format.md gives the format.
+// docs/reference/spool-format.md gives the format.
 package spool
 
 import (

@@ -3,7 +3,7 @@
 //
 // Every step is safe to repeat, so either end may die at any moment. A branch saves its key before
 // it first applies, an invitation is used up by a key and not by a request, and a renewal stores nothing
-// at the coordinator. Package pki says which signatures are trusted, and docs/security.md why.
+// at the coordinator. Package pki says which signatures are trusted, and docs/reference/security.md why.
 package enrol
 
 import (

@@ -18,7 +18,7 @@ func (n *node) stop() {
 	n.bed.check(n.process.Wait())
 }
 
-// These are the steps of "Going back" in docs/operating.md.
+// These are the steps of "Going back" in docs/guide/operating.md.
 func TestAFleetGoesBackAndIsUpgradedAgain(t *testing.T) {
 	t.Parallel()
 	for _, from := range []string{"4b159d91/etcd", "4b159d91/fleet.db", "e805e1da/etcd", "e805e1da/fleet.db"} {

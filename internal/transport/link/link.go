@@ -6,7 +6,7 @@
 // protocol. This package gives that its sockets, timers and goroutines: conn.go at a
 // coordinator, serve.go at a branch, and endpoint.go at both. Where UDP does not carry
 // whole packets, they take another transport (carrier.go, fallback.go).
-// docs/link.md explains the whole.
+// docs/internals/link.md explains the whole.
 package link
 
 import (

@@ -1,7 +1,7 @@
 package link
 
 // A branch keeps a stamp, by which it can show a coordinator that its roster has gone back in time
-// (docs/fleet-state.md). Such a coordinator may refuse that very branch, or not even verify its
+// (docs/internals/fleet-state.md). Such a coordinator may refuse that very branch, or not even verify its
 // certificate. So the stamp goes in the hello of every dial, before either end has checked anything.
 //
 // It travels as extra names in TLS's list of protocols, and fits in the padding of the hello's two

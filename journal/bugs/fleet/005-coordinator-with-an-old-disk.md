@@ -6,7 +6,7 @@
 
 **Cause.** Nothing that it held could show what it had lost.
 
-**Fix.** Branches are witnesses ([fleet-state.md](../../../docs/fleet-state.md#witnesses)). Each keeps a stamp of the roster and revocations, signed by a coordinator so that a rogue cannot make one up. A coordinator that is shown a stamp that it does not cover refuses questions until it has that state, or until `treetop accept-roster` writes it off. A stamp names contents as well as numbers, so new changes on the old disk do not hide the loss.
+**Fix.** Branches are witnesses ([fleet-state.md](../../../docs/internals/fleet-state.md#witnesses)). Each keeps a stamp of the roster and revocations, signed by a coordinator so that a rogue cannot make one up. A coordinator that is shown a stamp that it does not cover refuses questions until it has that state, or until `treetop accept-roster` writes it off. A stamp names contents as well as numbers, so new changes on the old disk do not hide the loss.
 
 At first only questions waited for the branches to dial again. For those seconds after a start, a coordinator served its old roster and revocations, and confirmed edits on them. Now those calls, SIGHUP and `accept-roster` wait until it is ready too.
 

@@ -11,7 +11,7 @@ The coordinator reads etcd before each question. If it cannot, and learns of ano
 
 That left a coordinator none of whose branches had the stamp. It saw just what it would see if etcd were down.
 
-**Fix, second part.** Two quorums that must meet (`roster/seat.go`, and [Seats](../../../docs/fleet-state.md)). Each coordinator registers in etcd, with the branches on its roster.
+**Fix, second part.** Two quorums that must meet (`roster/seat.go`, and [Seats](../../../docs/internals/fleet-state.md)). Each coordinator registers in etcd, with the branches on its roster.
 A change is in force at once, but is confirmed only when every other coordinator has read it, or enough of that one's branches hold the stamp.
 A coordinator that cannot read etcd answers only when more than half of its branches have replied since the question arrived.
 

@@ -6,7 +6,7 @@ This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/
 
 **Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
 
-**Cause.** A change waits only for [the seats](../../../docs/fleet-state.md) that its coordinator knows. It knows none for the first in three cases.
+**Cause.** A change waits only for [the seats](../../../docs/internals/fleet-state.md) that its coordinator knows. It knows none for the first in three cases.
 
 - etcd was wiped, and no running coordinator has the seat in its folder.
 - It was started on a clone of the first one's whole disk, made after the cut or in the two minutes before, and so ended that seat as its own earlier one. The first takes it again as soon as it reaches etcd.

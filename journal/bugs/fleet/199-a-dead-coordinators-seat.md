@@ -7,7 +7,7 @@ That is so at night in a chain of shops, in a fleet that has no branch yet, and 
 
 **Found by** a developer who was making or attacking the fixes in this area. Which one was not recorded.
 
-**Cause.** Its [seat](../../../docs/fleet-state.md) binds the others for 14 days.
+**Cause.** Its [seat](../../../docs/internals/fleet-state.md) binds the others for 14 days.
 
 **What was mended.** There was no way out but to wait. `treetop accept-roster --dead-coordinators` now ends the seats of all coordinators that do not read etcd within 5 s.
 

@@ -6,7 +6,7 @@
 
 **Cause.** SIGHUP applies the roster file, and a closing terminal sends SIGHUP too.
 
-**Fix.** In a coordinator that was started in a terminal, SIGHUP applies the file only if a start would, which [undoes no change](../../../docs/fleet-state.md#the-roster). Any coordinator ignores a SIGHUP that comes together with SIGTERM.
+**Fix.** In a coordinator that was started in a terminal, SIGHUP applies the file only if a start would, which [undoes no change](../../../docs/internals/fleet-state.md#the-roster). Any coordinator ignores a SIGHUP that comes together with SIGTERM.
 
 **What failed.** The first fix ignored a signal that came with the loss of the terminal. A tester got past that with `sudo`, which passes the signal on and keeps a terminal of its own open.
 

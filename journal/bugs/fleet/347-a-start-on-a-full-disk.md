@@ -2,7 +2,7 @@
 
 **How it showed.** A coordinator with etcd answered on a full disk, but after a restart it stayed at 503, "has not caught up". If the disk had been full for 3 minutes, it exited.
 
-**Found by** the tester of the fixes to the fleet's state, with real processes. That tester also found that [the rule for a roster file](../../../docs/fleet-state.md#the-roster) left out a match that came over HTTP. The sentence was wrong, and is mended.
+**Found by** the tester of the fixes to the fleet's state, with real processes. That tester also found that [the rule for a roster file](../../../docs/internals/fleet-state.md#the-roster) left out a match that came over HTTP. The sentence was wrong, and is mended.
 
 **Cause.** After a failed write, every update of `fleet.db` writes, even one that changes nothing. The start used such updates to check the fleet's name, to read the last seat and to note the roster file, and gave up when they failed.
 

@@ -1,6 +1,6 @@
 # Bug 373: a clock that was far ahead ended the other coordinators' seats
 
-**How it showed.** One coordinator is cut off from etcd. Another, whose date is over 14 days ahead, deletes its [seat](../../../docs/fleet-state.md), and confirms a change without waiting for it. The first answers without that change.
+**How it showed.** One coordinator is cut off from etcd. Another, whose date is over 14 days ahead, deletes its [seat](../../../docs/internals/fleet-state.md), and confirms a change without waiting for it. The first answers without that change.
 
 **Found by** the tester of the core, who suspected it from reading. A test of the ledger confirmed it.
 

@@ -7,7 +7,7 @@ With `max_age` it served an exact answer on the old roster just after the change
 
 **Found by** the tester of the operator's tools, who suspected it. It was then shown with real processes.
 
-**Cause.** A coordinator that has read etcd is sure of its state, and one that has stopped has left its [seat](../../../docs/fleet-state.md).
+**Cause.** A coordinator that has read etcd is sure of its state, and one that has stopped has left its [seat](../../../docs/internals/fleet-state.md).
 
 **Why it stays.** The first sees just what it would see if the second had stopped for good, so it confirms with no branch as a witness. The second sees what it would see if etcd had been lost together with the first.
 So only its refusal to answer at all would be safe. To ask most branches would not do, since the first needed none. To make the first need them, every coordinator that is stopped would have to count as [dead](199-a-dead-coordinators-seat.md).

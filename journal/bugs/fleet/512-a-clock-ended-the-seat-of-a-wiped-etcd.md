@@ -2,7 +2,7 @@
 
 This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/830-what-became-of-the-known-bugs.md).
 
-**How it showed.** Coordinator A had run for 15 days. etcd was wiped, and B started on a new folder and was cut off from etcd. A started with its date 15 days ahead, deleted B's [seat](../../../docs/fleet-state.md), and confirmed an edit. B gave exact answers without it.
+**How it showed.** Coordinator A had run for 15 days. etcd was wiped, and B started on a new folder and was cut off from etcd. A started with its date 15 days ahead, deleted B's [seat](../../../docs/internals/fleet-state.md), and confirmed an edit. B gave exact answers without it.
 
 **Found by** a lead of an earlier tester. Another reproduced it with real processes, and also wrote the fix that was tried.
 

@@ -11,7 +11,7 @@ It could also answer a hello itself, or carry it to another of the fleet's coord
 
 - While dials fail, every third goes in envelopes that are sealed under the fleet's hash secret. A stranger can only copy those. The coordinator repeats its replies to every address that a copy comes from, so the branch's own gets them too.
 - Every third failing renewal goes in envelopes too. The branch then keeps asking for the replies that it lacks.
-- So does every third failing attempt of a refused branch to show its [stamp](../../../docs/fleet-state.md#witnesses).
+- So does every third failing attempt of a refused branch to show its [stamp](../../../docs/internals/fleet-state.md#witnesses).
 - A branch that joins lacks that secret. Every second round of its attempts goes in envelopes that are sealed under the hash of its invitation, which coordinators store. It gives up on "another fleet" only after such a round.
 - A dial takes answers from any address, as some relays need. Once such a dial has failed, its envelopes are taken only from the address dialled. Doing that from the start made a branch behind such a relay wait up to 23 s for a coordinator, in place of 11 s.
 - A stranger could carry the dials of a dead coordinator to a live one, where they pushed the direct connection into reserve: 102 of 200 calls failed. Now the direct one dials again at once, and the other address gets only strict envelopes, for a minute at first and an hour at most. At most 7 calls failed.

@@ -22,7 +22,7 @@ by refusals of up to 2 s in a crowd. etcd had no fault at those moments.
 | 132 to 299, two runs | `nice -n -10` | 0 of 265, and 0 of 946 | 0.74 s in the first |
 
 In the runs that failed, the late questions were waiting for the scheduler's lock. Its holder kept it for up to 0.83 s, and had a processor for at most 4 ms of that.
-So a coordinator that is starved refuses late, as it does everything else ([bug 222](../../../docs/known-issues.md)).
+So a coordinator that is starved refuses late, as it does everything else ([bug 222](../../../docs/reference/known-issues.md)).
 
 **Test.** `coordinator.TestAQuestionThatHasWaitedForEtcdIsNotRefused`, `schedule.TestAQuestionThatHasWaitedForEtcdEndsNoLater` and `roster.TestOnlyAnotherCoordinatorsChangeIsNews`.
 

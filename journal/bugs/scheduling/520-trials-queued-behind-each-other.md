@@ -5,11 +5,11 @@
 **Found by** a tester's run on the reference links. A second run with that seed passed.
 
 **Cause.** The check was wrong, and the coordinator kept its promise. In all eight askings the job took 1.61 to 1.62 s from its start, which is two round trips, and no branch saw a fourth read.
-The rest was spent in [the queue](../../../docs/scheduling.md#the-queue), where a job waits while those ahead of it are expected to cost 4 s. Each job started within milliseconds of the end of the one before it.
+The rest was spent in [the queue](../../../docs/internals/scheduling.md#the-queue), where a job waits while those ahead of it are expected to cost 4 s. Each job started within milliseconds of the end of the one before it.
 
 The check asks eight questions at once, and asked a slow one again as soon as it was answered. By then the other had just started. So the two took turns through all four askings, and the best of four removed nothing.
 
-The record does not hold the costs. A cold question is priced at up to twice another, and [a link's rate](../../../docs/link.md#the-rate) is believed only once it is tested, so the links were probably still priced as slow ones.
+The record does not hold the costs. A cold question is priced at up to twice another, and [a link's rate](../../../docs/internals/link.md#the-rate) is believed only once it is tested, so the links were probably still priced as slow ones.
 
 **Tried, and undone.** A question that was too slow, but fitted its rounds from the start of its job, got its remaining askings alone. That ended the false failure.
 But its second reader showed that it was less strict. A coordinator that takes a fourth round trip before the job, and only beside other questions, failed 8 trials of 8 before and none after.

@@ -13,7 +13,7 @@ Exact answers left out the second branch for good, though that dialled all the w
 The coordinator follows those signatures from an authority that it knows, opens the seal, and treats the stamp as any other. So it stops answering only if it has lost a change, and not for the rotation alone.
 
 - The seal counts as made under the known authority. Only that one's key can sign a successor, and that key could already make any seal. So a thief gains nothing, and `accept-roster` writes such a stamp off as before.
-- The branch takes no stamp from this coordinator, and sends the stamp only in [envelopes](../../../docs/link.md#packets), so that nobody without the fleet's hash secret reads it.
+- The branch takes no stamp from this coordinator, and sends the stamp only in [envelopes](../../../docs/internals/link.md#packets), so that nobody without the fleet's hash secret reads it.
 
 The first case now gets 503, which names the lost version. A rolling rotation with coordinators and branches of both builds made no coordinator outdated. This fix caused [bug 500](500-a-testimony-silenced-the-witness.md).
 

@@ -9,7 +9,7 @@
 **Fix.** The node refuses a request that bears a proxy's headers. A proxy can be set to add none, so it also asks the kernel who has the other end of the connection,
 and refuses the users and processes of caches (`httpapi/proxy.go`). A socket that is already closed has no owner, and is refused. Squid's settings close ports 7070 and 7071 with `miss_access`,
 since Debian reads them after the `http_access` line that lets the shop in. An unknown relay that adds no header sends the same bytes from the same kind of process as a local program, which needs no token.
-Only `--tokens` can shut that out: [Security](../../../docs/security.md#proxies-and-loopback) says when to give it.
+Only `--tokens` can shut that out: [Security](../../../docs/reference/security.md#proxies-and-loopback) says when to give it.
 
 **Test.** `TestAVisitorOfSquidCannotReachTheBranchBesideIt`, `TestACacheThatHidesItselfStillGetsNoRightAtTheNode` (real Squid, its tunnel, nginx and Varnish, each adding no header) and `TestSquidsRulesAloneKeepVisitorsFromTheBranchsPort`, in `internal/ship`.
 

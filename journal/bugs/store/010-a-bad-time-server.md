@@ -6,7 +6,7 @@
 
 **Cause.** Keys aged by the agreed time. The only guard was a pause of one day after a step, and that day was measured by the wrong time itself.
 
-**Fix.** Keys age by uptime. Whatever else moves the time forward is logged as a leap, and counts only once it has [stood for long enough](../../../docs/time.md#when-keys-are-forgotten). A large step back that is undone days later no longer leaves batches dated in the past.
+**Fix.** Keys age by uptime. Whatever else moves the time forward is logged as a leap, and counts only once it has [stood for long enough](../../../docs/reference/time.md#when-keys-are-forgotten). A large step back that is undone days later no longer leaves batches dated in the past.
 
 At first only a batch made the branch log how long it had been up. So a full or idle branch that was off each night never aged, and a full one stayed full. Now it logs an agreement in each step while it has keys to age.
 

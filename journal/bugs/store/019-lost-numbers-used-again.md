@@ -7,7 +7,7 @@ So it did for a disk from before an accepted loss, which also answered 200 to ne
 
 **Cause.** A mark held the last batch number of each producer, and two copies of a disk go on from the same numbers.
 
-**Fix.** Marks now compare [histories](../../../docs/disks.md#lineages). Each process starts a run with a random id, and a mark keeps the run and `seq` that it saw until a branch says that its own runs lead through them.
+**Fix.** Marks now compare [histories](../../../docs/internals/disks.md#lineages). Each process starts a run with a random id, and a mark keeps the run and `seq` that it saw until a branch says that its own runs lead through them.
 A branch that cannot say so is told a digest of each producer's batches, and only a replay with the same digest pays that debt. A shipper that finds another batch under the number of its newest reports its own as lost. Bugs 22 and 25 to 28 are mended by the same means.
 
 | Other options | Why not |

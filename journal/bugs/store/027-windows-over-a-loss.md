@@ -7,7 +7,7 @@ And a replay that went on after `accept-loss` counted as new traffic.
 
 **Cause.** Only the disk that was told of a loss remembered it. A restore assumed that no loss reached back more than a day before the backup. An acceptance ended the loss at once.
 
-**Fix.** An acceptance starts a new run, so any other disk fails to hold the mark's tip, and loses its windows from where the two [histories](../../../docs/disks.md#lineages) parted. That point also replaces the guess of a day.
+**Fix.** An acceptance starts a new run, so any other disk fails to hold the mark's tip, and loses its windows from where the two [histories](../../../docs/internals/disks.md#lineages) parted. That point also replaces the guess of a day.
 The branch remembers which numbers were written off, and a batch under one of them makes the loss last until it arrived.
 
 **Test.** `test/e2e/disks_loss_in_window_test.go`, `e2e.TestARestoreHidesNoLossThatWasAboveTheMark`, `store.TestOnlyAReplaySpoilsWindowsAfterAnAcceptedLoss`.

@@ -8,7 +8,7 @@ This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/
 
 **Cause.** A pause stops uptime, and may stop the wall clock too. At a boot, the times of the last boot became final as they stood.
 
-**Fix.** Any machine logs that its wall clock is ahead of its timeline. One that [may be virtual](../../../docs/time.md#virtual-machines) needs no such sign:
+**Fix.** Any machine logs that its wall clock is ahead of its timeline. One that [may be virtual](../../../docs/reference/time.md#virtual-machines) needs no such sign:
 if a boot ends, the batches since the last agreement are known only to have come before the new boot. Nothing less is safe, since its disk has the same bytes as that of a machine that took them earlier and was off for longer.
 Three neighbours are mended with it: a pause before a boot's first contact, a pause that hides part of a step back, and `kept_since` in a pause that has stopped both clocks.
 

@@ -4,7 +4,7 @@ This is the bug as it stood at `bae4d86b`. See [what became of it](../../checks/
 
 **How it showed.** A branch loses a batch. Another comes under its number with the same keys, `requests` and `bytes_saved`, but other `misses`. The debt counted as paid.
 
-**Cause.** [Histories](../../../docs/disks.md#lineages) were compared by the first two counters. One digest of all would not do, since a shipper replays with the counters that the branch has by then.
+**Cause.** [Histories](../../../docs/internals/disks.md#lineages) were compared by the first two counters. One digest of all would not do, since a shipper replays with the counters that the branch has by then.
 
 **Fix.** Each later counter has a digest of its own for each producer, from the first batch in which that producer named it. A claim carries those, and a replay must bear out each that its disk has.
 An older duplicate that differs in such a counter is reported too.

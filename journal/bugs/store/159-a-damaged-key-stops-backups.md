@@ -4,7 +4,7 @@
 
 **Cause.** A key's text is nowhere else, and a restore takes no damaged file.
 
-**Fix.** The first backup that meets the damage still fails, and the branch notes which blocks cannot be read. Later backups make its header and index again from memory, and bad blocks of slots and ids from the rest of the file, and put a [filler](../../../docs/format.md#recovery) in place of bad text.
+**Fix.** The first backup that meets the damage still fails, and the branch notes which blocks cannot be read. Later backups make its header and index again from memory, and bad blocks of slots and ids from the rest of the file, and put a [filler](../../../docs/internals/format.md#recovery) in place of bad text.
 Such a backup restores with every count. The commands say how many keys may lack their text, and it replaces a backup only if that lacks the same blocks too.
 
 **Two runs, and the horizon.** Damage to two runs that need each other, or to the horizon's baseline, still stopped backups. **Found by** the marked tests of the first fix.

@@ -51,4 +51,4 @@ anew; a table's read error unchecked; marks never saved; the branch's own word t
 Ten were caught. The twin's survived because the test stopped the twin before it was next polled. The read error survived
 because no test had one. Both have tests now, and both are caught.
 
-What cannot be noticed is in [docs/fleet-state.md](../../../docs/fleet-state.md#limits).
+What cannot be noticed is in [docs/fleet-state.md](../../../docs/internals/fleet-state.md#limits).

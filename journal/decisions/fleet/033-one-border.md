@@ -16,7 +16,7 @@ arrived, and checked, if at all, by whoever used it.
 | acknowledged one packet in eight | twice the bytes on every other link | 5,356 bytes before and after |
 
 Now one function decodes and checks every reply, for questions and for the session's own requests alike.
-[docs/fleet-state.md](../../../docs/fleet-state.md#the-border) lists the checks. This entry has the choices that were not obvious.
+[docs/fleet-state.md](../../../docs/internals/fleet-state.md#the-border) lists the checks. This entry has the choices that were not obvious.
 
 ## What a violation costs the branch
 

@@ -20,7 +20,7 @@ A mark takes its coverage only from a snapshot that is not behind, so the covera
 The branch keeps the wait as one more name among the producers that it has not heard from. So restarts, backups, spoiled windows and `accept-loss` needed no new code. The wire has one more flag each way.
 
 It costs one round trip in the usual restore. A branch that is restored while it is cut off loses its windows until it connects, where it used to lose them until the replay ended.
-A mark that is older than the producer still vouches, and that is now the [limit](../../../docs/fleet-state.md#limits).
+A mark that is older than the producer still vouches, and that is now the [limit](../../../docs/internals/fleet-state.md#limits).
 
 ## Tests
 

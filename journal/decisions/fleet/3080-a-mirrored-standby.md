@@ -3,7 +3,7 @@
 **The problem.** Killing the busy coordinator in a rush refused 6% of the questions, and the rest took 17 s. The standby knew half of the views, by hints, and had to fetch their reports over the slow links.
 For 10 s it also had only half of each link's share, since the dead one still counted as asking.
 
-**The choice** is [in the manual](../../../docs/standby.md): one coordinator asks, and the others mirror it and forward to it.
+**The choice** is [in the manual](../../../docs/internals/standby.md): one coordinator asks, and the others mirror it and forward to it.
 
 ## What each part gains
 

@@ -33,7 +33,7 @@ The seventh trial kept the shape and had no fault, and still took 11.9 s. So the
 
 ## Real logs
 
-`scripts/convert-counts` turns a public log into one file of counts for each site; [benchmarks.md](../../../docs/benchmarks.md#real-counts) has the sources and licences.
+`scripts/convert-counts` turns a public log into one file of counts for each site; [benchmarks.md](../../../docs/results/benchmarks.md#real-counts) has the sources and licences.
 We could get only samples, as kept in public repositories:
 
 | Log | Sample | Sites | Requests | Keys | Counters a site |

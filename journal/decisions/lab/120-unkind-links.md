@@ -10,7 +10,7 @@ of 32 KB on every link, left a quarter of the answers incomplete and took 78% of
 A line already knew when its queue would be paid for at its rate. A bucket only sends each packet earlier than that, by the time that a bucketful takes.
 A policer drops what would still have to wait. That needs no new state, and a test holds it to a twin that counts tokens.
 
-The default fleet keeps its rates and round trips, seed for seed. [The lab's guide](../../../docs/lab.md#starting-a-fleet) has the shares of each kind. They are our choice, not a survey's.
+The default fleet keeps its rates and round trips, seed for seed. [The lab's guide](../../../docs/results/lab.md#starting-a-fleet) has the shares of each kind. They are our choice, not a survey's.
 Policers start at 8 KB, and not at one packet: such a policer drops any two full packets that arrive together, and no site would keep it. `--bucket 1500 --policed` still makes one.
 
 ## Against Linux's tbf

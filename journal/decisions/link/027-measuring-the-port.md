@@ -15,7 +15,7 @@ A fixed packet rate guarded it, if the operator knew what to set.
 
 Going out, the fate of every packet is known from its acknowledgement, within 1.8 s. Coming in, a piece of a reply shows whether one before it is missing; for that,
 copies got a frame kind of their own. A slot counts links and not packets, so one bad branch cannot lower the capacity. Losses wait outside the links' odds until their
-slot is judged. A branch learns the verdict from the next heartbeat. What got through in the slots that overflowed is the capacity. [link.md](../../../docs/link.md) has the rules.
+slot is judged. A branch learns the verdict from the next heartbeat. What got through in the slots that overflowed is the capacity. [link.md](../../../docs/internals/link.md) has the rules.
 
 Pacing moved from the socket into the connections. A packet's time of sending is now its true one, and a wait at the port is not taken for a long round trip.
 

@@ -32,4 +32,4 @@ The remembered rate needs no rule of its own for when to forget it. It is used o
 - **A rate that is wrongly raised in the roster.** Its test must not wait for room, because upkeep can take that room for good (journal 182). Upkeep may fill 55% of an allowance and a test may cost 55%, so no rule can both apply the change at once and keep the share.
   On saturated links the worst window carried 71%, at 128 Kb/s behind a bucket of 64 KB. It happens once for each such change.
 
-[The page on links](../../../docs/link.md#what-it-does-not-do-well) states both.
+[The page on links](../../../docs/internals/link.md#what-it-does-not-do-well) states both.

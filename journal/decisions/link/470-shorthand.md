@@ -32,7 +32,7 @@ It works on field numbers and wire types, not on a schema, so a field that the o
 
 ## What it gains alone
 
-[The sizes of single calls](../../../docs/wire.md#shorthand) are 14 bytes down and 13 or 50 up, for 73 and 51 or 116. The 10 bytes above the floor on the way down are the serial, four slots and the two masks.
+[The sizes of single calls](../../../docs/internals/wire.md#shorthand) are 14 bytes down and 13 or 50 up, for 73 and 51 or 116. The 10 bytes above the floor on the way down are the serial, four slots and the two masks.
 
 | Everyday benchmark, simulated, cold, seed 4701 | Before | After |
 | --- | --- | --- |

@@ -8,7 +8,7 @@ at 2,400 × 100,000 in 4 GB. At 5 million counters it is one question in 10 s on
 Where each winner is one shop's own, τ is 400 to 550 and there are 2,400 thresholds, so [nearly every item needs a ceiling](178-what-hard-traffic-costs.md). We compared two ways out.
 
 - **A filter** (`3d184bd8`) gives small items cells so few that they collide, and lets the collisions spend the slack. All branches cut the ids alike, so the centre adds ranges and needs no probes. It has no state, and no new step in the proof.
-- **Rarity tokens,** which the product calls [a census](../../../docs/proof.md#keys-that-few-branches-hold), divide τ by the holders of a lot and not by the fleet. They are paid for beforehand.
+- **Rarity tokens,** which the product calls [a census](../../../docs/internals/proof.md#keys-that-few-branches-hold), divide τ by the holders of a lot and not by the fleet. They are paid for beforehand.
 
 ## Bytes
 

@@ -36,7 +36,7 @@ where the thresholds alone had to sum to less than 0.08 τ.
 **Judging again** with the listings, if borrowed reports leave many rows in doubt. That answers 4. It names an older snapshot, and smaller counts would flatter any answer,
 so it needs a gain of a twentieth of the rows, and a total that has grown by less than half. A view's own last report is never replaced.
 
-[The proof](../../../docs/proof.md#more-certain-rows) has the arguments. A certain row may now be below `unlisted_upper`.
+[The proof](../../../docs/internals/proof.md#more-certain-rows) has the arguments. A certain row may now be below `unlisted_upper`.
 
 ## The options, with numbers
 

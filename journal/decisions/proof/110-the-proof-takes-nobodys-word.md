@@ -17,7 +17,7 @@ So some 5,000 lines of guesswork, and the scheduler, had to be as right as the p
 
 We built only the second (`47b1071`). A reply gets its `Source` where it arrives, from the connection and from the request that was really sent. The proof admits a report,
 takes a page and decides who is missing by sources alone. Package `answer` then holds the verdict against the question as it arrived, and against the roster.
-[The proof's page](../../../docs/proof.md#why-a-mistake-in-the-plan-cannot-make-it-wrong) lists what stops each kind of mistake.
+[The proof's page](../../../docs/internals/proof.md#why-a-mistake-in-the-plan-cannot-make-it-wrong) lists what stops each kind of mistake.
 
 ## Breaking the plan and the scheduler at random
 

@@ -7,7 +7,7 @@ And keeping a missing branch at its newest report took remnants, cutoffs and a f
 
 ## What we chose
 
-[The proof](../../../docs/proof.md#missing-branches) has the rules. There are three parts.
+[The proof](../../../docs/internals/proof.md#missing-branches) has the rules. There are three parts.
 
 **A recap** gives the `since_seq` of every edge, and roofs of the open step, the last one and all time. So any question has some bound at the newest snapshot that was heard of.
 That one fact replaces the remnants: a report can be dropped at no cost but its `seq`. One file of heads is synced before an answer, in place of a file for each view.

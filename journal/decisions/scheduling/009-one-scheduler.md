@@ -8,7 +8,7 @@ a hung disk cost first-time questions 26 s, a throttled region cost familiar one
 
 ## What we chose
 
-`internal/schedule` is one state machine with no I/O. [scheduling.md](../../../docs/scheduling.md) has its rules. They rest on one fact that the old engine never
+`internal/schedule` is one state machine with no I/O. [scheduling.md](../../../docs/internals/scheduling.md) has its rules. They rest on one fact that the old engine never
 used: **the plan knows how large each read is.** From that follow the link time, the port's time and the memory that a round will take, and when each reply is due.
 So admission, sharing and deadlines are arithmetic on one estimate, and not timeouts.
 

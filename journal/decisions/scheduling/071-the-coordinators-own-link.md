@@ -44,7 +44,7 @@ The third run was disturbed: VMs were being added to the same network, and a fle
 **The last step is not code alone.** Even paced, the tunnel stalled now and then and dropped thousands of packets. We raised the interface's queue
 from 2,000 to 30,000 packets, which turns a stall into a delay, and there was not one drop afterwards. We had no time to take the two apart. A small
 fleet of 2,400 with one coordinator, which two of the fixes cannot touch, went from 81% exact to 100% in the same step, so the queue is probably much of it.
-[link.md](../../../docs/link.md) tells operators to set it.
+[link.md](../../../docs/internals/link.md) tells operators to set it.
 
 ## What is still wrong
 

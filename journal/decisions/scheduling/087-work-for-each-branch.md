@@ -33,7 +33,7 @@ After a real stall each branch was polled twice, by its own overdue timer and by
 
 **Polls came all at once,** 5 s after each question, since that is when every branch had last answered. We first drew every pause at random from 2.5 to 5 s. That spread them, and
 cost 0.19 cores, since an idle fleet was then polled a third more often. Now only the pause after a question or a hello is drawn, over 200 µs for each branch on the roster.
-Polls remain the largest steady cost here. Fewer would let marks trail by more than the 5 s that [the limits](../../../docs/fleet-state.md#limits) promise.
+Polls remain the largest steady cost here. Fewer would let marks trail by more than the 5 s that [the limits](../../../docs/internals/fleet-state.md#limits) promise.
 
 ## An answer
 

@@ -6,7 +6,7 @@ This was not solved here. [Entry 145](145-upkeep-that-never-ran.md) has the caus
 
 The benchmark starts the branches, loads them, and asks at once: 400 operators, and dashboards whose panels are all first-time. Three things then want the same slow links.
 
-- Each branch [tests its link](../../../docs/link.md) as it starts. That leaves a doubtful link little of its share for 20 s.
+- Each branch [tests its link](../../../docs/internals/link.md) as it starts. That leaves a doubtful link little of its share for 20 s.
 - The first survey begins when the branches connect, on counters that are half loaded, and its deep lists are sized by the roster. As background work it took 30 to 66 s, where `4c62676` took 5 on links with a fixed rate.
 - Until it ends, a first-time question takes two rounds and several times the bytes.
 

@@ -2,7 +2,7 @@
 
 10,000 first packets of handshakes, 12 MB in all, cost a coordinator 535 MB. HTTP requests whose body never came held their connections for
 ever. A plain cap mends both and makes a worse fault, since whoever fills the cap keeps everyone out. A cap for each address fails a chain whose
-16,000 branches share one NAT. [Security](../../../docs/security.md#floods) has the limits as they are.
+16,000 branches share one NAT. [Security](../../../docs/reference/security.md#floods) has the limits as they are.
 
 ## Handshakes
 

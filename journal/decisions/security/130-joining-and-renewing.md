@@ -1,7 +1,7 @@
 # Joining and renewing with nobody on site
 
 Keys were made at headquarters and carried to 2,400 shops, and again every two years. Now a branch joins with an invitation and renews itself.
-[Security](../../../docs/security.md#joining-renewing-and-rotating) has the rules. The options below were weighed on paper, and only the chosen ones were built.
+[Security](../../../docs/reference/security.md#joining-renewing-and-rotating) has the rules. The options below were weighed on paper, and only the chosen ones were built.
 
 | Question | Chosen | Instead of | Because |
 | --- | --- | --- | --- |

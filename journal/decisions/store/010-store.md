@@ -52,7 +52,7 @@ are dear because a fast disk lets nearly each have a sync of its own.
 
 ## What the choice costs
 
-About 5,000 lines of our own, with a file format ([docs/format.md](../../../docs/format.md)) and a crash test to match
+About 5,000 lines of our own, with a file format ([docs/format.md](../../../docs/internals/format.md)) and a crash test to match
 ([11](011-log.md)). Memory grows with keys, about 40 bytes each, so there is a key limit (20M) where Pebble would only slow down.
 When the index grows, acknowledgements wait while it is rebuilt; that is once for each 28% more keys. Opening reads 20 bytes a
 key, so a cold, slow disk will add to the time above.

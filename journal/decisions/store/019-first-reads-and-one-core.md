@@ -39,7 +39,7 @@ A new narrow prefix has become dearer, since it now writes and reads a byte for 
 ## Windows: the file is the form in memory
 
 The time went evenly to decoding varints from up to six files, packing them, and two scans. [Tuning those](../time/013-windows.md) had gained nothing twice.
-Now a column has [one form](../../../docs/format.md#copies) on disk and in memory: runs of 16 values, each at the width of its largest. We built two ways to store baselines in it.
+Now a column has [one form](../../../docs/internals/format.md#copies) on disk and in memory: runs of 16 values, each at the width of its largest. We built two ways to store baselines in it.
 
 | At a load of 40, in ms of CPU | Disk after 37 days | Open window | With a prefix of every key | Past hours, with that prefix |
 | --- | --- | --- | --- | --- |

@@ -31,7 +31,7 @@ And the byte for each slot that named its key file, 5 MB in each checkpoint, is 
 
 ## Measured
 
-`BenchmarkDashboards` and `BenchmarkClosedShop` count what a real process writes in real time. [The figures](../../../docs/benchmarks.md) are about 7 GB a day when busy.
+`BenchmarkDashboards` and `BenchmarkClosedShop` count what a real process writes in real time. [The figures](../../../docs/results/benchmarks.md) are about 7 GB a day when busy.
 With one update a minute a branch wrote one whole baseline, and then 0.09 MB in each five minutes.
 
 The kernel counts 0.7 GB a day more than the program does, because each sync writes whole pages. That grows with the batches a second, and we measured one, which is what the shipper sends.

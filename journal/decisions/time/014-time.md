@@ -7,7 +7,7 @@ one clock's readings those cases look just like the ones that the rules were for
 
 ## The options
 
-These were weighed on paper against the faults in [time.md](../../../docs/time.md). Only the last was built.
+These were weighed on paper against the faults in [time.md](../../../docs/reference/time.md). Only the last was built.
 
 | A batch's time comes from | For | Against |
 | --- | --- | --- |

@@ -1,5 +1,5 @@
 // Package disk has the files of a branch's data folder: their names, checksums and lock, the log,
-// and the files of blocks. It does not know what an entry of the log means. See docs/format.md.
+// and the files of blocks. It does not know what an entry of the log means. See docs/internals/format.md.
 package disk
 
 import (

@@ -1,5 +1,5 @@
 // Package manifest has all that a store knows besides its rows, and how each batch and event of the
-// log changes that. It takes no lock and writes no file. Its JSON is stored: see docs/format.md.
+// log changes that. It takes no lock and writes no file. Its JSON is stored: see docs/internals/format.md.
 package manifest
 
 import (

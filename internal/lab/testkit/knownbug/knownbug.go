@@ -19,7 +19,7 @@ import (
 // There is no gain to measure, and no journal entry covers it.
 const strict = "TREETOP_TEST_STRICT"
 
-// Open says that t fails because of a bug that docs/known-issues.md lists, with a message that matches the
+// Open says that t fails because of a bug that docs/reference/known-issues.md lists, with a message that matches the
 // regular expression failure. Any other end fails t: another message, a panic, a data race, or a pass.
 // It reports whether it has run the test, in which case the caller must return:
 //

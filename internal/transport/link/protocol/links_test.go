@@ -459,7 +459,7 @@ func (r *rig) saturate(size int, d time.Duration) {
 	}
 }
 
-// One restart keeps to the share. Very quick ones may go beyond it, as docs/link.md says.
+// One restart keeps to the share. Very quick ones may go beyond it, as docs/internals/link.md says.
 func TestARestartedBranchGetsNoNewAllowance(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()

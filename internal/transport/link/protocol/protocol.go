@@ -14,7 +14,7 @@
 //   - The rate is what a test has shown, up to the roster's (ratetest.go), until the link is seen to fall behind (rate.go).
 //   - Acknowledgements are the only evidence about the link (receive.go, path.go, probe.go).
 //
-// Only a Fleet is safe for concurrent use. docs/link.md has the formats.
+// Only a Fleet is safe for concurrent use. docs/internals/link.md has the formats.
 package protocol
 
 import (
