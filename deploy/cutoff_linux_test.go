@@ -11,7 +11,7 @@ import (
 
 	"github.com/fernway/treetop/internal/cli/doctor"
 	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache/squid"
 )
 
 func TestASetUpFailsBesideACacheThatSystemdDidNotStart(t *testing.T) {
@@ -87,9 +87,9 @@ func (s *shop) expectEachLoggedOnce() {
 func TestASecondSetUpMendsALogThatSquidWritesTwice(t *testing.T) {
 	t.Parallel()
 	s := namingItsLogLater(t)
-	before := doctor.Squid(s.root+setup.SquidSettings, s.spool)
+	before := doctor.Squid(s.root+squid.Settings, s.spool)
 	s.must(s.machine().Setup(t.Context(), "squid"))
-	if after := doctor.Squid(s.root+setup.SquidSettings, s.spool); len(before) != 1 || len(after) != 0 {
+	if after := doctor.Squid(s.root+squid.Settings, s.spool); len(before) != 1 || len(after) != 0 {
 		t.Errorf("the doctor finds %v, and after the set-up %v", before, after)
 	}
 	s.start("squid")

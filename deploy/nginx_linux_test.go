@@ -18,6 +18,8 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/doctor"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
 	"github.com/fernway/treetop/internal/ship/setup"
 )
 
@@ -108,7 +110,7 @@ func TestALogThatNginxIsGivenLaterIsWrittenOnce(t *testing.T) {
 // changeSettings replaces some text of nginx.conf.
 func (s *shop) changeSettings(old, changed string) {
 	s.Helper()
-	path := s.root + setup.NginxSettings
+	path := s.root + nginx.Settings
 	text := read(s.T, path)
 	if !strings.Contains(text, old) {
 		s.Fatalf("nginx.conf lacks %q", old)
@@ -137,7 +139,7 @@ func TestEveryBlockOfNginxCountsWhateverItsLog(t *testing.T) {
 func TestABlockCanBeLeftOutAndOutlivesTheModule(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, "nginx")
-	s.addLocation("health", setup.NginxUncounted)
+	s.addLocation("health", nginx.Uncounted)
 	s.open()
 	health := s.serve("health", 50)
 	s.expectCounted(s.serve("after", 50))
@@ -163,10 +165,10 @@ func TestASetUpWithoutTheModuleSaysWhatToDo(t *testing.T) {
 	s := following(t, "nginx", "")
 	s.must(os.Remove(s.root + loadModuleFile))
 	err := s.machine().Setup(t.Context(), "nginx")
-	if err == nil || !strings.Contains(err.Error(), "libnginx-mod-http-treetop") || !strings.Contains(err.Error(), setup.NginxPlainFormat) {
+	if err == nil || !strings.Contains(err.Error(), "libnginx-mod-http-treetop") || !strings.Contains(err.Error(), nginx.PlainFormat) {
 		t.Fatalf("the set-up ended with %v", err)
 	}
-	s.write("/etc/nginx/conf.d/treetop.conf", setup.NginxPlainFormat+"access_log /var/log/nginx/access.log treetop;")
+	s.write("/etc/nginx/conf.d/treetop.conf", nginx.PlainFormat+"access_log /var/log/nginx/access.log treetop;")
 	s.start("nginx")
 	s.expectCounted(s.serve("plain", 100))
 }
@@ -326,7 +328,7 @@ func TestAMoveToTheModuleCountsEachRequestOnce(t *testing.T) {
 			t.Run(release+" "+how, func(t *testing.T) {
 				t.Parallel()
 				s := withEarlierSetUp(t, release, own)
-				if found := doctor.Nginx(s.root+setup.NginxSettings, s.spool); !strings.Contains(fmt.Sprint(found), "spool setup nginx") {
+				if found := doctor.Nginx(s.root+nginx.Settings, s.spool); !strings.Contains(fmt.Sprint(found), "spool setup nginx") {
 					t.Errorf("before the set-up, the doctor finds %v", found)
 				}
 				finish := s.holdOldWorker()
@@ -349,7 +351,7 @@ func TestAMoveToTheModuleCountsEachRequestOnce(t *testing.T) {
 				if strings.Count(notes.String(), "is counted too") != 1 || !strings.Contains(notes.String(), "/health/") {
 					t.Errorf("the set-up said:\n%s", &notes)
 				}
-				if found := doctor.Nginx(s.root+setup.NginxSettings, s.spool); strings.Contains(fmt.Sprint(found), "spool setup nginx") {
+				if found := doctor.Nginx(s.root+nginx.Settings, s.spool); strings.Contains(fmt.Sprint(found), "spool setup nginx") {
 					t.Errorf("after the set-up, the doctor finds %v", found)
 				}
 				s.must(s.machine().Remove(t.Context(), "nginx"))
@@ -381,10 +383,10 @@ func TestALogFromBesideAnEarlierSpoolHasSubrequests(t *testing.T) {
 			s := withEarlierSetUp(t, "e805e1da", "slice 1m; access_log /var/log/nginx/own.log;")
 			log, m, before := s.root+"/var/log/nginx/own.log.2.gz", s.machine(), time.Now()
 			s.must(errors.Join(step(m, t.Context(), "nginx"), os.Remove(s.spool)))
-			if !m.LogsSubrequests(log, before) {
+			if !nginx.LogsSubrequests(cache.Machine(m), log, before) {
 				t.Error("the log passes for clean")
 			}
-			if m.LogsSubrequests(log, time.Now().Add(48*time.Hour)) || m.LogsSubrequests(s.ownLog(), before) {
+			if nginx.LogsSubrequests(cache.Machine(m), log, time.Now().Add(48*time.Hour)) || nginx.LogsSubrequests(cache.Machine(m), s.ownLog(), before) {
 				t.Error("a later log, or one with no slices, is doubted")
 			}
 		})

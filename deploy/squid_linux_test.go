@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache/squid"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
 
@@ -420,15 +420,15 @@ func TestASitesAccessLogNoneLeavesTheSpoolWhole(t *testing.T) {
 func TestASetUpFailsIfSquidsManagerIsClosedAndDoesNotOpenIt(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, "squid")
-	open := read(t, s.root+setup.SquidSettings)
-	s.must(os.WriteFile(s.root+setup.SquidSettings, []byte(strings.Replace(open, "http_access allow all", "", 1)+"http_access deny manager\nhttp_access allow all\n"), 0o644))
+	open := read(t, s.root+squid.Settings)
+	s.must(os.WriteFile(s.root+squid.Settings, []byte(strings.Replace(open, "http_access allow all", "", 1)+"http_access deny manager\nhttp_access allow all\n"), 0o644))
 	s.start("hq", branch, "squid")
 	if err := s.machine().Setup(t.Context(), "squid"); err == nil || !strings.Contains(err.Error(), "http_access allow localhost manager") {
 		t.Fatalf("the set-up ended with %v", err)
 	}
 	before := s.serve("before", 10)
 	s.awaitUnfed("no keeper has compared")
-	s.must(os.WriteFile(s.root+setup.SquidSettings, []byte("http_access allow localhost manager\n"+read(t, s.root+setup.SquidSettings)), 0o644))
+	s.must(os.WriteFile(s.root+squid.Settings, []byte("http_access allow localhost manager\n"+read(t, s.root+squid.Settings)), 0o644))
 	s.reloadSquid()
 	s.expectVouched(before)
 }

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache/squid"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
 
@@ -23,7 +23,7 @@ and stops. It notes where Squid answers, so run it as root if the keeper may not
 			if !spool.Is(args[0]) {
 				return usagef("the name of a spool ends in %s", spool.Suffix)
 			}
-			return setup.AskSquid(cmd.Context(), args[0], address, last)
+			return squid.Ask(cmd.Context(), args[0], address, last)
 		},
 	}
 	cmd.Flags().StringVar(&address, "squid", "", "Squid's `HOST:PORT`, if its processes or settings are out of sight")

@@ -17,7 +17,9 @@ import (
 	"github.com/fernway/treetop/internal/cli/doctor"
 	"github.com/fernway/treetop/internal/ship"
 	"github.com/fernway/treetop/internal/ship/accesslog"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
+	"github.com/fernway/treetop/internal/ship/cache/squid"
 )
 
 // A checkup is what the doctor found of one service or command line.
@@ -60,7 +62,7 @@ in another way, put 'doctor' before its command line. It exits with 1 if it find
 	}
 	cmd.Flags().SetInterspersed(false)
 	cmd.Flags().StringVarP(&output, "output", "o", "table", "the `FORMAT`: table or json")
-	cmd.Flags().StringVar(&nginxConf, "nginx-conf", "", "the `FILE` that the nginx which writes the log starts from (default: "+setup.NginxSettings+", for nginx's usual logs)")
+	cmd.Flags().StringVar(&nginxConf, "nginx-conf", "", "the `FILE` that the nginx which writes the log starts from (default: "+nginx.Settings+", for nginx's usual logs)")
 	return cmd
 }
 
@@ -122,13 +124,13 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 			Rules: accesslog.Rules{Format: text("format"), Pattern: text("pattern"), Counters: list("counters"), Host: text("host"),
 				LogFormats: list("log-format"), Fields: list("fields")},
 
-			NginxFormats: setup.NginxFormats,
+			Probes: cache.Probes{NginxFormats: nginx.Formats},
 		})
 		log, err := filepath.Abs(flags.Arg(0))
 		if nginxConf != "" || log == "/var/spool/treetop/nginx.spool" || log == "/var/log/nginx/access.log" {
-			findings = append(findings, doctor.Nginx(cmp.Or(nginxConf, setup.NginxSettings), log)...)
+			findings = append(findings, doctor.Nginx(cmp.Or(nginxConf, nginx.Settings), log)...)
 		} else if log == "/var/spool/treetop/squid.spool" {
-			findings = append(findings, doctor.Squid(setup.SquidSettings, log)...)
+			findings = append(findings, doctor.Squid(squid.Settings, log)...)
 		}
 		return findings, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/ship/cache"
 	"github.com/fernway/treetop/internal/ship/setup"
 	"github.com/fernway/treetop/internal/sys/durable"
 	"github.com/fernway/treetop/internal/transport/enrol"
@@ -317,11 +318,11 @@ func giveTo(owner *user.User, path string) error {
 
 // start starts the branch and its shippers. Those of the packaged caches get a spool.
 func (s branchService) start(ctx context.Context, shippers []string) error {
-	machine := setup.Machine{Notes: s.notes}
+	machine := cache.Machine{Notes: s.notes}
 	err := machine.Start(ctx, "treetop-branch")
 	for _, name := range shippers {
 		if err == nil {
-			err = machine.Ship(ctx, name)
+			err = setup.Machine(machine).Ship(ctx, name)
 		}
 	}
 	if err != nil {

@@ -87,13 +87,8 @@ takes a followed log only if one of the two shippers names the other in --apart-
 				return err
 			}
 			defer config.Client.Close()
-			var buffers setup.Buffers
-			config.LogDelay, config.LastKill, config.CarryBuffers = buffers.Delay, buffers.LastKill, buffers.Carry
-			config.LongestDelay = setup.Machine{}.LongestDelay
-			config.AreIdle, config.LogsSubrequests = setup.AreIdle, setup.Machine{}.LogsSubrequests
-			config.LogDaemons, config.LastDrop = setup.Machine{}.LogDaemons, new(setup.SquidDrops).Last
 			config.Logger = daemonLog(cmd, slog.LevelInfo)
-			config.OddHosts, config.NginxFormats = setup.OddHosts(config.Log, config.Logger), setup.NginxFormats
+			config.Probes = setup.Probes(config.Log, config.Logger)
 			return runShipper(cmd.Context(), config, listen)
 		},
 	}

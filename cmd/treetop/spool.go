@@ -14,9 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
+	"github.com/fernway/treetop/internal/ship/cache/varnish"
 	"github.com/fernway/treetop/internal/ship/setup"
 	"github.com/fernway/treetop/internal/ship/spool"
-	"github.com/fernway/treetop/internal/ship/varnish"
 )
 
 func newSpoolCommand() *cobra.Command {
@@ -105,8 +107,8 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 				logger.Warn("cannot give Squid's spool a folder of its own", "error", err)
 			}
 			if every > 0 && spool.Is(keeper.Path) {
-				startWitnesses(cmd.Context(), keeper.Path, every, logger)
-			} else if err := setup.CheckNginxsWorkers(keeper.Path); err != nil {
+				setup.StartWitnesses(cmd.Context(), keeper.Path, every, logger)
+			} else if err := nginx.CheckWorkers(keeper.Path); err != nil {
 				logger.Error("requests may not reach the spool", "error", err)
 			}
 			for said := ""; ; {
@@ -132,15 +134,6 @@ disk is nearly full, it drops the oldest unread lines, and answers then say so. 
 	cmd.Flags().DurationVar(&every, "every", 0, "go on, with this long between looks (default: look once)")
 	cmd.Flags().BoolVar(&exitIfGone, "exit-if-gone", false, "exit if the spool is deleted and cannot be made, for a service that makes it at each start")
 	return cmd
-}
-
-// startWitnesses runs each cache's own check that its requests reach the spool, until ctx ends.
-// They run beside the keeper, so that a slow cache never delays the reserve. Each leaves alone
-// a spool that is not its cache's.
-func startWitnesses(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
-	go setup.WitnessNginx(ctx, path, logger)
-	go varnish.Witness(ctx, path)
-	go setup.WitnessSquid(ctx, path, every, logger)
 }
 
 func newSpoolVarnishCommand() *cobra.Command {
@@ -195,6 +188,6 @@ func newSpoolTuneCommand() *cobra.Command {
 		Example: "  treetop spool tune-varnish",
 		Hidden:  true, // Varnish's unit runs it at each start
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return setup.Machine{}.TuneVarnish(cmd.Context()) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return varnish.Tune(cmd.Context(), cache.Machine{}) },
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/fernway/treetop/internal/ship/varnish"
+	"github.com/fernway/treetop/internal/ship/cache/varnish"
 )
 
 // newVarnishStepCommand has the steps of deploy/caches/varnish-steps.conf.

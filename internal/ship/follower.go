@@ -29,7 +29,7 @@ import (
 // that was empty has no bytes to show, so it must be untouched, or begin at the time of the last look.
 //
 // Anything else is a gap. Only then, and on the first run, does the follower count files that it finds
-// under rotated names, less what it has counted (place.go). No guess there can hide the gap.
+// under rotated names, less what it has counted (follower_place.go). No guess there can hide the gap.
 type follower struct {
 	followed
 	// path is the live name. Once a spool has taken over, it is that of the log's last file, or "" if that is gone.
@@ -78,9 +78,9 @@ type followed struct {
 	Neighbours []string `json:"neighbours,omitzero"`
 	// HadLive means that there has been a live file. Until then the cache may write to dated names.
 	HadLive bool `json:"had_live,omitzero"`
-	// Daemons identifies Squid's log daemons at the last check, if there was one (daemons.go).
+	// Daemons identifies Squid's log daemons at the last check, if there was one (follower_daemons.go).
 	Daemons *string `json:"daemons,omitzero"`
-	// Killed is the Unix time of the last death of a buffering worker that has been dealt with (buffered.go).
+	// Killed is the Unix time of the last death of a buffering worker that has been dealt with (follower_buffered.go).
 	Killed int64 `json:"killed,omitzero"`
 	// Buffers is what CarryBuffers last returned.
 	Buffers string `json:"buffers,omitzero"`

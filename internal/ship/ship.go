@@ -5,7 +5,7 @@
 // once, and a number always means the same stored bytes. So a batch whose fate is unknown after a
 // crash, and one that a restored branch has lost, are the same case: send it again.
 //
-//	spool, or another's log (follower.go) -> reader.go -> outbox.go -> sender.go -> branch
+//	spool, or another's log (follower*.go) -> reader.go -> outbox.go -> sender.go -> branch
 //
 // Wherever the shipper cannot prove that it has every line, it puts a gap into a batch. The branch
 // then makes every answer that the gap could change incomplete.
@@ -25,6 +25,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/cache"
 )
 
 const (
@@ -51,26 +52,8 @@ type Config struct {
 	SentTo string
 	// ApartFrom names the branch's shippers whose logs have none of this one's requests (source.go).
 	ApartFrom []string
-	// LogDaemons may be nil, if no log is Squid's.
-	LogDaemons LogDaemons
-	// AreIdle reports whether those daemons have written all the lines that they were given. It may be nil.
-	AreIdle func(daemons string) bool
-	// LogDelay says how long the cache may hold back the lines of a log. It may be nil.
-	LogDelay func(log string) time.Duration
-	// LongestDelay says the same of all the logs of the cache that writes one. It may be nil.
-	LongestDelay func(log string) time.Duration
-	// LastKill, if not nil, returns when a worker of nginx last died that buffered a log, and for how long it could.
-	LastKill func(log string) (time.Time, time.Duration)
-	// CarryBuffers, if not nil, returns what those two must remember. It is given what it returned last.
-	CarryBuffers func(saved string) string
-	// LastDrop, if not nil, returns when Squid last warned that it drops lines of a log.
-	LastDrop func(log string) time.Time
-	// NginxFormats, if not nil, returns the function of that name for the parser of a followed log.
-	NginxFormats func(log string) func() []string
-	// LogsSubrequests, if not nil, reports whether nginx may have written those to a followed log after a time.
-	LogsSubrequests func(log string, since time.Time) bool
-	// OddHosts is for the parser of a followed log. It may be nil.
-	OddHosts func() []byte
+	// Probes ask the cache that writes the log.
+	cache.Probes
 	// Dir holds the outbox, and OutboxBytes bounds its batches. Zero means DefaultOutboxBytes.
 	Dir         string
 	OutboxBytes int64

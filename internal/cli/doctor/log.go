@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"strings"
 
@@ -41,7 +42,7 @@ func checkLog(config ship.Config) (findings []Finding) {
 		findings = append(findings, log.ok("%s has %d %s; with a spool, a rotation could never cause a gap", config.Log, sample.Files, files))
 	}
 	path, _ := filepath.Abs(config.Log) // Look has reported a failure
-	if daemons, expected := (setup.Machine{}).LogDaemons(path); daemons != "" || expected {
+	if daemons, expected := setup.Probes(path, slog.New(slog.DiscardHandler)).LogDaemons(path); daemons != "" || expected {
 		findings = append(findings, check("squid").warn("Squid writes "+path+" through a daemon, which drops its last lines when it ends, so each reload or restart is a gap",
 			"Run 'treetop spool setup squid', or change daemon: to stdio: in Squid's access_log line."))
 	}

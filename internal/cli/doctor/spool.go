@@ -3,7 +3,8 @@ package doctor
 import (
 	"fmt"
 
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
+	"github.com/fernway/treetop/internal/ship/cache/squid"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
 
@@ -37,7 +38,7 @@ func judgeSpool(path string, state spool.State) Finding {
 func Nginx(settings, log string) (findings []Finding) {
 	const c = check("nginx")
 	if spool.Is(log) {
-		isPlainLog, err := setup.CheckNginxsSpool(settings, log)
+		isPlainLog, err := nginx.CheckSpool(settings, log)
 		if err != nil {
 			return []Finding{c.fail(err.Error(), "Install libnginx-mod-http-treetop, and run 'treetop spool setup nginx'. "+
 				"Give the doctor --nginx-conf if nginx starts from another file.")}
@@ -45,7 +46,7 @@ func Nginx(settings, log string) (findings []Finding) {
 			return []Finding{c.ok("%s has Treetop's module write to it", settings)}
 		}
 	}
-	bypasses, err := setup.Bypasses(settings, log)
+	bypasses, err := nginx.Bypasses(settings, log)
 	if err != nil {
 		return []Finding{c.warn(err.Error(), "Run 'nginx -t', and give the doctor --nginx-conf if nginx starts from another file.")}
 	}
@@ -66,14 +67,14 @@ func Nginx(settings, log string) (findings []Finding) {
 // Squid checks that no line of Squid's settings keeps requests out of its spool.
 func Squid(settings, log string) (findings []Finding) {
 	const c = check("squid")
-	bypasses, err := setup.SquidsBypasses(settings, log)
+	bypasses, err := squid.Bypasses(settings, log)
 	if err != nil {
 		return []Finding{c.warn(err.Error(), "Run 'squid -k parse', and the doctor as root.")}
 	}
 	for _, b := range bypasses {
-		findings = append(findings, c.warn(b.String()+" keeps requests out of the spool", setup.SquidsBypassAdvice))
+		findings = append(findings, c.warn(b.String()+" keeps requests out of the spool", squid.BypassAdvice))
 	}
-	if own := setup.SquidsDoubledLog(settings); own != "" {
+	if own := squid.DoubledLog(settings); own != "" {
 		findings = append(findings, c.warn(own+" gets each request twice", "Run 'treetop spool setup squid', which takes out Treetop's line for it."))
 	}
 	return findings

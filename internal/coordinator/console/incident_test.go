@@ -19,7 +19,8 @@ import (
 	"github.com/fernway/treetop/internal/lab/cachetest"
 	"github.com/fernway/treetop/internal/lab/launch"
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/cache/squid"
 )
 
 // Three real caches serve their shops, until a till at hull starts to retry a call that fails, with a new signature each time.
@@ -156,10 +157,12 @@ func TestWorkingAnIncident(t *testing.T) {
 }
 
 // keepComparing does the keeper's work, without which Squid's shipper is never caught up once it has read a line.
-func keepComparing(t *testing.T, squid *cachetest.Cache) {
-	cachetest.Eventually(t, func() error { return setup.AskSquid(t.Context(), squid.Spool, squid.Address, false) })
+func keepComparing(t *testing.T, c *cachetest.Cache) {
+	cachetest.Eventually(t, func() error { return squid.Ask(t.Context(), c.Spool, c.Address, false) })
 	var running sync.WaitGroup
-	running.Go(func() { setup.WitnessSquid(t.Context(), squid.Spool, time.Second, slog.New(slog.DiscardHandler)) })
+	running.Go(func() {
+		squid.New(cache.Machine{}, "").Witness(t.Context(), c.Spool, time.Second, slog.New(slog.DiscardHandler))
+	})
 	t.Cleanup(running.Wait)
 }
 

@@ -23,8 +23,8 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+	"github.com/fernway/treetop/internal/ship/cache/varnish"
 	"github.com/fernway/treetop/internal/ship/spool"
-	"github.com/fernway/treetop/internal/ship/varnish"
 )
 
 // Host is the site that Get asks for.

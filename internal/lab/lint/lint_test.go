@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/lab/netmodel"},
 	{"internal/cli/doctor", "internal/ship/oldlogs"},
 	{"internal/ship/setup"},
-	{"internal/ship/varnish"},
+	{"internal/ship/cache/nginx", "internal/ship/cache/squid", "internal/ship/cache/varnish"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/coordinator/console", "internal/coordinator/desk", "internal/coordinator/mirror", "internal/cli/display", "internal/coordinator/engine"},
 	{"internal/coordinator/engine/replybudget", "internal/coordinator/totals"},
@@ -45,7 +45,7 @@ var layers = [][]string{
 	{"internal/core/branchmark", "internal/branch/repair", "internal/core/coding", "internal/branch/store/sparse"},
 	{"internal/core/lineage"},
 	{"internal/core/anonymous", "internal/core/item", "internal/lab/testkit/knownbug", "internal/lab/testkit/mutation", "internal/transport/peeraddr", "internal/sys/prefetch", "internal/lab/testkit/poison", "internal/lab/testkit/testlog", "internal/core/window"},
-	{"internal/lab/testkit/tier"},
+	{"internal/lab/testkit/tier", "internal/lab/testkit/fakeprocess", "internal/ship/cache"},
 	{"internal/ship/spool"},
 	{"internal/sys/adminsocket", "internal/sys/safetext", "internal/sys/datafolder", "internal/core/missing", "internal/sys/cores", "internal/sys/crew", "internal/sys/durable", "internal/sys/logqueue", "internal/sys/machine", "internal/sys/offheap", "internal/sys/textfile", "internal/sys/uptime"},
 }

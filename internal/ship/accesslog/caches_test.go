@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/cachetest"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache/varnish"
 )
 
 const object, page = cachetest.ObjectBytes, cachetest.PageBytes
@@ -481,7 +481,7 @@ func TestAnOddHostCountsForNoOtherObjectInVarnishsOwnLog(t *testing.T) {
 	cache.Varnishncsa("-w", log)
 	cache.Log(log)
 	parser := newParser(t, Rules{})
-	parser.OddHosts = setup.OddHosts(log, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	parser.OddHosts = varnish.OddHosts(log, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	read := 0
 	for range 2 {
 		for _, request := range []string{

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/cachetest"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
 )
 
 func TestTheSliceThatAClientLeavesIsCountedOrDoubted(t *testing.T) {
@@ -178,7 +178,7 @@ func countOwnLog(t *testing.T, cache *cachetest.Cache, inSight bool) tally {
 	}
 	parser := newParser(t, Rules{})
 	if inSight {
-		parser.NginxFormats = setup.NginxFormats(cache.Dir + "/own.log")
+		parser.NginxFormats = nginx.Formats(cache.Dir + "/own.log")
 	}
 	return countWith(parser, string(log))
 }

@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/lab/cachetest"
-	"github.com/fernway/treetop/internal/ship/varnish"
+	"github.com/fernway/treetop/internal/ship/cache/varnish"
 )
 
 // varnishHolding returns a Varnish that was pinged after it got a request, whose connection stays open

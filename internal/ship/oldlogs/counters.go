@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
 )
 
 // CountersIn returns the rules' counters, less those that the logs say nothing of, as a log with no
@@ -13,7 +13,7 @@ import (
 func CountersIn(ctx context.Context, paths []string, rules accesslog.Rules) []string {
 	counted, unknown := map[string]bool{}, map[string]bool{}
 	for _, path := range paths {
-		f := &file{path: path, to: surveyChunks * chunkBytes, formats: setup.NginxFormats(path)()}
+		f := &file{path: path, to: surveyChunks * chunkBytes, formats: nginx.Formats(path)()}
 		parser, err := f.newParser(rules)
 		if err != nil {
 			continue

@@ -22,7 +22,8 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/ship/accesslog"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
 )
 
 const (
@@ -177,7 +178,7 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 		} else if !info.Mode().IsRegular() {
 			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
 		}
-		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
+		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix(), formats: nginx.Formats(path)()}
 		if err := f.measure(); err != nil {
 			return nil, err
 		}
@@ -367,7 +368,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		send(parsed{lines: lines, read: read})
 	})
 	last := endGap(nil, f.written)
-	if err == nil && (setup.Machine{}).LogsSubrequests(f.path, time.Unix(f.first, 0)) {
+	if err == nil && nginx.LogsSubrequests(cache.Machine{}, f.path, time.Unix(f.first, 0)) {
 		last = append(last, line{at: newest, cause: accesslog.ErrSubrequests, since: f.first, until: newest})
 	}
 	send(parsed{lines: last, err: err})

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/fernway/treetop/internal/ship/cache"
 	"github.com/fernway/treetop/internal/ship/spool"
 	"github.com/fernway/treetop/internal/sys/durable"
 )
@@ -55,14 +56,14 @@ func (s site) followedLog() (log string) {
 }
 
 func (s site) move(ctx context.Context, log string) error {
-	moved, path := log+spool.MovedSuffix, s.spool(s.name)
+	moved, path := log+spool.MovedSuffix, s.Spool(s.name)
 	// An unfinished move has a spool that no shipper has read. So this file is that of a finished one.
-	if state, err := spool.Look(path); err == nil && state.Taken && s.stage() == 0 && exists(moved) {
+	if state, err := spool.Look(path); err == nil && state.Taken && s.stage() == 0 && cache.Exists(moved) {
 		if err := os.Rename(moved, moved+".earlier"); err != nil {
 			return err
 		}
 	}
-	if !exists(moved) {
+	if !cache.Exists(moved) {
 		if err := s.cut(ctx, log); err != nil {
 			return err
 		}
@@ -72,7 +73,7 @@ func (s site) move(ctx context.Context, log string) error {
 	if err := s.handOver(ctx, log); err != nil {
 		return err
 	}
-	if err := s.afterCut(moved); err != nil {
+	if err := s.AfterCut(moved); err != nil {
 		return err
 	}
 	if state, _ := spool.Look(path); state.Overlaps { // the shipper reports a spool that it cannot read
@@ -81,8 +82,8 @@ func (s site) move(ctx context.Context, log string) error {
 	if err := s.stopFollowing(log); err != nil {
 		return err
 	}
-	s.note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
-	return remove(s.stageFile())
+	s.Note("The shipper finishes %s, and goes on in %s. Delete the first once it has caught up.", moved, path)
+	return cache.RemoveFile(s.stageFile())
 }
 
 // handOver reloads the cache, and waits for it to close the renamed file. What still has the old
@@ -93,12 +94,12 @@ func (s site) handOver(ctx context.Context, log string) error {
 		return s.takeUp(ctx, moved)
 	}
 	var strays bool
-	reopened, err := isClosedDuring(log, func() error {
+	reopened, err := cache.IsClosedDuring(log, func() error {
 		if err := s.takeUp(ctx, moved); err != nil {
 			return err
 		}
 		err := s.awaitClosed(ctx, moved)
-		strays = s.writesOnly(log)
+		strays = s.WritesOnly(log)
 		return err
 	})
 	if err == nil && (reopened || strays) {
@@ -117,13 +118,13 @@ func (s site) stopFollowing(log string) error {
 		return err
 	}
 	text := fmt.Sprintf("TREETOP_MOVED_FROM=%s\n%s", log, old)
-	if err := write(s.settingsFile(), text); err != nil {
+	if err := cache.WriteFile(s.settingsFile(), text); err != nil {
 		return err
 	}
-	if err := remove(s.followFile()); err != nil {
+	if err := cache.RemoveFile(s.followFile()); err != nil {
 		return err
 	}
-	return write(s.settingsFile(), followerSetting.ReplaceAllString(text, "#$0"))
+	return cache.WriteFile(s.settingsFile(), followerSetting.ReplaceAllString(text, "#$0"))
 }
 
 // cut installs the settings and renames the log.
@@ -135,10 +136,10 @@ func (s site) cut(ctx context.Context, log string) error {
 	if err := inTurn(ctx, s.undoEarlierTry, s.awaitReloaded, s.makeSpool); err != nil {
 		return err
 	}
-	if err := remove(s.stageFile()); err != nil {
+	if err := cache.RemoveFile(s.stageFile()); err != nil {
 		return err
 	}
-	overlapped, err := s.beginsReloadDuring(log, func() error { return s.rename(ctx, log, info) })
+	overlapped, err := s.BeginsReloadDuring(log, func() error { return s.rename(ctx, log, info) })
 	if err != nil || overlapped {
 		return err
 	}
@@ -146,18 +147,18 @@ func (s site) cut(ctx context.Context, log string) error {
 }
 
 func (s site) rename(ctx context.Context, log string, info fs.FileInfo) error {
-	if err := s.install(ctx); err != nil {
+	if err := s.Install(ctx); err != nil {
 		return err
 	}
-	if err := s.beforeCut(log); err != nil {
-		return errors.Join(err, s.uninstall(ctx))
+	if err := s.BeforeCut(log); err != nil {
+		return errors.Join(err, s.Uninstall(ctx))
 	}
 	// The cache may take hours to close its log, which is longer than one reserve lasts.
 	if err := s.Start(ctx, "treetop-spool@"+s.name); err != nil {
 		return err
 	}
 	// Not even a reboot may start it before the move is done, or it would follow the new log too.
-	if err := s.stop(ctx, "treetop-ship@"+s.name); err != nil {
+	if err := s.Stop(ctx, "treetop-ship@"+s.name); err != nil {
 		return err
 	}
 	if err := os.Rename(log, log+spool.MovedSuffix); err != nil {
@@ -175,7 +176,7 @@ func (s site) rename(ctx context.Context, log string, info fs.FileInfo) error {
 
 // awaitReloaded gives a reload that is under way some time to end. checkCut notices if it has not.
 func (s site) awaitReloaded(ctx context.Context) error {
-	for end := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(end) && s.isReloading(ctx, s.followedLog()); {
+	for end := time.Now().Add(30 * time.Second); ctx.Err() == nil && time.Now().Before(end) && s.IsReloading(ctx, s.followedLog()); {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return ctx.Err()
@@ -187,11 +188,11 @@ func (s site) checkCut(ctx context.Context, moved string) error {
 		return nil
 	}
 	// This comes first, since a reload that has ended by now has left its files open.
-	reloading := s.isReloading(ctx, moved)
-	path, log := s.spool(s.name), strings.TrimSuffix(moved, spool.MovedSuffix)
+	reloading := s.IsReloading(ctx, moved)
+	path, log := s.Spool(s.name), strings.TrimSuffix(moved, spool.MovedSuffix)
 	state, err := spool.Look(path)
 	if err == nil && s.stage() == renamed && !reloading && len(state.Last) == 0 && isUnopened(path) {
-		if isUnopened(log) && isEmpty(log) {
+		if isUnopened(log) && cache.IsEmpty(log) {
 			return nil
 		}
 		return s.recordGap(spool.MoveUnproven)
@@ -201,11 +202,11 @@ func (s site) checkCut(ctx context.Context, moved string) error {
 
 // recordGap notes that the cache may have written to both the renamed file and the spool, or to neither.
 func (s site) recordGap(cause spool.Cause) error {
-	if state, err := spool.Look(s.spool(s.name)); err != nil || state.HasLogger { // a logger reads every request from Varnish
+	if state, err := spool.Look(s.Spool(s.name)); err != nil || state.HasLogger { // a logger reads every request from Varnish
 		return err
 	}
-	s.note("The move is a gap, since %s may have been reloaded or have reopened its log in the middle of it.", s.name)
-	return spool.RecordLoss(s.spool(s.name), cause)
+	s.Note("The move is a gap, since %s may have been reloaded or have reopened its log in the middle of it.", s.name)
+	return spool.RecordLoss(s.Spool(s.name), cause)
 }
 
 func isUnopened(path string) bool {
@@ -213,25 +214,20 @@ func isUnopened(path string) bool {
 	return !open && err == nil
 }
 
-func isEmpty(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && info.Size() == 0
-}
-
 // undoEarlierTry deletes the spool of a move that stopped before the renaming. The cache may have
 // been reloaded since, and the shipper counts the same requests from the log.
 func (s site) undoEarlierTry(ctx context.Context) error {
-	path := spool.Locate(s.spool(s.name))
-	if !exists(path) {
+	path := spool.Locate(s.Spool(s.name))
+	if !cache.Exists(path) {
 		return nil
 	}
-	if err := errors.Join(s.stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.uninstall, s.awaitReloaded)); err != nil {
+	if err := errors.Join(s.Stop(ctx, s.units[:len(s.units)-1]...), inTurn(ctx, s.Uninstall, s.awaitReloaded)); err != nil {
 		return err
 	}
 	// Only the spool's closing shows that a reload has begun, so a needless one could come at any time later.
 	open, err := spool.HasWriter(path)
 	if open {
-		err = s.reload(ctx)
+		err = s.Reload(ctx)
 	}
 	if err != nil {
 		return err
@@ -239,14 +235,14 @@ func (s site) undoEarlierTry(ctx context.Context) error {
 	if err := s.awaitClosed(ctx, path); err != nil {
 		return err
 	}
-	return remove(path)
+	return cache.RemoveFile(path)
 }
 
 // resume goes on with a move that stopped after the renaming. If the cache has since closed the
 // renamed file, it may have done so only to open its log again, with no spool.
 func (s site) resume(ctx context.Context, log string) error {
 	allButKeeper := slices.DeleteFunc(slices.Clone(s.units), func(unit string) bool { return unit == "treetop-spool@"+s.name })
-	if err := errors.Join(s.stop(ctx, allButKeeper...), inTurn(ctx, s.makeSpool, s.install)); err != nil {
+	if err := errors.Join(s.Stop(ctx, allButKeeper...), inTurn(ctx, s.makeSpool, s.Install)); err != nil {
 		return err
 	}
 	unmoved, err := spool.HasWriter(log + spool.MovedSuffix)
@@ -265,7 +261,7 @@ const (
 	closed                    // the renamed file is whole, or a gap is recorded
 )
 
-func (s site) stageFile() string { return s.spool(s.name) + ".stage" }
+func (s site) stageFile() string { return s.Spool(s.name) + ".stage" }
 
 func (s site) stage() stage {
 	text, _ := os.ReadFile(s.stageFile()) // without it, no step counts as done
@@ -273,7 +269,9 @@ func (s site) stage() stage {
 	return stage(n)
 }
 
-func (s site) reach(next stage) error { return write(s.stageFile(), fmt.Sprint(max(next, s.stage()))) }
+func (s site) reach(next stage) error {
+	return cache.WriteFile(s.stageFile(), fmt.Sprint(max(next, s.stage())))
+}
 
 func (s site) awaitClosed(ctx context.Context, path string) error {
 	const every = 50 * time.Millisecond
@@ -282,7 +280,7 @@ func (s site) awaitClosed(ctx context.Context, path string) error {
 			return err
 		}
 		if waited == 5*time.Second {
-			s.note("Waiting for %s to finish its older requests, and close %s. If it does so while this is stopped, the move is a gap.", s.name, path)
+			s.Note("Waiting for %s to finish its older requests, and close %s. If it does so while this is stopped, the move is a gap.", s.name, path)
 		}
 		select {
 		case <-ctx.Done():

@@ -1,3 +1,8 @@
+// Package setup gives a packaged cache a spool, and takes it away again. What differs between caches
+// is in the packages under cache, which caches.go lists.
+//
+// Every step can be repeated, so a command that was cut short is finished by running it again.
+// A cache is reloaded only with settings that it has accepted, and is never restarted.
 package setup
 
 import (
@@ -10,71 +15,32 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fernway/treetop/internal/ship/cache"
 	"github.com/fernway/treetop/internal/ship/spool"
 	"github.com/fernway/treetop/internal/sys/durable"
 )
 
-// Caches names the caches that the package has settings for.
-var Caches = []string{"nginx", "varnish", "squid"}
-
-// A cache is what differs between them.
-type cache interface {
-	// install has the cache write to the spool from its next reload. If it fails, the cache's
-	// settings are as they were.
-	install(context.Context) error
-	// uninstall undoes that, and leaves settings that need nothing from the package. It is safe in
-	// the middle of somebody's reload.
-	uninstall(context.Context) error
-	// reload also has the cache open its own log again. It starts nothing that was stopped.
-	reload(context.Context) error
-	// hasOpened reports whether the running cache has taken up the settings that name the spool.
-	hasOpened() (bool, error)
-	// isReloading reports whether the cache that writes a log is in the middle of a reload.
-	isReloading(ctx context.Context, log string) bool
-	// beginsReloadDuring runs some steps, and reports any reload begun meanwhile that isReloading could miss.
-	beginsReloadDuring(log string, steps func() error) (bool, error)
-	// writesOnly reports whether some process of the cache has a log open, and not the spool.
-	writesOnly(log string) bool
-	// beforeCut and afterCut come on either side of a move's renaming and reload.
-	beforeCut(log string) error
-	afterCut(moved string) error
-}
+// A Machine is one on which spools are set up.
+type Machine cache.Machine
 
 // A site is one cache on one machine.
 type site struct {
-	Machine
-	cache
+	cache.Machine
+	cache.Cache
 	name string
-	// user must own the spool. It is "-" for a cache that does not open the spool as itself.
-	user string
 	// units are those that the spool needs. The shipper is last.
 	units []string
 }
 
 func (m Machine) site(name string) (site, error) {
-	s := site{Machine: m, name: name, user: "-"}
-	switch name {
-	case "nginx":
-		s.cache = nginx{m, s.followedLog()}
-	case "squid":
-		s.cache, s.user = squid{m, s.followedLog()}, "proxy"
-	case "varnish":
-		s.cache, s.units = varnishd{m}, []string{"treetop-varnishncsa"}
-	default:
+	s := site{Machine: cache.Machine(m), name: name}
+	i := slices.Index(Caches, name)
+	if i < 0 {
 		return s, fmt.Errorf("the package has settings for %s, and not for %q", strings.Join(Caches, ", "), name)
 	}
-	s.units = append(s.units, "treetop-spool@"+name, "treetop-ship@"+name)
+	s.Cache = caches[i].open(s.Machine, s.followedLog())
+	s.units = append(s.Units(), "treetop-spool@"+name, "treetop-ship@"+name)
 	return s, nil
-}
-
-func (m Machine) spool(name string) string {
-	return m.Root + "/var/spool/treetop/" + name + spool.Suffix
-}
-
-// packaged returns one of the package's files of settings.
-func (m Machine) packaged(name string) (string, error) {
-	text, err := os.ReadFile(m.Root + "/usr/share/treetop/spool/" + name + ".conf")
-	return string(text), err
 }
 
 // tmpfile has systemd make the spool at each boot, if somebody has deleted it.
@@ -95,38 +61,35 @@ func (m Machine) Setup(ctx context.Context, name string) error {
 	if log := s.followedLog(); log != "" {
 		err = s.move(ctx, log)
 	} else {
-		err = inTurn(ctx, s.makeSpool, s.install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
+		err = inTurn(ctx, s.makeSpool, s.Install, func(ctx context.Context) error { return s.takeUp(ctx, "") }, s.noteOldWorkers)
 	}
 	if err == nil {
 		err = s.setOn(true)
 	}
 	if err == nil {
-		err = s.systemctl(ctx, "daemon-reload")
+		err = s.Systemctl(ctx, "daemon-reload")
 	}
 	if err != nil {
 		return err
 	}
-	if squid, ok := s.cache.(squid); ok {
-		err = squid.beginComparing(ctx)
-	}
+	err = s.Confirm(ctx)
 	return errors.Join(s.Start(ctx, s.units...), err)
 }
 
 // SetPersonal says whether a cache is to write clients and agents to its spool, from the next Setup on.
 func (m Machine) SetPersonal(name string, on bool) error {
 	if on {
-		return write(m.spool(name)+spool.PersonalSuffix, "")
+		return cache.WriteFile(cache.Machine(m).Spool(name)+spool.PersonalSuffix, "")
 	}
-	return remove(m.spool(name) + spool.PersonalSuffix)
+	return cache.RemoveFile(cache.Machine(m).Spool(name) + spool.PersonalSuffix)
 }
 
 // setOn notes in the spool whether it is in the cache's settings.
 func (s site) setOn(on bool) error {
-	err := spool.SetOff(s.spool(s.name), !on)
-	if n, ok := s.cache.(nginx); ok && err == nil {
-		return n.settle(on)
+	if err := spool.SetOff(s.Spool(s.name), !on); err != nil {
+		return err
 	}
-	return err
+	return s.Settle(on)
 }
 
 // lock waits for any other set-up or removal of the cache's spool to end.
@@ -137,7 +100,7 @@ func (s site) lock(ctx context.Context) (unlock func(), _ error) {
 	}
 	for first := true; errors.Is(durable.TryLock(file), durable.ErrLocked); first = false {
 		if first {
-			s.note("Waiting for another 'treetop spool' command to finish with %s.", s.name)
+			s.Note("Waiting for another 'treetop spool' command to finish with %s.", s.name)
 		} else if ctx.Err() != nil {
 			return nil, errors.Join(ctx.Err(), file.Close())
 		}
@@ -152,23 +115,23 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	// The keeper would pass for the cache. It must run even after a failure, since a later reload may work.
 	keeper := "treetop-spool@" + s.name
 	defer func() { err = errors.Join(err, s.Start(context.WithoutCancel(ctx), keeper)) }()
-	if err := s.systemctl(ctx, "stop", keeper); err != nil {
+	if err := s.Systemctl(ctx, "stop", keeper); err != nil {
 		return err
 	}
 	// A second reload would close the new log, which a move takes for somebody else's doing.
-	if open, _ := s.hasOpened(); open && moved != "" && s.stage() >= reloaded {
+	if open, _ := s.HasOpened(); open && moved != "" && s.stage() >= reloaded {
 		return nil
 	}
 	var old []string // workers that have the spool from an earlier set-up
-	if s.name == "nginx" && moved == "" && s.runs() && s.systemctl(ctx, "is-active", s.name) == nil {
-		old = nginxWorkers(s.Root + NginxSettings)
+	if moved == "" && s.Runs() && s.Systemctl(ctx, "is-active", s.name) == nil {
+		old = s.Workers()
 	}
-	if err := errors.Join(s.checkCut(ctx, moved), s.reload(ctx)); err != nil {
+	if err := errors.Join(s.checkCut(ctx, moved), s.Reload(ctx)); err != nil {
 		return err
 	}
 	// A cache that is stopped opens the spool as it starts. One that systemd did not start has had no reload.
 	writesMoved, _ := spool.HasWriter(moved)
-	if writesMoved || s.systemctl(ctx, "is-active", s.name) == nil || s.runs() {
+	if writesMoved || s.Systemctl(ctx, "is-active", s.name) == nil || s.Runs() {
 		err = s.awaitOpened(ctx, old)
 	}
 	if err != nil || moved == "" {
@@ -177,29 +140,23 @@ func (s site) takeUp(ctx context.Context, moved string) (err error) {
 	return s.reach(reloaded)
 }
 
-// runs reports whether a process of the cache has Debian's settings, whoever started it.
-func (s site) runs() bool {
-	settings := map[string]string{"nginx": NginxSettings, "squid": SquidSettings}[s.name]
-	return settings != "" && len(startedFrom(s.name, s.Root+settings)) > 0
-}
-
 func (s site) noteOldWorkers(context.Context) error {
-	found, err := spool.NoteOldWorkers(s.spool(s.name))
+	found, err := spool.NoteOldWorkers(s.Spool(s.name))
 	if found {
-		s.note("Requests that began before the reload are not counted, so the time until their workers end is a gap.")
+		s.Note("Requests that began before the reload are not counted, so the time until their workers end is a gap.")
 	}
 	return err
 }
 
-// awaitOpened also waits for a new worker of nginx's, if there are old ones.
+// awaitOpened also waits for a new worker, if there are old ones.
 func (s site) awaitOpened(ctx context.Context, old []string) error {
 	isNew := func(worker string) bool { return !slices.Contains(old, worker) }
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-		if len(old) > 0 && !slices.ContainsFunc(nginxWorkers(s.Root+NginxSettings), isNew) {
+		if len(old) > 0 && !slices.ContainsFunc(s.Workers(), isNew) {
 			continue
-		} else if open, err := s.hasOpened(); open || err != nil {
+		} else if open, err := s.HasOpened(); open || err != nil {
 			return err
 		}
 	}
@@ -212,7 +169,7 @@ func (m Machine) Ship(ctx context.Context, name string) error {
 	if s, err := m.site(name); err == nil && s.followedLog() == "" {
 		return m.Setup(ctx, name)
 	}
-	return m.Start(ctx, "treetop-ship@"+name)
+	return cache.Machine(m).Start(ctx, "treetop-ship@"+name)
 }
 
 func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
@@ -225,14 +182,14 @@ func inTurn(ctx context.Context, steps ...func(context.Context) error) error {
 }
 
 func (s site) makeSpool(ctx context.Context) error {
-	path := s.spool(s.name)
+	path := s.Spool(s.name)
 	err := spool.MakeSquidsFolder(path)
 	path = spool.Locate(path)
 	if err == nil {
-		err = write(s.tmpfile(), fmt.Sprintf("f %s 0660 %s treetop-spool\n", path, s.user))
+		err = cache.WriteFile(s.tmpfile(), fmt.Sprintf("f %s 0660 %s treetop-spool\n", path, s.SpoolOwner()))
 	}
 	if err == nil {
-		_, err = s.run(ctx, "systemd-tmpfiles", "--create", s.tmpfile())
+		_, err = s.Exec(ctx, "systemd-tmpfiles", "--create", s.tmpfile())
 	}
 	if err != nil {
 		return fmt.Errorf("%w: install the package, and run this as root", err)
@@ -249,7 +206,7 @@ func (s site) makeSpool(ctx context.Context) error {
 // since it may have unread lines, and reports a loss if it is ever set up again.
 func (m Machine) Remove(ctx context.Context, name string) error {
 	s, err := m.site(name)
-	if err != nil || !exists(s.tmpfile()) {
+	if err != nil || !cache.Exists(s.tmpfile()) {
 		return err
 	}
 	unlock, err := s.lock(ctx)
@@ -258,31 +215,13 @@ func (m Machine) Remove(ctx context.Context, name string) error {
 	}
 	defer unlock()
 	// Nothing would free the spool, so no failure may keep the cache's settings from being changed.
-	err = errors.Join(s.uninstall(ctx), s.reload(ctx))
+	err = errors.Join(s.Uninstall(ctx), s.Reload(ctx))
 	if s.followedLog() != "" {
 		s.units = []string{"treetop-spool@" + name}
 	}
-	err = errors.Join(err, s.stop(ctx, s.units...), s.setOn(false), m.SetPersonal(name, false))
+	err = errors.Join(err, s.Stop(ctx, s.units...), s.setOn(false), m.SetPersonal(name, false))
 	if err != nil {
 		return err
 	}
-	return remove(s.tmpfile())
-}
-
-// try writes files of settings, and puts back what was there unless check then passes.
-func try(files map[string]string, check func() error) (err error) {
-	for path, text := range files {
-		old, missing := os.ReadFile(path)
-		defer func() {
-			if err != nil && missing != nil {
-				err = errors.Join(err, remove(path))
-			} else if err != nil {
-				err = errors.Join(err, write(path, string(old)))
-			}
-		}()
-		if err := write(path, text); err != nil {
-			return err
-		}
-	}
-	return check()
+	return cache.RemoveFile(s.tmpfile())
 }

@@ -1,0 +1,128 @@
+package squid
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/spool"
+)
+
+// managerPatience must stay under the 10 s after which a Squid of several workers leaves a silent one
+// out of its count.
+const managerPatience = 4 * time.Second
+
+const managerPath = "/squid-internal-mgr/"
+
+// errManagerRefuses is the cause of each reply that has no count.
+var errManagerRefuses = errors.New("give Squid an http_port that intercepts nothing, and put 'http_access allow localhost manager' " +
+	"before any line that denies it, with no cachemgr_passwd for 'info'")
+
+var (
+	managersStart    = regexp.MustCompile(`(?m)^Start Time:\t(.+)`)
+	managersUptime   = regexp.MustCompile(`(?m)^\tUP Time:\t(\S+) seconds`)
+	managersRequests = regexp.MustCompile(`(?m)^\tNumber of HTTP requests received:\t(\S+)`)
+)
+
+// managerAddresses returns where Squid takes plain HTTP, and so questions to its manager.
+func managerAddresses(lines []squidLine) (addresses []string) {
+	isOther := func(flag string) bool {
+		return slices.Contains([]string{"intercept", "transparent", "tproxy", "require-proxy-header"}, flag)
+	}
+	for _, l := range lines {
+		if l.words[0] != "http_port" || slices.ContainsFunc(l.words[2:], isOther) {
+			continue
+		}
+		address := strings.ReplaceAll(l.words[1], "${process_number}", "1")
+		host, port, err := net.SplitHostPort(address)
+		if err != nil {
+			host, port = "", address
+		}
+		if host == "" || net.ParseIP(host).IsUnspecified() {
+			host = "127.0.0.1"
+		}
+		addresses = append(addresses, net.JoinHostPort(host, port))
+	}
+	return addresses
+}
+
+// A managersAnswer also says whether the question has cost Squid memory. Each worker of a Squid 5 that
+// has several leaks 6 kB for every question.
+type managersAnswer struct {
+	spool.Answer
+	leaks bool
+}
+
+// getPage asks the manager for a page. The question's path has no host, so Squid answers it itself at
+// any kind of port, and never passes it on.
+func getPage(ctx context.Context, address, page string) (*http.Response, error) {
+	// Squid's stock rules let only localhost ask, whichever of the machine's addresses it listens at.
+	from := net.IPv4(127, 0, 0, 1)
+	if strings.HasPrefix(address, "[") {
+		from = net.IPv6loopback
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
+	transport := http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+managerPath+page, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("User-Agent", "treetop-keeper")        // deploy/caches/squid.conf knows it by this
+	request.Header.Set("Cache-Control", "no-cache, no-store") // Squid 5 can be made to cache the page
+	return transport.RoundTrip(request)
+}
+
+// requestsUnderWay counts those that the manager lists, apart from questions to itself. A page that is
+// refused or cut short gives too few, which can hide a loss but cannot feign one.
+func requestsUnderWay(ctx context.Context, address string) (n int64) {
+	ctx, cancel := context.WithTimeout(ctx, managerPatience)
+	defer cancel()
+	reply, err := getPage(ctx, address, "active_requests")
+	if err != nil {
+		return 0
+	}
+	defer reply.Body.Close()
+	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "uri ") && !strings.Contains(lines.Text(), managerPath) {
+			n++
+		}
+	}
+	return n
+}
+
+// askManager returns Squid's count of requests.
+func askManager(ctx context.Context, address string) (a managersAnswer, _ error) {
+	a.State = spool.Busy
+	ctx, cancel := context.WithTimeout(ctx, managerPatience)
+	defer cancel()
+	reply, err := getPage(ctx, address, "info")
+	if err != nil {
+		return a, fmt.Errorf("asking Squid's manager at %s: %w", address, err)
+	}
+	defer reply.Body.Close()
+	page, err := io.ReadAll(io.LimitReader(reply.Body, 64<<10))
+	if err != nil {
+		return a, fmt.Errorf("asking Squid's manager at %s: %w", address, err)
+	}
+	started, noStart := http.ParseTime(cache.Submatch(managersStart, string(page)))
+	up, noUptime := time.ParseDuration(cache.Submatch(managersUptime, string(page)) + "s")
+	requests, noCount := strconv.ParseInt(cache.Submatch(managersRequests, string(page)), 10, 64)
+	if reply.StatusCode != http.StatusOK || errors.Join(noStart, noUptime, noCount) != nil {
+		a.State = spool.Refusing
+		return a, fmt.Errorf("the manager of Squid at %s gives no count of requests (%s): %w", address, reply.Status, errManagerRefuses)
+	}
+	a.Answer = spool.Answer{State: spool.Answered, Requests: uint32(requests), Started: started, Up: up}
+	// Several workers answer through their coordinator, which adds neither header.
+	a.leaks = strings.HasPrefix(string(page), "Squid Object Cache: Version 5.") && reply.Header.Get("Via")+reply.Header.Get("X-Cache") == ""
+	return a, nil
+}

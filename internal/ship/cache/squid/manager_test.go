@@ -1,0 +1,62 @@
+package squid
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/ship/spool"
+)
+
+func TestSquidsManagerIsAskedAtItsPlainPorts(t *testing.T) {
+	t.Parallel()
+	var lines []squidLine
+	for line := range strings.Lines(`http_port 3129 intercept
+		https_port 443
+		http_port 3128
+		http_port [::]:80 accel
+		http_port 192.0.2.1:8080 require-proxy-header
+		http_port 192.0.2.1:400${process_number}`) {
+		lines = append(lines, squidLine{words: strings.Fields(line)})
+	}
+	if got := managerAddresses(lines); !slices.Equal(got, []string{"127.0.0.1:3128", "127.0.0.1:80", "192.0.2.1:4001"}) {
+		t.Errorf("the addresses are %v", got)
+	}
+}
+
+func TestOnlyASquidThatLeaksIsAskedSeldom(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		version, via string
+		questions    int32
+	}{{"5.7", "", 1}, {"5.7", "1.1 shop", 3}, {"6.13", "", 3}} {
+		var questions atomic.Int32
+		manager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			questions.Add(1)
+			w.Header().Set("Via", c.via)
+			fmt.Fprintf(w, "Squid Object Cache: Version %s\nStart Time:\tSun, 10 Jan 2027 05:00:00 GMT\n"+
+				"\tNumber of HTTP requests received:\t-2147483600\n\tUP Time:\t12.345 seconds\n", c.version)
+		}))
+		defer manager.Close()
+		w := countCheck{Witness: spool.Witness{Path: t.TempDir() + "/a.spool"}, namedNow: true, rest: time.Hour}
+		defer w.Close()
+		w.where.Address = manager.Listener.Addr().String()
+		if _, err := spool.Keep(w.Path, 1<<20); err != nil {
+			t.Fatal(err)
+		}
+		for i := range int32(3) {
+			if got, err := w.compare(t.Context()); got.Vouched != (i < c.questions) || err != nil && !errors.Is(err, errLeaky) {
+				t.Errorf("%+v: comparison %d gives %+v (%v)", c, i, got, err)
+			}
+		}
+		if questions.Load() != c.questions {
+			t.Errorf("%+v: it was asked %d times", c, questions.Load())
+		}
+	}
+}

@@ -1,0 +1,263 @@
+package squid
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/spool"
+)
+
+// askSquidEvery bounds the end of a run that no comparison covers, unless Squid's unit asks at its stop.
+const askSquidEvery = time.Second
+
+// leakySlowdown times the keeper's pace is how seldom a Squid is asked that leaks memory for it. At the
+// package's pace that is every four minutes, or 2 MB a day for each worker.
+const leakySlowdown = 24
+
+var errLeaky = errors.New("it is Squid 5 with several workers, which leaks memory at each question and so is asked seldom: give it one worker, or upgrade it")
+
+// errNoSquid says that no Squid is known to write the spool, which may well be another cache's.
+var errNoSquid = errors.New("no Squid in sight has settings that name the spool")
+
+// A countCheck finds the Squid of a spool, and has its count of requests compared with the lines.
+// Settings only show where to ask. Whether lines are missing is for the count to say.
+type countCheck struct {
+	cache.Machine
+	spool.Witness
+	where spool.Where
+	// namedNow and last are given to each answer.
+	namedNow, last bool
+	// wary makes it read only such settings as root alone can have chosen.
+	wary bool
+	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
+	leakedAt time.Time
+	rest     time.Duration
+}
+
+// Witness compares a spool with its Squid's count of requests until ctx ends, and vouches for it
+// to the shipper. It leaves the spool of any other cache alone. every is the keeper's slowest pace.
+func (squid) Witness(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
+	w := countCheck{Witness: spool.Witness{Path: path}, rest: leakySlowdown * every}
+	defer w.Close()
+	began, lastLoss, lastVouched := time.Now(), time.Time{}, time.Now()
+	for said := ""; ctx.Err() == nil; {
+		asked, pause := time.Now(), min(every, askSquidEvery)
+		c, err := w.compare(ctx)
+		if err == nil && c.Vouched {
+			err, said, lastVouched = w.Vouch(asked), "", asked
+		}
+		if c.Lost && time.Since(lastLoss) > time.Minute {
+			lastLoss = asked
+			logger.Error("the spool does not match Squid's count of requests, which is a gap: see Squid's cache.log and 'treetop doctor', and reload Squid")
+		}
+		switch {
+		case err != nil && w.where == spool.Where{}:
+			pause = min(every, 100*time.Millisecond+time.Since(began)/4) // Squid may be starting too
+		case c.Outdated, errors.Is(err, errManagerRefuses):
+			pause = every // each question may be a line in Squid's own log
+		}
+		// Squid does not listen while it reloads, or for the last 30 s of its run.
+		isLasting := errors.Is(err, errManagerRefuses) || time.Since(lastVouched) > time.Minute
+		if err != nil && isLasting && w.where != (spool.Where{}) && err.Error() != said {
+			said = err.Error()
+			logger.Error("cannot compare the spool with Squid's count of requests, so the branch is not fed", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// Ask makes one comparison, and notes for the keeper where Squid answers. address may be "".
+// last says that Squid is about to be stopped. With no spool it does nothing.
+func Ask(ctx context.Context, path, address string, last bool) error {
+	w := countCheck{Witness: spool.Witness{Path: path}, last: last, wary: os.Geteuid() == 0}
+	defer w.Close()
+	if err := w.Open(); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if address != "" {
+		if err := w.SetWhere(spool.Where{Address: address, Settings: w.Where().Settings}); err != nil {
+			return err
+		}
+	}
+	_, err := w.compare(ctx)
+	for tries := 1; errors.Is(err, spool.ErrOvertaken) && tries < 5; tries++ {
+		_, err = w.compare(ctx)
+	}
+	return err
+}
+
+// Confirm fails unless Squid is stopped, or tells its count.
+func (s squid) Confirm(ctx context.Context) error {
+	w := countCheck{Machine: s.Machine, Witness: spool.Witness{Path: s.Spool("squid")}, namedNow: true}
+	defer w.Close()
+	if err := w.Open(); err != nil {
+		return err
+	} else if err := w.SetWhere(spool.Where{Settings: s.Root + Settings}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	for {
+		_, err := w.compare(ctx) // Squid may still be reloading, with no port open
+		if err == nil {
+			return nil
+		} else if ctx.Err() != nil || errors.Is(err, errManagerRefuses) {
+			return fmt.Errorf("the spool is set up, but the branch is not fed until its keeper can ask Squid for its count of requests: %w", err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func (w *countCheck) compare(ctx context.Context) (spool.Comparison, error) {
+	if err := w.Open(); err != nil {
+		return spool.Comparison{}, err
+	}
+	// Root may have noted a port from settings that the keeper cannot read. A new spool has no note.
+	noted := w.Where()
+	w.where = cmp.Or(noted, w.where)
+	if w.where == (spool.Where{}) && !w.findSettings() {
+		return spool.Comparison{}, errNoSquid
+	}
+	var unanswered error
+	c, err := w.Compare(func() spool.Answer {
+		if time.Since(w.leakedAt) < w.rest {
+			unanswered = errLeaky
+			return spool.Answer{State: spool.Busy}
+		}
+		var a managersAnswer
+		a, unanswered = w.ask(ctx)
+		if a.leaks {
+			w.leakedAt = time.Now()
+		}
+		a.NamedNow, a.Last = w.namedNow, w.last
+		if a.Last && a.State == spool.Answered {
+			a.UnderWay, a.Listed = requestsUnderWay(ctx, w.where.Address), time.Now()
+		}
+		return a.Answer
+	})
+	if err == nil && w.where != noted {
+		_ = w.SetWhere(w.where) // the next comparison tries again, and this process needs no note
+	}
+	return c, cmp.Or(err, unanswered)
+}
+
+// findSettings looks for settings that name the spool, and that Debian's or a running Squid starts from.
+func (w *countCheck) findSettings() bool {
+	for _, settings := range knownSettings(w.Machine, nil) {
+		if w.isNamedIn(w.parse(settings)) {
+			w.where.Settings = settings
+			return true
+		}
+	}
+	return false
+}
+
+// parse returns what it may read of some settings. Their path is from the spool's note or from a
+// process's command, so Squid's user may have chosen it.
+func (w *countCheck) parse(settings string) []squidLine {
+	if w.wary && settings != w.Root+Settings {
+		settings = cache.FollowLinks(settings)
+		if !isRootsText(settings) {
+			return nil
+		}
+	}
+	lines, _ := parseSettings(settings) // they may be secret
+	return lines
+}
+
+// isRootsText reports whether a path with no links names a file of a fair size, which only root can
+// change or replace. The kernel's own files have no size, or a vast one.
+func isRootsText(path string) bool {
+	if info, err := os.Lstat(path); err != nil || !filepath.IsAbs(path) || info.Size() == 0 || info.Size() > 16<<20 {
+		return false
+	}
+	for ; path != "/"; path = filepath.Dir(path) {
+		info, err := os.Lstat(path)
+		if err != nil || info.Sys().(*syscall.Stat_t).Uid != 0 || info.Mode()&0o022 != 0 && info.Mode()&fs.ModeSticky == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *countCheck) isNamedIn(lines []squidLine) bool {
+	path, _ := filepath.Abs(spool.Locate(w.Path)) // no line names ""
+	return slices.ContainsFunc(lines, func(l squidLine) bool {
+		return l.words[0] == "access_log" && cache.FollowLinks(spool.Locate(l.log())) == cache.FollowLinks(path)
+	})
+}
+
+// ask tries the address that answered last. Failing that, Squid may have been given other ports.
+func (w *countCheck) ask(ctx context.Context) (managersAnswer, error) {
+	var addresses []string
+	if w.where.Address != "" {
+		a, err := askManager(ctx, w.where.Address)
+		if err == nil || errors.Is(err, context.DeadlineExceeded) {
+			return a, err
+		}
+		addresses = append(addresses, w.where.Address)
+	}
+	runs := w.runs()
+	if !runs && w.findSettings() { // it may have moved to other settings
+		runs = w.runs()
+	}
+	lines := w.parse(w.where.Settings)
+	addresses = append(managerAddresses(lines), addresses...)
+	answer, failure := managersAnswer{Answer: spool.Answer{State: spool.Refusing}}, fmt.Errorf("no port of Squid's is known: %w", errManagerRefuses)
+	closed := true
+	for _, address := range addresses {
+		if !runs && address != w.where.Address {
+			continue // whatever listens there is not this spool's Squid
+		}
+		a, err := askManager(ctx, address)
+		if err == nil {
+			w.where.Address = address
+			a.NamedFromStart = w.isNamedIn(lines) && !changedSince(lines, time.Now().Add(-a.Up))
+			return a, nil
+		}
+		if closed { // the first port that is open says most
+			answer, failure = a, err
+		}
+		closed = closed && errors.Is(err, syscall.ECONNREFUSED)
+	}
+	if !runs && closed {
+		return managersAnswer{Answer: spool.Answer{State: spool.Down}}, nil
+	}
+	return answer, failure
+}
+
+// runs reports whether the spool's Squid may be running.
+func (w *countCheck) runs() bool {
+	// The first process is hidden together with those of other users.
+	if w.where.Settings == "" || cache.ProcFile("/proc/1", "comm") == "" {
+		return true
+	}
+	return slices.ContainsFunc(cache.LocalProcessesOf("squid"), func(process string) bool {
+		// Debian's service is the package's Squid, whichever settings it has been given.
+		isService := strings.Contains(cache.ProcFile(process, "cgroup"), "/system.slice/squid.service\n")
+		return cache.Submatch(squidCommand, cache.ProcFile(process, "cmdline")) == w.where.Settings || isService && w.where.Settings == Settings
+	}) || len(cache.StartedFrom("squid", w.where.Settings, settingsOf)) > 0
+}
+
+func changedSince(lines []squidLine, t time.Time) bool {
+	return slices.ContainsFunc(lines, func(l squidLine) bool {
+		info, err := os.Stat(l.file)
+		return err != nil || info.ModTime().After(t)
+	})
+}

@@ -1,0 +1,49 @@
+package squid
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"testing"
+
+	"github.com/fernway/treetop/internal/ship/spool"
+)
+
+func TestRootTakesNoSettingsThatSquidsUserCanHaveChosen(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file away")
+	}
+	const stranger = 65534
+	for name, c := range map[string]struct {
+		change func(dir, settings string) error
+		isRead bool
+	}{
+		"root's own":       {func(_, _ string) error { return nil }, true},
+		"another's file":   {func(_, settings string) error { return os.Chown(settings, stranger, -1) }, false},
+		"another's folder": {func(dir, _ string) error { return os.Chown(dir, stranger, -1) }, false},
+		"an open folder":   {func(dir, _ string) error { return os.Chmod(dir, 0o777) }, false},
+	} {
+		var isAsked atomic.Bool
+		manager := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { isAsked.Store(true) }))
+		defer manager.Close()
+		dir := t.TempDir()
+		w, settings := spool.Witness{Path: dir + "/a.spool"}, dir+"/squid.conf"
+		defer w.Close()
+		squid := exec.CommandContext(t.Context(), dir+"/squid", "-c", "read line", "-f", settings)
+		_, err := spool.Keep(w.Path, 1<<20)
+		_, noPipe := squid.StdinPipe()
+		err = errors.Join(err, noPipe, os.Symlink("/bin/sh", squid.Path), squid.Start(), w.Open(), w.SetWhere(spool.Where{Settings: settings}),
+			os.WriteFile(settings, []byte("http_port "+manager.Listener.Addr().String()), 0o644), c.change(dir, settings))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := Ask(t.Context(), w.Path, "", false); isAsked.Load() != c.isRead {
+			t.Errorf("%s: its port was asked: %t (%v)", name, isAsked.Load(), err)
+		}
+		_, _ = squid.Process.Kill(), squid.Wait() // it ends by that signal
+	}
+}
