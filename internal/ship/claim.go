@@ -12,18 +12,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A claim shows the other shippers of a machine that this one reads a log under a name, and that it
+// A logClaim shows the other shippers of a machine that this one reads a log under a name, and that it
 // adds the log's lines to some counters of a branch. Each is a shared lock on a byte of the log's
 // folder, so it needs no right to write there.
-type claim struct{ folder *os.File }
+type logClaim struct{ folder *os.File }
 
 // claimLog fails if another shipper has any part of the claim. Where no lock can be had, it returns nil.
-func claimLog(config Config) (*claim, error) {
+func claimLog(config Config) (*logClaim, error) {
 	folder, err := os.Open(filepath.Dir(config.Log))
 	if err != nil {
 		return nil, nil
 	}
-	c := &claim{folder}
+	c := &logClaim{folder}
 	isShared := func(parts ...string) bool {
 		at := claimedByte(config.Log, parts...)
 		return unix.FcntlFlock(folder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: at, Len: 1}) == nil && isHeld(folder, at)
@@ -48,7 +48,7 @@ func isClaimed(log string) bool {
 }
 
 // release unlocks first, since a child process that is being started shares the folder for a moment.
-func (c *claim) release() {
+func (c *logClaim) release() {
 	if c != nil {
 		_ = unix.FcntlFlock(c.folder.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
 		c.folder.Close()

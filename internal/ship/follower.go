@@ -35,7 +35,7 @@ type follower struct {
 	// path is the live name. Once a spool has taken over, it is that of the log's last file, or "" if that is gone.
 	path string
 	// parts are oldest first.
-	parts   []*part
+	parts   []*logPart
 	watcher *watcher
 	scout   *accesslog.Parser // reads the times of lines
 	logger  *slog.Logger
@@ -61,7 +61,7 @@ type follower struct {
 type followed struct {
 	names
 	Rules accesslog.Rules `json:"rules"`
-	Marks []mark          `json:"marks"`
+	Marks []fileMark      `json:"marks"`
 	// CaughtUp is a Unix time by which every line had been read or was in a gap, or 0.
 	CaughtUp int64 `json:"caught_up,omitzero"`
 	// Looked is when the last look began, in Unix milliseconds.
@@ -141,7 +141,7 @@ func newFollower(config Config, known *followed, fromEnd bool) (*follower, error
 // endsWith reports whether the file of a move is the live one of the last look, or has had the live name since.
 func (at followed) endsWith(moved stat) bool {
 	renamedSince := moved.changed >= time.UnixMilli(at.Looked).Add(-closeLooks).UnixNano()
-	return slices.ContainsFunc(at.Marks, func(m mark) bool {
+	return slices.ContainsFunc(at.Marks, func(m fileMark) bool {
 		return m.Live && (m.is(moved.identity) || renamedSince && m.Modified <= moved.Modified)
 	})
 }
@@ -154,7 +154,7 @@ func newMovedFollower(config Config, known *followed) (*follower, error) {
 		return nil, err
 	}
 	moved, err := statPath(f.path)
-	isLater := func(m mark) bool { return m.Live && !m.is(moved.identity) && m.Modified > moved.Modified }
+	isLater := func(m fileMark) bool { return m.Live && !m.is(moved.identity) && m.Modified > moved.Modified }
 	if errors.Is(err, fs.ErrNotExist) || err == nil && slices.ContainsFunc(f.Marks, isLater) { // it is an earlier move's
 		f.report("the log that the spool took over from was not left as " + filepath.Base(f.path))
 		f.Search, f.HadLive, f.path = "", true, ""
@@ -198,16 +198,16 @@ func (f *follower) close() {
 
 func (f *follower) position() *followed {
 	at := f.followed
-	at.Marks, at.Looked = make([]mark, len(f.parts)), f.looked.UnixMilli()
+	at.Marks, at.Looked = make([]fileMark, len(f.parts)), f.looked.UnixMilli()
 	for i, p := range f.parts {
-		at.Marks[i] = p.mark
+		at.Marks[i] = p.fileMark
 	}
 	return &at
 }
 
 // live returns the part that last had the live name, or nil.
-func (f *follower) live() *part {
-	if i := slices.IndexFunc(f.parts, func(p *part) bool { return p.Live }); i >= 0 {
+func (f *follower) live() *logPart {
+	if i := slices.IndexFunc(f.parts, func(p *logPart) bool { return p.Live }); i >= 0 {
 		return f.parts[i]
 	}
 	return nil
@@ -281,7 +281,7 @@ func (f *follower) resume() error {
 const rotatedUnseen = "the log was rotated while the shipper was not watching"
 
 // find opens the file of a mark, under whatever name it has now.
-func (f *follower) find(m mark, nearby []listed) error {
+func (f *follower) find(m fileMark, nearby []listed) error {
 	if i := slices.IndexFunc(nearby, func(l listed) bool { return m.is(l.identity) }); i >= 0 && !m.Done {
 		found, err := openFile(nearby[i].path)
 		if errors.Is(err, fs.ErrPermission) {
@@ -317,7 +317,7 @@ func (f *follower) find(m mark, nearby []listed) error {
 	if !m.Done {
 		m.Done, m.Live, m.identity = true, false, identity{}
 	}
-	f.parts = append(f.parts, &part{mark: m})
+	f.parts = append(f.parts, &logPart{fileMark: m})
 	return nil
 }
 
@@ -331,7 +331,7 @@ func (f *follower) beganAtOnce(grown *file) bool {
 }
 
 // hold makes an open file the newest part, unless it is a part already.
-func (f *follower) hold(opened *file, m mark) *part {
+func (f *follower) hold(opened *file, m fileMark) *logPart {
 	for _, p := range f.parts {
 		if p.file == nil || p.identity != opened.now.identity {
 			continue
@@ -342,12 +342,12 @@ func (f *follower) hold(opened *file, m mark) *part {
 		f.release(p) // a ring of files has come round
 	}
 	m.identity, m.version = opened.now.identity, opened.now.version
-	p := &part{mark: m, file: opened, watch: f.watcher.watchFile(opened, unix.IN_CLOSE_WRITE), grew: time.Now()}
+	p := &logPart{fileMark: m, file: opened, watch: f.watcher.watchFile(opened, unix.IN_CLOSE_WRITE), grew: time.Now()}
 	f.parts = append(f.parts, p)
 	return p
 }
 
-func (f *follower) makeLive(p *part) {
+func (f *follower) makeLive(p *logPart) {
 	if was := f.live(); was != nil {
 		was.Live = false
 	}
@@ -456,7 +456,7 @@ func (f *follower) search() error {
 	files, failures := f.rotated()
 	live := f.live()
 	for _, l := range files {
-		known := slices.ContainsFunc(f.parts, func(p *part) bool { return p.is(l.identity) && (!p.Done || p.version == l.version) })
+		known := slices.ContainsFunc(f.parts, func(p *logPart) bool { return p.is(l.identity) && (!p.Done || p.version == l.version) })
 		inSpool := f.path != f.Log && live != nil && l.Modified > live.Modified
 		if known || inSpool || f.Forgotten != 0 && l.Modified <= f.Forgotten || f.isOfNeighbour(l.path) {
 			continue
@@ -474,7 +474,7 @@ func (f *follower) search() error {
 	}
 	f.searched = time.Now()
 	if live != nil && f.Search != "" {
-		f.parts = append(slices.DeleteFunc(f.parts, func(p *part) bool { return p == live }), live)
+		f.parts = append(slices.DeleteFunc(f.parts, func(p *logPart) bool { return p == live }), live)
 	}
 	if failures == nil {
 		f.Search = ""
@@ -490,7 +490,7 @@ func (f *follower) read() (c chunk, failures error) {
 	if !f.HadLive {
 		f.Search = cmp.Or(f.Search, afterGap)
 		// Dated files go oldest first, so none has come and gone unless the last one read has gone.
-		wentUnread := func(p *part) bool { return p.file != nil && !p.Closed && p.now.deleted }
+		wentUnread := func(p *logPart) bool { return p.file != nil && !p.Closed && p.now.deleted }
 		if time.Since(f.searched) >= searchEvery && slices.ContainsFunc(f.parts, wentUnread) {
 			f.report(rotatedUnseen)
 		}

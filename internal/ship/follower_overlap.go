@@ -24,7 +24,7 @@ const (
 )
 
 // endOfCopy returns how much of a new file, which starts with some lines, is a copy of part of another.
-func (f *follower) endOfCopy(p *part, lines []byte) (end int64, _ error) {
+func (f *follower) endOfCopy(p *logPart, lines []byte) (end int64, _ error) {
 	for _, q := range f.mayContain(p, lines) {
 		n, err := f.copiedBytes(p, q, lines)
 		q.stream, q.ahead = nil, nil // each takes megabytes
@@ -38,8 +38,8 @@ func (f *follower) endOfCopy(p *part, lines []byte) (end int64, _ error) {
 
 // mayContain returns the files within whose times a new one starts. Of those that have yet to be read,
 // whose ends are unknown, that is the last to begin before it. With no times, any file may.
-func (f *follower) mayContain(p *part, lines []byte) (found []*part) {
-	var unread *part
+func (f *follower) mayContain(p *logPart, lines []byte) (found []*logPart) {
+	var unread *logPart
 	place := slices.Index(f.parts, p)
 	for i, q := range f.parts {
 		switch {
@@ -66,7 +66,7 @@ func (f *follower) mayContain(p *part, lines []byte) (found []*part) {
 }
 
 // beginning returns the Unix time of an unread file's first request, or 0.
-func (f *follower) beginning(q *part) int64 {
+func (f *follower) beginning(q *logPart) int64 {
 	if q.begins == 0 {
 		opening, _ := q.text(0, tailBytes) // a file that cannot be read fails at its own turn
 		_, q.begins = firstRequest(f.scout, opening[:bytes.LastIndexByte(opening, '\n')+1])
@@ -76,7 +76,7 @@ func (f *follower) beginning(q *part) int64 {
 }
 
 // copiedBytes returns how much of p is proved to be a copy of part of q.
-func (f *follower) copiedBytes(p, q *part, lines []byte) (int64, error) {
+func (f *follower) copiedBytes(p, q *logPart, lines []byte) (int64, error) {
 	var spanning []byte
 	if rest := linesAfter(f.scout, lines, p.First+1); rest != nil && p.First != 0 {
 		spanning = lines[:len(lines)-len(rest)+bytes.IndexByte(rest, '\n')+1]
@@ -112,7 +112,7 @@ func (f *follower) copiedBytes(p, q *part, lines []byte) (int64, error) {
 // areTelling reports whether honest traffic is unlikely to repeat the first lines of a file. It is
 // if they have more than one time, or else are many different ones, and not the rounds of a poller.
 // Lines with no time need to be fewer, since nothing shows that they came so close together.
-func (f *follower) areTelling(p *part, lines []byte) bool {
+func (f *follower) areTelling(p *logPart, lines []byte) bool {
 	if timesDiffer(f.scout, lines) {
 		return true
 	}

@@ -27,8 +27,8 @@ const (
 	keptHeads = 400
 )
 
-// A mark is how far the follower has got in one file.
-type mark struct {
+// A fileMark is how far the follower has got in one file.
+type fileMark struct {
 	identity
 	version // as last seen
 	// Offset is where the unread text starts. Tail is the XXH3 of the TailBytes before it. While
@@ -50,9 +50,9 @@ type mark struct {
 	contents
 }
 
-// A part is one file of a followed log. file is nil once the mark is Done.
-type part struct {
-	mark
+// A logPart is one file of a followed log. file is nil once the mark is Done.
+type logPart struct {
+	fileMark
 	*file
 	watch int32
 	grew  time.Time
@@ -67,7 +67,7 @@ type part struct {
 }
 
 // fits reports whether a file has the bytes that the mark ends with.
-func (m mark) fits(f *file) (bool, error) {
+func (m fileMark) fits(f *file) (bool, error) {
 	if m.Offset == 0 {
 		opening, err := readUpTo(f.disk, 0, m.TailBytes)
 		return m.ends(opening), err
@@ -77,18 +77,18 @@ func (m mark) fits(f *file) (bool, error) {
 }
 
 // ends reports whether text starts with the mark's tail.
-func (m mark) ends(text []byte) bool {
+func (m fileMark) ends(text []byte) bool {
 	return m.TailBytes == 0 || int64(len(text)) >= m.TailBytes && xxh3.Hash(text[:m.TailBytes]) == m.Tail
 }
 
 // moveTo sets the offset at which some text ends.
-func (m *mark) moveTo(offset int64, text []byte) {
+func (m *fileMark) moveTo(offset int64, text []byte) {
 	tail := text[max(0, len(text)-tailBytes):]
 	m.Offset, m.Tail, m.TailBytes = offset, xxh3.Hash(tail), int64(len(tail))
 }
 
 // measure notices a file that has shrunk, or was written and is still empty.
-func (f *follower) measure(p *part) error {
+func (f *follower) measure(p *logPart) error {
 	before := p.now.Size
 	if err := p.refresh(); err != nil {
 		return err
@@ -114,7 +114,7 @@ func (f *follower) measure(p *part) error {
 }
 
 // rewritten deals with a file that no longer has what it had. That loses nothing only if it was closed.
-func (f *follower) rewritten(p *part) {
+func (f *follower) rewritten(p *logPart) {
 	if p.Closed {
 		text, _ := p.text(0, chunkBytes)
 		f.release(p)
@@ -124,17 +124,17 @@ func (f *follower) rewritten(p *part) {
 		return
 	}
 	f.report("the log was truncated or rewritten, as by copytruncate")
-	was := p.mark
+	was := p.fileMark
 	was.Done, was.Live, was.identity = true, false, identity{}
-	f.parts = slices.Insert(f.parts, slices.Index(f.parts, p), &part{mark: was})
-	p.mark = mark{identity: p.identity, version: p.now.version, Live: p.Live, contents: contents{Origin: byReplacing}}
+	f.parts = slices.Insert(f.parts, slices.Index(f.parts, p), &logPart{fileMark: was})
+	p.fileMark = fileMark{identity: p.identity, version: p.now.version, Live: p.Live, contents: contents{Origin: byReplacing}}
 	p.stream, p.drained = nil, version{}
 	if live, err := statPath(f.path); err != nil || live.identity != p.identity {
 		p.Live, p.Origin = false, afterGap
 	}
 }
 
-func (f *follower) release(p *part) {
+func (f *follower) release(p *logPart) {
 	f.watcher.forgetFile(p.watch)
 	p.disk.Close()
 	p.version, p.file, p.Done = p.now.version, nil, true
@@ -143,8 +143,8 @@ func (f *follower) release(p *part) {
 // isClosed reports whether the cache has stopped writing to a file. Where the kernel will not say,
 // it has if it was seen to close the file, or has turned to a later one. A writer that was seen to
 // write and not to close gets one more rotation. It may be on another machine, and never be seen to.
-func (f *follower) isClosed(p *part, later []*part) bool {
-	turns := len(slices.DeleteFunc(slices.Clone(later), func(q *part) bool { return !q.Fed }))
+func (f *follower) isClosed(p *logPart, later []*logPart) bool {
+	turns := len(slices.DeleteFunc(slices.Clone(later), func(q *logPart) bool { return !q.Fed }))
 	// A cache may open a dated file anew for each line, so the newest stands for the live one.
 	if p.Live || !f.HadLive && !p.encoded && turns == 0 {
 		return false
@@ -157,7 +157,7 @@ func (f *follower) isClosed(p *part, later []*part) bool {
 }
 
 // readPart returns the next lines of a file, and whether it may have more already.
-func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ error) {
+func (f *follower) readPart(p *logPart, later []*logPart) (lines []byte, more bool, _ error) {
 	closed := f.isClosed(p, later) // first, so that the size is final
 	if err := f.measure(p); err != nil || p.file == nil || p.drained == p.version && closed == p.Closed {
 		return nil, false, err
@@ -241,7 +241,7 @@ func (f *follower) readPart(p *part, later []*part) (lines []byte, more bool, _ 
 }
 
 // newLines returns those of some lines that have not been counted. They follow the text before.
-func (f *follower) newLines(p *part, before, lines []byte) []byte {
+func (f *follower) newLines(p *logPart, before, lines []byte) []byte {
 	last := lastTime(f.scout, lines)
 	if now := time.Now().Unix(); p.First <= now && last > now+disorder {
 		last = lastTimeBy(f.scout, lines, now+disorder) // or the next file would seem to start within this one
@@ -287,7 +287,7 @@ func (f *follower) newLines(p *part, before, lines []byte) []byte {
 }
 
 // reachEnd notes that a file has no more lines for now. broken says why its text ends early.
-func (f *follower) reachEnd(p *part, closed bool, broken error) {
+func (f *follower) reachEnd(p *logPart, closed bool, broken error) {
 	// A compressed file that is being written ends early too.
 	p.cutShort = !f.once && (p.Live || time.Since(time.Unix(0, p.Modified)).Abs() < quietFor) && errors.Is(broken, io.ErrUnexpectedEOF)
 	if p.cutShort || p.isBehind() {
@@ -306,7 +306,7 @@ func (f *follower) reachEnd(p *part, closed bool, broken error) {
 
 // endsWhole reports whether a last line with no newline is finished: nobody is known to be
 // writing it, and it says as much as the line before.
-func (f *follower) endsWhole(p *part, text []byte) bool {
+func (f *follower) endsWhole(p *logPart, text []byte) bool {
 	var kind accesslog.Kind
 	var unknown, unknownBefore int
 	for r := range f.scout.Records(text) {

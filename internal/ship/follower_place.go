@@ -63,12 +63,12 @@ const (
 	openingLines = 256
 )
 
-func unplaced(o origin) mark { return mark{contents: contents{Origin: o}} }
+func unplaced(o origin) fileMark { return fileMark{contents: contents{Origin: o}} }
 
 // seemsToRepeat reports whether a new file, of which only the first request is known, seems to
 // start within an earlier one. A busy cache can write the same line twice, but only within a second.
 // A line may be dated up to early seconds before it was written.
-func (p *part) seemsToRepeat(earlier *part, early int64) bool {
+func (p *logPart) seemsToRepeat(earlier *logPart, early int64) bool {
 	sameLine, sameTime := p.Head == earlier.Head, p.First == earlier.First && earlier.First != 0 && earlier.Last > earlier.First+1
 	within := func(slack int64) bool {
 		return earlier.First != 0 && earlier.First <= p.First && p.First < earlier.Last-slack
@@ -94,16 +94,16 @@ func (p *part) seemsToRepeat(earlier *part, early int64) bool {
 func (f *follower) areUnread(lines []byte) bool {
 	head, first := firstRequest(f.scout, lines)
 	last := lastTime(f.scout, lines)
-	follows := func(p *part) bool { return first < p.First && last <= p.First }
-	precedes := func(p *part) bool { return p.Last != 0 && p.Last <= first }
+	follows := func(p *logPart) bool { return first < p.First && last <= p.First }
+	precedes := func(p *logPart) bool { return p.Last != 0 && p.Last <= first }
 	isOldest := !slices.ContainsFunc(f.parts, precedes)
-	mayHave := func(p *part) bool { return p.Head == head || last <= p.Last && (isOldest || !follows(p)) }
+	mayHave := func(p *logPart) bool { return p.Head == head || last <= p.Last && (isOldest || !follows(p)) }
 	return head != 0 && last != 0 && !slices.ContainsFunc(f.parts, mayHave)
 }
 
 // hasGrownSinceRelease reports whether a file is one that was taken for closed, with more lines.
-func (f *follower) hasGrownSinceRelease(p *part) bool {
-	return slices.ContainsFunc(f.parts, func(q *part) bool {
+func (f *follower) hasGrownSinceRelease(p *logPart) bool {
+	return slices.ContainsFunc(f.parts, func(q *logPart) bool {
 		if !q.Done || !q.Closed || q.Offset == 0 || !q.is(p.identity) || p.encoded || p.Size <= q.Size {
 			return false
 		}
@@ -113,15 +113,15 @@ func (f *follower) hasGrownSinceRelease(p *part) bool {
 }
 
 // place places a file if its next lines have a request, and reports whether it must then be read anew.
-func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
+func (f *follower) place(p *logPart, lines []byte) (moved bool, _ error) {
 	p.Head, p.First = firstRequest(f.scout, lines)
 	if p.Head == 0 {
 		return false, nil
 	}
 	p.Opening, p.OpeningLines = digestKeys(f.scout, lines, openingLines)
 	early := int64(f.scout.Earliness().Seconds())
-	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *part) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q, early) })
-	slices.SortStableFunc(repeated, func(a, b *part) int { return cmp.Compare(b.Offset, a.Offset) })
+	repeated := slices.DeleteFunc(slices.Clone(f.parts), func(q *logPart) bool { return q == p || q.Origin != "" || !p.seemsToRepeat(q, early) })
+	slices.SortStableFunc(repeated, func(a, b *logPart) int { return cmp.Compare(b.Offset, a.Offset) })
 	for _, q := range repeated {
 		if fits, err := q.fits(p.file); err != nil {
 			return false, err
@@ -138,7 +138,7 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 		p.contents = contents{} // it has no offset from which a copy could go on
 		return true, nil
 	}
-	if i := slices.IndexFunc(f.parts, func(q *part) bool { return f.isRedated(q, p, lines) }); i >= 0 {
+	if i := slices.IndexFunc(f.parts, func(q *logPart) bool { return f.isRedated(q, p, lines) }); i >= 0 {
 		p.SkipTo, repeated = f.parts[i].Offset, nil
 	} else if len(repeated) == 0 && p.Origin == afterGap {
 		p.SkipTo = f.endOfOverlap(p, lines)
@@ -154,7 +154,7 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 		f.report(repeatsLines)
 	}
 	// A part of a file that is still being read will have nothing that the file lacks.
-	if !p.Live && slices.ContainsFunc(repeated, func(q *part) bool { return q.Head == p.Head && !q.Done && !q.Closed }) {
+	if !p.Live && slices.ContainsFunc(repeated, func(q *logPart) bool { return q.Head == p.Head && !q.Done && !q.Closed }) {
 		f.release(p)
 		return true, nil
 	}
@@ -167,7 +167,7 @@ func (f *follower) place(p *part, lines []byte) (moved bool, _ error) {
 
 // endOfOverlap returns the offset at which a new file that starts within an earlier one has had
 // that one's last line, or 0. By their times alone, the lines before might be slow requests.
-func (f *follower) endOfOverlap(p *part, lines []byte) (end int64) {
+func (f *follower) endOfOverlap(p *logPart, lines []byte) (end int64) {
 	for _, earlier := range f.parts {
 		if earlier.First <= p.First && p.First < earlier.Last {
 			end = max(end, p.endOfLine(lines, earlier.Foot))
@@ -177,7 +177,7 @@ func (f *follower) endOfOverlap(p *part, lines []byte) (end int64) {
 }
 
 // endOfLine returns the offset after the last of a file's next lines that has some XXH3, or 0.
-func (p *part) endOfLine(lines []byte, sum uint64) (end int64) {
+func (p *logPart) endOfLine(lines []byte, sum uint64) (end int64) {
 	at := p.Offset
 	for line := range bytes.Lines(lines) {
 		at += int64(len(line))
@@ -189,18 +189,18 @@ func (p *part) endOfLine(lines []byte, sum uint64) (end int64) {
 }
 
 // isForgotten reports whether a new file is from the time of those whose marks were dropped.
-func (f *follower) isForgotten(p *part) bool {
+func (f *follower) isForgotten(p *logPart) bool {
 	if p.Live || p.First == 0 || p.Origin == atFirstRun || p.First > f.Forgotten/int64(time.Second) {
 		return false
 	}
-	isOlder := func(q *part) bool { return q != p && q.First != 0 && q.First <= p.First }
-	isNewer := func(q *part) bool { return q.First > p.First }
+	isOlder := func(q *logPart) bool { return q != p && q.First != 0 && q.First <= p.First }
+	isNewer := func(q *logPart) bool { return q.First > p.First }
 	return slices.Contains(f.ForgottenHeads, uint32(p.Head)) || slices.ContainsFunc(f.parts, isNewer) && !slices.ContainsFunc(f.parts, isOlder)
 }
 
 // isRedated reports whether a new file is a lost one whose times were edited: it starts with the
 // same requests, at another time, at which the cache cannot have begun a file unseen.
-func (f *follower) isRedated(lost, p *part, lines []byte) bool {
+func (f *follower) isRedated(lost, p *logPart, lines []byte) bool {
 	isGone := lost.Done && lost.identity == (identity{}) || lost.file != nil && lost.now.deleted
 	isNew := f.CaughtUp-disorder <= p.First && p.First <= time.Now().Unix()+disorder
 	if isSlow := lost.Last < lost.Modified/int64(time.Second)-disorder; isSlow { // its next file goes on from its own times
@@ -229,14 +229,14 @@ const repeatsLines = "a log file repeats lines that were counted, as after an ed
 
 // succeed goes on in a copy from where the original was read to. Only one of the two stays open,
 // unless the cache may write to both.
-func (f *follower) succeed(original, copied *part) {
+func (f *follower) succeed(original, copied *logPart) {
 	if copied.Origin == byRenaming || copied.Origin == byReplacing {
 		f.report(repeatsLines)
 	}
 	copied.Offset, copied.Tail, copied.TailBytes, copied.contents = original.Offset, original.Tail, original.TailBytes, original.contents
 	switch {
 	case original.Done:
-		f.parts = slices.DeleteFunc(f.parts, func(p *part) bool { return p == original })
+		f.parts = slices.DeleteFunc(f.parts, func(p *logPart) bool { return p == original })
 		f.Astray = f.Astray && (copied.Live || original.Closed) // rotation took the lost file, and will have told the cache
 	case original.Closed:
 		f.release(original)
@@ -263,7 +263,7 @@ func isBeingMade(packed *file, files []listed) bool {
 }
 
 // skipToEnd places a file after its last whole line.
-func (f *follower) skipToEnd(p *part) error {
+func (f *follower) skipToEnd(p *logPart) error {
 	if p.encoded && !p.Live {
 		f.release(p)
 		return nil

@@ -23,7 +23,7 @@ import (
 var errImporting = errors.New("an import is unfinished: let it end, run it again, or use 'treetop retire-feed'")
 
 // skipImported moves a file, whose first request is known, past its imported lines. It reports whether it had any.
-func (f *follower) skipImported(p *part, lines []byte) (bool, error) {
+func (f *follower) skipImported(p *logPart, lines []byte) (bool, error) {
 	var branch *client.Namesakes
 	if f.told != nil {
 		branch = f.told.Load()
@@ -56,7 +56,7 @@ func (f *follower) skipImported(p *part, lines []byte) (bool, error) {
 		if !opening[imported.Head] {
 			continue
 		}
-		m := mark{Offset: imported.Offset, Tail: imported.Tail, TailBytes: imported.TailBytes}
+		m := fileMark{Offset: imported.Offset, Tail: imported.Tail, TailBytes: imported.TailBytes}
 		if fits, err := m.fits(p.file); err != nil {
 			return false, err
 		} else if fits {
@@ -67,7 +67,7 @@ func (f *follower) skipImported(p *part, lines []byte) (bool, error) {
 	}
 	for _, imported := range branch.Imported {
 		end := imported.Ended[1] + disorder // the first line need not be the earliest
-		if slices.ContainsFunc(f.parts, func(own *part) bool { return own.Import == imported.ID }) {
+		if slices.ContainsFunc(f.parts, func(own *logPart) bool { return own.Import == imported.ID }) {
 			end = imported.Ended[1] - disorder
 		}
 		f.MayRepeatImport = f.MayRepeatImport || p.First <= end

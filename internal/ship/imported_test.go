@@ -87,7 +87,7 @@ func TestAnImportsGapLastsUntilVarnishsLoggerFirstStarts(t *testing.T) {
 		logger, err := spool.OpenLogger(w.config.Log)
 		w.must(err)
 		defer logger.Close()
-		w.must(logger.Save(spool.Note{Source: "ring"}))
+		w.must(logger.Save(spool.LoggerNote{Source: "ring"}))
 		for range 2 {
 			w.must(w.poll())
 			w.kill()

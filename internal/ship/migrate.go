@@ -68,8 +68,8 @@ type oldCursor struct {
 	}
 }
 
-func (c oldCursor) mark() mark {
-	k := mark{Fed: true}
+func (c oldCursor) mark() fileMark {
+	k := fileMark{Fed: true}
 	k.moveTo(c.Offset, c.Tail)
 	return k
 }
@@ -270,7 +270,7 @@ func (m *migration) livePath() string {
 
 // marks converts the cursors. An old outbox knew a file by its contents, so an open cursor goes to the
 // newest plain file that has its last lines, unless the file of its inode does.
-func (m *migration) marks(scout *accesslog.Parser) (marks []mark) {
+func (m *migration) marks(scout *accesslog.Parser) (marks []fileMark) {
 	live := -1
 	for i, c := range m.cursors {
 		if c.Inode != 0 && !c.Rotated && !m.header.Idle {
@@ -296,7 +296,7 @@ func (m *migration) marks(scout *accesslog.Parser) (marks []mark) {
 			k.Last = max(k.Last, m.written.Unix()) // its Tail may be damaged, and so hide its latest time
 		}
 		for _, f := range slices.Backward(m.holders[c.ID]) {
-			if f.encoded || slices.ContainsFunc(marks, func(other mark) bool { return other.identity == f.now.identity }) {
+			if f.encoded || slices.ContainsFunc(marks, func(other fileMark) bool { return other.identity == f.now.identity }) {
 				continue
 			}
 			if fits, _ := k.fits(f); fits && (k.Inode != c.Inode || c.Inode == 0) && (k.Live || f.disk.Name() != m.livePath()) {

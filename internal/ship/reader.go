@@ -14,6 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 	"github.com/fernway/treetop/internal/ship/spool"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 const (
@@ -145,10 +146,7 @@ func (r *reader) wait(ctx context.Context, d time.Duration) {
 			pause = min(pause, lookEvery)
 		}
 		r.mu.Unlock()
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		uptime.Sleep(ctx, pause)
 	}
 }
 

@@ -91,7 +91,7 @@ type shipper struct {
 	Config
 	metrics
 	outbox *outbox
-	claim  *claim
+	claim  *logClaim
 	reader *reader
 	sender *sender
 	feed   feed

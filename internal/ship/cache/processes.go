@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/fernway/treetop/internal/sys/uptime"
@@ -35,6 +36,12 @@ func ProcessesOf(program string) (folders []string) {
 		}
 	}
 	return folders
+}
+
+// PID returns the id of the process with a folder in /proc.
+func PID(process string) int {
+	pid, _ := strconv.Atoi(filepath.Base(process)) // ProcessesOf returns no other kind
+	return pid
 }
 
 // LocalProcessesOf returns a program's processes, other than those in containers.

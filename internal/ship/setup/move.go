@@ -17,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/ship/cache"
 	"github.com/fernway/treetop/internal/ship/spool"
 	"github.com/fernway/treetop/internal/sys/durable"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // A cache with a spool writes each request twice: there, and to its own log. A shipper that moves
@@ -282,10 +283,8 @@ func (s site) awaitClosed(ctx context.Context, path string) error {
 		if waited == 5*time.Second {
 			s.Note("Waiting for %s to finish its older requests, and close %s. If it does so while this is stopped, the move is a gap.", s.name, path)
 		}
-		select {
-		case <-ctx.Done():
+		if !uptime.Sleep(ctx, every) {
 			return fmt.Errorf("%s still has %s open, so the move is not finished: run this again", s.name, path)
-		case <-time.After(every):
 		}
 	}
 }

@@ -61,7 +61,7 @@ func TestNoLinkInSquidsFolderIsFollowed(t *testing.T) {
 		}
 		_, keeping := Keep(path, 1<<20)
 		_, reading := Open(path)
-		witnessing := (&Witness{Path: path}).Open()
+		witnessing := (&SquidWitness{Path: path}).Open()
 		text, err := os.ReadFile(secret)
 		_, absent := os.Stat(secret + ".new")
 		if keeping == nil || reading == nil || witnessing == nil || SetOff(path, true) == nil || string(text) != "secret" || absent == nil {

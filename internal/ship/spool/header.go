@@ -46,8 +46,8 @@ type header struct {
 	Cause  Cause `json:"cause,omitzero"`
 	LostAt int64 `json:"lost_at,omitzero"`
 
-	Logger *Note   `json:"logger,omitzero"`
-	Intent *intent `json:"intent,omitzero"`
+	Logger *LoggerNote `json:"logger,omitzero"`
+	Intent *intent     `json:"intent,omitzero"`
 
 	Checks checks `json:"-"`
 }

@@ -10,8 +10,8 @@ import (
 // ErrReplaced says that the spool is no longer the one that was opened.
 var ErrReplaced = errors.New("the spool was emptied or replaced")
 
-// A Note is what a Logger leaves in the header, so that the next can go on from the same place.
-type Note struct {
+// A LoggerNote is what a Logger leaves in the header, so that the next can go on from the same place.
+type LoggerNote struct {
 	// Source names the log that it copies, and Boot the start of the machine.
 	Source string `json:"source,omitzero"`
 	Boot   string `json:"boot,omitzero"`
@@ -61,7 +61,7 @@ func OpenLogger(path string) (*Logger, error) {
 func (l *Logger) Close() error { return errors.Join(l.out.Close(), l.file.release()) }
 
 // Note returns the last Note, moved past each Append that was completed. It is nil if there is none.
-func (l *Logger) Note() (note *Note, _ error) {
+func (l *Logger) Note() (note *LoggerNote, _ error) {
 	err := l.locked(func() error {
 		note = l.file.header.Logger
 		if note != nil {
@@ -73,7 +73,7 @@ func (l *Logger) Note() (note *Note, _ error) {
 }
 
 // Save makes durable the lines that have been appended, and then a Note.
-func (l *Logger) Save(note Note) error {
+func (l *Logger) Save(note LoggerNote) error {
 	return l.locked(func() error {
 		if err := l.out.Sync(); err != nil {
 			return err

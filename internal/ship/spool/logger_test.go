@@ -19,7 +19,7 @@ func (s *shop) startLogger(old *Logger) *Logger {
 	s.check(err)
 	s.Cleanup(func() { l.Close() })
 	if old == nil {
-		s.check(l.Save(Note{Source: "ring", Place: 1}))
+		s.check(l.Save(LoggerNote{Source: "ring", Place: 1}))
 	}
 	return l
 }
@@ -91,7 +91,7 @@ func TestTheLargestHeaderFitsASector(t *testing.T) {
 	name := strings.Repeat("x", 16)
 	_, err := header{
 		name, century, century, true, true, century, century, [2]int64{century, century}, 1e9, ReserveUsedUp, math.MaxUint32,
-		&Note{name, name[:8], century, century, true, true}, &intent{century, century, math.MaxUint32, century}, checks{},
+		&LoggerNote{name, name[:8], century, century, true, true}, &intent{century, century, math.MaxUint32, century}, checks{},
 	}.encode()
 	if err != nil {
 		t.Error(err)

@@ -21,7 +21,7 @@ type State struct {
 	HasReader bool
 	// HasLogger says that a Logger has begun to write it, and LoggerAbsent that it is not running.
 	HasLogger, LoggerAbsent bool
-	// Vouched is the time up to which a running Logger or Witness has accounted for each request, or zero.
+	// Vouched is the time up to which a running Logger or SquidWitness has accounted for each request, or zero.
 	Vouched time.Time
 	// Last has the newest whole lines, with their newlines.
 	Last [][]byte

@@ -12,7 +12,7 @@ import (
 const LostSuffix = ".lost"
 
 // checkLostFile reports a loss that nginx has noted since the last one that was reported.
-func (r *reading) checkLostFile() error {
+func (r *chunkBuilder) checkLostFile() error {
 	info, err := os.Stat(r.path + LostSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

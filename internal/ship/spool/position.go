@@ -130,7 +130,7 @@ type Chunk struct {
 	// Stalled, if not empty, says why new lines may not be reaching the spool. They will arrive
 	// later, or be reported as a Break.
 	Stalled string
-	// Copied is the time up to which a Logger has put all requests in the spool, or a Witness has
+	// Copied is the time up to which a Logger has put all requests in the spool, or a SquidWitness has
 	// found them there. It is zero if no running one has shown such a time.
 	Copied time.Time
 	// Unwatched is a time in which requests may have no line.

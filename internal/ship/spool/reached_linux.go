@@ -10,7 +10,7 @@ import (
 // A Logger that runs may still be paused or failing, so it shows how far it has come. It holds a
 // lock that starts at reachedLock, and whose length is that time in Unix milliseconds. Unlike a
 // field of the header, this costs an idle cache no writes, and ends with the Logger.
-// A Witness of Squid does the same.
+// A SquidWitness does the same.
 const reachedLock = 1 << 10
 
 // Reach tells the reader that each request which ended before a time is appended, or recorded as lost.

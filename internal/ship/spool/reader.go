@@ -74,7 +74,7 @@ func (s *Spool) Read(at Position, limit int) (Chunk, error) {
 // Unopened stands in for Read where Open has failed, and returns that error unless the file of the
 // Position has left the path. The cache's lines may then reach no spool, which is a Break.
 func Unopened(path string, at Position, why error) (Chunk, error) {
-	r := reading{Chunk: Chunk{Next: at}, now: time.Now()}
+	r := chunkBuilder{Chunk: Chunk{Next: at}, now: time.Now()}
 	info, err := os.Lstat(Locate(path))
 	if gone := errors.Is(err, fs.ErrNotExist) || err == nil && inodeOf(info) != at.Inode; !gone || at.ID == "" {
 		return r.Chunk, why
@@ -89,7 +89,7 @@ func Unopened(path string, at Position, why error) (Chunk, error) {
 }
 
 func (s *Spool) read(at Position, limit int) (Chunk, error) {
-	r := reading{file: s.file, audit: &s.audit, now: time.Now(), Chunk: Chunk{Next: at}}
+	r := chunkBuilder{file: s.file, audit: &s.audit, now: time.Now(), Chunk: Chunk{Next: at}}
 	err := s.file.locked(func() error {
 		if err := s.file.renewReserve(s.Reserve); err != nil {
 			return err
@@ -127,8 +127,8 @@ func (s *Spool) read(at Position, limit int) (Chunk, error) {
 	return r.Chunk, nil
 }
 
-// A reading builds one Chunk, with the spool locked.
-type reading struct {
+// A chunkBuilder builds one Chunk, with the spool locked.
+type chunkBuilder struct {
 	*file
 	Chunk
 	start Position // before Lines
@@ -138,7 +138,7 @@ type reading struct {
 	now   time.Time // not after the spool was measured
 }
 
-func (r *reading) report(reason string) {
+func (r *chunkBuilder) report(reason string) {
 	if slices.ContainsFunc(r.Breaks, func(b Break) bool { return b.Reason == reason }) {
 		return
 	}
@@ -151,7 +151,7 @@ func (r *reading) report(reason string) {
 
 // locate checks that Next is a place in this spool. If it is not, locate reports a Break, and
 // moves Next to the first line that cannot have been counted.
-func (r *reading) locate() error {
+func (r *chunkBuilder) locate() error {
 	h, at := r.header, r.Next
 	r.Next.ID, r.Next.Inode, r.Next.Born, r.Next.Logged = h.ID, r.inode, r.born, h.Logger != nil
 	if at.ID != "" && at.Inode != r.inode && !at.Logged {
@@ -213,14 +213,14 @@ func (f *file) firstOffset() int64 {
 	return min(f.header.Freed+tailSize, f.end)
 }
 
-func (r *reading) moveTo(offset int64) error {
+func (r *chunkBuilder) moveTo(offset int64) error {
 	tail, err := r.bytesAt(offset-tailSize, offset)
 	r.Next.Offset, r.Next.Tail = offset, crc32.ChecksumIEEE(tail)
 	return errors.Join(err, r.fd.Sync())
 }
 
 // take skips any torn remains at Next, and then takes whole lines up to the next such remains.
-func (r *reading) take(limit int) error {
+func (r *chunkBuilder) take(limit int) error {
 	sound, err := r.verify(int64(limit))
 	if err != nil || sound == 0 {
 		return err
@@ -305,7 +305,7 @@ func isTorn(line []byte) bool {
 const unfed = "the cache may have gone on writing to an earlier spool, until it was reloaded"
 
 // checkWriter reports what may have kept lines from reaching the file.
-func (r *reading) checkWriter() (err error) {
+func (r *chunkBuilder) checkWriter() (err error) {
 	if r.Next.Losses != r.header.Losses {
 		r.report(r.header.Cause.String())
 		if b := &r.Breaks[len(r.Breaks)-1]; (r.header.Cause == Bypassed || r.header.Cause == CutOff) && !b.Since.IsZero() {

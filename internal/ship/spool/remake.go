@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/sys/durable"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // goneEvery is short, since a cache that makes its spool itself makes one that the shipper may not open.
@@ -28,10 +29,8 @@ func (k *Keeper) Pause(ctx context.Context, d time.Duration) {
 			_ = makeLike(Locate(k.Path), was) // the next look reports a spool that is missing
 			return
 		}
-		select {
-		case <-ctx.Done():
+		if !uptime.Sleep(ctx, goneEvery) {
 			return
-		case <-time.After(goneEvery):
 		}
 	}
 }

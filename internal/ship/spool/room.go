@@ -151,7 +151,7 @@ func SetOff(path string, off bool) error {
 		if f.header.Checks.Off == off {
 			return nil
 		}
-		f.header.Checks.Off, f.header.Checks.Squid = off, counter{}
+		f.header.Checks.Off, f.header.Checks.Squid = off, squidCounter{}
 		return f.recordLoss(Removed)
 	})
 }

@@ -32,8 +32,8 @@ type checks struct {
 	Excused int64 `json:"excused"`
 	// Off says that the spool is out of the cache's settings.
 	Off bool `json:"off,omitzero"`
-	// Squid is how far the lines have been compared with Squid's count of requests (counter.go).
-	Squid counter `json:"squid,omitzero"`
+	// Squid is how far the lines have been compared with Squid's count of requests (squid_counter.go).
+	Squid squidCounter `json:"squid,omitzero"`
 	// Earlier is a file to which old workers of the cache may still write (workers.go).
 	Earlier earlierFile `json:"earlier,omitzero"`
 	// Sums are in the order of their offsets, each of which ends a line.
@@ -107,7 +107,7 @@ type audit struct {
 //
 // A damaged stretch at Next is a Break. If torn lines show where the damage is, the others are
 // taken. Otherwise any line may have become another, and the whole stretch is skipped.
-func (r *reading) verify(want int64) (int64, error) {
+func (r *chunkBuilder) verify(want int64) (int64, error) {
 	a, from := r.audit, r.Next.Offset
 	for at := from; ; at = a.end.Offset {
 		start, end, ok := r.header.stretchAt(at)

@@ -98,6 +98,6 @@ func (f *file) checkLength() error {
 	}
 	h := &f.header
 	h.Synced, h.Torn, h.Checks.Sums, h.Checks.Excused = 0, [2]int64{}, nil, min(h.Checks.Excused, f.end)
-	h.Checks.Squid = counter{Expected: h.Checks.Squid.Expected}
+	h.Checks.Squid = squidCounter{Expected: h.Checks.Squid.Expected}
 	return f.recordLoss(Shortened)
 }

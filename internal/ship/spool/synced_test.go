@@ -186,7 +186,7 @@ func TestTheMostSumsFitTheHeader(t *testing.T) {
 	for _, e := range []earlierFile{{Master: 1 << 22, Started: 1 << 36}, {Born: 1 << 62}} {
 		e.Inode, e.Reloaded = 1<<63, 1<<32
 		c.Earlier = e
-		c.Squid = counter{true, true, true, 1 << 32, 1<<32 - 1, 1 << 32, 1 << 50, -1 << 20, 1 << 32, 1 << 32, 1 << 30, true, true, 1 << 20, 1 << 44}
+		c.Squid = squidCounter{true, true, true, 1 << 32, 1<<32 - 1, 1 << 32, 1 << 50, -1 << 20, 1 << 32, 1 << 32, 1 << 30, true, true, 1 << 20, 1 << 44}
 		if n := len(c.encode()); n >= headerSize-sector-tailSize {
 			t.Errorf("they take %d bytes", n)
 		}

@@ -82,7 +82,7 @@ const workersTold = 2 * time.Second
 const oldWorker = "an old worker of the cache has gone on serving, and does not log to this spool"
 
 // noteEarlier follows the Break for the time up to the cache's reload.
-func (r *reading) noteEarlier() error {
+func (r *chunkBuilder) noteEarlier() error {
 	if r.Next.Earlier == 0 {
 		return nil
 	}
@@ -95,7 +95,7 @@ func (r *reading) noteEarlier() error {
 }
 
 // checkEarlier reports what may have gone to an earlier file since the cache was reloaded.
-func (r *reading) checkEarlier(watched bool) {
+func (r *chunkBuilder) checkEarlier(watched bool) {
 	if e := r.header.Checks.Earlier; e.Master != 0 || r.Next.Earlier == 0 {
 		r.Next.Earlier, r.Next.EarlierBorn, watched = e.Inode, e.Born, false
 	}

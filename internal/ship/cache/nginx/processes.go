@@ -3,9 +3,7 @@ package nginx
 import (
 	"cmp"
 	"fmt"
-	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -22,8 +20,7 @@ func workersOf(settings string) []string {
 	for _, process := range cache.LocalProcessesOf("nginx") {
 		master := cache.ProcFile(cache.ParentOf(process), "cmdline")
 		if strings.HasPrefix(cache.ProcFile(process, "cmdline"), "nginx: worker") && cmp.Or(cache.Submatch(nginxCommand, master), Settings) == settings {
-			pid, _ := strconv.Atoi(filepath.Base(process))
-			pids = append(pids, pid)
+			pids = append(pids, cache.PID(process))
 		}
 	}
 	return strings.Fields(cache.Identify(pids))
@@ -53,9 +50,8 @@ var (
 // localWorkers returns the workers of each nginx that is not in a container.
 func localWorkers() (workers []nginxWorker) {
 	for _, process := range cache.LocalProcessesOf("nginx") {
-		var pid int
-		_, _ = fmt.Sscanf(process, "/proc/%d", &pid) // ProcessesOf returns no other kind
-		p, _ := procfs.NewProc(pid)                  // one that has ended has no stat
+		pid := cache.PID(process)
+		p, _ := procfs.NewProc(pid) // one that has ended has no stat
 		stat, err := p.Stat()
 		if err != nil || !nginxsWorker.MatchString(cache.ProcFile(process, "cmdline")) {
 			continue

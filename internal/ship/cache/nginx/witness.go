@@ -35,7 +35,7 @@ var errNoModule = errors.New("a worker of nginx does not write to the spool thro
 
 // Witness looks at nginx's workers until ctx ends. Of a spool that no worker has locked, it only notes whether it is unwatched.
 func (nginx) Witness(ctx context.Context, path string, _ time.Duration, logger *slog.Logger) {
-	w := workerCheck{path: path}
+	w := workerWitness{path: path}
 	defer w.close()
 	for said := ""; ctx.Err() == nil; {
 		began := time.Now()
@@ -50,12 +50,12 @@ func (nginx) Witness(ctx context.Context, path string, _ time.Duration, logger *
 
 // CheckWorkers is one look of Witness. It fails if it has recorded a loss.
 func CheckWorkers(path string) error {
-	w := workerCheck{path: path, sawLine: true}
+	w := workerWitness{path: path, sawLine: true}
 	defer w.close()
 	return w.look()
 }
 
-type workerCheck struct {
+type workerWitness struct {
 	path  string
 	locks *spool.NginxLocks
 	// hasModule has the verdict on each worker of the last look. A worker's settings never change.
@@ -65,14 +65,14 @@ type workerCheck struct {
 	sawLine bool
 }
 
-func (w *workerCheck) close() {
+func (w *workerWitness) close() {
 	if w.locks != nil {
 		_ = w.locks.Close() // each write was synced
 	}
 }
 
 // open follows the spool to a new file, and keeps one that may no longer be opened. The keeper itself reports a failure.
-func (w *workerCheck) open() bool {
+func (w *workerWitness) open() bool {
 	if w.locks != nil && !w.locks.Displaced() {
 		return true
 	}
@@ -87,7 +87,7 @@ func (w *workerCheck) open() bool {
 	return w.locks != nil
 }
 
-func (w *workerCheck) look() error {
+func (w *workerWitness) look() error {
 	if !spool.Is(w.path) || !w.open() {
 		return nil
 	} else if w.locks.Note().Settings == "" && !w.locks.AreHeld() {
@@ -135,7 +135,7 @@ func (w *workerCheck) look() error {
 
 // learn returns the spool's note. It first notes the nginx whose workers hold the locks, if that
 // was set up by hand or has moved to other settings.
-func (w *workerCheck) learn(workers []nginxWorker) (spool.NginxNote, error) {
+func (w *workerWitness) learn(workers []nginxWorker) (spool.NginxNote, error) {
 	note := w.locks.Note()
 	learnt := note
 	for _, worker := range workers {
@@ -155,7 +155,7 @@ func (w *workerCheck) learn(workers []nginxWorker) (spool.NginxNote, error) {
 
 // holdsLock judges a worker at first sight. One that had ended before its lock was tried gets the
 // benefit of the doubt. There is no need to wait for one if the time is a gap anyway.
-func (w *workerCheck) holdsLock(worker nginxWorker, isGap bool) bool {
+func (w *workerWitness) holdsLock(worker nginxWorker, isGap bool) bool {
 	if w.locks.HeldBy(worker.pid) || !worker.runs() {
 		return true
 	}

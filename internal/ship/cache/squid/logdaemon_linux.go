@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"strings"
 	"time"
 
@@ -37,8 +36,7 @@ func logDaemons(log string) (pids []int) {
 	all, _ := filepath.Glob("/proc/[0-9]*") // a longer pattern would list each folder
 	for _, process := range all {
 		if named, ok := strings.CutPrefix(cache.ProcFile(process, "cmdline"), "(logfile-daemon)\x00"); ok && cache.FollowLinks(strings.TrimSuffix(named, "\x00")) == cache.FollowLinks(log) {
-			pid, _ := strconv.Atoi(filepath.Base(process))
-			pids = append(pids, pid)
+			pids = append(pids, cache.PID(process))
 		}
 	}
 	return pids

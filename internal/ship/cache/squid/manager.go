@@ -59,7 +59,7 @@ func managerAddresses(lines []squidLine) (addresses []string) {
 // A managersAnswer also says whether the question has cost Squid memory. Each worker of a Squid 5 that
 // has several leaks 6 kB for every question.
 type managersAnswer struct {
-	spool.Answer
+	spool.SquidAnswer
 	leaks bool
 }
 
@@ -121,7 +121,7 @@ func askManager(ctx context.Context, address string) (a managersAnswer, _ error)
 		a.State = spool.Refusing
 		return a, fmt.Errorf("the manager of Squid at %s gives no count of requests (%s): %w", address, reply.Status, errManagerRefuses)
 	}
-	a.Answer = spool.Answer{State: spool.Answered, Requests: uint32(requests), Started: started, Up: up}
+	a.SquidAnswer = spool.SquidAnswer{State: spool.Answered, Requests: uint32(requests), Started: started, Up: up}
 	// Several workers answer through their coordinator, which adds neither header.
 	a.leaks = strings.HasPrefix(string(page), "Squid Object Cache: Version 5.") && reply.Header.Get("Via")+reply.Header.Get("X-Cache") == ""
 	return a, nil

@@ -44,7 +44,7 @@ func TestOnlyASquidThatLeaksIsAskedSeldom(t *testing.T) {
 				"\tNumber of HTTP requests received:\t-2147483600\n\tUP Time:\t12.345 seconds\n", c.version)
 		}))
 		defer manager.Close()
-		w := countCheck{Witness: spool.Witness{Path: t.TempDir() + "/a.spool"}, namedNow: true, rest: time.Hour}
+		w := countWitness{SquidWitness: spool.SquidWitness{Path: t.TempDir() + "/a.spool"}, namedNow: true, rest: time.Hour}
 		defer w.Close()
 		w.where.Address = manager.Listener.Addr().String()
 		if _, err := spool.Keep(w.Path, 1<<20); err != nil {

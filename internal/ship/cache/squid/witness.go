@@ -16,6 +16,7 @@ import (
 
 	"github.com/fernway/treetop/internal/ship/cache"
 	"github.com/fernway/treetop/internal/ship/spool"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // askSquidEvery bounds the end of a run that no comparison covers, unless Squid's unit asks at its stop.
@@ -30,12 +31,12 @@ var errLeaky = errors.New("it is Squid 5 with several workers, which leaks memor
 // errNoSquid says that no Squid is known to write the spool, which may well be another cache's.
 var errNoSquid = errors.New("no Squid in sight has settings that name the spool")
 
-// A countCheck finds the Squid of a spool, and has its count of requests compared with the lines.
+// A countWitness finds the Squid of a spool, and has its count of requests compared with the lines.
 // Settings only show where to ask. Whether lines are missing is for the count to say.
-type countCheck struct {
+type countWitness struct {
 	cache.Machine
-	spool.Witness
-	where spool.Where
+	spool.SquidWitness
+	where spool.SquidAddress
 	// namedNow and last are given to each answer.
 	namedNow, last bool
 	// wary makes it read only such settings as root alone can have chosen.
@@ -48,7 +49,7 @@ type countCheck struct {
 // Witness compares a spool with its Squid's count of requests until ctx ends, and vouches for it
 // to the shipper. It leaves the spool of any other cache alone. every is the keeper's slowest pace.
 func (squid) Witness(ctx context.Context, path string, every time.Duration, logger *slog.Logger) {
-	w := countCheck{Witness: spool.Witness{Path: path}, rest: leakySlowdown * every}
+	w := countWitness{SquidWitness: spool.SquidWitness{Path: path}, rest: leakySlowdown * every}
 	defer w.Close()
 	began, lastLoss, lastVouched := time.Now(), time.Time{}, time.Now()
 	for said := ""; ctx.Err() == nil; {
@@ -62,28 +63,25 @@ func (squid) Witness(ctx context.Context, path string, every time.Duration, logg
 			logger.Error("the spool does not match Squid's count of requests, which is a gap: see Squid's cache.log and 'treetop doctor', and reload Squid")
 		}
 		switch {
-		case err != nil && w.where == spool.Where{}:
+		case err != nil && w.where == spool.SquidAddress{}:
 			pause = min(every, 100*time.Millisecond+time.Since(began)/4) // Squid may be starting too
 		case c.Outdated, errors.Is(err, errManagerRefuses):
 			pause = every // each question may be a line in Squid's own log
 		}
 		// Squid does not listen while it reloads, or for the last 30 s of its run.
 		isLasting := errors.Is(err, errManagerRefuses) || time.Since(lastVouched) > time.Minute
-		if err != nil && isLasting && w.where != (spool.Where{}) && err.Error() != said {
+		if err != nil && isLasting && w.where != (spool.SquidAddress{}) && err.Error() != said {
 			said = err.Error()
 			logger.Error("cannot compare the spool with Squid's count of requests, so the branch is not fed", "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause):
-		}
+		uptime.Sleep(ctx, pause)
 	}
 }
 
 // Ask makes one comparison, and notes for the keeper where Squid answers. address may be "".
 // last says that Squid is about to be stopped. With no spool it does nothing.
 func Ask(ctx context.Context, path, address string, last bool) error {
-	w := countCheck{Witness: spool.Witness{Path: path}, last: last, wary: os.Geteuid() == 0}
+	w := countWitness{SquidWitness: spool.SquidWitness{Path: path}, last: last, wary: os.Geteuid() == 0}
 	defer w.Close()
 	if err := w.Open(); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -91,7 +89,7 @@ func Ask(ctx context.Context, path, address string, last bool) error {
 		return err
 	}
 	if address != "" {
-		if err := w.SetWhere(spool.Where{Address: address, Settings: w.Where().Settings}); err != nil {
+		if err := w.SetWhere(spool.SquidAddress{Address: address, Settings: w.Where().Settings}); err != nil {
 			return err
 		}
 	}
@@ -104,11 +102,11 @@ func Ask(ctx context.Context, path, address string, last bool) error {
 
 // Confirm fails unless Squid is stopped, or tells its count.
 func (s squid) Confirm(ctx context.Context) error {
-	w := countCheck{Machine: s.Machine, Witness: spool.Witness{Path: s.Spool("squid")}, namedNow: true}
+	w := countWitness{Machine: s.Machine, SquidWitness: spool.SquidWitness{Path: s.Spool("squid")}, namedNow: true}
 	defer w.Close()
 	if err := w.Open(); err != nil {
 		return err
-	} else if err := w.SetWhere(spool.Where{Settings: s.Root + Settings}); err != nil {
+	} else if err := w.SetWhere(spool.SquidAddress{Settings: s.Root + Settings}); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
@@ -124,21 +122,21 @@ func (s squid) Confirm(ctx context.Context) error {
 	}
 }
 
-func (w *countCheck) compare(ctx context.Context) (spool.Comparison, error) {
+func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 	if err := w.Open(); err != nil {
 		return spool.Comparison{}, err
 	}
 	// Root may have noted a port from settings that the keeper cannot read. A new spool has no note.
 	noted := w.Where()
 	w.where = cmp.Or(noted, w.where)
-	if w.where == (spool.Where{}) && !w.findSettings() {
+	if w.where == (spool.SquidAddress{}) && !w.findSettings() {
 		return spool.Comparison{}, errNoSquid
 	}
 	var unanswered error
-	c, err := w.Compare(func() spool.Answer {
+	c, err := w.Compare(func() spool.SquidAnswer {
 		if time.Since(w.leakedAt) < w.rest {
 			unanswered = errLeaky
-			return spool.Answer{State: spool.Busy}
+			return spool.SquidAnswer{State: spool.Busy}
 		}
 		var a managersAnswer
 		a, unanswered = w.ask(ctx)
@@ -149,7 +147,7 @@ func (w *countCheck) compare(ctx context.Context) (spool.Comparison, error) {
 		if a.Last && a.State == spool.Answered {
 			a.UnderWay, a.Listed = requestsUnderWay(ctx, w.where.Address), time.Now()
 		}
-		return a.Answer
+		return a.SquidAnswer
 	})
 	if err == nil && w.where != noted {
 		_ = w.SetWhere(w.where) // the next comparison tries again, and this process needs no note
@@ -158,7 +156,7 @@ func (w *countCheck) compare(ctx context.Context) (spool.Comparison, error) {
 }
 
 // findSettings looks for settings that name the spool, and that Debian's or a running Squid starts from.
-func (w *countCheck) findSettings() bool {
+func (w *countWitness) findSettings() bool {
 	for _, settings := range knownSettings(w.Machine, nil) {
 		if w.isNamedIn(w.parse(settings)) {
 			w.where.Settings = settings
@@ -170,7 +168,7 @@ func (w *countCheck) findSettings() bool {
 
 // parse returns what it may read of some settings. Their path is from the spool's note or from a
 // process's command, so Squid's user may have chosen it.
-func (w *countCheck) parse(settings string) []squidLine {
+func (w *countWitness) parse(settings string) []squidLine {
 	if w.wary && settings != w.Root+Settings {
 		settings = cache.FollowLinks(settings)
 		if !isRootsText(settings) {
@@ -196,7 +194,7 @@ func isRootsText(path string) bool {
 	return true
 }
 
-func (w *countCheck) isNamedIn(lines []squidLine) bool {
+func (w *countWitness) isNamedIn(lines []squidLine) bool {
 	path, _ := filepath.Abs(spool.Locate(w.Path)) // no line names ""
 	return slices.ContainsFunc(lines, func(l squidLine) bool {
 		return l.words[0] == "access_log" && cache.FollowLinks(spool.Locate(l.log())) == cache.FollowLinks(path)
@@ -204,7 +202,7 @@ func (w *countCheck) isNamedIn(lines []squidLine) bool {
 }
 
 // ask tries the address that answered last. Failing that, Squid may have been given other ports.
-func (w *countCheck) ask(ctx context.Context) (managersAnswer, error) {
+func (w *countWitness) ask(ctx context.Context) (managersAnswer, error) {
 	var addresses []string
 	if w.where.Address != "" {
 		a, err := askManager(ctx, w.where.Address)
@@ -219,7 +217,7 @@ func (w *countCheck) ask(ctx context.Context) (managersAnswer, error) {
 	}
 	lines := w.parse(w.where.Settings)
 	addresses = append(managerAddresses(lines), addresses...)
-	answer, failure := managersAnswer{Answer: spool.Answer{State: spool.Refusing}}, fmt.Errorf("no port of Squid's is known: %w", errManagerRefuses)
+	answer, failure := managersAnswer{SquidAnswer: spool.SquidAnswer{State: spool.Refusing}}, fmt.Errorf("no port of Squid's is known: %w", errManagerRefuses)
 	closed := true
 	for _, address := range addresses {
 		if !runs && address != w.where.Address {
@@ -237,13 +235,13 @@ func (w *countCheck) ask(ctx context.Context) (managersAnswer, error) {
 		closed = closed && errors.Is(err, syscall.ECONNREFUSED)
 	}
 	if !runs && closed {
-		return managersAnswer{Answer: spool.Answer{State: spool.Down}}, nil
+		return managersAnswer{SquidAnswer: spool.SquidAnswer{State: spool.Down}}, nil
 	}
 	return answer, failure
 }
 
 // runs reports whether the spool's Squid may be running.
-func (w *countCheck) runs() bool {
+func (w *countWitness) runs() bool {
 	// The first process is hidden together with those of other users.
 	if w.where.Settings == "" || cache.ProcFile("/proc/1", "comm") == "" {
 		return true

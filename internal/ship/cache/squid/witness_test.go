@@ -31,12 +31,12 @@ func TestRootTakesNoSettingsThatSquidsUserCanHaveChosen(t *testing.T) {
 		manager := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { isAsked.Store(true) }))
 		defer manager.Close()
 		dir := t.TempDir()
-		w, settings := spool.Witness{Path: dir + "/a.spool"}, dir+"/squid.conf"
+		w, settings := spool.SquidWitness{Path: dir + "/a.spool"}, dir+"/squid.conf"
 		defer w.Close()
 		squid := exec.CommandContext(t.Context(), dir+"/squid", "-c", "read line", "-f", settings)
 		_, err := spool.Keep(w.Path, 1<<20)
 		_, noPipe := squid.StdinPipe()
-		err = errors.Join(err, noPipe, os.Symlink("/bin/sh", squid.Path), squid.Start(), w.Open(), w.SetWhere(spool.Where{Settings: settings}),
+		err = errors.Join(err, noPipe, os.Symlink("/bin/sh", squid.Path), squid.Start(), w.Open(), w.SetWhere(spool.SquidAddress{Settings: settings}),
 			os.WriteFile(settings, []byte("http_port "+manager.Listener.Addr().String()), 0o644), c.change(dir, settings))
 		if err != nil {
 			t.Fatal(err)

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/ship/spool"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 const (
@@ -83,7 +84,7 @@ type copier struct {
 	disguisesParts bool
 
 	out    *spool.Logger
-	note   spool.Note
+	note   spool.LoggerNote
 	cursor *cursor // nil until the note is of the ring
 }
 
@@ -143,7 +144,7 @@ func (c *copier) run(ctx context.Context) (err error) {
 	defer c.out.Close()
 	// After any other failure the logger goes on from its place, and finds out what it has missed.
 	defer func() {
-		if err != nil && (errors.Is(err, errUnknownLayout) || c.note == spool.Note{}) {
+		if err != nil && (errors.Is(err, errUnknownLayout) || c.note == spool.LoggerNote{}) {
 			c.awaited = cmp.Or(c.awaited, time.Now().Add(-startPatience))
 			err = errors.Join(err, c.await(true))
 		}
@@ -168,10 +169,7 @@ func (c *copier) run(ctx context.Context) (err error) {
 			last, grace = false, grace-pollEvery
 			time.Sleep(pollEvery)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pollEvery):
-		}
+		uptime.Sleep(ctx, pollEvery)
 	}
 	if c.ring != nil {
 		_, alive := c.ring.worker()
@@ -212,7 +210,7 @@ func (c *copier) moveAfter(id uint64) error {
 		return err
 	}
 	var latest string // times have a fixed width
-	note, found, skips := spool.Note{Ended: true}, false, false
+	note, found, skips := spool.LoggerNote{Ended: true}, false, false
 	if c.ring != nil {
 		// The logger waits for this, while Varnish goes on to overwrite the place.
 		place, err := c.ring.walk(0, func(batch []byte, after int64) (bool, error) {
@@ -230,7 +228,7 @@ func (c *copier) moveAfter(id uint64) error {
 		if err != nil {
 			return err
 		}
-		note, c.scanned = spool.Note{Source: c.ring.name, Place: place}, time.Now()
+		note, c.scanned = spool.LoggerNote{Source: c.ring.name, Place: place}, time.Now()
 		_, note.Absent = c.ring.worker() // a boot may come before any logger reads on from here
 	}
 	switch {
@@ -252,7 +250,7 @@ func (c *copier) findRing() (err error) {
 	return err
 }
 
-func (c *copier) save(note spool.Note) error {
+func (c *copier) save(note spool.LoggerNote) error {
 	note.Boot = c.boot
 	c.note = note
 	return c.out.Save(note)
@@ -278,7 +276,7 @@ func (c *copier) step(ctx context.Context) error {
 		if err != nil || !ended {
 			return err
 		}
-		if err := c.save(spool.Note{Source: c.note.Source, Ended: true}); err != nil {
+		if err := c.save(spool.LoggerNote{Source: c.note.Source, Ended: true}); err != nil {
 			return err
 		}
 		c.dropRing()
@@ -312,9 +310,9 @@ func (c *copier) attach() error {
 				return err
 			}
 		}
-		next, c.watched = spool.Note{Source: next.Source, Place: next.Place, Holds: next.Holds, Ended: true}, now
+		next, c.watched = spool.LoggerNote{Source: next.Source, Place: next.Place, Holds: next.Holds, Ended: true}, now
 		if c.ring != nil {
-			next, c.hasNewRing = spool.Note{Source: c.ring.name}, true
+			next, c.hasNewRing = spool.LoggerNote{Source: c.ring.name}, true
 		}
 	}
 	next.Boot, next.Absent = c.boot, false
@@ -353,7 +351,7 @@ func (c *copier) dropLeftRing() error {
 			return err
 		}
 	}
-	return c.save(spool.Note{Source: c.note.Source, Place: cmp.Or(c.note.Place, before), Holds: c.note.Holds})
+	return c.save(spool.LoggerNote{Source: c.note.Source, Place: cmp.Or(c.note.Place, before), Holds: c.note.Holds})
 }
 
 func (c *copier) lose(cause spool.Cause) error {

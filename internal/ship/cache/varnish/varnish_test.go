@@ -43,7 +43,7 @@ func TestOnlyALoggerThatIsStoppingLeavesRecordsUnread(t *testing.T) {
 			stop()
 		}
 		c := copier{Config: Config{Spool: path}, ring: r, out: out, cursor: newCursor(r, 0)}
-		if err := c.save(spool.Note{}); err != nil {
+		if err := c.save(spool.LoggerNote{}); err != nil {
 			t.Fatal(err)
 		}
 		if err := c.copy(ctx, false); err != nil || c.cursor.place < end != stopping {

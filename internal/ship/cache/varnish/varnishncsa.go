@@ -5,7 +5,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/fernway/treetop/internal/ship/cache"
@@ -20,8 +19,7 @@ func varnishLoggers(log string) (pids []int) {
 		command, _ := os.ReadFile(process + "/cmdline") // it may have ended
 		named := loggersFile.FindSubmatch(command)
 		if named == nil && cache.IsSameFile(process+"/fd/1", log) || named != nil && cache.FollowLinks(fromFolderOf(process, string(named[1]))) == cache.FollowLinks(log) {
-			pid, _ := strconv.Atoi(filepath.Base(process))
-			pids = append(pids, pid)
+			pids = append(pids, cache.PID(process))
 		}
 	}
 	return pids

@@ -31,21 +31,21 @@ func notedWorkdirs(path string) []string {
 // begins and ends with no logger. That covers the runs that no unit notes (starts.go): those of a
 // Varnish that is started by hand, and a worker's restarts.
 func (varnishd) Witness(ctx context.Context, path string, _ time.Duration, _ *slog.Logger) {
-	w := witness{spool: path}
+	w := runWitness{spool: path}
 	defer func() { w.runs.close() }()
 	for ; ctx.Err() == nil; time.Sleep(pollEvery) {
 		w.look()
 	}
 }
 
-type witness struct {
+type runWitness struct {
 	spool string
 	// runs has only those that no logger has been seen beside.
 	runs   runCounter
 	looked time.Time
 }
 
-func (w *witness) look() {
+func (w *runWitness) look() {
 	if noted := notedWorkdirs(w.spool); noted != nil && !slices.Equal(noted, w.runs.workdirs) {
 		w.runs.close()
 		w.runs, _ = countRuns(noted) // the next look tries again

@@ -20,7 +20,7 @@ func TestAKeeperRecordsOnlyTheRunsThatNoLoggerMet(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := Config{Spool: t.TempDir() + "/varnish.spool", Name: t.TempDir()}
-			w := witness{spool: c.Spool}
+			w := runWitness{spool: c.Spool}
 			var logger *spool.Logger
 			for step := range strings.FieldsSeq("logger leave " + story) {
 				var err error
@@ -30,7 +30,7 @@ func TestAKeeperRecordsOnlyTheRunsThatNoLoggerMet(t *testing.T) {
 				case "stop":
 					err = os.Remove(c.Name + "/" + ringFolder)
 				case "leave":
-					err = errors.Join(logger.Save(spool.Note{Ended: true}), logger.Close())
+					err = errors.Join(logger.Save(spool.LoggerNote{Ended: true}), logger.Close())
 				case "logger":
 					logger, err = spool.OpenLogger(c.Spool)
 					c.noteWorkdirs()

@@ -16,16 +16,16 @@ const whereAttribute = "user.treetop.squid"
 // ErrOvertaken says that a comparison was dropped, since another process has counted lines meanwhile.
 var ErrOvertaken = errors.New("another process counted the spool's lines meanwhile")
 
-// A Witness compares a spool's lines with Squid's own count of its requests (counter.go). It keeps
+// A SquidWitness compares a spool's lines with Squid's own count of its requests (squid_counter.go). It keeps
 // the file open, so it goes on even if the folder is closed to it later.
-type Witness struct {
+type SquidWitness struct {
 	Path string
 
 	file *file
 }
 
 // Open opens the file that the path names now. It makes no spool.
-func (w *Witness) Open() error {
+func (w *SquidWitness) Open() error {
 	if w.file != nil {
 		if _, err := os.Lstat(w.file.path); errors.Is(err, fs.ErrPermission) || !w.file.displaced() {
 			return nil
@@ -37,16 +37,16 @@ func (w *Witness) Open() error {
 	return err
 }
 
-// Close ends the Witness's vouching.
-func (w *Witness) Close() {
+// Close ends the SquidWitness's vouching.
+func (w *SquidWitness) Close() {
 	if w.file != nil {
 		_ = w.file.release() // a loss is synced as it is recorded
 		w.file = nil
 	}
 }
 
-// Where says how to find a Squid. Either part may be empty.
-type Where struct {
+// SquidAddress says how to find a Squid. Either part may be empty.
+type SquidAddress struct {
 	// Address is the host and port at which its manager answers.
 	Address string
 	// Settings is the file that it starts from.
@@ -54,15 +54,15 @@ type Where struct {
 }
 
 // Where returns what SetWhere last noted.
-func (w *Witness) Where() Where {
+func (w *SquidWitness) Where() SquidAddress {
 	text := make([]byte, unix.PathMax)
 	n, _ := unix.Fgetxattr(int(w.file.fd.Fd()), whereAttribute, text) // there may be none
 	address, settings, _ := strings.Cut(string(text[:max(n, 0)]), " ")
-	return Where{address, settings}
+	return SquidAddress{address, settings}
 }
 
 // SetWhere notes how to find Squid, for a keeper that may not read its settings.
-func (w *Witness) SetWhere(where Where) error {
+func (w *SquidWitness) SetWhere(where SquidAddress) error {
 	err := unix.Fsetxattr(int(w.file.fd.Fd()), whereAttribute, []byte(where.Address+" "+where.Settings), 0)
 	return errors.Join(os.NewSyscallError("fsetxattr", err), w.file.fd.Sync())
 }
@@ -78,9 +78,9 @@ type Comparison struct {
 }
 
 // Compare calls ask, with the spool unlocked, and compares its answer with the lines.
-func (w *Witness) Compare(ask func() Answer) (c Comparison, _ error) {
+func (w *SquidWitness) Compare(ask func() SquidAnswer) (c Comparison, _ error) {
 	f := w.file
-	var before counter
+	var before squidCounter
 	var end int64
 	err := f.locked(func() error {
 		err := f.expectWitness()
@@ -104,5 +104,5 @@ func (w *Witness) Compare(ask func() Answer) (c Comparison, _ error) {
 	return c, err
 }
 
-// Vouch lets the reader be caught up to a time, while the Witness is open.
-func (w *Witness) Vouch(t time.Time) error { return w.file.reach(t) }
+// Vouch lets the reader be caught up to a time, while the SquidWitness is open.
+func (w *SquidWitness) Vouch(t time.Time) error { return w.file.reach(t) }

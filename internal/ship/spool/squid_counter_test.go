@@ -14,10 +14,10 @@ import (
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
-// A squid is a shop whose cache counts its requests, with a Witness.
+// A squid is a shop whose cache counts its requests, with a SquidWitness.
 type squid struct {
 	*shop
-	witness  Witness
+	witness  SquidWitness
 	requests uint32
 	started  time.Time
 	ids      int
@@ -41,11 +41,11 @@ func (s *squid) serve(n int) string {
 	return s.write(text.String())
 }
 
-func (s *squid) answer() Answer {
-	return Answer{State: Answered, Requests: s.requests, Started: s.started, Up: time.Since(s.started), NamedNow: true}
+func (s *squid) answer() SquidAnswer {
+	return SquidAnswer{State: Answered, Requests: s.requests, Started: s.started, Up: time.Since(s.started), NamedNow: true}
 }
 
-func (s *squid) tell(ask func() Answer) Comparison {
+func (s *squid) tell(ask func() SquidAnswer) Comparison {
 	s.Helper()
 	c, err := s.witness.Compare(ask)
 	s.check(err)
@@ -71,7 +71,7 @@ func TestSquidsCountFindsEachLossAndNoOther(t *testing.T) {
 			for range random.IntN(4) { // it serves on both sides of its answer, and the reader frees lines
 				text += s.serve(random.IntN(200))
 				s.drain()
-				s.tell(func() Answer {
+				s.tell(func() SquidAnswer {
 					text += s.serve(random.IntN(3))
 					defer func() { text += s.serve(random.IntN(3)) }()
 					return s.answer()
@@ -135,7 +135,7 @@ func TestALossThatIsFoundLateIsDatedFromTheLastProof(t *testing.T) {
 	s := newSquid(t)
 	s.check(change(s.path, func(f *file) error { f.header.Checks.Squid.Proven -= 100; return f.save() }))
 	s.requests++
-	s.tell(func() Answer { defer s.serve(1); return s.answer() })
+	s.tell(func() SquidAnswer { defer s.serve(1); return s.answer() })
 	s.check(s.witness.Vouch(time.Now()))
 	s.drain()
 	s.ask()
@@ -155,7 +155,7 @@ func TestSquidsSpoolIsCaughtUpOnlyAsFarAsAWitnessVouches(t *testing.T) {
 	}
 	s.check(s.witness.Open())
 	for state, vouches := range map[SquidState]bool{Busy: false, Refusing: false, Down: true} {
-		if c := s.tell(func() Answer { return Answer{State: state} }); c.Vouched != vouches {
+		if c := s.tell(func() SquidAnswer { return SquidAnswer{State: state} }); c.Vouched != vouches {
 			t.Errorf("the state %d gives %+v", state, c)
 		}
 	}
@@ -174,7 +174,7 @@ func TestARunOfSquidThatEndsUnaskedIsABreak(t *testing.T) {
 	real := sinceBoot
 	defer func() { sinceBoot = real }()
 	wait := func(d time.Duration) { before := sinceBoot; sinceBoot = func() time.Duration { return before() + d } }
-	say := func(s *squid, state SquidState) { s.tell(func() Answer { return Answer{State: state} }) }
+	say := func(s *squid, state SquidState) { s.tell(func() SquidAnswer { return SquidAnswer{State: state} }) }
 	boot := func(s *squid) {
 		s.check(change(s.path, func(f *file) error { f.header.Checks.Boot = "earlier"; return f.save() }))
 		s.drain()
@@ -195,7 +195,7 @@ func TestARunOfSquidThatEndsUnaskedIsABreak(t *testing.T) {
 		"a long absence, and a boot":    {func(s *squid) { wait(time.Minute); s.drain(); boot(s) }, true},
 		"a long absence, with a last question": {func(s *squid) {
 			wait(time.Minute)
-			s.tell(func() Answer { a := s.answer(); a.Last = true; return a })
+			s.tell(func() SquidAnswer { a := s.answer(); a.Last = true; return a })
 			wait(time.Minute)
 			s.restart()
 		}, false},
@@ -212,10 +212,10 @@ func TestARunOfSquidThatEndsUnaskedIsABreak(t *testing.T) {
 func TestTwoWitnessesAtOnceFindNoFalseLoss(t *testing.T) {
 	t.Parallel()
 	s, text := newSquid(t), ""
-	slow := Witness{Path: s.path}
+	slow := SquidWitness{Path: s.path}
 	s.check(slow.Open())
 	defer slow.Close()
-	_, err := slow.Compare(func() Answer {
+	_, err := slow.Compare(func() SquidAnswer {
 		defer func() { text = s.serve(5); s.ask() }()
 		return s.answer()
 	})
@@ -241,8 +241,8 @@ func TestASquidThatWritesLinesIsNotTakenToBeDown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := newSquid(t)
-		down := func() Answer { return Answer{State: Down} }
-		s.tell(func() Answer { s.serve(1); return down() }) // its last request
+		down := func() SquidAnswer { return SquidAnswer{State: Down} }
+		s.tell(func() SquidAnswer { s.serve(1); return down() }) // its last request
 		first := s.tell(down)
 		time.Sleep(2 * time.Second)
 		s.serve(1)

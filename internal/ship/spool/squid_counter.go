@@ -32,8 +32,8 @@ const (
 	noteEvery = 5 * time.Second
 )
 
-// An Answer is what came of one question to Squid.
-type Answer struct {
+// A SquidAnswer is what came of one question to Squid.
+type SquidAnswer struct {
 	State SquidState
 	// Requests is Squid's count, which wraps at 32 bits. Started and Up describe the run that it is of.
 	Requests uint32
@@ -60,9 +60,9 @@ const (
 	Refusing            // it serves others, or may, and gives no count
 )
 
-// A counter is how far the lines have been compared with Squid's count.
-type counter struct {
-	// Expected says that the spool is Squid's, so its reader is caught up only as far as a Witness vouches.
+// A squidCounter is how far the lines have been compared with Squid's count.
+type squidCounter struct {
+	// Expected says that the spool is Squid's, so its reader is caught up only as far as a SquidWitness vouches.
 	Expected bool `json:"on,omitzero"`
 	// Begun says that each request from now on must have a line.
 	Begun bool `json:"begun,omitzero"`
@@ -96,7 +96,7 @@ type counter struct {
 var sinceBoot = func() time.Duration { return uptime.Now().Elapsed }
 
 // unaskedUntil reports whether Squid may have served unseen between the last question and an uptime.
-func (c counter) unaskedUntil(t time.Duration) bool {
+func (c squidCounter) unaskedUntil(t time.Duration) bool {
 	return c.Begun && !c.Stopped && t-time.Duration(c.Seen)*time.Second > longestSilence
 }
 
@@ -109,7 +109,7 @@ func (f *file) expectWitness() error {
 }
 
 // compare takes the answer to a question that was asked when the spool ended at an offset.
-func (f *file) compare(a Answer, asked time.Time, end int64) (result Comparison, err error) {
+func (f *file) compare(a SquidAnswer, asked time.Time, end int64) (result Comparison, err error) {
 	c, now := &f.header.Checks.Squid, sinceBoot()
 	was := *c
 	var loss Cause
@@ -180,11 +180,11 @@ func (f *file) confirmDown(asked time.Time, end int64) (bool, error) {
 			return false, err
 		}
 	}
-	*c = counter{Expected: true, Begun: true, Down: true, At: end, Proven: asked.Unix(), Stopped: c.Stopped}
+	*c = squidCounter{Expected: true, Begun: true, Down: true, At: end, Proven: asked.Unix(), Stopped: c.Stopped}
 	return true, nil
 }
 
-func (f *file) compareCount(a Answer, asked time.Time, end int64) (loss Cause, outdated bool, err error) {
+func (f *file) compareCount(a SquidAnswer, asked time.Time, end int64) (loss Cause, outdated bool, err error) {
 	c := &f.header.Checks.Squid
 	// If one of several workers is restarted, the start becomes that of another, which is no new run.
 	isNew := c.Run == 0 || a.Started.Unix() != c.Run && a.Started.Unix() >= c.Asked
@@ -232,15 +232,15 @@ func (f *file) compareCount(a Answer, asked time.Time, end int64) (loss Cause, o
 	return loss, before.outdated || during.outdated, nil
 }
 
-// A tally is what some of Squid's lines show.
-type tally struct {
+// A lineCount is what some of Squid's lines show.
+type lineCount struct {
 	lines             int64
 	doubled, outdated bool
 }
 
 // countLines moves the counter's At over the whole lines before an offset. It counts those of
 // requests that Squid counts too, and that ended since a time.
-func (f *file) countLines(to int64, since time.Time) (t tally, _ error) {
+func (f *file) countLines(to int64, since time.Time) (t lineCount, _ error) {
 	c := &f.header.Checks.Squid
 	for c.At = max(c.At, f.header.Freed); c.At < to; {
 		text, err := f.bytesAt(c.At, min(to, c.At+longestScan))
@@ -267,7 +267,7 @@ func (f *file) countLines(to int64, since time.Time) (t tally, _ error) {
 	return t, nil
 }
 
-func (t *tally) add(line, last []byte, since time.Time) {
+func (t *lineCount) add(line, last []byte, since time.Time) {
 	var mark, format, ended, method, status, originStatus, result []byte
 	rest := line
 	for _, word := range []*[]byte{&mark, &format, &ended, &method, &status, &originStatus, &result} {
@@ -304,7 +304,7 @@ func beganBy(line []byte, t int64) bool {
 	return ended-took <= t
 }
 
-// countBeforeFreeing counts the lines that no Witness has, before they are gone.
+// countBeforeFreeing counts the lines that no SquidWitness has, before they are gone.
 func (f *file) countBeforeFreeing(to int64) error {
 	c := &f.header.Checks.Squid
 	if !c.Begun || c.At >= to {
@@ -331,8 +331,8 @@ func (f *file) endRunAtBoot() (unseen bool) {
 	return unseen
 }
 
-// checkWitness holds a reader of Squid's lines back to what a Witness has vouched for.
-func (r *reading) checkWitness() error {
+// checkWitness holds a reader of Squid's lines back to what a SquidWitness has vouched for.
+func (r *chunkBuilder) checkWitness() error {
 	if bytes.HasPrefix(r.Lines, []byte(LineStart+"squid")) {
 		if err := r.expectWitness(); err != nil {
 			return err
