@@ -36,7 +36,7 @@ func newCompareClickHouseCommand() *cobra.Command {
 		Use:   "clickhouse",
 		Short: "Ask Treetop and a real ClickHouse the same question over the same links",
 		Long: `Loads a fleet and a ClickHouse cluster, with a shard for each branch, with the same counts. Asks each for
-the top k, and fails unless the exact answers agree. It needs Debian's clickhouse-server, but not its service.
+the top k, and fails unless the exact answers agree. It needs clickhouse-server on the PATH, but not its service.
 
 ClickHouse is asked in these ways, all but the first with zstd. The last two can be wrong.
     plain    GROUP BY key, with the default compression

@@ -191,10 +191,6 @@ func (c *cluster) load(ctx context.Context, w *workload.Workload) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	// The asking server analyses a shard's subquery too, and so needs a table of that name.
-	if err := c.centre.run(ctx, "CREATE TABLE counts"+columns+" ENGINE = Null"); err != nil {
-		return err
-	}
 	group, opening := errgroup.WithContext(ctx)
 	for _, name := range c.tables {
 		if err := c.centre.run(ctx, "CREATE TABLE "+name+columns+" ENGINE = Distributed("+name+", '', counts)"); err != nil {

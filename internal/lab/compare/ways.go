@@ -81,12 +81,11 @@ func condition(q client.Question) string {
 // rows is all that a question ranks.
 func (t table) rows(q client.Question) string { return t.name + " WHERE " + condition(q) }
 
-// leaders is the n largest rows of each shard. A shard finds their values first, and so reads few of its keys.
-// The settings in brackets go to the shards, which share a machine.
+// leaders is the n largest rows of each shard. The settings in brackets go to the shards, which share a machine.
+// A recent ClickHouse finds the rows by their values first, and so reads few of its keys.
 func (t table) leaders(q client.Question, item string, n int) string {
-	largest := fmt.Sprintf("WHERE %s ORDER BY %s DESC LIMIT %d", condition(q), q.By, n)
-	return fmt.Sprintf("(SELECT %s, %s FROM %s PREWHERE %[2]s IN (SELECT %[2]s FROM counts %[4]s) %[4]s%s, distributed_group_by_no_merge = 1, max_threads = 4)",
-		item, q.By, t.name, largest, zstd)
+	return fmt.Sprintf("(SELECT %s, %s FROM %s ORDER BY %[2]s DESC LIMIT %[4]d%s, distributed_group_by_no_merge = 1, max_threads = 4)",
+		item, q.By, t.rows(q), n, zstd)
 }
 
 // recount runs a query for some hashes, and then another for their keys and true totals.
