@@ -38,3 +38,4 @@
 | [3160](3160-a-trial-in-one-command.md) | A trial in one command | |
 | [3521](3521-what-is-being-fetched-now.md) | What is being fetched now | |
 | [3553](3553-an-import-by-days.md) | An import goes by its newest line | |
+| [3830](3830-a-package-for-each-cache.md) | A package for each cache; why the follower has none; names, and dead code | |
