@@ -22,10 +22,11 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
-// serverConfig takes the host, the two ports, the folder, the threads and the clusters. It is
-// also the file of users. The limits are only raised so that slow links and many
-// shards do not fail a query. With fewer threads than shards, a subquery
-// would wait for their round trips one after another.
+// settings go with each query, and take the threads. The limits are only raised so that slow links and many
+// shards do not fail a query. With fewer threads than shards, a subquery would wait for their round trips one after another.
+const settings = "max_threads=%d&max_distributed_connections=65536&connect_timeout_with_failover_ms=60000&send_timeout=86400&receive_timeout=86400"
+
+// serverConfig takes the host, the two ports, the folder and the clusters. It is also the file of users.
 const serverConfig = `<yandex>
   <listen_host>%s</listen_host> <http_port>%s</http_port> <tcp_port>%s</tcp_port>
   <path>%s/</path>
@@ -38,11 +39,7 @@ const serverConfig = `<yandex>
     <networks><ip>127.0.0.0/8</ip></networks>
   </default></users>
   <quotas><default/></quotas>
-  <profiles><default>
-    <max_threads>%d</max_threads> <max_distributed_connections>65536</max_distributed_connections>
-    <connect_timeout_with_failover_ms>60000</connect_timeout_with_failover_ms>
-    <send_timeout>86400</send_timeout> <receive_timeout>86400</receive_timeout>
-  </default></profiles>
+  <profiles><default/></profiles>
   <remote_servers>%s</remote_servers>
 </yandex>
 `
@@ -65,8 +62,8 @@ type cluster struct {
 	tables map[string]string
 }
 
-// A server is a running ClickHouse, known by the HOST:PORT of each protocol.
-type server struct{ http, native string }
+// A server is a running ClickHouse, known by the HOST:PORT of each protocol, with the settings of its queries.
+type server struct{ http, native, settings string }
 
 func findClickHouse() (path string, err error) {
 	// Debian keeps servers where an ordinary user's PATH does not look.
@@ -132,6 +129,7 @@ func (c *cluster) close() {
 }
 
 func startServer(ctx context.Context, program string, fleet *launch.Fleet, name, clusters string) (s server, err error) {
+	s.settings = fmt.Sprintf(settings, max(4, len(fleet.Sites)))
 	s.http, err = fleet.NewAddress()
 	if err != nil {
 		return s, err
@@ -147,7 +145,7 @@ func startServer(ctx context.Context, program string, fleet *launch.Fleet, name,
 	host, httpPort, _ := net.SplitHostPort(s.http)
 	_, nativePort, _ := net.SplitHostPort(s.native)
 	config := filepath.Join(dir, "config.xml")
-	if err := os.WriteFile(config, fmt.Appendf(nil, serverConfig, host, httpPort, nativePort, dir, max(4, len(fleet.Sites)), clusters), 0o644); err != nil {
+	if err := os.WriteFile(config, fmt.Appendf(nil, serverConfig, host, httpPort, nativePort, dir, clusters), 0o644); err != nil {
 		return s, err
 	}
 	process := fleet.AddGuest(name, program, []string{"clickhouse-server", "--config-file", config}, "http://"+s.http+"/ping")
@@ -191,11 +189,13 @@ func (c *cluster) load(ctx context.Context, w *workload.Workload) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	group, opening := errgroup.WithContext(ctx)
 	for _, name := range c.tables {
 		if err := c.centre.run(ctx, "CREATE TABLE "+name+columns+" ENGINE = Distributed("+name+", '', counts)"); err != nil {
 			return err
 		}
+	}
+	group, opening := errgroup.WithContext(ctx)
+	for _, name := range c.tables {
 		for range inFlight {
 			group.Go(func() error { return c.centre.run(opening, "SELECT count() FROM "+name+" WHERE key = ''") })
 		}
@@ -215,7 +215,7 @@ func (s server) run(ctx context.Context, statements ...string) error {
 // query returns the lines of a statement's result.
 func (s server) query(ctx context.Context, sql string, data []byte) ([]string, error) {
 	body := io.MultiReader(strings.NewReader(sql+"\n"), bytes.NewReader(data))
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.http, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+s.http+"/?"+s.settings, body)
 	if err != nil {
 		return nil, err
 	}
