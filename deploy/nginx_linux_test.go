@@ -173,6 +173,18 @@ func TestASetUpWithoutTheModuleSaysWhatToDo(t *testing.T) {
 	s.expectCounted(s.serve("plain", 100))
 }
 
+func TestALogThatOneBlockNamesTwiceIsAGap(t *testing.T) {
+	t.Parallel()
+	s := following(t, "nginx", "")
+	s.write("/etc/nginx/conf.d/z.conf", "access_log /var/log/nginx/access.log;")
+	s.reloadNginx()
+	s.serve("twice", 10)
+	s.expectGapFor("twice")
+	if found := fmt.Sprint(doctor.Nginx(s.root+nginx.Settings, s.ownLog())); !strings.Contains(found, "z.conf:1") {
+		t.Errorf("the doctor finds %s", found)
+	}
+}
+
 // reloadNginx waits until no worker has the old settings.
 func (s *shop) reloadNginx() {
 	children := fmt.Sprintf("/proc/%d/task/%[1]d/children", s.running["nginx"].pid)
@@ -383,10 +395,10 @@ func TestALogFromBesideAnEarlierSpoolHasSubrequests(t *testing.T) {
 			s := withEarlierSetUp(t, "e805e1da", "slice 1m; access_log /var/log/nginx/own.log;")
 			log, m, before := s.root+"/var/log/nginx/own.log.2.gz", s.machine(), time.Now()
 			s.must(errors.Join(step(m, t.Context(), "nginx"), os.Remove(s.spool)))
-			if !nginx.LogsSubrequests(cache.Machine(m), log, before) {
+			if !errors.Is(nginx.ExtraLines(cache.Machine(m), log, before), nginx.ErrSubrequests) {
 				t.Error("the log passes for clean")
 			}
-			if nginx.LogsSubrequests(cache.Machine(m), log, time.Now().Add(48*time.Hour)) || nginx.LogsSubrequests(cache.Machine(m), s.ownLog(), before) {
+			if nginx.ExtraLines(cache.Machine(m), log, time.Now().Add(48*time.Hour)) != nil || nginx.ExtraLines(cache.Machine(m), s.ownLog(), before) != nil {
 				t.Error("a later log, or one with no slices, is doubted")
 			}
 		})

@@ -81,9 +81,7 @@ type reader struct {
 	daemonsIdle time.Time
 	// newest and latest are carried from one cutter to the next.
 	newest, latest int64
-	// hasSubrequests is what LogsSubrequests said at subrequestsRead.
-	hasSubrequests  bool
-	subrequestsRead time.Time
+	extraLines     extraLinesCheck
 }
 
 // After mostBadInARow bad lines with none counted between, the shipper no longer reports that it has caught up.
@@ -304,7 +302,7 @@ func (r *reader) follow() (chunk, error) {
 	r.checkWorkers()
 	since := timeOf(f.CaughtUp)
 	c, err := f.readChecked(r.daemonFinder())
-	r.doubtSubrequests(&c, since)
+	r.doubtExtraLines(&c, since)
 	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
 	r.cut(c)

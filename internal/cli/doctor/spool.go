@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/fernway/treetop/internal/ship/cache/nginx"
 	"github.com/fernway/treetop/internal/ship/cache/squid"
@@ -57,6 +58,10 @@ func Nginx(settings, log string) (findings []Finding) {
 		}
 		findings = append(findings, report(b.String()+" does not write to the log, so its requests are not counted",
 			"Add an access_log line for "+log+" to that block, take out any 'access_log off', and reload nginx."))
+	}
+	if places := nginx.Doubled(settings, log); places != nil {
+		findings = append(findings, c.fail("the access_log lines at "+strings.Join(places, " and ")+" both write to the log, so its requests count twice",
+			"Take one of them out, and reload nginx."))
 	}
 	if len(findings) == 0 {
 		findings = append(findings, c.ok("every server block of %s writes to it", settings))

@@ -5,9 +5,6 @@ import "errors"
 // ErrTorn is the cause for a line of a spool that was not written to its end.
 var ErrTorn = errors.New("a line of the spool is torn, as by a full disk or a crash")
 
-// ErrSubrequests is for those who know from nginx's settings that a log has them.
-var ErrSubrequests = errors.New("nginx logs subrequests here, which count as requests: give the server 'log_subrequest off'")
-
 // The causes for which a line is unreadable. They reach answers, so none quotes the line.
 var (
 	errUnfit       = errors.New("a line fits no known format: declare it with --log-format or --pattern")

@@ -21,8 +21,8 @@ type Probes struct {
 	LastDrop func(log string) time.Time
 	// NginxFormats returns the function of that name for the parser of a followed log.
 	NginxFormats func(log string) func() []string
-	// LogsSubrequests reports whether nginx may have written those to a followed log after a time.
-	LogsSubrequests func(log string, since time.Time) bool
+	// ExtraLines says why a followed log may have had more than one line for a request after a time, or returns nil.
+	ExtraLines func(log string, since time.Time) error
 	// OddHosts is for the parser of a followed log.
 	OddHosts func() []byte
 }

@@ -368,8 +368,8 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		send(parsed{lines: lines, read: read})
 	})
 	last := endGap(nil, f.written)
-	if err == nil && nginx.LogsSubrequests(cache.Machine{}, f.path, time.Unix(f.first, 0)) {
-		last = append(last, line{at: newest, cause: accesslog.ErrSubrequests, since: f.first, until: newest})
+	if cause := nginx.ExtraLines(cache.Machine{}, f.path, time.Unix(f.first, 0)); err == nil && cause != nil {
+		last = append(last, line{at: newest, cause: cause, since: f.first, until: newest})
 	}
 	send(parsed{lines: last, err: err})
 }

@@ -39,7 +39,7 @@ func (n nginx) AddProbes(p *cache.Probes, _ string, _ *slog.Logger) {
 	buffers := &logBuffers{Machine: n.Machine}
 	p.LogDelay, p.LastKill, p.CarryBuffers = buffers.Delay, buffers.LastKill, buffers.Carry
 	p.LongestDelay, p.NginxFormats = n.longestDelay, Formats
-	p.LogsSubrequests = func(log string, since time.Time) bool { return LogsSubrequests(n.Machine, log, since) }
+	p.ExtraLines = func(log string, since time.Time) error { return ExtraLines(n.Machine, log, since) }
 }
 
 func (n nginx) Reload(ctx context.Context) error {

@@ -2,32 +2,12 @@ package nginx
 
 import (
 	"maps"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
-
-	"github.com/fernway/treetop/internal/ship/cache"
 )
-
-// LogsSubrequests reports whether nginx may have written subrequests to a log, or to the log of a
-// rotated file, after some time. Their lines look like their request's.
-func LogsSubrequests(m cache.Machine, log string, since time.Time) bool {
-	log, _ = filepath.Abs(log) // whoever opens it reports such a failure
-	past := nginx{Machine: m}.pastSubrequests()
-	if !past.Until.IsZero() && since.After(past.Until) {
-		past.Logs = nil
-	}
-	return slices.ContainsFunc(starts(m), func(n nginxStart) bool {
-		top, _ := parseSettings(n.root + n.settings) // what can be read must do
-		return slices.ContainsFunc(append(logsWithSubrequests(top), past.Logs...), func(named string) bool {
-			return n.names(named, log) || n.names(named, rotatedSuffix.ReplaceAllString(log, ""))
-		})
-	})
-}
 
 // logsWithSubrequests returns the paths of the logs to which some settings write subrequests.
 func logsWithSubrequests(top crossplane.Directives) (paths []string) {

@@ -1,6 +1,7 @@
 package nginx
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,8 @@ func TestWhichLogsGetSubrequests(t *testing.T) {
 		if err := cache.WriteFile(m.Root+Settings, "http { "+text+" }"); err != nil {
 			t.Fatal(err)
 		}
-		if LogsSubrequests(m, "/logs/a.log", time.Time{}) != want || LogsSubrequests(m, "/logs/a.log.2.gz", time.Time{}) != want || LogsSubrequests(m, "/logs/b.log", time.Time{}) {
+		has := func(log string) bool { return errors.Is(ExtraLines(m, log, time.Time{}), ErrSubrequests) }
+		if has("/logs/a.log") != want || has("/logs/a.log.2.gz") != want || has("/logs/b.log") {
 			t.Errorf("%s: want %t", http, want)
 		}
 	}
