@@ -193,14 +193,16 @@ func (c *cluster) load(ctx context.Context, w *workload.Workload) error {
 		if err := c.centre.run(ctx, "CREATE TABLE "+name+columns+" ENGINE = Distributed("+name+", '', counts)"); err != nil {
 			return err
 		}
-	}
-	group, opening := errgroup.WithContext(ctx)
-	for _, name := range c.tables {
+		// One table at a time, since a query holds several open files for each of its shards.
+		group, opening := errgroup.WithContext(ctx)
 		for range inFlight {
 			group.Go(func() error { return c.centre.run(opening, "SELECT count() FROM "+name+" WHERE key = ''") })
 		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
 	}
-	return group.Wait()
+	return nil
 }
 
 func (s server) run(ctx context.Context, statements ...string) error {
