@@ -14,6 +14,7 @@ import (
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 	"github.com/fernway/treetop/internal/ship/spool"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 const (
@@ -80,9 +81,7 @@ type reader struct {
 	daemonsIdle time.Time
 	// newest and latest are carried from one cutter to the next.
 	newest, latest int64
-	// hasSubrequests is what LogsSubrequests said at subrequestsRead.
-	hasSubrequests  bool
-	subrequestsRead time.Time
+	extraLines     extraLinesCheck
 }
 
 // After mostBadInARow bad lines with none counted between, the shipper no longer reports that it has caught up.
@@ -145,10 +144,7 @@ func (r *reader) wait(ctx context.Context, d time.Duration) {
 			pause = min(pause, lookEvery)
 		}
 		r.mu.Unlock()
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		uptime.Sleep(ctx, pause)
 	}
 }
 
@@ -306,7 +302,7 @@ func (r *reader) follow() (chunk, error) {
 	r.checkWorkers()
 	since := timeOf(f.CaughtUp)
 	c, err := f.readChecked(r.daemonFinder())
-	r.doubtSubrequests(&c, since)
+	r.doubtExtraLines(&c, since)
 	r.parser.ByVarnish = r.parser.ByVarnish || f.isVarnishs()
 	r.noteFollowed()
 	r.cut(c)
