@@ -21,6 +21,12 @@ func (p *Parser) Describe() string {
 		return line.format.source + ": " + line.format.text
 	case squidForm:
 		return "recognised: one of Squid's own formats"
+	case haproxyForm:
+		return "recognised: HAProxy's httplog"
+	case envoyForm:
+		return "recognised: Envoy's default format"
+	case trafficServerForm:
+		return "recognised: Traffic Server's squid format"
 	case otherForm:
 		return "--pattern"
 	default:
@@ -73,6 +79,8 @@ func (p *Parser) advice() error {
 		}
 		return fmt.Errorf("%w: the format from %s leaves the %s in doubt. Quote each header in it, or give --log-format.\n%s",
 			ErrUnclear, source, what, formatToPaste(format, d.role))
+	case line.form == envoyForm:
+		return fmt.Errorf("%w: its lines start as Envoy's default ones, but have other fields. Declare it with --log-format", ErrUnclear)
 	case d.fields[0] != nil:
 		choices := "--fields " + shellWord(word+"="+d.fields[0].name)
 		if rival := d.fields[1]; rival != nil {

@@ -79,7 +79,16 @@ func (p *Parser) recognise(line string) error {
 	if err := p.readSquid(line); err != errUnfit {
 		return err
 	}
+	if err := p.readHAProxy(line); err != errUnfit {
+		return err
+	}
+	if err := p.readEnvoy(line); err != errUnfit {
+		return err
+	}
 	if tab := strings.IndexByte(line, '\t'); tab > 0 && strings.Contains(line[:tab], ":") {
+		if err := p.readCaddyConsole(line); err != errUnfit {
+			return err
+		}
 		if err := p.readLTSV(line); err != errUnfit {
 			return err
 		}
@@ -151,7 +160,7 @@ func unfit(line string, cause error) error {
 	switch {
 	case strings.ContainsFunc(line, isBinary):
 		return errNotText
-	case serverMessage.MatchString(line):
+	case serverMessage.MatchString(line), haproxyMessage.MatchString(line), envoyMessage.MatchString(line):
 		return errNoTraffic
 	case suppressed.MatchString(line):
 		return errSuppressed

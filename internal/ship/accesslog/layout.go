@@ -24,6 +24,9 @@ const (
 	jsonForm
 	logfmtForm
 	ltsvForm
+	haproxyForm
+	envoyForm
+	trafficServerForm
 )
 
 // A strength says what a doubt does to its line, if the lines around it show that it is an exception.

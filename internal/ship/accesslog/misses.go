@@ -24,11 +24,11 @@ func answerOf(is bool) answer {
 	return no
 }
 
-// noteCacheWord takes what a cache status says of the reason for a miss. Only nginx and Squid have a word for
+// noteCacheWord takes what a cache status says of the reason for a miss. Varnish has no word for
 // an object that had expired. No word says that the first fetch of an object found it uncacheable.
 func (e *entry) noteCacheWord(word string) {
 	switch word {
-	case "EXPIRED", "TCP_REFRESH_MODIFIED":
+	case "EXPIRED", "TCP_REFRESH_MODIFIED", "TCP_REFRESH_MISS", "TCP_EXPIRED_MISS":
 		e.expired = yes
 	case "BYPASS", "pass", "pipe", "hitpass", "hitmiss":
 		e.uncacheable = yes

@@ -32,6 +32,7 @@ var decoders = map[string]decoder{
 	"\x1f\x9d":         unsupported("compress"),
 	"LZIP":             unsupported("lzip"),
 	"\x89LZO":          unsupported("lzop"),
+	"\xce\xfa\xce\x0a": func(io.Reader) (io.Reader, error) { return nil, errBinaryLog },
 }
 
 // An xzFile fails at its end unless that is a stream's footer. The decoder takes an end inside a block's header for a whole file.

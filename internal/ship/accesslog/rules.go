@@ -1,7 +1,8 @@
 // Package accesslog turns the lines of a cache's access log into increments of counters.
 //
 // A line passes through three steps. A reader for its format finds its fields (spool.go,
-// varnish.go, declared.go, combined.go, squid.go, labelled.go, pattern.go). key.go gives its URL the
+// varnish.go, declared.go, combined.go, squid.go, labelled.go, pattern.go, haproxy.go and so on).
+// key.go gives its URL the
 // spelling that all caches share. count.go works out the increments.
 //
 // A layout is declared, or recognised whole. Where it is neither, the lines wait (layout.go).
@@ -46,7 +47,12 @@ type Rules struct {
 }
 
 // Formats are the log formats known by name.
-var Formats = []string{"auto", "nginx", "varnish", "squid", "json"}
+var Formats = []string{"auto", "nginx", "varnish", "squid", "caddy", "haproxy", "trafficserver", "envoy", "json"}
+
+// namesOtherCache reports whether the format rules out that Varnish wrote the log.
+func (r Rules) namesOtherCache() bool {
+	return r.Format != "" && r.Format != "auto" && r.Format != "json" && r.Format != "varnish"
+}
 
 // Measures are the counters whose increments follow from a line's sizes and cache status.
 var Measures = []string{"requests", "hits", "misses", "bytes", "bytes_saved", "bytes_missed"}
@@ -71,6 +77,12 @@ These layouts need no flag, also behind the prefixes of syslog, journald and con
   varnish  varnishncsa's format, with %{Varnish:handling}x. Name this format if varnishd has its
            default vsl_reclen, so that URLs which it has cut are noticed.
   squid    Squid's native, common or combined format, with 'strip_query_terms off'
+  caddy    Caddy's JSON or console format. Only a Cache-Status or X-Cache header tells hits from misses.
+  haproxy  'option httplog' or httpslog. It has no host: give --host, or capture the Host header and
+           give --fields host=capture1.
+  trafficserver  its squid format, with 'mode: ascii'. Put cquuc in place of cquc, or else keys have
+           the origin's name.
+  envoy    Envoy's default format
   json     JSON, logfmt or LTSV with url, host, method, status, bytes, cache and time, or the names
            that nginx, Caddy, Traefik, Envoy or ECS give them. With key in place of url, that is
            the key as it is.
@@ -126,7 +138,7 @@ func NewParser(r Rules) (*Parser, error) {
 	case r.Format != "" && !slices.Contains(Formats, r.Format):
 		return nil, fmt.Errorf("the format must be one of %s, not %q", strings.Join(Formats, ", "), r.Format)
 	}
-	mayBeLabelled := p.pattern == nil && (slices.Contains([]string{"", "auto", "json"}, r.Format) || len(r.LogFormats) > 0)
+	mayBeLabelled := p.pattern == nil && (slices.Contains([]string{"", "auto", "json", "caddy", "haproxy", "envoy"}, r.Format) || len(r.LogFormats) > 0)
 	for _, counter := range r.Counters {
 		measure, lacking := measureOf(counter), ""
 		inWholes, _ := unitOf(counter)

@@ -63,7 +63,9 @@ func (p *Parser) readSquid(line string) error {
 	if strings.Contains(line, "HIER_NONE") && p.entry.isForSquidsManager() {
 		return errNoTraffic
 	}
-	p.checkSquidQuery()
+	if p.line.form == squidForm {
+		p.checkSquidQuery()
+	}
 	return nil
 }
 
@@ -106,8 +108,9 @@ func (p *Parser) readSquidNative(line string) error {
 	var last [3]string // the user, the peer, the type
 	added := cutWords(rest, last[:])
 	e.details[clientDetail] = some(words[2])
-	if _, peer, ok := strings.Cut(last[1], "/"); ok {
+	if route, peer, ok := strings.Cut(last[1], "/"); ok {
 		e.details[originDetail], e.details[typeDetail] = some(peer), some(last[2])
+		p.allowForTrafficServer(route, words[1])
 	}
 	if rest == "" && len(line) >= squidRecordBytes {
 		p.noteCutURL()

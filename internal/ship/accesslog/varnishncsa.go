@@ -40,7 +40,7 @@ func (p *Parser) splitJoinedURL(c *combinedLine, cacheWord string) error {
 			e.host, e.url = m[1], m[2]
 		}
 	}
-	if p.rules.Format == "nginx" || p.rules.Format == "squid" {
+	if p.rules.namesOtherCache() {
 		return p.allowForVarnish(false, false)
 	}
 	// Of the stock formats, only Varnish's has its cache status in lower case, or a host before each path.

@@ -1,0 +1,151 @@
+//go:build e2e
+
+package accesslog
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/lab/cachetest"
+	"github.com/fernway/treetop/internal/lab/launch/launchtest"
+)
+
+func startCaddy(t *testing.T, c *cachetest.Cache, format string) string {
+	host, port, _ := strings.Cut(c.Address, ":")
+	c.Run("env", "XDG_CONFIG_HOME="+c.Dir, "XDG_DATA_HOME="+c.Dir, launchtest.Need(t, "caddy"), "run", "--adapter", "caddyfile", "--config", c.Write("Caddyfile", `{
+		admin off
+	}
+	http://:`+port+` {
+		bind `+host+`
+		log {
+			output file DIR/access.log
+			`+format+`
+		}
+		reverse_proxy ORIGIN
+	}`))
+	return "access.log"
+}
+
+// startHAProxy sends its log to a file as a syslog would. HAProxy itself writes only to sockets and descriptors.
+func startHAProxy(t *testing.T, c *cachetest.Cache) string {
+	c.Run("sh", "-c", `exec "$0" -db -f "$1" >"$2"`, launchtest.Need(t, "haproxy"), c.Write("haproxy.cfg", `
+global
+	log stdout format rfc3164 local0
+	nbthread 1
+	maxconn 100
+defaults
+	log global
+	mode http
+	option httplog
+	timeout connect 1m
+	timeout client 1m
+	timeout server 1m
+cache all
+	total-max-size 16
+	max-object-size 2000000
+frontend web
+	bind ADDRESS
+	capture request header Host len 100
+	default_backend origin
+backend origin
+	http-request cache-use all
+	http-response cache-store all
+	server web1 ORIGIN
+`), c.Dir+"/access.log")
+	return "access.log"
+}
+
+func startTrafficServer(c *cachetest.Cache, log string) string {
+	host, port, _ := strings.Cut(c.Address, ":")
+	c.Write("records.config", `
+CONFIG proxy.config.http.server_ports STRING `+port+`:ip-in=`+host+`
+CONFIG proxy.config.admin.user_id STRING #-1
+CONFIG proxy.config.log.max_secs_per_buffer INT 1
+CONFIG proxy.config.log.periodic_tasks_interval INT 1
+CONFIG proxy.config.log.max_space_mb_headroom INT 1
+CONFIG proxy.config.http.wait_for_cache INT 1
+CONFIG proxy.config.exec_thread.autoconfig INT 0
+CONFIG proxy.config.exec_thread.limit INT 1
+CONFIG proxy.config.dns.nameservers STRING 127.0.0.1
+CONFIG proxy.config.dns.resolv_conf STRING NULL
+CONFIG proxy.config.crash_log_helper STRING NULL
+`)
+	c.Write("storage.config", "DIR 128M\n")
+	c.Write("remap.config", "map http://shop.example/ http://ORIGIN/\n")
+	c.Write("ip_allow.yaml", "ip_allow: [{apply: in, ip_addrs: 127.0.0.0/8, action: allow, methods: ALL}]\n")
+	// The stock format is that of the package's own file.
+	stock := `{name: stock, format: '%<cqtq> %<ttms> %<chi> %<crc>/%<pssc> %<psql> %<cqhm> %<cquc> %<caun> %<phr>/%<shn> %<psct>'}`
+	c.Write("logging.yaml", strings.NewReplacer("formats:\n", "formats:\n    - "+stock+"\n",
+		"logs:\n", "logs:\n    - {filename: stock, format: stock, mode: ascii}\n").Replace(c.Deployed("trafficserver.yaml")))
+	layout := "prefix: /usr\nexec_prefix: /usr\nbindir: /usr/bin\nsbindir: /usr/sbin\nincludedir: /usr/include\nlibdir: /usr/lib/trafficserver\n"
+	for _, folder := range []string{"libexecdir", "sysconfdir", "datadir", "localstatedir", "runtimedir", "logdir", "cachedir"} {
+		layout += folder + ": DIR\n"
+	}
+	c.Run("traffic_server", "--run-root="+c.Write("runroot.yaml", layout))
+	return log
+}
+
+// The counts are compared with what the client was sent and what the origin was asked for.
+func TestRealStockLogsOfOtherProxies(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		start               func(*testing.T, *cachetest.Cache) string
+		rules               Rules
+		host                string
+		hasCache, hasHeader bool // the log tells hits from misses; its sizes include the headers
+	}{
+		"caddy":               {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "") }, host: cachetest.Host},
+		"caddy-console":       {start: func(t *testing.T, c *cachetest.Cache) string { return startCaddy(t, c, "format console") }, host: cachetest.Host},
+		"haproxy":             {startHAProxy, Rules{Fields: []string{"host=capture1"}}, cachetest.Host, true, true},
+		"trafficserver":       {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "treetop.log") }, Rules{}, cachetest.Host, true, false},
+		"trafficserver-stock": {func(_ *testing.T, c *cachetest.Cache) string { return startTrafficServer(c, "stock.log") }, Rules{}, "127.0.0.1", true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cache := cachetest.New(t, name)
+			log := cache.Dir + "/" + c.start(t, cache)
+			cache.Log(log)
+			began, asked := time.Now(), map[string]uint64{}
+			get := func(path string) {
+				if status, body, err := cache.Send(cache.Request(http.MethodGet, cachetest.Host, path)); status != 200 || len(body) != cachetest.ObjectBytes {
+					t.Fatalf("%s gives %d with %d bytes, and %v", path, status, len(body), err)
+				}
+				asked[path]++
+			}
+			get(`/private/b?q="1"`)
+			cachetest.Eventually(t, func() error { // a cache may take a moment to store the object
+				if get("/kept/a"); c.hasCache && asked["/kept/a"] == uint64(cache.Origin.Fetches()["/kept/a"]) {
+					return errors.New("no request was a hit")
+				}
+				return nil
+			})
+			cachetest.Eventually(t, func() error {
+				text, _ := os.ReadFile(log)
+				got := countAll(t, c.rules, string(text))
+				if len(got.keys) != len(asked) || got.unreadable > 0 || got.waits != nil || (got.causes == nil) != c.hasCache {
+					return fmt.Errorf("got %+v from\n%s", got, text)
+				}
+				for path, n := range asked {
+					file, _, _ := strings.Cut(path, "?")
+					counts, fetched := got.keys[c.host+strings.ReplaceAll(path, `"`, "%22")], uint64(cache.Origin.Fetches()[file])
+					headers := counts[bytesServed] - n*cachetest.ObjectBytes
+					if counts[requests] != n || headers > n*1000 || (headers > 0) != c.hasHeader ||
+						c.hasCache && (counts[misses] != fetched || counts[hits] != n-fetched || counts[bytesMissed]/cachetest.ObjectBytes != fetched) {
+						return fmt.Errorf("%s was asked for %d times and fetched %d, but has %v in\n%s", path, n, fetched, counts, text)
+					}
+				}
+				for r := range newParser(t, c.rules).Records(text) {
+					if r.Kind == Traffic && (r.Ended.Before(began.Add(-time.Second)) || time.Until(r.Ended) > time.Second) {
+						return fmt.Errorf("%s ended at %v", r.Line, r.Ended)
+					}
+				}
+				return nil
+			})
+		})
+	}
+}

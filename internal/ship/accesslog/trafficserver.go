@@ -1,0 +1,23 @@
+package accesslog
+
+import (
+	"errors"
+	"strings"
+	"time"
+)
+
+var errBinaryLog = errors.New("the log is in Traffic Server's binary form: give it 'mode: ascii' in logging.yaml, and turn old files into text with traffic_logcat")
+
+// allowForTrafficServer is for a line in Squid's native format, which is Traffic Server's stock one too.
+// That logs when a request began, and never drops a query. Its usual routes are DIRECT and NONE, which
+// Squid has called HIER_DIRECT and HIER_NONE since 3.2.
+func (p *Parser) allowForTrafficServer(route, millis string) {
+	isNamed := p.rules.Format == "trafficserver" && !strings.HasPrefix(route, "HIER_")
+	if !isNamed && (route != "DIRECT" && route != "NONE" || p.rules.Format == "squid") {
+		return
+	}
+	p.line.form = trafficServerForm
+	if lasted, ok := number(millis); ok && !p.entry.ended.IsZero() {
+		p.entry.ended = p.entry.ended.Add(time.Duration(lasted) * time.Millisecond)
+	}
+}
