@@ -30,9 +30,10 @@ func newShipCommand() *cobra.Command {
 		server    serverFlags
 		listen    httpapi.Config
 		outboxMiB int64
+		receives  bool
 	)
 	cmd := &cobra.Command{
-		Use:   "ship LOG",
+		Use:   "ship [LOG]",
 		Short: "Follow a cache's access log and send its counts to a branch",
 		Long: `Follow a cache's access log and send its counts to a branch.
 
@@ -48,14 +49,17 @@ access.log.1, access.log-20270104.gz, access.1.log and the like, or by --rotated
 A cache can write each request to several logs. So beside a spool or another followed log, a branch
 takes a followed log only if one of the two shippers names the other in --apart-from.
 
-` + accesslog.Help,
+` + receiveHelp + accesslog.Help,
 		Example: `  treetop ship --data /var/lib/treetop-ship/nginx /var/log/nginx/access.log
   treetop ship --data outbox --rotated 'old/access.log*' /var/log/nginx/access.log
   treetop ship --data outbox --format squid --drop-query --counters requests,bytes_saved access.log
+  treetop ship --data outbox --receive --listen 127.0.0.1:4318
   treetop ship --data outbox --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<url>\S+)' cache.log`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			config.Log = args[0]
+			if err := chooseShipInput(&config, args, receives, listen.Addr); err != nil {
+				return err
+			}
 			if config.Name == "" {
 				config.Name = filepath.Base(config.Log)
 			}
@@ -122,9 +126,10 @@ takes a followed log only if one of the two shippers names the other in --apart-
 	// This lets a script load a finished log. It is off because a live log must be followed, and the branch does not notice if such a run never
 	// comes again. Give it for old logs. There is no gain to measure (journal bug-86).
 	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log, and fail if no line could be counted")
+	registerReceive(cmd, &receives)
 	// Metrics show the shipper's lag and its bad lines. They are off because each log's shipper needs a port of its own. Turn them on wherever
 	// Prometheus can reach them. The gain was not measured; journal bug-16 has losses that answers do not show.
-	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics at this `HOST:PORT`; off loopback it needs the next three")
+	flags.StringVar(&listen.Addr, "listen", "", "serve /metrics, and take records with --receive, at this `HOST:PORT`; off loopback it needs the next three")
 	flags.StringVar(&listen.TLSCert, "tls-cert", "", "the PEM `FILE` of the certificate for HTTPS")
 	flags.StringVar(&listen.TLSKey, "tls-key", "", "the PEM `FILE` of its key")
 	flags.StringVar(&listen.Tokens, "tokens", "", "the `FILE` that 'treetop token' writes")
@@ -147,6 +152,10 @@ func runShipper(ctx context.Context, config ship.Config, listen httpapi.Config) 
 		server, err := httpapi.Listen(listen, config.Logger, registry)
 		if err != nil {
 			return err
+		}
+		if config.Inbox != nil {
+			config.Inbox.Mount(server)
+			config.Logger.Info("receiving", "url", server.URL())
 		}
 		group.Go(func() error { return server.Run(ctx) })
 	}

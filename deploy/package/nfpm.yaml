@@ -37,6 +37,9 @@ contents:
   - {src: deploy/caches/varnish-steps.conf, dst: /usr/share/treetop/spool/varnish-steps.conf}
   - {src: deploy/caches/treetop.vcl, dst: /usr/share/treetop/spool/treetop.vcl}
   - {src: deploy/caches/trafficserver.yaml, dst: /usr/share/treetop/examples/trafficserver.yaml}
+  - {src: deploy/collectors/fluent-bit.yaml, dst: /usr/share/treetop/examples/fluent-bit.yaml}
+  - {src: deploy/collectors/otelcol.yaml, dst: /usr/share/treetop/examples/otelcol.yaml}
+  - {src: deploy/collectors/vector.yaml, dst: /usr/share/treetop/examples/vector.yaml}
   - {src: deploy/alerts.yml, dst: /usr/share/treetop/alerts.yml}
   - {src: deploy/grafana.json, dst: /usr/share/treetop/grafana.json}
   - {src: dist/manual, dst: /usr/share/doc/treetop, type: tree}

@@ -61,7 +61,7 @@ func (r *reader) removeSpentHeld() {
 // settleLayout reports whether the lines of a chunk, which have just been parsed, may count.
 // Otherwise it has them wait.
 func (r *reader) settleLayout(c chunk) bool {
-	if r.follower == nil || len(c.lines) == 0 {
+	if r.readsSpool() || len(c.lines) == 0 {
 		return true // a spool's lines name their own format
 	}
 	if c.isHeld && r.at.Held.From < r.clearTo {
@@ -129,7 +129,7 @@ func (r *reader) stepWithHeld() (c chunk, err error) {
 	}
 	if r.unclear != nil {
 		if held.To-held.From < room {
-			c, err = r.follow()
+			c, err = r.readOn()
 		}
 		if err != nil || c.more || r.waiting != nil || !r.Once && held.To-held.From > cheapBytes && time.Since(r.judged) < judgeEvery {
 			return c, err
@@ -149,7 +149,7 @@ func (r *reader) stepWithHeld() (c chunk, err error) {
 	if err != nil {
 		return c, err
 	}
-	r.parser.ByVarnish = r.parser.ByVarnish || r.follower.isVarnishs()
+	r.parser.ByVarnish = r.parser.ByVarnish || r.follower != nil && r.follower.isVarnishs()
 	wasJudged := r.unclear != nil
 	r.cut(chunk{lines: lines, isHeld: true, more: true})
 	c.more = r.unclear == nil || !wasJudged // after a restart, the log has yet to be read
@@ -191,7 +191,7 @@ func (r *reader) readHeld(from, to int64) ([]byte, error) {
 
 // checkHeld reports whether the held lines are whole. Otherwise it gives them up, for a gap.
 func (r *reader) checkHeld() bool {
-	if r.at.Held.isEmpty() || r.follower == nil {
+	if r.at.Held.isEmpty() || r.readsSpool() {
 		return true
 	}
 	sum := crc32.NewIEEE()

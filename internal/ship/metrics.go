@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	lines, ignoredLines, badLines, gapsFound, refused, replayed, lost, failures prometheus.Counter
+	repeatedLines                                                               prometheus.Counter
 	acknowledged                                                                prometheus.Gauge
 }
 
@@ -23,6 +24,8 @@ func newMetrics(r prometheus.Registerer) metrics {
 		replayed:     counter("treetop_ship_replayed_batches_total", "Batches sent again to a branch that had lost them."),
 		lost:         counter("treetop_ship_lost_batches_total", "Batches that the branch lacked, and that the outbox no longer had."),
 		failures:     counter("treetop_ship_failures_total", "Failed attempts to read the log, to write the outbox or to reach the branch."),
+
+		repeatedLines: counter("treetop_ship_repeated_lines_total", "Lines that came over HTTP again, and did not count again."),
 		acknowledged: promauto.With(r).NewGauge(prometheus.GaugeOpts{
 			Name: "treetop_ship_acknowledged_timestamp_seconds",
 			Help: "When the branch last confirmed that it holds every batch. An idle shipper asks too.",

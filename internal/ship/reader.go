@@ -70,6 +70,7 @@ type reader struct {
 	waiting    *chunk
 	whyWaiting error
 	layoutWait
+	receiving
 	total Tally
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
@@ -91,6 +92,7 @@ const mostBadInARow = 100
 func newReader(s *shipper) *reader { return &reader{shipper: s, at: s.outbox.current().Position} }
 
 func (r *reader) close() {
+	r.Inbox.Close()
 	r.removeSpentHeld()
 	if r.follower != nil {
 		r.follower.close()
@@ -147,6 +149,8 @@ func (r *reader) wait(ctx context.Context, d time.Duration) {
 		r.mu.Unlock()
 		select {
 		case <-time.After(pause):
+		case <-r.Inbox.Arrived():
+			return
 		case <-ctx.Done():
 		}
 	}
@@ -207,10 +211,10 @@ func (r *reader) step() (c chunk, err error) {
 		return c, err
 	}
 	switch {
-	case r.follower == nil:
+	case r.readsSpool():
 		c, err = r.readSpool()
 	case r.at.Held.isEmpty():
-		c, err = r.follow()
+		c, err = r.readOn()
 	default:
 		c, err = r.stepWithHeld()
 	}
@@ -234,12 +238,14 @@ func (r *reader) commit() error {
 		saved.Followed.Looked = r.at.Followed.Looked
 	}
 	if len(r.pending) == 0 && reflect.DeepEqual(r.at, saved) {
+		r.Inbox.Answer(true)
 		return nil
 	}
 	if err := r.outbox.commit(&r.at, r.pending...); err != nil {
 		return err
 	}
 	r.pending = nil
+	r.Inbox.Answer(true)
 	r.removeSpentHeld()
 	if r.spool != nil {
 		return r.spool.Free(r.at.Spool)
@@ -249,8 +255,12 @@ func (r *reader) commit() error {
 
 // open makes the parser, and opens any followed log. That is finished before the spool that takes over from it.
 func (r *reader) open() (err error) {
+	if err := r.checkKind(); err != nil {
+		return err
+	}
 	rules := r.Rules
 	switch known := r.at.Followed; {
+	case r.Inbox != nil:
 	case !spool.Is(r.Log):
 		leavesSpool := r.at.Spool != spool.Position{} || r.at.Yielded
 		r.follower, err = newFollower(r.Config, known, r.FromEnd || leavesSpool)

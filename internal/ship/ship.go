@@ -5,7 +5,7 @@
 // once, and a number always means the same stored bytes. So a batch whose fate is unknown after a
 // crash, and one that a restored branch has lost, are the same case: send it again.
 //
-//	spool, or another's log (follower.go) -> reader.go -> outbox.go -> sender.go -> branch
+//	spool, or another's log (follower.go, received.go) -> reader.go -> outbox.go -> sender.go -> branch
 //
 // Wherever the shipper cannot prove that it has every line, it puts a gap into a batch. The branch
 // then makes every answer that the gap could change incomplete.
@@ -25,6 +25,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/ship/receive"
 )
 
 const (
@@ -40,6 +41,8 @@ type Config struct {
 	// Log is the path of a spool, or of the live file of another's log. That may be a link, and need
 	// not always exist.
 	Log string
+	// Inbox, if not nil, gives the lines in its place. Log then only tells this shipper from others.
+	Inbox *receive.Inbox
 	// Rotated are globs for the rotated files, relative to the log's folder. Without any, the usual
 	// names beside it are read.
 	Rotated []string

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"github.com/fernway/treetop/internal/ship/receive"
 	"github.com/fernway/treetop/internal/ship/spool"
 )
 
@@ -91,6 +92,9 @@ type countersFrom struct {
 type position struct {
 	Spool    spool.Position `json:"spool,omitzero"`
 	Followed *followed      `json:"followed,omitzero"`
+	// Receives means that the lines come over HTTP, and Received locates their sums.
+	Receives bool             `json:"receives,omitzero"`
+	Received receive.Position `json:"received,omitzero"`
 	// Began is the Unix time from which a spool, or a log read from its end, has shown its requests, or 0.
 	Began int64 `json:"began,omitzero"`
 	// Upgraded is the parser's, as a Unix time.

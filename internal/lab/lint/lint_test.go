@@ -33,6 +33,7 @@ var layers = [][]string{
 	{"internal/coordinator", "internal/branch", "internal/ship"},
 	{"internal/coordinator/console", "internal/coordinator/desk", "internal/coordinator/mirror", "internal/cli/display", "internal/coordinator/engine"},
 	{"internal/coordinator/engine/replybudget", "internal/coordinator/totals"},
+	{"internal/ship/receive"},
 	{"internal/ship/accesslog", "internal/transport/enrol", "internal/coordinator/fleet", "internal/coordinator/schedule"},
 	{"internal/coordinator/answer", "internal/coordinator/plan", "internal/core/proof/prooftest", "internal/core/report/reporttest"},
 	{"internal/core/outline"},

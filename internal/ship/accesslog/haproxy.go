@@ -42,7 +42,8 @@ func (p *Parser) readHAProxy(line string) error {
 	// HAProxy escapes the quotation marks and braces that a visitor sends.
 	captures, request, _ := strings.Cut(rest, `"`)
 	request, after, _ := strings.Cut(request, `"`)
-	if captures = trimBlanks(captures); captures != "" && captures[0] != '{' || after != "" && !afterHAProxysRequest.MatchString(after) {
+	captures = trimBlanks(captures)
+	if captures != "" && captures[0] != '{' || after != "" && !afterHAProxysRequest.MatchString(after) {
 		return errUnfit
 	}
 

@@ -119,7 +119,8 @@ func TestRealStockLogsOfOtherProxies(t *testing.T) {
 			}
 			get(`/private/b?q="1"`)
 			cachetest.Eventually(t, func() error { // a cache may take a moment to store the object
-				if get("/kept/a"); c.hasCache && asked["/kept/a"] == uint64(cache.Origin.Fetches()["/kept/a"]) {
+				get("/kept/a")
+				if c.hasCache && asked["/kept/a"] == uint64(cache.Origin.Fetches()["/kept/a"]) {
 					return errors.New("no request was a hit")
 				}
 				return nil

@@ -16,6 +16,7 @@ info:
 tags:
   - name: coordinator
   - name: branch
+  - {name: shipper, description: "`treetop ship --receive`, at its `--listen`."}
 security:
   - token: []
   - {}
@@ -815,9 +816,68 @@ paths:
         "200": {description: The backup., content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/lines:
+    post:
+      tags: [shipper]
+      operationId: receiveLines
+      summary: Count lines of an access log
+      description: |
+        Needs `ingest`. The body has lines as a log has them, JSON or not, or one JSON array of records or lines. It may be in gzip or zstd,
+        and has at most 16 MiB and 131,072 records. It is stored whole or not at all. A line that cannot be understood is a gap.
+
+        Send it again after a 503 or no reply. A repeat is known among the last 65,536 requests and 393,216 records of all senders, also after a restart,
+        if it has the same token's name. It counts once if it has the same `Idempotency-Key` and body, or if each JSON record has a time, its file's name,
+        and its offset as `treetop_offset`. Any other repeated body counts once and is a gap, since honest lines can be alike. Other repeats count twice.
+      parameters:
+        - {$ref: "#/components/parameters/idempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          text/plain: {schema: {type: string}}
+          application/x-ndjson: {schema: {type: string}}
+          application/json:
+            schema: {oneOf: [{type: object}, {type: array, items: {oneOf: [{type: object}, {type: string}]}}]}
+            example: [{time: "2027-01-08T06:00:00Z", url: "http://shop.example/a.png", status: 200, bytes: 1000, cache: HIT}]
+      responses:
+        "200":
+          description: The lines are synced to the outbox, now or before.
+          content: {application/json: {schema: {type: object}}}
+        "400": {$ref: "#/components/responses/Unreadable"}
+        "413": {$ref: "#/components/responses/Unreadable"}
+        "415": {$ref: "#/components/responses/Unreadable"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/logs:
+    post:
+      tags: [shipper]
+      operationId: receiveOTLP
+      summary: Count OpenTelemetry's log records
+      description: |
+        OTLP/HTTP, with the rights, limits and retries of `/v1/lines`. A record's body is a line, or it and the attributes are labelled fields.
+        The attribute `log.file.record_offset` or `log.record.uid` takes the place of `treetop_offset`.
+      parameters:
+        - {$ref: "#/components/parameters/idempotencyKey"}
+      requestBody:
+        required: true
+        content:
+          application/x-protobuf: {schema: {type: string, format: binary}}
+          application/json: {schema: {type: object}}
+      responses:
+        "200":
+          description: The records are synced to the outbox, now or before. The reply is an empty message.
+          content:
+            application/x-protobuf: {schema: {type: string, format: binary}}
+            application/json: {schema: {type: object}}
+        "400": {$ref: "#/components/responses/Unreadable"}
+        "413": {$ref: "#/components/responses/Unreadable"}
+        "415": {$ref: "#/components/responses/Unreadable"}
+        "503": {$ref: "#/components/responses/Later"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /healthz:
     get:
-      tags: [coordinator, branch]
+      tags: [coordinator, branch, shipper]
       operationId: health
       summary: Whether the process is alive
       security: []
@@ -859,7 +919,7 @@ paths:
 
   /metrics:
     get:
-      tags: [coordinator, branch]
+      tags: [coordinator, branch, shipper]
       operationId: metrics
       summary: Prometheus metrics
       description: Needs `ask`.
@@ -869,7 +929,7 @@ paths:
 
   /openapi.yaml:
     get:
-      tags: [coordinator, branch]
+      tags: [coordinator, branch, shipper]
       operationId: openAPI
       summary: This document
       security: []
@@ -881,6 +941,11 @@ components:
     token: {type: http, scheme: bearer, description: Made by `treetop token`.}
 
   parameters:
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Any text that is new for each request, and the same in its retries.
+      schema: {type: string}
     of:
       name: of
       in: query
@@ -920,6 +985,9 @@ components:
   responses:
     Problem:
       description: A refusal. No count was changed if the status is below 500, but a skipped batch number can show the branch a loss.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unreadable:
+      description: The body cannot be read, or is too large. None of it counts, and the shipper reports a gap.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     Later:
       description: The node is busy or not ready. Try again after the pause, or at another coordinator.

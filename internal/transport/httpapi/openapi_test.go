@@ -55,8 +55,8 @@ func TestEveryRouteIsDocumented(t *testing.T) {
 	route := regexp.MustCompile(`\.(?:Handle|HandleQuestion|Mount)\("([A-Z]+ /[^"]*)"`)
 	forPeople := regexp.MustCompile(` /(\{\$\}|static/|debug/|auth/)`)
 	var served []string
-	for _, node := range []string{"branch", "coordinator"} {
-		own, _ := filepath.Glob("../../" + node + "/*.go")
+	for node, folder := range map[string]string{"branch": "branch", "coordinator": "coordinator", "shipper": "ship/receive"} {
+		own, _ := filepath.Glob("../../" + folder + "/*.go")
 		shared, _ := filepath.Glob("*.go")
 		for _, file := range slices.Concat(own, shared) {
 			text, err := os.ReadFile(file)
@@ -159,6 +159,27 @@ func (a *auditor) await(target, want string) {
 	}
 }
 
+// auditShipper uses a fleet of its own, since it leaves a gap and a feed.
+func (a *auditor) auditShipper() {
+	fleet := launchtest.Start(a, launch.Spec{Branches: 1, Links: launch.NoLinks})
+	address, err := fleet.NewAddress()
+	if err != nil {
+		a.Fatal(err)
+	}
+	a.urls["shipper"] = "http://" + address
+	args := []string{"treetop", "ship", "--receive", "--listen", address, "--data", filepath.Join(fleet.Dir, "outbox"), "--server", fleet.Branches[0].URL}
+	shipper := fleet.AddGuest("shipper", launchtest.Binary(a), args, a.urls["shipper"]+"/healthz")
+	if err := errors.Join(shipper.Start(), shipper.WaitReady(a.Context())); err != nil {
+		a.Fatal(err)
+	}
+	for _, path := range []string{"/healthz", "/metrics", "/openapi.yaml"} {
+		a.get("shipper", path, 200)
+	}
+	a.call("shipper", "POST", "/v1/lines", "application/json", `[{"url": "/a", "status": 200, "bytes": 1, "cache": "HIT"}]`, 200)
+	a.call("shipper", "POST", "/v1/logs", "application/json", `{"resourceLogs": []}`, 200)
+	a.call("shipper", "POST", "/v1/logs", "text/plain", "a line", 400)
+}
+
 func TestTheNodesKeepToTheDocument(t *testing.T) {
 	t.Parallel()
 	openapi3filter.RegisterBodyDecoder(tsv, openapi3filter.PlainBodyDecoder)
@@ -179,6 +200,7 @@ func TestTheNodesKeepToTheDocument(t *testing.T) {
 			a.get(node, path, 200)
 		}
 	}
+	a.auditShipper()
 
 	const batch = "key\trequests\tbytes_saved\n/a\t3\t18432\n"
 	a.call("branch", "POST", "/v1/updates?producer=p&batch=1", tsv, batch, 200)

@@ -1,0 +1,127 @@
+package receive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+	"github.com/fernway/treetop/internal/transport/peeraddr"
+)
+
+// mostAtOnce bounds the requests whose bodies are in memory. Further ones wait.
+const mostAtOnce = 8
+
+const protobufType = "application/x-protobuf"
+
+// The causes for which a body is refused. They reach answers, so none quotes it.
+var (
+	errTooLarge = fmt.Errorf("a request has over %d MiB or %d records: make the sender's batches smaller", MostBytes>>20, MostRecords)
+	errEncoding = errors.New("a request has an unknown Content-Encoding: use gzip, zstd or none")
+	errPacking  = errors.New("a request's compressed body is damaged")
+	errArray    = errors.New("a request starts as a JSON array, but is not an array of records or lines")
+	errNotOTLP  = errors.New("a request to /v1/logs is not OTLP logs in protobuf or JSON, with text in UTF-8: send other records to /v1/lines")
+)
+
+// A decoder returns the records of an unpacked body. Those that have a Sum have it with the seed.
+type decoder func(body []byte, mediaType string, seed uint64) ([]Record, error)
+
+// Mount adds the routes that fill the inbox.
+func (in *Inbox) Mount(s *httpapi.Server) {
+	places := make(chan struct{}, mostAtOnce)
+	handler := func(decode decoder) httpapi.Handler {
+		return httpapi.NoParameters(func(w http.ResponseWriter, r *http.Request) error {
+			select {
+			case places <- struct{}{}:
+				defer func() { <-places }()
+			case <-r.Context().Done():
+				return r.Context().Err()
+			}
+			sender := s.Asker(r)
+			if peeraddr.IsLoopbackName(sender) {
+				sender = "" // it has no token, and may retry from ::1 what it sent from 127.0.0.1
+			}
+			return in.serve(w, r, sender, decode)
+		})
+	}
+	s.Handle("POST /v1/lines", httpapi.Ingest, handler(decodeLines))
+	s.Handle("POST /v1/logs", httpapi.Ingest, handler(decodeOTLP))
+}
+
+func (in *Inbox) serve(w http.ResponseWriter, r *http.Request, sender string, decode decoder) error {
+	body, err := io.ReadAll(io.LimitReader(r.Body, MostBytes+1))
+	if err != nil {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "the body did not arrive whole: send it again")
+	}
+	request := newRequest(r.Header, body, sender, decode)
+	if err := in.Submit(r.Context(), request); err != nil {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "%v", err)
+	}
+	if why := request.Refusal; why != nil {
+		status := http.StatusBadRequest
+		if why == errTooLarge {
+			status = http.StatusRequestEntityTooLarge
+		} else if why == errEncoding {
+			status = http.StatusUnsupportedMediaType
+		}
+		return httpapi.Problemf(status, "%v. Nothing was counted, and its lines are a gap", why)
+	}
+	// OTLP's reply is an empty message, in the request's form.
+	if mediaTypeOf(r.Header) == protobufType {
+		w.Header().Set("Content-Type", protobufType)
+		return nil
+	}
+	return httpapi.WriteJSON(w, struct{}{})
+}
+
+func mediaTypeOf(header http.Header) string {
+	mediaType, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
+	return mediaType
+}
+
+// newRequest reads a body. Two senders may have the same lines, so their sums differ.
+func newRequest(header http.Header, body []byte, sender string, decode decoder) *Request {
+	body, err := unpack(body, header.Get("Content-Encoding"))
+	if err != nil {
+		return &Request{Refusal: err}
+	}
+	seed, key := xxh3.HashString(sender), header.Get("Idempotency-Key")
+	records, err := decode(body, mediaTypeOf(header), seed)
+	if err == nil && len(records) > MostRecords {
+		err = errTooLarge
+	}
+	if err != nil {
+		return &Request{Refusal: err}
+	}
+	return &Request{Records: records, Sum: xxh3.Hash128Seed(body, xxh3.HashStringSeed(key, seed)), HasKey: key != "", bytes: len(body)}
+}
+
+// unpack goes by the body's first bytes, as for a file.
+func unpack(body []byte, encoding string) ([]byte, error) {
+	switch {
+	case !slices.Contains([]string{"", "identity", "gzip", "zstd"}, strings.ToLower(encoding)):
+		return nil, errEncoding
+	case len(body) > MostBytes:
+		return nil, errTooLarge
+	case !accesslog.Encoded(body):
+		return body, nil
+	}
+	text, err := accesslog.Open(bytes.NewReader(body))
+	if err == nil {
+		body, err = io.ReadAll(io.LimitReader(text, MostBytes+1))
+	}
+	if err != nil {
+		return nil, errPacking
+	} else if len(body) > MostBytes {
+		return nil, errTooLarge
+	}
+	return body, nil
+}

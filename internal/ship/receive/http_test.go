@@ -1,0 +1,194 @@
+package receive
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/transport/httpapi"
+)
+
+// A receiver is a listener whose inbox a test empties, in a shipper's place.
+type receiver struct {
+	*testing.T
+	inbox *Inbox
+	url   string
+}
+
+func newReceiver(t *testing.T, tokens string) receiver {
+	server, err := httpapi.Listen(httpapi.Config{Addr: "127.0.0.1:0", Tokens: tokens}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := receiver{t, NewInbox(), server.URL()}
+	r.inbox.Mount(server)
+	var running sync.WaitGroup
+	running.Go(func() { _ = server.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	return r
+}
+
+// post returns the reply's status, and what reached the inbox, if anything did.
+func (r receiver) post(path string, header http.Header, body []byte, isStored bool) (status int, taken *Request) {
+	replied := make(chan int)
+	go func() {
+		defer close(replied)
+		request, _ := http.NewRequest(http.MethodPost, r.url+path, bytes.NewReader(body))
+		request.Header, request.Close = header, true
+		if reply, err := http.DefaultClient.Do(request); err == nil {
+			reply.Body.Close()
+			replied <- reply.StatusCode
+		}
+	}()
+	select {
+	case status = <-replied:
+		return status, nil
+	case <-r.inbox.Arrived():
+	}
+	requests, _ := r.inbox.Take()
+	r.inbox.Answer(isStored)
+	return <-replied, requests[0]
+}
+
+// counts returns what a request's records count, with their times, and how many have different sums.
+func counts(t *testing.T, r *Request) string {
+	parser, _ := accesslog.NewParser(accesslog.Rules{Counters: []string{"bytes_saved", "bytes_missed"}})
+	var all []string
+	sums := map[xxh3.Uint128]bool{{}: true}
+	for _, record := range r.Records {
+		sums[record.Sum] = true
+		for line := range parser.Records(record.Line) {
+			all = append(all, fmt.Sprint(line.Key, line.Values, line.Cause, line.Ended.UTC().Format(time.DateTime)))
+		}
+	}
+	if err := parser.Settle(); err != nil {
+		t.Error(err)
+	}
+	return fmt.Sprint(all, len(sums)-1)
+}
+
+func TestWhatRealCollectorsSent(t *testing.T) {
+	const aHit, aMiss = "shop.example/a?v=1&w=2[1000 0] <nil>2027-01-08 06:00:00", "shop.example/caf%C3%A9[0 70] <nil>2027-01-08 06:00:00"
+	r := newReceiver(t, "")
+	for name, sums := range map[string]int{
+		"otelcol-protobuf": 3, "otelcol-json": 3, "otelcol-parsed": 3, "fluent-bit-lines": 3, "fluent-bit-defaults": 0, "fluent-bit-otlp": 0,
+	} {
+		text, err := os.ReadFile("testdata/" + name + ".http")
+		if err != nil {
+			t.Fatal(err)
+		}
+		sent, _ := http.ReadRequest(bufio.NewReader(bytes.NewReader(text)))
+		body, _ := io.ReadAll(sent.Body)
+		status, taken := r.post(sent.URL.Path, sent.Header, body, true)
+		if got := counts(t, taken); status != http.StatusOK || got != fmt.Sprint([]string{aHit, aHit, aMiss}, sums) {
+			t.Errorf("%s gives %d and %s", name, status, got)
+		}
+	}
+}
+
+func gzipped(text string) string {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, _ = io.WriteString(w, text)
+	_ = w.Close()
+	return packed.String()
+}
+
+func TestFormsOfABody(t *testing.T) {
+	const (
+		record   = `{"time":"2027-01-08T06:00:00Z","url":"/a","status":200,"bytes":70,"cache":"MISS"}`
+		envoy    = `[2027-01-08T06:00:00.000Z] "GET /a HTTP/1.1" 200 - 0 70 0 0 "-" "-" "-" "-" "10.0.2.1:80"`
+		one, two = "[/a[0 70] <nil>2027-01-08 06:00:00] ", "[/a[0 70] <nil>2027-01-08 06:00:00 /a[0 70] <nil>2027-01-08 06:00:00] "
+		json     = "Content-Type: application/json"
+	)
+	indented := strings.ReplaceAll(record, ",", ",\r\n  ")
+	otlp := func(record string) string {
+		return `{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + record + `]}]}]}`
+	}
+	r := newReceiver(t, "")
+	for i, c := range []struct {
+		path, header, body string
+		status             int
+		want               string
+	}{
+		{"lines", "", envoy + "\r\n\n" + record, 200, two + "0"},
+		{"lines", json, "\uFEFF" + record + "\n" + record + "\n", 200, two + "0"},
+		{"lines", json, indented, 200, one + "0"},
+		{"lines", json, fmt.Sprintf(" [\n%s, %q]\n", indented, envoy), 200, two + "0"},
+		{"lines", "Content-Encoding: gzip", gzipped(record), 200, one + "0"},
+		{"lines", json, "[]", 200, "[] 0"},
+		// This has the fields that Vector's reference gives to a line of a file.
+		{"lines", json, fmt.Sprintf(`[{"file":"/var/log/a.log","host":"till.example","message":%q,"source_type":"file","treetop_offset":200}]`, envoy), 200, one + "1"},
+		{"lines", "", fmt.Sprintf(`{"message":%q,"offset":0}`, strings.Replace(envoy, `"-"`, `"treetop_offset"`, 1)), 200, one + "0"},
+		{"logs", json, otlp(`{"timeUnixNano":"1799388000000000000","traceId":"5b8efff798038103d269b633813fc60c","attributes":[
+			{"key":"url.path","value":{"stringValue":"/a"}}, {"key":"http.response.status_code","value":{"intValue":200}},
+			{"key":"http.response.body.size","value":{"doubleValue":70}}, {"key":"cache","value":{"arrayValue":{"values":[{"stringValue":"MISS"}]}}},
+			{"key":"log.record.uid","value":{"stringValue":"01AR"}}]}`), 200, one + "1"},
+		{"logs", json, "{}", 200, "[] 0"},
+
+		{"lines", json, "[" + record + ",", 400, ""},
+		{"lines", json, "[" + record + "]\n[" + record + "]", 400, ""},
+		{"lines", json, "[" + record + ",1]", 400, ""},
+		{"lines", "Content-Encoding: gzip", gzipped(record)[:40], 400, ""},
+		{"lines", "Content-Encoding: snappy", record, 415, ""},
+		{"lines", "Content-Encoding: gzip", gzipped(strings.Repeat("a", MostBytes+1)), 413, ""},
+		{"lines", "", strings.Repeat("a", MostBytes+1), 413, ""},
+		{"lines", "", strings.Repeat("a\n", MostRecords+1), 413, ""},
+		{"lines", "", "[" + strings.Repeat("{},", MostRecords) + "{}]", 413, ""},
+		{"logs", json, record, 400, ""},
+		{"logs", "Content-Type: " + protobufType, record, 400, ""},
+		{"logs", "", otlp("{}"), 400, ""},
+	} {
+		header := http.Header{}
+		if name, value, ok := strings.Cut(c.header, ": "); ok {
+			header.Set(name, value)
+		}
+		status, taken := r.post("/v1/"+c.path, header, []byte(c.body), true)
+		if status != c.status || (taken.Refusal == nil) != (status == 200) || status == 200 && counts(t, taken) != c.want || status != 200 && taken.Records != nil {
+			t.Errorf("body %d gives %d, %v and %s", i, status, taken.Refusal, counts(t, taken))
+		}
+	}
+}
+
+func TestOnlyTheSameSenderAndKeyGiveTheSameSums(t *testing.T) {
+	tokens := filepath.Join(t.TempDir(), "tokens")
+	secrets := map[string]string{}
+	for name, right := range map[string]httpapi.Right{"a": httpapi.Ingest, "b": httpapi.Ingest, "asker": httpapi.Ask} {
+		var err error
+		secrets[name], err = httpapi.AddToken(tokens, httpapi.Token{Name: name, Rights: []httpapi.Right{right}})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	r := newReceiver(t, tokens)
+	post := func(name, key string, isStored bool) (int, *Request) {
+		return r.post("/v1/lines", http.Header{"Authorization": {"Bearer " + secrets[name]}, "Idempotency-Key": {key}}, []byte(`{"treetop_offset":0}`), isStored)
+	}
+	for name, want := range map[string]int{"asker": http.StatusForbidden, "stranger": http.StatusUnauthorized} {
+		if status, taken := post(name, "", true); status != want || taken != nil {
+			t.Errorf("%s gets %d, and the inbox %v", name, status, taken)
+		}
+	}
+	status, first := post("a", "1", false)
+	_, retry := post("a", "1", true)
+	_, unkeyed := post("a", "", true)
+	_, others := post("b", "1", true)
+	if status != http.StatusServiceUnavailable || retry.Sum != first.Sum || !first.HasKey || unkeyed.HasKey || unkeyed.Sum == first.Sum ||
+		unkeyed.Records[0].Sum != first.Records[0].Sum || others.Sum == first.Sum || others.Records[0].Sum == first.Records[0].Sum {
+		t.Errorf("the status is %d, and the requests are %+v", status, []Request{*first, *retry, *unkeyed, *others})
+	}
+}

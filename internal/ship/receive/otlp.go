@@ -1,0 +1,113 @@
+package receive
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
+	common "go.opentelemetry.io/proto/otlp/common/v1"
+	logs "go.opentelemetry.io/proto/otlp/logs/v1"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// identifying are the attributes that tell a record from all others of its resource.
+var identifying = []string{"log.file.record_offset", "log.record.uid"}
+
+// decodeOTLP makes a line of JSON of each record, as other collectors would send it. The time at
+// which it was observed is left out, so a record that was read twice gives the same line.
+// The resource is the collector's machine or service, so the parser is not given it.
+func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, err error) {
+	// LogsData has the one field of an export request, whose own package would bring in a gRPC gateway.
+	var data logs.LogsData
+	switch mediaType {
+	case protobufType:
+		err = proto.UnmarshalOptions{RecursionLimit: deepest}.Unmarshal(body, &data)
+	case "application/json":
+		err = protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: deepest}.Unmarshal(body, &data)
+	default:
+		err = errNotOTLP
+	}
+	// Any other message has only unknown fields, and must not pass for an empty one.
+	isEmpty := len(bytes.Trim(body, "{} \t\r\n")) == 0 || bytes.Contains(body, []byte(`"resourceLogs"`))
+	if err != nil || len(data.ResourceLogs) == 0 && !isEmpty {
+		return nil, errNotOTLP
+	}
+	var scratch []byte
+	for _, resource := range data.ResourceLogs {
+		ofResource := xxh3.HashSeed(appendObject(nil, resource.GetResource().GetAttributes()), seed)
+		for _, scope := range resource.ScopeLogs {
+			for _, record := range scope.LogRecords {
+				scratch = appendRecord(scratch[:0], record)
+				r := Record{Line: bytes.Clone(scratch)}
+				if slices.ContainsFunc(record.Attributes, func(a *common.KeyValue) bool { return slices.Contains(identifying, a.Key) }) {
+					r.Sum = xxh3.Hash128Seed(r.Line, ofResource)
+				}
+				records = append(records, r)
+			}
+		}
+	}
+	return records, nil
+}
+
+// deepest bounds how far messages may nest.
+const deepest = 64
+
+func appendRecord(line []byte, record *logs.LogRecord) []byte {
+	line = appendObject(append(line, `{"attributes":`...), record.Attributes)
+	if record.TimeUnixNano != 0 {
+		line = strconv.AppendUint(append(line, `,"timestamp":`...), record.TimeUnixNano, 10)
+	}
+	if record.GetBody().GetValue() != nil {
+		line = appendValue(append(line, `,"message":`...), record.Body)
+	}
+	return append(line, '}')
+}
+
+// appendObject sorts the fields, since a collector may keep them in no order.
+func appendObject(line []byte, fields []*common.KeyValue) []byte {
+	slices.SortStableFunc(fields, func(a, b *common.KeyValue) int { return cmp.Compare(a.Key, b.Key) })
+	line = append(line, '{')
+	for i, field := range fields {
+		if i > 0 {
+			line = append(line, ',')
+		}
+		line = appendValue(append(appendText(line, field.Key), ':'), field.Value)
+	}
+	return append(line, '}')
+}
+
+func appendValue(line []byte, value *common.AnyValue) []byte {
+	switch v := value.GetValue().(type) {
+	case *common.AnyValue_StringValue:
+		return appendText(line, v.StringValue)
+	case *common.AnyValue_BytesValue:
+		return appendText(line, string(v.BytesValue))
+	case *common.AnyValue_IntValue:
+		return strconv.AppendInt(line, v.IntValue, 10)
+	case *common.AnyValue_DoubleValue:
+		return appendText(line, strconv.FormatFloat(v.DoubleValue, 'f', -1, 64)) // JSON has no number for NaN
+	case *common.AnyValue_BoolValue:
+		return strconv.AppendBool(line, v.BoolValue)
+	case *common.AnyValue_KvlistValue:
+		return appendObject(line, v.KvlistValue.GetValues())
+	case *common.AnyValue_ArrayValue:
+		line = append(line, '[')
+		for i, element := range v.ArrayValue.GetValues() {
+			if i > 0 {
+				line = append(line, ',')
+			}
+			line = appendValue(line, element)
+		}
+		return append(line, ']')
+	}
+	return append(line, "null"...)
+}
+
+func appendText(line []byte, text string) []byte {
+	line, _ = jsontext.AppendQuote(line, text) // what is not UTF-8 becomes U+FFFD
+	return line
+}

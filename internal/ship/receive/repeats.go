@@ -1,0 +1,160 @@
+package receive
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/zeebo/xxh3"
+)
+
+// A sender that gets no reply sends its lines again, in the same request or in others. Honest lines
+// can be alike too. So a repeat never counts, and is a gap unless its sender has told it from all
+// other lines: by an Idempotency-Key, or by each record's offset in its file.
+
+const (
+	// The sums of this many of the last requests are remembered, and of this many records that have one.
+	// The former outlast a backlog that a sender delivers before its retry.
+	keptRequests, keptRecords = 1 << 16, 3 * MostRecords
+	sumBytes                  = 16
+)
+
+// A Position says how many sums have been stored. The shipper commits it with their lines.
+type Position struct {
+	Requests uint64 `json:"requests,omitzero"`
+	Records  uint64 `json:"records,omitzero"`
+}
+
+// A WriteAt writes to a file, which it may create, and syncs it.
+type WriteAt func(path string, data []byte, offset int64) error
+
+// A ring keeps the last sums in a file. It has spare places for one commit, so that sums which were
+// written but never committed take the place only of forgotten ones.
+type ring struct {
+	path        string
+	kept, spare uint64
+	places      []xxh3.Uint128 // as in the file
+	has         map[xxh3.Uint128]bool
+}
+
+// load takes the last sums of so many, and reports whether the file had them all.
+func (r *ring) load(count uint64) (isWhole bool, _ error) {
+	data, err := os.ReadFile(r.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	r.places, r.has, isWhole = make([]xxh3.Uint128, r.kept+r.spare), map[xxh3.Uint128]bool{}, true
+	for n := count - min(count, r.kept); n < count; n++ {
+		place := r.placeOf(n)
+		if at := int(place) * sumBytes; at+sumBytes <= len(data) {
+			r.places[place] = xxh3.Uint128{Hi: binary.BigEndian.Uint64(data[at:]), Lo: binary.BigEndian.Uint64(data[at+8:])}
+		}
+		r.has[r.places[place]] = true
+	}
+	isWhole = !r.has[xxh3.Uint128{}]
+	delete(r.has, xxh3.Uint128{})
+	return isWhole, nil
+}
+
+func (r *ring) placeOf(n uint64) uint64 { return n % uint64(len(r.places)) }
+
+// store writes sums after so many.
+func (r *ring) store(count uint64, sums []xxh3.Uint128, write WriteAt) error {
+	for len(sums) > 0 {
+		place := r.placeOf(count)
+		n := min(len(sums), len(r.places)-int(place))
+		data := make([]byte, 0, n*sumBytes)
+		for _, sum := range sums[:n] {
+			data = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, sum.Hi), sum.Lo)
+		}
+		if err := write(r.path, data, int64(place)*sumBytes); err != nil {
+			return err
+		}
+		count, sums = count+uint64(n), sums[n:]
+	}
+	return nil
+}
+
+// advance forgets one sum for each that was stored after so many, and returns their new number.
+func (r *ring) advance(count uint64, sums []xxh3.Uint128) uint64 {
+	for _, sum := range sums {
+		if count >= r.kept {
+			delete(r.has, r.places[r.placeOf(count-r.kept)])
+		}
+		r.places[r.placeOf(count)], count = sum, count+1
+	}
+	return count
+}
+
+// isNew reports whether a sum is unknown, and then adds it to the known ones and to a list.
+func (r *ring) isNew(sum xxh3.Uint128, added *[]xxh3.Uint128) bool {
+	if r.has[sum] {
+		return false
+	}
+	r.has[sum], *added = true, append(*added, sum)
+	return true
+}
+
+func (r *ring) forget(sums []xxh3.Uint128) {
+	for _, sum := range sums {
+		delete(r.has, sum)
+	}
+}
+
+// A Memory knows the recent requests and records by their sums.
+type Memory struct {
+	requests, records ring
+	write             WriteAt
+}
+
+// OpenMemory reads the sums in a folder up to a position, and reports whether none was lost.
+func OpenMemory(dir string, at Position, write WriteAt) (_ *Memory, isWhole bool, _ error) {
+	m := &Memory{
+		requests: ring{path: filepath.Join(dir, "requests.sums"), kept: keptRequests, spare: mostAtOnce},
+		records:  ring{path: filepath.Join(dir, "records.sums"), kept: keptRecords, spare: MostRecords}, write: write,
+	}
+	hasRequests, err1 := m.requests.load(at.Requests)
+	hasRecords, err2 := m.records.load(at.Records)
+	return m, hasRequests && hasRecords, errors.Join(err1, err2)
+}
+
+// Sorted has the lines of some requests, each with its newline.
+type Sorted struct {
+	New []byte
+	// Placed has come before with the same offset, and Alike in the same body. The lines of a request with the same key are in neither.
+	Placed, Alike []byte
+	Repeats       int
+}
+
+// Sort parts the new lines of what Inbox.Take has returned from the others. It stores their sums
+// after a position, which it advances, and which must be committed before the next call. After an error nothing has changed.
+func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
+	var ofRequests, ofRecords []xxh3.Uint128
+	for _, request := range requests {
+		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &ofRequests)
+		for _, r := range request.Records {
+			hasSum, lines := r.Sum != xxh3.Uint128{}, &s.New
+			if !isNew || hasSum && !m.records.isNew(r.Sum, &ofRecords) {
+				s.Repeats++
+				switch {
+				case !isNew && request.HasKey:
+					continue
+				case hasSum:
+					lines = &s.Placed
+				default:
+					lines = &s.Alike
+				}
+			}
+			*lines = append(append(*lines, r.Line...), '\n')
+		}
+	}
+	if err := errors.Join(m.requests.store(at.Requests, ofRequests, m.write), m.records.store(at.Records, ofRecords, m.write)); err != nil {
+		m.requests.forget(ofRequests)
+		m.records.forget(ofRecords)
+		return Sorted{}, err
+	}
+	at.Requests, at.Records = m.requests.advance(at.Requests, ofRequests), m.records.advance(at.Records, ofRecords)
+	return s, nil
+}

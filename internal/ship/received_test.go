@@ -1,0 +1,234 @@
+package ship
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/fernway/treetop/internal/ship/receive"
+)
+
+// receivingWorld has a shipper that takes requests, and has heard from its branch. It needs a bubble.
+func receivingWorld(t *testing.T) *world {
+	w := newWorld(t)
+	w.clock, w.tick = time.Now(), 0
+	w.restartReceiver()
+	if err := w.poll(); !errors.Is(err, errRulesUnknown) {
+		t.Fatalf("a new shipper that has not heard the fleet's rules gives %v", err)
+	}
+	w.expectExact()
+	return w
+}
+
+func (w *world) restartReceiver() {
+	w.kill()
+	w.config.Inbox = receive.NewInbox()
+}
+
+// requestOf makes a request of some lines. Unless offset is negative, their records have offsets from it on.
+func requestOf(lines string, offset int) *receive.Request {
+	r := &receive.Request{Sum: xxh3.HashString128(fmt.Sprint(offset, lines))}
+	for i, line := range strings.Split(strings.TrimSuffix(lines, "\n"), "\n") {
+		r.Records = append(r.Records, receive.Record{Line: []byte(line)})
+		if offset >= 0 {
+			r.Records[i].Sum = xxh3.HashString128(fmt.Sprint(offset+i, line))
+		}
+	}
+	return r
+}
+
+// send queues a copy of a request, and returns where its reply will come.
+func (w *world) send(r *receive.Request) <-chan error {
+	reply, inbox, own := make(chan error, 1), w.config.Inbox, *r
+	go func() { reply <- inbox.Submit(context.Background(), &own) }()
+	synctest.Wait()
+	return reply
+}
+
+func (w *world) post(r *receive.Request) {
+	w.t.Helper()
+	reply := w.send(r)
+	w.must(w.read())
+	w.must(<-reply)
+}
+
+func TestRequestsThatComeAgain(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]func(w *world){
+		"with offsets, in other requests": func(w *world) {
+			line := w.lines("/a", 1)
+			w.want["/a"] = 5
+			w.post(requestOf(strings.Repeat(line, 3), 0))
+			w.restartReceiver()
+			w.post(requestOf(strings.Repeat(line, 3), 0))
+			w.post(requestOf(strings.Repeat(line, 4), 1))
+			w.expectExact()
+		},
+		"with a key": func(w *world) {
+			r := requestOf(w.lines("/a", 3), -1)
+			r.HasKey = true
+			first, second := w.send(r), w.send(r)
+			w.must(errors.Join(w.read(), <-first, <-second))
+			w.restartReceiver()
+			w.post(r)
+			w.expectExact()
+		},
+		"with neither": func(w *world) {
+			r := requestOf(w.lines("/a", 3), -1)
+			w.post(r)
+			w.post(requestOf(w.lines("/a", 2), -1))
+			w.expectExact()
+			w.restartReceiver()
+			w.post(r)
+			w.expectGap("may not have been a retry")
+			w.expectCounted()
+		},
+		"with offsets but no times": func(w *world) {
+			w.want["/a"] = 1
+			for range 2 {
+				w.post(requestOf(`{"url":"/a","status":200,"bytes":1,"cache":"HIT"}`, 0))
+			}
+			w.expectGap("may not have been a retry")
+		},
+		"after the sums were lost": func(w *world) {
+			w.post(requestOf(w.lines("/a", 3), 0))
+			w.restartReceiver()
+			w.must(os.Remove(filepath.Join(w.config.Dir, "records.sums")))
+			w.post(requestOf(w.lines("/b", 3), 3))
+			w.expectGap("has lost the sums")
+			w.restartReceiver()
+			w.must(w.poll())
+			if gaps := w.gaps(); len(gaps) != 1 {
+				w.t.Errorf("one loss has left the gaps %v", gaps)
+			}
+		},
+	} {
+		t.Run(name, inBubble(func(t *testing.T) { story(receivingWorld(t)) }))
+	}
+}
+
+func TestRequestsThatCannotBeReadAreGaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		w.post(&receive.Request{Refusal: errors.New("it is too large")})
+		w.expectGap("it is too large")
+		w.post(requestOf(w.lines("/a", 1)+`{"url":"/b`+"\n"+w.lines("/a", 1), 0))
+		w.expectGap("not valid JSON")
+		w.expectCounted()
+	})
+}
+
+func TestReceivedLinesWaitForTheirLayout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		line := fmt.Sprintf(`{"time":%q,"url":"/a?token=secret","status":200,"bytes":1,"cache":"HIT","front":"shop.example"}`, time.Now().Format(time.RFC3339))
+		w.config.Rules.DropParams = []string{"token"}
+		w.restartReceiver()
+		for _, offset := range []int{0, 0, 1} {
+			reply := w.send(requestOf(line, offset))
+			w.expectError(w.read(), "--fields host=front")
+			w.must(<-reply)
+		}
+		if held, err := os.ReadFile(filepath.Join(w.config.Dir, heldFile)); err != nil || strings.Contains(string(held), "secret") {
+			t.Errorf("the outbox holds %q, %v", held, err)
+		}
+		w.config.Rules.Fields, w.want["shop.example/a"] = []string{"host=front"}, 2
+		w.restartReceiver()
+		w.expectExact()
+	})
+}
+
+func TestAReceiverWaitsForItsSendersBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		expect := func(caughtUp bool, when string) {
+			t.Helper()
+			w.must(w.read())
+			if got := w.ship.reader.reachedEnd.Load() != nil; got != caughtUp {
+				t.Errorf("%s, that it has caught up is %t", when, got)
+			}
+		}
+		expect(false, "at its start")
+		time.Sleep(2 * time.Minute)
+		expect(true, "in a quiet shop")
+		w.post(requestOf(w.lines("/a", 1), 0))
+		expect(false, "after an old line")
+		w.clock = time.Now()
+		w.post(requestOf(w.lines("/a", 1), 1))
+		expect(true, "after a recent one")
+	})
+}
+
+func TestAFullOutboxTurnsRequestsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		w.ship.outbox.limit = 1
+		w.post(requestOf(w.lines("/a", 2), -1))
+		r := requestOf(w.lines("/b", 2), -1)
+		reply := w.send(r)
+		w.expectError(w.read(), "outbox is full")
+		w.expectError(<-reply, "send them again")
+		w.restartReceiver()
+		w.post(r)
+		w.expectExact()
+	})
+}
+
+func TestAnOutboxKeepsToOneKindOfInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		w.kill()
+		w.config.Inbox = nil
+		w.expectError(w.read(), "cannot change between")
+		w = newWorld(t)
+		w.serve("/a", 1)
+		w.expectExact()
+		w.restartReceiver()
+		w.expectError(w.read(), "cannot change between")
+	})
+}
+
+// Syncs fail, shippers are killed and replies are lost, and the sender repeats from any record up to the first unanswered one.
+// The test is not parallel, since it replaces syncData.
+func TestEachReceivedRecordCountsOnce(t *testing.T) {
+	defer func(usual func(*os.File) error) { syncData = usual }(syncData)
+	for seed := range uint64(5) {
+		synctest.Test(t, func(t *testing.T) {
+			syncData = func(*os.File) error { return nil }
+			w, random := receivingWorld(t), rand.New(rand.NewPCG(seed, 0))
+			var log []string
+			for range 300 {
+				log = append(log, w.lines(fmt.Sprint("/", random.IntN(3)), 1))
+			}
+			for answered := 0; answered < len(log); {
+				from := max(0, answered-random.IntN(5))
+				to := min(len(log), answered+1+random.IntN(10))
+				reply := w.send(requestOf(strings.Join(log[from:to], ""), from))
+				failsAt, syncs := random.IntN(12), 0
+				syncData = func(*os.File) error {
+					syncs++
+					return map[bool]error{true: errors.New("the disk failed")}[syncs == failsAt]
+				}
+				_ = w.read() // the reply says what became of the request
+				syncData = func(*os.File) error { return nil }
+				if random.IntN(4) == 0 {
+					w.restartReceiver()
+				}
+				if <-reply == nil && random.IntN(4) > 0 {
+					answered = to
+				}
+			}
+			w.restartReceiver()
+			w.expectExact()
+		})
+	}
+}
