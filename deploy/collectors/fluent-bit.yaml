@@ -1,5 +1,6 @@
 # Fluent Bit, for `treetop ship --data DIR --receive --listen 127.0.0.1:4318`.
 # Each record has its file and offset, and not the time of its reading, so a line counts once however often it is sent.
+# It sends a backlog out of order, so the windows of that time are incomplete. Totals stay exact.
 service:
   flush: 1
   storage.path: /var/lib/fluent-bit/treetop

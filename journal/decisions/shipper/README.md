@@ -38,3 +38,5 @@
 | [3160](3160-a-trial-in-one-command.md) | A trial in one command | |
 | [3521](3521-what-is-being-fetched-now.md) | What is being fetched now | |
 | [3553](3553-an-import-by-days.md) | An import goes by its newest line | |
+| [3790](3790-stock-logs-of-other-proxies.md) | The stock logs of Caddy, HAProxy, Traffic Server and Envoy | |
+| [3791](3791-records-over-http.md) | A shipper takes records over HTTP | |
