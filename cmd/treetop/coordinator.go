@@ -91,7 +91,7 @@ it over HTTP. For a coordinator that was started in a terminal, SIGHUP does only
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
 			config.PrepareFor = func(branches int) {
-				useHugePages(branches, schedule.MemoryLimit(config.Memory, machine.Memory(), branches))
+				useHugePages(ctx, branches, schedule.MemoryLimit(config.Memory, machine.Memory(), branches))
 				go collectEarly(ctx, coordinatorGCPercent)
 			}
 			hangups := make(chan os.Signal, 1)

@@ -76,10 +76,13 @@ func collectEarly(ctx context.Context, percent int) {
 
 // useHugePages spares the coordinator of a large fleet most of its misses in the TLB. The kernel may fill up a huge page of which
 // the runtime has given some back. So the last quarter of the limit stays in small pages, and so does all of a small fleet's heap.
-func useHugePages(branches, limit int) {
+//
+// A cold dashboard makes the heap grow by a megabyte for each branch within seconds, so that much is kept ready.
+func useHugePages(ctx context.Context, branches, limit int) {
 	// The runtime's own tables grow with the most.
 	const leastBranches, mostBytes int64 = 500, 16 << 30
 	if int64(branches) >= leastBranches {
-		offheap.GrowHeapInHugePages(int(min(int64(limit)/4*3, mostBytes)))
+		room := offheap.GrowHeapInHugePages(int(min(int64(limit)/4*3, mostBytes)))
+		go room.TouchAhead(ctx, min(branches, limit/4>>20)<<20)
 	}
 }

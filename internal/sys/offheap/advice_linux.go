@@ -22,3 +22,15 @@ func useHugePages(b []byte) {
 func useSmallPages(b []byte) {
 	_ = unix.Madvise(b, unix.MADV_NOHUGEPAGE) // only advice
 }
+
+// touch has the kernel give memory to some addresses, as a write would, and reports whether it could. It changes no byte.
+func touch(start, bytes uintptr) bool {
+	// No other thread can map memory during a call, so each is for one huge page.
+	const step = 2 << 20
+	for at := start; at < start+bytes; at += step {
+		if _, _, err := unix.Syscall(unix.SYS_MADVISE, at, min(step, start+bytes-at), unix.MADV_POPULATE_WRITE); err != 0 {
+			return false
+		}
+	}
+	return true
+}
