@@ -79,31 +79,18 @@ func (s *Scheduler) fail(now time.Time, j *job) {
 	s.drop(now, j)
 }
 
-// planningCores is at least 2. A plan also needs memory to work in, so a coordinator with little does not use many cores.
-func (s *Scheduler) planningCores() int {
-	return max(min(cmp.Or(s.config.Cores, usualCores), s.memory()/coreBytes), 2)
-}
-
 // width returns how many tasks of a priority may run at once. Planning can take a core for seconds, and Go
 // has no priorities. So all but the urgent plans take turns on some of the cores, and the rest are free for the links.
+// A plan also needs memory to work in, so a coordinator with little does not use many cores.
 func (s *Scheduler) width(priority Priority) int {
-	cores := s.planningCores()
+	cores := min(cmp.Or(s.config.Cores, usualCores), s.memory()/coreBytes)
 	return [priorities]int{Urgent: math.MaxInt, Ordinary: max(cores/2, 2), Exempt: max(cores/2, 2), Background: max(cores/4, 2)}[priority]
 }
 
 // hasCoreFor reports whether a job may be planned now. Small questions have as many cores to
 // themselves, since the plans of large ones, or of a first survey, would hold them up for seconds.
-// They also take the cores that those leave free: a new dashboard has dozens, and each is soon over.
 func (s *Scheduler) hasCoreFor(j *job) bool {
-	width, all := s.width(j.priority), s.computing[j.priority]
-	if j.priority != Ordinary {
-		return all < width
-	}
-	free := all < s.planningCores()
-	if j.isSmall() {
-		return free || s.computingSmall < width
-	}
-	return free && all-s.computingSmall < width
+	return s.computing[j.priority] < s.width(j.priority) || j.priority == Ordinary && j.isSmall() && s.computingSmall < s.width(Ordinary)
 }
 
 // needsCore reports whether the job is waiting for its next round to be planned.
