@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/sys/cores"
+	"github.com/fernway/treetop/internal/sys/machine"
 	"github.com/fernway/treetop/internal/sys/offheap"
 )
 
@@ -77,12 +78,12 @@ func collectEarly(ctx context.Context, percent int) {
 // useHugePages spares the coordinator of a large fleet most of its misses in the TLB. The kernel may fill up a huge page of which
 // the runtime has given some back. So the last quarter of the limit stays in small pages, and so does all of a small fleet's heap.
 //
-// A cold dashboard makes the heap grow by a megabyte for each branch within seconds, so that much is kept ready.
+// A new dashboard makes the heap grow by a megabyte for each branch within seconds, so that much is kept ready, if it is a small part of the limit and the host.
 func useHugePages(ctx context.Context, branches, limit int) {
 	// The runtime's own tables grow with the most.
 	const leastBranches, mostBytes int64 = 500, 16 << 30
 	if int64(branches) >= leastBranches {
 		room := offheap.GrowHeapInHugePages(int(min(int64(limit)/4*3, mostBytes)))
-		go room.TouchAhead(ctx, min(branches, limit/4>>20)<<20)
+		go room.TouchAhead(ctx, min(branches<<20, limit/4, machine.Memory()/5))
 	}
 }
