@@ -45,3 +45,4 @@
 | [3301](3301-fewer-calls-and-other-cuts.md) | Fewer calls, and other cuts that did not halve an answer's cost | |
 | [3500](3500-batches-and-the-flat-profile.md) | Batches, less garbage, and why an answer still takes twice its target | |
 | [3460](3460-overlapping-rounds.md) | A second round starts before the first has ended | |
+| [3750](3750-memory-is-touched-ahead.md) | Where an answer's time goes, by cause, and why memory is touched ahead | |
