@@ -52,6 +52,8 @@ These are three rushes of each build in turn, on a quiet host. Before each run b
 About half of the 16 ms is the work that now comes before the questions. The rest may be threads that no longer wait for the same page, which we did not show.
 **The waits did not change beyond their noise.** The 6.60 s was a cold panel that spent at most 1 s in the coordinator; we did not find why. Neither 9,600 branches nor real ones were run.
 
+With `--memory 320` and 520 stand-ins it took 299 MB, and 302 before.
+
 Two other ways were not built. Touching all of it at the start would give an idle coordinator 6 GB. A thread of low priority could be kept from a core while it holds the kernel's lock on the process's mappings.
 
 ## What lost
