@@ -19,6 +19,11 @@ func exactly(n client.Count) client.Bounds { return client.Bounds{Lower: n, Uppe
 // figure writes a counter's bounds beside a key. If the counter was only partly counted, or counts were
 // written off, the sum is no more than a lower bound on the traffic, and 0 says nothing at all.
 func figure(counter string, b client.Bounds, coverage client.Coverage) string {
+	return roundedFigure(counter, b, coverage, nearest)
+}
+
+// roundedFigure is figure with some rounding for an exact sum.
+func roundedFigure(counter string, b client.Bounds, coverage client.Coverage, exact rounding) string {
 	short := mayBeShort(counter, coverage)
 	switch {
 	case short && b.Lower == 0, nothingCounted(coverage):
@@ -26,7 +31,7 @@ func figure(counter string, b client.Bounds, coverage client.Coverage) string {
 	case short || b.Upper == nil || *b.Upper > b.Lower:
 		return "≥ " + amount(counter, b.Lower, down)
 	}
-	return amount(counter, b.Lower, nearest)
+	return amount(counter, b.Lower, exact)
 }
 
 // countCell is figure for CSV, in which what is unknown is empty.

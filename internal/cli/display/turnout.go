@@ -111,12 +111,18 @@ func Outsiders(a *client.Answer) string {
 // incompleteColumns returns the figures of an incomplete answer. Bounds that would only repeat the first are left out.
 func incompleteColumns(a *client.Answer) (columns []column) {
 	if t := a.Answered; t != nil && t.Branches > 0 {
-		columns = append(columns,
-			column{"ANSWERED", func(it client.Item) string { return figure(a.By, *it.AmongAnswered, a.Coverage) }},
-			column{"SHARE", func(it client.Item) string { return shareOf(float64(it.AmongAnswered.Lower), t.Traffic, false) }})
-		if !slices.ContainsFunc(a.Items, func(it client.Item) bool {
+		hasBounds := slices.ContainsFunc(a.Items, func(it client.Item) bool {
 			return it.Lower != it.AmongAnswered.Lower || it.Upper != nil && *it.Upper != it.Lower
-		}) {
+		})
+		// Beside a lower bound it is rounded as that is, or the part could look larger than the whole.
+		rounded := nearest
+		if hasBounds {
+			rounded = down
+		}
+		columns = append(columns,
+			column{"ANSWERED", func(it client.Item) string { return roundedFigure(a.By, *it.AmongAnswered, a.Coverage, rounded) }},
+			column{"SHARE", func(it client.Item) string { return shareOf(float64(it.AmongAnswered.Lower), t.Traffic, false) }})
+		if !hasBounds {
 			return columns
 		}
 	}

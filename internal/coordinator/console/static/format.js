@@ -48,10 +48,10 @@ export const lateStarters = ({ late_start: late }) => (late ? late.branches - (l
 
 // figure writes a counter's bounds beside a key. If the counter was only partly counted, or counts were
 // written off, the sum is no more than a lower bound on the traffic, and 0 says nothing at all.
-export function figure(counter, { lower, upper }, coverage) {
+export function figure(counter, { lower, upper }, coverage, rounding = "nearest") {
   const short = mayBeShort(counter, coverage);
   if (short && BigInt(lower) === 0n || coverage.late_start?.nothing_counted) return "unknown";
-  return short || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower);
+  return short || upper !== lower ? `≥ ${amount(counter, lower, "down")}` : amount(counter, lower, rounding);
 }
 
 // trafficFigure is figure for a sum over all selected keys, of which only the first seven digits are known.

@@ -50,7 +50,8 @@ function figureColumns({ also }, answer, brief) {
   const asked = [by, ...others];
   const shown = ({ counters, field }) => counters.every((counter) => asked.includes(counter)) && (!brief || answer.items.some((item) => ratioOf(answer, item, field)));
   return [
-    answered && { title: bounds || sort ? "Answered" : sentence(words(by)), of: (item) => figure(by, item.among_answered, sort ? {} : answer), rest: () => atMost(answered.unlisted_upper, "≤ ") },
+    // Beside a lower bound it is rounded as that is, or the part could look larger than the whole.
+    answered && { title: bounds || sort ? "Answered" : sentence(words(by)), of: (item) => figure(by, item.among_answered, sort ? {} : answer, bounds ? "down" : "nearest"), rest: () => atMost(answered.unlisted_upper, "≤ ") },
     answered && !brief && !sort && { title: "Share", of: (item) => shareFigure(item.among_answered.lower, answered.traffic, by, answer) },
     !answered && !bounds && { title: sentence(sort ?? words(by)), of: (item) => figure(by, item, sort ? {} : answer), rest: (upper) => atMost(upper, "≤ ") },
     bounds && { title: "At least", of: (item) => amount(by, item.lower, "down") },
