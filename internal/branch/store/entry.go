@@ -148,7 +148,7 @@ func (s *Store) applyUpdate(u *rows.SlotUpdate, generation uint64) error {
 		r.Largest = max(r.Largest, old+increment)
 		r.Sums.Add(c, increment)
 		s.changes[c].add(slot, code, old, old+increment)
-		s.recapper.meter.AddTo(row[0], c, old, increment)
+		s.recapper.meter.Add(row[0], c, increment)
 	}
 	return nil
 }

@@ -1,9 +1,6 @@
 package item
 
-import (
-	"math/bits"
-	"slices"
-)
+import "slices"
 
 // A Recap is what a branch says of its own past at one snapshot: where its windows
 // start, and how much its last batches have added. It changes only a few times in a step.
@@ -48,46 +45,6 @@ type Roof struct {
 	Most, Sum [MaxCounters]Level
 	// Full means that a key may also have had Most without its name, as OtherKey.
 	Full bool
-	// Tiers has, for a counter and a tier, the most that any key has gained while its total was in that tier or a lower one.
-	Tiers  [TieredCounters][Tiers]Level
-	Tiered bool
-}
-
-// The totals of tier t are those under 4^t that are in no lower one.
-const TieredCounters, Tiers = 2, 26
-
-// MostAfter bounds the gain of a key whose total was at most before when the roof began.
-func (r *Roof) MostAfter(counter int, before uint64) Level {
-	if r.Tiered && counter < TieredCounters {
-		for t, gain := range r.Tiers[counter] {
-			if gain < Levels && before+gain.Ceiling() < 1<<(2*t) {
-				return min(gain, r.Most[counter])
-			}
-		}
-	}
-	return r.Most[counter]
-}
-
-// AddTo is Add for a key whose total so far is known.
-func (m *Meter) AddTo(hash uint64, counter int, total, increment uint64) {
-	m.Add(hash, counter, increment)
-	if counter >= TieredCounters {
-		return
-	}
-	t := (bits.Len64(total) + 1) / 2
-	if m.tiers[counter][t] == nil {
-		m.tiers[counter][t] = new([mostBuckets]uint64)
-	}
-	bucket := &m.tiers[counter][t][hash%mostBuckets]
-	*bucket = min(*bucket+increment, MaxValue)
-	m.open.tiers[counter][t] = max(m.open.tiers[counter][t], *bucket)
-}
-
-func (a *amounts) upTo(counter, tier int) (sum uint64) {
-	for _, most := range a.tiers[counter][:tier+1] {
-		sum += most
-	}
-	return min(sum, a.most[counter])
 }
 
 // LevelAbove is LevelOf for any value. It is Unbounded beyond the scale.
@@ -116,14 +73,12 @@ type Meter struct {
 	counters, width         int
 	open, previous, earlier amounts // earlier has all the closed steps
 	told                    []Roof
-	tiers                   [TieredCounters][Tiers]*[mostBuckets]uint64
 }
 
 // amounts is a roof with exact figures, which stop just above MaxValue.
 type amounts struct {
 	sinceSeq  uint64
 	most, sum [MaxCounters]uint64
-	tiers     [TieredCounters][Tiers]uint64
 }
 
 func capped(v uint64) uint64 { return min(v, MaxValue+1) }
@@ -160,13 +115,6 @@ func (m *Meter) Cut(seq uint64) {
 	}
 	m.previous, m.open, m.told = m.open, amounts{sinceSeq: seq}, nil
 	clear(m.buckets)
-	for c := range m.tiers {
-		for _, buckets := range m.tiers[c] {
-			if buckets != nil {
-				clear(buckets[:])
-			}
-		}
-	}
 }
 
 // Roofs returns those of all that the meter has had, of the last closed step, and of the open one. The caller must not change them.
@@ -187,24 +135,11 @@ func (m *Meter) Roofs() []Roof {
 		all.Most[c] = min(all.Most[c], Levels-1)
 		all.Sum[c], closed.Sum[c], open.Sum[c] = levels(m.earlier.sum[c], m.previous.sum[c], m.open.sum[c])
 	}
-	closed.Tiered, open.Tiered = true, true
-	for c := range TieredCounters {
-		for t := range Tiers {
-			_, closed.Tiers[c][t], open.Tiers[c][t] = levels(0, m.previous.upTo(c, t), m.open.upTo(c, t))
-		}
-	}
 	m.told = []Roof{all, closed, open}
 	return m.told
 }
 
 func (r *Roof) holds(a *amounts) bool {
-	for c := range r.Tiers {
-		for t, level := range r.Tiers[c] {
-			if LevelAbove(a.upTo(c, t)) > level {
-				return false
-			}
-		}
-	}
 	for c := range r.Most {
 		if LevelAbove(a.most[c]) > r.Most[c] || LevelAbove(a.sum[c]) > r.Sum[c] {
 			return false

@@ -96,14 +96,7 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 		for c := range roof.Most {
 			told.Levels = append(told.Levels, byte(roof.Most[c]), byte(roof.Sum[c]))
 		}
-		if roof.Tiered {
-			for _, level := range slices.Concat(roof.Tiers[0][:], roof.Tiers[1][:]) {
-				told.Levels = append(told.Levels, byte(level))
-			}
-		} else {
-			told.Levels = bytes.TrimRight(told.Levels, "\x00")
-		}
-		m.Roofs = append(m.Roofs, told)
+		told.Levels, m.Roofs = bytes.TrimRight(told.Levels, "\x00"), append(m.Roofs, told)
 	}
 	return m
 }
@@ -181,9 +174,6 @@ func idOf(r *item.Recap) uint64 {
 			}
 		}
 		content = append(content, byteOf(roof.Full))
-		for _, level := range slices.Concat(roof.Tiers[0][:], roof.Tiers[1][:]) {
-			content = append(content, byte(level))
-		}
 	}
 	for _, e := range r.Edges {
 		content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
@@ -215,18 +205,13 @@ func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.
 	}
 	for _, told := range m.Roofs {
 		roof := item.Roof{SinceSeq: told.SinceSeq, Open: told.Batches == nil, Full: told.Full}
-		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters+2*item.Tiers {
+		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters {
 			return r, false, errRecap
 		}
 		if !roof.Open {
 			roof.Seq = told.SinceSeq + *told.Batches
 		}
 		for i, level := range told.Levels {
-			if i -= 2 * item.MaxCounters; i >= 0 {
-				roof.Tiers[i/item.Tiers][i%item.Tiers], roof.Tiered = item.Level(level), true
-				continue
-			}
-			i += 2 * item.MaxCounters
 			[...]*[item.MaxCounters]item.Level{&roof.Most, &roof.Sum}[i%2][i/2] = item.Level(level)
 		}
 		r.Roofs = append(r.Roofs, roof)

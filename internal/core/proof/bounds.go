@@ -208,7 +208,6 @@ func (c Cover) Excess(fp item.Fingerprint) uint64 {
 // Bounds bound every item at one snapshot of one branch. They never change.
 // No value is above item.MaxValue, so a sum over a roster fits 64 bits.
 type Bounds struct {
-	roof *item.Roof
 	Source
 	// Each of the Names has exactly its value, unless it is among the Rough, which may be nil.
 	Names  *Names

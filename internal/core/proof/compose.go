@@ -3,7 +3,6 @@ package proof
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/fernway/treetop/internal/core/item"
@@ -96,7 +95,7 @@ func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
 	if level >= item.Levels {
 		return nil
 	}
-	p.Threshold, p.roof = level.Ceiling(), &roof
+	p.Threshold = level.Ceiling()
 	return p
 }
 
@@ -125,9 +124,6 @@ func (q *Question) Compose(b int, h *History, at Snapshot, pieces []*Bounds) *Bo
 		return nil
 	}
 	at.SinceSeq, at.Seq = x.Since, min(at.Seq, x.End)
-	if x.From == 0 && q.Selection.Depth == 0 {
-		lowerRoofs(chain, q.Selection)
-	}
 	whole := addPieces(chain, q.Selection)
 	if whole == nil {
 		return nil
@@ -138,32 +134,6 @@ func (q *Question) Compose(b int, h *History, at Snapshot, pieces []*Bounds) *Bo
 		return nil
 	}
 	return whole
-}
-
-var roofRule = os.Getenv("ROOFS")
-
-// lowerRoofs takes a chain that starts at the first batch, with its last piece first. It lowers each roof by what the pieces before it allow.
-func lowerRoofs(chain []*Bounds, s item.Selection) {
-	for i := len(chain) - 2; i >= 0; i-- {
-		p := *chain[i]
-		if p.roof == nil {
-			continue
-		}
-		before := addPieces(chain[i+1:], s)
-		most := before.Threshold
-		for _, c := range before.Ceilings.Unpack() {
-			most = max(most, c.Level().Ceiling())
-		}
-		switch roofRule {
-		case "tiers":
-			p.Threshold = p.roof.MostAfter(s.Counter, most).Ceiling()
-		case "small": // not sound: the limit of giving each ceiling a roof of its own
-			p.Threshold = p.roof.MostAfter(s.Counter, before.Threshold).Ceiling()
-		case "zero": // not sound: the limit of any roof
-			p.Threshold = 0
-		}
-		chain[i] = &p
-	}
 }
 
 // cheapest returns the pieces that cover the batches since+1 to end and are the least loose.
