@@ -270,7 +270,7 @@ func (p *Parser) reread(text string) *Parser {
 // scout returns a parser with the same rules and knowledge, whose reading changes nothing here.
 func (p *Parser) scout() *Parser {
 	return &Parser{Layout: p.Layout, rules: p.rules, pattern: p.pattern, formats: p.formats, roleOf: p.roleOf, absent: p.absent,
-		measures: p.measures, values: make([]uint64, len(p.values))}
+		detailFields: p.detailFields, measures: p.measures, values: make([]uint64, len(p.values))}
 }
 
 // learn reads the lines from the present one on, only for what they show of the layout.

@@ -45,6 +45,7 @@ func (p *Parser) remembersVarnish() bool {
 func (p *Parser) fork() *Parser {
 	f := p.scout()
 	f.Excerpts, f.Upgraded, f.ByVarnish, f.Redacted, f.unsettled = p.Excerpts, p.Upgraded, p.ByVarnish, p.Redacted, p.unsettled
+	f.CountsOthers, f.CountsPersonal = p.CountsOthers, p.CountsPersonal
 	f.unsettled.backlogs = map[uint32]*backlog{}
 	for outline, b := range p.unsettled.backlogs {
 		f.unsettled.backlogs[outline] = new(*b)

@@ -14,6 +14,7 @@ func TestChunksThatAreReadAtOnceGiveWhatTheyWouldInTurn(t *testing.T) {
 		ordinary + " shop.example", ordinary + " HIT", ordinary + " -", ordinary + ` "MISS"`, "a torn/line", "10:53:20|/a|200",
 		stockLine(" /a", " http://shop.example/a") + " hit", stockLine(" /a", " http://shop.example/a", ":20 ", ":10 ") + " hit",
 		`{"url":"/a","status":200}`, `{"url":"/a","status":200,"x":"shop.example"}`, stockLine(" 200 ", " 404 "),
+		ordinary + " kind=image/png",
 	})
 	var onOthers, waits int
 	const seeds = 300
@@ -26,7 +27,11 @@ func TestChunksThatAreReadAtOnceGiveWhatTheyWouldInTurn(t *testing.T) {
 				chunks[i] = append(chunks[i], strings.Repeat(line+"\n", 1+r.IntN(1+r.IntN(40)))...)
 			}
 		}
-		inTurn, atOnce := newParser(t, Rules{}), newParser(t, Rules{})
+		rules := []Rules{{}, {}, {Fields: []string{"type=kind"}}}[seed%3]
+		inTurn, atOnce := newParser(t, rules), newParser(t, rules)
+		for _, p := range []*Parser{inTurn, atOnce} {
+			p.CountsOthers, p.CountsPersonal = seed%2 == 0, seed%4 == 0
+		}
 		type result struct {
 			text string
 			by   *Parser
@@ -34,7 +39,7 @@ func TestChunksThatAreReadAtOnceGiveWhatTheyWouldInTurn(t *testing.T) {
 		read := func(p *Parser, chunk []byte) result {
 			var text []byte
 			for r := range p.Records(chunk) {
-				text = fmt.Appendln(text, r.Kind, r.Key, r.Values, r.Unknown, r.Ended, r.Cause, r.End)
+				text = fmt.Appendln(text, r.Kind, r.Key, r.Values, r.Others, r.Unknown, r.Ended, r.Cause, r.End)
 			}
 			return result{string(text), p}
 		}
