@@ -5,10 +5,12 @@ package accesslog
 // every object would otherwise be kept again in each space.
 
 import (
+	"encoding/binary"
 	"strconv"
 	"strings"
 	"unicode"
 
+	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -59,6 +61,29 @@ func (o *Others) AddTo(b Batch, values []uint64) {
 			b.MarkPartialOf(name)
 		}
 	}
+}
+
+// Append appends o in a form that is only for ReadOthers, in the same build.
+func (o *Others) Append(b []byte) []byte {
+	for _, key := range o.keys[item.Objects+1:] {
+		b = append(binary.AppendUvarint(b, uint64(len(key))), key...)
+	}
+	for _, value := range o.ofOrigin {
+		b = binary.AppendUvarint(b, value)
+	}
+	return b
+}
+
+// ReadOthers returns what Append wrote.
+func ReadOthers(b []byte) *Others {
+	o, d := new(Others), coding.Decoder{Rest: b}
+	for of := item.Objects + 1; of < item.Spaces; of++ {
+		o.keys[of] = string(d.Bytes())
+	}
+	for len(d.Rest) > 0 {
+		o.ofOrigin = append(o.ofOrigin, d.Uvarint())
+	}
+	return o
 }
 
 // others returns the other keys of p.entry, which counts under an object's key.

@@ -2,7 +2,6 @@ package oldlogs
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 
@@ -46,43 +45,55 @@ func (f *file) startsLike(other *file) bool {
 	return f.head == other.head || slices.Equal(f.opening.sums[:n], other.opening.sums[:n])
 }
 
-// checkApart fails if one of some other files starts inside f: if f has all of its opening, or ends within that.
-func (f *file) checkApart(ctx context.Context, others []*file) error {
-	matched, awaiting := map[*file]int{}, map[uint64][]*file{}
-	await := func(g *file) {
-		if rest := g.opening.whole()[matched[g]:]; len(rest) > 0 && g.opening.telling > 0 {
-			awaiting[rest[0]] = append(awaiting[rest[0]], g)
-		}
-	}
+// An overlap finds other files that start inside one: it has all of their opening, or ends within that.
+type overlap struct {
+	path     string
+	matched  map[*file]int
+	awaiting map[uint64][]*file
+	atEnd    []*file
+}
+
+func newOverlap(f *file, others []*file) *overlap {
+	o := &overlap{path: f.path, matched: map[*file]int{}, awaiting: map[uint64][]*file{}}
 	for _, g := range others {
 		if g != f {
-			await(g)
+			o.await(g)
 		}
 	}
-	if len(awaiting) == 0 {
-		return nil
+	return o
+}
+
+func (o *overlap) await(g *file) {
+	if rest := g.opening.whole()[o.matched[g]:]; len(rest) > 0 && g.opening.telling > 0 {
+		o.awaiting[rest[0]] = append(o.awaiting[rest[0]], g)
 	}
-	var atEnd []*file
-	// The import itself meets any damage, after it has counted the lines before.
-	_ = f.chunks(ctx, func(text []byte, _ int64) error {
-		for line := range bytes.Lines(text) {
-			sum := xxh3.Hash(bytes.TrimRight(line, "\r\n"))
-			if awaiting[sum] == nil && (line[len(line)-1] != '\n' || len(bytes.TrimSpace(line)) == 0) {
-				continue // a copy may end inside a line, or with a blank one
-			}
-			atEnd = awaiting[sum]
-			delete(awaiting, sum)
-			for _, g := range atEnd {
-				matched[g]++
-				await(g)
-			}
+}
+
+// add takes the next lines of the file.
+func (o *overlap) add(text []byte) {
+	if len(o.awaiting) == 0 { // every other file has matched in full, or there is none
+		return
+	}
+	for line := range bytes.Lines(text) {
+		sum := xxh3.Hash(bytes.TrimRight(line, "\r\n"))
+		if o.awaiting[sum] == nil && (line[len(line)-1] != '\n' || len(bytes.TrimSpace(line)) == 0) {
+			continue // a copy may end inside a line, or with a blank one
 		}
-		return nil
-	})
+		o.atEnd = o.awaiting[sum]
+		delete(o.awaiting, sum)
+		for _, g := range o.atEnd {
+			o.matched[g]++
+			o.await(g)
+		}
+	}
+}
+
+// check fails if one of some files starts inside this one, all of whose lines have been added.
+func (o *overlap) check(others []*file) error {
 	for _, g := range others {
-		if n := matched[g]; n > 0 && n >= g.opening.telling && (n == len(g.opening.whole()) || slices.Contains(atEnd, g)) {
-			return fmt.Errorf("%s starts with lines that are in %s too, so they would count twice: leave them out of one. If they are other requests, such as health checks, join the two files and import that", g.path, f.path)
+		if n := o.matched[g]; n > 0 && n >= g.opening.telling && (n == len(g.opening.whole()) || slices.Contains(o.atEnd, g)) {
+			return fmt.Errorf("%s starts with lines that are in %s too, so they would count twice: leave them out of one. If they are other requests, such as health checks, join the two files and import that", g.path, o.path)
 		}
 	}
-	return ctx.Err()
+	return nil
 }

@@ -41,7 +41,7 @@ func TestFilesThatShareLinesAreRefused(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		_, err := survey(t.Context(), paths, accesslog.Rules{Counters: []string{"requests"}})
+		_, err := survey(t.Context(), paths, accesslog.Rules{Counters: []string{"requests"}}, new(spill))
 		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "count twice") {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -66,8 +66,8 @@ func TestAQuietSiteIsTheTwinOfAnExtract(t *testing.T) {
 		}
 	}
 	rules := accesslog.Rules{Counters: []string{"requests"}}
-	_, apart := survey(t.Context(), []string{dir + "/busy", dir + "/quiet"}, rules)
-	_, joined := survey(t.Context(), []string{dir + "/joined"}, rules)
+	_, apart := survey(t.Context(), []string{dir + "/busy", dir + "/quiet"}, rules, new(spill))
+	_, joined := survey(t.Context(), []string{dir + "/joined"}, rules, new(spill))
 	if quiet != extract || !strings.Contains(fmt.Sprint(apart), "join the two") || joined != nil {
 		t.Errorf("apart they give %v, and joined %v", apart, joined)
 	}

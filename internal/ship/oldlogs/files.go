@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -28,8 +27,8 @@ import (
 const (
 	// chunkBytes of text are parsed at a time. A longer line is no request, and is read in pieces.
 	chunkBytes = 256 << 10
-	// Up to mostChunks of a file are parsed at once.
-	mostChunks = 8
+	// A file's lines are unpacked up to chunksAhead before they are counted.
+	chunksAhead = 8
 	// A file is refused unless a line with a time is among its first surveyChunks.
 	surveyChunks = 64
 	// Two files that start with openingLines equal lines are copies.
@@ -67,6 +66,9 @@ type file struct {
 	newest int64
 	// counted is the offset up to which the branch had its text when this run began.
 	counted int64
+	// kept has all its chunks as the survey parsed them, unless there was no room. damage is what ended them early.
+	kept   *keptChunks
+	damage error
 }
 
 func (f *file) id() uint64 { return binary.BigEndian.Uint64(f.name[:]) }
@@ -76,10 +78,10 @@ func (f *file) is(imported window.ImportedFile) bool { return imported.ID == f.i
 // A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
 type line struct {
 	at          int64
-	orAt        time.Time // see accesslog.Record.OrEnded
+	orAt        int64 // see accesslog.Record.OrEnded
 	key         string
 	values      [item.MaxCounters]uint64
-	unknown     []string
+	unknown     item.CounterSet
 	others      *accesslog.Others
 	bytesServed bool
 	// Its text has so many bytes and this XXH3, and ends at an offset.
@@ -135,41 +137,8 @@ func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) er
 	})
 }
 
-// readChunks is chunks, but also gives each what parse makes of the text. It parses on several cores.
-func readChunks[T any](ctx context.Context, f *file, parser *accesslog.Parser, parse func(*accesslog.Parser, []byte) T, each func(text []byte, read int64, parsed T)) error {
-	var texts [][]byte
-	var reads []int64
-	flush := func() {
-		for i, parsed := range accesslog.ReadChunks(parser, texts, parse) {
-			each(texts[i], reads[i], parsed)
-		}
-		texts, reads = nil, nil
-	}
-	defer flush()
-	return f.chunks(ctx, func(text []byte, read int64) error {
-		texts, reads = append(texts, bytes.Clone(text)), append(reads, read)
-		if len(texts) >= min(2*runtime.GOMAXPROCS(0), mostChunks) {
-			flush()
-		}
-		return nil
-	})
-}
-
-// keepRecords returns a text's records, with slices of their own.
-func keepRecords(parser *accesslog.Parser, text []byte) []accesslog.Record {
-	records := make([]accesslog.Record, 0, len(text)/200)
-	for r := range parser.Records(text) {
-		r.Values, r.Unknown, r.Silent = slices.Clone(r.Values), slices.Clone(r.Unknown), nil
-		if r.Others != nil {
-			r.Others = new(*r.Others)
-		}
-		records = append(records, r)
-	}
-	return records
-}
-
-// survey returns the files that have lines, in the order in which they start.
-func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files []*file, _ error) {
+// survey returns the files that have lines, in the order in which they start. It keeps what it parses in a spill.
+func survey(ctx context.Context, paths []string, rules accesslog.Rules, spill *spill) (files []*file, _ error) {
 	for _, path := range paths {
 		info, err := os.Stat(path)
 		if err != nil {
@@ -177,10 +146,7 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 		} else if !info.Mode().IsRegular() {
 			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
 		}
-		f := &file{path: path, size: info.Size(), written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
-		if err := f.measure(); err != nil {
-			return nil, err
-		}
+		f := &file{path: path, size: info.Size(), to: unknownLength, written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
 		if err := f.findStart(ctx, rules); err != nil {
 			return nil, err
 		} else if f.first == 0 {
@@ -195,7 +161,8 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 	if len(files) == 0 {
 		return nil, errors.New("the logs have no requests")
 	}
-	if err := checkLayouts(ctx, files, rules); err != nil {
+	overlaps, err := readWhole(ctx, files, rules, spill)
+	if err != nil {
 		return nil, err
 	}
 	named := map[[sha256.Size]byte]int{}
@@ -209,7 +176,7 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules) (files [
 	}
 	arrange(files)
 	for _, f := range files {
-		if err := f.checkApart(ctx, files); err != nil {
+		if err := overlaps[f].check(files); err != nil {
 			return nil, err
 		}
 	}
@@ -293,11 +260,22 @@ func (f *file) findStart(ctx context.Context, rules accesslog.Rules) error {
 }
 
 // timeOf returns when a request ended, or 0 if its line has no time that can be right.
-func timeOf(r accesslog.Record, now time.Time) int64 {
-	if r.Ended.IsZero() || r.Ended.Unix() > now.Unix()+window.Grace {
+func timeOf(r accesslog.Record, now time.Time) int64 { return ifPossible(secondOf(r.Ended), now) }
+
+// secondOf returns 0 only for the zero time.
+func secondOf(t time.Time) int64 {
+	if t.IsZero() {
 		return 0
 	}
-	return max(r.Ended.Unix(), 1)
+	return max(t.Unix(), 1)
+}
+
+// ifPossible returns a request's time, or 0 if that is in the future.
+func ifPossible(at int64, now time.Time) int64 {
+	if at > now.Unix()+window.Grace {
+		return 0
+	}
+	return at
 }
 
 // A parsed is the lines of one chunk, or the error that has ended a file.
@@ -310,11 +288,7 @@ type parsed struct {
 // parse calls send with the file's lines, in order. A line without a time has that of the one before.
 // Unreadable lines are from between their neighbours' times.
 func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parsed)) {
-	parser, _ := f.newParser(rules) // the survey has made one
-	// It leaves out the personal spaces, since the same files must give the same batches whatever the fleet's settings.
-	parser.CountsOthers = f.countsOthers
 	var unread line
-	var offset int64
 	newest, now := f.after, time.Now()
 	endGap := func(lines []line, until int64) []line {
 		if unread.cause != nil {
@@ -324,59 +298,48 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		return lines
 	}
 	hasLines := false
-	checkZeros := func(text []byte) {
+	checkZeros := func(hasZeros bool) {
 		// Zeros at a file's start are what copytruncate leaves of lines that are in the file before.
-		if hasLines && bytes.IndexByte(text, 0) >= 0 {
+		if hasLines && hasZeros {
 			unread.cause, unread.unreadable = cmp.Or(unread.cause, accesslog.ErrZeros), unread.unreadable+1
 		}
 	}
-	err := readChunks(ctx, f, parser, keepRecords, func(text []byte, read int64, records []accesslog.Record) {
-		lines := make([]line, 0, len(records))
-		start, cuts := 0, accesslog.PageCuts(text, offset)
-		for _, r := range records {
-			whole := text[start:r.End]
-			start = r.End
-			if offset < f.from && offset+int64(lastLineOf(text[:r.End])) < f.from { // an earlier run has it
-				cuts = slices.DeleteFunc(cuts, func(cut int) bool { return cut < r.End })
-				hasLines, newest = true, max(newest, timeOf(r, now))
+	err := f.parsedChunks(ctx, rules, func(c *chunk) {
+		lines, cuts := make([]line, 0, c.count), c.cuts
+		for r := range c.records(len(rules.Counters)) {
+			end := int(r.end - c.offset)
+			r.at = ifPossible(r.at, now)
+			if c.offset < f.from && r.lastLine < f.from { // an earlier run has it
+				cuts = slices.DeleteFunc(cuts, func(cut int) bool { return cut < end })
+				hasLines, newest = true, max(newest, r.at)
 				continue
 			}
-			checkZeros(whole)
-			for ; len(cuts) > 0 && cuts[0] < r.End; cuts = cuts[1:] {
+			checkZeros(r.hasZeros)
+			for ; len(cuts) > 0 && cuts[0] < end; cuts = cuts[1:] {
 				unread.cause, unread.unreadable = cmp.Or(unread.cause, accesslog.ErrCut), unread.unreadable+1
 			}
 			hasLines = true
-			switch r.Kind {
+			switch r.kind {
 			case accesslog.Unreadable:
-				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.Cause), unread.unreadable+1
+				unread.cause, unread.unreadable = cmp.Or(unread.cause, r.cause), unread.unreadable+1
 			case accesslog.Traffic:
-				l := line{at: timeOf(r, now), orAt: r.OrEnded, key: r.Key, unknown: r.Unknown, others: r.Others, bytesServed: r.BytesServed}
-				l.length, l.end, l.sum = int64(len(whole)), offset+int64(r.End), xxh3.Hash(whole)
-				if l.at != 0 {
-					lines = endGap(lines, l.at)
+				if r.at != 0 {
+					lines = endGap(lines, r.at)
 				}
-				l.at = cmp.Or(l.at, max(newest, f.first))
-				copy(l.values[:], r.Values)
-				lines, newest = append(lines, l), max(newest, l.at)
+				r.at = cmp.Or(r.at, max(newest, f.first))
+				lines, newest = append(lines, r.line), max(newest, r.at)
 			}
 		}
-		if offset+int64(len(text)) > f.from {
-			checkZeros(text[start:])
+		if c.offset+c.length > f.from {
+			checkZeros(c.endsInZeros)
 		}
-		offset += int64(len(text))
-		send(parsed{lines: lines, read: read})
+		send(parsed{lines: lines, read: c.read})
 	})
 	last := endGap(nil, f.written)
 	if err == nil && (setup.Machine{}).LogsSubrequests(f.path, time.Unix(f.first, 0)) {
 		last = append(last, line{at: newest, cause: accesslog.ErrSubrequests, since: f.first, until: newest})
 	}
 	send(parsed{lines: last, err: err})
-}
-
-// lastLineOf returns where the last line of a text starts, after any zeros.
-func lastLineOf(text []byte) int {
-	last := text[bytes.LastIndexByte(text[:len(text)-1], '\n')+1:]
-	return len(text) - len(bytes.TrimLeft(last, "\x00"))
 }
 
 // A cursor is a file that is being merged. Another goroutine parses ahead of it.
@@ -394,7 +357,7 @@ func merge(ctx context.Context, files []*file, rules accesslog.Rules, each func(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	start := func(f *file) *cursor {
-		c := &cursor{file: f, chunks: make(chan parsed, mostChunks)}
+		c := &cursor{file: f, chunks: make(chan parsed, chunksAhead)}
 		parsers.Go(func() {
 			defer close(c.chunks)
 			f.parse(ctx, rules, func(p parsed) {

@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 )
@@ -73,7 +75,9 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 		config.Rules.Counters = slices.DeleteFunc(branch.Counters, func(name string) bool { return !accesslog.IsMeasure(name) })
 	}
 	config.Rules = config.Rules.OrParams(branch.Params.DropParams, branch.Params.KeepParams)
-	files, err := survey(ctx, config.Paths, config.Rules)
+	spill := newSpill(os.TempDir())
+	defer spill.close()
+	files, err := survey(ctx, config.Paths, config.Rules, spill)
 	if err != nil {
 		return Progress{}, err
 	}
@@ -204,7 +208,7 @@ type importer struct {
 	batch *client.Batch
 	// newest is the time of its newest line, or 0, and partial has the counters that it has been marked for.
 	newest  int64
-	partial []string
+	partial item.CounterSet
 	gaps    int
 	// reached is how far the batch goes in each file that it has lines of.
 	reached []client.ImportedFile
@@ -334,7 +338,7 @@ func (im *importer) sendRun(ctx context.Context, r run) error {
 var errChanged = errors.New("an import of these files has been made with other contents or other flags, or under other settings of the fleet")
 
 func (im *importer) open() {
-	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...).InZones(im.zones), 0, nil, 0
+	im.batch, im.newest, im.partial, im.gaps = client.NewLogBatch(im.hour, im.Rules.Counters...).InZones(im.zones), 0, 0, 0
 	im.batch.AllowOverflow()
 	im.reached = nil
 }
@@ -383,14 +387,16 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 	if im.made >= im.had && im.others[0] <= l.at && l.at < im.others[1] {
 		return fmt.Errorf("another import has counted the time of %s; %w", f.path, ErrNotNew)
 	}
-	for _, counter := range l.unknown {
-		if !slices.Contains(im.partial, counter) {
-			im.partial = append(im.partial, counter)
-			im.batch.MarkPartial(counter)
+	if l.unknown&^im.partial != 0 {
+		im.partial |= l.unknown
+		for i, counter := range im.Rules.Counters {
+			if l.unknown.Has(i) {
+				im.batch.MarkPartial(counter)
+			}
 		}
 	}
 	l.others.AddTo(im.batch, l.values[:len(im.Rules.Counters)])
-	im.batch.MarkEarlier(l.orAt)
+	im.batch.MarkEarlier(time.Unix(l.orAt, 0))
 	if l.bytesServed {
 		im.batch.MarkBytesServed()
 	}

@@ -4,41 +4,49 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
-// checkLayouts refuses files with lines whose layout is unclear. It reads them to their ends, since
-// a layout may change anywhere, and what has been imported cannot be counted again with a flag.
-// It notes the time of each file's newest line on the way.
-func checkLayouts(ctx context.Context, files []*file, rules accesslog.Rules) error {
+// mostFiles are surveyed at once. Each is parsed on several cores, but unpacked on one.
+const mostFiles = 8
+
+// readWhole refuses files with lines whose layout is unclear. It reads them to their ends, since a layout
+// may change anywhere, and what has been imported cannot be counted again with a flag.
+// So that no file need be read again, it learns all else on the way, and returns where they overlap.
+func readWhole(ctx context.Context, files []*file, rules accesslog.Rules, spill *spill) (map[*file]*overlap, error) {
+	overlaps := map[*file]*overlap{}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(min(runtime.GOMAXPROCS(0), mostFiles))
 	for _, f := range files {
-		group.Go(func() error {
-			parser, err := f.newParser(rules)
-			if err != nil {
-				return err
-			}
-			// A file that cannot be read to its end is left to the import, which has its own rule for that.
-			_ = readChunks(ctx, f, parser, vote, func(_ []byte, _, newest int64) { f.last = max(f.last, newest) })
-			if err := parser.Settle(); err != nil {
-				return fmt.Errorf("%s: %w", f.path, err)
-			}
-			return ctx.Err()
-		})
+		o := newOverlap(f, files)
+		overlaps[f] = o
+		group.Go(func() error { return f.readWhole(ctx, rules, spill, o) })
 	}
-	return group.Wait()
+	return overlaps, group.Wait()
 }
 
-// vote reads lines for what they show of their layout, and returns the time of the newest.
-func vote(parser *accesslog.Parser, text []byte) (newest int64) {
-	now := time.Now()
-	for r := range parser.Records(text) {
-		newest = max(newest, timeOf(r, now))
+// readWhole sets length, last, kept and damage. No more than that length is read from then on.
+func (f *file) readWhole(ctx context.Context, rules accesslog.Rules, spill *spill, o *overlap) error {
+	f.countsOthers, f.kept = true, &keptChunks{spill: spill}
+	parser, err := f.newParser(rules)
+	if err != nil {
+		return err
 	}
-	return newest
+	f.damage = f.parseChunks(ctx, parser, rules.Counters, o.add, func(c *chunk) {
+		f.length, f.last = f.length+c.length, max(f.last, c.newest)
+		if f.kept != nil && !f.kept.add(c) {
+			f.kept = nil
+		}
+	})
+	if f.damage != nil {
+		f.length = unknownLength // the import meets the damage, after it has counted the lines before
+	}
+	f.to = f.length
+	if err := parser.Settle(); err != nil {
+		return fmt.Errorf("%s: %w", f.path, err)
+	}
+	return ctx.Err()
 }

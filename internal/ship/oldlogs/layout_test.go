@@ -19,11 +19,11 @@ func TestALayoutThatIsUnclearAnywhereIsRefusedBeforeAnyLineCounts(t *testing.T) 
 		t.Fatal(err)
 	}
 	rules := accesslog.Rules{Counters: []string{"requests"}}
-	if _, err := survey(t.Context(), []string{path}, rules); !errors.Is(err, accesslog.ErrUnclear) {
+	if _, err := survey(t.Context(), []string{path}, rules, new(spill)); !errors.Is(err, accesslog.ErrUnclear) {
 		t.Errorf("with no flag, the error is %v", err)
 	}
 	rules.LogFormats = []string{`$remote_addr - - [$time_local] "$request" $status $body_bytes_sent $host`}
-	if _, err := survey(t.Context(), []string{path}, rules); err != nil {
+	if _, err := survey(t.Context(), []string{path}, rules, new(spill)); err != nil {
 		t.Error(err)
 	}
 }

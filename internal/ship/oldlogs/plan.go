@@ -40,18 +40,6 @@ type plan struct {
 	added []*file
 }
 
-// measure sets the length of the file's text, and has no more than that be read.
-func (f *file) measure() error {
-	return f.read(func(_ *os.File, text io.Reader) (err error) {
-		f.length, err = io.Copy(io.Discard, text)
-		if err != nil {
-			f.length = unknownLength // the import meets the damage, after it has counted the lines before
-		}
-		f.to = f.length
-		return nil
-	})
-}
-
 // sumOfHead returns the XXH3 of up to so many of the text's first bytes, and how many those were.
 func (f *file) sumOfHead(most int64) (sum uint64, n int64, _ error) {
 	hash := xxh3.New()
