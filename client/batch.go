@@ -63,10 +63,6 @@ func (b *Batch) Add(key string, values ...uint64) error {
 
 // addRow takes a key of any space, as spaceOf reads it.
 func (b *Batch) addRow(key string, values []uint64) error {
-	n := len(b.counters)
-	if len(values) != n {
-		return fmt.Errorf("give one value for each of %s, not %d values", strings.Join(b.counters, ", "), len(values))
-	}
 	if b.rows == nil {
 		b.rows = make(map[string]int, cap(b.keys))
 		for row, key := range b.keys {
@@ -74,6 +70,15 @@ func (b *Batch) addRow(key string, values []uint64) error {
 		}
 	}
 	row, known := b.rows[key]
+	return b.addAt(row, known, key, values)
+}
+
+// addAt is addRow for a key that has been looked up.
+func (b *Batch) addAt(row int, known bool, key string, values []uint64) error {
+	n := len(b.counters)
+	if len(values) != n {
+		return fmt.Errorf("give one value for each of %s, not %d values", strings.Join(b.counters, ", "), len(values))
+	}
 	for i, value := range values {
 		if value > item.MaxValue {
 			return fmt.Errorf("%s must stay below 2^50", b.counters[i])

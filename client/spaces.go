@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -30,14 +31,17 @@ func (b *Batch) AddOf(of, key string, values ...uint64) error {
 	}
 	b.scratch = append(append(b.scratch[:0], byte(space)), key...)
 	if row, known := b.rows[string(b.scratch)]; known {
-		return b.addRow(b.keys[row], values)
+		return b.addAt(row, true, b.keys[row], values)
 	}
 	return b.addRow(string(b.scratch), values)
 }
 
 // MarkPartialOf says that the batch has only part of its traffic in a space, as when some lines of a log do not give its key.
 func (b *Batch) MarkPartialOf(of string) {
-	if !slices.Contains(b.partial, PartialSpace+of) {
+	if !slices.ContainsFunc(b.partial, func(name string) bool {
+		space, isSpace := strings.CutPrefix(name, PartialSpace)
+		return isSpace && space == of
+	}) {
 		b.partial = append(b.partial, PartialSpace+of)
 	}
 }
