@@ -36,14 +36,17 @@ func check(t testing.TB, err error) {
 // start runs a branch that has no coordinator, until the test ends.
 func start(t testing.TB) *Node { return startWith(t, 0) }
 
-func startWith(t testing.TB, memoryKeys int) *Node {
+func startWith(t testing.TB, memoryKeys int) *Node { return startAs(t, Config{MemoryKeys: memoryKeys}) }
+
+func startAs(t testing.TB, config Config) *Node {
 	authority, err := pki.Init(t.TempDir())
 	check(t, err)
 	path, err := authority.Issue("b1", pki.DefaultLifetime)
 	check(t, err)
 	identity, err := pki.Load(path)
 	check(t, err)
-	n, err := Open(Config{Dir: t.TempDir(), Identity: identity, HTTP: httpapi.Config{Addr: "127.0.0.1:0"}, MemoryKeys: memoryKeys})
+	config.Dir, config.Identity, config.HTTP = t.TempDir(), identity, httpapi.Config{Addr: "127.0.0.1:0"}
+	n, err := Open(config)
 	check(t, err)
 	done := make(chan error)
 	go func() { done <- n.Run(t.Context()) }()
@@ -186,13 +189,14 @@ func BenchmarkDecode(b *testing.B) {
 	}
 }
 
+func cpuSeconds(b *testing.B) float64 {
+	var usage syscall.Rusage
+	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+}
+
 // BenchmarkIngest has one client send synced batches over HTTP. Its CPU time includes the client's.
 func BenchmarkIngest(b *testing.B) {
-	cpu := func() float64 {
-		var usage syscall.Rusage
-		check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-	}
 	for name, mediaType := range formats {
 		for _, load := range []struct {
 			name    string
@@ -201,14 +205,14 @@ func BenchmarkIngest(b *testing.B) {
 		}{{"peak", 10_000, 0}, {"reference", 300, 100 * time.Millisecond}} {
 			b.Run(name+"/"+load.name, func(b *testing.B) {
 				n, all, sent := start(b), bodies(mediaType, 100, load.updates), 0
-				before, started := cpu(), time.Now()
+				before, started := cpuSeconds(b), time.Now()
 				for b.Loop() {
 					want(b, call(b, n, "POST", "/v1/updates", mediaType, bytes.NewReader(all[sent%len(all)])), "200", "")
 					sent++
 					time.Sleep(time.Until(started.Add(time.Duration(sent) * load.pause)))
 				}
 				b.ReportMetric(float64(sent*load.updates)/b.Elapsed().Seconds(), "updates/s")
-				b.ReportMetric(100*(cpu()-before)/b.Elapsed().Seconds(), "%core")
+				b.ReportMetric(100*(cpuSeconds(b)-before)/b.Elapsed().Seconds(), "%core")
 			})
 		}
 	}
