@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -171,21 +172,27 @@ func lateStart(selection item.Selection, parts []part, writtenOff []client.Write
 }
 
 // bytesServed describes the parts with a batch whose log did not say what was fetched, or returns nil if there are none.
-func bytesServed(parts []part) *client.BytesServed {
-	var served client.BytesServed
+func bytesServed(parts []part) (served *client.BytesServed) {
 	for _, p := range parts {
-		if p.counted == nil || !p.counted.BytesServed.Overlaps(p.sinceSeq, p.seq) {
-			continue
-		}
-		served.Branches++
-		if len(served.Examples) < maxExamples {
-			served.Examples = append(served.Examples, p.branch)
+		if p.hasBytesServed() {
+			served = withServed(served, p.branch)
 		}
 	}
-	if served.Branches == 0 {
-		return nil
+	return served
+}
+
+func (p part) hasBytesServed() bool {
+	return p.counted != nil && p.counted.BytesServed.Overlaps(p.sinceSeq, p.seq)
+}
+
+// withServed adds a branch to a description, which may be nil.
+func withServed(served *client.BytesServed, branch string) *client.BytesServed {
+	served = cmp.Or(served, new(client.BytesServed))
+	served.Branches++
+	if len(served.Examples) < maxExamples {
+		served.Examples = append(served.Examples, branch)
 	}
-	return &served
+	return served
 }
 
 // addRatios gives each item the ratios of its exact counters, and those over the branches that answered.

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -100,26 +101,31 @@ func (q reportQuestion) period(month window.Date) totals.Period {
 func (n *Node) report(ctx context.Context, q reportQuestion) (*client.Report, error) {
 	var report, before *client.Report
 	var live *engine.Answer
-	stored := n.storedTops(q)
-	askObjects := func(ctx context.Context) (err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	askObjects := sync.OnceValue(func() (err error) {
 		live, err = n.askTop(ctx, q.question, q.period(q.month))
 		return err
-	}
-	group, groupCtx := errgroup.WithContext(ctx)
+	})
+	records := n.readMonth(group, q, q.month)
+	stored := n.storedTops(q, records)
+	// The branches are spared the objects if the stored ones are of the same traffic. Mostly the store shows whether they can be.
+	group.Go(func() error {
+		if stored.mayCover() {
+			return nil
+		}
+		return askObjects()
+	})
 	group.Go(func() (err error) {
-		report, err = n.monthsTotals(groupCtx, q, q.month)
-		// The branches are spared the objects if the stored ones are of the same traffic.
-		if err == nil && stored.month != nil && !stored.cover(report) {
-			err = askObjects(groupCtx)
+		report, err = n.monthsTotals(ctx, q, q.month, records)
+		if err == nil && !stored.cover(report) {
+			err = askObjects()
 		}
 		return err
 	})
-	if stored.month == nil {
-		group.Go(func() error { return askObjects(groupCtx) })
-	}
 	if q.earlier != 0 {
+		records := n.readMonth(group, q, q.earlier)
 		group.Go(func() (err error) {
-			before, err = n.monthsTotals(groupCtx, q, q.earlier)
+			before, err = n.monthsTotals(ctx, q, q.earlier, records)
 			return err
 		})
 	}
@@ -133,6 +139,25 @@ func (n *Node) report(ctx context.Context, q reportQuestion) (*client.Report, er
 	return report, nil
 }
 
+// A storedMonth has the records of a month. Days waits for those of its days, and of the day before it.
+type storedMonth struct {
+	month *totals.Record
+	days  func() (days []*totals.Record, before *totals.Record)
+}
+
+// readMonth reads the days in a group, so that the branches are asked meanwhile.
+func (n *Node) readMonth(group *errgroup.Group, q reportQuestion, month window.Date) storedMonth {
+	p := q.period(month)
+	days := sync.OnceValues(func() ([]*totals.Record, *totals.Record) {
+		return n.storedRecords(p.Parts(q.calendar)...), n.storedRecords(totals.PeriodOf(q.calendar, totals.Day, p.Since-1))[0]
+	})
+	group.Go(func() error {
+		days()
+		return nil
+	})
+	return storedMonth{n.storedRecords(p)[0], days}
+}
+
 // A monthsBranch is a branch of a report, with the most that is known of it.
 type monthsBranch struct {
 	answer.Entry
@@ -141,14 +166,15 @@ type monthsBranch struct {
 }
 
 // monthsTotals returns a report without its objects.
-func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.Date) (*client.Report, error) {
+func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.Date, stored storedMonth) (*client.Report, error) {
 	p := q.period(month)
 	fresh, traffic, refusal := n.askTotals(ctx, q.question, p)
 	if refusal != nil && !errors.Is(refusal, schedule.ErrWindow) && !errors.Is(refusal, answer.ErrWhere) {
 		return nil, refusal
 	}
-	days := n.storedRecords(p.Parts(q.calendar)...)
-	branches, err := n.branchesOfMonth(q, p, days, traffic)
+	days, dayBefore := stored.days()
+	// The day before has the labels of a branch that left on the first.
+	branches, err := n.branchesOfMonth(q, p, slices.Concat([]*totals.Record{dayBefore}, days, []*totals.Record{stored.month}), traffic)
 	if err != nil {
 		return nil, err
 	} else if errors.Is(refusal, answer.ErrWhere) && !slices.ContainsFunc(branches, func(b *monthsBranch) bool { return b.removed }) {
@@ -158,7 +184,7 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		Month: month.MonthName(), Zone: q.calendar.ZoneOf(month).String(), Since: *windowEnd(p.Since), Until: *windowEnd(p.Until), UnderWay: p.Until > q.read.Unix(),
 		Counters: n.config.Counters, Group: q.label, Groups: []client.ReportRow{}, Branches: []client.ReportRow{}, Days: []client.ReportRow{}, Missing: []client.Missing{},
 		Top:        client.ReportTop{Status: client.Incomplete, By: n.config.Counters[q.Selection.Counter], Objects: []client.ReportObject{}},
-		Unverified: cmp.Or(traffic.Unverified, n.ledger.Unverified()), BytesServed: traffic.BytesServed, NotFed: traffic.NotFed, MinCoverage: n.ledger.Settings().MinCoverage,
+		Unverified: cmp.Or(traffic.Unverified, n.ledger.Unverified()), NotFed: traffic.NotFed, MinCoverage: n.ledger.Settings().MinCoverage,
 	}
 	branches = n.fillIn(q.calendar, p, branches, fresh)
 	if refusal == nil && report.Unverified == nil && !report.UnderWay {
@@ -174,6 +200,9 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		row.Labels = b.Labels
 		if e := b.Sum.Entry; e != nil {
 			row.Snapshot = snapshotOf(e)
+		}
+		if b.BytesServed {
+			report.BytesServed = withServed(report.BytesServed, b.Name)
 		}
 		if row.Missing > 0 {
 			report.Missing = append(report.Missing, b.whyMissing(reasons[b.Name], refusal, p))

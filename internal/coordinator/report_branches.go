@@ -18,14 +18,12 @@ import (
 
 // branchesOfMonth returns the branches that a report covers: those of the roster but any that
 // were closed throughout, and those that have left it and may have counted in the month.
-func (n *Node) branchesOfMonth(q reportQuestion, p totals.Period, days []*totals.Record, traffic *client.Traffic) ([]*monthsBranch, error) {
+func (n *Node) branchesOfMonth(q reportQuestion, p totals.Period, records []*totals.Record, traffic *client.Traffic) ([]*monthsBranch, error) {
 	roster := n.ledger.Roster()
 	all, onRoster := answer.Roster{Labels: slices.Sorted(maps.Keys(roster.Values()))}, map[string]bool{}
 	for _, entry := range roster.Entries {
 		all.Entries, onRoster[entry.Name] = append(all.Entries, answer.Entry{Name: entry.Name, Labels: entry.Labels}), true
 	}
-	// The day before has the labels of a branch that left on the first.
-	records := slices.Concat(n.storedRecords(totals.PeriodOf(q.calendar, totals.Day, p.Since-1)), days, n.storedRecords(p))
 	counted, former, labels := map[string]bool{}, map[string]bool{}, map[string]string{}
 	for _, r := range records {
 		for i := range r.Entries {

@@ -12,25 +12,46 @@ import (
 
 // storedTops are the objects that headquarters has of a report's month.
 type storedTops struct {
-	// month may be nil. days reads those of its days.
-	month *totals.Top
-	days  func() []*totals.Top
+	// month may be nil.
+	month   *totals.Top
+	records storedMonth
+	counter int
+	// of returns a record's, or nil.
+	of func(*totals.Record) *totals.Top
 }
 
 // storedTops has none for a report on only some branches, or by another counter than is stored.
-func (n *Node) storedTops(q reportQuestion) storedTops {
-	read := func(periods ...totals.Period) (tops []*totals.Top) {
-		for _, p := range periods {
-			r, err := n.totals.Get(p, map[string]bool{})
-			n.noteTotals(err)
-			if r.Top != nil && r.Top.By == n.config.Counters[q.Selection.Counter] && len(q.Where) == 0 {
-				tops = append(tops, r.Top)
-			}
+func (n *Node) storedTops(q reportQuestion, records storedMonth) storedTops {
+	of := func(r *totals.Record) *totals.Top {
+		if r.Top == nil || r.Top.By != n.config.Counters[q.Selection.Counter] || len(q.Where) > 0 {
+			return nil
 		}
-		return tops
+		return r.Top
 	}
-	p := q.period(q.month)
-	return storedTops{cmp.Or(read(p)...), func() []*totals.Top { return read(p.Parts(q.calendar)...) }}
+	return storedTops{of(records.month), records, q.Selection.Counter, of}
+}
+
+func (s storedTops) days() (tops []*totals.Top) {
+	days, _ := s.records.days()
+	for _, day := range days {
+		if top := s.of(day); top != nil {
+			tops = append(tops, top)
+		}
+	}
+	return tops
+}
+
+// mayCover is false if the store has more traffic than the month's objects are of, as when a branch was away while those were fetched.
+func (s storedTops) mayCover() bool {
+	if s.month == nil || s.month.Traffic < s.records.month.Traffic(s.counter) {
+		return false
+	}
+	days, _ := s.records.days()
+	var traffic float64
+	for _, day := range days {
+		traffic += day.Traffic(s.counter)
+	}
+	return s.month.Traffic >= traffic
 }
 
 // cover reports whether the month's stored objects are of just the traffic that a report has.

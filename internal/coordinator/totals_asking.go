@@ -36,12 +36,16 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 	for _, m := range traffic.Missing {
 		lacksLines[m.Branch] = m.Gap || m.Full
 	}
+	served := map[string]bool{}
+	for _, p := range partsOf(found.Named, nil) {
+		served[p.branch] = traffic.BytesServed != nil && p.hasBytesServed()
+	}
 	for _, g := range traffic.Groups {
 		s, named := traffic.Snapshots[g.Name]
 		if g.Answered == 0 || !named {
 			continue
 		}
-		e := totals.Entry{Branch: g.Name, Epoch: s.Epoch, SinceSeq: *cmp.Or(s.SinceSeq, new(uint64)), Seq: s.Seq, TakenAtMillis: s.TakenAt.UnixMilli()}
+		e := totals.Entry{Branch: g.Name, Epoch: s.Epoch, SinceSeq: *cmp.Or(s.SinceSeq, new(uint64)), Seq: s.Seq, TakenAtMillis: s.TakenAt.UnixMilli(), BytesServed: served[g.Name]}
 		if p.Kind != totals.Hour {
 			labels, _ := json.Marshal(g.Labels) // strings cannot fail
 			e.Labels = string(labels)

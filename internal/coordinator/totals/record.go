@@ -49,6 +49,8 @@ type Entry struct {
 	SinceSeq, Seq uint64
 	TakenAtMillis int64
 	Flaws         Flaws
+	// BytesServed means that some of its bytes are those served, since its log did not say what was fetched.
+	BytesServed bool
 	// Partly has the counters that some batch left out. A fleet only ever adds counters, so their places last.
 	Partly item.CounterSet
 	Values [item.MaxCounters]uint64
@@ -144,6 +146,9 @@ func (r *Record) merge(other *Record) {
 	slices.SortFunc(r.Entries, func(a, b Entry) int { return cmp.Compare(a.Branch, b.Branch) })
 }
 
+// servedFlag is Entry.BytesServed, which shares a number with the flaws.
+const servedFlag = 1 << 6
+
 // appendBody writes the top and the entries, as docs/guide/months.md says.
 func (r *Record) appendBody(b []byte) []byte {
 	top, _ := json.Marshal(r.Top) // strings and finite numbers cannot fail
@@ -156,7 +161,11 @@ func (r *Record) appendBody(b []byte) []byte {
 		for len(values) > 0 && values[len(values)-1] == 0 {
 			values = values[:len(values)-1]
 		}
-		head := []uint64{e.SinceSeq, e.Seq - e.SinceSeq, uint64(e.TakenAtMillis), uint64(e.Flaws), uint64(e.Partly), uint64(len(values))}
+		flags := uint64(e.Flaws)
+		if e.BytesServed {
+			flags |= servedFlag
+		}
+		head := []uint64{e.SinceSeq, e.Seq - e.SinceSeq, uint64(e.TakenAtMillis), flags, uint64(e.Partly), uint64(len(values))}
 		for _, n := range append(head, values...) {
 			b = binary.AppendUvarint(b, n)
 		}
@@ -174,7 +183,9 @@ func (r *Record) readBody(body []byte, wanted map[string]bool) error {
 	}
 	for len(d.Rest) > 0 {
 		branch, labels, epoch := d.Bytes(), d.Bytes(), d.Bytes()
-		e := Entry{SinceSeq: d.Uvarint(), Seq: d.Uvarint(), TakenAtMillis: int64(d.Uvarint()), Flaws: Flaws(d.Uvarint()), Partly: item.CounterSet(d.Uvarint())}
+		e := Entry{SinceSeq: d.Uvarint(), Seq: d.Uvarint(), TakenAtMillis: int64(d.Uvarint())}
+		flags := d.Uvarint()
+		e.Flaws, e.BytesServed, e.Partly = Flaws(flags&^servedFlag), flags&servedFlag != 0, item.CounterSet(d.Uvarint())
 		for i := range d.Uvarint() {
 			if i >= item.MaxCounters {
 				return errMalformed

@@ -42,7 +42,7 @@ var (
 		return e
 	})
 	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxRecordBytes))
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(daysAtOnce), zstd.WithDecoderMaxMemory(MaxRecordBytes))
 		return d
 	})
 )

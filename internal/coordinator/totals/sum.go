@@ -3,6 +3,8 @@ package totals
 import (
 	"maps"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 )
@@ -39,13 +41,15 @@ type Sum struct {
 	Whole int64
 	// Began means that the branch had no batch before the period.
 	Began bool
+	// BytesServed is that of any of its entries.
+	BytesServed bool
 	// Entry is the one that it is from, or nil if it is added up from shorter periods.
 	Entry *Entry
 }
 
 // SumOf returns what an entry says of its period.
 func SumOf(e *Entry, p Period) Sum {
-	sum := Sum{Values: e.Values, Partly: e.Partly, Began: e.SinceSeq == 0, Entry: e}
+	sum := Sum{Values: e.Values, Partly: e.Partly, Began: e.SinceSeq == 0, BytesServed: e.BytesServed, Entry: e}
 	if e.Flaws == 0 {
 		sum.Whole = p.Until - p.Since
 	}
@@ -59,14 +63,14 @@ func (s Sum) Exceeds(other Sum) bool {
 }
 
 // Lost reports whether a branch has had a loss written off that touches the time from since to until.
-// One with no batch before some time may have been new then, or may have been given a new disk: only this tells which.
+// One with no batch before some time may have been new then, or may have been given a new disk: only this tells which. It must be safe for concurrent use.
 type Lost func(branch string, since, until int64) bool
 
 // laterMonths is how far MonthSums looks for a branch's first entry.
 const laterMonths = 120
 
 // MonthSums returns what the store has of some branches in a month. Those that began after it have all of it, with no counts.
-// Hours are read only for the branches that are true in wanted, since a large fleet's take a second.
+// Hours are read only for the branches that are true in wanted, since a large fleet's take half a second of a core.
 func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
 	sums, err := s.sums(c, month, wanted, lost)
 	if err != nil {
@@ -94,6 +98,9 @@ func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]boo
 	return sums, nil
 }
 
+// daysAtOnce are read on as many cores. Each may need all its hours.
+const daysAtOnce = 4
+
 // sums takes a period's own entries. Where one is absent or in doubt, the shorter periods are added up, and the larger counts.
 func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost Lost) (map[string]Sum, error) {
 	record, err := s.Get(p, wanted)
@@ -113,13 +120,22 @@ func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost L
 	if len(unsettled) == 0 {
 		return sums, nil
 	}
+	parts := p.Parts(c)
+	found := make([]map[string]Sum, len(parts))
+	var group errgroup.Group
+	group.SetLimit(map[Kind]int{Month: daysAtOnce, Day: 1}[p.Kind])
+	for i, part := range parts {
+		group.Go(func() (err error) {
+			found[i], err = s.sums(c, part, unsettled, lost)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
 	added := map[string]Sum{}
-	for _, part := range p.Parts(c) {
-		found, err := s.sums(c, part, unsettled, lost)
-		if err != nil {
-			return nil, err
-		}
-		for branch, more := range found {
+	for i, part := range parts {
+		for branch, more := range found[i] {
 			sum := added[branch]
 			if more.Began && more.Whole > 0 && size(sum.Values) == 0 && !lost(branch, p.Since, part.Since) { // so it had nothing before
 				sum.Whole, sum.Began = part.Since-p.Since, true
@@ -127,7 +143,7 @@ func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost L
 			for counter, value := range more.Values {
 				sum.Values[counter] += value
 			}
-			sum.Whole, sum.Partly = sum.Whole+more.Whole, sum.Partly|more.Partly
+			sum.Whole, sum.Partly, sum.BytesServed = sum.Whole+more.Whole, sum.Partly|more.Partly, sum.BytesServed || more.BytesServed
 			added[branch] = sum
 		}
 	}
