@@ -153,8 +153,9 @@ func (s *space) bytes() (n int) {
 func (h *History) Bytes(of item.Space) int { return h.spaces[of].bytes() }
 
 // merge returns a new list, in which neighbours that have no edge between them are one slice. After the last
-// edge, a slice waits until the later ones are half as large, so that each batch does not rewrite all of it.
-func merge(all []slice, hasEdge func(first, last uint64) bool) (merged []slice) {
+// edge, a slice waits until the later ones are nearly as large, so that each batch does not rewrite all of it.
+func merge(all []slice, hasEdge func(first, last uint64) bool) []slice {
+	merged := make([]slice, 0, len(all))
 	for i, next := range all {
 		isClosed := hasEdge(next.batches[1], ^uint64(0))
 		for n := len(merged) - 1; n >= 0; n-- {
@@ -163,7 +164,7 @@ func merge(all []slice, hasEdge func(first, last uint64) bool) (merged []slice) 
 			mustCut := (last.named != 0 || next.named != 0) && hasEdge(last.batches[0], next.batches[1]-1)
 			// The cut after the last batch that left something out says since when the space has counted.
 			dates := last.leftOut&^next.leftOut != 0 && !slices.ContainsFunc(all[i+1:], func(s slice) bool { return s.leftOut != next.leftOut })
-			if mustCut || dates || !isClosed && len(last.rows) > 2*len(next.rows) {
+			if mustCut || dates || !isClosed && 4*len(last.rows) > 5*len(next.rows) {
 				break
 			}
 			next, merged = last.join(next), merged[:n]

@@ -3,6 +3,7 @@ package spaces
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"sync"
 
 	"github.com/fernway/treetop/internal/core/coding"
@@ -29,6 +30,8 @@ type cursor struct {
 	coding.Decoder
 	key    []byte
 	values values
+	// coded is the set and the values as the row has them.
+	coded []byte
 	// size is the bytes of the row.
 	size int
 }
@@ -36,22 +39,44 @@ type cursor struct {
 func (r rows) cursor() *cursor { return &cursor{Decoder: coding.Decoder{Rest: r}} }
 
 func (c *cursor) next() bool {
+	if !c.nextKey() {
+		return false
+	}
+	c.decode()
+	return !c.Bad
+}
+
+// nextKey is next, but does not set values. Most rows of a merge are only copied.
+func (c *cursor) nextKey() bool {
 	before := len(c.Rest)
 	if before == 0 {
 		return false
 	}
 	shared, rest := c.FrontCoded()
+	coded := c.Rest
 	set := c.Uvarint()
-	if shared > uint64(len(c.key)) || set > uint64(everyCounter) {
+	end, left := len(coded)-len(c.Rest), bits.OnesCount64(set)
+	for ; left > 0 && end < len(coded); end++ {
+		left -= int(^coded[end] >> 7) // a uvarint ends in a byte below 128
+	}
+	if c.Bad || shared > uint64(len(c.key)) || set > uint64(everyCounter) || left > 0 {
 		c.Fail()
 		return false
 	}
-	c.key, c.values = append(c.key[:shared], rest...), values{}
-	for _, counter := range item.CounterSet(set).All() {
+	c.key, c.coded, c.Rest = append(c.key[:shared], rest...), coded[:end], coded[end:]
+	c.size = before - len(c.Rest)
+	return true
+}
+
+func (c *cursor) decode() {
+	rest := c.Rest
+	c.Rest, c.values = c.coded[:cap(c.coded)], values{} // numbers are read faster with bytes after them
+	for _, counter := range item.CounterSet(c.Uvarint()).All() {
 		c.values[counter] = min(c.Uvarint(), tooLarge)
 	}
-	c.size = before - len(c.Rest)
-	return !c.Bad
+	if !c.Bad {
+		c.Rest = rest
+	}
 }
 
 // sound reports whether the rows can be read to their end.
@@ -90,11 +115,22 @@ func (w *writer) add(key []byte, v *values) {
 			set = set.With(c)
 		}
 	}
-	w.rows = binary.AppendUvarint(coding.AppendFrontCoded(w.rows, key, coding.SharedPrefix(w.last, key)), uint64(set))
+	w.addKey(key)
+	w.rows = binary.AppendUvarint(w.rows, uint64(set))
 	for _, c := range set.All() {
 		w.rows = binary.AppendUvarint(w.rows, v[c])
 	}
-	w.last = append(w.last[:0], key...)
+}
+
+func (w *writer) addKey(key []byte) {
+	shared := coding.SharedPrefix(w.last, key)
+	w.rows, w.last = coding.AppendFrontCoded(w.rows, key, shared), append(w.last[:shared], key[shared:]...)
+}
+
+// copyRow adds the row that a cursor is at.
+func (w *writer) copyRow(c *cursor) {
+	w.addKey(c.key)
+	w.rows = append(w.rows, c.coded...)
 }
 
 // plus returns the sum of two lists of rows.
@@ -105,18 +141,20 @@ func (r rows) plus(other rows) rows {
 		return r
 	}
 	w, a, b := newWriter(), r.cursor(), other.cursor()
-	for inA, inB := a.next(), b.next(); inA || inB; {
+	for inA, inB := a.nextKey(), b.nextKey(); inA || inB; {
 		switch order := bytes.Compare(a.key, b.key); {
 		case inA && inB && order == 0:
+			a.decode()
+			b.decode()
 			a.values.add(&b.values)
 			w.add(a.key, &a.values)
-			inA, inB = a.next(), b.next()
+			inA, inB = a.nextKey(), b.nextKey()
 		case inA && (!inB || order < 0):
-			w.add(a.key, &a.values)
-			inA = a.next()
+			w.copyRow(a)
+			inA = a.nextKey()
 		default:
-			w.add(b.key, &b.values)
-			inB = b.next()
+			w.copyRow(b)
+			inB = b.nextKey()
 		}
 	}
 	return w.finish()
