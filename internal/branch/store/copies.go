@@ -309,19 +309,22 @@ func (p *Snapshot) writeColumns(w *disk.BlockWriter, counters int, base uint64, 
 		return unreadableBase{err}
 	}
 	defer r.close()
-	values, less := new(disk.Column), new(disk.Column)
+	less, mayReuse := new(disk.Column), last != nil && last.base == base
 	var block []byte
 	r.readAhead()
+	columns := p.readColumns(counters, !mayReuse && hasSpareCore())
+	defer columns.close()
 	for counter := range counters {
 		for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
 			p.store.pace.background()
-			if last != nil && last.base == base {
+			if mayReuse {
 				if same, ok := p.unchanged(last, r, chunk, counter); ok {
 					block = w.Add(append(block, same...))
 					continue
 				}
 			}
-			if err := cmp.Or(p.column(chunk, counter, values), w.Err); err != nil {
+			values, err := columns.get(chunk, counter)
+			if err := cmp.Or(err, w.Err); err != nil {
 				return err
 			}
 			if err := r.column(chunk, counter, less); err != nil {

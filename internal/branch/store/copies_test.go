@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,4 +25,26 @@ func TestACheckpointKeepsAChunkThatHasNotChanged(t *testing.T) {
 			t.Errorf("after %d s it has %v, want %v (%v)", pause, got, want, table.Err())
 		}
 	}
+}
+
+func TestColumnsThatAreReadAheadAreThoseOfTheSnapshot(t *testing.T) {
+	t.Parallel()
+	s := mustOpen(t, testOptions(vfs.NewMem(), newClock()))
+	var lines []line
+	for chunk := range 3 * columnsAhead {
+		lines = append(lines, crowdOut(t, s, fmt.Sprint("/", chunk, "/"), rows.ChunkSlots/2, uint64(1+chunk))...)
+	}
+	pin, counters := s.Pin(), len(s.opts.Counters)
+	defer pin.Close()
+	mustSend(t, s, "", 0, lines[0], lines[len(lines)-1])
+	ahead, inTurn := pin.readColumns(counters, true), pin.readColumns(counters, false)
+	defer ahead.close()
+	for counter := range counters {
+		for chunk := range ahead.chunks {
+			if got, want := must(ahead.get(chunk, counter)), must(inTurn.get(chunk, counter)); *got != *want || counter == 0 && got[0] == 0 {
+				t.Errorf("chunk %d of counter %d starts with %d, want %d", chunk, counter, got[0], want[0])
+			}
+		}
+	}
+	pin.readColumns(counters, true).close() // as when a write fails
 }

@@ -52,7 +52,7 @@ func (s *Store) Flooded() bool { return s.hurried() }
 
 // paceBatch lets reads pass a large batch. In a flood the batch has waited enough, and would only give way to a move.
 func (s *Store) paceBatch() {
-	if !s.hurried() {
+	if !s.hurried() && !hasSpareCore() {
 		s.pace.step()
 	}
 }
