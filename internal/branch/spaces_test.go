@@ -51,7 +51,8 @@ func secondOfRequests(random *rand.Rand) (bodies [2][]byte) {
 	for _, r := range order {
 		v := sums[r]
 		line := fmt.Sprintf("%s\t%d\t%d\t%d\t%d\t%d\t%d\n", r.key, v[0], v[1], v[2], v[3], v[4], v[5])
-		if bodies[1] = append(bodies[1], r.of+"\t"+line...); r.of == "" {
+		bodies[1] = append(bodies[1], r.of+"\t"+line...)
+		if r.of == "" {
 			bodies[0] = append(bodies[0], line...)
 		}
 	}

@@ -58,7 +58,8 @@ func TestTotalsAndObjectsAreFetchedWithinAFiftiethOfTheSlowestLink(t *testing.T)
 	used, seconds := link.Counts().Since(before), time.Since(began).Seconds()
 	for way, flow := range map[string]netmodel.Flow{"up": used.Up, "down": used.Down} {
 		share := 8 * float64(flow.Bytes) / seconds / (1000 * kbps)
-		if t.Logf("%s: %d bytes in %.1f s, which is %.2f%% of the link", way, flow.Bytes, seconds, 100*share); share > 0.02 || share == 0 {
+		t.Logf("%s: %d bytes in %.1f s, which is %.2f%% of the link", way, flow.Bytes, seconds, 100*share)
+		if share > 0.02 || share == 0 {
 			t.Error("want at most 2%")
 		}
 	}

@@ -163,7 +163,8 @@ func (c *chunk) records(counters int) iter.Seq[*record] {
 			case accesslog.Traffic:
 				r.orAt, r.unknown = int64(d.Uvarint()), item.CounterSet(d.Uvarint())
 				packed := d.Bytes()
-				if r.others = others[string(packed)]; r.others == nil {
+				r.others = others[string(packed)]
+				if r.others == nil {
 					r.others = accesslog.ReadOthers(packed)
 					others[string(packed)] = r.others
 				}

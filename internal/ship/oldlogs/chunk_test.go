@@ -83,7 +83,8 @@ func TestLinesAreThoseOfOneParserWhateverRoomThereIsToKeepThem(t *testing.T) {
 		var got []string
 		var gaps int64
 		err := merge(t.Context(), files, rules, func(_ *file, l *line) error {
-			if gaps += l.unreadable; l.cause == nil {
+			gaps += l.unreadable
+			if l.cause == nil {
 				got = append(got, describe(l.key, l.values[:len(rules.Counters)], l.others, l.at, l.end, l.sum))
 			}
 			return nil
@@ -121,13 +122,15 @@ func BenchmarkLogToBatch(b *testing.B) {
 	for b.Loop() {
 		s, batch := newSpill(b.TempDir()), client.NewLogBatch(0, rules.Counters...)
 		err := merge(b.Context(), surveyed(b, text, rules, s), rules, func(_ *file, l *line) error {
-			if lines++; l.cause != nil {
+			lines++
+			if l.cause != nil {
 				return nil
 			}
 			l.others.AddTo(batch, l.values[:len(rules.Counters)])
 			return batch.Add(l.key, l.values[:len(rules.Counters)]...)
 		}, func(int64) {})
-		if s.close(); err != nil {
+		s.close()
+		if err != nil {
 			b.Fatal(err)
 		}
 	}
