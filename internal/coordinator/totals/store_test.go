@@ -114,6 +114,7 @@ func BenchmarkAMonthOf2400Branches(b *testing.B) {
 	for i := range epochs {
 		epochs[i] = fmt.Sprintf("%016x", random.Uint64())
 	}
+	filled := map[Kind][]*Record{}
 	fill := func(p Period, hours uint64) {
 		r := &Record{Period: p}
 		if p.Kind != Hour {
@@ -138,8 +139,13 @@ func BenchmarkAMonthOf2400Branches(b *testing.B) {
 				r.Entries = append(r.Entries, e)
 			}
 		}
-		if _, err := s.Add(r); err != nil {
-			b.Fatal(err)
+		// A period is fetched and written again whenever its age has doubled, which leaves holes in the file.
+		all := append(filled[p.Kind], r)
+		filled[p.Kind] = all[max(0, len(all)-window.KeptHours):]
+		for age := 1; age <= len(all); age *= 2 {
+			if _, err := s.Add(all[len(all)-age]); err != nil {
+				b.Fatal(err)
+			}
 		}
 	}
 	for _, day := range december.Parts(utc) {
