@@ -29,7 +29,8 @@ anything newer than the first line.
 
 The files may be compressed, may overlap in time, and may be named in any order. If the import is cut
 short, or the branch loses it, run it again with the same files, even if they have grown: no line
-counts twice. A line that cannot be read becomes a gap.
+counts twice. A line that cannot be read becomes a gap. If $TMPDIR has room for a fifth of the text,
+the lines are parsed once and not twice.
 
 ` + accesslog.Help,
 		Example: `  treetop import /var/log/nginx/access.log.*

@@ -293,3 +293,4 @@
 | [2971](2971-a-second-start-under-another-path-open.md) | A second start under another path leaves a wait (open) |
 | [2768](2768-a-lease-failed-a-set-up.md) | A lease on a spool failed a set-up |
 | [3403](3403-an-older-shipper-could-not-replay.md) | After going back, a shipper could not replay its outbox |
+| [3810](3810-an-import-left-lines-out-of-the-spaces.md) | An import left most lines out of the other key spaces |

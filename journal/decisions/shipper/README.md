@@ -38,3 +38,4 @@
 | [3160](3160-a-trial-in-one-command.md) | A trial in one command | |
 | [3521](3521-what-is-being-fetched-now.md) | What is being fetched now | |
 | [3553](3553-an-import-by-days.md) | An import goes by its newest line | |
+| [3811](3811-an-import-parses-once.md) | An import parses once | |

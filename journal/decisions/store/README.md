@@ -33,3 +33,4 @@
 | [3121](3121-four-packages-under-the-store.md) | `rows`, `disk`, `manifest` and `backup`, and why small files keep their frames. | |
 | [3552](3552-timed-backups.md) | A branch backs itself up | |
 | [3520](3520-other-key-spaces.md) | Other key spaces | |
+| [3813](3813-the-cost-of-the-spaces-and-a-ninth-counter.md) | The cost of the spaces, and a ninth counter | |
