@@ -21,7 +21,8 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/ship/accesslog"
-	"github.com/fernway/treetop/internal/ship/setup"
+	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/cache/nginx"
 )
 
 const (
@@ -146,7 +147,7 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules, spill *s
 		} else if !info.Mode().IsRegular() {
 			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
 		}
-		f := &file{path: path, size: info.Size(), to: unknownLength, written: info.ModTime().Unix(), formats: setup.NginxFormats(path)()}
+		f := &file{path: path, size: info.Size(), to: unknownLength, written: info.ModTime().Unix(), formats: nginx.Formats(path)()}
 		if err := f.findStart(ctx, rules); err != nil {
 			return nil, err
 		} else if f.first == 0 {
@@ -336,8 +337,8 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 		send(parsed{lines: lines, read: c.read})
 	})
 	last := endGap(nil, f.written)
-	if err == nil && (setup.Machine{}).LogsSubrequests(f.path, time.Unix(f.first, 0)) {
-		last = append(last, line{at: newest, cause: accesslog.ErrSubrequests, since: f.first, until: newest})
+	if cause := nginx.ExtraLines(cache.Machine{}, f.path, time.Unix(f.first, 0)); err == nil && cause != nil {
+		last = append(last, line{at: newest, cause: cause, since: f.first, until: newest})
 	}
 	send(parsed{lines: last, err: err})
 }

@@ -39,3 +39,6 @@
 | [3521](3521-what-is-being-fetched-now.md) | What is being fetched now | |
 | [3553](3553-an-import-by-days.md) | An import goes by its newest line | |
 | [3811](3811-an-import-parses-once.md) | An import parses once | |
+| [3790](3790-stock-logs-of-other-proxies.md) | The stock logs of Caddy, HAProxy, Traffic Server and Envoy | |
+| [3791](3791-records-over-http.md) | A shipper takes records over HTTP | |
+| [3830](3830-a-package-for-each-cache.md) | A package for each cache; why the follower has none; names, and dead code | |
