@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"runtime/pprof"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
+	reports "github.com/fernway/treetop/internal/core/report"
+	"github.com/fernway/treetop/internal/lab/operators"
+	"github.com/fernway/treetop/internal/lab/workload"
+)
+
+// BenchmarkColdPoll times the first and the second poll of the two dashboards of `lab targets --seed 990622 full`, at one branch
+// of that fleet which has been asked nothing before. It counts the processor's time, so run it with GOMAXPROCS=1 GOGC=25 and -benchtime 9x.
+func BenchmarkColdPoll(b *testing.B) {
+	const seed = 990622
+	w, c := must(workload.New(workload.Spec{Shape: "mixed", Seed: seed, Branches: 1, Counters: *benchKeys, Rate: updatesPerSecond, Interval: time.Second})), newClock()
+	a := asker{subject: openSubject(b.TempDir(), c)}
+	defer a.Close()
+	var sent uint64
+	var live []workload.Update
+	send := func(batches int, seconds int64) {
+		for range batches {
+			sent++
+			c.Add(seconds)
+			batch, key := a.NewBatch("", 0), []byte(nil)
+			live = w.AppendBatch(live[:0], 0, sent)
+			for _, u := range live {
+				key = w.AppendKey(key[:0], u.Item)
+				must(0, batch.Add(key, append(u.Values[:], 0, 0)))
+			}
+			must(a.Apply(context.Background(), batch))
+		}
+		settle(a.Store)
+	}
+	send(int(w.Branches[0].LoadBatches), 0)
+	c.Add(3 * hour)
+	send(3*step+step/2, 1)
+
+	// A panel names items that lately had a request, and as many that the branch lacks.
+	newPanel := func(tag int, ask operators.Ask) *benchView {
+		q, counters := ask.Question, item.TrafficCounters()
+		v := &benchView{sel: item.Selection{Counter: slices.Index(counters, q.By), Prefix: q.Prefix}, tag: uint32(tag), ceilings: 4 * q.K}
+		if q.Last > 0 {
+			v.sel.Since = (c.Load() - int64(q.Last/time.Second)) / step * step
+		}
+		for _, name := range q.Also {
+			v.also = v.also.With(slices.Index(counters, name))
+		}
+		var ids []item.ID
+		for _, u := range live {
+			if key := w.AppendKey(nil, u.Item); hasPrefix(key, q.Prefix) && len(ids) < 4*q.K {
+				ids = append(ids, testSecret.ID(key), testSecret.ID(key[1:]))
+			}
+		}
+		v.renamer = reports.NewRenamer(proof.NewNames(ids))
+		return v
+	}
+	mix := operators.Reference
+	mix.Duration = 2 * time.Minute
+	asked := map[string]bool{}
+	asks := slices.DeleteFunc(operators.NewTeam(seed, w.Prefixes(), []string{"any"}).Schedule(mix), func(ask operators.Ask) bool {
+		again := asked[operators.ViewName(ask.Question)]
+		asked[operators.ViewName(ask.Question)] = again || ask.Panel
+		return again || !ask.Panel
+	})
+	cost := func(do func()) time.Duration {
+		before := cpuTime()
+		do()
+		return cpuTime() - before
+	}
+	var warmings, colds, seconds []time.Duration
+	for b.Loop() {
+		must(0, a.whileOpen(func() {
+			free(&a.tallies.prefixes.codes)
+			a.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
+		}))
+		warmings, a.reporter = append(warmings, cost(a.warm)), reports.NewReporter(testSecret, reports.PageBytes)
+		var board []*benchView
+		for i, ask := range asks {
+			board = append(board, newPanel(1+i, ask))
+		}
+		poll := func() (took time.Duration) {
+			for i, v := range board {
+				if i == len(board)/2 {
+					send(1, 1)
+				}
+				took += cost(func() { a.ask(v) })
+			}
+			return took
+		}
+		pprof.Do(b.Context(), pprof.Labels("poll", "first"), func(context.Context) { colds = append(colds, poll()) })
+		send(5, 1)
+		a.catchUp()
+		seconds = append(seconds, poll())
+	}
+	report("getting ready for any question", "%s", spread(warmings))
+	report("the first poll", "%d panels: %s", len(asks), spread(colds))
+	report("the second", "%s", spread(seconds))
+}
