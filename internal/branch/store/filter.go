@@ -28,6 +28,9 @@ type prefixes struct {
 	coded []*filter
 	// waiting has the other filters that some tally uses.
 	waiting []*filter
+	// recodings counts the times that a code has been given or taken away.
+	recodings uint64
+	wide      wideDirectories
 }
 
 // A filter is the set of slots whose keys have a prefix. Its fields are guarded by Store.mu.
@@ -244,6 +247,7 @@ func (f *filter) takeCode(p *Snapshot) error {
 			f.codes = allocate[uint8](rows.MaxSlots)[:s.rows.Slots()]
 		}
 		f.code, f.waiting, f.coded = uint8(code), without(f.waiting, f), append(f.coded, f)
+		f.recodings++
 		slices.SortFunc(f.coded, func(a, b *filter) int { return len(b.prefix) - len(a.prefix) })
 		for _, other := range f.coded {
 			other.covers[code], f.covers[other.code] = startsWith(f, other), startsWith(other, f)
@@ -268,6 +272,7 @@ func (s *Store) freeCode() (code uint8, err error) {
 	err = s.whileOpen(func() {
 		if oldest := s.tallies.dropOldestFilter(); oldest != nil {
 			ps.coded = without(ps.coded, oldest)
+			ps.recodings++
 			code, heir = oldest.code, ps.codeOf([]byte(oldest.prefix))
 		}
 	})

@@ -33,8 +33,10 @@ type head struct {
 func (h *head) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
 
 // deepSlots returns how many items the deep head should have.
-func (t *tally) deepSlots(p *Snapshot) int {
-	return min(max(t.summary.levels.Above(0)/deepOneIn, 2*t.listed, int(p.slots)/scannedPerSlot, leastDepth), p.store.opts.limits.headSlots)
+func (t *tally) deepSlots(p *Snapshot) int { return p.deepSlots(t.summary.levels.Above(0), t.listed) }
+
+func (p *Snapshot) deepSlots(items, listed int) int {
+	return min(max(items/deepOneIn, 2*listed, int(p.slots)/scannedPerSlot, leastDepth), p.store.opts.limits.headSlots)
 }
 
 // candidates returns in id order the slots whose values may be above threshold at a snapshot, and

@@ -11,37 +11,53 @@ import (
 
 // scan makes the tally anew, by reading every selected slot of a snapshot. The caller holds t.mu.
 func (t *tally) scan(p *Snapshot) error {
-	s, limits := p.store, &p.store.opts.limits
-	if !p.upkeep { // that gives way to the scans that would wait for it
-		s.scanTurn.Lock()
-		defer s.scanTurn.Unlock()
+	defer p.takeScanTurn()()
+	return t.scanAlone(p)
+}
+
+func (p *Snapshot) takeScanTurn() (release func()) {
+	if p.upkeep { // that gives way to the scans that would wait for it
+		return func() {}
 	}
-	s.metrics.scans.Inc()
+	p.store.scanTurn.Lock()
+	return p.store.scanTurn.Unlock
+}
+
+func (t *tally) scanAlone(p *Snapshot) error {
+	p.store.metrics.scans.Inc()
 	r, err := t.openChunks(p)
 	if err != nil {
 		return err
 	}
 	defer r.close()
 
-	// No deep head can turn out deeper than this.
-	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
-	room := scratch[slotValue](min(sc.depth+sc.depth/2+rows.ChunkSlots, int(p.slots)))
+	sc := newScan(p, t.listed)
+	deepest := p.deepSlots(int(p.slots), t.listed)
+	room := scratch[slotValue](min(deepest+deepest/2+rows.ChunkSlots, int(p.slots)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
-	for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
+	for chunk := range p.chunks() {
 		if err := r.read(chunk); err != nil {
 			return err
 		}
 		slots := sc.addGrouped(r.slots, r.groups, r.values[:])
 		sc.add(slots, r.values[:len(slots)])
+		sc.endChunk(chunk)
 	}
+	sc.count()
+	t.take(sc, t.positionOf(p))
+	return nil
+}
 
-	t.position, t.summary, t.heads = t.positionOf(p), sc.summary, nil
+func (p *Snapshot) chunks() int { return blocksFor(int(p.slots), rows.ChunkSlots) }
+
+// take makes the tally what a scan has found at a position. The caller holds t.mu.
+func (t *tally) take(sc *scan, position uint64) {
+	t.position, t.summary, t.heads = position, sc.summary, nil
 	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
-	for sc.depth = t.deepSlots(p); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
+	for sc.depth = t.deepSlots(sc.snapshot); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
 		t.heads = append(t.heads, sc.head())
 	}
-	return nil
 }
 
 // A chunkReader reads a tally's values at a snapshot, fastest in the order of the chunks.
@@ -50,6 +66,7 @@ type chunkReader struct {
 	snapshot  *Snapshot
 	baselines *spanReader
 	grouping  *grouping
+	division  *division
 	// Of the last chunk: the selected slots, less some that have no value; their groups, if the tally has any; and their values.
 	slots, groups []uint32
 	values, fixed disk.Column
@@ -96,6 +113,9 @@ func (r *chunkReader) read(chunk int) (err error) {
 		if r.grouping != nil {
 			r.groups = r.grouping.appendGroups(r.groups[:0], r.slots)
 		}
+		if r.division != nil {
+			r.division.place(r.slots)
+		}
 		if !t.ended() {
 			p.load(r.slots, t.counter, r.values[:])
 		}
@@ -111,10 +131,20 @@ func (r *chunkReader) read(chunk int) (err error) {
 
 // A scan adds up values, and keeps those above a floor. It raises the floor whenever they are too many.
 type scan struct {
-	summary summary
-	depth   int // how many of the largest values are wanted
-	floor   uint64
-	above   []slotValue
+	snapshot *Snapshot
+	listed   int // as for a tally
+	depth    int // how many of the largest values are wanted
+	floor    uint64
+	above    []slotValue
+	summary  summary
+	// The summary lacks the sum of the present chunk, which fits 64 bits, and the buckets until they are counted.
+	// Most values are alike, and one set of buckets would make each wait for the one before it.
+	sum     uint64
+	buckets [4][256]uint32
+}
+
+func newScan(p *Snapshot, listed int) *scan {
+	return &scan{snapshot: p, listed: listed, depth: p.deepSlots(0, listed)}
 }
 
 type slotValue struct {
@@ -140,25 +170,38 @@ func (sc *scan) addGrouped(slots, groups []uint32, values []uint64) []uint32 {
 	return slots[:left]
 }
 
-// add takes in the values of one chunk, whose sum fits 64 bits.
+// add takes in the values of one chunk.
 func (sc *scan) add(slots []uint32, values []uint64) {
-	// Most values are alike, and one counter would make each wait for the one before it.
-	var buckets [4][256]uint16
 	sum, floor := uint64(0), sc.floor
 	for i, v := range values {
-		buckets[i%4][bucketOf(v)]++
+		sc.buckets[i%4][bucketOf(v)]++
 		sum += v
 		if v > floor {
 			sc.above = append(sc.above, slotValue{slots[i], v})
 		}
 	}
-	for i, level := range &bucketLevels {
-		sc.summary.levels[level] += uint32(buckets[0][i] + buckets[1][i] + buckets[2][i] + buckets[3][i])
-	}
-	sc.summary.addToSum(sum)
+	sc.sum = sum
+}
+
+// endChunk raises the floor if that is due. It takes the chunks that are left to have as many items as those so far.
+// If they have more, the deep head is shorter than usual, but still has what was listed.
+func (sc *scan) endChunk(chunk int) {
+	sc.summary.addToSum(sc.sum)
+	sc.sum = 0
 	if len(sc.above) > sc.depth+sc.depth/2 {
+		sc.count()
+		items := int64(sc.summary.levels.Above(0)) * int64(sc.snapshot.chunks()) / int64(chunk+1)
+		sc.depth = sc.snapshot.deepSlots(int(min(items, int64(sc.snapshot.slots))), sc.listed)
 		sc.raiseFloor()
 	}
+}
+
+// count moves the buckets to the summary.
+func (sc *scan) count() {
+	for i, level := range &bucketLevels {
+		sc.summary.levels[level] += sc.buckets[0][i] + sc.buckets[1][i] + sc.buckets[2][i] + sc.buckets[3][i]
+	}
+	clear(sc.buckets[:])
 }
 
 // head returns a head of the scan's depth. Its slots are sorted only if it is used.
@@ -172,8 +215,18 @@ func (sc *scan) head() *head {
 }
 
 func (sc *scan) raiseFloor() {
-	sc.floor = sc.summary.levels.Leaving(sc.depth, 0).Ceiling()
-	sc.above = slices.DeleteFunc(sc.above, func(it slotValue) bool { return it.value <= sc.floor })
+	sc.floor = max(sc.floor, sc.summary.levels.Leaving(sc.depth, 0).Ceiling())
+	sc.above = keepAbove(sc.above, sc.floor)
+}
+
+// keepAbove leaves the values that are above a floor. It has no branch on them, since none could be foreseen.
+func keepAbove(values []slotValue, floor uint64) []slotValue {
+	n := 0
+	for _, it := range values {
+		values[n] = it
+		n += int((floor - it.value) >> 63)
+	}
+	return values[:n]
 }
 
 // bucketOf rounds a value up to three significant bits as item.LevelOf does, but in a third of the

@@ -36,6 +36,9 @@ type span struct {
 	// Guarded by Store.mu.
 	tallies []*tally
 	usedAt  time.Duration
+	// shared may be nil. Until shareUntil, the first scan of a wide directory makes it (wide.go).
+	shared     *sharedScan
+	shareUntil time.Duration
 
 	mu sync.Mutex
 	// known has the fixed amounts of the slots that short reads have needed. It starts afresh when they are too many.

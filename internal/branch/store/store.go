@@ -23,6 +23,7 @@
 // takes next to no memory (span.go). What was learned about a selection is kept (tally.go), and
 // brought up to date from a log of recent changes. Which slots it has is known from prefixes
 // (filter.go), or from one pass over the keys (pass.go, sieve.go), as are their groups (tree.go).
+// The widest directories are kept ready, and share their scans (wide.go).
 // Long work lets short reads pass (pace.go), and slows a flood (throttle.go).
 // The number of keys has a limit (full.go).
 //
@@ -134,6 +135,7 @@ type limits struct {
 	groups          int           // directories in a tree, beyond which it serves no question
 	keptDirectories int           // beyond which a tree is not kept
 	codes           int           // prefixes at once; at most 255
+	wideDirectories int           // of those, how many upkeep keeps ready
 	retry           time.Duration // after a failed checkpoint
 	moveKeys        int           // in one move to the tail
 	spareKeys       int           // that memory takes beyond MemoryKeys while others move
@@ -147,7 +149,7 @@ var defaultLimits = limits{
 	sortKeys: 1 << 12, invertSlots: 1 << 18, digestFiles: 1024, spaceBytes: 4 << 20,
 	undoEntries: 3 << 17, keptUndo: 1 << 21, checkpointUndo: 1 << 18, changes: 1 << 17,
 	headSlots: 1 << 18, gatherSlots: 1 << 15, placedChunks: 256, knownSlots: 1 << 15, tallies: 1024, cacheBytes: 20 << 20,
-	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, retry: time.Second,
+	treeBytes: 80 << 20, groups: 5 << 18, keptDirectories: 1 << 18, codes: 255, wideDirectories: 32, retry: time.Second,
 	moveKeys: 1_300_000, spareKeys: 700_000, manyKeys: 700_000, patience: 650 * time.Millisecond, tail: tail.DefaultLimits,
 }
 

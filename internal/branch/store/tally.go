@@ -69,6 +69,15 @@ func (s *summary) move(from, to uint64) {
 	s.sumHi -= borrow
 }
 
+// add takes in the items of another summary, which has no groups.
+func (s *summary) add(other *summary) {
+	for level, n := range &other.levels {
+		s.levels[level] += n
+	}
+	s.addToSum(other.sumLo)
+	s.sumHi += other.sumHi
+}
+
 func (s *summary) addToSum(v uint64) {
 	var carry uint64
 	s.sumLo, carry = bits.Add64(s.sumLo, v, 0)
@@ -161,6 +170,9 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 func (t *tally) advance(p *Snapshot) error {
 	err := t.catchUp(p)
 	if err == nil && !t.scanned() {
+		err = cmp.Or(t.begin(p), t.catchUp(p))
+	}
+	if err == nil && !t.scanned() { // the log has just dropped the changes since a shared scan
 		err = t.scan(p)
 	}
 	return err
@@ -329,7 +341,7 @@ func (ts *tallies) drop(t *tally) {
 
 // bytes returns the memory that a tally takes, with its part of what it shares. The caller holds Store.mu.
 func (t *tally) bytes() int {
-	size := int(t.headBytes.Load()) + t.span.bytes()/len(t.span.tallies)
+	size := int(t.headBytes.Load()) + (t.span.bytes()+t.span.shared.bytes())/len(t.span.tallies)
 	if t.sieve != nil {
 		size += t.sieve.bytes() / t.sieve.users
 	}
@@ -360,6 +372,11 @@ const tallyBytes = 2 << 10
 // lose every tally when a dashboard's cycle of questions is slightly too large.
 func (ts *tallies) evict(limits *limits, now time.Duration) {
 	defer ts.evictTrees(limits.treeBytes)
+	for _, sp := range ts.spans {
+		if sp.shared != nil && now-sp.shared.madeAt > sharedScanLife {
+			sp.shared = nil
+		}
+	}
 	unheld := map[bool][]*tally{} // by whether they are passing
 	for _, t := range ts.all {
 		switch {

@@ -126,38 +126,57 @@ func (s *Store) catchUp() {
 		t.unlock()
 	}
 	_ = p.write(func() {
+		for _, sp := range s.tallies.spans {
+			if sp.shared != nil && !sp.ended() {
+				needed[sp.counter] = min(needed[sp.counter], sp.shared.position)
+			}
+		}
 		for counter, oldest := range s.undo.pins[0].changed {
 			s.changes[counter].dropBefore(min(oldest, needed[counter]))
 		}
 	})
 }
 
-// warm scans all keys by the counters that are kept ready, and the windows that dashboards are about to move to.
+// warm scans all keys and the wide directories by the counters that are kept ready, and the windows that dashboards are about to move to.
 func (s *Store) warm() {
-	if s.warmBy(func(t *Table) { t.Histogram() }) {
+	if s.isWorthWarming() {
+		s.warmBy(func(t *Table) { t.Histogram() }, "")
+		s.warmWide()
 		s.slide()
 	}
 }
 
-// warmMemory leaves out the tail, for which a start should not wait.
-func (s *Store) warmMemory() { s.warmBy(func(t *Table) { t.hotHistogram() }) }
+// warmWide finds the slots of all the wide directories first, so that they can share their scans.
+func (s *Store) warmWide() {
+	wide := s.findWide()
+	s.warmBy(func(t *Table) { t.ready() }, wide...)
+	s.warmBy(func(t *Table) { t.hotHistogram() }, wide...)
+}
 
-func (s *Store) warmBy(read func(*Table)) (worthIt bool) {
-	s.mu.RLock()
-	large := s.rows.Slots() >= warmSlots
-	s.mu.RUnlock()
-	if !large || s.hurried() { // a flood soon outdates all that is learned
-		return false
+// warmMemory leaves out the tail, for which a start should not wait.
+func (s *Store) warmMemory() {
+	if s.isWorthWarming() {
+		s.warmBy(func(t *Table) { t.hotHistogram() }, "")
 	}
+}
+
+func (s *Store) isWorthWarming() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rows.Slots() >= warmSlots && !s.hurried() // a flood soon outdates all that is learned
+}
+
+func (s *Store) warmBy(read func(*Table), prefixes ...string) {
 	p := s.Pin()
 	defer p.Close()
 	for counter := range min(item.ReadyCounters, len(s.opts.Counters)) {
-		if t, err := p.table(item.Selection{Counter: counter}); err == nil {
-			read(t)
-			t.Close()
+		for _, prefix := range prefixes {
+			if t, err := p.table(item.Selection{Counter: counter, Prefix: prefix}); err == nil {
+				read(t)
+				t.Close()
+			}
 		}
 	}
-	return true
 }
 
 // slide prepares for the next step. Shortly before it, each open window in use is scanned with the start that it

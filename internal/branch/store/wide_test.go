@@ -1,0 +1,259 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+)
+
+var (
+	nestedDirs = []string{"/a/x/", "/a/x/", "/a/x/y/", "/a/z/", "/a/", "/b/", "/b/", "/c"}
+	// wideOfNested are their wide directories, and otherPrefixes lie above, between, under and beside those.
+	wideOfNested  = []string{"/a/", "/a/x/", "/a/x/y/", "/a/z/", "/b/"}
+	otherPrefixes = []string{"/", "/a", "/a/x", "/a/x/1", "/a/x/y/2", "/a/1", "/b/3", "/c", "/z/"}
+)
+
+// nestedLines are randomLines in nestedDirs.
+func nestedLines(rng *rand.Rand, n, first, keys int) []line {
+	lines := make([]line, n)
+	for i := range lines {
+		k := first + rng.IntN(1+rng.IntN(keys))
+		lines[i] = line{fmt.Sprint(nestedDirs[k%len(nestedDirs)], k), [2]uint64{rng.Uint64N(4), rng.Uint64N(1 << rng.IntN(30))}}
+	}
+	return lines
+}
+
+func wideOptions(fs vfs.FS, c *clock) Options {
+	opts := testOptions(fs, c)
+	opts.limits.wideDirectories, opts.limits.codes, opts.limits.tallies, opts.limits.changes = 5, 8, 100, 1<<13
+	return opts
+}
+
+func TestTheWidestDirectoriesComeFirstAndAreBounded(t *testing.T) {
+	keys := func(n int, key string) []string { return slices.Repeat([]string{key}, n) }
+	site := slices.Concat(keys(60, "http://h/a/x/1"), keys(10, "http://h/a/2"), keys(29, "http://h/b/3"), keys(1, "http://h/c/4"))
+	chains := slices.Concat(keys(60, strings.Repeat("/a", 2000)), keys(40, strings.Repeat("/b", 2000)))
+	for _, c := range []struct {
+		sample []string
+		most   int
+		want   []string
+	}{
+		{nil, 32, nil},
+		{site, 32, []string{"http://h/a/", "http://h/a/x/", "http://h/b/"}},
+		{site, 1, []string{"http://h/a/"}},
+		{chains, 32, []string{"/a/", "/a/a/", "/a/a/a/", "/a/a/a/a/", "/a/a/a/a/a/"}},
+	} {
+		if got := widest(c.sample, c.most); !slices.Equal(got, c.want) {
+			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}
+
+// wideStore has three steps of traffic, and its wide directories ready.
+func wideStore(t *testing.T, fs vfs.FS) (*Store, *model, *clock, *rand.Rand) {
+	rng, c, m := rand.New(rand.NewPCG(tier.Seed(t), 1)), newClock(), new(model)
+	opts := wideOptions(fs, c)
+	opts.limits.headSlots = defaultLimits.headSlots
+	s := mustOpen(t, opts)
+	for range 3 {
+		c.Add(step)
+		lines := nestedLines(rng, 8000, 0, 20_000)
+		mustSend(t, s, "", 0, lines...)
+		m.add(c.Load(), lines)
+		settle(s)
+	}
+	s.warmWide()
+	if got := slices.Sorted(slices.Values(s.findWide())); !slices.Equal(got, wideOfNested) {
+		t.Fatalf("the wide directories are %q", got)
+	}
+	return s, m, c, rng
+}
+
+func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
+	t.Parallel()
+	s, m, c, rng := wideStore(t, vfs.NewMem())
+	scansFor := func(since int64, prefixes ...string) float64 {
+		before := testutil.ToFloat64(s.metrics.scans)
+		for _, prefix := range prefixes {
+			lines := nestedLines(rng, 5, 0, 21_000)
+			mustSend(t, s, "", 0, lines...)
+			m.add(c.Load(), lines)
+			p := s.Pin()
+			sel := item.Selection{Counter: 1, Prefix: prefix, Since: since}
+			table := must(p.Select(sel))
+			var total, want uint64
+			for _, value := range m.sums(sel, table.SinceSeq(), p.Seq()) {
+				want += value
+			}
+			for _, value := range table.Above(table.Histogram().Leaving(20, 0).Ceiling()) {
+				total += value
+			}
+			if table.Total() != float64(want) || total == 0 {
+				t.Errorf("%+v has the total %v, of which the largest have %d, want %d", sel, table.Total(), total, want)
+			}
+			p.Close()
+		}
+		return testutil.ToFloat64(s.metrics.scans) - before
+	}
+	last := c.Load() / step * step
+	for _, c := range []struct {
+		what        string
+		scans, want float64
+	}{
+		{"all time", scansFor(0, wideOfNested...), 0},
+		{"a window", scansFor(last, wideOfNested...), 2},
+		{"all keys in that window", scansFor(last, ""), 0},
+		{"a window whose first panel has all keys", scansFor(last-step, append([]string{""}, wideOfNested...)...), 1},
+		{"a narrow prefix", scansFor(last, "/a/x/1"), 1},
+	} {
+		if c.scans != c.want {
+			t.Errorf("%s took %v scans, want %v", c.what, c.scans, c.want)
+		}
+	}
+	c.Add(int64(sharedScanLife/time.Second) + 1)
+	s.evict()
+	must(0, s.whileOpen(func() {
+		for _, sp := range s.tallies.spans {
+			if sp.shared != nil {
+				t.Errorf("%+v still has its shared scan", sp.spanKey)
+			}
+		}
+	}))
+}
+
+// Each poll asks at once about many prefixes of one window, at snapshots from before and after its shared scan. Meanwhile batches
+// come, codes pass to other prefixes, and keys are forgotten or move to the tail.
+func TestSharedScansAgainstModel(t *testing.T) {
+	t.Parallel()
+	for run := range tier.Size(4, 12) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			t.Parallel()
+			seed := tier.Seed(t) + uint64(run)
+			t.Logf("seed %d", seed)
+			rng, c, m := rand.New(rand.NewPCG(seed, 2)), newClock(), new(model)
+			opts := wideOptions(vfs.NewMem(), c)
+			keys, size, polls := 1500, 150, 30
+			switch run % 4 {
+			case 1:
+				opts.Retention, opts.limits.changes = 4*time.Hour, 2*pageChanges
+			case 2:
+				opts.MemoryKeys = 400
+			case 3: // several chunks, and parts that outgrow their heads
+				keys, size, polls, opts.limits.headSlots = 20_000, 3000, 5, 4000
+			}
+			s, shared := mustOpen(t, opts), map[*sharedScan]bool{}
+			for poll := range polls {
+				sendSome := func(n int) {
+					lines := nestedLines(rng, n, poll*30, keys)
+					mustSend(t, s, "", 0, lines...)
+					m.add(c.Load(), lines)
+				}
+				for range 2 {
+					c.Add(rng.Int64N(hour / 2))
+					sendSome(size)
+				}
+				settle(s)
+				s.warmWide()
+				var pins []*Snapshot
+				for range 3 {
+					sendSome(rng.IntN(100))
+					pins = append(pins, s.Pin())
+				}
+				sel, past := randomSelection(rng, pins[0], 4), &model{slices.Clone(m.batches), slices.Clone(m.times)}
+				var panels sync.WaitGroup
+				for range 3 { // no more than there are spare codes
+					rng := rand.New(rand.NewPCG(rng.Uint64(), 0))
+					panels.Go(func() {
+						for range 3 {
+							sel := sel
+							if rng.IntN(4) > 0 {
+								sel.Filter, sel.Depth = item.Filter{}, 0
+							}
+							sel.Prefix = pick(rng, pick(rng, wideOfNested, wideOfNested, otherPrefixes, []string{""})...)
+							var p *Snapshot
+							pin := pick(rng, pins...)
+							must(0, pin.write(func() { p = pin.duplicateLocked() }))
+							if err := past.check(rng, p, sel); err != nil {
+								t.Error(err)
+							}
+							p.Close()
+						}
+					})
+				}
+				sendSome(size / 3)
+				panels.Wait()
+				must(0, s.whileOpen(func() {
+					for _, sp := range s.tallies.spans {
+						shared[sp.shared] = true
+					}
+				}))
+				for _, p := range pins {
+					p.Close()
+				}
+			}
+			if len(shared) < polls/2 {
+				t.Errorf("%d polls had only %d shared scans", polls, len(shared))
+			}
+		})
+	}
+}
+
+// A scan lets go of the rows while it reads a baseline. These prefixes take their codes just then.
+func TestCodesMayChangeDuringASharedScan(t *testing.T) {
+	t.Parallel()
+	for name, prefixes := range map[string][]string{"given": {"/a/x/1", "/a/1"}, "taken from wide directories": otherPrefixes} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var onRead func()
+			var mu sync.Mutex
+			s, m, c, rng := wideStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				mu.Lock()
+				do := onRead
+				if do != nil && op.Kind == errorfs.OpFileReadAt && calledFrom("(*chunkReader).read") {
+					onRead = nil
+				} else {
+					do = nil
+				}
+				mu.Unlock()
+				if do != nil {
+					do()
+				}
+				return nil
+			})))
+			c.Add(1)
+			p, recoded := s.Pin(), false
+			defer p.Close()
+			mu.Lock()
+			onRead = func() {
+				for _, prefix := range prefixes {
+					table := must(p.Select(item.Selection{Prefix: prefix}))
+					recoded = table.ready()
+					table.Close()
+				}
+			}
+			mu.Unlock()
+			for _, prefix := range append([]string{""}, wideOfNested...) {
+				table := must(p.Select(item.Selection{Prefix: prefix, Since: c.Load() / step * step}))
+				wantError(t, checkTable(rng, table, m.sums(item.Selection{Prefix: prefix}, table.SinceSeq(), p.Seq())), nil)
+				table.Close()
+			}
+			if !recoded {
+				t.Error("no prefix was loaded during the scan")
+			}
+		})
+	}
+}
+
+func calledFrom(function string) bool { return strings.Contains(string(debug.Stack()), function) }
