@@ -82,10 +82,8 @@ type Node struct {
 	reporter *report.Reporter
 	http     *httpapi.Server
 	// intake is the bytes of the bodies in progress.
-	intake             atomic.Int64
-	intakeRefusals     atomic.Int64
-	certificateChecked atomic.Int64
-	certificateDoubted atomic.Bool
+	intake         atomic.Int64
+	intakeRefusals atomic.Int64
 	// disagreements says, for each session whose coordinator has other settings, how they differ.
 	disagreements sync.Map
 	// sessions counts the connections to coordinators. clockOffset is the wall clock less the time in the last request.

@@ -458,17 +458,8 @@ func (n *Node) troubles() uint32 {
 	if health.BeyondReplay() {
 		sum |= wire.Trouble_TROUBLE_BEYOND_REPLAY
 	}
-	if n.certificateInDoubt() {
+	if identity := n.config.Identity; identity.InTrouble() || identity.ExpiresWithin(httpapi.ExpiryNotice) {
 		sum |= wire.Trouble_TROUBLE_CERTIFICATE
 	}
 	return uint32(sum)
-}
-
-// certificateInDoubt looks at the identity's file at most once a second, since every reply asks.
-func (n *Node) certificateInDoubt() bool {
-	if now := time.Now().Unix(); n.certificateChecked.Swap(now) != now {
-		identity := n.config.Identity
-		n.certificateDoubted.Store(time.Until(identity.NotAfter()) < httpapi.ExpiryNotice || identity.RenewalError() != nil)
-	}
-	return n.certificateDoubted.Load()
 }

@@ -31,6 +31,8 @@ type Identity struct {
 	// successorPath is set by KeepSuccessorIn.
 	successorPath string
 	inTrouble     atomic.Bool
+	// renewed is the certificate of current, unless that is the first.
+	renewed atomic.Pointer[x509.Certificate]
 
 	mu      sync.Mutex
 	file    os.FileInfo // of the file as it was last read, if that is still in place
@@ -112,6 +114,11 @@ func (id *Identity) RenewalError() error {
 // InTrouble reports whether LogChanges found a RenewalError at its last look. It never waits for the disk.
 func (id *Identity) InTrouble() bool { return id.inTrouble.Load() }
 
+// ExpiresWithin reports whether the certificate that was last taken up expires so soon. It never waits for the disk.
+func (id *Identity) ExpiresWithin(d time.Duration) bool {
+	return time.Until(cmp.Or(id.renewed.Load(), id.first.cert).NotAfter) < d
+}
+
 // LogChanges logs, until ctx ends, each new certificate that the identity takes up and each new RenewalError.
 // A node that cannot use a new file goes on with the old, which after a theft must not pass unnoticed.
 func (id *Identity) LogChanges(ctx context.Context, log *slog.Logger) {
@@ -180,6 +187,7 @@ func (id *Identity) latest() bundle {
 
 // use makes a bundle the current one. The caller holds mu.
 func (id *Identity) use(b bundle) {
+	id.renewed.Store(b.cert)
 	if !b.cert.Equal(id.current.cert) {
 		close(id.changed)
 		id.changed = make(chan struct{})

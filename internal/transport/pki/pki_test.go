@@ -119,7 +119,7 @@ func TestOnlyATrueRenewalIsPickedUp(t *testing.T) {
 		}
 	}
 	must(ours.Issue("b0", 48*time.Hour))
-	if time.Until(id.NotAfter()) < 24*time.Hour || id.RenewalError() != nil {
+	if time.Until(id.NotAfter()) < 24*time.Hour || id.ExpiresWithin(24*time.Hour) || !id.ExpiresWithin(time.Until(id.NotAfter())+time.Hour) || id.RenewalError() != nil {
 		t.Errorf("after a renewal the expiry is %v, and the error %v", id.NotAfter(), id.RenewalError())
 	}
 }

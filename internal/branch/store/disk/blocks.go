@@ -228,7 +228,7 @@ func (f Folder) VerifyBlocks(name string) error {
 // With borrow, one that has been deleted is read through k's own handle, which fails once k is closed.
 func (k *BlockFile) OpenAgain(borrow bool) (*BlockFile, error) {
 	again := *k
-	file, err := k.folder.FS.Open(k.folder.Path(k.Name))
+	file, err := k.folder.FS.Open(k.folder.Path(k.Name), keepAccessTime{})
 	if errors.Is(err, fs.ErrNotExist) && borrow {
 		file, err = borrowedFile{k.File}, nil
 	} else if errors.Is(err, fs.ErrNotExist) {

@@ -149,7 +149,7 @@ func (f Folder) publish(name string, write func(vfs.File) error) error {
 
 // open opens a file that must exist, checks its header, and returns its size and format.
 func (f Folder) open(name string) (_ vfs.File, size int64, format uint32, _ error) {
-	file, err := f.FS.Open(f.Path(name))
+	file, err := f.FS.Open(f.Path(name), keepAccessTime{})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, 0, f.Damage(name, 0, "the file is missing")
 	} else if err != nil {
