@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/fernway/treetop/internal/branch/store/rows"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
@@ -81,6 +83,26 @@ func wideStore(t *testing.T, fs vfs.FS) (*Store, *model, *clock, *rand.Rand) {
 	return s, m, c, rng
 }
 
+// checkLargest compares a selection's histogram, total and 20 or so largest items with the model.
+func (m *model) checkLargest(t *testing.T, p *Snapshot, sel item.Selection) {
+	t.Helper()
+	table := must(p.Select(sel))
+	defer table.Close()
+	var levels item.Histogram
+	var total uint64
+	threshold, largest := table.Histogram().Leaving(20, 0).Ceiling(), map[item.ID]uint64{}
+	for key, value := range m.sums(sel, table.SinceSeq(), p.Seq()) {
+		levels[item.LevelOf(value)]++
+		total += value
+		if value > threshold {
+			largest[testSecret.ID([]byte(key))] = value
+		}
+	}
+	if *table.Histogram() != levels || table.Total() != float64(total) || !maps.Equal(maps.Collect(table.Above(threshold)), largest) {
+		t.Errorf("%+v differs from the model: its total is %v, want %d (%v)", sel, table.Total(), total, table.Err())
+	}
+}
+
 func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
 	t.Parallel()
 	s, m, c, rng := wideStore(t, vfs.NewMem())
@@ -91,18 +113,7 @@ func TestTheWideDirectoriesOfAWindowShareTheirScans(t *testing.T) {
 			mustSend(t, s, "", 0, lines...)
 			m.add(c.Load(), lines)
 			p := s.Pin()
-			sel := item.Selection{Counter: 1, Prefix: prefix, Since: since}
-			table := must(p.Select(sel))
-			var total, want uint64
-			for _, value := range m.sums(sel, table.SinceSeq(), p.Seq()) {
-				want += value
-			}
-			for _, value := range table.Above(table.Histogram().Leaving(20, 0).Ceiling()) {
-				total += value
-			}
-			if table.Total() != float64(want) || total == 0 {
-				t.Errorf("%+v has the total %v, of which the largest have %d, want %d", sel, table.Total(), total, want)
-			}
+			m.checkLargest(t, p, item.Selection{Counter: 1, Prefix: prefix, Since: since})
 			p.Close()
 		}
 		return testutil.ToFloat64(s.metrics.scans) - before
@@ -218,7 +229,7 @@ func TestCodesMayChangeDuringASharedScan(t *testing.T) {
 			t.Parallel()
 			var onRead func()
 			var mu sync.Mutex
-			s, m, c, rng := wideStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			s, m, c, _ := wideStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				mu.Lock()
 				do := onRead
 				if do != nil && op.Kind == errorfs.OpFileReadAt && calledFrom("(*chunkReader).read") {
@@ -245,9 +256,7 @@ func TestCodesMayChangeDuringASharedScan(t *testing.T) {
 			}
 			mu.Unlock()
 			for _, prefix := range append([]string{""}, wideOfNested...) {
-				table := must(p.Select(item.Selection{Prefix: prefix, Since: c.Load() / step * step}))
-				wantError(t, checkTable(rng, table, m.sums(item.Selection{Prefix: prefix}, table.SinceSeq(), p.Seq())), nil)
-				table.Close()
+				m.checkLargest(t, p, item.Selection{Prefix: prefix, Since: c.Load() / step * step})
 			}
 			if !recoded {
 				t.Error("no prefix was loaded during the scan")
@@ -257,3 +266,34 @@ func TestCodesMayChangeDuringASharedScan(t *testing.T) {
 }
 
 func calledFrom(function string) bool { return strings.Contains(string(debug.Stack()), function) }
+
+// The largest values come first, in a directory that has few items. A scan drops some of them before it meets
+// the many small ones, for whose sake it would have listed more.
+func TestAHeadClaimsNoValuesThatItsScanHasDropped(t *testing.T) {
+	t.Parallel()
+	for _, shared := range []bool{false, true} {
+		opts := wideOptions(vfs.NewMem(), newClock())
+		opts.limits.headSlots = defaultLimits.headSlots
+		s := mustOpen(t, opts)
+		var lines []line
+		for i := range 12 * rows.ChunkSlots {
+			switch {
+			case i < 600:
+				lines = append(lines, one(fmt.Sprint("/a/", i), uint64(1<<30/(1+i))))
+			case i < rows.ChunkSlots:
+				lines = append(lines, line{fmt.Sprint("/a/", i), [2]uint64{0, 1}})
+			default:
+				lines = append(lines, one(fmt.Sprint("/b/", i), 1))
+			}
+		}
+		mustSend(t, s, "", 0, lines...)
+		settle(s)
+		if shared {
+			s.warmBy(func(t *Table) { t.ready() }, s.findWide()...)
+		}
+		p := s.Pin()
+		if got := len(maps.Collect(must(p.Select(item.Selection{})).Above(1 << 30 / 500))); got != 499 {
+			t.Errorf("with a shared scan (%t), %d of the 499 largest items were read", shared, got)
+		}
+	}
+}
