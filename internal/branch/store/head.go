@@ -111,7 +111,9 @@ func (t *tally) trimHeads(p *Snapshot) error {
 func (t *tally) shorten(p *Snapshot, long *head, depth int) (*head, error) {
 	h := &head{floor: max(long.floor, t.summary.levels.Leaving(depth, 0).Ceiling()), depth: depth}
 	table := &Table{snapshot: p, tally: t}
-	table.Pace(longRead + 1) // no question needs most of these slots
+	if !p.isWorthRemembering(len(long.slots)) {
+		table.Pace(longRead + 1) // no question needs most of these slots
+	}
 	table.eachValue(long.slots, func(slot uint32, _ item.ID, value uint64) bool {
 		if value > h.floor {
 			h.slots = append(h.slots, slot)

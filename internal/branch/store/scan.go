@@ -40,8 +40,8 @@ func (t *tally) scanAlone(p *Snapshot) error {
 		if err := r.read(chunk); err != nil {
 			return err
 		}
-		slots := sc.addGrouped(r.slots, r.groups, r.values[:])
-		sc.add(slots, r.values[:len(slots)])
+		sc.addGrouped(r)
+		sc.add(r)
 		sc.endChunk(chunk)
 	}
 	sc.count()
@@ -55,8 +55,14 @@ func (p *Snapshot) chunks() int { return blocksFor(int(p.slots), rows.ChunkSlots
 func (t *tally) take(sc *scan, position uint64) {
 	t.position, t.summary, t.heads = position, sc.summary, nil
 	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
+	// Nor need it read the baselines again for the largest.
+	remembered := !t.readsBaselines()
 	for sc.depth = t.deepSlots(sc.snapshot); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
 		t.heads = append(t.heads, sc.head())
+		if !remembered && sc.snapshot.isWorthRemembering(len(sc.above)) {
+			t.span.remember(sc.above, sc.snapshot.store.opts.limits.knownSlots)
+			remembered = true
+		}
 	}
 }
 
@@ -148,36 +154,36 @@ func newScan(p *Snapshot, listed int) *scan {
 }
 
 type slotValue struct {
-	slot  uint32
-	value uint64
+	slot         uint32
+	value, fixed uint64
 }
 
-// addGrouped adds the slots that are in groups to those, and leaves the others at the start of slots and values.
-func (sc *scan) addGrouped(slots, groups []uint32, values []uint64) []uint32 {
-	if len(groups) == 0 {
-		return slots
+// addGrouped adds a chunk's slots that are in groups to those, and leaves the others in the reader.
+func (sc *scan) addGrouped(r *chunkReader) {
+	if len(r.groups) == 0 {
+		return
 	}
-	sc.summary.groups.cover(slices.Max(groups))
+	sc.summary.groups.cover(slices.Max(r.groups))
 	left, sums := 0, sc.summary.groups
-	for i, group := range groups {
+	for i, group := range r.groups {
 		if group > 0 {
-			sums.add(group, values[i])
+			sums.add(group, r.values[i])
 		} else {
-			slots[left], values[left] = slots[i], values[i]
+			r.slots[left], r.values[left], r.fixed[left] = r.slots[i], r.values[i], r.fixed[i]
 			left++
 		}
 	}
-	return slots[:left]
+	r.slots = r.slots[:left]
 }
 
 // add takes in the values of one chunk.
-func (sc *scan) add(slots []uint32, values []uint64) {
+func (sc *scan) add(r *chunkReader) {
 	sum, floor := uint64(0), sc.floor
-	for i, v := range values {
+	for i, v := range r.values[:len(r.slots)] {
 		sc.buckets[i%4][bucketOf(v)]++
 		sum += v
 		if v > floor {
-			sc.above = append(sc.above, slotValue{slots[i], v})
+			sc.above = append(sc.above, slotValue{r.slots[i], v, r.fixed[i]})
 		}
 	}
 	sc.sum = sum

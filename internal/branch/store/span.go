@@ -106,6 +106,26 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 	return fixed, nil
 }
 
+// isWorthRemembering reports whether a head is short enough that its span may remember all its slots.
+func (p *Snapshot) isWorthRemembering(slots int) bool {
+	return slots <= p.store.opts.limits.knownSlots/16
+}
+
+// remember takes the fixed amounts that a scan has met, unless they would leave questions under half of the room.
+func (sp *span) remember(met []slotValue, room int) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if len(sp.known)+len(met) > room/2 {
+		return
+	}
+	if sp.known == nil {
+		sp.known = map[uint32]uint64{}
+	}
+	for _, it := range met {
+		sp.known[it.slot] = it.fixed
+	}
+}
+
 func (sp *span) knownSlots() []uint32 {
 	sp.mu.Lock()
 	defer sp.mu.Unlock()

@@ -176,6 +176,7 @@ func (sp *span) scanShared(p *Snapshot, d *division) error {
 	parts := make([]*scan, 1+len(d.wide))
 	for i := range parts {
 		parts[i] = newScan(p, 0)
+		parts[i].above = make([]slotValue, 0, 2*parts[i].depth)
 	}
 	for chunk := range p.chunks() {
 		if err := r.read(chunk); err != nil || d.lost {
@@ -186,7 +187,7 @@ func (sp *span) scanShared(p *Snapshot, d *division) error {
 			part.buckets[0][bucketOf(v)]++
 			part.sum += v
 			if v > part.floor {
-				part.above = append(part.above, slotValue{r.slots[i], v})
+				part.above = append(part.above, slotValue{r.slots[i], v, r.fixed[i]})
 			}
 		}
 		for _, part := range parts {
