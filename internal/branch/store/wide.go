@@ -152,11 +152,21 @@ func (t *tally) takeShared(p *Snapshot) bool {
 	if err != nil || shared == nil || shared.parts[t.keys.prefix] == nil {
 		return false
 	}
-	sum := newScan(p, t.listed)
+	sum, under := newScan(p, t.listed), []*scan(nil)
 	for dir, part := range shared.parts {
 		if strings.HasPrefix(dir, t.keys.prefix) {
 			sum.summary.add(&part.summary)
-			sum.floor, sum.above = max(sum.floor, part.floor), append(sum.above, part.above...)
+			sum.floor, under = max(sum.floor, part.floor), append(under, part)
+		}
+	}
+	sum.depth = p.deepSlots(sum.summary.levels.Above(0), t.listed)
+	sum.raiseFloor()
+	sum.above = make([]slotValue, 0, sum.depth)
+	for _, part := range under {
+		for _, it := range part.above {
+			if it.value > sum.floor {
+				sum.above = append(sum.above, it)
+			}
 		}
 	}
 	t.take(sum, shared.position)

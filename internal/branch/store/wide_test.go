@@ -40,6 +40,7 @@ func nestedLines(rng *rand.Rand, n, first, keys int) []line {
 func wideOptions(fs vfs.FS, c *clock) Options {
 	opts := testOptions(fs, c)
 	opts.limits.wideDirectories, opts.limits.codes, opts.limits.tallies, opts.limits.changes = 5, 8, 100, 1<<13
+	opts.limits.knownSlots = 1 << 13 // so that scans are remembered
 	return opts
 }
 
