@@ -139,43 +139,49 @@ func (s *Store) catchUp() {
 
 // warm scans all keys and the wide directories by the counters that are kept ready, and the windows that dashboards are about to move to.
 func (s *Store) warm() {
-	if s.isWorthWarming() {
-		s.warmBy(func(t *Table) { t.Histogram() }, "")
+	if s.warmBy(func(t *Table) { t.Histogram() }) {
 		s.warmWide()
 		s.slide()
 	}
 }
 
-// warmWide finds the slots of all the wide directories first, so that they can share their scans.
-func (s *Store) warmWide() {
-	wide := s.findWide()
-	s.warmBy(func(t *Table) { t.ready() }, wide...)
-	s.warmBy(func(t *Table) { t.hotHistogram() }, wide...)
-}
-
 // warmMemory leaves out the tail, for which a start should not wait.
-func (s *Store) warmMemory() {
-	if s.isWorthWarming() {
-		s.warmBy(func(t *Table) { t.hotHistogram() }, "")
-	}
-}
+func (s *Store) warmMemory() { s.warmBy(func(t *Table) { t.hotHistogram() }) }
 
-func (s *Store) isWorthWarming() bool {
+func (s *Store) warmBy(read func(*Table)) (worthIt bool) {
 	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.rows.Slots() >= warmSlots && !s.hurried() // a flood soon outdates all that is learned
-}
-
-func (s *Store) warmBy(read func(*Table), prefixes ...string) {
+	large := s.rows.Slots() >= warmSlots
+	s.mu.RUnlock()
+	if !large || s.hurried() { // a flood soon outdates all that is learned
+		return false
+	}
 	p := s.Pin()
 	defer p.Close()
 	for counter := range min(item.ReadyCounters, len(s.opts.Counters)) {
-		for _, prefix := range prefixes {
-			if t, err := p.table(item.Selection{Counter: counter, Prefix: prefix}); err == nil {
+		if t, err := p.table(item.Selection{Counter: counter}); err == nil {
+			read(t)
+			t.Close()
+		}
+	}
+	return true
+}
+
+// warmWide finds the slots of all the wide directories first, so that they can then share their scans. It leaves out the tail.
+func (s *Store) warmWide() {
+	wide := s.findWide()
+	p := s.Pin()
+	defer p.Close()
+	each := func(counter int, read func(*Table)) {
+		for _, prefix := range wide {
+			if t, err := p.hotTableOf(tallyKey{spanKey: spanKey{counter: counter, sinceSeq: p.keptSince()}, keys: sieveKey{prefix: prefix}}, nil); err == nil {
 				read(t)
 				t.Close()
 			}
 		}
+	}
+	each(0, func(t *Table) { t.ready() })
+	for counter := range min(item.ReadyCounters, len(s.opts.Counters)) {
+		each(counter, func(t *Table) { t.hotHistogram() })
 	}
 }
 

@@ -290,7 +290,10 @@ func TestAHeadClaimsNoValuesThatItsScanHasDropped(t *testing.T) {
 		mustSend(t, s, "", 0, lines...)
 		settle(s)
 		if shared {
-			s.warmBy(func(t *Table) { t.ready() }, s.findWide()...)
+			p := s.Pin()
+			for _, prefix := range s.findWide() {
+				must(p.Select(item.Selection{Prefix: prefix})).ready()
+			}
 		}
 		p := s.Pin()
 		if got := len(maps.Collect(must(p.Select(item.Selection{})).Above(1 << 30 / 500))); got != 499 {
