@@ -32,7 +32,8 @@ func TestAFirstReadWaitsForNoWrite(t *testing.T) {
 		table := must(p.Select(item.Selection{Counter: reads % 2, Prefix: otherPrefixes[reads%(len(otherPrefixes)-1)], Since: since - int64(reads%3)*step}))
 		keys := 0
 		for id := range table.Above(table.Histogram().Leaving(2, 0).Ceiling() / 2) {
-			if keys++; keys == 1 {
+			keys++
+			if keys == 1 {
 				table.Key(id)
 			}
 		}

@@ -82,7 +82,8 @@ func widest(sample []string, most int) (wide []string) {
 	maps.DeleteFunc(counts, func(_ string, n int) bool { return n*wideOneIn < len(sample) || 10*n > 9*len(sample) })
 	room := mostWideLevels * len(sample)
 	for _, dir := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], strings.Compare(a, b)) }) {
-		if room -= counts[dir]; room >= 0 && len(wide) < most {
+		room -= counts[dir]
+		if room >= 0 && len(wide) < most {
 			wide = append(wide, strings.Clone(dir))
 		}
 	}
