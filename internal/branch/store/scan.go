@@ -31,9 +31,8 @@ func (t *tally) scanAlone(p *Snapshot) error {
 	}
 	defer r.close()
 
-	sc := newScan(p, t.listed)
-	deepest := p.deepSlots(int(p.slots), t.listed)
-	room := scratch[slotValue](min(deepest+deepest/2+rows.ChunkSlots, int(p.slots)))
+	sc := &scan{depth: p.deepSlots(0, t.listed)}
+	room := scratch[slotValue](p.roomFor(p.deepSlots(int(p.slots), t.listed)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
 	for chunk := range p.chunks() {
@@ -42,25 +41,33 @@ func (t *tally) scanAlone(p *Snapshot) error {
 		}
 		sc.addGrouped(r)
 		sc.add(r)
-		sc.endChunk(chunk)
+		if sc.endChunk() {
+			// The chunks that are left are taken to have as many items. If they have more, the deep head is shorter than usual, but has what was listed.
+			items := int64(sc.summary.levels.Above(0)) * int64(p.chunks()) / int64(chunk+1)
+			sc.depth = p.deepSlots(int(min(items, int64(p.slots))), t.listed)
+			sc.raiseFloor()
+		}
 	}
 	sc.count()
-	t.take(sc, t.positionOf(p))
+	t.take(p, sc, t.positionOf(p))
 	return nil
 }
+
+// roomFor returns how many values a scan of some depth may hold at once.
+func (p *Snapshot) roomFor(depth int) int { return min(depth+depth/2+rows.ChunkSlots, int(p.slots)) }
 
 func (p *Snapshot) chunks() int { return blocksFor(int(p.slots), rows.ChunkSlots) }
 
 // take makes the tally what a scan has found at a position. The caller holds t.mu.
-func (t *tally) take(sc *scan, position uint64) {
+func (t *tally) take(p *Snapshot, sc *scan, position uint64) {
 	t.position, t.summary, t.heads = position, sc.summary, nil
 	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
 	// Nor need it read the baselines again for the largest.
 	remembered := !t.readsBaselines()
-	for sc.depth = t.deepSlots(sc.snapshot); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
+	for sc.depth = t.deepSlots(p); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
 		t.heads = append(t.heads, sc.head())
-		if !remembered && sc.snapshot.isWorthRemembering(len(sc.above)) {
-			t.span.remember(sc.above, sc.snapshot.store.opts.limits.knownSlots)
+		if !remembered && p.isWorthRemembering(len(sc.above)) {
+			t.span.remember(sc.above, p.store.opts.limits.knownSlots)
 			remembered = true
 		}
 	}
@@ -137,20 +144,14 @@ func (r *chunkReader) read(chunk int) (err error) {
 
 // A scan adds up values, and keeps those above a floor. It raises the floor whenever they are too many.
 type scan struct {
-	snapshot *Snapshot
-	listed   int // as for a tally
-	depth    int // how many of the largest values are wanted
-	floor    uint64
-	above    []slotValue
-	summary  summary
+	depth   int // how many of the largest values are wanted
+	floor   uint64
+	above   []slotValue
+	summary summary
 	// The summary lacks the sum of the present chunk, which fits 64 bits, and the buckets until they are counted.
 	// Most values are alike, and one set of buckets would make each wait for the one before it.
 	sum     uint64
 	buckets [4][256]uint32
-}
-
-func newScan(p *Snapshot, listed int) *scan {
-	return &scan{snapshot: p, listed: listed, depth: p.deepSlots(0, listed)}
 }
 
 type slotValue struct {
@@ -189,17 +190,14 @@ func (sc *scan) add(r *chunkReader) {
 	sc.sum = sum
 }
 
-// endChunk raises the floor if that is due. It takes the chunks that are left to have as many items as those so far.
-// If they have more, the deep head is shorter than usual, but still has what was listed.
-func (sc *scan) endChunk(chunk int) {
+// endChunk reports whether the floor is due to be raised. If so, it has counted the buckets.
+func (sc *scan) endChunk() (due bool) {
 	sc.summary.addToSum(sc.sum)
-	sc.sum = 0
-	if len(sc.above) > sc.depth+sc.depth/2 {
+	sc.sum, due = 0, len(sc.above) > sc.depth+sc.depth/2
+	if due {
 		sc.count()
-		items := int64(sc.summary.levels.Above(0)) * int64(sc.snapshot.chunks()) / int64(chunk+1)
-		sc.depth = sc.snapshot.deepSlots(int(min(items, int64(sc.snapshot.slots))), sc.listed)
-		sc.raiseFloor()
 	}
+	return due
 }
 
 // count moves the buckets to the summary.

@@ -341,7 +341,7 @@ func (ts *tallies) drop(t *tally) {
 
 // bytes returns the memory that a tally takes, with its part of what it shares. The caller holds Store.mu.
 func (t *tally) bytes() int {
-	size := int(t.headBytes.Load()) + (t.span.bytes()+t.span.shared.bytes())/len(t.span.tallies)
+	size := int(t.headBytes.Load()) + t.span.bytes()/len(t.span.tallies)
 	if t.sieve != nil {
 		size += t.sieve.bytes() / t.sieve.users
 	}

@@ -166,7 +166,7 @@ func (s *Store) warmBy(read func(*Table)) (worthIt bool) {
 	return true
 }
 
-// warmWide finds the slots of all the wide directories first, so that they can then share their scans. It leaves out the tail.
+// warmWide finds the slots of all the wide directories before it scans any, since a question in a window needs only those. It leaves out the tail.
 func (s *Store) warmWide() {
 	wide := s.findWide()
 	p := s.Pin()

@@ -2,7 +2,7 @@ package store
 
 // Wide directories. The first read of a prefix takes time in proportion to its keys, and a dashboard asks about many
 // of the widest at once, in one window. So upkeep finds the directories that have many keys, and keeps their
-// filters ready. One scan of a span can then serve them all: it divides the slots into parts, each by the longest of
+// filters ready. One scan of a window can then serve them all: it divides the slots into parts, each by the longest of
 // those directories that its key has. A directory's tally is the sum of the parts under it.
 
 import (
@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/fernway/treetop/internal/branch/store/rows"
 )
@@ -25,6 +24,8 @@ const (
 	wideLife = 10 * time.Minute
 	// A shared scan is kept for sharedScanLife, which is longer than one poll of a dashboard.
 	sharedScanLife = 15 * time.Second
+	// While there are mostSharedScans, of about 1 MB each, other spans make none.
+	mostSharedScans = 6
 )
 
 // wideDirectories are the last that were found, in a store of so many slots.
@@ -94,16 +95,18 @@ func widest(sample []string, most int) (wide []string) {
 type sharedScan struct {
 	position uint64
 	madeAt   time.Duration
-	size     int
 	// The parts are by their directories. That of "" has the keys that are in none.
 	parts map[string]*scan
 }
 
-func (shared *sharedScan) bytes() int {
-	if shared == nil {
-		return 0
+// sharedScans counts those that are kept. The caller holds Store.mu.
+func (ts *tallies) sharedScans() (n int) {
+	for _, sp := range ts.spans {
+		if sp.shared != nil {
+			n++
+		}
 	}
-	return shared.size
+	return n
 }
 
 // begin makes a tally that has no scan, at a snapshot's position or at another. The caller holds t.mu.
@@ -111,7 +114,7 @@ func (shared *sharedScan) bytes() int {
 // It takes the span's shared scan if that has its directory. If there is none, the first wide directory is scanned alone,
 // which costs less, and one that follows it soon makes the shared scan. So does a tally of all keys, which reads them all anyway.
 func (t *tally) begin(p *Snapshot) error {
-	if t.sieve != nil || t.tree != nil || p.deepSlots(0, t.listed) > p.deepSlots(0, 0) {
+	if !t.readsBaselines() || t.sieve != nil || t.tree != nil || p.deepSlots(0, t.listed) > p.deepSlots(0, 0) {
 		return t.scan(p)
 	}
 	if t.takeShared(p) {
@@ -128,7 +131,7 @@ func (t *tally) begin(p *Snapshot) error {
 		if len(wide) == 0 || t.filter != nil && !slices.Contains(wide, t.filter) {
 			return
 		}
-		if t.filter == nil || now < t.span.shareUntil {
+		if (t.filter == nil || now < t.span.shareUntil) && (t.span.shared != nil || p.store.tallies.sharedScans() < mostSharedScans) {
 			d = &division{prefixes: ps, wide: wide}
 		}
 		t.span.shareUntil = now + sharedScanLife
@@ -153,7 +156,7 @@ func (t *tally) takeShared(p *Snapshot) bool {
 	if err != nil || shared == nil || shared.parts[t.keys.prefix] == nil {
 		return false
 	}
-	sum, under := newScan(p, t.listed), []*scan(nil)
+	sum, under := new(scan), []*scan(nil)
 	for dir, part := range shared.parts {
 		if strings.HasPrefix(dir, t.keys.prefix) {
 			sum.summary.add(&part.summary)
@@ -162,7 +165,6 @@ func (t *tally) takeShared(p *Snapshot) bool {
 	}
 	sum.depth = p.deepSlots(sum.summary.levels.Above(0), t.listed)
 	sum.raiseFloor()
-	sum.above = make([]slotValue, 0, sum.depth)
 	for _, part := range under {
 		for _, it := range part.above {
 			if it.value > sum.floor {
@@ -170,7 +172,7 @@ func (t *tally) takeShared(p *Snapshot) bool {
 			}
 		}
 	}
-	t.take(sum, shared.position)
+	t.take(p, sum, shared.position)
 	return true
 }
 
@@ -184,10 +186,12 @@ func (sp *span) scanShared(p *Snapshot, d *division) error {
 	}
 	defer r.close()
 	r.division = d
-	parts := make([]*scan, 1+len(d.wide))
+	// A part lists only as many slots as the shortest deep head. A question that needs more scans again.
+	parts, each := make([]*scan, 1+len(d.wide)), p.roomFor(p.deepSlots(0, 0))
+	room := scratch[slotValue](len(parts) * each)
+	defer freeScratch(&room)
 	for i := range parts {
-		parts[i] = newScan(p, 0)
-		parts[i].above = make([]slotValue, 0, 2*parts[i].depth)
+		parts[i] = &scan{depth: p.deepSlots(0, 0), above: room[i*each:][:0:each]}
 	}
 	for chunk := range p.chunks() {
 		if err := r.read(chunk); err != nil || d.lost {
@@ -202,15 +206,16 @@ func (sp *span) scanShared(p *Snapshot, d *division) error {
 			}
 		}
 		for _, part := range parts {
-			part.endChunk(chunk)
+			if part.endChunk() {
+				part.raiseFloor()
+			}
 		}
 	}
 	shared := &sharedScan{position: all.positionOf(p), madeAt: p.store.uptime(), parts: map[string]*scan{"": parts[0]}}
 	for i, part := range parts {
 		part.count()
 		part.raiseFloor()
-		part.above, part.snapshot = slices.Clone(part.above), nil
-		shared.size += int(unsafe.Sizeof(*part)) + cap(part.above)*sizeOf[slotValue]()
+		part.above = append([]slotValue(nil), part.above...)
 		if i > 0 {
 			shared.parts[d.wide[i-1].prefix] = part
 		}

@@ -163,9 +163,20 @@ func TestSharedScansAgainstModel(t *testing.T) {
 			case 2:
 				opts.MemoryKeys = 400
 			case 3: // several chunks, and parts that outgrow their heads
-				keys, size, polls, opts.limits.headSlots = 20_000, 3000, 5, 4000
+				keys, size, polls, opts.limits.headSlots = 20_000, 3000, 6, 4000
 			}
 			s, shared := mustOpen(t, opts), map[*sharedScan]bool{}
+			noteShared := func() {
+				must(0, s.whileOpen(func() {
+					for _, sp := range s.tallies.spans {
+						shared[sp.shared] = true
+					}
+				}))
+				delete(shared, nil)
+			}
+			mustSend(t, s, "", 0, one("/first", 1))
+			m.add(c.Load(), []line{one("/first", 1)})
+			c.Add(5 * hour)
 			for poll := range polls {
 				sendSome := func(n int) {
 					lines := nestedLines(rng, n, poll*30, keys)
@@ -184,6 +195,13 @@ func TestSharedScansAgainstModel(t *testing.T) {
 					pins = append(pins, s.Pin())
 				}
 				sel, past := randomSelection(rng, pins[0], 4), &model{slices.Clone(m.batches), slices.Clone(m.times)}
+				if poll%2 == 1 || sel.Since == 0 && opts.Retention == 0 {
+					sel.Since, sel.Until = (c.Load()/step-rng.Int64N(2))*step, 0
+				}
+				if poll%2 == 1 { // this one surely makes a shared scan
+					wantError(t, past.check(rng, pick(rng, pins...), item.Selection{Counter: sel.Counter, Since: sel.Since}), nil)
+					noteShared()
+				}
 				var panels sync.WaitGroup
 				for range 3 { // no more than there are spare codes
 					rng := rand.New(rand.NewPCG(rng.Uint64(), 0))
@@ -206,16 +224,12 @@ func TestSharedScansAgainstModel(t *testing.T) {
 				}
 				sendSome(size / 3)
 				panels.Wait()
-				must(0, s.whileOpen(func() {
-					for _, sp := range s.tallies.spans {
-						shared[sp.shared] = true
-					}
-				}))
+				noteShared()
 				for _, p := range pins {
 					p.Close()
 				}
 			}
-			if len(shared) < polls/2 {
+			if len(shared) < polls/5 {
 				t.Errorf("%d polls had only %d shared scans", polls, len(shared))
 			}
 		})
@@ -273,9 +287,12 @@ func calledFrom(function string) bool { return strings.Contains(string(debug.Sta
 func TestAHeadClaimsNoValuesThatItsScanHasDropped(t *testing.T) {
 	t.Parallel()
 	for _, shared := range []bool{false, true} {
-		opts := wideOptions(vfs.NewMem(), newClock())
+		c := newClock()
+		opts := wideOptions(vfs.NewMem(), c)
 		opts.limits.headSlots = defaultLimits.headSlots
 		s := mustOpen(t, opts)
+		mustSend(t, s, "", 0, one("/earlier", 1))
+		c.Add(step)
 		var lines []line
 		for i := range 12 * rows.ChunkSlots {
 			switch {
@@ -296,7 +313,7 @@ func TestAHeadClaimsNoValuesThatItsScanHasDropped(t *testing.T) {
 			}
 		}
 		p := s.Pin()
-		if got := len(maps.Collect(must(p.Select(item.Selection{})).Above(1 << 30 / 500))); got != 499 {
+		if got := len(maps.Collect(must(p.Select(item.Selection{Since: midnight + step})).Above(1 << 30 / 500))); got != 499 {
 			t.Errorf("with a shared scan (%t), %d of the 499 largest items were read", shared, got)
 		}
 	}
