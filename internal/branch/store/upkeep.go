@@ -17,6 +17,8 @@ const (
 	// for those once in warmEvery. A smaller one scans in a few milliseconds when it is asked.
 	warmSlots = 1 << 18
 	warmEvery = 10 * time.Second
+	// A store that gains over loadingKeys in loadingLook is being loaded.
+	loadingKeys, loadingLook = 5000, 500 * time.Millisecond
 	// slideNotice is how long before a step the windows that will then be asked for are scanned.
 	slideNotice = time.Minute
 	// slideRest is how many times its own length each of those scans is followed by rest, while there is time.
@@ -140,9 +142,17 @@ func (s *Store) catchUp() {
 // warm scans all keys and the wide directories by the counters that are kept ready, and the windows that dashboards are about to move to.
 func (s *Store) warm() {
 	if s.warmBy(func(t *Table) { t.Histogram() }) {
-		s.warmWide()
+		if !s.isLoading() {
+			s.warmWide()
+		}
 		s.slide()
 	}
+}
+
+// isLoading reports whether new keys are pouring in. Prefixes would slow each of them, and take memory that the load needs.
+func (s *Store) isLoading() bool {
+	keys := s.Health().Keys
+	return !s.rest(loadingLook) || s.Health().Keys > keys+loadingKeys
 }
 
 // warmMemory leaves out the tail, for which a start should not wait.
