@@ -25,7 +25,7 @@ const (
 	fleetRate = 16e6
 	// So many tenths of the links send fewer ceilings than they have time for.
 	cappedTenths = 7
-	// mostUneven bounds the relativeSizes, either way.
+	// No branch is planned to send mostUneven times fewer ceilings than a mean one for its size, or so many times more for being late.
 	mostUneven = 2.0
 )
 
@@ -155,6 +155,7 @@ func (q *Query) splitBeside(reserved uint64, curves []*curve, tau float64, limit
 
 // relativeSizes returns how many ceilings each branch should send for one of a mean branch's, if its link allows. A large
 // branch's ceiling takes more off the sum of the thresholds. Under Zipf's law the fewest are needed if each sends by about the root of its traffic.
+// But none sends more than a mean one. A large branch has the most values too, and with many questions at once its link would be the last.
 func relativeSizes(curves []*curve, k int) []float64 {
 	sizes, sum, n := make([]float64, len(curves)), 0.0, 0.0
 	for b, c := range curves {
@@ -164,7 +165,7 @@ func relativeSizes(curves []*curve, k int) []float64 {
 		}
 	}
 	for b, size := range sizes {
-		sizes[b] = min(max(size*n/max(sum, 1), 1/mostUneven), mostUneven)
+		sizes[b] = min(max(size*n/max(sum, 1), 1/mostUneven), 1)
 	}
 	return sizes
 }
