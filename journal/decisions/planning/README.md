@@ -36,3 +36,4 @@
 | [3161](3161-the-simulation-missed-two-stalls.md) | Two stalls that the simulation missed | |
 | [3440](3440-what-fills-the-fullest-link.md) | What fills the fullest link | |
 | [3441](3441-the-early-survey-again.md) | The early survey, again | |
+| [3732](3732-ceilings-of-a-large-branch.md) | A large branch sends no more ceilings than a mean one | |

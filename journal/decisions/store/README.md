@@ -33,3 +33,5 @@
 | [3121](3121-four-packages-under-the-store.md) | `rows`, `disk`, `manifest` and `backup`, and why small files keep their frames. | |
 | [3552](3552-timed-backups.md) | A branch backs itself up | |
 | [3520](3520-other-key-spaces.md) | Other key spaces | |
+| [3730](3730-a-cold-dashboard.md) | A cold dashboard: wide directories are kept ready, and share a window's scan. | |
+| [3731](3731-a-read-that-waited-for-the-disk.md) | A cached read that waited for another file's sync. | |
