@@ -20,7 +20,7 @@ We logged each read of a real branch of 5M counters, on one thread:
 | reports, heads and keys | 180 |
 
 **The wrong guess** was that baselines were the cost. Sharing only those could have gained a tenth. `BenchmarkMix` had hidden the prefixes, which it loads before its first poll.
-A third of the panels have no window at all.
+Over a quarter of the panels have no window at all.
 
 **The roofline.** The panels have two windows and two counters. One pass over the rows is 240 MB, or about 20 ms, and one over a baseline is 4.5 ms. So four scans are about 100 ms, and 39 reports 40 more.
 That needs every slot's directory to be known before the question comes.

@@ -23,4 +23,4 @@ We put ext4 on a loop device, whose own file system we froze for 0.4 s while a t
 
 A sync of appended data held up neither of two reads, and in a shorter run with the changed inode one of two. So it depends on which inodes share a block.
 
-**We cannot say that this is what held up that branch.** Twelve branches that sync would show as waiting for the disk even if no read did, and the host's profile was not kept apart.
+**We cannot say that this is what held up that branch.** Twelve branches that sync would show as waiting for the disk even if no read did.
