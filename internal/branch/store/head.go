@@ -33,8 +33,10 @@ type head struct {
 func (h *head) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
 
 // deepSlots returns how many items the deep head should have.
-func (t *tally) deepSlots(p *Snapshot) int {
-	return min(max(t.summary.levels.Above(0)/deepOneIn, 2*t.listed, int(p.slots)/scannedPerSlot, leastDepth), p.store.opts.limits.headSlots)
+func (t *tally) deepSlots(p *Snapshot) int { return p.deepSlots(t.summary.levels.Above(0), t.listed) }
+
+func (p *Snapshot) deepSlots(items, listed int) int {
+	return min(max(items/deepOneIn, 2*listed, int(p.slots)/scannedPerSlot, leastDepth), p.store.opts.limits.headSlots)
 }
 
 // candidates returns in id order the slots whose values may be above threshold at a snapshot, and
@@ -109,7 +111,9 @@ func (t *tally) trimHeads(p *Snapshot) error {
 func (t *tally) shorten(p *Snapshot, long *head, depth int) (*head, error) {
 	h := &head{floor: max(long.floor, t.summary.levels.Leaving(depth, 0).Ceiling()), depth: depth}
 	table := &Table{snapshot: p, tally: t}
-	table.Pace(longRead + 1) // no question needs most of these slots
+	if !p.isWorthRemembering(len(long.slots)) {
+		table.Pace(longRead + 1) // no question needs most of these slots
+	}
 	table.eachValue(long.slots, func(slot uint32, _ item.ID, value uint64) bool {
 		if value > h.floor {
 			h.slots = append(h.slots, slot)

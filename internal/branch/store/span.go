@@ -36,6 +36,9 @@ type span struct {
 	// Guarded by Store.mu.
 	tallies []*tally
 	usedAt  time.Duration
+	// shared may be nil. Until shareUntil, the first scan of a wide directory makes it (wide.go).
+	shared     *sharedScan
+	shareUntil time.Duration
 
 	mu sync.Mutex
 	// known has the fixed amounts of the slots that short reads have needed. It starts afresh when they are too many.
@@ -101,6 +104,26 @@ func (sp *span) recall(p *Snapshot, slots []uint32) ([]uint64, error) {
 		fixed[place], sp.known[unknown[i]] = fetched[i], fetched[i]
 	}
 	return fixed, nil
+}
+
+// isWorthRemembering reports whether a head is short enough that its span may remember all its slots.
+func (p *Snapshot) isWorthRemembering(slots int) bool {
+	return slots <= p.store.opts.limits.knownSlots/16
+}
+
+// remember takes the fixed amounts that a scan has met, unless they would leave questions under half of the room.
+func (sp *span) remember(met []slotValue, room int) {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
+	if len(sp.known)+len(met) > room/2 {
+		return
+	}
+	if sp.known == nil {
+		sp.known = map[uint32]uint64{}
+	}
+	for _, it := range met {
+		sp.known[it.slot] = it.fixed
+	}
 }
 
 func (sp *span) knownSlots() []uint32 {
