@@ -22,7 +22,7 @@ import (
 const (
 	probeEvery   = time.Second
 	probeTimeout = time.Second
-	// A standby takes over within 0.3 s, so a client that has another server is quicker. It probes every
+	// A standby takes over within 0.7 s, so a client that has another server is quicker. It probes every
 	// quickEvery, and allows quickTimeout and twice what its last probe took, up to probeTimeout.
 	quickEvery, quickTimeout = 200 * time.Millisecond, 350 * time.Millisecond
 	// stopPatience outlasts the time for which a server that is told to stop goes on with its questions.

@@ -27,8 +27,11 @@ import (
 )
 
 const (
-	// A coordinator sends a beat every beatEvery, and counts as gone after silentAfter without one.
-	beatEvery, silentAfter = 50 * time.Millisecond, 300 * time.Millisecond
+	// A coordinator sends a beat every beatEvery. It counts as gone when its connection ends, or after silentAfter without one.
+	// A busy host can stand still for 0.6 s, and a change of roles in a rush costs more than that (journal 3710).
+	beatEvery, silentAfter = 50 * time.Millisecond, 700 * time.Millisecond
+	// One that has itself stood still for stillAfter takes nobody for gone until it has had catchUp to read their beats.
+	stillAfter, catchUp = 150 * time.Millisecond, 300 * time.Millisecond
 	// A connection that has brought nothing for hangUpAfter is dialled anew.
 	hangUpAfter = 10 * time.Second
 	// A start waits up to lookPatience to hear the others, and up to mirrorPatience for the active one's views.
@@ -197,12 +200,12 @@ func (g *Group) locked(f func(now time.Time)) {
 // review brings the role up to date with who is heard. It is called with mu.
 func (g *Group) review(now time.Time) {
 	// While this process stood still it could hear nobody.
-	if now.Sub(g.ticked) > silentAfter/2 {
+	if now.Sub(g.ticked) > stillAfter {
 		g.resumed = now
 	}
 	g.role.heard = g.role.heard[:0]
 	for _, p := range g.peers {
-		p.alive = p.beat != nil && (now.Sub(p.heard) < silentAfter || p.alive && now.Sub(g.resumed) < silentAfter)
+		p.alive = p.beat != nil && (now.Sub(p.heard) < silentAfter || p.alive && now.Sub(g.resumed) < catchUp)
 		if p.alive && p.beat.Settings == g.config.Settings {
 			g.role.heard = append(g.role.heard, p.beat)
 		}
