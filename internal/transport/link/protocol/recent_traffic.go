@@ -76,7 +76,12 @@ func (s *Site) RecentTraffic(now time.Duration) RecentTraffic {
 	}
 	unfinished := max(s.dialling(now)-float64(len(s.up.ends)*HandshakeBytes), 0)
 	down.slots[0].lost += cutShortDraws*unfinished + min(s.afterDeath(), sum(s.down.seconds(now)))
-	l := RecentTraffic{s.recalledAllowance, s.up.odometer.atLeast(now, s.recalledUp).seconds(now), s.dials.seconds(now), down.seconds(now), s.recalledTest}
+	up := s.up.odometer.atLeast(now, s.recalledUp)
+	// A test is paid for when it ends, which this process may not live to see.
+	if e := s.up.tester; e != nil && e.test.paid == 0 {
+		up.slots[0].lost += float64(min(e.test.size, s.up.longTestCost()))
+	}
+	l := RecentTraffic{s.recalledAllowance, up.seconds(now), s.dials.seconds(now), down.seconds(now), s.recalledTest}
 	if s.up.roster > 0 {
 		// The roster may be wrong, so an untested link's usual rate is the assumed one.
 		l.Allowance, l.Tested = whole(s.share*s.up.usual*ShareWindow.Seconds()), TestResult{}

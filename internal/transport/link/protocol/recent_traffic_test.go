@@ -51,3 +51,20 @@ func TestALinkKeepsItsRateWhenBothEndsRestart(t *testing.T) {
 		}
 	}
 }
+
+// The link has taken a bucketful or a queueful of the test by then, and nothing has yet said how much.
+func TestARestartInTheMiddleOfTheFirstTestKeepsToTheShare(t *testing.T) {
+	t.Parallel()
+	for _, shape := range []netmodel.Shape{{Queue: 3 * time.Second}, {Bucket: largestBucket}} {
+		shape.Kbps, shape.RTT = 128, 600*time.Millisecond
+		for life := 400 * time.Millisecond; life < 2*time.Second; life += 200 * time.Millisecond {
+			r := newRig(t, shape, 256, 1)
+			r.run(life)
+			r.restartBoth(func(*RecentTraffic) {})
+			r.saturate(900, 45*time.Second)
+			if used := r.busiest(); used > 0.5 {
+				t.Errorf("a restart after %v took %.1f%% of %+v", life, 100*used, shape)
+			}
+		}
+	}
+}
