@@ -25,6 +25,10 @@ const askingLasts, askingWeight = 10 * time.Second, 9
 // full link, and the parts would change faster than the coordinators are told of them.
 const givesWayAfter, fewConnections = 2 * time.Second, 3
 
+// One that has gone unheard for goneAfter while another is heard has most likely died, and its connection lasts for IdleTimeout
+// all the same. It keeps only goneWeight, for its probes. An idle one is heard sooner than that, even if a beat is lost.
+const goneAfter, goneWeight = 4 * time.Second, 0.2
+
 // An odometer is an account of a whole way, in bytes.
 type odometer struct{ account }
 
@@ -47,6 +51,8 @@ func (e *End) weight(now time.Duration) float64 {
 	givesWay := len(e.way.ends) <= fewConnections && slices.ContainsFunc(e.way.ends, goesOn)
 	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !givesWay {
 		return askingWeight
+	} else if slices.ContainsFunc(e.way.ends, func(other *End) bool { return other.lastHeard-e.lastHeard > goneAfter }) {
+		return goneWeight
 	}
 	return 1
 }
@@ -90,6 +96,9 @@ func (s *Server) takePart(now time.Duration) {
 		s.account = s.partOf(*s.way.odometer.atLeast(now, s.site.recalledUp))
 	}
 	s.due = askingWeight / (askingWeight + others)
+	if own == goneWeight {
+		s.due = part // which spaces its probes out
+	}
 }
 
 // setPace sends a question at the pace that is due, without waiting a round trip to be told. The account still keeps to the old part.
@@ -113,9 +122,15 @@ func (c *Caller) takePart(now time.Duration, r report) {
 	c.past.setPart(r.part)
 	c.account.at(now)
 	down := odometer{account{end: c.account.end}}
-	down.inherit(now, r.down, 0)
+	down.inherit(now, r.carried.sent, 0)
 	for i, second := range c.partOf(down).slots {
 		c.account.slots[i].spent = second.spent
 	}
 	c.spend(now, c.path.inFlight) // which the branch had not seen
+
+	// Plans ask more of a link that has room. A successor must not take one for idle that its predecessor has filled.
+	up := odometer{account{end: c.account.end}}
+	up.inherit(now, r.carried.received, 0)
+	up.scale(longAgo, c.part/c.allowance(c.peerRate))
+	c.upAccount = up.account
 }

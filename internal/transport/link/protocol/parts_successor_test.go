@@ -106,3 +106,47 @@ func TestACoordinatorThatThawsSoonLeavesTheLinkToItsSuccessor(t *testing.T) {
 		t.Errorf("the two took %.1f%% of the link", 100*used)
 	}
 }
+
+// Plans ask more of a link that has room.
+func TestASuccessorIsToldHowFullItsPredecessorLeftTheWayUp(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 2)
+	successor := r.callers[0]
+	r.run(time.Minute)
+	r.call(r.callers[1], Ordinary, 100, 70e3)
+	r.run(7 * time.Second)
+	r.ends = append(r.ends[:2:2], r.ends[3])
+	r.fetch(Urgent, 100, 100)
+	believed, real := successor.Stats(r.now).UpCredit, r.ends[1].credit(r.now, ordinaryQuota)
+	if believed < real*0.8 || believed > real*1.4 {
+		t.Errorf("it counts on %.0f bytes, and the branch has room for %.0f", believed, real)
+	}
+}
+
+func TestACoordinatorThatHasGoneQuietLeavesItsTenthToItsSuccessorUntilItIsHeard(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []int{32, 128, 300} {
+		r := newRig(t, netmodel.Shape{Kbps: kbps, RTT: 600 * time.Millisecond}, kbps, 2)
+		successor, frozen := r.callers[0], r.callers[1]
+		keepBusy := func(d time.Duration, callers ...*Caller) {
+			for end := r.now + d; r.now < end; r.run(100 * time.Millisecond) {
+				for _, c := range callers {
+					r.keepBusy(c, Ordinary, 5e3)
+				}
+			}
+		}
+		keepBusy(time.Minute, frozen)
+		r.stalled, r.wakesAt = &frozen.End, r.now+15*time.Second
+		keepBusy(8*time.Second, successor)
+		if successor.part < 0.97 {
+			t.Errorf("at %d Kb/s the successor has %v of the share after 8 s", kbps, successor.part)
+		}
+		keepBusy(30*time.Second, successor, frozen)
+		if successor.part != 0.5 || frozen.part != 0.5 {
+			t.Errorf("at %d Kb/s the parts are %v and %v after the thaw", kbps, successor.part, frozen.part)
+		}
+		if used := r.busiest(); used > 0.5 {
+			t.Errorf("at %d Kb/s the two took %.1f%% of the link", kbps, 100*used)
+		}
+	}
+}
