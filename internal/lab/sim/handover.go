@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A client leaves a frozen coordinator after frozenDoubt.
-	frozenDoubt = 600 * time.Millisecond
+	// A client has left a frozen coordinator after frozenDoubt, and a standby has taken it for gone.
+	frozenDoubt = 750 * time.Millisecond
 	// A stop finishes its questions within stopPatience, and the next process begins restartTakes after that.
 	stopPatience, restartTakes = 10 * time.Second, time.Second
 )
