@@ -26,3 +26,4 @@
 | [3283](3283-a-successors-first-round.md) | A successor's first round | |
 | [3551](3551-headquarters-stores-the-totals.md) | Headquarters stores the totals | |
 | [3480](3480-the-limit-of-a-takeover.md) | The limit of a takeover | |
+| [3710](3710-late-beats.md) | Late beats | |

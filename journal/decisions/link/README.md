@@ -41,3 +41,4 @@
 | [3346](3346-why-tcp-ends-rounds.md) | Links on TCP end rounds because of losses, and not of their rate | |
 | [3420](3420-no-room-is-kept-from-a-question.md) | No room is kept for a test from a question that it could carry | |
 | [3620](3620-what-a-restart-costs-a-link.md) | What a coordinator's restart costs a link | |
+| [3711](3711-a-successor-ran-out-of-share.md) | A successor ran out of share | |
