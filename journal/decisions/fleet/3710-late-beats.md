@@ -25,7 +25,7 @@ A coordinator is taken for gone after **0.7 s** of silence, in place of 0.3. A c
 | Real processes, 40 stand-ins, the active one stopped for 0.6 s in a rush | the roles changed | they did not |
 | A freeze is noticed after, with the client's own 0.35 to 0.55 s | 0.35 to 0.55 s | 0.65 to 0.75 s |
 
-`lab sim` now lets a freeze go unnoticed for 0.75 s. With that and [3711](../link/3711-a-successor-ran-out-of-share.md), a freeze of 10 s in the benchmark's rush has a p99 of 3.73 s, where it had 4.19 (seed 770113, one run each).
+`lab sim` now lets a freeze go unnoticed for 0.75 s. With that and both changes of [3711](../link/3711-a-successor-ran-out-of-share.md), a freeze of 10 s in the benchmark's rush has a p99 of 3.73 s, where it had 4.19 (seed 770113, one run each).
 
 ## Not chosen
 

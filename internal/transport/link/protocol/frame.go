@@ -106,8 +106,8 @@ type report struct {
 	part, due float64
 	// handshakes is the bytes that the branch's dials have drawn down the link since this connection began.
 	handshakes int
-	// carried is what the whole link has lately carried, for all coordinators.
-	carried traffic
+	// down is the bytes that have come down the link in each second, the present one first.
+	down [slots]int
 	// detoured means that the branch has taken the connection's packets from an address that it did not dial.
 	detoured bool
 	// cramped means that replies may be waiting for the share because of bytes that the coordinator cannot count, such as a test's.
@@ -232,8 +232,7 @@ func (t beat) appendTo(b []byte) []byte {
 
 func (r report) appendTo(b []byte) []byte {
 	b = appendNumbers(append(b, kindReport), int(r.rate), int(r.usual), thousandths(r.part), thousandths(r.due), r.handshakes)
-	b = appendNumbers(appendNumbers(b, r.carried.received[:]...), r.carried.sent[:]...)
-	return appendNumbers(b, bit(r.detoured), bit(r.cramped))
+	return appendNumbers(appendNumbers(b, r.down[:]...), bit(r.detoured), bit(r.cramped))
 }
 
 func (g grant) appendTo(b []byte) []byte {
@@ -402,6 +401,6 @@ func (r *reader) traffic() *traffic {
 func (r *reader) report() report {
 	return report{
 		rate: r.rate(), usual: float64(r.limited(0, maxRate)), part: r.fraction(), due: r.fraction(),
-		handshakes: r.count(), carried: traffic{received: r.seconds(), sent: r.seconds()}, detoured: r.bool(), cramped: len(r.rest) > 0 && r.bool(),
+		handshakes: r.count(), down: r.seconds(), detoured: r.bool(), cramped: len(r.rest) > 0 && r.bool(),
 	}
 }

@@ -13,7 +13,7 @@ func sampleFrames() []frame {
 		piece{size: 5, data: []byte("hello"), delay: delay{time.Second, time.Minute, true}},
 		piece{header: header{1, 0, 1}, size: 2, data: []byte("ge")}, piece{header: header{call: 1}, size: 2, data: []byte("pa")},
 		piece{header: header{1, flagLast, 2}, data: []byte{}}, piece{header: header{3, flagFailed, 0}, size: 2, data: []byte("no")},
-		beat{openCalls{3, []uint64{0, 2}}, 16000, 0.5, time.Second, time.Second, true, 80, time.Second / 4, &traffic{[slots]int{700}, [slots]int{900}}, 4000}, status{0, 1}, report{2000, 4000, 0.1, 0.5, 40, traffic{[slots]int{900}, [slots]int{700}}, true, true},
+		beat{openCalls{3, []uint64{0, 2}}, 16000, 0.5, time.Second, time.Second, true, 80, time.Second / 4, &traffic{[slots]int{700}, [slots]int{900}}, 4000}, status{0, 1}, report{2000, 4000, 0.1, 0.5, 40, [slots]int{900}, true, true},
 		grant{1, 100}, padding(3), Challenge{1, 2}, response{1, 2}, knock{},
 		bundle{{header: header{call: 4}, size: 2, data: []byte("hi")}, {header: header{call: 5}, data: []byte{}}},
 	}

@@ -29,7 +29,7 @@ func lie(random *rand.Rand, c *Caller) frame {
 	h := header{call.id, flags(random.IntN(16) << priorityShift), call.taken + bit(call.paged)*random.IntN(3)}
 	switch random.IntN(6) {
 	case 0:
-		return report{float64(number()), float64(number()), float64(number()) / shareParts, float64(number()) / shareParts, number(), traffic{[slots]int{number(), number(), slots - 1: number()}, [slots]int{number(), slots - 1: number()}}, random.IntN(2) == 0, random.IntN(2) == 0}
+		return report{float64(number()), float64(number()), float64(number()) / shareParts, float64(number()) / shareParts, number(), [slots]int{number(), number(), slots - 1: number()}, random.IntN(2) == 0, random.IntN(2) == 0}
 	case 1:
 		return status{call.id}
 	case 2:

@@ -49,9 +49,10 @@ func (call *Call) isQuestion() bool { return call.sent.flags.priority() != Backg
 func (e *End) weight(now time.Duration) float64 {
 	goesOn := func(other *End) bool { return other.askedAt-e.askedAt > givesWayAfter }
 	givesWay := len(e.way.ends) <= fewConnections && slices.ContainsFunc(e.way.ends, goesOn)
-	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !givesWay {
+	switch {
+	case now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !givesWay:
 		return askingWeight
-	} else if slices.ContainsFunc(e.way.ends, func(other *End) bool { return other.lastHeard-e.lastHeard > goneAfter }) {
+	case slices.ContainsFunc(e.way.ends, func(other *End) bool { return other.lastHeard-e.lastHeard > goneAfter }):
 		return goneWeight
 	}
 	return 1
@@ -122,15 +123,9 @@ func (c *Caller) takePart(now time.Duration, r report) {
 	c.past.setPart(r.part)
 	c.account.at(now)
 	down := odometer{account{end: c.account.end}}
-	down.inherit(now, r.carried.sent, 0)
+	down.inherit(now, r.down, 0)
 	for i, second := range c.partOf(down).slots {
 		c.account.slots[i].spent = second.spent
 	}
 	c.spend(now, c.path.inFlight) // which the branch had not seen
-
-	// Plans ask more of a link that has room. A successor must not take one for idle that its predecessor has filled.
-	up := odometer{account{end: c.account.end}}
-	up.inherit(now, r.carried.received, 0)
-	up.scale(longAgo, c.part/c.allowance(c.peerRate))
-	c.upAccount = up.account
 }

@@ -107,22 +107,6 @@ func TestACoordinatorThatThawsSoonLeavesTheLinkToItsSuccessor(t *testing.T) {
 	}
 }
 
-// Plans ask more of a link that has room.
-func TestASuccessorIsToldHowFullItsPredecessorLeftTheWayUp(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 600 * time.Millisecond}, 128, 2)
-	successor := r.callers[0]
-	r.run(time.Minute)
-	r.call(r.callers[1], Ordinary, 100, 70e3)
-	r.run(7 * time.Second)
-	r.ends = append(r.ends[:2:2], r.ends[3])
-	r.fetch(Urgent, 100, 100)
-	believed, real := successor.Stats(r.now).UpCredit, r.ends[1].credit(r.now, ordinaryQuota)
-	if believed < real*0.8 || believed > real*1.4 {
-		t.Errorf("it counts on %.0f bytes, and the branch has room for %.0f", believed, real)
-	}
-}
-
 func TestACoordinatorThatHasGoneQuietLeavesItsTenthToItsSuccessorUntilItIsHeard(t *testing.T) {
 	t.Parallel()
 	for _, kbps := range []int{32, 128, 300} {

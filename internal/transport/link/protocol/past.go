@@ -32,7 +32,7 @@ func (h *linkPast) count(connections *int, by int, links *atomic.Int64) {
 	*connections += by
 }
 
-// Traffic is the wire bytes of each second, the present one first. Sent bytes go down the link, and received ones up.
+// Traffic is the wire bytes of each second, the present one first.
 type traffic struct{ sent, received [slots]int }
 
 func total(seconds [slots]int) (bytes int) {

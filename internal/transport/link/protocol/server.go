@@ -298,7 +298,7 @@ func (s *Server) signal(now time.Duration) (frame, func()) {
 	if now < s.statusAt() {
 		s.reported = s.report(now)
 		r := s.reported
-		r.carried = traffic{s.site.down.atLeast(now, s.site.recalledDown).spent(now), s.way.odometer.atLeast(now, s.site.recalledUp).spent(now)}
+		r.down = s.site.down.atLeast(now, s.site.recalledDown).spent(now)
 		return r, func() { s.reported = report{} }
 	}
 	var working status
