@@ -7,7 +7,7 @@
 
 Without a fault these links end the rush with 80 to 82% of their part spent. With the kill they reach 92 to 98%, where even a familiar question waits for an old window to close.
 
-1. **The questions under way are sent twice:** 15 to 60 KB more on links of 128 to 300 Kb/s. Nothing can spare that.
+1. **The questions under way are sent twice.** Three links of 128 to 300 Kb/s carried 12 to 52 KB more than without the kill, mostly for that reason.
 2. **The dead coordinator kept a tenth of the share for 20 s,** until its connection ended. On `b1531` it spent 10 KB of that on probes, and on a reply for upkeep that nobody would read. On `b1493` 13 KB lay unused while questions waited.
 3. **The successor took the way up for emptier than it was,** since it counts only the replies that it has received. In a test it counted on 84 KB where there were 26.
 4. Upkeep goes on at a packet every 3 s for each coordinator, which is 5 to 11 KB of a rush.
