@@ -25,6 +25,10 @@ const askingLasts, askingWeight = 10 * time.Second, 9
 // full link, and the parts would change faster than the coordinators are told of them.
 const givesWayAfter, fewConnections = 2 * time.Second, 3
 
+// One that has gone unheard for goneAfter while another is heard has most likely died, and its connection lasts for IdleTimeout
+// all the same. It keeps only goneWeight, for its probes. An idle one is heard sooner than that, even if a beat is lost.
+const goneAfter, goneWeight = 4 * time.Second, 0.2
+
 // An odometer is an account of a whole way, in bytes.
 type odometer struct{ account }
 
@@ -45,8 +49,11 @@ func (call *Call) isQuestion() bool { return call.sent.flags.priority() != Backg
 func (e *End) weight(now time.Duration) float64 {
 	goesOn := func(other *End) bool { return other.askedAt-e.askedAt > givesWayAfter }
 	givesWay := len(e.way.ends) <= fewConnections && slices.ContainsFunc(e.way.ends, goesOn)
-	if now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !givesWay {
+	switch {
+	case now-e.askedAt < askingLasts && e.askedAt > e.displacedAt && !givesWay:
 		return askingWeight
+	case slices.ContainsFunc(e.way.ends, func(other *End) bool { return other.lastHeard-e.lastHeard > goneAfter }):
+		return goneWeight
 	}
 	return 1
 }
@@ -90,6 +97,9 @@ func (s *Server) takePart(now time.Duration) {
 		s.account = s.partOf(*s.way.odometer.atLeast(now, s.site.recalledUp))
 	}
 	s.due = askingWeight / (askingWeight + others)
+	if own == goneWeight {
+		s.due = part // which spaces its probes out
+	}
 }
 
 // setPace sends a question at the pace that is due, without waiting a round trip to be told. The account still keeps to the old part.
