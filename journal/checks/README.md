@@ -120,3 +120,4 @@
 | [3600](3600-the-promises-with-overlapping-rounds.md) | The promises with overlapping rounds, closures and reports | |
 | [3404](3404-the-whole-fleet-on-twice-the-hosts.md) | The whole fleet on twice the hosts | |
 | [3405](3405-the-rush-on-blind-seeds.md) | The rush on blind seeds | |
+| [3781](3781-a-shorter-manual-for-developers.md) | A shorter manual for developers | |

@@ -30,7 +30,7 @@ const ReferenceLoss = 0.001
 // SmallMTU is that of a tunnel which is too narrow for a handshake's packets.
 const SmallMTU = 1200
 
-// The reference links. docs/results/lab.md gives the reasons.
+// The reference links, which docs/results/lab.md describes.
 const (
 	slowestKbps, fastestKbps = 128, 2000
 	shortestRTT, longestRTT  = 200 * time.Millisecond, 600 * time.Millisecond

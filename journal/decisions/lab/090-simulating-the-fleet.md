@@ -149,7 +149,7 @@ The model now runs the engine's own code for it. The default prices of a packet 
 **This still misses 15% near saturation.** The model finds the load at which the cores run out, and their use to within 15%. But there a fifth more cost takes it from too fast to collapse,
 and the real coordinator was slow more steadily than either. The median of first-time questions is 22% too low with 400 operators.
 Garbage collection, the engine's lock and uneven hosts are not modelled: one host of sixteen held up 25 of that run's 83 slow rounds.
-Stalling the port for 100 ms every 2 s, as [the lab](../../../docs/results/lab.md#the-coordinators-port) guesses, made the p90 half too long.
+Stalling the port for 100 ms every 2 s, as [the lab](../../../docs/results/lab.md#the-links) guesses, made the p90 half too long.
 
 ## The promises
 
