@@ -34,7 +34,7 @@ func read(t *testing.T, path string) string {
 func TestAlertsNameRealSeries(t *testing.T) {
 	t.Parallel()
 	exported := scrapeEverything(t)
-	// Series that name a branch are there only while it is in trouble. TestPrometheusNamesTheShop in test/e2e brings those about.
+	// Series that name a branch are there only while it is in trouble. TestAlertsNameRealSeriesOfBranches in internal/coordinator checks those.
 	alerts := regexp.MustCompile(`treetop_(branch_behind|branch_warning|traffic_(fetching_link_share|link_share|per_second|hit_ratio))\b`).ReplaceAllString(read(t, "alerts.yml"), "")
 	selectors := regexp.MustCompile(`\b(treetop_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`).FindAllStringSubmatch(alerts, -1)
 	if len(selectors) == 0 {

@@ -200,18 +200,26 @@ func (y *yearOfShops) awaitRecord(c node, kind totals.Kind, at time.Time, holds 
 	y.Helper()
 	fleet := must(c.api.Fleet(y.Context()))(y)
 	p := totals.PeriodOf(fleet.Calendar(fleet.HourSeconds), kind, y.onClock(at).Unix())
-	y.eventually(func() error {
-		_, backup := c.do("GET", "/v1/totals/backup", "")
-		path := y.path("copy")
-		y.check(os.WriteFile(path, []byte(backup), 0o600))
-		store := totals.New(path, pki.FleetDigest(y.branchConfig("a1").Identity.Secret()), y.logger("copy"))
-		defer os.Remove(path)
-		defer store.Close()
+	c.awaitTotals(func(store *totals.Store) error {
 		r, err := store.Get(p, nil)
 		if err == nil && !holds(r) {
 			err = fmt.Errorf("the store has %+v", r)
 		}
 		return err
+	})
+}
+
+// awaitTotals waits until a copy of a coordinator's stored totals passes a check.
+func (n node) awaitTotals(check func(*totals.Store) error) {
+	n.Helper()
+	n.eventually(func() error {
+		_, backup := n.do("GET", "/v1/totals/backup", "")
+		path := n.path("copy")
+		n.check(os.WriteFile(path, []byte(backup), 0o600))
+		store := totals.New(path, pki.FleetDigest(n.branchConfig("a1").Identity.Secret()), n.logger("copy"))
+		defer os.Remove(path)
+		defer store.Close()
+		return check(store)
 	})
 }
 
@@ -300,6 +308,15 @@ func TestMonthsOutliveADiskThePlaceOnTheRosterAndACoordinator(t *testing.T) {
 	y.stop("a2")
 	y.hq.await("a2", client.StateDown)
 	y.awaitReport(day(2, 1), day(3, 1), "stored stored a2:stored")
+	// Its last trade is in no stored day, only in an hour.
+	wantAllOfMarch := func(writtenOff int) {
+		t.Helper()
+		march := must(y.hq.api.Report(t.Context(), client.ReportQuestion{Month: "2027-03", Where: []string{"name=a2"}}))(t)
+		if _, want := y.truth(day(3, 1), day(4, 1), ""); march.Total.Counts["bytes_saved"] != want["a2"] || march.Total.Stored != 1 || len(march.WrittenOff) != writtenOff {
+			t.Errorf("March has %+v of a2, want %d", march.Total, want["a2"])
+		}
+	}
+	wantAllOfMarch(0)
 
 	// The first coordinator comes back on an empty disk, gets the totals from the other, and is then left alone.
 	y.hq.stop()
@@ -319,10 +336,7 @@ func TestMonthsOutliveADiskThePlaceOnTheRosterAndACoordinator(t *testing.T) {
 	y.awaitReport(day(2, 1), day(3, 1), "stored stored a2:stored")
 	// Of the month of the loss, the stored day and hours have all that was sent, but cannot prove that.
 	y.awaitReport(day(3, 1), day(4, 1), "incomplete incomplete a2:incomplete")
-	march := must(y.hq.api.Report(t.Context(), client.ReportQuestion{Month: "2027-03", Where: []string{"name=a2"}}))(t)
-	if _, want := y.truth(day(3, 1), day(4, 1), ""); march.Total.Counts["bytes_saved"] != want["a2"] || march.Total.Stored != 1 || len(march.WrittenOff) != 1 {
-		t.Errorf("March has %+v of a2, want %d", march.Total, want["a2"])
-	}
+	wantAllOfMarch(1)
 
 	y.stop("b1")
 	y.hq.wantReply("PUT", "/v1/roster?remove=true", string(rosterOf("a1", "a2")), 200, "", "Content-Type", "text/csv")

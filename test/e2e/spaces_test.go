@@ -58,7 +58,7 @@ func TestNoSpaceSeesAnothersKeys(t *testing.T) {
 	b1.stop()
 	c.await("b1", client.StateDown)
 	// What bounds b1's objects must not bound a space that it has never been asked about.
-	if a := c.top("of=status"); a.UnlistedUpper == nil || a.Items[0].Key != "502/b" && a.Items[0].Lower != 50 {
+	if a := c.top("of=status"); a.UnlistedUpper == nil || a.Items[0].Key != "502/a" || a.Items[0].Lower != 50 || a.Snapshots["b1"].Seq != 2 {
 		t.Errorf("its last report should bound it: %+v", a)
 	}
 	if a := c.top("of=type&by=requests"); a.UnlistedUpper != nil {

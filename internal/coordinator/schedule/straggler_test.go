@@ -39,8 +39,10 @@ func leftOutOfARush(w *world) (answers int) {
 
 func TestARushDoesNotWaitForABranchThatHasBegunToLag(t *testing.T) {
 	t.Parallel()
-	if n := leftOutOfARush(worldWithOneDown(t, 100)); n < 100 {
-		t.Errorf("%d answers waited for it", 100-n)
+	for _, keptUp := range []int{1, 100} {
+		if n := leftOutOfARush(worldWithOneDown(t, keptUp)); n < 100 {
+			t.Errorf("after it had kept up with %d questions, %d answers waited for it", keptUp, 100-n)
+		}
 	}
 }
 

@@ -62,7 +62,9 @@ func TestSpoolsHaveNoClientOrAgentUnlessAsked(t *testing.T) {
 			cachetest.Eventually(t, func() error {
 				lines := string(cache.Log(cache.Spool))
 				got := countOthers(t, Rules{Counters: []string{"requests", "bytes_missed"}}, lines)
-				if fmt.Sprint(got.rows["status 200/shop.example/"]) != "[1 1000000]" || len(got.partial) != 2 ||
+				origin := map[bool]string{false: cache.Origin.Address, true: "origin"}[name == "varnish"]
+				others := fmt.Sprint(got.rows["status 200/shop.example/"], got.rows["type text/html"], got.rows["origin "+origin+"/200/shop.example/"])
+				if others != "[1 1000000] [1 1000000] [1 1000000]" || len(got.partial) != 2 ||
 					regexp.MustCompile(`Till|10\.1\.0\.23|client=`).MatchString(lines) {
 					return fmt.Errorf("got %v, and %v partly, from\n%s", got.rows, got.partial, lines)
 				}

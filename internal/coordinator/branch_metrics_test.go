@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	"net/http/httptest"
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/item"
+)
+
+// An alert on a series that nothing exports never fires. A healthy fleet lacks these, so the test in deploy cannot see them.
+func TestAlertsNameRealSeriesOfBranches(t *testing.T) {
+	group := client.Group{Answered: 1, LinkShare: new(0.5), HitRatio: new(0.5), FetchingNow: new(client.Fetching), Counters: map[string]client.Bounds{}}
+	for _, counter := range item.DefaultCounters() {
+		group.Counters[counter] = client.Bounds{}
+	}
+	page := httptest.NewRecorder()
+	err := scrape(page, httptest.NewRequest("GET", "/metrics/branches", nil), 0, func(gauge gauger) {
+		collectBranch(client.Branch{State: client.StateBehind, Warnings: []client.Warning{{Code: "disk"}}}, gauge.of("hull", "north"))
+		collectGroup(group, 60, gauge.of("shops", "hull", "hull", "north"))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	alerts, err := os.ReadFile("../../deploy/alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	selectors := regexp.MustCompile(`\b(treetop_(?:branch_behind|branch_warning|traffic_\w+))\b(?:\{[^}]*?(counter="\w+"))?`).FindAllSubmatch(alerts, -1)
+	if len(selectors) == 0 {
+		t.Fatal("the alerts name no such series")
+	}
+	for _, selector := range selectors {
+		series := `(?m)^` + string(selector[1]) + `\{branch="hull",.*` + string(selector[2])
+		if !regexp.MustCompile(series).Match(page.Body.Bytes()) {
+			t.Errorf("nothing exports %s", selector[0])
+		}
+	}
+}

@@ -1,0 +1,42 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator"
+	"github.com/fernway/treetop/internal/coordinator/totals"
+)
+
+// The other tests of months give the keeper whole links. A busy machine only makes this one's wait longer.
+func TestStoredTotalsAreFetchedInAFiftiethOfTheSlowestLink(t *testing.T) {
+	r := newRig(t, 1, "a1")
+	r.check(os.WriteFile(r.path("roster.csv"), []byte("name,kbps\na1,128\n"), 0o600))
+	r.setHour(0)
+	r.branch("a1").send("p", 1, "/a", 1)
+	r.setHour(48)
+	c := r.coordinator(0, func(c *coordinator.Config) { c.Uptime, c.TotalsEvery = r.uptime, 100*time.Millisecond })
+	c.await("a1", client.StateUp)
+	// awaitPeriods waits until so many are stored, and returns how many there are.
+	awaitPeriods := func(least int) (stored int) {
+		c.awaitTotals(func(store *totals.Store) error {
+			heads, err := store.Heads(0)
+			if stored = len(heads); err == nil && stored < least {
+				err = fmt.Errorf("%d periods are stored, want %d", stored, least)
+			}
+			return err
+		})
+		return stored
+	}
+	began := time.Now()
+	awaitPeriods(awaitPeriods(0) + 3)
+	// A period takes 400 bytes, which is 1.25 s of 2% of 128 Kb/s.
+	if took := time.Since(began); took < 2*1250*time.Millisecond {
+		t.Errorf("three periods were fetched in %v", took)
+	}
+}
