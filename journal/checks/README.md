@@ -120,4 +120,5 @@
 | [3600](3600-the-promises-with-overlapping-rounds.md) | The promises with overlapping rounds, closures and reports | |
 | [3404](3404-the-whole-fleet-on-twice-the-hosts.md) | The whole fleet on twice the hosts | |
 | [3405](3405-the-rush-on-blind-seeds.md) | The rush on blind seeds | |
+| [3780](3780-a-second-reading-of-changed-tests.md) | A second reading of changed tests | |
 | [3781](3781-a-shorter-manual-for-developers.md) | A shorter manual for developers | |

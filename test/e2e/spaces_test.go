@@ -55,10 +55,12 @@ func TestNoSpaceSeesAnothersKeys(t *testing.T) {
 		}
 	}
 	ask()
+	b1.post(withSpaces + "status\t502/a\t1\t0\n") // so that only the last report has its third batch
+	c.want("of=status", "exact 502/a=50 502/b=30 503/a=20")
 	b1.stop()
 	c.await("b1", client.StateDown)
 	// What bounds b1's objects must not bound a space that it has never been asked about.
-	if a := c.top("of=status"); a.UnlistedUpper == nil || a.Items[0].Key != "502/a" || a.Items[0].Lower != 50 || a.Snapshots["b1"].Seq != 2 {
+	if a := c.top("of=status"); a.UnlistedUpper == nil || a.Items[0].Key != "502/a" || a.Items[0].Lower != 50 || a.Snapshots["b1"].Seq != 3 {
 		t.Errorf("its last report should bound it: %+v", a)
 	}
 	if a := c.top("of=type&by=requests"); a.UnlistedUpper != nil {
