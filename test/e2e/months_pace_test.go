@@ -26,7 +26,8 @@ func TestStoredTotalsAreFetchedInAFiftiethOfTheSlowestLink(t *testing.T) {
 	awaitPeriods := func(least int) (stored int) {
 		c.awaitTotals(func(store *totals.Store) error {
 			heads, err := store.Heads(0)
-			if stored = len(heads); err == nil && stored < least {
+			stored = len(heads)
+			if err == nil && stored < least {
 				err = fmt.Errorf("%d periods are stored, want %d", stored, least)
 			}
 			return err
