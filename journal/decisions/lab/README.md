@@ -33,3 +33,4 @@
 | [3400](3400-the-question-for-many-hosts.md) | The question for many hosts, a third time | |
 | [3402](3402-rpm-and-image.md) | An RPM, and an image without an engine | |
 | [3501](3501-a-lab-for-9600-stand-ins.md) | A lab for 9,600 stand-ins | |
+| [3700](3700-the-last-question-for-many-hosts.md) | The question for many hosts, a fourth time | |
