@@ -5,9 +5,6 @@ import "errors"
 // ErrTorn is the cause for a line of a spool that was not written to its end.
 var ErrTorn = errors.New("a line of the spool is torn, as by a full disk or a crash")
 
-// ErrSubrequests is for those who know from nginx's settings that a log has them.
-var ErrSubrequests = errors.New("nginx logs subrequests here, which count as requests: give the server 'log_subrequest off'")
-
 // The causes for which a line is unreadable. They reach answers, so none quotes the line.
 var (
 	errUnfit       = errors.New("a line fits no known format: declare it with --log-format or --pattern")
@@ -30,7 +27,8 @@ var (
 	errDecodedPath = errors.New("a path may have a decoded question mark: log $request_uri, or name the url and any query in --fields")
 	errWhichStatus = errors.New("it is unclear which numbers are the status and the size: give --log-format or --fields")
 	errCutQuery    = errors.New("a URL has lost its query: give Squid 'strip_query_terms off'")
-	errCutURL      = errors.New("the cache has cut a URL, as Squid does near 8 KB, and Varnish at 254 bytes unless vsl_reclen is raised")
+	errCutURL      = errors.New("the cache has cut a URL, as Squid does near 8 KB, HAProxy near 1 KB, and Varnish at 254 bytes unless vsl_reclen is raised")
+	errTCPLog      = errors.New("a line of HAProxy has no URL: give its frontend 'option httplog', or another log if it is not for HTTP")
 	errChangedHost = errors.New("a URL does not show where its host ends: give varnishncsa the settings that come with Treetop")
 	errUnfinished  = errors.New("varnishncsa gave up on a transaction before its end")
 )
@@ -41,6 +39,7 @@ var (
 	errWhichCache   = errors.New("a line has cache statuses that disagree: label this cache's own cache=, or give --log-format or --fields")
 	errNoSize       = errors.New("a line has no size: add one labelled bytes=, or give --log-format or --fields")
 	errWhichSize    = errors.New("it is unclear which number is the size: label it bytes=, or give --log-format or --fields")
+	errLoggedEarly  = errors.New("HAProxy logs a reply before it knows the size: take out 'option logasap'")
 	errNoStatus     = errors.New("a line has no HTTP status: add one named status, or give --log-format or --fields")
 	errRestOfRange  = errors.New("with range_offset_limit, or an origin that ignores ranges, Squid does not log what it fetches after a range")
 	errRefusedRange = errors.New("nginx does not log what it had begun to fetch when it answers a miss with 416 or 412")
