@@ -11,7 +11,7 @@ Debian still has 18.16.1, and conda-forge only a client. The makers' library, ch
 | --- | --- |
 | Its analyser sent a shard the asking server's own database in a subquery | The subquery is gone. It reads the largest rows lazily by itself |
 | It ignored the profile, so `plain` once timed out after 300 s | The settings go with each query |
-| Opening all tables' connections at once took over 20,000 files, and it stopped. That spoiled all three runs at 5M counters, and three small ones | They are opened a table at a time. It was not run at 5M again |
+| Opening all tables' connections at once took over 20,000 files, and it stopped. That spoiled three small runs, and probably the three at 5M counters, which stopped at the same step | They are opened a table at a time. It was not run at 5M again |
 
 We first blamed that stop on making tables during queries, which was wrong.
 
@@ -30,7 +30,7 @@ We first blamed that stop on making tables during queries, which was wrong.
 | `713b698` at its best α | | 10.9, 11.1; 75 | |
 | under load | | 50, 339, 112 | |
 
-The last two ran on one seed only, between Treetop's first two runs. They are within 3 questions and 0.3 s of their figures in 790. The 8.4 s was in a run whose host lost 237 s to neighbours; we did not trace it.
+The last two ran on one seed only, between Treetop's first two runs. They are within 4 questions and a second of their figures in 790. The 8.4 s was in a run whose host lost 237 s to neighbours; we did not trace it.
 
 ## ClickHouse
 
