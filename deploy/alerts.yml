@@ -13,7 +13,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Coordinator {{ $labels.instance }} does not answer."
-          runbook: docs/reference/runbook-headquarters.md#a-coordinator-is-down
+          runbook: docs/guide/runbook.md#a-coordinator-is-down
 
       - alert: TreetopStateNotSaved
         expr: treetop_ledger_up == 0
@@ -21,7 +21,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Coordinator {{ $labels.instance }} cannot write to etcd, or to its data folder."
-          runbook: docs/reference/runbook-headquarters.md#etcd-is-down
+          runbook: docs/guide/runbook.md#etcd-is-down
 
       - alert: TreetopMirrorIsOld
         expr: treetop_mirror_age_seconds > 60
@@ -29,7 +29,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Standby {{ $labels.instance }} does not get the views of the active coordinator, so a takeover would be slow."
-          runbook: docs/reference/runbook-headquarters.md#a-standby-is-not-in-touch
+          runbook: docs/guide/runbook.md#a-standby-is-not-in-touch
 
       # About 1% of a large fleet is always out.
       - alert: TreetopManyBranchesDown
@@ -38,7 +38,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} branches cannot reach {{ $labels.instance }}."
-          runbook: docs/reference/runbook-branches.md#a-branch-is-down
+          runbook: docs/guide/runbook.md#a-branch-is-down
 
       - alert: TreetopBranchBehind
         expr: max(treetop_branches{state="behind"}) > 0
@@ -47,7 +47,7 @@ groups:
         annotations:
           summary: "{{ $value }} branches lack data that nobody has replayed, or have a gap that nobody has accepted."
           branches: '{{ range "topk(20, max by (branch) (treetop_branch_behind))" | query }}{{ .Labels.branch }} {{ end }}'
-          runbook: docs/reference/runbook-branches.md#a-branch-is-behind
+          runbook: docs/guide/runbook.md#a-branch-is-behind
 
       # The warning itself waits a minute, which covers a restart.
       - alert: TreetopBranchNotFed
@@ -56,7 +56,7 @@ groups:
         annotations:
           summary: "{{ $value }} branches have a shipper that has stopped or is far behind, so their counts are old."
           branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" "not_fed" | query }}{{ .Labels.branch }} {{ end }}'
-          runbook: docs/reference/shipping.md#a-branch-is-not-fed
+          runbook: docs/guide/runbook.md#a-branch-is-not-fed
 
       - alert: TreetopBackupOld
         expr: max(treetop_branch_warnings{code="backup_old"}) > 0
@@ -65,7 +65,7 @@ groups:
         annotations:
           summary: "{{ $value }} branches have no recent backup."
           branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" "backup_old" | query }}{{ .Labels.branch }} {{ end }}'
-          runbook: docs/reference/runbook-branches.md#backup-and-restore
+          runbook: docs/guide/operating.md#backups
 
       - alert: TreetopBranchRefusingUpdates
         expr: max by (code) (treetop_branch_warnings{code=~"disk|nearly_full"}) > 0
@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $value }} branches cannot take all updates or new keys, or soon will not ({{ $labels.code }})."
           branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" $labels.code | query }}{{ .Labels.branch }} {{ end }}'
-          runbook: docs/reference/runbook-branches.md#a-branch-refuses-updates
+          runbook: docs/guide/runbook.md#a-branch-refuses-updates
 
       - alert: TreetopBranchMisconfigured
         expr: max by (code) (treetop_branch_warnings{code=~"duplicate|protocol_violation|settings_differ|certificate_refused|certificate_expiring|clock_skew|many_producers"}) > 0
@@ -83,7 +83,7 @@ groups:
         annotations:
           summary: "{{ $value }} branches have the warning {{ $labels.code }}."
           branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" $labels.code | query }}{{ .Labels.branch }} {{ end }}'
-          runbook: docs/reference/runbook-branches.md#a-branch-has-a-warning
+          runbook: docs/guide/runbook.md#a-branch-has-a-warning
 
       - alert: TreetopLinkFull
         expr: >-
@@ -130,7 +130,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The slowest 1% of familiar questions wait over {{ $value | humanizeDuration }}."
-          runbook: docs/reference/runbook-headquarters.md#questions-are-slow-or-refused
+          runbook: docs/guide/runbook.md#questions-are-slow-or-refused
 
       - alert: TreetopQuestionsRefused
         expr: sum(rate(treetop_questions_total{outcome="refused"}[10m])) > 0.01 * sum(rate(treetop_questions_total[10m]))
@@ -138,7 +138,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Coordinators are too busy for over 1% of questions."
-          runbook: docs/reference/runbook-headquarters.md#questions-are-slow-or-refused
+          runbook: docs/guide/runbook.md#questions-are-slow-or-refused
 
   - name: treetop-branch
     rules:
@@ -147,7 +147,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The data folder of {{ $labels.instance }} is damaged."
-          runbook: docs/reference/runbook-branches.md#a-data-folder-is-damaged
+          runbook: docs/guide/runbook.md#a-data-folder-is-damaged
 
   - name: treetop-ship
     rules:

@@ -43,7 +43,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
   A producer without a token must wait for the reply: the batch of one that has hung up is dropped, with a warning. Under the units, the user `nobody` needs a token too.
   In units of your own, add `AF_NETLINK` to `RestrictAddressFamilies`, or each new connection costs a search of all the machine's sockets.
 - A node without `--tokens` also refuses `ssh -L`, `socat` and other known tunnels where it can see them, and gives `admin` only to root and its own user. **If another user runs `treetop backup`, run it as root**, or use tokens.
-- `treetop join` gives a new packaged branch tokens, so a producer of your own needs one there. [Give tokens to the branches that are already installed](../../docs/guide/install.md#a-branchs-tokens); `treetop doctor` warns of a node that has none.
+- `treetop join` gives a new packaged branch tokens, so a producer of your own needs one there. [Give tokens to the branches that are already installed](../../docs/reference/security.md#proxies-and-loopback); `treetop doctor` warns of a node that has none.
 - `treetop backup` follows another user's link, to the file or to a folder, only into a folder of that user. A sign-in provider must use HTTPS at each address off loopback that the coordinator calls.
 - While a tokens file is gone or unreadable, no token works, and a line that does not parse gives no right. If a node has ever logged `cannot use a changed file` of its tokens, a deleted token may have gone on working: read its audit log.
 
@@ -77,7 +77,7 @@ The changes are those since commit `dc36fe0`, the first design that ran a whole 
 - `not_fed` outlasts a branch's restart or restore, stays in a kept answer, and covers a log that is gone. A feed may name its `sender`.
 - A full branch counts a shipper's new URLs without their names, so a flood of them no longer holds up the log. `--key-limit` says when it is full.
 - **An answer whose window holds such traffic is `incomplete`.** It lists the branch as `over_budget` with `"full": true`, adds that traffic to every upper bound, and has no row `(other)`.
-  That goes for folders that have overflowed already. A branch of `789d2df` that may have overflowed gives no upper bounds until it is upgraded. [The guide](../../docs/reference/runbook-branches.md#a-branch-is-full) has the ways back to exact answers.
+  That goes for folders that have overflowed already. A branch of `789d2df` that may have overflowed gives no upper bounds until it is upgraded. [The guide](../../docs/reference/recovery.md#a-branch-is-full) has the ways back to exact answers.
   Replies carry the amount in `Tell.unnamed`, and `treetop_missing_branches_total` has the reason `full`.
 - So is an answer that lacks lines because a key's counter has reached 2^50, and it has no upper bounds. The shipper marks such a batch with `Treetop-Lacks-Keys`, and the data folder records that.
 - A branch starts on a full disk.

@@ -34,7 +34,7 @@ Each name below is one that the check prints. The README's five promises are `du
 | Promise | What it says | How it is checked |
 | --- | --- | --- |
 | `one-snapshot` | An answer names one snapshot of each branch, and every figure speaks of those. An epoch belongs to one process, and `taken_at` is when the snapshot was pinned. Two processes with one identity are never both counted. | Each `(epoch, seq)` must be a state that some process really had, within a second of `taken_at` by its clock. Mixing two snapshots, or counting a twin, then shows as a wrong figure. |
-| `exact` | An exact answer is the true top k at its snapshots: by total falling, then by key bytes rising, without zeros. Its totals are right. That holds for the keys that `contains`, `exclude` and `suffix` keep, for the groups of `depth`, and for one key and its history. No answer is exact if a [full branch](../../docs/reference/runbook-branches.md#a-branch-is-full) had no room for some of its traffic. Just those branches are listed as `full`, and the bounds hold for the real keys. | Every answer is recounted. The data has ties, zeros, totals past 2^53, flat stretches, buried winners, sudden leaders, deep directories and awkward keys. With `--full`, each branch's first batch fixes which keys it has, and every other branch lacks some. |
+| `exact` | An exact answer is the true top k at its snapshots: by total falling, then by key bytes rising, without zeros. Its totals are right. That holds for the keys that `contains`, `exclude` and `suffix` keep, for the groups of `depth`, and for one key and its history. No answer is exact if a [full branch](../../docs/reference/recovery.md#a-branch-is-full) had no room for some of its traffic. Just those branches are listed as `full`, and the bounds hold for the real keys. | Every answer is recounted. The data has ties, zeros, totals past 2^53, flat stretches, buried winners, sudden leaders, deep directories and awkward keys. With `--full`, each branch's first batch fixes which keys it has, and every other branch lacks some. |
 | `bounds` | `lower` ≤ the true total ≤ `upper`, and `unlisted_upper` bounds every other key. If a missing branch has no snapshot, every upper bound is null. An incomplete answer has no `total`, and falls by `lower`. `all_traffic` is never too large, and is right in an exact answer. So is each source's part, by the roster that chose the branches. | The same recount, with each missing branch at the snapshot named for it. |
 | `certain` | A row marked `certain` is in the top k at those snapshots. | The same recount. |
 | `also` | Each other counter of a row is bounded at the same snapshots, and is exact in an exact answer. A ratio is right, and is given only of two counters that are exact and were counted in full. `answered` has the exact sums over the branches that are not missing. | The same recount, for five counters that rank the keys in different orders. |

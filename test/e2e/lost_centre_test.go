@@ -11,7 +11,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/roster"
 )
 
-// These are the steps of "The data centre is lost" in docs/reference/runbook-headquarters.md. The first coordinator and etcd are the data centre.
+// These are the steps of "The data centre is lost" in docs/guide/runbook.md. The first coordinator and etcd are the data centre.
 func TestTheStepsForALostDataCentre(t *testing.T) {
 	t.Parallel()
 	for _, backup := range []string{"fresh", "old", "none"} {

@@ -131,7 +131,7 @@ func (j *judge) scrape(i int) {
 
 var labelEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
-// seriesOf returns an answer's series as docs/guide/dashboards.md has them, each written up to its last label, the question.
+// seriesOf returns an answer's series as docs/reference/metrics.md has them, each written up to its last label, the question.
 func seriesOf(a *client.Answer) map[string]float64 {
 	series := map[string]float64{}
 	add := func(name string, value float64, labels ...string) {

@@ -90,9 +90,12 @@ func TestThePackagedManualLinksOnlyToItself(t *testing.T) {
 	if output, err := exec.Command("../../../deploy/package/manual", dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	names, _ := fs.Glob(os.DirFS(dir), "*.md")
+	names, _ := fs.Glob(os.DirFS(dir), "*/*.md")
+	if len(names) == 0 {
+		t.Error("the manual has no pages")
+	}
 	links := 0
-	for _, name := range names {
+	for _, name := range append(names, "CHANGELOG.md") {
 		text, err := os.ReadFile(path.Join(dir, name))
 		if err != nil {
 			t.Fatal(err)

@@ -12,7 +12,7 @@ import (
 
 func TestTheManualsLinesNeedNoFlag(t *testing.T) {
 	t.Parallel()
-	manual, err := os.ReadFile("../../../docs/reference/access-logs.md")
+	manual, err := os.ReadFile("../../../docs/guide/caches.md")
 	if err != nil {
 		t.Fatal(err)
 	}
