@@ -121,3 +121,4 @@
 | [3404](3404-the-whole-fleet-on-twice-the-hosts.md) | The whole fleet on twice the hosts | |
 | [3405](3405-the-rush-on-blind-seeds.md) | The rush on blind seeds | |
 | [3781](3781-a-shorter-manual-for-developers.md) | A shorter manual for developers | |
+| [3770](3770-the-manual-as-a-new-user.md) | The manual, rewritten and followed as a new user | |
