@@ -144,7 +144,7 @@ func (r *Record) merge(other *Record) {
 	slices.SortFunc(r.Entries, func(a, b Entry) int { return cmp.Compare(a.Branch, b.Branch) })
 }
 
-// appendBody writes the top and the entries, as docs/reference/answers.md says.
+// appendBody writes the top and the entries, as docs/guide/months.md says.
 func (r *Record) appendBody(b []byte) []byte {
 	top, _ := json.Marshal(r.Top) // strings and finite numbers cannot fail
 	b = coding.AppendBytes(b, top)
