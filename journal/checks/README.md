@@ -123,3 +123,4 @@
 | [3780](3780-a-second-reading-of-changed-tests.md) | A second reading of changed tests | |
 | [3781](3781-a-shorter-manual-for-developers.md) | A shorter manual for developers | |
 | [3770](3770-the-manual-as-a-new-user.md) | The manual, rewritten and followed as a new user | |
+| [3832](3832-the-outside-cases-of-losses.md) | The outside cases of losses and wrong answers | |

@@ -106,3 +106,31 @@ func TestACoordinatorThatThawsSoonLeavesTheLinkToItsSuccessor(t *testing.T) {
 		t.Errorf("the two took %.1f%% of the link", 100*used)
 	}
 }
+
+func TestACoordinatorThatHasGoneQuietLeavesItsTenthToItsSuccessorUntilItIsHeard(t *testing.T) {
+	t.Parallel()
+	for _, kbps := range []int{32, 128, 300} {
+		r := newRig(t, netmodel.Shape{Kbps: kbps, RTT: 600 * time.Millisecond}, kbps, 2)
+		successor, frozen := r.callers[0], r.callers[1]
+		keepBusy := func(d time.Duration, callers ...*Caller) {
+			for end := r.now + d; r.now < end; r.run(100 * time.Millisecond) {
+				for _, c := range callers {
+					r.keepBusy(c, Ordinary, 5e3)
+				}
+			}
+		}
+		keepBusy(time.Minute, frozen)
+		r.stalled, r.wakesAt = &frozen.End, r.now+15*time.Second
+		keepBusy(8*time.Second, successor)
+		if successor.part < 0.97 {
+			t.Errorf("at %d Kb/s the successor has %v of the share after 8 s", kbps, successor.part)
+		}
+		keepBusy(30*time.Second, successor, frozen)
+		if successor.part != 0.5 || frozen.part != 0.5 {
+			t.Errorf("at %d Kb/s the parts are %v and %v after the thaw", kbps, successor.part, frozen.part)
+		}
+		if used := r.busiest(); used > 0.5 {
+			t.Errorf("at %d Kb/s the two took %.1f%% of the link", kbps, 100*used)
+		}
+	}
+}
