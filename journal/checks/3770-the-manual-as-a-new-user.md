@@ -17,5 +17,5 @@ The changelog's rows for the rarest cases of 0.1.0 and 0.2.0 were dropped, as we
 
 **What it found.**
 
-- The manual's `access_log` line, pasted beside nginx's stock one, makes nginx log each request twice to one file. Both lines counted, the answer was exact, and `doctor` said nothing. The test of that line had no stock line beside it.
+- The manual's `access_log` line, pasted beside nginx's stock one, makes nginx log each request twice to one file. Both lines counted, the answer was exact, and `doctor` said nothing. That is bug 3831. The test of that line had no stock line beside it.
 - Once the pages were in folders, the test of the packaged manual read only the changelog. It now reads every page.

@@ -149,7 +149,7 @@ func (r *Record) merge(other *Record) {
 // servedFlag is Entry.BytesServed, which shares a number with the flaws.
 const servedFlag = 1 << 6
 
-// appendBody writes the top and the entries, as docs/guide/months.md says.
+// appendBody writes the top and the entries, as docs/reference/answers.md says.
 func (r *Record) appendBody(b []byte) []byte {
 	top, _ := json.Marshal(r.Top) // strings and finite numbers cannot fail
 	b = coding.AppendBytes(b, top)
