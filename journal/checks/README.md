@@ -120,4 +120,8 @@
 | [3600](3600-the-promises-with-overlapping-rounds.md) | The promises with overlapping rounds, closures and reports | |
 | [3404](3404-the-whole-fleet-on-twice-the-hosts.md) | The whole fleet on twice the hosts | |
 | [3405](3405-the-rush-on-blind-seeds.md) | The rush on blind seeds | |
+| [3780](3780-a-second-reading-of-changed-tests.md) | A second reading of changed tests | |
+| [3781](3781-a-shorter-manual-for-developers.md) | A shorter manual for developers | |
+| [3770](3770-the-manual-as-a-new-user.md) | The manual, rewritten and followed as a new user | |
 | [3832](3832-the-outside-cases-of-losses.md) | The outside cases of losses and wrong answers | |
+| [3701](3701-against-a-recent-clickhouse.md) | Against ClickHouse 26.7, TPUT and the baseline. | |
