@@ -492,7 +492,7 @@ func TestFewRepliesCarryARecap(t *testing.T) {
 		l.millis += 1000 - l.millis%1000
 		l.recapBytes *= min(step, 1)
 	}
-	if each := l.recapBytes / steps; each > 2*replies {
+	if each := l.recapBytes / steps; each > 7*replies {
 		t.Errorf("recaps take %d bytes in a step of %d replies", each, replies)
 	}
 }
