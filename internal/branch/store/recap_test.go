@@ -41,7 +41,7 @@ func (l *life) checkRecap(p *Snapshot, r *item.Recap, sel item.Selection, table 
 				hot += b.increment(counter)
 			}
 			if counter < item.HotCounters && !roof.Full {
-				most = min(most, roof.Hot[counter].Of(l.opts.Secret.ID([]byte("/hot")).Hi))
+				most = min(most, roof.Hot[counter].Of(l.opts.Secret.ID([]byte("/hot")).Hi).Ceiling())
 			}
 			if hot > most || 2*hot > roof.Sum[counter].Ceiling() {
 				l.Fatalf("in counter %d, a key has had %d under %+v", counter, hot, roof)

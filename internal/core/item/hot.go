@@ -2,7 +2,6 @@ package item
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
@@ -40,16 +39,16 @@ func (h Hot) Valid() bool {
 	return len(h.Buckets) > 0 && len(h.Buckets) <= MostHot && h.Bits > 0 && h.Bits <= mostBucketBits
 }
 
-// Of returns the most that a key has had, given the first 64 bits of its id.
-func (h Hot) Of(id uint64) uint64 {
+// Of bounds what a key has had, given the first 64 bits of its id.
+func (h Hot) Of(id uint64) Level {
 	if len(h.Buckets) == 0 {
-		return math.MaxUint64
+		return Unbounded
 	}
 	byNumber := func(b HotBucket, number uint16) int { return cmp.Compare(b.Number, number) }
 	if i, listed := slices.BinarySearchFunc(h.Buckets, uint16(id>>(64-h.Bits)), byNumber); listed {
-		return h.Buckets[i].Level.Ceiling()
+		return h.Buckets[i].Level
 	}
-	return h.Rest.Ceiling()
+	return h.Rest
 }
 
 // hotOf returns the Hot of the buckets that some bits tell apart.

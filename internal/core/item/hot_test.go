@@ -43,7 +43,7 @@ func TestAMetersRoofsAgreeWithBruteForce(t *testing.T) {
 				roof := roofs[1+i]
 				for id, values := range step {
 					for c, value := range values {
-						if value > roof.Most[c].Ceiling() || c < HotCounters && value > roof.Hot[c].Of(id) {
+						if value > roof.Most[c].Ceiling() || c < HotCounters && value > roof.Hot[c].Of(id).Ceiling() {
 							t.Fatalf("seed %d, batch %d: %x has had %d of counter %d under %+v", seed, seq, id, value, c, roof)
 						}
 					}

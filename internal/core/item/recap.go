@@ -78,6 +78,8 @@ type Meter struct {
 	counters, bits          int
 	open, previous, earlier amounts // earlier has all the closed steps
 	told                    []Roof
+	// limits has what the open roof that was told allows a key, by the first bits of its id.
+	limits [HotCounters][mostBuckets]Level
 }
 
 // amounts is a roof with exact figures, which stop just above MaxValue.
@@ -114,10 +116,8 @@ func (m *Meter) split(buckets []uint64) []uint64 {
 func (m *Meter) Add(id uint64, counter int, increment uint64) {
 	bucket := &m.buckets[int(id>>(64-m.bits))*m.counters+counter]
 	*bucket = min(*bucket+increment, MaxValue)
-	if counter < HotCounters && m.told != nil {
-		if hot := &m.told[2].Hot[counter]; *bucket > hot.Rest.Ceiling() && *bucket > hot.Of(id) {
-			m.told = nil
-		}
+	if counter < HotCounters && *bucket > m.limits[counter][id>>(64-mostBucketBits)].Ceiling() {
+		m.told = nil
 	}
 	m.open.most[counter] = max(m.open.most[counter], *bucket)
 	m.open.sum[counter] = capped(m.open.sum[counter] + increment)
@@ -158,6 +158,9 @@ func (m *Meter) Roofs() []Roof {
 	for c := range min(m.counters, HotCounters) {
 		closed.Hot[c] = hotOf(m.bits, func(bucket int) Level { return LevelOf(m.closed[bucket*m.counters+c]) })
 		open.Hot[c] = hotOf(m.bits, func(bucket int) Level { return withRoom(m.closed[bucket*m.counters+c], m.buckets[bucket*m.counters+c]) })
+		for bucket := range m.limits[c] {
+			m.limits[c][bucket] = open.Hot[c].Of(uint64(bucket) << (64 - mostBucketBits))
+		}
 	}
 	m.told = []Roof{all, closed, open}
 	return m.told
