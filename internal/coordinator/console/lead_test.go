@@ -13,7 +13,8 @@ import (
 )
 
 // withOnePercentAway serves a pretend fleet of which 24 branches have been away since before the window.
-func withOnePercentAway(t *testing.T, least client.MinCoverage) string {
+// With bounded, its rows have upper bounds all the same.
+func withOnePercentAway(t *testing.T, least client.MinCoverage, bounded bool) string {
 	p := startPretendOf(t, "", 2400, func(i int) bool { return i%100 == 7 })
 	p.mood.Store("unbounded")
 	target, _ := url.Parse(p.url)
@@ -25,6 +26,9 @@ func withOnePercentAway(t *testing.T, least client.MinCoverage) string {
 		a.Answered = &client.Turnout{Branches: 2376, Traffic: a.AllTraffic, UnlistedUpper: a.Items[len(a.Items)-1].Lower, Proven: true, OthersShareEstimate: 0.0104}
 		for i := range a.Items {
 			it := &a.Items[i]
+			if bounded {
+				it.Lower, it.Upper = 42_559_000, new(client.Count(43_000_000))
+			}
 			it.AmongAnswered, it.CertainAmongAnswered = &client.Bounds{Lower: it.Lower, Upper: &it.Lower}, true
 			it.NeededToDisplace = new(client.Count(0))
 		}
@@ -44,7 +48,7 @@ func TestAnIncompleteAnswerLeadsWithOneLine(t *testing.T) {
 	const who = "of the 2,376 branches that answered; 24 are away, about 1% of traffic. Details"
 	b := openTab(t)
 	for least, isEnough := range map[client.MinCoverage]string{"": "false", "99%": "true", "99.1%": "false"} {
-		address := withOnePercentAway(t, least)
+		address := withOnePercentAway(t, least, false)
 		b.open(address)
 		b.see("#overview-notes", "Incomplete Sums "+who)
 		b.await(`document.querySelectorAll(".panels .tag.enough").length === 4`, isEnough)
@@ -61,4 +65,12 @@ func TestAnIncompleteAnswerLeadsWithOneLine(t *testing.T) {
 		b.click("#verdict summary")
 		b.see("#verdict", "24 of 2,400 branches are missing: b0007 (unreachable for 5 min)")
 	}
+}
+
+func TestTheSumOfThoseThatAnsweredNeverLooksAboveTheLowerBound(t *testing.T) {
+	t.Parallel()
+	b := openTab(t)
+	b.open(withOnePercentAway(t, "", true) + "?view=top&k=10&last=1h")
+	b.see(`#ranking td[data-title="Answered"]`, "42.55 MB")
+	b.see(`#ranking td[data-title="At least"]`, "42.55 MB")
 }
