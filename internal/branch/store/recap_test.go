@@ -40,9 +40,6 @@ func (l *life) checkRecap(p *Snapshot, r *item.Recap, sel item.Selection, table 
 			for _, b := range l.disk[roof.SinceSeq:roof.Seq] {
 				hot += b.increment(counter)
 			}
-			if counter < item.HotCounters && !roof.Full {
-				most = min(most, roof.Hot[counter].Of(l.opts.Secret.ID([]byte("/hot")).Hi).Ceiling())
-			}
 			if hot > most || 2*hot > roof.Sum[counter].Ceiling() {
 				l.Fatalf("in counter %d, a key has had %d under %+v", counter, hot, roof)
 			}

@@ -45,8 +45,6 @@ type Roof struct {
 	Most, Sum [MaxCounters]Level
 	// Full means that a key may also have had Most without its name, as OtherKey.
 	Full bool
-	// Hot bounds nearly all keys more tightly than Most does.
-	Hot [HotCounters]Hot
 }
 
 // LevelAbove is LevelOf for any value. It is Unbounded beyond the scale.
@@ -66,20 +64,15 @@ func (l Level) Plus(other Level) Level {
 }
 
 // With mostBuckets, chance adds about a 4,000th of the step's traffic to a roof.
-const (
-	leastBucketBits, mostBucketBits = 4, 12
-	mostBuckets, keysPerBucket      = 1 << mostBucketBits, 32
-)
+const leastBuckets, mostBuckets, keysPerBucket = 1 << 4, 1 << 12, 32
 
 // A Meter makes a branch's roofs as its batches arrive, with no memory for each key. It adds up the
-// increments of the open step by the first bits of the key's id. No key can have had more than the fullest bucket.
+// increments of the open step by a hash of the key. No key can have had more than the fullest bucket.
 type Meter struct {
-	buckets, closed         []uint64 // of the open step, and of the one before
-	counters, bits          int
+	buckets                 []uint64
+	counters, width         int
 	open, previous, earlier amounts // earlier has all the closed steps
 	told                    []Roof
-	// limits has what the open roof that was told allows a key, by the first bits of its id.
-	limits [HotCounters][mostBuckets]Level
 }
 
 // amounts is a roof with exact figures, which stop just above MaxValue.
@@ -93,32 +86,20 @@ func capped(v uint64) uint64 { return min(v, MaxValue+1) }
 // NewMeter returns one that is to be given every increment after batch seq.
 func NewMeter(counters int, seq uint64) *Meter {
 	none := amounts{sinceSeq: seq}
-	size := counters << leastBucketBits
-	return &Meter{buckets: make([]uint64, size), closed: make([]uint64, size), counters: counters, bits: leastBucketBits, open: none, previous: none, earlier: none}
+	return &Meter{buckets: make([]uint64, counters*leastBuckets), counters: counters, width: leastBuckets, open: none, previous: none, earlier: none}
 }
 
 // Fit makes room for so many keys. Both halves of a bucket that is split keep all its sum.
 func (m *Meter) Fit(keys int) {
-	for ; 1<<m.bits < min(keys/keysPerBucket, mostBuckets); m.bits++ {
-		m.buckets, m.closed = m.split(m.buckets), m.split(m.closed)
+	for ; m.width < min(keys/keysPerBucket, mostBuckets); m.width *= 2 {
+		m.buckets = slices.Concat(m.buckets, m.buckets)
 	}
 }
 
-func (m *Meter) split(buckets []uint64) []uint64 {
-	halves := make([]uint64, 0, 2*len(buckets))
-	for bucket := range slices.Chunk(buckets, m.counters) {
-		halves = append(append(halves, bucket...), bucket...)
-	}
-	return halves
-}
-
-// Add takes an increment of at most MaxValue, for the key whose id has these first 64 bits.
-func (m *Meter) Add(id uint64, counter int, increment uint64) {
-	bucket := &m.buckets[int(id>>(64-m.bits))*m.counters+counter]
+// Add takes an increment of at most MaxValue. A key must always have the same hash.
+func (m *Meter) Add(hash uint64, counter int, increment uint64) {
+	bucket := &m.buckets[int(hash&uint64(m.width-1))*m.counters+counter]
 	*bucket = min(*bucket+increment, MaxValue)
-	if counter < HotCounters && *bucket > m.limits[counter][id>>(64-mostBucketBits)].Ceiling() {
-		m.told = nil
-	}
 	m.open.most[counter] = max(m.open.most[counter], *bucket)
 	m.open.sum[counter] = capped(m.open.sum[counter] + increment)
 }
@@ -133,21 +114,20 @@ func (m *Meter) Cut(seq uint64) {
 		m.earlier.sum[c] = capped(m.earlier.sum[c] + m.open.sum[c])
 	}
 	m.previous, m.open, m.told = m.open, amounts{sinceSeq: seq}, nil
-	m.buckets, m.closed = m.closed, m.buckets
 	clear(m.buckets)
 }
 
 // Roofs returns those of all that the meter has had, of the last closed step, and of the open one. The caller must not change them.
 //
 // Each change costs bytes on a reply. So the open step's starts at a quarter of the last step's, and when
-// any of its figures is passed, they all leave room for half as much again. So a roof that was replaced never comes back.
+// any of its figures is passed, they all leave room for half as much again. Within a step none ever falls.
 func (m *Meter) Roofs() []Roof {
 	if m.told != nil && m.told[2].holds(&m.open) {
 		return m.told
 	}
 	all, closed, open := Roof{SinceSeq: m.earlier.sinceSeq, Open: true}, Roof{SinceSeq: m.previous.sinceSeq, Seq: m.open.sinceSeq}, Roof{SinceSeq: m.open.sinceSeq, Open: true}
 	levels := func(earlier, previous, present uint64) (all, closed, open Level) {
-		open = withRoom(previous, present)
+		open = LevelAbove(max(present, min(max(present+present/2, previous/4), MaxValue)))
 		return LevelAbove(earlier).Plus(open), LevelAbove(previous), open
 	}
 	for c := range m.counters {
@@ -155,20 +135,8 @@ func (m *Meter) Roofs() []Roof {
 		all.Most[c] = min(all.Most[c], Levels-1)
 		all.Sum[c], closed.Sum[c], open.Sum[c] = levels(m.earlier.sum[c], m.previous.sum[c], m.open.sum[c])
 	}
-	for c := range min(m.counters, HotCounters) {
-		closed.Hot[c] = hotOf(m.bits, func(bucket int) Level { return LevelOf(m.closed[bucket*m.counters+c]) })
-		open.Hot[c] = hotOf(m.bits, func(bucket int) Level { return withRoom(m.closed[bucket*m.counters+c], m.buckets[bucket*m.counters+c]) })
-		for bucket := range m.limits[c] {
-			m.limits[c][bucket] = open.Hot[c].Of(uint64(bucket) << (64 - mostBucketBits))
-		}
-	}
 	m.told = []Roof{all, closed, open}
 	return m.told
-}
-
-// withRoom returns the level to tell for a figure of the open step, given the last step's.
-func withRoom(previous, present uint64) Level {
-	return LevelAbove(max(present, min(max(present+present/2, previous/4), MaxValue)))
 }
 
 func (r *Roof) holds(a *amounts) bool {
@@ -182,7 +150,7 @@ func (r *Roof) holds(a *amounts) bool {
 
 // After returns a roof of the batches of both r and an earlier one, which reaches at least to r's start.
 func (r Roof) After(earlier Roof) Roof {
-	r.SinceSeq, r.Hot = min(r.SinceSeq, earlier.SinceSeq), [HotCounters]Hot{}
+	r.SinceSeq = min(r.SinceSeq, earlier.SinceSeq)
 	for c := range r.Most {
 		r.Most[c], r.Sum[c] = min(r.Most[c].Plus(earlier.Most[c]), Levels-1), r.Sum[c].Plus(earlier.Sum[c])
 	}

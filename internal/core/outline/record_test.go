@@ -492,7 +492,7 @@ func TestFewRepliesCarryARecap(t *testing.T) {
 		l.millis += 1000 - l.millis%1000
 		l.recapBytes *= min(step, 1)
 	}
-	if each := l.recapBytes / steps; each > 7*replies {
+	if each := l.recapBytes / steps; each > 2*replies {
 		t.Errorf("recaps take %d bytes in a step of %d replies", each, replies)
 	}
 }
@@ -504,13 +504,6 @@ func TestAMalformedRecapIsRefused(t *testing.T) {
 		"a roof ahead":     {Roofs: []*wire.Roof{{SinceSeq: 2, Batches: new(uint64(1<<64 - 1))}}},
 		"too many roofs":   {Roofs: []*wire.Roof{{}, {}, {}, {}}},
 		"too many levels":  {Roofs: []*wire.Roof{{Levels: make([]byte, 17)}}},
-		"too many hot":     {Roofs: []*wire.Roof{{Hot: make([][]byte, 3)}}},
-		"hot cut short":    {Roofs: []*wire.Roof{{Hot: [][]byte{{12, 1, 0, 0}}}}},
-		"hot out of order": {Roofs: []*wire.Roof{{Hot: [][]byte{{12, 1, 5, 0, 2, 5, 0, 2}}}}},
-		"hot off the ids":  {Roofs: []*wire.Roof{{Hot: [][]byte{{4, 1, 16, 0, 2}}}}},
-		"hot off scale":    {Roofs: []*wire.Roof{{Hot: [][]byte{{12, 1, 0, 0, 255}}}}},
-		"hot below rest":   {Roofs: []*wire.Roof{{Hot: [][]byte{{12, 9, 0, 0, 2}}}}},
-		"hot in no bits":   {Roofs: []*wire.Roof{{Hot: [][]byte{{0, 1, 0, 0, 2}}}}},
 		"an end ahead":     {End: &wire.LineageEnd{Seq: 6}},
 		"a step off scale": {Step: -1 << 63},
 	} {

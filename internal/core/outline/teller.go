@@ -96,11 +96,6 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 		for c := range roof.Most {
 			told.Levels = append(told.Levels, byte(roof.Most[c]), byte(roof.Sum[c]))
 		}
-		for c, hot := range roof.Hot {
-			if len(hot.Buckets) > 0 {
-				told.Hot = append(append(told.Hot, make([][]byte, c-len(told.Hot))...), appendHot(nil, hot))
-			}
-		}
 		told.Levels, m.Roofs = bytes.TrimRight(told.Levels, "\x00"), append(m.Roofs, told)
 	}
 	return m
@@ -179,11 +174,6 @@ func idOf(r *item.Recap) uint64 {
 			}
 		}
 		content = append(content, byteOf(roof.Full))
-		for c, hot := range roof.Hot {
-			if len(hot.Buckets) > 0 {
-				content = appendHot(append(content, 0xff, byte(c), byte(len(hot.Buckets))), hot)
-			}
-		}
 	}
 	for _, e := range r.Edges {
 		content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
@@ -215,7 +205,7 @@ func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.
 	}
 	for _, told := range m.Roofs {
 		roof := item.Roof{SinceSeq: told.SinceSeq, Open: told.Batches == nil, Full: told.Full}
-		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters || len(told.Hot) > item.HotCounters {
+		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters {
 			return r, false, errRecap
 		}
 		if !roof.Open {
@@ -223,11 +213,6 @@ func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.
 		}
 		for i, level := range told.Levels {
 			[...]*[item.MaxCounters]item.Level{&roof.Most, &roof.Sum}[i%2][i/2] = item.Level(level)
-		}
-		for c, hot := range told.Hot {
-			if roof.Hot[c] = readHot(hot); len(hot) > 0 && !roof.Hot[c].Valid() {
-				return r, false, errRecap
-			}
 		}
 		r.Roofs = append(r.Roofs, roof)
 	}

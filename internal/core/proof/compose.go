@@ -96,19 +96,7 @@ func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
 		return nil
 	}
 	p.Threshold = level.Ceiling()
-	if c := q.Selection.Counter; q.Selection.Depth == 0 && c < item.HotCounters && roof.Hot[c].Valid() && int(roof.Hot[c].Bits) < q.Bits {
-		p.Cover = hotCover(roof.Hot[c], q.Bits)
-	}
 	return p
-}
-
-// hotCover returns a cover with a cell for each hot bucket. Fingerprints have more bits than buckets.
-func hotCover(hot item.Hot, bits int) Cover {
-	cells, ceilings := Cells{Shift: uint8(bits) - hot.Bits}, make([]Ceiling, len(hot.Buckets))
-	for i, bucket := range hot.Buckets {
-		ceilings[i], cells.Cap = NewCeiling(item.Fingerprint(bucket.Number)<<cells.Shift, bucket.Level), max(cells.Cap, bucket.Level)
-	}
-	return Cover{hot.Rest.Ceiling(), PackCeilings(ceilings), cells}
 }
 
 // IsPiece reports whether some bounds, which may be nil, hold for the question's items in their own batches.
@@ -196,17 +184,16 @@ func (b *Bounds) looseness(since, end uint64) uint64 {
 func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
 	whole := &Bounds{Names: NoNames}
 	var parts []excessPart
-	// The whole has cells of one size. Those of any other count as a threshold.
-	var celled []Cover
-	shift := commonShift(pieces)
+	// The whole has the cells of the first piece that has any. A later one's count as a threshold.
+	var celled Cover
 	for _, p := range pieces {
 		match := NewMatch(p.Names, NoNames)
-		if p.Cells.Shift > 0 && p.Cells.Shift != shift {
+		if p.Cells.Shift > 0 && celled.Cells.Shift > 0 {
 			p = p.withoutCells()
 		}
 		cover, singles := p.Beyond(match), Cover{Threshold: p.Threshold, Ceilings: p.singlesBeyond(match)}
 		if cover.Cells.Shift > 0 {
-			celled = append(celled, cover)
+			celled = cover
 		}
 		walk, cells := singles.Walk(), cover.Walk()
 		for _, c := range cover.Ceilings.Unpack() {
@@ -235,17 +222,6 @@ func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
 	return whole
 }
 
-// commonShift returns that of the cells that would raise a piece's threshold the most if it did without them.
-func commonShift(pieces []*Bounds) (shift uint8) {
-	var most uint64
-	for _, p := range pieces {
-		if rise := p.spillOf(NewCeiling(0, p.Cells.Cap)); p.Cells.Shift > 0 && rise >= most {
-			shift, most = p.Cells.Shift, rise
-		}
-	}
-	return shift
-}
-
 // smallNames returns the sum of the named values that are not above the threshold.
 func (b *Bounds) smallNames() (sum uint64) {
 	for i := range b.Values.Len() {
@@ -263,21 +239,17 @@ type excessPart struct {
 	excess      uint64
 }
 
-// setCeilings gives each fingerprint the sum of its parts above the threshold, and of what the pieces' cells spill onto it. It reports whether all are on the scale.
-func (b *Bounds) setCeilings(parts []excessPart, celled []Cover) bool {
-	walks, highest := make([]Walk, len(celled)), b.Threshold
-	for i := range celled {
-		c := &celled[i]
-		walks[i], highest = c.Walk(), saturate(highest, c.spillOf(NewCeiling(0, c.Cells.Cap)))
-		b.Cells = Cells{c.Cells.Shift, item.LevelOf(min(highest, item.MaxValue))}
+// setCeilings gives each fingerprint the sum of its parts above the threshold, and of what one piece's cells spill onto it. It reports whether all are on the scale.
+func (b *Bounds) setCeilings(parts []excessPart, celled Cover) bool {
+	cells := celled.Walk()
+	if celled.Cells.Shift > 0 {
+		most := saturate(b.Threshold, celled.spillOf(NewCeiling(0, celled.Cells.Cap)))
+		b.Cells = Cells{celled.Cells.Shift, item.LevelOf(min(most, item.MaxValue))}
 	}
 	slices.SortFunc(parts, func(a, b excessPart) int { return cmp.Compare(a.fingerprint, b.fingerprint) })
 	var all, singles []Ceiling
 	for i := 0; i < len(parts); {
-		var spill uint64
-		for w := range walks {
-			spill = saturate(spill, walks[w].spill(parts[i].fingerprint))
-		}
+		spill := cells.spill(parts[i].fingerprint)
 		fp, most, single := parts[i].fingerprint, saturate(b.Threshold, spill), spill == 0
 		for ; i < len(parts) && parts[i].fingerprint == fp; i++ {
 			most, single = saturate(most, parts[i].excess), single && parts[i].single

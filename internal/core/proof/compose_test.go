@@ -100,16 +100,15 @@ func (p *past) piece(epoch, since, seq uint64) (piece *proof.Bounds) {
 		}
 		pick(p.Rand, spoil...)()
 		piece = p.report(nil)
-	case 1, 2, 3:
+	case 1, 2:
 		roof := item.Roof{SinceSeq: since, Seq: seq}
 		var sum uint64
 		for _, value := range all {
 			roof.Most[0], sum = max(roof.Most[0], item.LevelOf(value)), sum+value
 		}
-		roof.Hot[0], roof.Hot[1] = p.hot(all), p.hot(map[string]uint64{"a/": 1})
 		roof.Sum[0], source.Snapshot.Seq = item.LevelOf(sum), pastBatches
 		return p.q.RoofPiece(source, roof)
-	case 4, 5, 6:
+	case 3, 4, 5:
 		piece = p.report(itemsOf(s, batches...))
 	default:
 		piece = p.outlined(all)
@@ -118,22 +117,6 @@ func (p *past) piece(epoch, since, seq uint64) (piece *proof.Bounds) {
 		piece.Source = source
 	}
 	return piece
-}
-
-// hot returns a true one for some keys, which may list nothing.
-func (p *past) hot(counts map[string]uint64) item.Hot {
-	h := item.Hot{Bits: pick[uint8](p.Rand, 1, 2, 2, 3, 12), Rest: item.LevelOf(pick[uint64](p.Rand, 0, 2, 5, 50))}
-	most := map[item.Fingerprint]item.Level{}
-	for key, value := range counts {
-		bucket := p.id(key).Fingerprint(int(h.Bits))
-		most[bucket] = max(most[bucket], item.LevelOf(value))
-	}
-	for _, bucket := range slices.Sorted(maps.Keys(most)) {
-		if most[bucket] > h.Rest {
-			h.Buckets = append(h.Buckets, item.HotBucket{Number: uint16(bucket), Level: most[bucket]})
-		}
-	}
-	return h
 }
 
 func (p *past) report(items map[string]uint64) *proof.Bounds {
@@ -320,32 +303,6 @@ func TestPiecesThatMeetAreAlwaysEnoughAndTheTightestAreTaken(t *testing.T) {
 	p.history.Head.Sender = 9
 	if p.q.Compose(1, &p.history, p.history.Head.Snapshot, pieces) != nil {
 		t.Error("a revoked machine has said where the window starts")
-	}
-}
-
-func TestOnlyAHotBucketHasTheHottestKeysGain(t *testing.T) {
-	p := newPast(1)
-	p.q.Selection, p.q.Bits, p.history.Edges = item.Selection{}, item.FingerprintBits, item.Edges{{Time: item.NoWindow}}
-	roof := func(since, seq uint64, bits uint8, hot uint16) *proof.Bounds {
-		r := item.Roof{SinceSeq: since, Seq: seq, Most: [item.MaxCounters]item.Level{item.LevelOf(64 * seq)}}
-		r.Hot[0] = item.Hot{Bits: bits, Rest: 4, Buckets: []item.HotBucket{{Number: hot, Level: r.Most[0]}}}
-		return p.q.RoofPiece(p.history.Head, r)
-	}
-	for name, c := range map[string]struct {
-		pieces []*proof.Bounds
-		want   [3]uint64 // for a key at the end of each of the first buckets
-	}{
-		"one roof":              {[]*proof.Bounds{roof(0, 12, 12, 1)}, [3]uint64{4, 768, 4}},
-		"two with one bucket":   {[]*proof.Bounds{roof(0, 4, 12, 1), roof(4, 12, 12, 1)}, [3]uint64{8, 1024, 8}},
-		"two with two":          {[]*proof.Bounds{roof(0, 4, 12, 2), roof(4, 12, 12, 1)}, [3]uint64{8, 896, 320}},
-		"buckets of other bits": {[]*proof.Bounds{roof(0, 4, 11, 2), roof(4, 12, 12, 1)}, [3]uint64{260, 1024, 260}},
-	} {
-		b := p.q.Compose(1, &p.history, p.history.Head.Snapshot, c.pieces)
-		for bucket, want := range c.want {
-			if _, most := b.Of(item.ID{Hi: uint64(bucket+1)<<52 - 1}); most != want {
-				t.Errorf("%s: bucket %d is bounded by %d, want %d", name, bucket, most, want)
-			}
-		}
 	}
 }
 

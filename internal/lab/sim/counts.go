@@ -184,7 +184,7 @@ func (c *counts) leap(seq uint64) {
 	}
 	apply := func(batch, sign uint64) {
 		c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, batch)
-		c.gauge.take(c, batch, c.rows)
+		c.gauge.take(batch, c.rows)
 		for i := range c.rows {
 			at := c.cell(c.slotOf(c.rows[i].Item))
 			old := *at
@@ -204,7 +204,7 @@ func (c *counts) leap(seq uint64) {
 // record adds a batch or takes it back, and returns the changes that adding it makes.
 func (c *counts) record(batch, sign uint64) []change {
 	c.rows = c.workload.AppendBatch(c.rows[:0], c.branch, batch)
-	c.gauge.take(c, batch, c.rows)
+	c.gauge.take(batch, c.rows)
 	changes, next := make([]change, len(c.rows)), make([]uint32, len(c.names)+1)
 	// These loads miss the processor's cache. In a loop of their own the misses overlap.
 	for i := range c.rows {

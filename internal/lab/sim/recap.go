@@ -21,7 +21,7 @@ type gauge struct {
 }
 
 // take is given each batch as the counts of all time apply it, which they may do again.
-func (g *gauge) take(c *counts, batch uint64, rows []workload.Update) {
+func (g *gauge) take(batch uint64, rows []workload.Update) {
 	if g == nil || batch != g.seq+1 {
 		return
 	}
@@ -31,10 +31,8 @@ func (g *gauge) take(c *counts, batch uint64, rows []workload.Update) {
 	}
 	g.Fit(math.MaxInt)
 	for i := range rows {
-		s := c.slotOf(rows[i].Item)
-		id := uint64(c.shelves[s.shelf()].tops[s.rank()]) << 32
 		for counter, value := range rows[i].Values {
-			g.Add(id, counter, value)
+			g.Add(uint64(rows[i].Item)*0x9e3779b97f4a7c15>>40, counter, value)
 		}
 	}
 	g.seq = batch
