@@ -45,6 +45,9 @@ type Roof struct {
 	Most, Sum [MaxCounters]Level
 	// Full means that a key may also have had Most without its name, as OtherKey.
 	Full bool
+	// Tiers go by what a key has had in the Earlier batches, which are the last so many up to SinceSeq.
+	Tiers   [TieredCounters]Tiers
+	Earlier uint64
 }
 
 // LevelAbove is LevelOf for any value. It is Unbounded beyond the scale.
@@ -70,6 +73,7 @@ const leastBuckets, mostBuckets, keysPerBucket = 1 << 4, 1 << 12, 32
 // increments of the open step by a hash of the key. No key can have had more than the fullest bucket.
 type Meter struct {
 	buckets                 []uint64
+	ballots                 [TieredCounters][]ballot
 	counters, width         int
 	open, previous, earlier amounts // earlier has all the closed steps
 	told                    []Roof
@@ -79,6 +83,8 @@ type Meter struct {
 type amounts struct {
 	sinceSeq  uint64
 	most, sum [MaxCounters]uint64
+	tiers     [TieredCounters]tierAmounts
+	earlier   uint64
 }
 
 func capped(v uint64) uint64 { return min(v, MaxValue+1) }
@@ -86,19 +92,32 @@ func capped(v uint64) uint64 { return min(v, MaxValue+1) }
 // NewMeter returns one that is to be given every increment after batch seq.
 func NewMeter(counters int, seq uint64) *Meter {
 	none := amounts{sinceSeq: seq}
-	return &Meter{buckets: make([]uint64, counters*leastBuckets), counters: counters, width: leastBuckets, open: none, previous: none, earlier: none}
+	m := &Meter{buckets: make([]uint64, counters*leastBuckets), counters: counters, width: leastBuckets, open: none, previous: none, earlier: none}
+	for c := range min(counters, TieredCounters) {
+		m.ballots[c] = make([]ballot, leastBuckets)
+	}
+	return m
 }
 
 // Fit makes room for so many keys. Both halves of a bucket that is split keep all its sum.
 func (m *Meter) Fit(keys int) {
 	for ; m.width < min(keys/keysPerBucket, mostBuckets); m.width *= 2 {
 		m.buckets = slices.Concat(m.buckets, m.buckets)
+		for c, ballots := range m.ballots {
+			m.ballots[c] = slices.Concat(ballots, ballots)
+		}
 	}
 }
 
-// Add takes an increment of at most MaxValue. A key must always have the same hash.
+// Add takes an increment of at most MaxValue. A key must always have the same hash, and no other key that one.
 func (m *Meter) Add(hash uint64, counter int, increment uint64) {
-	bucket := &m.buckets[int(hash&uint64(m.width-1))*m.counters+counter]
+	place := int(hash & uint64(m.width-1))
+	if counter < TieredCounters {
+		gain, tiers := m.ballots[counter][place].add(hash, increment)
+		most := &m.open.tiers[counter].most[tiers]
+		*most = max(*most, gain)
+	}
+	bucket := &m.buckets[place*m.counters+counter]
 	*bucket = min(*bucket+increment, MaxValue)
 	m.open.most[counter] = max(m.open.most[counter], *bucket)
 	m.open.sum[counter] = capped(m.open.sum[counter] + increment)
@@ -113,8 +132,11 @@ func (m *Meter) Cut(seq uint64) {
 		m.earlier.most[c] = capped(m.earlier.most[c] + m.open.most[c])
 		m.earlier.sum[c] = capped(m.earlier.sum[c] + m.open.sum[c])
 	}
-	m.previous, m.open, m.told = m.open, amounts{sinceSeq: seq}, nil
+	m.previous, m.open, m.told = m.open, amounts{sinceSeq: seq, earlier: seq - m.open.sinceSeq}, nil
 	clear(m.buckets)
+	for c, ballots := range m.ballots {
+		m.open.tiers[c] = closeBallots(ballots)
+	}
 }
 
 // Roofs returns those of all that the meter has had, of the last closed step, and of the open one. The caller must not change them.
@@ -135,11 +157,34 @@ func (m *Meter) Roofs() []Roof {
 		all.Most[c] = min(all.Most[c], Levels-1)
 		all.Sum[c], closed.Sum[c], open.Sum[c] = levels(m.earlier.sum[c], m.previous.sum[c], m.open.sum[c])
 	}
+	closed.Earlier, open.Earlier = m.previous.earlier, m.open.earlier
+	for c := range TieredCounters {
+		previous, present := &m.previous.tiers[c], &m.open.tiers[c]
+		closed.Tiers[c].Top, open.Tiers[c].Top = previous.top, present.top
+		for t := range tierCount {
+			// Under steady traffic a tier gains what it had before, which the last step shows only if it had tiers too.
+			expected := max(open.Tiers[c].Before(t), previous.of(tierCount-1)*uint64(min(previous.top, 1)))
+			_, _, open.Tiers[c].Most[t] = levels(0, expected, present.of(t))
+			closed.Tiers[c].Most[t] = LevelOf(previous.of(t))
+		}
+		for _, tiers := range []*Tiers{&closed.Tiers[c], &open.Tiers[c]} {
+			if tiers.Top == 0 {
+				*tiers = Tiers{}
+			}
+		}
+	}
 	m.told = []Roof{all, closed, open}
 	return m.told
 }
 
 func (r *Roof) holds(a *amounts) bool {
+	for c, tiers := range r.Tiers {
+		for t, level := range tiers.Most {
+			if tiers.Top > 0 && a.tiers[c].of(t) > level.Ceiling() {
+				return false
+			}
+		}
+	}
 	for c := range r.Most {
 		if LevelAbove(a.most[c]) > r.Most[c] || LevelAbove(a.sum[c]) > r.Sum[c] {
 			return false
@@ -150,7 +195,7 @@ func (r *Roof) holds(a *amounts) bool {
 
 // After returns a roof of the batches of both r and an earlier one, which reaches at least to r's start.
 func (r Roof) After(earlier Roof) Roof {
-	r.SinceSeq = min(r.SinceSeq, earlier.SinceSeq)
+	r.SinceSeq, r.Tiers, r.Earlier = min(r.SinceSeq, earlier.SinceSeq), [TieredCounters]Tiers{}, 0
 	for c := range r.Most {
 		r.Most[c], r.Sum[c] = min(r.Most[c].Plus(earlier.Most[c]), Levels-1), r.Sum[c].Plus(earlier.Sum[c])
 	}

@@ -62,6 +62,13 @@ func (h Head) Restore(r *Record, hour int64) (*Record, error) {
 	if err := next.take(h.Source, m, 0, hour); err != nil {
 		return nil, err
 	}
+	// Only the record has tiers, and they hold only at its own head.
+	if r != nil && r.Voids == h.Voids && spanOf(&r.Head) == spanOf(&h.Source) && bytes.Equal(r.Told, h.Recap) {
+		next.Roofs = r.Roofs
+		if next.ID != 0 {
+			next.ID = r.ID
+		}
+	}
 	next.follow(m, nil)
 	next.Serial, next.Voids = h.Serial, h.Voids
 	return next, nil

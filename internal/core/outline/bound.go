@@ -105,9 +105,7 @@ func (r *Record) Bound(q *proof.Question, b int, k Known) *proof.Bounds {
 		return nil
 	}
 	pieces := append(slices.Clone(k.Reports), k.Listing, k.Moved)
-	for _, roof := range r.Roofs {
-		pieces = append(pieces, q.RoofPiece(r.Head, roof))
-	}
+	pieces = append(pieces, r.roofPieces(q, b, k.Shelf, min(at.Seq, x.To))...)
 	for _, roof := range r.Older {
 		pieces = append(pieces, q.RoofPiece(roof.Head.source(r.Head.Branch), roof.Roof))
 	}

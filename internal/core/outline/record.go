@@ -41,7 +41,7 @@ type Record struct {
 	Outlines []Stored
 	// Serial rises with each reply that is taken, and Voids each time that the past is given up.
 	Serial, Voids uint64
-	// Told is the last recap, as it came. Until the step after BaseStep has ended, Base is the last one whose edges did not follow from those before.
+	// Told is the last recap, but for its tiers. Until the step after BaseStep has ended, Base is the last one whose edges did not follow from those before.
 	Told, Base []byte
 	BaseStep   int64
 }
@@ -151,16 +151,18 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 	if err != nil {
 		return err
 	}
+	id := m.Id
+	m = withoutTiers(m, recap, whole)
 	lost := recap.Losses != r.Losses || head.Generation != r.Head.Generation
 	if kept := r.confirmed(recap.Doubted); len(kept) > 0 && !lost {
 		// The recap is saved as if it had had them. The branch has sent no such recap, and so must not build on it.
 		times := timesOf(m.Step, hour)
-		m, whole = proto.CloneOf(m), false
+		whole = false
 		m.Edges = tellEdges(times, append(recap.Edges, kept...))
 		recap.Edges = readEdges(times, m.Edges, nil)
 	}
 	if step := window.Step(hour); slowMillis > 0 {
-		m, whole = proto.CloneOf(m), false
+		whole = false
 		m.Step = max(head.Snapshot.TakenAtMillis+slowMillis, 0) / 1000 / step * step
 		times := timesOf(m.Step, hour)
 		m.Edges, m.Doubted = tellEdges(times, recap.Edges), nil
@@ -196,7 +198,7 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 		r.Edges = slices.Clip(recap.Edges)
 	}
 	if whole {
-		r.ID = m.Id
+		r.ID = id
 	}
 	return nil
 }

@@ -89,7 +89,7 @@ func (t *Teller) Tell(p Snapshot, ask *wire.RecapAsk, hour int64) *wire.Recap {
 		m.Edges = m.Edges[:min(recentEdges, len(times))]
 	}
 	for _, roof := range r.Roofs {
-		told := &wire.Roof{SinceSeq: roof.SinceSeq, Full: roof.Full}
+		told := &wire.Roof{SinceSeq: roof.SinceSeq, Full: roof.Full, Tiers: appendTiers(nil, roof), Earlier: roof.Earlier}
 		if !roof.Open {
 			told.Batches = new(roof.Seq - roof.SinceSeq)
 		}
@@ -173,7 +173,10 @@ func idOf(r *item.Recap) uint64 {
 				content = append(content, byte(level))
 			}
 		}
-		content = append(content, byteOf(roof.Full))
+		content = appendTiers(append(content, byteOf(roof.Full)), roof)
+		if roof.Earlier > 0 {
+			content = le.AppendUint64(content, roof.Earlier)
+		}
 	}
 	for _, e := range r.Edges {
 		content = le.AppendUint64(le.AppendUint64(content, uint64(e.Time)), e.Seq)
@@ -205,7 +208,7 @@ func readRecap(m *wire.Recap, seq uint64, older item.Edges, hour int64) (r item.
 	}
 	for _, told := range m.Roofs {
 		roof := item.Roof{SinceSeq: told.SinceSeq, Open: told.Batches == nil, Full: told.Full}
-		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters {
+		if told.SinceSeq > seq || told.GetBatches() > seq-told.SinceSeq || len(told.Levels) > 2*item.MaxCounters || !readTiers(told, &roof) {
 			return r, false, errRecap
 		}
 		if !roof.Open {

@@ -99,6 +99,30 @@ func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
 	return p
 }
 
+// LoweredRoofPiece is RoofPiece for the branch with place b. If some pieces, of which any may be nil, cover the roof's earlier
+// batches, none of the question's keys had more in those than their highest ceiling. The tier for that much then holds for all.
+func (q *Question) LoweredRoofPiece(b int, h *History, source Source, roof item.Roof, pieces []*Bounds) *Bounds {
+	p, s := q.RoofPiece(source, roof), q.Selection
+	if p == nil || s.Depth != 0 || s.Counter >= item.TieredCounters || roof.Earlier > roof.SinceSeq {
+		return p
+	}
+	chain, covered := h.cheapest(q.piecesAmong(b, pieces), roof.SinceSeq-roof.Earlier, roof.SinceSeq)
+	if !covered {
+		return p
+	}
+	earlier := addPieces(chain, s)
+	before := earlier.Threshold
+	for _, c := range earlier.Ceilings.Unpack() {
+		before = max(before, c.Level().Ceiling())
+	}
+	p.Threshold = min(p.Threshold, roof.Tiers[s.Counter].After(before).Ceiling())
+	return p
+}
+
+func (q *Question) piecesAmong(b int, bounds []*Bounds) []*Bounds {
+	return slices.DeleteFunc(slices.Clone(bounds), func(p *Bounds) bool { return !q.IsPiece(b, p) })
+}
+
 // IsPiece reports whether some bounds, which may be nil, hold for the question's items in their own batches.
 func (q *Question) IsPiece(b int, p *Bounds) bool {
 	if p == nil || p.Unnamed[q.Selection.Counter] >= item.Levels {
@@ -118,8 +142,7 @@ func (q *Question) Compose(b int, h *History, at Snapshot, pieces []*Bounds) *Bo
 	if !known || h.Shares(at) < at.Seq || at.Seq < x.Since {
 		return nil
 	}
-	pieces = slices.DeleteFunc(slices.Clone(pieces), func(p *Bounds) bool { return !q.IsPiece(b, p) })
-	chain, covered := h.cheapest(pieces, x.From, min(at.Seq, x.To))
+	chain, covered := h.cheapest(q.piecesAmong(b, pieces), x.From, min(at.Seq, x.To))
 	if !covered {
 		return nil
 	}

@@ -200,8 +200,11 @@ type Roof struct {
 	// How many batches it covers. Without this it is open.
 	Batches *uint64 `protobuf:"varint,2,opt,name=batches,proto3,oneof" json:"batches,omitempty"`
 	// For each counter the levels of its most and its sum. Zeros at the end are left out.
-	Levels        []byte `protobuf:"bytes,3,opt,name=levels,proto3" json:"levels,omitempty"`
-	Full          bool   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	Levels []byte `protobuf:"bytes,3,opt,name=levels,proto3" json:"levels,omitempty"`
+	Full   bool   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	// Nothing, or for each of the first two counters the top and then the level of each tier.
+	Tiers         []byte `protobuf:"bytes,5,opt,name=tiers,proto3" json:"tiers,omitempty"`
+	Earlier       uint64 `protobuf:"varint,6,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +265,20 @@ func (x *Roof) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *Roof) GetTiers() []byte {
+	if x != nil {
+		return x.Tiers
+	}
+	return nil
+}
+
+func (x *Roof) GetEarlier() uint64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return 0
 }
 
 type LineageEnd struct {
@@ -341,12 +358,14 @@ const file_recap_proto_rawDesc = "" +
 	"\x06losses\x18\x05 \x01(\x04R\x06losses\x12*\n" +
 	"\x03end\x18\x06 \x01(\v2\x18.treetop.wire.LineageEndR\x03end\x12\x18\n" +
 	"\afollows\x18\a \x01(\bR\afollows\x12\x19\n" +
-	"\adoubted\x18\xaa\x01 \x03(\x12R\adoubted\"z\n" +
+	"\adoubted\x18\xaa\x01 \x03(\x12R\adoubted\"\xaa\x01\n" +
 	"\x04Roof\x12\x1b\n" +
 	"\tsince_seq\x18\x01 \x01(\x04R\bsinceSeq\x12\x1d\n" +
 	"\abatches\x18\x02 \x01(\x04H\x00R\abatches\x88\x01\x01\x12\x16\n" +
 	"\x06levels\x18\x03 \x01(\fR\x06levels\x12\x12\n" +
-	"\x04full\x18\x04 \x01(\bR\x04fullB\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\x12\x14\n" +
+	"\x05tiers\x18\x05 \x01(\fR\x05tiers\x12\x18\n" +
+	"\aearlier\x18\x06 \x01(\x04R\aearlierB\n" +
 	"\n" +
 	"\b_batches\"H\n" +
 	"\n" +

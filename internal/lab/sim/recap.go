@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ func (g *gauge) take(batch uint64, rows []workload.Update) {
 	g.Fit(math.MaxInt)
 	for i := range rows {
 		for counter, value := range rows[i].Values {
-			g.Add(uint64(rows[i].Item)*0x9e3779b97f4a7c15>>40, counter, value)
+			g.Add(bits.RotateLeft64(uint64(rows[i].Item)*0x9e3779b97f4a7c15, 24), counter, value)
 		}
 	}
 	g.seq = batch
