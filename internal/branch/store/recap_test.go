@@ -40,6 +40,13 @@ func (l *life) checkRecap(p *Snapshot, r *item.Recap, sel item.Selection, table 
 			for _, b := range l.disk[roof.SinceSeq:roof.Seq] {
 				hot += b.increment(counter)
 			}
+			if counter < item.TieredCounters && !roof.Full {
+				var before uint64
+				for _, b := range l.disk[roof.SinceSeq-roof.Earlier : roof.SinceSeq] {
+					before += b.increment(counter)
+				}
+				most = min(most, roof.Tiers[counter].After(before).Ceiling())
+			}
 			if hot > most || 2*hot > roof.Sum[counter].Ceiling() {
 				l.Fatalf("in counter %d, a key has had %d under %+v", counter, hot, roof)
 			}

@@ -55,6 +55,8 @@ type life struct {
 	underWay    []func()
 	shelf       *Shelf
 	files       map[string][]byte
+	// Without keepsFiles, some outlines are lost.
+	keepsFiles bool
 	// recapBytes counts what recaps have taken of the replies.
 	recapBytes int
 }
@@ -192,7 +194,7 @@ func (l *life) hear(reply *report.Reply, asked *wire.RecapAsk, want Want) {
 		l.check(write(&file))
 		l.record = l.record.With(stored)
 		// A kill may lose the file, and leave the one that had its slot.
-		if l.IntN(10) > 0 {
+		if l.IntN(10) > 0 || l.keepsFiles {
 			l.files[stored.File("b")] = file.Bytes()
 		}
 	}
@@ -492,7 +494,7 @@ func TestFewRepliesCarryARecap(t *testing.T) {
 		l.millis += 1000 - l.millis%1000
 		l.recapBytes *= min(step, 1)
 	}
-	if each := l.recapBytes / steps; each > 2*replies {
+	if each := l.recapBytes / steps; each > 5*replies/2 {
 		t.Errorf("recaps take %d bytes in a step of %d replies", each, replies)
 	}
 }
@@ -504,6 +506,9 @@ func TestAMalformedRecapIsRefused(t *testing.T) {
 		"a roof ahead":     {Roofs: []*wire.Roof{{SinceSeq: 2, Batches: new(uint64(1<<64 - 1))}}},
 		"too many roofs":   {Roofs: []*wire.Roof{{}, {}, {}, {}}},
 		"too many levels":  {Roofs: []*wire.Roof{{Levels: make([]byte, 17)}}},
+		"tiers cut short":  {Roofs: []*wire.Roof{{SinceSeq: 2, Earlier: 1, Tiers: make([]byte, 21)}}},
+		"tiers too early":  {Roofs: []*wire.Roof{{SinceSeq: 2, Earlier: 3, Tiers: make([]byte, 22)}}},
+		"tiers by nothing": {Roofs: []*wire.Roof{{SinceSeq: 2, Tiers: make([]byte, 22)}}},
 		"an end ahead":     {End: &wire.LineageEnd{Seq: 6}},
 		"a step off scale": {Step: -1 << 63},
 	} {

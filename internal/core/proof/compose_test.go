@@ -107,7 +107,7 @@ func (p *past) piece(epoch, since, seq uint64) (piece *proof.Bounds) {
 			roof.Most[0], sum = max(roof.Most[0], item.LevelOf(value)), sum+value
 		}
 		roof.Sum[0], source.Snapshot.Seq = item.LevelOf(sum), pastBatches
-		return p.q.RoofPiece(source, roof)
+		return p.lowered(source, roof, all)
 	case 3, 4, 5:
 		piece = p.report(itemsOf(s, batches...))
 	default:
@@ -117,6 +117,27 @@ func (p *past) piece(epoch, since, seq uint64) (piece *proof.Bounds) {
 		piece.Source = source
 	}
 	return piece
+}
+
+// lowered gives a roof true tiers, and has it lowered by pieces that may not cover its earlier batches.
+func (p *past) lowered(source proof.Source, roof item.Roof, gains map[string]uint64) *proof.Bounds {
+	roof.Earlier = min(roof.SinceSeq, p.Uint64N(4))
+	first := roof.SinceSeq - roof.Earlier
+	had, tiers := itemsOf(item.Selection{}, p.batches[source.Snapshot.Epoch][first:roof.SinceSeq]...), &roof.Tiers[0]
+	tiers.Top, roof.Tiers[1].Top = item.LevelOf(pick[uint64](p.Rand, 0, 10, 60, 100, 200)), item.Levels-1
+	for tier := range tiers.Most {
+		for key, gain := range gains {
+			if had[key] <= tiers.Before(tier) {
+				tiers.Most[tier] = max(tiers.Most[tier], item.LevelOf(gain))
+			}
+		}
+	}
+	var pieces []*proof.Bounds
+	for since := first + p.Uint64N(4)/3; since < roof.SinceSeq && p.IntN(8) > 0; {
+		seq := since + 1 + p.Uint64N(roof.SinceSeq-since)
+		pieces, since = append(pieces, p.piece(pick[uint64](p.Rand, 2, 2, 2, 1, 3), since, seq)), seq
+	}
+	return p.q.LoweredRoofPiece(1, &p.history, source, roof, pieces)
 }
 
 func (p *past) report(items map[string]uint64) *proof.Bounds {
@@ -303,6 +324,34 @@ func TestPiecesThatMeetAreAlwaysEnoughAndTheTightestAreTaken(t *testing.T) {
 	p.history.Head.Sender = 9
 	if p.q.Compose(1, &p.history, p.history.Head.Snapshot, pieces) != nil {
 		t.Error("a revoked machine has said where the window starts")
+	}
+}
+
+// Few random pieces have a key that was hot before, and so these do.
+func TestALoweredRoofAgreesWithBruteForce(t *testing.T) {
+	t.Parallel()
+	lowered := 0
+	for seed := range *trials {
+		p := newPast(seed)
+		for _, batch := range p.batches[2] {
+			batch[pick(p.Rand, "a/x/1", "a/x/1", "a/x/1", "b/y/2")] += pick[uint64](p.Rand, 0, 20, 50, 50)
+		}
+		since := 1 + p.Uint64N(pastBatches-1)
+		roof, source := item.Roof{SinceSeq: since, Seq: min(since+1+p.Uint64N(2), pastBatches)}, p.history.Head
+		batches := p.batches[2][roof.SinceSeq:roof.Seq]
+		roof.Most[0], roof.Sum[0] = item.LevelOf(1000), item.LevelOf(1000)
+		piece := p.lowered(source, roof, itemsOf(item.Selection{}, batches...))
+		if piece.Threshold < 1000 {
+			lowered++
+		}
+		for key, gain := range itemsOf(p.q.Selection, batches...) {
+			if gain > piece.Threshold {
+				t.Fatalf("seed %d: %s has gained %d, under a roof of %d", seed, key, gain, piece.Threshold)
+			}
+		}
+	}
+	if lowered < int(*trials)/20 {
+		t.Errorf("only %d of %d were lowered", lowered, *trials)
 	}
 }
 
