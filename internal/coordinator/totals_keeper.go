@@ -102,7 +102,7 @@ func (n *Node) keepTotals(ctx context.Context) {
 	k := &keeper{Node: n, pending: map[string]bool{}, caughtUpAt: time.Now(), topsTried: map[totals.Period]bool{}, pulled: map[string]*pulled{}}
 	for n.config.TotalsEvery > 0 && rest(ctx, n.config.TotalsEvery) == nil {
 		n.noteTotals(k.pullFromOthers(ctx))
-		if k.isBusy() || !k.lookAtBranches() || !k.isActive() || k.pass(ctx) != nil {
+		if k.isBusy() || !k.lookAtBranches() || !k.hasTurn() || k.pass(ctx) != nil {
 			continue
 		}
 		clear(k.pending)
@@ -127,8 +127,8 @@ func rest(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
-// isActive reports whether this is the coordinator that asks the branches.
-func (k *keeper) isActive() bool { return k.peers == nil || k.peers.Route().IsLocal() }
+// hasTurn reports whether this is the coordinator that fetches the totals.
+func (k *keeper) hasTurn() bool { return k.peers == nil || k.peers.HasUpkeep() }
 
 // lookAtBranches notes which have changed, and reports whether any can be asked.
 func (k *keeper) lookAtBranches() (anyUp bool) {
@@ -304,7 +304,7 @@ func (k *keeper) fetchTop(ctx context.Context, p totals.Period) error {
 	})
 }
 
-var errStandby = errors.New("another coordinator has become the active one")
+var errStandby = errors.New("another coordinator now fetches the totals")
 
 // whenIdle asks once nobody else does, gives up if a crowd comes, and then rests for the bytes that it took of a link.
 func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes float64, _ error)) error {
@@ -319,7 +319,7 @@ func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes 
 			return err
 		}
 	}
-	if !k.isActive() {
+	if !k.hasTurn() {
 		return errStandby
 	}
 	asking, cancel := context.WithCancel(ctx)

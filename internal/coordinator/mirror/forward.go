@@ -47,6 +47,16 @@ func (g *Group) Route() (route Route) {
 	return route
 }
 
+// HasUpkeep reports whether this coordinator is to fetch what nobody has asked for: the active one, or else the one that reaches most branches.
+func (g *Group) HasUpkeep() (has bool) {
+	g.locked(func(now time.Time) {
+		g.review(now)
+		has = !g.hasLooked(now) || g.role.hasUpkeep(now)
+		g.announce()
+	})
+	return has
+}
+
 // ToActive returns the route to the active coordinator, if that is another. It changes no role.
 func (g *Group) ToActive() (route Route, found bool) {
 	g.locked(func(time.Time) {

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net/http"
+	"sync/atomic"
 )
 
 // Two coordinators trade heads around a forwarded question, so that neither goes back behind what the asker has been told.
@@ -22,6 +23,9 @@ const peerHeader = "Treetop-Peer"
 type trades struct {
 	turn       chan struct{}
 	sent, have uint64
+	// Trades are numbered as they begin, and succeeded is the last that did. Anyone may read begun.
+	begun     atomic.Uint64
+	succeeded uint64
 }
 
 func packTrade(number uint64, write func(io.Writer) error) *bytes.Buffer {
@@ -61,12 +65,17 @@ func (r Route) TakeHeads(ctx context.Context) error {
 
 func (r Route) trade(ctx context.Context, evenIfNoneToGive bool) error {
 	g, t := r.group, &r.to.trades
+	earlier := t.begun.Load()
 	select {
 	case t.turn <- struct{}{}:
 		defer func() { <-t.turn }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if t.succeeded > earlier {
+		return nil // one trade serves all who were waiting when it began
+	}
+	number := t.begun.Add(1)
 	write, upTo := g.config.Views.HeadsFor(r.to.id, t.sent)
 	if write == nil && !evenIfNoneToGive {
 		return nil
@@ -89,7 +98,7 @@ func (r Route) trade(ctx context.Context, evenIfNoneToGive bool) error {
 	}
 	have, err := g.takeTrade(r.to.id, reply.Body)
 	if err == nil {
-		t.sent, t.have = upTo, have
+		t.sent, t.have, t.succeeded = upTo, have, number
 	}
 	return err
 }

@@ -37,6 +37,11 @@ func (b *beat) outranks(other *beat) bool {
 	return cmp.Or(cmp.Compare(b.Term, other.Term), cmp.Compare(b.ID, other.ID)) > 0
 }
 
+// reachesMore orders coordinators by their branches, and those with as many by chance.
+func (b *beat) reachesMore(other *beat) bool {
+	return cmp.Or(b.Reached-other.Reached, cmp.Compare(b.ID, other.ID)) > 0
+}
+
 // isCutOff reports whether the coordinator lacks most of the branches that another reaches.
 func (b *beat) isCutOff(other *beat) bool { return 2*b.Reached < other.Reached }
 
@@ -63,7 +68,7 @@ func (r *role) activeOther() (active *beat) {
 // bestOther returns the other coordinator that can serve and reaches the most branches, or nil.
 func (r *role) bestOther() (best *beat) {
 	for _, b := range r.heard {
-		if b.canServe() && (best == nil || cmp.Or(b.Reached-best.Reached, cmp.Compare(b.ID, best.ID)) > 0) {
+		if b.canServe() && (best == nil || b.reachesMore(best)) {
 			best = b
 		}
 	}
@@ -112,4 +117,14 @@ func (r *role) route(now time.Time) *beat {
 	}
 	r.self.Active, r.self.Term = true, r.self.Term+1
 	return nil
+}
+
+// hasUpkeep reports whether this coordinator is to do work that nobody has asked for. That makes none the first to be
+// active, since the role belongs where people ask: every question to another would have to be forwarded.
+func (r *role) hasUpkeep(now time.Time) bool {
+	if r.self.Active || !r.self.Verified || r.activeOther() != nil {
+		return r.route(now) == nil
+	}
+	best := r.bestOther()
+	return best == nil || r.self.canServe() && r.self.reachesMore(best)
 }

@@ -12,3 +12,10 @@ One machine cannot say. Stand-ins have no store, so the first two changes do not
 - **The hosts** are those of [the first run](3400-the-question-for-many-hosts.md): 24 branches on each of 8 cores, since twice as many gained little. We start 110, and give back the six that do the least in 10 s of load.
 - **The seed** is 346482. Of ten drawn at random it has the heaviest dashboards: 512 panels in `full`, of which 32 are first-time. Seed 990622 has 776 and 39, so the runs are not alike. We looked at nothing else of it.
 - The scripts were rehearsed on one machine.
+
+## A second question
+
+Written after the first row had ended, with the hosts still held.
+
+That row had a p99 of 4.7 s. But the coordinator that the operators asked was the standby throughout, and forwarded every question ([3702](../../bugs/fleet/3702-upkeep-chose-the-active-one.md)). So `full-crash` would have killed the standby, and shown nothing.
+We stopped the run. **With that fixed, on the same hosts and seed, what are the five rows' figures?**
