@@ -84,7 +84,8 @@ type amounts struct {
 	sinceSeq  uint64
 	most, sum [MaxCounters]uint64
 	tiers     [TieredCounters]tierAmounts
-	earlier   uint64
+	// batchesBefore is how many the step before had.
+	batchesBefore uint64
 }
 
 func capped(v uint64) uint64 { return min(v, MaxValue+1) }
@@ -132,7 +133,7 @@ func (m *Meter) Cut(seq uint64) {
 		m.earlier.most[c] = capped(m.earlier.most[c] + m.open.most[c])
 		m.earlier.sum[c] = capped(m.earlier.sum[c] + m.open.sum[c])
 	}
-	m.previous, m.open, m.told = m.open, amounts{sinceSeq: seq, earlier: seq - m.open.sinceSeq}, nil
+	m.previous, m.open, m.told = m.open, amounts{sinceSeq: seq, batchesBefore: seq - m.open.sinceSeq}, nil
 	clear(m.buckets)
 	for c, ballots := range m.ballots {
 		m.open.tiers[c] = closeBallots(ballots)
@@ -157,19 +158,18 @@ func (m *Meter) Roofs() []Roof {
 		all.Most[c] = min(all.Most[c], Levels-1)
 		all.Sum[c], closed.Sum[c], open.Sum[c] = levels(m.earlier.sum[c], m.previous.sum[c], m.open.sum[c])
 	}
-	closed.Earlier, open.Earlier = m.previous.earlier, m.open.earlier
+	closed.Earlier, open.Earlier = m.previous.batchesBefore, m.open.batchesBefore
 	for c := range TieredCounters {
 		previous, present := &m.previous.tiers[c], &m.open.tiers[c]
 		closed.Tiers[c].Top, open.Tiers[c].Top = previous.top, present.top
 		for t := range tierCount {
-			// Under steady traffic a tier gains what it had before, which the last step shows only if it had tiers too.
-			expected := max(open.Tiers[c].Before(t), previous.of(tierCount-1)*uint64(min(previous.top, 1)))
-			_, _, open.Tiers[c].Most[t] = levels(0, expected, present.of(t))
-			closed.Tiers[c].Most[t] = LevelOf(previous.of(t))
-		}
-		for _, tiers := range []*Tiers{&closed.Tiers[c], &open.Tiers[c]} {
-			if tiers.Top == 0 {
-				*tiers = Tiers{}
+			// Under steady traffic a tier gains what it had before, and at least what the last tier gained then.
+			expected := open.Tiers[c].Before(t)
+			if previous.top > 0 {
+				closed.Tiers[c].Most[t], expected = LevelOf(previous.of(t)), max(expected, previous.of(tierCount-1))
+			}
+			if present.top > 0 {
+				_, _, open.Tiers[c].Most[t] = levels(0, expected, present.of(t))
 			}
 		}
 	}
