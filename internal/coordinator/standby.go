@@ -126,7 +126,10 @@ func (n *Node) serveHTTP(ctx context.Context) error {
 // If that one fails, falls silent or is cut off, the question goes to the next, and at last is answered here.
 func (n *Node) routed(local httpapi.Handler) httpapi.Handler {
 	return n.attended(func(w http.ResponseWriter, r *http.Request) error {
-		if n.peers == nil || httpapi.IsForwarded(r) {
+		if n.peers == nil {
+			return local(w, r)
+		} else if httpapi.IsForwarded(r) {
+			n.peers.Route() // this one may become active by it
 			return local(w, r)
 		}
 		arrived := time.Now()

@@ -69,6 +69,7 @@ func (n *Node) askActive(ctx context.Context, query string) *standingState {
 }
 
 func (n *Node) serveForwardedStanding(w http.ResponseWriter, r *http.Request) error {
+	n.peers.Route() // this one may become active by it
 	answer, traffic, err := n.askOnce(r.Context(), r.URL.Query().Get("query"))
 	if err != nil {
 		return err

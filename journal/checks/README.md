@@ -125,3 +125,4 @@
 | [3770](3770-the-manual-as-a-new-user.md) | The manual, rewritten and followed as a new user | |
 | [3832](3832-the-outside-cases-of-losses.md) | The outside cases of losses and wrong answers | |
 | [3701](3701-against-a-recent-clickhouse.md) | Against ClickHouse 26.7, TPUT and the baseline. | |
+| [3703](3703-the-whole-fleet-on-a-new-seed.md) | The whole fleet on a new seed. | |

@@ -41,3 +41,19 @@ func TestStoredTotalsAreFetchedInAFiftiethOfTheSlowestLink(t *testing.T) {
 		t.Errorf("three periods were fetched in %v", took)
 	}
 }
+
+func TestFetchingTotalsLeavesTheRoleToTheCoordinatorThatIsAsked(t *testing.T) {
+	y := newYearOfShops(t, time.Hour, 2, "", "a1")
+	second := y.startHQ(1)
+	day := time.Date(2027, 1, 20, 0, 0, 0, 0, time.UTC)
+	y.trade(day.Add(9 * time.Hour))
+	y.clock.Add(2 * 3600)
+	for _, c := range []node{y.hq, second} {
+		y.awaitStored(c, totals.Hour, day.Add(9*time.Hour))
+	}
+	for _, c := range must(second.api.Coordinators(t.Context()))(t).Coordinators {
+		if c.Role == client.RoleActive {
+			t.Errorf("nobody has asked, and %s is active", c.URL)
+		}
+	}
+}

@@ -91,9 +91,8 @@ func (g *Group) serving() (done func()) {
 	return func() { g.locked(func(time.Time) { g.answering-- }) }
 }
 
-// answer serves a forwarded question. It is never passed on again, so no question can go round.
+// answer serves a forwarded request. It is never passed on again, so no question can go round.
 func (g *Group) answer(w http.ResponseWriter, r *http.Request) {
-	g.Route() // this one may become active by it
 	defer g.serving()()
 	name, _ := url.QueryUnescape(r.Header.Get(askerHeader)) // Forward has written both
 	waited, _ := time.ParseDuration(r.Header.Get(waitedHeader))

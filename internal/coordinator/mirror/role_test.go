@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -56,6 +57,29 @@ func TestWhoAnswers(t *testing.T) {
 		}
 		if got != test.want || r.self.Active != (test.term > 0) || r.self.Active && r.self.Term != test.term {
 			t.Errorf("%s: %q answers, and it is now %+v", name, got, r.self)
+		}
+	}
+}
+
+func TestOneCoordinatorHasTheUpkeepAndIsNotActiveByIt(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		all  []*beat
+		want string
+	}{
+		"alone":              {[]*beat{fit("a")}, "a"},
+		"nobody has asked":   {[]*beat{fit("a"), fit("c"), fit("b")}, "c"},
+		"one reaches more":   {[]*beat{fit("a"), fit("b", reaching(99))}, "a"},
+		"one is active":      {[]*beat{fit("a", activeIn(1)), fit("b")}, "a"},
+		"one is starting":    {[]*beat{fit("a"), fit("b", starting)}, "a"},
+		"the active stopped": {[]*beat{fit("a"), fit("b", stopping)}, "a"},
+	} {
+		for i, self := range test.all {
+			r, now := role{self: *self, heard: slices.Delete(slices.Clone(test.all), i, i+1)}, time.Unix(1e9, 0)
+			r.review(now)
+			if has := r.hasUpkeep(now); has != (self.ID == test.want) || r.self.Active != self.Active {
+				t.Errorf("%s: %s has the upkeep: %v, and is now %+v", name, self.ID, has, r.self)
+			}
 		}
 	}
 }

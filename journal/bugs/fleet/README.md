@@ -152,3 +152,4 @@
 | [3282](3282-status-panicked.md) | `treetop status` panicked |
 | [3481](3481-a-standing-answer-got-503.md) | A standing question got 503 after an accepted loss |
 | [3482](3482-a-url-that-nobody-can-dial.md) | A coordinator was named by a URL that nobody can dial |
+| [3702](3702-upkeep-chose-the-active-one.md) | Upkeep chose the active coordinator |

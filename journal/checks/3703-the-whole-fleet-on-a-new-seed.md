@@ -1,0 +1,1 @@
+# 3703. The whole fleet on a new seed
