@@ -29,6 +29,20 @@ Without a fault the first row has 2.21; 3.6; 3. No link carried over 46%. Much o
 
 **We kept the tenth.** We had taken the room for the main cause, but it adds nothing beside the tenth, and would change a lone coordinator's start too. Its code is in `0ae45123`.
 
+## Real rushes show no gain
+
+Seed 770113 with the kill, in turn on a host of its own, where the emulator kept time. None was refused or wrong.
+
+| Build | p99, s | Over 2.5 s | Worst familiar small, s | The fullest link |
+| --- | --- | --- | --- | --- |
+| `4abdf7a0`, before | 4.23, 3.79, 3.67 | 61, 40, 55 | 4.3, 3.8, 3.7 | **57%**, 42%, 39% |
+| with the tenth, 3710 and 3712 | **4.31**, 3.78, **4.66** | 59, 50, 59 | 4.4, 3.8, 4.9 | 41%, 46%, 40% |
+
+**The target of 4 s is still missed, and the median is 0.5 s higher.** None of the six had the stall among its four slowest. Those were under way at the kill or asked just after, and the familiar ones that set the p99 end within 4 s of it, before the new rule acts. So we take the difference for chance, but three runs cannot show that.
+They had spent up to 2.1 s by the time that the successor began, and its first round took up to 2.7 s, of which up to 1.3 was a stand-in's work. The simulation has 1.0 to 1.5 s for that round. It is the next thing to trace.
+
+The 57% came in a run whose host lost 42 s to neighbours, and was not traced.
+
 ## What is left
 
 - The slowest questions are now those that were under way at the kill, whose [limit](../fleet/3480-the-limit-of-a-takeover.md) is over 2 s even for familiar ones.
