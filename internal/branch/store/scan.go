@@ -11,37 +11,66 @@ import (
 
 // scan makes the tally anew, by reading every selected slot of a snapshot. The caller holds t.mu.
 func (t *tally) scan(p *Snapshot) error {
-	s, limits := p.store, &p.store.opts.limits
-	if !p.upkeep { // that gives way to the scans that would wait for it
-		s.scanTurn.Lock()
-		defer s.scanTurn.Unlock()
+	defer p.takeScanTurn()()
+	return t.scanAlone(p)
+}
+
+func (p *Snapshot) takeScanTurn() (release func()) {
+	if p.upkeep { // that gives way to the scans that would wait for it
+		return func() {}
 	}
-	s.metrics.scans.Inc()
+	p.store.scanTurn.Lock()
+	return p.store.scanTurn.Unlock
+}
+
+func (t *tally) scanAlone(p *Snapshot) error {
+	p.store.metrics.scans.Inc()
 	r, err := t.openChunks(p)
 	if err != nil {
 		return err
 	}
 	defer r.close()
 
-	// No deep head can turn out deeper than this.
-	sc := &scan{depth: min(max(int(p.slots)/deepOneIn, 2*t.listed, leastDepth), limits.headSlots)}
-	room := scratch[slotValue](min(sc.depth+sc.depth/2+rows.ChunkSlots, int(p.slots)))
+	sc := &scan{depth: p.deepSlots(0, t.listed)}
+	room := scratch[slotValue](p.roomFor(p.deepSlots(int(p.slots), t.listed)))
 	defer freeScratch(&room)
 	sc.above = room[:0]
-	for chunk := range blocksFor(int(p.slots), rows.ChunkSlots) {
+	for chunk := range p.chunks() {
 		if err := r.read(chunk); err != nil {
 			return err
 		}
-		slots := sc.addGrouped(r.slots, r.groups, r.values[:])
-		sc.add(slots, r.values[:len(slots)])
+		sc.addGrouped(r)
+		sc.add(r)
+		if sc.endChunk() {
+			// The chunks that are left are taken to have as many items. If they have more, the deep head is shorter than usual, but has what was listed.
+			items := int64(sc.summary.levels.Above(0)) * int64(p.chunks()) / int64(chunk+1)
+			sc.depth = p.deepSlots(int(min(items, int64(p.slots))), t.listed)
+			sc.raiseFloor()
+		}
 	}
+	sc.count()
+	t.take(p, sc, t.positionOf(p))
+	return nil
+}
 
-	t.position, t.summary, t.heads = t.positionOf(p), sc.summary, nil
+// roomFor returns how many values a scan of some depth may hold at once.
+func (p *Snapshot) roomFor(depth int) int { return min(depth+depth/2+rows.ChunkSlots, int(p.slots)) }
+
+func (p *Snapshot) chunks() int { return blocksFor(int(p.slots), rows.ChunkSlots) }
+
+// take makes the tally what a scan has found at a position. The caller holds t.mu.
+func (t *tally) take(p *Snapshot, sc *scan, position uint64) {
+	t.position, t.summary, t.heads = position, sc.summary, nil
 	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
+	// Nor need it read the baselines again for the largest.
+	remembered := !t.readsBaselines()
 	for sc.depth = t.deepSlots(p); sc.depth >= leastDepth || !t.scanned(); sc.depth /= headRatio {
 		t.heads = append(t.heads, sc.head())
+		if !remembered && p.isWorthRemembering(len(sc.above)) {
+			t.span.remember(sc.above, p.store.opts.limits.knownSlots)
+			remembered = true
+		}
 	}
-	return nil
 }
 
 // A chunkReader reads a tally's values at a snapshot, fastest in the order of the chunks.
@@ -50,6 +79,7 @@ type chunkReader struct {
 	snapshot  *Snapshot
 	baselines *spanReader
 	grouping  *grouping
+	division  *division
 	// Of the last chunk: the selected slots, less some that have no value; their groups, if the tally has any; and their values.
 	slots, groups []uint32
 	values, fixed disk.Column
@@ -96,6 +126,9 @@ func (r *chunkReader) read(chunk int) (err error) {
 		if r.grouping != nil {
 			r.groups = r.grouping.appendGroups(r.groups[:0], r.slots)
 		}
+		if r.division != nil {
+			r.division.place(r.slots)
+		}
 		if !t.ended() {
 			p.load(r.slots, t.counter, r.values[:])
 		}
@@ -111,54 +144,68 @@ func (r *chunkReader) read(chunk int) (err error) {
 
 // A scan adds up values, and keeps those above a floor. It raises the floor whenever they are too many.
 type scan struct {
-	summary summary
 	depth   int // how many of the largest values are wanted
 	floor   uint64
 	above   []slotValue
+	summary summary
+	// The summary lacks the sum of the present chunk, which fits 64 bits, and the buckets until they are counted.
+	// Most values are alike, and one set of buckets would make each wait for the one before it.
+	sum     uint64
+	buckets [4][256]uint32
 }
 
 type slotValue struct {
-	slot  uint32
-	value uint64
+	slot         uint32
+	value, fixed uint64
 }
 
-// addGrouped adds the slots that are in groups to those, and leaves the others at the start of slots and values.
-func (sc *scan) addGrouped(slots, groups []uint32, values []uint64) []uint32 {
-	if len(groups) == 0 {
-		return slots
+// addGrouped adds a chunk's slots that are in groups to those, and leaves the others in the reader.
+func (sc *scan) addGrouped(r *chunkReader) {
+	if len(r.groups) == 0 {
+		return
 	}
-	sc.summary.groups.cover(slices.Max(groups))
+	sc.summary.groups.cover(slices.Max(r.groups))
 	left, sums := 0, sc.summary.groups
-	for i, group := range groups {
+	for i, group := range r.groups {
 		if group > 0 {
-			sums.add(group, values[i])
+			sums.add(group, r.values[i])
 		} else {
-			slots[left], values[left] = slots[i], values[i]
+			r.slots[left], r.values[left], r.fixed[left] = r.slots[i], r.values[i], r.fixed[i]
 			left++
 		}
 	}
-	return slots[:left]
+	r.slots = r.slots[:left]
 }
 
-// add takes in the values of one chunk, whose sum fits 64 bits.
-func (sc *scan) add(slots []uint32, values []uint64) {
-	// Most values are alike, and one counter would make each wait for the one before it.
-	var buckets [4][256]uint16
+// add takes in the values of one chunk.
+func (sc *scan) add(r *chunkReader) {
 	sum, floor := uint64(0), sc.floor
-	for i, v := range values {
-		buckets[i%4][bucketOf(v)]++
+	for i, v := range r.values[:len(r.slots)] {
+		sc.buckets[i%4][bucketOf(v)]++
 		sum += v
 		if v > floor {
-			sc.above = append(sc.above, slotValue{slots[i], v})
+			sc.above = append(sc.above, slotValue{r.slots[i], v, r.fixed[i]})
 		}
 	}
+	sc.sum = sum
+}
+
+// endChunk reports whether the floor is due to be raised. If so, it has counted the buckets.
+func (sc *scan) endChunk() (due bool) {
+	sc.summary.addToSum(sc.sum)
+	sc.sum, due = 0, len(sc.above) > sc.depth+sc.depth/2
+	if due {
+		sc.count()
+	}
+	return due
+}
+
+// count moves the buckets to the summary.
+func (sc *scan) count() {
 	for i, level := range &bucketLevels {
-		sc.summary.levels[level] += uint32(buckets[0][i] + buckets[1][i] + buckets[2][i] + buckets[3][i])
+		sc.summary.levels[level] += sc.buckets[0][i] + sc.buckets[1][i] + sc.buckets[2][i] + sc.buckets[3][i]
 	}
-	sc.summary.addToSum(sum)
-	if len(sc.above) > sc.depth+sc.depth/2 {
-		sc.raiseFloor()
-	}
+	clear(sc.buckets[:])
 }
 
 // head returns a head of the scan's depth. Its slots are sorted only if it is used.
@@ -172,8 +219,18 @@ func (sc *scan) head() *head {
 }
 
 func (sc *scan) raiseFloor() {
-	sc.floor = sc.summary.levels.Leaving(sc.depth, 0).Ceiling()
-	sc.above = slices.DeleteFunc(sc.above, func(it slotValue) bool { return it.value <= sc.floor })
+	sc.floor = max(sc.floor, sc.summary.levels.Leaving(sc.depth, 0).Ceiling())
+	sc.above = keepAbove(sc.above, sc.floor)
+}
+
+// keepAbove leaves the values that are above a floor. It has no branch on them, since none could be foreseen.
+func keepAbove(values []slotValue, floor uint64) []slotValue {
+	n := 0
+	for _, it := range values {
+		values[n] = it
+		n += int((floor - it.value) >> 63)
+	}
+	return values[:n]
 }
 
 // bucketOf rounds a value up to three significant bits as item.LevelOf does, but in a third of the
