@@ -311,6 +311,7 @@ type trait int
 const (
 	isSpool      trait = 0  // a line of a spool has been seen
 	keepsQueries trait = 1  // Squid has logged a query
+	isUnpadded   trait = 2  // a duration has lacked the blanks that Squid puts before it (trafficserver.go)
 	logsPaths    trait = 3  // a request has had a bare path, so the format adds no host to it
 	hasForwarded trait = 4  // the field after the agent is a header (headers.go)
 	quotesCache  trait = 5  // the field in cachePlace is quoted

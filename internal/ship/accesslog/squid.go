@@ -110,7 +110,7 @@ func (p *Parser) readSquidNative(line string) error {
 	e.details[clientDetail] = some(words[2])
 	if route, peer, ok := strings.Cut(last[1], "/"); ok {
 		e.details[originDetail], e.details[typeDetail] = some(peer), some(last[2])
-		p.allowForTrafficServer(route, words[1])
+		p.allowForTrafficServer(route, words[1], line[strings.Index(line, words[0])+len(words[0]):])
 	}
 	if rest == "" && len(line) >= squidRecordBytes {
 		p.noteCutURL()

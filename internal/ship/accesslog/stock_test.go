@@ -96,3 +96,21 @@ func TestStockFormatsOfOtherProxies(t *testing.T) {
 		t.Errorf("the other spaces are %v", got.rows)
 	}
 }
+
+func TestOldSquidIsNotTakenForTrafficServer(t *testing.T) {
+	line := func(layout string, millis int) string {
+		return fmt.Sprintf("1799388000.500 "+layout+" 192.0.2.1 TCP_MISS/200 1169 GET http://shop.example/a - DIRECT/10.0.2.1 image/png\n", millis)
+	}
+	for layout, want := range map[string]string{"%6d": "[0 0 0]", "%d": "[600 20 600]"} {
+		var got []int64
+		for r := range newParser(t, Rules{}).Records([]byte(line(layout, 600_000) + line(layout, 20_000) + line(layout, 600_000))) {
+			got = append(got, r.Ended.Unix()-1799388000)
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("durations as %s add %v s to the times, want %s", layout, got, want)
+		}
+	}
+	if got := countAll(t, Rules{}, strings.Replace(line("%6d", 20), "/a ", "/a? ", 1)); !errors.Is(errors.Join(got.causes...), errCutQuery) {
+		t.Errorf("a query that Squid has cut gives %+v", got)
+	}
+}
