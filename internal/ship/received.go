@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 	"github.com/fernway/treetop/internal/ship/receive"
 )
@@ -13,9 +14,13 @@ import (
 // sendersPause is more than a collector waits between two retries.
 const sendersPause = 40 * time.Second
 
+// forgottenFor is how long, in seconds, senders are expected to repeat lines whose sums are gone. Each line is parsed twice meanwhile.
+const forgottenFor = 24 * 60 * 60
+
 const (
-	repeatGap = "a request repeated an earlier one, and may not have been a retry: send an Idempotency-Key, or lines with their times and offsets"
-	sumsGap   = "the outbox has lost the sums by which it knows a retry"
+	repeatGap    = "a request repeated an earlier one, and may not have been a retry: send an Idempotency-Key, or lines with their times and offsets"
+	sumsGap      = "the outbox has lost the sums by which it knows a retry"
+	forgottenGap = "lines came that may have been counted before, as from a sender that has lost its place"
 )
 
 var errSendersBehind = errors.New("its senders may still hold lines")
@@ -29,7 +34,7 @@ type receiving struct {
 
 // checkKind refuses an outbox that has had lines in the other way. It could not tell which of them it has.
 func (r *reader) checkKind() error {
-	if at := r.at; at != (position{}) && at.Receives != (r.Inbox != nil) {
+	if at := r.at; at != (position{Skip: at.Skip}) && at.Receives != (r.Inbox != nil) {
 		return refusal{errors.New("an outbox cannot change between reading a log and --receive: give another --data and --name")}
 	}
 	return nil
@@ -61,11 +66,15 @@ func (r *reader) receive() (c chunk, err error) {
 		r.Inbox.Answer(false)
 		return c, r.outbox.unwritten(err)
 	}
-	if before.Requests == 0 && r.at.Received.Requests > 0 || before.Records == 0 && r.at.Received.Records > 0 {
+	if after := r.at.Received; before.Requests == 0 && after.Requests > 0 || before.Records == 0 && after.Records > 0 || before.Samples == 0 && after.Samples > 0 {
 		_ = syncData(r.outbox.folder) // a file that a crash loses is a gap
 	}
 	r.repeatedLines.Add(float64(sorted.Repeats))
 	c = chunk{lines: sorted.New, more: more, gaps: r.doubtRepeats(sorted)}
+	if sorted.HasForgotten {
+		r.forgetUpTo(r.outbox.current().Latest)
+	}
+	r.dropForgotten(&c)
 	for _, request := range requests {
 		if request.Refusal != nil {
 			c.gaps = append(c.gaps, gap{timeOf(r.at.LastLine), request.Refusal.Error()})
@@ -90,15 +99,52 @@ func (r *reader) openMemory() error {
 		return err
 	}
 	if !r.at.Receives {
-		r.at.Receives, r.at.Began = true, time.Now().Unix()
+		// 0.2.0 knows only Yielded. Given a log, it then starts at the end with a gap, and counts nothing twice.
+		r.at.Receives, r.at.Yielded, r.at.Began = true, true, time.Now().Unix()
 	}
 	if isWhole {
 		r.memory, r.backlogUntil = memory, time.Now().Add(sendersPause)
 		return nil
 	}
 	r.at.Received = receive.Position{} // the next step starts afresh
+	r.forgetUpTo(r.outbox.current().Latest)
 	r.cut(chunk{gaps: []gap{{timeOf(r.at.LastLine), sumsGap}}})
 	return nil
+}
+
+// forgetUpTo notes that lines up to a Unix time may have counted, though their sums are gone.
+func (r *reader) forgetUpTo(latest int64) {
+	r.at.Skip = max(r.at.Skip, min(latest, time.Now().Unix()+disorder))
+}
+
+// allowForOthers is for a takeover. A log has all the lines that the branch has counted, but senders may have yet to repeat them.
+func (r *reader) allowForOthers(branch client.Namesakes) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if theirs, marked := datesOf(branch); r.Inbox != nil && marked {
+		r.forgetUpTo(theirs.latest)
+	}
+}
+
+// dropForgotten puts a gap in place of the lines that may have counted already.
+func (r *reader) dropForgotten(c *chunk) {
+	if len(c.lines) == 0 || r.at.Skip == 0 || time.Now().Unix() > r.at.Skip+forgottenFor {
+		return
+	}
+	parser, _ := accesslog.NewParser(r.Rules) // they have been checked
+	var kept []byte
+	start, since := 0, r.at.Skip+1
+	for record := range parser.Records(c.lines) {
+		if at := unixOf(record); at == 0 || at > r.at.Skip {
+			kept = append(kept, c.lines[start:record.End]...)
+		} else {
+			since = min(since, at)
+		}
+		start = record.End
+	}
+	if since <= r.at.Skip {
+		c.lines, c.gaps = append(kept, c.lines[start:]...), append(c.gaps, gap{timeOf(since), forgottenGap})
+	}
 }
 
 // doubtRepeats returns a gap for the repeated lines that may be new requests, if there are any.

@@ -61,6 +61,21 @@ func (w *world) post(r *receive.Request) {
 	w.must(<-reply)
 }
 
+// repeatAfter has a sender repeat its lines, with a later one, to a shipper that has lost their sums.
+func repeatAfter(w *world, lose func()) {
+	old := w.lines("/a", 3)
+	w.post(requestOf(old, 0))
+	w.expectExact()
+	lose()
+	w.restartReceiver()
+	_ = w.poll() // a new outbox has yet to hear the fleet's rules
+	w.must(w.poll())
+	w.clock = w.clock.Add(time.Second)
+	w.post(requestOf(old+w.lines("/b", 1), 0))
+	w.expectGap("may have been counted before")
+	w.expectCounted()
+}
+
 func TestRequestsThatComeAgain(t *testing.T) {
 	t.Parallel()
 	for name, story := range map[string]func(w *world){
@@ -99,8 +114,37 @@ func TestRequestsThatComeAgain(t *testing.T) {
 			}
 			w.expectGap("may not have been a retry")
 		},
+		"to a new outbox":      func(w *world) { repeatAfter(w, w.loseOutbox) },
+		"to a restored outbox": func(w *world) { repeatAfter(w, w.saveOutbox()) },
+		"with no sums": func(w *world) {
+			repeatAfter(w, func() { w.must(os.Remove(filepath.Join(w.config.Dir, "requests.sums"))) })
+		},
+		"after many others": func(w *world) {
+			old := w.lines("/a", 5000)
+			w.post(requestOf(old, 0))
+			for i := range 3 {
+				w.post(requestOf(strings.Repeat("#\n", receive.MostRecords), i*receive.MostRecords))
+			}
+			w.restartReceiver()
+			w.clock = w.clock.Add(time.Second)
+			w.post(requestOf(old+w.lines("/b", 1), 0))
+			w.expectGap("may have been counted before")
+			w.expectCounted()
+		},
+		"from a log, to a release that cannot receive": func(w *world) {
+			lines := w.lines("/a", 3)
+			w.post(requestOf(lines, 0))
+			w.expectExact()
+			w.write(lines)
+			w.kill()
+			st, err := loadState(w.config.Dir)
+			st.Position.Receives, st.Position.Received, w.config.Inbox = false, receive.Position{}, nil // it knows neither field
+			w.must(errors.Join(err, saveState(w.config.Dir, st)))
+			w.expectGap("for another log")
+		},
 		"after the sums were lost": func(w *world) {
 			w.post(requestOf(w.lines("/a", 3), 0))
+			w.clock = w.clock.Add(time.Second)
 			w.restartReceiver()
 			w.must(os.Remove(filepath.Join(w.config.Dir, "records.sums")))
 			w.post(requestOf(w.lines("/b", 3), 3))

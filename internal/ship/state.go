@@ -116,9 +116,9 @@ type position struct {
 	Skipped skipped `json:"skipped,omitzero"`
 	// Unbounded means that bad lines have followed that one, and that their gap lasts until the next.
 	Unbounded bool `json:"unbounded,omitzero"`
-	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log.
+	// Skip, if not 0, is the Unix time up to which the spool may repeat the followed log, or senders their lines.
 	Skip int64 `json:"skip,omitzero"`
-	// Yielded, which only earlier builds set, means that the followed log was given up for a spool.
+	// Yielded means that the lines so far are not from a followed log: they were received, or an earlier build gave it up for a spool.
 	Yielded bool `json:"yielded,omitzero"`
 }
 

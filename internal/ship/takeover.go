@@ -216,6 +216,7 @@ func (s *sender) takeOver(ctx context.Context) error {
 	if err := s.mayTakeOver(branch); err != nil {
 		return err
 	}
+	s.reader.allowForOthers(branch)
 	// The branch's batches can hold only lines that are in the log by now.
 	s.outbox.setForfeit(true)
 	defer s.outbox.setForfeit(false)

@@ -6,12 +6,7 @@ import (
 	"regexp"
 
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/zeebo/xxh3"
 )
-
-// offsetField is in a JSON record whose sender gives its offset in its file. Then no other record
-// has the same text. The name is Treetop's own, since a log's "offset" may be anything.
-const offsetField = `"treetop_offset"`
 
 // arrayStart tells a JSON array from a line that starts with a time in brackets.
 var arrayStart = regexp.MustCompile(`^\[\s*[{"\]]`)
@@ -21,12 +16,9 @@ var lenient = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.Al
 
 // decodeLines reads lines as a log has them, JSON or not, or one JSON array of records or of lines.
 func decodeLines(body []byte, mediaType string, seed uint64) (records []Record, _ error) {
+	var sums summer
 	add := func(line []byte) {
-		r := Record{Line: line}
-		if bytes.HasPrefix(line, []byte("{")) && bytes.Contains(line, []byte(offsetField)) {
-			r.Sum = xxh3.Hash128Seed(line, seed)
-		}
-		records = append(records, r)
+		records = append(records, Record{Line: line, Sum: sums.of(line, seed)})
 	}
 	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
 	trimmed := bytes.TrimSpace(body)

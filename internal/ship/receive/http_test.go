@@ -192,3 +192,28 @@ func TestOnlyTheSameSenderAndKeyGiveTheSameSums(t *testing.T) {
 		t.Errorf("the status is %d, and the requests are %+v", status, []Request{*first, *retry, *unkeyed, *others})
 	}
 }
+
+func TestWhatMakesTwoRecordsTheSame(t *testing.T) {
+	const line = `"log":"10.0.0.7 - - [08/Jan/2027:06:00:00 +0000] \"GET /a HTTP/1.1\" 200 1"`
+	sum := func(fields string) xxh3.Uint128 {
+		records, _ := decodeLines([]byte("{"+fields+"}"), "", 0)
+		return records[0].Sum
+	}
+	for _, fields := range []string{`"agent":"treetop_offset"`, `"headers":{"treetop_offset":1}`, `"treetop_offset":null`, `"treetop_offset":""`} {
+		if sum(fields) != (xxh3.Uint128{}) {
+			t.Errorf("%s passes for an offset", fields)
+		}
+	}
+	for fields, isSame := range map[string]bool{
+		`"date":N,"treetop_offset":0,` + line:                  true,
+		`"timestamp":"N","treetop_offset":"0",` + line:         true,
+		`"date":1,"treetop_offset":N,` + line:                  false,
+		`"file":"N.log","treetop_offset":0,` + line:            false,
+		`"timestamp":N,"treetop_offset":0,"message":"handled"`: false,
+	} {
+		a, b := sum(strings.Replace(fields, "N", "1", 1)), sum(strings.Replace(fields, "N", "2", 1))
+		if (a == b) != isSame || a == (xxh3.Uint128{}) {
+			t.Errorf("%s has the sums %v and %v", fields, a, b)
+		}
+	}
+}

@@ -19,12 +19,15 @@ const (
 	// The former outlast a backlog that a sender delivers before its retry.
 	keptRequests, keptRecords = 1 << 16, 3 * MostRecords
 	sumBytes                  = 16
+	// One record in sampleEvery is remembered for longer, to notice a sender that reads a whole log again.
+	sampleEvery, keptSamples = 1 << 9, 1 << 18
 )
 
 // A Position says how many sums have been stored. The shipper commits it with their lines.
 type Position struct {
 	Requests uint64 `json:"requests,omitzero"`
 	Records  uint64 `json:"records,omitzero"`
+	Samples  uint64 `json:"samples,omitzero"`
 }
 
 // A WriteAt writes to a file, which it may create, and syncs it.
@@ -105,19 +108,21 @@ func (r *ring) forget(sums []xxh3.Uint128) {
 
 // A Memory knows the recent requests and records by their sums.
 type Memory struct {
-	requests, records ring
-	write             WriteAt
+	requests, records, samples ring
+	write                      WriteAt
 }
 
 // OpenMemory reads the sums in a folder up to a position, and reports whether none was lost.
 func OpenMemory(dir string, at Position, write WriteAt) (_ *Memory, isWhole bool, _ error) {
 	m := &Memory{
 		requests: ring{path: filepath.Join(dir, "requests.sums"), kept: keptRequests, spare: mostAtOnce},
-		records:  ring{path: filepath.Join(dir, "records.sums"), kept: keptRecords, spare: MostRecords}, write: write,
+		records:  ring{path: filepath.Join(dir, "records.sums"), kept: keptRecords, spare: MostRecords},
+		samples:  ring{path: filepath.Join(dir, "samples.sums"), kept: keptSamples, spare: 4 * MostRecords / sampleEvery}, write: write,
 	}
 	hasRequests, err1 := m.requests.load(at.Requests)
 	hasRecords, err2 := m.records.load(at.Records)
-	return m, hasRequests && hasRecords, errors.Join(err1, err2)
+	hasSamples, err3 := m.samples.load(at.Samples)
+	return m, hasRequests && hasRecords && hasSamples, errors.Join(err1, err2, err3)
 }
 
 // Sorted has the lines of some requests, each with its newline.
@@ -126,12 +131,14 @@ type Sorted struct {
 	// Placed has come before with the same offset, and Alike in the same body. The lines of a request with the same key are in neither.
 	Placed, Alike []byte
 	Repeats       int
+	// HasForgotten means that New has a record which came long ago, and so probably others.
+	HasForgotten bool
 }
 
 // Sort parts the new lines of what Inbox.Take has returned from the others. It stores their sums
 // after a position, which it advances, and which must be committed before the next call. After an error nothing has changed.
 func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
-	var ofRequests, ofRecords []xxh3.Uint128
+	var ofRequests, ofRecords, ofSamples []xxh3.Uint128
 	for _, request := range requests {
 		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &ofRequests)
 		for _, r := range request.Records {
@@ -146,15 +153,20 @@ func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
 				default:
 					lines = &s.Alike
 				}
+			} else if hasSum && r.Sum.Lo%sampleEvery == 0 && len(ofSamples) < int(m.samples.spare) && !m.samples.isNew(r.Sum, &ofSamples) {
+				s.HasForgotten = true
 			}
 			*lines = append(append(*lines, r.Line...), '\n')
 		}
 	}
-	if err := errors.Join(m.requests.store(at.Requests, ofRequests, m.write), m.records.store(at.Records, ofRecords, m.write)); err != nil {
+	if err := errors.Join(m.requests.store(at.Requests, ofRequests, m.write), m.records.store(at.Records, ofRecords, m.write),
+		m.samples.store(at.Samples, ofSamples, m.write)); err != nil {
 		m.requests.forget(ofRequests)
 		m.records.forget(ofRecords)
+		m.samples.forget(ofSamples)
 		return Sorted{}, err
 	}
 	at.Requests, at.Records = m.requests.advance(at.Requests, ofRequests), m.records.advance(at.Records, ofRecords)
+	at.Samples = m.samples.advance(at.Samples, ofSamples)
 	return s, nil
 }

@@ -1,0 +1,67 @@
+package receive
+
+import (
+	"bytes"
+	"regexp"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/zeebo/xxh3"
+)
+
+// offsetField is in a JSON record whose sender gives its offset in its file. Then no other record
+// has the same text. The name is Treetop's own, since a log's "offset" may be anything.
+const offsetField = `"treetop_offset"`
+
+// loggedTime is a time of day, or the Unix time that starts a line of Squid.
+var loggedTime = regexp.MustCompile(`:\d\d:\d\d|^"\d{10}\.`)
+
+// A summer makes the sums of JSON records, and reuses its buffers.
+type summer struct {
+	json          jsontext.Decoder
+	input         bytes.Buffer
+	withoutStamps []byte
+}
+
+// of returns the sum of a record that has a number as its offset, or else zero. Only a field at the top
+// counts, since a visitor can put the name into a header. If the record wraps a line that has a time,
+// the collector's own is left out: that changes when it reads the line again.
+func (s *summer) of(record []byte, seed uint64) xxh3.Uint128 {
+	if !bytes.HasPrefix(record, []byte("{")) || !bytes.Contains(record, []byte(offsetField)) {
+		return xxh3.Uint128{}
+	}
+	s.input = *bytes.NewBuffer(record)
+	s.json.Reset(&s.input, lenient...)
+	s.withoutStamps = s.withoutStamps[:0]
+	hasOffset, hasStamp, wrapped := false, false, []byte(nil)
+	_, _ = s.json.ReadToken() // the brace
+	for s.json.PeekKind() == '"' {
+		name, value := s.next(), s.next()
+		if value == nil {
+			return xxh3.Uint128{}
+		}
+		switch string(name) {
+		case `"date"`, `"timestamp"`, `"@timestamp"`:
+			hasStamp = true
+			continue
+		case `"log"`, `"message"`:
+			wrapped = value
+		case offsetField:
+			digits := bytes.Trim(value, `"`)
+			hasOffset = len(digits) > 0 && len(bytes.Trim(digits, "0123456789")) == 0
+		}
+		s.withoutStamps = append(append(append(s.withoutStamps, name...), value...), ',')
+	}
+	switch {
+	case !hasOffset:
+		return xxh3.Uint128{}
+	case hasStamp && !loggedTime.Match(wrapped):
+		return xxh3.Hash128Seed(record, seed)
+	}
+	return xxh3.Hash128Seed(s.withoutStamps, seed)
+}
+
+// next returns a name or a value, or nil. The decoder reads a bytes.Buffer in place, so that stays valid.
+func (s *summer) next() []byte {
+	value, _ := s.json.ReadValue()
+	return value
+}
