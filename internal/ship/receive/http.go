@@ -2,6 +2,7 @@ package receive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +11,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
 	"github.com/fernway/treetop/internal/transport/httpapi"
@@ -24,7 +28,7 @@ const protobufType = "application/x-protobuf"
 
 // The causes for which a body is refused. They reach answers, so none quotes it.
 var (
-	errTooLarge = fmt.Errorf("a request has over %d MiB or %d records: make the sender's batches smaller", MostBytes>>20, MostRecords)
+	errTooLarge = fmt.Errorf("a request has over %d MiB, %d records or %d parts of OTLP: make the sender's batches smaller", MostBytes>>20, MostRecords, mostParts)
 	errEncoding = errors.New("a request has an unknown Content-Encoding: use gzip, zstd or none")
 	errPacking  = errors.New("a request's compressed body is damaged")
 	errArray    = errors.New("a request starts as a JSON array, but is not an array of records or lines")
@@ -104,24 +108,33 @@ func newRequest(header http.Header, body []byte, sender string, decode decoder) 
 	return &Request{Records: records, Sum: xxh3.Hash128Seed(body, xxh3.HashStringSeed(key, seed)), HasKey: key != "", bytes: len(body)}
 }
 
-// unpack goes by the body's first bytes, as for a file.
-func unpack(body []byte, encoding string) ([]byte, error) {
-	switch {
-	case !slices.Contains([]string{"", "identity", "gzip", "zstd"}, strings.ToLower(encoding)):
+// unpack goes by the body's first bytes. It takes less than accesslog.Open, whose decoders allocate what a header asks for.
+func unpack(body []byte, encoding string) (_ []byte, err error) {
+	if !slices.Contains([]string{"", "identity", "gzip", "zstd"}, strings.ToLower(encoding)) {
 		return nil, errEncoding
-	case len(body) > MostBytes:
+	}
+	startsWith := func(magic string) bool { return len(body) <= MostBytes && bytes.HasPrefix(body, []byte(magic)) }
+	decode := func(text io.Reader, failure error) {
+		if failure == nil {
+			body, failure = io.ReadAll(io.LimitReader(text, MostBytes+1))
+		}
+		err = cmp.Or(err, failure)
+	}
+	if startsWith("\x1f\x8b") {
+		decode(gzip.NewReader(bytes.NewReader(body)))
+	} else if startsWith("\x28\xb5\x2f\xfd") {
+		decode(zstd.NewReader(bytes.NewReader(body), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(2*MostBytes)))
+	}
+	if startsWith("\xff\xfe") || startsWith("\xfe\xff") {
+		decode(unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(bytes.NewReader(body)), nil)
+	}
+	switch {
+	case len(body) > MostBytes, errors.Is(err, zstd.ErrWindowSizeExceeded), errors.Is(err, zstd.ErrDecoderSizeExceeded):
 		return nil, errTooLarge
-	case !accesslog.Encoded(body):
-		return body, nil
-	}
-	text, err := accesslog.Open(bytes.NewReader(body))
-	if err == nil {
-		body, err = io.ReadAll(io.LimitReader(text, MostBytes+1))
-	}
-	if err != nil {
+	case err != nil:
 		return nil, errPacking
-	} else if len(body) > MostBytes {
-		return nil, errTooLarge
+	case accesslog.Encoded(body):
+		return nil, errEncoding
 	}
 	return body, nil
 }

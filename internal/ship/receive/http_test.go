@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
 	"github.com/fernway/treetop/internal/transport/httpapi"
@@ -130,6 +132,8 @@ func TestFormsOfABody(t *testing.T) {
 		{"lines", json, indented, 200, one + "0"},
 		{"lines", json, fmt.Sprintf(" [\n%s, %q]\n", indented, envoy), 200, two + "0"},
 		{"lines", "Content-Encoding: gzip", gzipped(record), 200, one + "0"},
+		{"lines", "Content-Encoding: zstd", "\x28\xb5\x2f\xfd\x00\x58" + string([]byte{byte(len(record)<<3&255 | 1), byte(len(record) >> 5), 0}) + record, 200, one + "0"},
+		{"lines", "", "\xff\xfe" + strings.Join(strings.Split(record, ""), "\x00") + "\x00", 200, one + "0"},
 		{"lines", json, "[]", 200, "[] 0"},
 		// This has the fields that Vector's reference gives to a line of a file.
 		{"lines", json, fmt.Sprintf(`[{"file":"/var/log/a.log","host":"till.example","message":%q,"source_type":"file","treetop_offset":200}]`, envoy), 200, one + "1"},
@@ -144,6 +148,7 @@ func TestFormsOfABody(t *testing.T) {
 		{"lines", json, "[" + record + "]\n[" + record + "]", 400, ""},
 		{"lines", json, "[" + record + ",1]", 400, ""},
 		{"lines", "Content-Encoding: gzip", gzipped(record)[:40], 400, ""},
+		{"lines", "", gzipped(gzipped(record)), 415, ""},
 		{"lines", "Content-Encoding: snappy", record, 415, ""},
 		{"lines", "Content-Encoding: gzip", gzipped(strings.Repeat("a", MostBytes+1)), 413, ""},
 		{"lines", "", strings.Repeat("a", MostBytes+1), 413, ""},
@@ -214,6 +219,24 @@ func TestWhatMakesTwoRecordsTheSame(t *testing.T) {
 		a, b := sum(strings.Replace(fields, "N", "1", 1)), sum(strings.Replace(fields, "N", "2", 1))
 		if (a == b) != isSame || a == (xxh3.Uint128{}) {
 			t.Errorf("%s has the sums %v and %v", fields, a, b)
+		}
+	}
+}
+
+func TestASmallBodyTakesLittleMemory(t *testing.T) {
+	const many = 2 * mostParts
+	records := protowire.AppendBytes([]byte{0x12}, bytes.Repeat([]byte{0x12, 0}, many))
+	for mediaType, body := range map[string]string{
+		protobufType:       gzipped(string(protowire.AppendBytes([]byte{0x0a}, records))),
+		"application/json": gzipped(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + strings.Repeat("{},", many) + `{}]}]}]}`),
+		"text/plain":       "\x28\xb5\x2f\xfd\x00\x98" + strings.Repeat("\x02\x00\x10a", 200), // zstd, with a window of 512 MiB
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		refusal := newRequest(http.Header{"Content-Type": {mediaType}}, []byte(body), "", decodeOTLP).Refusal
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; refusal != errTooLarge || took > 8*MostBytes {
+			t.Errorf("%d bytes of %s take %d, and give %v", len(body), mediaType, took, refusal)
 		}
 	}
 }

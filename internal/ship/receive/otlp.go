@@ -11,7 +11,9 @@ import (
 	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // identifying are the attributes that tell a record from all others of its resource.
@@ -25,8 +27,14 @@ func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, e
 	var data logs.LogsData
 	switch mediaType {
 	case protobufType:
+		if partsOf(body, data.ProtoReflect().Descriptor(), deepest) > mostParts {
+			return nil, errTooLarge
+		}
 		err = proto.UnmarshalOptions{RecursionLimit: deepest}.Unmarshal(body, &data)
 	case "application/json":
+		if bytes.Count(body, []byte("{")) > mostParts {
+			return nil, errTooLarge
+		}
 		err = protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: deepest}.Unmarshal(body, &data)
 	default:
 		err = errNotOTLP
@@ -55,6 +63,27 @@ func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, e
 
 // deepest bounds how far messages may nest.
 const deepest = 64
+
+// mostParts bounds the messages of a body. Each can take two bytes there, and hundreds once it is decoded.
+const mostParts = 8 * MostRecords
+
+// partsOf counts the messages in one of protobuf, up to any damage.
+func partsOf(message []byte, kind protoreflect.MessageDescriptor, depth int) int {
+	parts := 1
+	for depth > 0 && parts <= mostParts {
+		number, wireType, tagBytes := protowire.ConsumeTag(message)
+		_, _, fieldBytes := protowire.ConsumeField(message)
+		if fieldBytes < 0 {
+			break
+		}
+		if field := kind.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
+			inner, _ := protowire.ConsumeBytes(message[tagBytes:])
+			parts += partsOf(inner, field.Message(), depth-1)
+		}
+		message = message[fieldBytes:]
+	}
+	return parts
+}
 
 func appendRecord(line []byte, record *logs.LogRecord) []byte {
 	line = appendObject(append(line, `{"attributes":`...), record.Attributes)
