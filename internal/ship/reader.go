@@ -465,7 +465,9 @@ func (r *reader) note(t Tally) {
 	}
 	if t.Bad > 0 {
 		r.total.WhyBad = t.WhyBad
-		r.warn("skipped lines that could not be understood", "bad_lines", r.total.Bad, "good_lines", r.total.Counted, "why", t.WhyBad, "sample", t.FirstBad)
+		sample := []byte(t.FirstBad)
+		r.parser.Redact(sample)
+		r.warn("skipped lines that could not be understood", "bad_lines", r.total.Bad, "good_lines", r.total.Counted, "why", t.WhyBad, "sample", string(sample))
 	}
 	if len(t.Uncounted) > len(r.total.Uncounted) {
 		r.total.Uncounted = t.Uncounted

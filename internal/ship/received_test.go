@@ -191,6 +191,22 @@ func TestReceivedLinesWaitForTheirLayout(t *testing.T) {
 	})
 }
 
+func TestADroppedParameterIsInNoSampleAndNoWaitingLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		w.config.Rules.DropParams = []string{"token"}
+		w.restartReceiver()
+		w.post(requestOf(w.lines("/a", 1)+`{"url":"/torn?token=secret`+"\n"+w.lines("/a", 1), 0))
+		reply := w.send(requestOf(strings.Repeat(`{"url":"/a?token\u003dsecret","status":200,"bytes":1,"cache":"HIT","front":"shop.example"}`+"\n", 30), 3))
+		w.expectError(w.read(), "--fields host=front")
+		w.must(<-reply)
+		held, err := os.ReadFile(filepath.Join(w.config.Dir, heldFile))
+		if all := w.said.String() + string(held); err != nil || strings.Contains(all, "secret") || !strings.Contains(all, "/torn") {
+			t.Errorf("the shipper has written %q, %v", all, err)
+		}
+	})
+}
+
 func TestAReceiverWaitsForItsSendersBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := receivingWorld(t)

@@ -17,6 +17,8 @@ const (
 	filler, fillerInKey = 0x7f, "%7F"
 	// jsonAmpersand is how Docker and other programs in Go write one.
 	jsonAmpersand = `\u0026`
+	// jsonEquals is how Gson writes that sign.
+	jsonEquals = `\u003d`
 )
 
 // mayPartFields has the bytes that a query can have, but that a format may also put between fields.
@@ -115,6 +117,9 @@ func (p *Parser) redactField(text []byte, isLabelled, goesOn bool) (isQuery bool
 // redactParameter overwrites a parameter's value if the rules drop it. Escapes stay, for their readers.
 func (p *Parser) redactParameter(parameter []byte) {
 	name, value, hasValue := bytes.Cut(parameter, []byte{'='})
+	if at := bytes.Index(name, []byte(jsonEquals)); at >= 0 {
+		name, value, hasValue = name[:at], parameter[at+len(jsonEquals):], true
+	}
 	if !hasValue && p.rules.DropQuery {
 		value = name
 	} else if !p.rules.DropQuery && !p.rules.dropsParam(respell(string(name))) {
