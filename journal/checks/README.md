@@ -123,3 +123,4 @@
 | [3780](3780-a-second-reading-of-changed-tests.md) | A second reading of changed tests | |
 | [3781](3781-a-shorter-manual-for-developers.md) | A shorter manual for developers | |
 | [3832](3832-the-outside-cases-of-losses.md) | The outside cases of losses and wrong answers | |
+| [3850](3850-records-over-http-and-four-formats.md) | Records over HTTP and four stock formats, as a user breaks them | |

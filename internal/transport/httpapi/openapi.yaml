@@ -827,7 +827,8 @@ paths:
 
         Send it again after a 503 or no reply. A repeat is known among the last 65,536 requests and 393,216 records of all senders, also after a restart,
         if it has the same token's name. It counts once if it has the same `Idempotency-Key` and body, or if each JSON record has a time, its file's name,
-        and its offset as `treetop_offset`. Any other repeated body counts once and is a gap, since honest lines can be alike. Other repeats count twice.
+        and its offset as `treetop_offset`. Any other repeated body counts once and is a gap, since honest lines can be alike.
+        Older records with offsets are a gap once a sample of them is recognised. Other repeats count twice.
       parameters:
         - {$ref: "#/components/parameters/idempotencyKey"}
       requestBody:
