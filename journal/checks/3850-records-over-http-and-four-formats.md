@@ -26,11 +26,22 @@ The senders were scripts. The real collectors and proxies were not run again.
 - **OTLP's messages are counted** before they are decoded, up to 1,048,576. A body has one layer of gzip or zstd, with a window of up to 32 MiB.
 - **`--format squid` was not forced.** Squid pads a duration to six columns, and Traffic Server does not. A duration that fills them goes by the other lines.
 
-## What held
+## Under load
 
 Four senders ran at once: two of JSON records in gzip, one of OTLP, and one of plain lines with a key. They shuffled records, sent old ones again, restarted their offsets, gave up on replies, and repeated a fifth of the answered requests.
 Meanwhile the shipper was killed nine times and paused three times. Its writes failed three times, by a limit on the size of files. The branch was killed, paused and put back to an old copy three times each.
-Of 5,823 requests, 4,859 got a 200, 215 a 503, and 749 no reply. The final answer was exact, and equal for each key to the 583,405 lines. That was one run, after the fixes to sums and memory. Windows were not compared.
+A run has about 5,800 requests and 500,000 lines. A tenth get a 503, and a seventh no reply. Windows were not compared.
+
+| Runs | Final answer |
+| --- | --- |
+| 4 | Exact, and equal for each key |
+| 1 | **Exact, and short by 362 lines** |
+| 2 | **Exact, and short by 269 and by 136.** The senders now noted each new line that had the text, the offset and the second of an earlier one. Those were the missing lines, for each key |
+| 2 | Void: both scripts had chosen one port, so one shipper did not start, and the other got both runs' lines |
+
+So the check fails on the first point under "What remains". Its senders rotate every few seconds, and a pause leaves a file nearly empty.
+
+## What held
 
 | Case | Result |
 | --- | --- |
@@ -43,6 +54,7 @@ Of 5,823 requests, 4,859 got a 200, 215 a 503, and 749 no reply. The final answe
 
 ## What remains
 
-- Two senders with one token, or none, and the same file name: a line that both have at the same offset in the same second counts once, unseen. So does one that recurs at its offset when a file is truncated within that second.
+- **A line with the text, the file name and the offset of an earlier one counts once, unseen.** That takes a file which is rotated or truncated while it has under a second's lines, or two senders with one token and one file name.
+  Such a record is the same as a retry, byte for byte. Its neighbours could show it: a gap wherever two different lines have one offset in one second. That needs a second index of the sums, and misses a run of alike lines. Not built.
 - A log that is read again in small requests has about 500 lines counted twice before the gap begins. A repeat of only a few old records can go unseen, as can any with no offset in another body.
 - A sender that has stopped or drops lines is unseen, as 3791 says.
