@@ -20,6 +20,7 @@ const forgottenFor = 24 * 60 * 60
 const (
 	repeatGap    = "a request repeated an earlier one, and may not have been a retry: send an Idempotency-Key, or lines with their times and offsets"
 	sumsGap      = "the outbox has lost the sums by which it knows a retry"
+	clashGap     = "two lines have the same file, offset and second, so others may have passed for retries: give each sender a token of its own"
 	forgottenGap = "lines came that may have been counted before, as from a sender that has lost its place"
 )
 
@@ -71,6 +72,9 @@ func (r *reader) receive() (c chunk, err error) {
 	}
 	r.repeatedLines.Add(float64(sorted.Repeats))
 	c = chunk{lines: sorted.New, more: more, gaps: r.doubtRepeats(sorted)}
+	if len(sorted.Clashing) > 0 {
+		c.gaps = append(c.gaps, gap{r.earliestOf(sorted.Clashing), clashGap})
+	}
 	if sorted.HasForgotten {
 		r.forgetUpTo(r.outbox.current().Latest)
 	}
@@ -110,6 +114,16 @@ func (r *reader) openMemory() error {
 	r.forgetUpTo(r.outbox.current().Latest)
 	r.cut(chunk{gaps: []gap{{timeOf(r.at.LastLine), sumsGap}}})
 	return nil
+}
+
+// earliestOf returns the earliest time of some lines, which is zero if one has none.
+func (r *reader) earliestOf(lines []byte) time.Time {
+	parser, _ := accesslog.NewParser(r.Rules) // they have been checked
+	since := time.Now().Unix()
+	for record := range parser.Records(lines) {
+		since = min(since, unixOf(record))
+	}
+	return timeOf(since)
 }
 
 // forgetUpTo notes that lines up to a Unix time may have counted, though their sums are gone.

@@ -114,6 +114,14 @@ func TestRequestsThatComeAgain(t *testing.T) {
 			}
 			w.expectGap("may not have been a retry")
 		},
+		"with offsets that start again within a second": func(w *world) {
+			first, second := requestOf(w.lines("/a", 2), 0), requestOf(w.lines("/a", 1)+w.lines("/b", 1), 0)
+			second.Records[1].Sum.Hi = first.Records[1].Sum.Hi
+			w.post(first)
+			w.restartReceiver()
+			w.post(second)
+			w.expectGap("the same file, offset and second")
+		},
 		"to a new outbox":      func(w *world) { repeatAfter(w, w.loseOutbox) },
 		"to a restored outbox": func(w *world) { repeatAfter(w, w.saveOutbox()) },
 		"with no sums": func(w *world) {

@@ -39,7 +39,9 @@ A run has about 5,800 requests and 500,000 lines. A tenth get a 503, and a seven
 | 2 | **Exact, and short by 269 and by 136.** The senders now noted each new line that had the text, the offset and the second of an earlier one. Those were the missing lines, for each key |
 | 2 | Void: both scripts had chosen one port, so one shipper did not start, and the other got both runs' lines |
 
-So the check fails on the first point under "What remains". Its senders rotate every few seconds, and a pause leaves a file nearly empty.
+These senders rotate every few seconds, and a pause leaves a file nearly empty. The next file can then have a line with the same text at the same offset, which is a retry byte for byte.
+Only its neighbours show it. So the high half of a wrapped line's sum now has just its sender, file, offset and second, and two different lines that share it are a gap.
+Eight more runs of the same workload followed. The six with no such line were exact and equal. The two with some, 98 and 202, were incomplete and short by just those.
 
 ## What held
 
@@ -54,7 +56,8 @@ So the check fails on the first point under "What remains". Its senders rotate e
 
 ## What remains
 
-- **A line with the text, the file name and the offset of an earlier one counts once, unseen.** That takes a file which is rotated or truncated while it has under a second's lines, or two senders with one token and one file name.
-  Such a record is the same as a retry, byte for byte. Its neighbours could show it: a gap wherever two different lines have one offset in one second. That needs a second index of the sums, and misses a run of alike lines. Not built.
+- A line with the text, the file name and the offset of an earlier one still counts once, unseen, if no two different lines near it share an offset, or if the sender has parsed its records.
+  That takes a file which is rotated while it has about a second's lines, or two senders with one token and one file name. The scripts' lines had offsets 90 bytes apart, and real ones line up less often.
+- The index of high halves adds to the shipper's memory and time. Neither was measured.
 - A log that is read again in small requests has about 500 lines counted twice before the gap begins. A repeat of only a few old records can go unseen, as can any with no offset in another body.
 - A sender that has stopped or drops lines is unseen, as 3791 says.

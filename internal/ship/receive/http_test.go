@@ -209,6 +209,12 @@ func TestWhatMakesTwoRecordsTheSame(t *testing.T) {
 			t.Errorf("%s passes for an offset", fields)
 		}
 	}
+	first := sum(`"treetop_offset":0,` + line)
+	for change, clashes := range map[[2]string]bool{{"/a", "/b"}: true, {":00 +", ":01 +"}: false, {"08/", "09/"}: false} {
+		if other := sum(`"treetop_offset":0,` + strings.Replace(line, change[0], change[1], 1)); other == first || (other.Hi == first.Hi) != clashes {
+			t.Errorf("the change %q gives the sums %v and %v", change, first, other)
+		}
+	}
 	for fields, isSame := range map[string]bool{
 		`"date":N,"treetop_offset":0,` + line:                  true,
 		`"timestamp":"N","treetop_offset":"0",` + line:         true,

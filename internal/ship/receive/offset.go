@@ -12,14 +12,21 @@ import (
 // has the same text. The name is Treetop's own, since a log's "offset" may be anything.
 const offsetField = `"treetop_offset"`
 
-// loggedTime is a time of day, or the Unix time that starts a line of Squid.
-var loggedTime = regexp.MustCompile(`:\d\d:\d\d|^"\d{10}\.`)
+// loggedTime is a date with its time to the second, or the Unix time that starts a line of Squid.
+var loggedTime = regexp.MustCompile(`\d\d\\?/\w{3}\\?/\d{4}(?::\d\d){3}|\d{4}[-/]\d\d[-/]\d\d[T ]\d\d:\d\d:\d\d|^"?\d{10}\.`)
+
+// sumAt returns the sum of a line, or false if that has no time. Its high half has only the line's
+// second, and its place: the sender, the file and the offset. Two lines share that half only if offsets have started again.
+func sumAt(place, line []byte, seed uint64) (xxh3.Uint128, bool) {
+	second, ofPlace := loggedTime.Find(line), xxh3.HashSeed(place, seed)
+	return xxh3.Uint128{Hi: xxh3.HashSeed(second, ofPlace), Lo: xxh3.HashSeed(line, ofPlace)}, second != nil
+}
 
 // A summer makes the sums of JSON records, and reuses its buffers.
 type summer struct {
-	json          jsontext.Decoder
-	input         bytes.Buffer
-	withoutStamps []byte
+	json  jsontext.Decoder
+	input bytes.Buffer
+	place []byte
 }
 
 // of returns the sum of a record that has a number as its offset, or else zero. Only a field at the top
@@ -31,8 +38,8 @@ func (s *summer) of(record []byte, seed uint64) xxh3.Uint128 {
 	}
 	s.input = *bytes.NewBuffer(record)
 	s.json.Reset(&s.input, lenient...)
-	s.withoutStamps = s.withoutStamps[:0]
-	hasOffset, hasStamp, wrapped := false, false, []byte(nil)
+	s.place = s.place[:0]
+	hasOffset, wrapped := false, []byte(nil)
 	_, _ = s.json.ReadToken() // the brace
 	for s.json.PeekKind() == '"' {
 		name, value := s.next(), s.next()
@@ -41,23 +48,24 @@ func (s *summer) of(record []byte, seed uint64) xxh3.Uint128 {
 		}
 		switch string(name) {
 		case `"date"`, `"timestamp"`, `"@timestamp"`:
-			hasStamp = true
 			continue
 		case `"log"`, `"message"`:
-			wrapped = value
+			if wrapped == nil {
+				wrapped = value
+				continue
+			}
 		case offsetField:
 			digits := bytes.Trim(value, `"`)
 			hasOffset = len(digits) > 0 && len(bytes.Trim(digits, "0123456789")) == 0
 		}
-		s.withoutStamps = append(append(append(s.withoutStamps, name...), value...), ',')
+		s.place = append(append(append(s.place, name...), value...), ',')
 	}
-	switch {
-	case !hasOffset:
+	if !hasOffset {
 		return xxh3.Uint128{}
-	case hasStamp && !loggedTime.Match(wrapped):
-		return xxh3.Hash128Seed(record, seed)
+	} else if sum, hasTime := sumAt(s.place, wrapped, seed); hasTime {
+		return sum
 	}
-	return xxh3.Hash128Seed(s.withoutStamps, seed)
+	return xxh3.Hash128Seed(record, seed)
 }
 
 // next returns a name or a value, or nil. The decoder reads a bytes.Buffer in place, so that stays valid.

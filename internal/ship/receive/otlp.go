@@ -52,7 +52,12 @@ func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, e
 				scratch = appendRecord(scratch[:0], record)
 				r := Record{Line: bytes.Clone(scratch)}
 				if slices.ContainsFunc(record.Attributes, func(a *common.KeyValue) bool { return slices.Contains(identifying, a.Key) }) {
-					r.Sum = xxh3.Hash128Seed(r.Line, ofResource)
+					var hasTime bool
+					scratch = appendObject(scratch[:0], record.Attributes)
+					r.Sum, hasTime = sumAt(scratch, []byte(record.GetBody().GetStringValue()), ofResource)
+					if !hasTime {
+						r.Sum = xxh3.Hash128Seed(r.Line, ofResource)
+					}
 				}
 				records = append(records, r)
 			}

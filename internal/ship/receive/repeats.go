@@ -40,6 +40,7 @@ type ring struct {
 	kept, spare uint64
 	places      []xxh3.Uint128 // as in the file
 	has         map[xxh3.Uint128]bool
+	halves      map[uint64]int32 // how many of those have each high half
 }
 
 // load takes the last sums of so many, and reports whether the file had them all.
@@ -49,16 +50,30 @@ func (r *ring) load(count uint64) (isWhole bool, _ error) {
 		return false, err
 	}
 	r.places, r.has, isWhole = make([]xxh3.Uint128, r.kept+r.spare), map[xxh3.Uint128]bool{}, true
+	r.halves = map[uint64]int32{}
 	for n := count - min(count, r.kept); n < count; n++ {
 		place := r.placeOf(n)
 		if at := int(place) * sumBytes; at+sumBytes <= len(data) {
 			r.places[place] = xxh3.Uint128{Hi: binary.BigEndian.Uint64(data[at:]), Lo: binary.BigEndian.Uint64(data[at+8:])}
 		}
-		r.has[r.places[place]] = true
+		r.add(r.places[place])
 	}
 	isWhole = !r.has[xxh3.Uint128{}]
-	delete(r.has, xxh3.Uint128{})
+	r.remove(xxh3.Uint128{})
 	return isWhole, nil
+}
+
+func (r *ring) add(sum xxh3.Uint128) {
+	r.has[sum] = true
+	r.halves[sum.Hi]++
+}
+
+func (r *ring) remove(sum xxh3.Uint128) {
+	delete(r.has, sum)
+	r.halves[sum.Hi]--
+	if r.halves[sum.Hi] <= 0 {
+		delete(r.halves, sum.Hi)
+	}
 }
 
 func (r *ring) placeOf(n uint64) uint64 { return n % uint64(len(r.places)) }
@@ -84,7 +99,7 @@ func (r *ring) store(count uint64, sums []xxh3.Uint128, write WriteAt) error {
 func (r *ring) advance(count uint64, sums []xxh3.Uint128) uint64 {
 	for _, sum := range sums {
 		if count >= r.kept {
-			delete(r.has, r.places[r.placeOf(count-r.kept)])
+			r.remove(r.places[r.placeOf(count-r.kept)])
 		}
 		r.places[r.placeOf(count)], count = sum, count+1
 	}
@@ -96,13 +111,14 @@ func (r *ring) isNew(sum xxh3.Uint128, added *[]xxh3.Uint128) bool {
 	if r.has[sum] {
 		return false
 	}
-	r.has[sum], *added = true, append(*added, sum)
+	r.add(sum)
+	*added = append(*added, sum)
 	return true
 }
 
 func (r *ring) forget(sums []xxh3.Uint128) {
 	for _, sum := range sums {
-		delete(r.has, sum)
+		r.remove(sum)
 	}
 }
 
@@ -130,7 +146,9 @@ type Sorted struct {
 	New []byte
 	// Placed has come before with the same offset, and Alike in the same body. The lines of a request with the same key are in neither.
 	Placed, Alike []byte
-	Repeats       int
+	// Clashing has those of New that have the offset and the second of a different line (see sumAt). Alike ones near them pass for repeats.
+	Clashing []byte
+	Repeats  int
 	// HasForgotten means that New has a record which came long ago, and so probably others.
 	HasForgotten bool
 }
@@ -155,6 +173,9 @@ func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
 				}
 			} else if hasSum && r.Sum.Lo%sampleEvery == 0 && len(ofSamples) < int(m.samples.spare) && !m.samples.isNew(r.Sum, &ofSamples) {
 				s.HasForgotten = true
+			}
+			if lines == &s.New && hasSum && m.records.halves[r.Sum.Hi] > 1 {
+				s.Clashing = append(append(s.Clashing, r.Line...), '\n')
 			}
 			*lines = append(append(*lines, r.Line...), '\n')
 		}
