@@ -38,7 +38,9 @@ It serves windows too, which earlier totals would not. A key that is new and hot
 | large questions' rows certain, in the three fleets | 85.8, 27.0, 19.7% | 87.3, 61.0, 43.3% |
 | `last=5m`, of only 8 and 2 answers | 24, 35% | 33, 63% |
 | `last=15m` and `last=1h` | 91 to 100% | the same |
-| RUSH
+| a rush at a real coordinator of 2,400 stand-ins with 1% away, seed 388004, one run each: all time (410 answers) | 89.2% | 90.6% |
+| there, `last=5m` (15), `last=15m` (99) and `last=1h` (10) | 13, 3, 0% | 13, 10, 29% |
+| there, the p99 on a busy machine | 3.08 s | 3.07 s |
 | the meter, for an update of two counters (`BenchmarkMeter`) | 7.5 ns | 29 ns |
 | a branch's CPU for an update, in batches of 5,000 (`BenchmarkIntake`, 500,000 keys, three runs on a busy machine) | 901 to 988 ns | 1,044 to 1,159 ns |
 | the same in batches of 500 | 3,179 to 3,294 ns | 3,009 to 3,496 ns |
@@ -46,6 +48,8 @@ It serves windows too, which earlier totals would not. A key that is new and hot
 | a recap | | about 55 bytes more |
 
 The two programs of `BenchmarkIntake` also differed by a few other commits. No answer of these runs was wrong. **The aim is met on one seed of three.** On the second, not even roofs of 0 would meet it.
+The rush gains far less than the simulations. Its branches die soon after the coordinator starts, perhaps before it has the outline that a tier needs, but we did not check that.
+On 24 real branches, with steps of 15 s, drifting traffic and a fifth of them failing, 157 answers were checked and none was wrong.
 
 Every answer waits for the heads to be saved, so a head is saved without tiers, in the bytes that it always had. After a kill, a branch keeps its tiers only if its whole record was saved at that very head.
 
