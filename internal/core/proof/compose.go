@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -114,6 +115,10 @@ func (q *Question) LoweredRoofPiece(b int, h *History, source Source, roof item.
 	before := earlier.Threshold
 	for _, c := range earlier.Ceilings.Unpack() {
 		before = max(before, c.Level().Ceiling())
+	}
+	// Pieces leave out OtherKey where it holds unnamed traffic. In the roof's batches it may be a producer's own key.
+	if strings.HasPrefix(item.OtherKey, s.Prefix) {
+		before = saturate(before, earlier.Unnamed[s.Counter].Ceiling())
 	}
 	p.Threshold = min(p.Threshold, roof.Tiers[s.Counter].After(before).Ceiling())
 	return p

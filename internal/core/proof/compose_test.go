@@ -355,6 +355,23 @@ func TestALoweredRoofAgreesWithBruteForce(t *testing.T) {
 	}
 }
 
+// A branch leaves OtherKey out of the outline of a step that overflowed. In a step that does not, it is a key like any other.
+func TestOtherKeyMayHaveHadAllThatWasUnnamed(t *testing.T) {
+	t.Parallel()
+	const hot = 1 << 20
+	for prefix, lowered := range map[string]bool{"": false, "(": false, "a/": true} {
+		p := newPast(0)
+		p.q.Selection = item.Selection{Prefix: prefix}
+		outlined := p.q.RoofPiece(p.history.Head, item.Roof{Seq: 1})
+		outlined.Unnamed[0] = item.LevelOf(hot)
+		roof := item.Roof{SinceSeq: 1, Seq: 2, Earlier: 1}
+		roof.Most[0], roof.Tiers[0].Top = item.LevelOf(hot), item.LevelOf(hot)
+		if piece := p.q.LoweredRoofPiece(1, &p.history, p.history.Head, roof, []*proof.Bounds{outlined}); piece.Threshold < hot != lowered {
+			t.Errorf("under %q, the roof is %d", prefix, piece.Threshold)
+		}
+	}
+}
+
 // The other tempting rules are among the mutations. No code could be bent into this one, so the test makes such a piece itself.
 func TestTheDifferenceOfTwoCeilingsIsNoPiece(t *testing.T) {
 	t.Parallel()
