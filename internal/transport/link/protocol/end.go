@@ -213,6 +213,7 @@ func (e *End) idleAt() time.Duration {
 func (e *End) sendOne(now time.Duration) time.Duration {
 	signalAt, probeAt := e.role.tick(now), e.probeAt()
 	e.startTest(now)
+	e.test.giveUpIfLate(now)
 	m, messageAt, starved := e.choose(now)
 	e.shareWait.set(now, m == nil && messageAt != Never && e.dataWaits())
 	if e.shareWait.running && e.questionWaits() {

@@ -125,17 +125,25 @@ func (t *test) nextAt() time.Duration {
 	return t.began + t.due(t.sent)
 }
 
+// giveUpIfLate makes a long test's next packet its last, if the host has stood still for as long as a test takes.
+// The rest would leave at once, and show no rate, but the link has had time to make room for it, and the share would pay.
+func (t *test) giveUpIfLate(now time.Duration) {
+	if t.long && now-t.nextAt() > testTime {
+		t.size = t.sent + 1
+	}
+}
+
 // IsSendingTest reports whether a test's packets are leaving.
 func (s *Site) IsSendingTest() bool { return s.up.tester != nil && s.up.tester.test.nextAt() != Never }
 
 // shortTestSize returns the bytes of a short test, on a link that has some rate and no bucket.
 func shortTestSize(rate float64) int { return max(int(shortTest.Seconds()*rate), 2*maxWire) }
 
-// holdsUp reports whether the rate has fallen so low that questions wait for this link, or leave it out.
-func (w *way) holdsUp() bool { return w.rate < min(w.before, keptUp*slowestRate) || w.slowed() }
+// holdsUp reports whether the rate is so low that questions wait for this link, or leave it out.
+func (w *way) holdsUp() bool { return w.rate < min(w.usual, keptUp*slowestRate) || w.slowed() }
 
-// isInDoubt reports whether the way counts as slowed, though tests have yet to confirm that.
-func (w *way) isInDoubt() bool { return w.doubts > 0 && w.slowed() }
+// isInDoubt reports whether the way holds questions up, though tests have yet to confirm its rate.
+func (w *way) isInDoubt() bool { return w.doubts > 0 && w.holdsUp() }
 
 // planShortTest says when the rate is to be tested again, if it is less than usual or the usual one is to be checked.
 func (w *way) planShortTest(now time.Duration) {
@@ -312,5 +320,5 @@ func (w *way) measured(now time.Duration, shown float64) {
 		rate = max(shown, minRate)
 	}
 	w.correct(rate, usual)
-	w.tested, w.fallsSince = true, now
+	w.tested, w.fallsSince, w.doubts = true, now, promptTests
 }

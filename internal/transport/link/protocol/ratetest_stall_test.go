@@ -64,3 +64,46 @@ func TestNoStallMakesATestShowTooMuch(t *testing.T) {
 		}
 	}
 }
+
+// standStill stops the coordinator's host, the branch's, both, or the network between them, and lets so much time pass.
+func (r *rig) standStill(what string, stall time.Duration) {
+	until := r.now + stall
+	switch what {
+	case "coordinator":
+		r.stalled, r.wakesAt = r.ends[0], until
+	case "branch":
+		r.stalled, r.wakesAt = r.ends[1], until
+	case "both":
+		r.now = until
+	case "network":
+		r.detour = func() time.Duration { return max(until-r.now, 0) }
+	}
+	r.run(until - r.now)
+}
+
+// A stall can make the first test show any low rate. Every question would wait for such a link.
+func TestAStallInTheFirstTestHoldsQuestionsUpOnlyForSeconds(t *testing.T) {
+	t.Parallel()
+	for _, shape := range []netmodel.Shape{
+		{Kbps: 1559, UpKbps: 378, RTT: 258 * time.Millisecond, Bucket: 28435},
+		{Kbps: 332, UpKbps: 128, RTT: 582 * time.Millisecond, Bucket: 59608},
+		{Kbps: 1647, RTT: 502 * time.Millisecond, Bucket: 21390, Policed: true},
+		{Kbps: 197, RTT: 296 * time.Millisecond},
+	} {
+		for _, what := range []string{"coordinator", "branch", "both", "network"} {
+			for _, stall := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, time.Second, 3 * time.Second} {
+				for at := shape.RTT / 2; at < 2*time.Second; at += tier.Size(70*time.Millisecond, 14*time.Millisecond) {
+					r := newRig(t, shape, shape.Kbps, 1)
+					r.run(at)
+					r.standStill(what, stall)
+					r.run(6 * time.Second)
+					rate, took := r.site.up.rate, r.fetch(Ordinary, 3000, 6000)
+					r.fetch(Ordinary, 80, 150e3)
+					if used := r.busiest(); rate < keptUp*slowestRate || took > 4*time.Second || used > 0.5 {
+						t.Errorf("%s, %v of stall (%s) at %v: 6 s later it had %.0f Kb/s and a call took %v; %.1f%% was used", shape.Describe(), stall, what, at, rate/BytesPerKbit, took, 100*used)
+					}
+				}
+			}
+		}
+	}
+}
