@@ -46,6 +46,7 @@ const (
 	// If the link holds questions up, it follows after leastWait, or 1/waitPart of the time since the falls began, up to mostWait. If not, the waits double.
 	leastWait, mostWait, waitPart = 3 * time.Second, time.Minute, 20
 	// A host that stalls can make a link seem to have slowed, and its branch is left out of answers meanwhile.
+	// It can also make a test show any low rate, at which that test has taken all the room.
 	// So until promptTests have failed, each follows after promptWait and needs no room.
 	promptTests, promptWait = 2, time.Second
 	// It waits at most roomWait for room in the share, and a check waits at most checkWait for a rush to pass.
@@ -142,8 +143,8 @@ func shortTestSize(rate float64) int { return max(int(shortTest.Seconds()*rate),
 // holdsUp reports whether the rate is so low that questions wait for this link, or leave it out.
 func (w *way) holdsUp() bool { return w.rate < min(w.usual, keptUp*slowestRate) || w.slowed() }
 
-// isInDoubt reports whether the way holds questions up, though tests have yet to confirm its rate.
-func (w *way) isInDoubt() bool { return w.doubts > 0 && w.holdsUp() }
+// isInDoubt reports whether the way counts as slowed, or a test's result holds questions up, though short tests have yet to confirm that.
+func (w *way) isInDoubt() bool { return w.doubts > 0 && (w.slowed() || w.before == 0 && w.holdsUp()) }
 
 // planShortTest says when the rate is to be tested again, if it is less than usual or the usual one is to be checked.
 func (w *way) planShortTest(now time.Duration) {
