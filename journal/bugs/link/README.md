@@ -56,3 +56,4 @@
 | [3621](3621-an-echo-spoilt-the-first-test.md) | An echo spoilt a slow link's first test |
 | [3682](3682-a-restart-raised-a-rate.md) | A restart raised a rate to the roster's |
 | [3712](3712-a-restart-forgot-a-test.md) | A restart forgot the test that was under way |
+| [3890](3890-a-stall-in-the-first-test.md) | A stall in the first test held questions up for a minute |

@@ -107,3 +107,50 @@ func TestAStallInTheFirstTestHoldsQuestionsUpOnlyForSeconds(t *testing.T) {
 		}
 	}
 }
+
+// The fault outlasts the first test and the prompt ones after it.
+func TestALowFirstResultIsTestedAsOftenAsAFall(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 48, RTT: 400 * time.Millisecond}, 128, 1)
+	r.run(12 * time.Second)
+	low := r.site.up.rate / BytesPerKbit
+	r.shape.Kbps = 128
+	r.run(6 * time.Second)
+	if kbps := r.site.up.rate / BytesPerKbit; low > 48 || kbps < 128 {
+		t.Errorf("it had %.0f Kb/s during the fault, and %.0f after it", low, kbps)
+	}
+}
+
+// An allowance is not in proportion to a low rate, since a reserve is taken off.
+func TestWhatWasSentAtAMistakenRateIsRevaluedInFull(t *testing.T) {
+	t.Parallel()
+	var credit [2]float64
+	for i, believed := range []float64{slowestRate, minRate} {
+		r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 400 * time.Millisecond}, 128, 1)
+		r.run(time.Minute)
+		w := &r.site.up
+		w.correct(believed, w.usual)
+		w.charge(r.now, 80e3)
+		w.correct(w.usual, w.usual)
+		credit[i] = r.ends[1].credit(r.now, ordinaryQuota)
+	}
+	if credit[1] < 0.99*credit[0] || credit[1] > 1.01*credit[0] {
+		t.Errorf("there is room for %.0f bytes, and for %.0f without the mistake", credit[1], credit[0])
+	}
+}
+
+// The link has had all that time to make room for the rest of the test.
+func TestALongTestSendsNoMoreAfterItsHostHasStoodStill(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, netmodel.Shape{Kbps: 1559, UpKbps: 378, RTT: 258 * time.Millisecond, Bucket: 28435}, 1559, 1)
+	r.run(200 * time.Millisecond)
+	if !r.site.IsSendingTest() {
+		t.Fatal("no test is under way")
+	}
+	before := r.link.Up.Flow.Bytes
+	r.standStill("branch", 3*time.Second)
+	r.run(time.Second)
+	if more := r.link.Up.Flow.Bytes - before; more > briefRun || !r.site.up.tested {
+		t.Errorf("the link carried %d bytes more, and the test has ended: %t", more, r.site.up.tested)
+	}
+}
