@@ -114,18 +114,17 @@ type End struct {
 	acked uint32
 	ackAt time.Duration
 
-	lastSent        time.Duration // an awaited packet left
-	lastQueued      time.Duration // a message was queued
-	lastBrief       time.Duration // a question's brief message was
-	lastPiece       time.Duration // a piece of a message left
-	lastStarved     time.Duration // a piece of a starved message left that is no question's
-	lastStarvedLong time.Duration // one of a long background message did
-	lastHeard       time.Duration // any packet came
-	lastAnswered    time.Duration // a packet of ours was acknowledged
-	lastDelivered   time.Duration // a piece of a message, or of a test, was acknowledged
-	lastBulk        time.Duration // part of a long message or of a test came
-	behindAt        time.Duration // an acknowledgement showed the link behind its pace
-	manyLostAt      time.Duration // several packets were missed at once, either way
+	lastSent      time.Duration // an awaited packet left
+	lastQueued    time.Duration // a message was queued
+	lastBrief     time.Duration // a question's brief message was
+	lastPiece     time.Duration // a piece of a message left
+	lastStarved   time.Duration // a piece of a starved message left that is no question's
+	lastHeard     time.Duration // any packet came
+	lastAnswered  time.Duration // a packet of ours was acknowledged
+	lastDelivered time.Duration // a piece of a message, or of a test, was acknowledged
+	lastBulk      time.Duration // part of a long message or of a test came
+	behindAt      time.Duration // an acknowledgement showed the link behind its pace
+	manyLostAt    time.Duration // several packets were missed at once, either way
 
 	// waitingSince is when the oldest packet that is owed an acknowledgement left, or Never.
 	waitingSince, lastProbe time.Duration
@@ -142,7 +141,7 @@ func (e *End) init(now time.Duration, config Config, r role, w *way, share float
 		config: config, role: r, share: share, part: 1, due: 1, paced: 1, way: w, peerRate: w.rate,
 		path: newPath(config.RTT), account: account{end: now}, ackAt: Never, waitingSince: Never,
 		receivedAt: now, lastSent: now, lastPiece: now, lastHeard: now, lastAnswered: now,
-		askedAt: longAgo, displacedAt: longAgo, lastQueued: longAgo, lastBrief: longAgo, lastStarved: longAgo, lastStarvedLong: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
+		askedAt: longAgo, displacedAt: longAgo, lastQueued: longAgo, lastBrief: longAgo, lastStarved: longAgo, lastDelivered: longAgo, lastBulk: longAgo, manyLostAt: longAgo,
 	}
 	w.ends = append(w.ends, e)
 	e.weighLosses()

@@ -143,7 +143,7 @@ func (e *End) starved(now time.Duration) (*outgoing, time.Duration) {
 			if question == nil || m.queuedAt < question.queuedAt {
 				question = m
 			}
-		case other == nil || e.starvesAt(m) < e.starvesAt(other):
+		case other == nil || m.stillSince() < other.stillSince():
 			other = m
 		}
 	}
@@ -152,7 +152,7 @@ func (e *End) starved(now time.Duration) (*outgoing, time.Duration) {
 		questionAt = e.starvedAt(now, question, question.queuedAt+starvedAfter, e.passedQuota)
 	}
 	if other != nil {
-		due := max(e.starvesAt(other), e.lastStarved+airtime(other.wire(), leastPart*e.refill()))
+		due := max(other.stillSince()+starvedAfter, e.lastStarved+airtime(other.wire(), leastPart*e.refill()))
 		q := quotas[briefQuota]
 		if question != nil && e.passed < question.wire() {
 			q = question.quota() // it is that question which has the link, so the reserve is not needed
@@ -164,17 +164,6 @@ func (e *End) starved(now time.Duration) (*outgoing, time.Duration) {
 	}
 	return question, questionAt
 }
-
-// starvesAt returns when a message that is no question's will be starved. A long background message sits out a rush,
-// which is over in a window. If the link stays as busy, such messages go on.
-func (e *End) starvesAt(m *outgoing) time.Duration {
-	if m.isLongBackground() && m.stillSince()-e.lastStarvedLong > ShareWindow {
-		return m.stillSince() + ShareWindow
-	}
-	return m.stillSince() + starvedAfter
-}
-
-func (m *outgoing) isLongBackground() bool { return m.rank() == backgroundRank && m.shards() > 1 }
 
 // starvedAt returns when a starved message is due, and a quota has room for it.
 func (e *End) starvedAt(now time.Duration, m *outgoing, due time.Duration, q quota) time.Duration {
@@ -257,9 +246,6 @@ func (e *End) load(now time.Duration, s *sentPacket, m *outgoing, wire int, star
 		e.passed -= wire
 	case starved:
 		e.lastStarved = now
-		if m.isLongBackground() {
-			e.lastStarvedLong = now
-		}
 	case m.rank() == questionRank && slices.ContainsFunc(e.queue, m.passes):
 		e.passed, e.passedQuota = min(e.passed+wire, 2*maxWire), m.quota()
 	case m.rank() == questionRank && !m.dataSent():
