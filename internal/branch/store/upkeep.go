@@ -17,6 +17,8 @@ const (
 	// for those once in warmEvery. A smaller one scans in a few milliseconds when it is asked.
 	warmSlots = 1 << 18
 	warmEvery = 10 * time.Second
+	// A store that gains over loadingKeys in loadingLook is being loaded.
+	loadingKeys, loadingLook = 5000, 500 * time.Millisecond
 	// slideNotice is how long before a step the windows that will then be asked for are scanned.
 	slideNotice = time.Minute
 	// slideRest is how many times its own length each of those scans is followed by rest, while there is time.
@@ -126,17 +128,31 @@ func (s *Store) catchUp() {
 		t.unlock()
 	}
 	_ = p.write(func() {
+		for _, sp := range s.tallies.spans {
+			if sp.shared != nil && !sp.ended() {
+				needed[sp.counter] = min(needed[sp.counter], sp.shared.position)
+			}
+		}
 		for counter, oldest := range s.undo.pins[0].changed {
 			s.changes[counter].dropBefore(min(oldest, needed[counter]))
 		}
 	})
 }
 
-// warm scans all keys by the counters that are kept ready, and the windows that dashboards are about to move to.
+// warm scans all keys and the wide directories by the counters that are kept ready, and the windows that dashboards are about to move to.
 func (s *Store) warm() {
 	if s.warmBy(func(t *Table) { t.Histogram() }) {
+		if !s.isLoading() {
+			s.warmWide()
+		}
 		s.slide()
 	}
+}
+
+// isLoading reports whether new keys are pouring in. Prefixes would slow each of them, and take memory that the load needs.
+func (s *Store) isLoading() bool {
+	keys := s.Health().Keys
+	return !s.rest(loadingLook) || s.Health().Keys > keys+loadingKeys
 }
 
 // warmMemory leaves out the tail, for which a start should not wait.
@@ -158,6 +174,25 @@ func (s *Store) warmBy(read func(*Table)) (worthIt bool) {
 		}
 	}
 	return true
+}
+
+// warmWide finds the slots of all the wide directories before it scans any, since a question in a window needs only those. It leaves out the tail.
+func (s *Store) warmWide() {
+	wide := s.findWide()
+	p := s.Pin()
+	defer p.Close()
+	each := func(counter int, read func(*Table)) {
+		for _, prefix := range wide {
+			if t, err := p.hotTableOf(tallyKey{spanKey: spanKey{counter: counter, sinceSeq: p.keptSince()}, keys: sieveKey{prefix: prefix}}, nil); err == nil {
+				read(t)
+				t.Close()
+			}
+		}
+	}
+	each(0, func(t *Table) { t.ready() })
+	for counter := range min(item.ReadyCounters, len(s.opts.Counters)) {
+		each(counter, func(t *Table) { t.hotHistogram() })
+	}
 }
 
 // slide prepares for the next step. Shortly before it, each open window in use is scanned with the start that it

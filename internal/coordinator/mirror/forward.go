@@ -47,6 +47,16 @@ func (g *Group) Route() (route Route) {
 	return route
 }
 
+// HasUpkeep reports whether this coordinator is to fetch what nobody has asked for: the active one, or else the one that reaches most branches.
+func (g *Group) HasUpkeep() (has bool) {
+	g.locked(func(now time.Time) {
+		g.review(now)
+		has = !g.hasLooked(now) || g.role.hasUpkeep(now)
+		g.announce()
+	})
+	return has
+}
+
 // ToActive returns the route to the active coordinator, if that is another. It changes no role.
 func (g *Group) ToActive() (route Route, found bool) {
 	g.locked(func(time.Time) {
@@ -81,9 +91,8 @@ func (g *Group) serving() (done func()) {
 	return func() { g.locked(func(time.Time) { g.answering-- }) }
 }
 
-// answer serves a forwarded question. It is never passed on again, so no question can go round.
+// answer serves a forwarded request. It is never passed on again, so no question can go round.
 func (g *Group) answer(w http.ResponseWriter, r *http.Request) {
-	g.Route() // this one may become active by it
 	defer g.serving()()
 	name, _ := url.QueryUnescape(r.Header.Get(askerHeader)) // Forward has written both
 	waited, _ := time.ParseDuration(r.Header.Get(waitedHeader))

@@ -19,12 +19,15 @@ const (
 	// The former outlast a backlog that a sender delivers before its retry.
 	keptRequests, keptRecords = 1 << 16, 3 * MostRecords
 	sumBytes                  = 16
+	// One record in sampleEvery is remembered for longer, to notice a sender that reads a whole log again.
+	sampleEvery, keptSamples = 1 << 9, 1 << 18
 )
 
 // A Position says how many sums have been stored. The shipper commits it with their lines.
 type Position struct {
 	Requests uint64 `json:"requests,omitzero"`
 	Records  uint64 `json:"records,omitzero"`
+	Samples  uint64 `json:"samples,omitzero"`
 }
 
 // A WriteAt writes to a file, which it may create, and syncs it.
@@ -37,6 +40,7 @@ type ring struct {
 	kept, spare uint64
 	places      []xxh3.Uint128 // as in the file
 	has         map[xxh3.Uint128]bool
+	halves      map[uint64]int32 // how many of those have each high half
 }
 
 // load takes the last sums of so many, and reports whether the file had them all.
@@ -46,16 +50,30 @@ func (r *ring) load(count uint64) (isWhole bool, _ error) {
 		return false, err
 	}
 	r.places, r.has, isWhole = make([]xxh3.Uint128, r.kept+r.spare), map[xxh3.Uint128]bool{}, true
+	r.halves = map[uint64]int32{}
 	for n := count - min(count, r.kept); n < count; n++ {
 		place := r.placeOf(n)
 		if at := int(place) * sumBytes; at+sumBytes <= len(data) {
 			r.places[place] = xxh3.Uint128{Hi: binary.BigEndian.Uint64(data[at:]), Lo: binary.BigEndian.Uint64(data[at+8:])}
 		}
-		r.has[r.places[place]] = true
+		r.add(r.places[place])
 	}
 	isWhole = !r.has[xxh3.Uint128{}]
-	delete(r.has, xxh3.Uint128{})
+	r.remove(xxh3.Uint128{})
 	return isWhole, nil
+}
+
+func (r *ring) add(sum xxh3.Uint128) {
+	r.has[sum] = true
+	r.halves[sum.Hi]++
+}
+
+func (r *ring) remove(sum xxh3.Uint128) {
+	delete(r.has, sum)
+	r.halves[sum.Hi]--
+	if r.halves[sum.Hi] <= 0 {
+		delete(r.halves, sum.Hi)
+	}
 }
 
 func (r *ring) placeOf(n uint64) uint64 { return n % uint64(len(r.places)) }
@@ -81,7 +99,7 @@ func (r *ring) store(count uint64, sums []xxh3.Uint128, write WriteAt) error {
 func (r *ring) advance(count uint64, sums []xxh3.Uint128) uint64 {
 	for _, sum := range sums {
 		if count >= r.kept {
-			delete(r.has, r.places[r.placeOf(count-r.kept)])
+			r.remove(r.places[r.placeOf(count-r.kept)])
 		}
 		r.places[r.placeOf(count)], count = sum, count+1
 	}
@@ -93,31 +111,34 @@ func (r *ring) isNew(sum xxh3.Uint128, added *[]xxh3.Uint128) bool {
 	if r.has[sum] {
 		return false
 	}
-	r.has[sum], *added = true, append(*added, sum)
+	r.add(sum)
+	*added = append(*added, sum)
 	return true
 }
 
 func (r *ring) forget(sums []xxh3.Uint128) {
 	for _, sum := range sums {
-		delete(r.has, sum)
+		r.remove(sum)
 	}
 }
 
 // A Memory knows the recent requests and records by their sums.
 type Memory struct {
-	requests, records ring
-	write             WriteAt
+	requests, records, samples ring
+	write                      WriteAt
 }
 
 // OpenMemory reads the sums in a folder up to a position, and reports whether none was lost.
 func OpenMemory(dir string, at Position, write WriteAt) (_ *Memory, isWhole bool, _ error) {
 	m := &Memory{
 		requests: ring{path: filepath.Join(dir, "requests.sums"), kept: keptRequests, spare: mostAtOnce},
-		records:  ring{path: filepath.Join(dir, "records.sums"), kept: keptRecords, spare: MostRecords}, write: write,
+		records:  ring{path: filepath.Join(dir, "records.sums"), kept: keptRecords, spare: MostRecords},
+		samples:  ring{path: filepath.Join(dir, "samples.sums"), kept: keptSamples, spare: 4 * MostRecords / sampleEvery}, write: write,
 	}
 	hasRequests, err1 := m.requests.load(at.Requests)
 	hasRecords, err2 := m.records.load(at.Records)
-	return m, hasRequests && hasRecords, errors.Join(err1, err2)
+	hasSamples, err3 := m.samples.load(at.Samples)
+	return m, hasRequests && hasRecords && hasSamples, errors.Join(err1, err2, err3)
 }
 
 // Sorted has the lines of some requests, each with its newline.
@@ -125,13 +146,17 @@ type Sorted struct {
 	New []byte
 	// Placed has come before with the same offset, and Alike in the same body. The lines of a request with the same key are in neither.
 	Placed, Alike []byte
-	Repeats       int
+	// Clashing has those of New that have the offset and the second of a different line (see sumAt). Alike ones near them pass for repeats.
+	Clashing []byte
+	Repeats  int
+	// HasForgotten means that New has a record which came long ago, and so probably others.
+	HasForgotten bool
 }
 
 // Sort parts the new lines of what Inbox.Take has returned from the others. It stores their sums
 // after a position, which it advances, and which must be committed before the next call. After an error nothing has changed.
 func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
-	var ofRequests, ofRecords []xxh3.Uint128
+	var ofRequests, ofRecords, ofSamples []xxh3.Uint128
 	for _, request := range requests {
 		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &ofRequests)
 		for _, r := range request.Records {
@@ -146,15 +171,23 @@ func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
 				default:
 					lines = &s.Alike
 				}
+			} else if hasSum && r.Sum.Lo%sampleEvery == 0 && len(ofSamples) < int(m.samples.spare) && !m.samples.isNew(r.Sum, &ofSamples) {
+				s.HasForgotten = true
+			}
+			if lines == &s.New && hasSum && m.records.halves[r.Sum.Hi] > 1 {
+				s.Clashing = append(append(s.Clashing, r.Line...), '\n')
 			}
 			*lines = append(append(*lines, r.Line...), '\n')
 		}
 	}
-	if err := errors.Join(m.requests.store(at.Requests, ofRequests, m.write), m.records.store(at.Records, ofRecords, m.write)); err != nil {
+	if err := errors.Join(m.requests.store(at.Requests, ofRequests, m.write), m.records.store(at.Records, ofRecords, m.write),
+		m.samples.store(at.Samples, ofSamples, m.write)); err != nil {
 		m.requests.forget(ofRequests)
 		m.records.forget(ofRecords)
+		m.samples.forget(ofSamples)
 		return Sorted{}, err
 	}
 	at.Requests, at.Records = m.requests.advance(at.Requests, ofRequests), m.records.advance(at.Records, ofRecords)
+	at.Samples = m.samples.advance(at.Samples, ofSamples)
 	return s, nil
 }
