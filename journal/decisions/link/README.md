@@ -42,3 +42,4 @@
 | [3420](3420-no-room-is-kept-from-a-question.md) | No room is kept for a test from a question that it could carry | |
 | [3620](3620-what-a-restart-costs-a-link.md) | What a coordinator's restart costs a link | |
 | [3711](3711-a-successor-ran-out-of-share.md) | A successor ran out of share | |
+| [3891](3891-upkeep-in-a-rush.md) | Holding upkeep back in a rush gains nothing | |

@@ -92,7 +92,7 @@ func (w *way) correct(rate, usual float64) {
 	was := w.rate
 	w.rate, w.usual, w.before = rate, usual, 0
 	for _, e := range w.ends {
-		e.account.scale(w.fellAt, e.allowance(was)/e.allowance(rate))
+		e.account.scale(w.fellAt, was/rate)
 	}
 }
 

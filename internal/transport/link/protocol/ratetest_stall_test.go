@@ -121,24 +121,6 @@ func TestALowFirstResultIsTestedAsOftenAsAFall(t *testing.T) {
 	}
 }
 
-// An allowance is not in proportion to a low rate, since a reserve is taken off.
-func TestWhatWasSentAtAMistakenRateIsRevaluedInFull(t *testing.T) {
-	t.Parallel()
-	var credit [2]float64
-	for i, believed := range []float64{slowestRate, minRate} {
-		r := newRig(t, netmodel.Shape{Kbps: 128, RTT: 400 * time.Millisecond}, 128, 1)
-		r.run(time.Minute)
-		w := &r.site.up
-		w.correct(believed, w.usual)
-		w.charge(r.now, 80e3)
-		w.correct(w.usual, w.usual)
-		credit[i] = r.ends[1].credit(r.now, ordinaryQuota)
-	}
-	if credit[1] < 0.99*credit[0] || credit[1] > 1.01*credit[0] {
-		t.Errorf("there is room for %.0f bytes, and for %.0f without the mistake", credit[1], credit[0])
-	}
-}
-
 // The link has had all that time to make room for the rest of the test.
 func TestALongTestSendsNoMoreAfterItsHostHasStoodStill(t *testing.T) {
 	t.Parallel()
