@@ -128,3 +128,4 @@
 | [3701](3701-against-a-recent-clickhouse.md) | Against ClickHouse 26.7, TPUT and the baseline. | |
 | [3881](3881-one-shop-away-as-a-new-user.md) | One shop away, as a new user sees it. | |
 | [3703](3703-the-whole-fleet-on-a-new-seed.md) | The whole fleet on a new seed. | |
+| [3920](3920-trying-to-break-the-tiers.md) | Trying to break the tiers of a roof. | |
