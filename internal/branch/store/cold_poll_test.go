@@ -14,32 +14,46 @@ import (
 	"github.com/fernway/treetop/internal/lab/workload"
 )
 
+// A fleetBranch is a full-size store that has had the lab's traffic for a few steps.
+type fleetBranch struct {
+	asker
+	workload *workload.Workload
+	clock    *clock
+	sent     uint64
+	live     []workload.Update // of the last batch
+}
+
+func newFleetBranch(b *testing.B, seed uint64) *fleetBranch {
+	w, c := must(workload.New(workload.Spec{Shape: "mixed", Seed: seed, Branches: 1, Counters: *benchKeys, Rate: updatesPerSecond, Interval: time.Second})), newClock()
+	f := &fleetBranch{asker: asker{subject: openSubject(b.TempDir(), c)}, workload: w, clock: c}
+	f.send(int(w.Branches[0].LoadBatches), 0)
+	c.Add(3 * hour)
+	f.send(3*step+step/2, 1)
+	return f
+}
+
+func (f *fleetBranch) send(batches int, seconds int64) {
+	for range batches {
+		f.sent++
+		f.clock.Add(seconds)
+		batch, key := f.NewBatch("", 0), []byte(nil)
+		f.live = f.workload.AppendBatch(f.live[:0], 0, f.sent)
+		for _, u := range f.live {
+			key = f.workload.AppendKey(key[:0], u.Item)
+			must(0, batch.Add(key, append(u.Values[:], 0, 0)))
+		}
+		must(f.Apply(context.Background(), batch))
+	}
+	settle(f.Store)
+}
+
 // BenchmarkColdPoll times the first and the second poll of the two dashboards of `lab targets --seed 990622 full`, at one branch
 // of that fleet which has been asked nothing before. It counts the processor's time, so run it with GOMAXPROCS=1 GOGC=25 and -benchtime 9x.
 func BenchmarkColdPoll(b *testing.B) {
 	const seed = 990622
-	w, c := must(workload.New(workload.Spec{Shape: "mixed", Seed: seed, Branches: 1, Counters: *benchKeys, Rate: updatesPerSecond, Interval: time.Second})), newClock()
-	a := asker{subject: openSubject(b.TempDir(), c)}
-	defer a.Close()
-	var sent uint64
-	var live []workload.Update
-	send := func(batches int, seconds int64) {
-		for range batches {
-			sent++
-			c.Add(seconds)
-			batch, key := a.NewBatch("", 0), []byte(nil)
-			live = w.AppendBatch(live[:0], 0, sent)
-			for _, u := range live {
-				key = w.AppendKey(key[:0], u.Item)
-				must(0, batch.Add(key, append(u.Values[:], 0, 0)))
-			}
-			must(a.Apply(context.Background(), batch))
-		}
-		settle(a.Store)
-	}
-	send(int(w.Branches[0].LoadBatches), 0)
-	c.Add(3 * hour)
-	send(3*step+step/2, 1)
+	f := newFleetBranch(b, seed)
+	defer f.Close()
+	a, w, c, send := f.asker, f.workload, f.clock, f.send
 
 	// A panel names items that lately had a request, and as many that the branch lacks.
 	newPanel := func(tag int, ask operators.Ask) *benchView {
@@ -52,7 +66,7 @@ func BenchmarkColdPoll(b *testing.B) {
 			v.also = v.also.With(slices.Index(counters, name))
 		}
 		var ids []item.ID
-		for _, u := range live {
+		for _, u := range f.live {
 			if key := w.AppendKey(nil, u.Item); hasPrefix(key, q.Prefix) && len(ids) < 4*q.K {
 				ids = append(ids, testSecret.ID(key), testSecret.ID(key[1:]))
 			}
@@ -101,4 +115,45 @@ func BenchmarkColdPoll(b *testing.B) {
 	report("getting ready for any question", "%s", spread(warmings))
 	report("the first poll", "%d panels: %s", len(asks), spread(colds))
 	report("the second", "%s", spread(seconds))
+}
+
+// BenchmarkAnalysts times first filters and depths that the lab's analysts ask, each alone. Run it as BenchmarkColdPoll.
+func BenchmarkAnalysts(b *testing.B) {
+	f := newFleetBranch(b, 346482)
+	defer f.Close()
+	f.warm()
+	texts := item.NewTexts
+	cases := []struct {
+		what string
+		item.Selection
+	}{
+		{"two to exclude", item.Selection{Filter: item.Filter{Exclude: texts("/api/", "/static/")}}},
+		{"no such text, two to exclude", item.Selection{Filter: item.Filter{Contains: texts("no such text"), Exclude: texts("/api/", "/static/")}}},
+		{"two to contain, suffixes", item.Selection{Filter: item.Filter{Contains: texts("gift", "kids"), Suffix: texts(".webp", ".gif")}}},
+		{"one to contain", item.Selection{Filter: item.Filter{Contains: texts("sale")}}},
+		{"a short one to contain", item.Selection{Filter: item.Filter{Contains: texts("ic")}}},
+		{"suffixes", item.Selection{Filter: item.Filter{Suffix: texts(".js", ".json", ".html")}}},
+		{"depth 2, one to exclude", item.Selection{Depth: 2, Filter: item.Filter{Exclude: texts("images")}}},
+		{"depth 3", item.Selection{Depth: 3}},
+		{"depth 4", item.Selection{Depth: 4}},
+	}
+	costs := make([][]time.Duration, len(cases))
+	for b.Loop() {
+		for i, s := range cases {
+			must(0, f.whileOpen(func() {
+				for _, t := range f.tallies.all {
+					if t.sieve != nil || t.tree != nil {
+						f.tallies.drop(t)
+					}
+				}
+			}))
+			f.reporter = reports.NewReporter(testSecret, reports.PageBytes)
+			v, before := f.newView(1+i, s.Selection, 300, 500), cpuTime()
+			pprof.Do(b.Context(), pprof.Labels("case", s.what), func(context.Context) { f.ask(v) })
+			costs[i] = append(costs[i], cpuTime()-before)
+		}
+	}
+	for i, s := range cases {
+		report(s.what, "%s", spread(costs[i]))
+	}
 }
