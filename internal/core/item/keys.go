@@ -55,3 +55,20 @@ func (k *Keys) Sharing(i, bytes int) uint64 {
 	}
 	return 1<<end - 1<<i
 }
+
+// hasAt reports whether a key has a text at a place, without writing the key out.
+func (k *Keys) hasAt(i, start int, text string) bool {
+	end := start + len(text)
+	if start < 0 || end > int(k.parts[i].len()) {
+		return false
+	}
+	for ; end > start; i-- {
+		p := &k.parts[i]
+		for shift := int(p.start - p.shared); end > max(start, int(p.shared)); end-- {
+			if k.text[shift+end-1] != text[end-1-start] {
+				return false
+			}
+		}
+	}
+	return true
+}

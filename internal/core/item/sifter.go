@@ -2,7 +2,8 @@ package item
 
 // Filtering many keys at once. A text that a key has ends either in what the key shares with the one before it,
 // which then has it too, or in its rest. So it is enough to search the rests, where they lie, and to look at each
-// rest's first bytes for a text that began before them.
+// rest's first bytes for a text that began before them. If each text has a byte that is rare in the keys, it is
+// quicker still to look only around those bytes.
 
 import (
 	"bytes"
@@ -29,6 +30,9 @@ type Sifter struct {
 
 	// lacked has for each text the place of the byte that some keys last lacked.
 	lacked [MaxFilterTexts]int
+	// rare has for each text the place of the byte that has lately been rarest in the keys. Each turn compares another with it.
+	rare [MaxFilterTexts]int
+	turn int
 
 	// Of the keys in hand: which have each text, and how many more places may be compared.
 	having [MaxFilterTexts]uint64
@@ -102,7 +106,15 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 	}
 	clear(s.having[:len(s.texts)])
 	s.tries = len(k.text) / 2
-	if len(s.places) > 1 && s.maySpell(k) {
+	switch {
+	case len(s.places) == 1 || !s.maySpell(k):
+	case s.haveRareBytes(k):
+		for i, text := range s.texts {
+			if len(text) > 1 {
+				s.having[i] = s.findAround(k, text, s.rare[i])
+			}
+		}
+	default:
 		s.find(k, k)
 		s.find(k, s.seamsOf(k))
 	}
@@ -149,6 +161,62 @@ func (s *Sifter) maySpell(k *Keys) bool {
 		}
 	}
 	return false
+}
+
+// samplesPerByte is how many samples take as long as a look around one byte.
+const samplesPerByte = 16
+
+// haveRareBytes reports whether looking around one byte of each text is quicker than sampling.
+func (s *Sifter) haveRareBytes(k *Keys) bool {
+	s.turn++
+	left := len(k.text) / s.stride / samplesPerByte
+	for i, text := range s.texts {
+		if len(text) == 1 {
+			continue
+		}
+		n := bytes.Count(k.text, []byte{text[s.rare[i]]})
+		if other := s.turn % len(text); n > 4 && other != s.rare[i] {
+			if m := bytes.Count(k.text, []byte{text[other]}); m < n {
+				n, s.rare[i] = m, other
+			}
+		}
+		if left -= n + 4; left < 0 { // going through the keys' text takes as long as a few looks
+			return false
+		}
+	}
+	return true
+}
+
+// findAround returns a bit for each key that has a text. Wherever the text lies, its byte at
+// an offset is in the rest of that key, or of an earlier one with which the key shares it.
+func (s *Sifter) findAround(k *Keys, text string, offset int) (having uint64) {
+	parts, i := k.parts[:k.n], 0
+	for at := 0; s.tries >= 0; at++ {
+		n := bytes.IndexByte(k.text[at:], text[offset])
+		if n < 0 {
+			break
+		}
+		for at += n; i < len(parts) && int(parts[i].end) <= at; {
+			i++
+		}
+		if i == len(parts) {
+			break
+		}
+		place := int(parts[i].shared) + at - int(parts[i].start) // in the key
+		if at < int(parts[i].start) || place < offset {
+			continue
+		}
+		// A key that shares all the bytes where the text would lie is like the one before it.
+		start := place - offset
+		for j := i; j < len(parts) && (j == i || int(parts[j].shared) > place); {
+			alike := k.Sharing(j, start+len(text))
+			if s.tries--; k.hasAt(j, start, text) {
+				having |= alike
+			}
+			j = bits.Len64(alike)
+		}
+	}
+	return having
 }
 
 // endsWell is hasSuffix for one of some keys.
