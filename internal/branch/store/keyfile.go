@@ -315,6 +315,17 @@ func (c *keyCursor) at(rank int) (_ []byte, err error) {
 	return c.key, nil
 }
 
+// sharedStart returns the bytes with which all keys from one rank to another start.
+func (c *keyCursor) sharedStart(first, last int) ([]byte, error) {
+	key, err := c.at(first)
+	if err != nil {
+		return nil, err
+	}
+	start := bytes.Clone(key)
+	key, err = c.at(last)
+	return start[:coding.SharedPrefix(start, key)], err
+}
+
 // readKeys replaces some keys by those of a block.
 func (k *keyFile) readKeys(blocks *disk.BlockBuffer, block int, keys *item.Keys) error {
 	b, err := blocks.Get(block)

@@ -43,6 +43,9 @@ type keyReader interface {
 	begin(*rows.Rows)
 	// look is called with some of a step's keys and their slots, perhaps without a lock. Those that have the prefix have their bits set in which.
 	look(slots []uint32, keys *item.Keys, which uint64)
+	// decidedBy reports whether it needs no more of some keys than their start. It may then be given just that, by lookAtStart.
+	decidedBy(start []byte) bool
+	lookAtStart(slots []uint32, start []byte)
 	// learn ends a step, under Store.mu. Only the slots that are still at this home have the keys that look was given.
 	learn(r *rows.Rows, home uint8) error
 }
@@ -253,16 +256,16 @@ func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err 
 			return false, err
 		}
 		stepEnd := min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
-		// Sorted keys that lie between two of one group are in it too, and need not be read.
-		if d, alone := readers[0].(*deepening); alone && len(readers) == 1 {
-			group, err := d.groupOfRanks(&ends, rank, stepEnd-1)
-			if err != nil {
-				return false, err
+		// Sorted keys start as the first and the last of them both do. That may be all that is needed of them.
+		start, err := ends.sharedStart(rank, stepEnd-1)
+		if err != nil {
+			return false, err
+		}
+		if !slices.ContainsFunc(readers, func(reader keyReader) bool { return !reader.decidedBy(start) }) {
+			for _, reader := range readers {
+				reader.lookAtStart(ps.slots[rank%slotsPerBlock:][:stepEnd-rank], start)
 			}
-			if group != nil {
-				d.addGroup(group)
-				d.slots, rank = append(d.slots, ps.slots[rank%slotsPerBlock:][:stepEnd-rank]...), stepEnd
-			}
+			rank = stepEnd
 		}
 		for rank < stepEnd {
 			first := rank - rank%keysPerBlock

@@ -90,6 +90,14 @@ func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
 	}
 }
 
+func (f *sifting) decidedBy(start []byte) bool { return f.matcher.Excludes(start) }
+
+func (f *sifting) lookAtStart(slots []uint32, _ []byte) {
+	if f.usual() != 0 {
+		f.exceptions = append(f.exceptions, slots...)
+	}
+}
+
 func (f *sifting) learn(r *rows.Rows, home uint8) error {
 	f.cover(r.Slots()) // a sieve that has been dropped since it joined the pass hears of no new slots
 	kept := f.usual() == 0

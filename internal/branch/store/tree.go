@@ -416,19 +416,11 @@ func stemOf(key, group []byte) []byte {
 	return group
 }
 
-// groupOfRanks returns the group of the keys at two ranks, or nil if they are not in one.
-func (d *deepening) groupOfRanks(keys *keyCursor, first, last int) ([]byte, error) {
-	key, err := keys.at(first)
-	if err != nil {
-		return nil, err
-	}
-	group := bytes.Clone(d.matcher.Group(key))
-	stem := bytes.Clone(stemOf(key, group))
-	key, err = keys.at(last)
-	if err != nil || !bytes.HasPrefix(key, stem) {
-		return nil, err
-	}
-	return group, nil
+func (d *deepening) decidedBy(start []byte) bool { return d.matcher.Group(start) != nil }
+
+func (d *deepening) lookAtStart(slots []uint32, start []byte) {
+	d.addGroup(d.matcher.Group(start))
+	d.slots = append(d.slots, slots...)
 }
 
 func (d *deepening) learn(r *rows.Rows, home uint8) error {

@@ -127,6 +127,14 @@ func (m *Matcher) passes(key []byte) bool {
 	return (m.suffix == nil || m.hasSuffix(key)) && m.finder.in(key) == m.wanted
 }
 
+// Excludes reports whether the start of a key has a text that no kept key may have.
+func (m *Matcher) Excludes(start []byte) bool {
+	if m.paths || m.half != 0 {
+		start = PathOf(start)
+	}
+	return m.finder.in(start)&^m.wanted != 0
+}
+
 // mayEnd returns the suffixes that agree with a key's last bytes.
 func (m *Matcher) mayEnd(last *[endingBytes]byte) textSet {
 	return m.endings[0][last[2]] & m.endings[1][last[1]] & m.endings[2][last[0]]
