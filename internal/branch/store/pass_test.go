@@ -112,3 +112,26 @@ func TestGroupsThatFillWholeStepsOfAPass(t *testing.T) {
 	settle(s.Store)
 	s.askInTurn(1, item.Selection{Prefix: "/a/1", Depth: 1}, item.Selection{Depth: 2}, item.Selection{Prefix: "/a", Depth: 2}, item.Selection{Depth: 1})
 }
+
+// Each directory has two whole steps, and parts of two more.
+func TestExcludedTextsThatFillWholeStepsOfAPass(t *testing.T) {
+	t.Parallel()
+	opts := testOptions(vfs.NewMem(), newClock())
+	s := &scanned{T: t, Store: mustOpen(t, opts)}
+	var lines []line
+	for i := range 9*slotsPerBlock + 300 {
+		lines = append(lines, one(fmt.Sprint([]string{"/a/x/", "/b/y/", "/c?y/"}[i%3], i), uint64(1+i%9)))
+	}
+	mustSend(t, s.Store, "", 0, lines...)
+	s.add(midnight, lines)
+	settle(s.Store)
+	if len(s.keyFiles) != 1 || s.keyFiles[0].Keys != len(lines) {
+		t.Fatal("the keys are not in one file")
+	}
+	filter := func(contains, exclude string) item.Filter {
+		return item.Filter{Contains: item.Texts(contains), Exclude: item.Texts(exclude)}
+	}
+	s.askInTurn(1, item.Selection{Filter: filter("", "/a/")}, item.Selection{Filter: filter("", "/b/y/1")}, item.Selection{Filter: filter("/b/", "")},
+		item.Selection{Filter: filter("7", "y/")}, item.Selection{Filter: filter("", "x"), Prefix: "/a/x/1"}, item.Selection{Filter: filter("", "/b/"), Depth: 3},
+		item.Selection{Filter: filter("", "y/"), Depth: item.ByPath})
+}

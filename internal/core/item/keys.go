@@ -59,7 +59,7 @@ func (k *Keys) Sharing(i, bytes int) uint64 {
 // hasAt reports whether a key has a text at a place, without writing the key out.
 func (k *Keys) hasAt(i, start int, text string) bool {
 	end := start + len(text)
-	if start < 0 || end > int(k.parts[i].len()) {
+	if end > int(k.parts[i].len()) {
 		return false
 	}
 	for ; end > start; i-- {

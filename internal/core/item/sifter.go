@@ -104,10 +104,17 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 	if s.half == Queried {
 		return s.keepsPaths(k)
 	}
+	spelt := false // whether the keys may have any text
+	for i := range s.texts {
+		if s.wanted>>i&1 == 1 && !s.maySpell(k, i) {
+			return 0
+		}
+		spelt = spelt || s.wanted != 0 || s.maySpell(k, i)
+	}
 	clear(s.having[:len(s.texts)])
 	s.tries = len(k.text) / 2
 	switch {
-	case len(s.places) == 1 || !s.maySpell(k):
+	case len(s.places) == 1 || !spelt:
 	case s.haveRareBytes(k):
 		for i, text := range s.texts {
 			if len(text) > 1 {
@@ -148,19 +155,17 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 	return kept
 }
 
-// maySpell reports whether some keys have between them all the bytes of any text. Sorted neighbours are
+// maySpell reports whether some keys have between them all the bytes of a text. Sorted neighbours are
 // alike, so they mostly lack one, and the same as the last did. Looking for a byte is far quicker than sampling.
-func (s *Sifter) maySpell(k *Keys) bool {
-	for i, text := range s.texts {
-		at, left := &s.lacked[i], len(text)
-		for ; left > 0 && bytes.IndexByte(k.text, text[*at]) >= 0; left-- {
-			*at = (*at + 1) % len(text)
+func (s *Sifter) maySpell(k *Keys, i int) bool {
+	text, at := s.texts[i], &s.lacked[i]
+	for range len(text) {
+		if bytes.IndexByte(k.text, text[*at]) < 0 {
+			return false
 		}
-		if left == 0 {
-			return true
-		}
+		*at = (*at + 1) % len(text)
 	}
-	return false
+	return true
 }
 
 // samplesPerByte is how many samples take as long as a look around one byte.

@@ -148,9 +148,11 @@ var plantedBugs = []struct {
 	{"wants any one of contains", Exact, []Kind{pause}, []edit{
 		{"core/item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.finder.in(key) != 0)"},
 		{"core/item/sifter.go", "kept &= s.having[i]", "if s.wanted>>i > 1 { s.having[i+1] |= s.having[i] } else { kept &= s.having[i] }"},
+		{"core/item/sifter.go", "s.wanted>>i&1 == 1 && !s.maySpell(k, i)", "false"},
 	}},
 	{"looks for exclude only after the prefix", Exact, []Kind{pause}, []edit{
 		{"core/item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&m.wanted|m.finder.in(key[len(m.prefix):]) == m.wanted"},
+		{"core/item/filter.go", "m.finder.in(start)", "m.finder.in(start[min(len(m.prefix), len(start)):])"},
 		{"core/item/sifter.go", "kept &^= s.having[i]", "for n := range k.n { if key := k.Key(n); bytes.Contains(key[min(len(s.prefix), len(key)):], []byte(text)) { kept &^= 1 << n } }"},
 	}},
 	{"finds a suffix anywhere", Exact, []Kind{pause}, []edit{
