@@ -132,6 +132,6 @@ func TestExcludedTextsThatFillWholeStepsOfAPass(t *testing.T) {
 		return item.Filter{Contains: item.Texts(contains), Exclude: item.Texts(exclude)}
 	}
 	s.askInTurn(1, item.Selection{Filter: filter("", "/a/")}, item.Selection{Filter: filter("", "/b/y/1")}, item.Selection{Filter: filter("/b/", "")},
-		item.Selection{Filter: filter("7", "y/")}, item.Selection{Filter: filter("", "x"), Prefix: "/a/x/1"}, item.Selection{Filter: filter("", "/b/"), Depth: 3},
-		item.Selection{Filter: filter("", "y/"), Depth: item.ByPath})
+		item.Selection{Filter: filter("7", "y/")}, item.Selection{Filter: filter("", "x"), Prefix: "/a/x/1"}, item.Selection{Filter: filter("", "/b/"), Depth: 3})
+	wantError(t, s.check(rand.New(rand.NewPCG(1, 2)), s.Pin(), item.Selection{Filter: filter("", "y/"), Depth: item.ByPath}), nil)
 }
