@@ -39,3 +39,4 @@
 | [3730](3730-a-cold-dashboard.md) | A cold dashboard: wide directories are kept ready, and share a window's scan. | |
 | [3731](3731-a-read-that-waited-for-the-disk.md) | A cached read that waited for another file's sync. | |
 | [3813](3813-the-cost-of-the-spaces-and-a-ninth-counter.md) | The cost of the spaces, and a ninth counter | |
+| [3900](3900-a-first-filter.md) | A first filter: rare bytes, and blocks and steps that need no search. | |
