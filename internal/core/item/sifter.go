@@ -185,7 +185,8 @@ func (s *Sifter) haveRareBytes(k *Keys) bool {
 				n, s.rare[i] = m, other
 			}
 		}
-		if left -= n + 4; left < 0 { // going through the keys' text takes as long as a few looks
+		left -= n + 4 // going through the keys' text takes as long as a few looks
+		if left < 0 {
 			return false
 		}
 	}
@@ -215,7 +216,8 @@ func (s *Sifter) findAround(k *Keys, text string, offset int) (having uint64) {
 		start := place - offset
 		for j := i; j < len(parts) && (j == i || int(parts[j].shared) > place); {
 			alike := k.Sharing(j, start+len(text))
-			if s.tries--; k.hasAt(j, start, text) {
+			s.tries--
+			if k.hasAt(j, start, text) {
 				having |= alike
 			}
 			j = bits.Len64(alike)
