@@ -126,4 +126,6 @@
 | [3832](3832-the-outside-cases-of-losses.md) | The outside cases of losses and wrong answers | |
 | [3850](3850-records-over-http-and-four-formats.md) | Records over HTTP and four stock formats, as a user breaks them | |
 | [3701](3701-against-a-recent-clickhouse.md) | Against ClickHouse 26.7, TPUT and the baseline. | |
+| [3881](3881-one-shop-away-as-a-new-user.md) | One shop away, as a new user sees it. | |
 | [3703](3703-the-whole-fleet-on-a-new-seed.md) | The whole fleet on a new seed. | |
+| [3920](3920-trying-to-break-the-tiers.md) | Trying to break the tiers of a roof. | |
