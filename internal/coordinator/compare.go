@@ -117,10 +117,10 @@ func (n *Node) keepPace(q *question) {
 
 // comparison describes the earlier window of an answer whose own has lasted so many seconds.
 func (n *Node) comparison(q *question, snapshots answer.Snapshots, missing []client.Missing, length float64) *client.Earlier {
-	var parts []part
+	var parts []answerPart
 	for name, s := range snapshots {
 		if s.Before != nil {
-			parts = append(parts, part{branch: name, sinceSeq: s.Before.SinceSeq, seq: s.Before.Seq, counted: s.Coverage})
+			parts = append(parts, answerPart{branch: name, sinceSeq: s.Before.SinceSeq, seq: s.Before.Seq, counted: s.Coverage})
 		}
 	}
 	coverage := n.answerCoverage(q.Selection.In(q.Before), item.CounterSet(0).With(q.Selection.Counter), parts, missing)

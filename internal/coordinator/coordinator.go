@@ -170,7 +170,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.totals = totals.New(filepath.Join(config.Dir, totals.FileName), n.fleetID(), n.log)
 	config.Identity.KeepSuccessorIn(filepath.Join(config.Dir, "next-authority"))
-	n.ledger.HeedRotations(config.Identity.MissedRotation)
+	n.ledger.WatchRotations(config.Identity.MissedRotation)
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
 	}

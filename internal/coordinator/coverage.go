@@ -19,8 +19,8 @@ const (
 	maxExamples = 5
 )
 
-// A part is what an answer has of one branch: the batches sinceSeq+1 to seq, of the snapshot that it names.
-type part struct {
+// An answerPart is what an answer has of one branch: the batches sinceSeq+1 to seq, of the snapshot that it names.
+type answerPart struct {
 	branch        string
 	sinceSeq, seq uint64
 	takenAt       time.Time
@@ -34,21 +34,21 @@ type part struct {
 }
 
 // partsOf returns an answer's parts, in order of branch.
-func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []part) {
+func partsOf(snapshots answer.Snapshots, missing []client.Missing) (parts []answerPart) {
 	isMissing, n := namesOf(missing), 0
 	for range snapshots {
 		n++
 	}
 	parts = slices.Grow(parts, n)
 	for name, s := range snapshots {
-		parts = append(parts, part{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), isMissing[name], float64(s.Total), s.Coverage})
+		parts = append(parts, answerPart{name, s.SinceSeq, s.Seq, time.UnixMilli(s.TakenAtMillis), isMissing[name], float64(s.Total), s.Coverage})
 	}
 	return parts
 }
 
 // partOf returns a branch's part, or nil.
-func partOf(parts []part, branch string) *part {
-	i, found := slices.BinarySearchFunc(parts, branch, func(p part, name string) int { return strings.Compare(p.branch, name) })
+func partOf(parts []answerPart, branch string) *answerPart {
+	i, found := slices.BinarySearchFunc(parts, branch, func(p answerPart, name string) int { return strings.Compare(p.branch, name) })
 	if !found {
 		return nil
 	}
@@ -69,7 +69,7 @@ func namesOf(missing []client.Missing) map[string]bool {
 }
 
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
-func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []part) client.Coverage {
+func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []answerPart) client.Coverage {
 	var sums [item.MaxCounters]gapSum
 	coverage := client.Coverage{Of: selection.Space.Name(), LateStart: lateStart(selection, parts, nil)}
 	for counter, name := range n.config.Counters {
@@ -122,7 +122,7 @@ type gapSum struct {
 }
 
 // add takes one branch's part.
-func (s *gapSum) add(p part, counter int) {
+func (s *gapSum) add(p answerPart, counter int) {
 	if p.sinceSeq == p.seq {
 		return
 	}
@@ -148,7 +148,7 @@ func (s *gapSum) add(p part, counter int) {
 }
 
 // lateStart describes the parts that have no batch from before the selection's window, or returns nil if there are none.
-func lateStart(selection item.Selection, parts []part, writtenOff []client.WriteOff) *client.LateStart {
+func lateStart(selection item.Selection, parts []answerPart, writtenOff []client.WriteOff) *client.LateStart {
 	late := client.LateStart{Examples: []string{}}
 	for _, p := range parts {
 		if p.seq == 0 {
@@ -172,7 +172,7 @@ func lateStart(selection item.Selection, parts []part, writtenOff []client.Write
 }
 
 // bytesServed describes the parts with a batch whose log did not say what was fetched, or returns nil if there are none.
-func bytesServed(parts []part) (served *client.BytesServed) {
+func bytesServed(parts []answerPart) (served *client.BytesServed) {
 	for _, p := range parts {
 		if p.hasBytesServed() {
 			served = withServed(served, p.branch)
@@ -181,7 +181,7 @@ func bytesServed(parts []part) (served *client.BytesServed) {
 	return served
 }
 
-func (p part) hasBytesServed() bool {
+func (p answerPart) hasBytesServed() bool {
 	return p.counted != nil && p.counted.BytesServed.Overlaps(p.sinceSeq, p.seq)
 }
 

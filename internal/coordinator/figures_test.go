@@ -19,7 +19,7 @@ import (
 )
 
 func TestAWindowLastsUntilItsSnapshots(t *testing.T) {
-	parts := []part{{takenAt: time.Unix(1012, 0)}, {takenAt: time.Unix(9000, 0)}, {takenAt: time.Unix(1011, 0)}, {takenAt: time.Unix(5, 0), missing: true}}
+	parts := []answerPart{{takenAt: time.Unix(1012, 0)}, {takenAt: time.Unix(9000, 0)}, {takenAt: time.Unix(1011, 0)}, {takenAt: time.Unix(5, 0), missing: true}}
 	for _, asked := range []int64{1002, 1012, 1290} {
 		for until, want := range map[int64]float64{0: 12, 1300: 12, 1005: 5} {
 			if got := lengthSoFar(item.Selection{Since: 1000, Until: until}, parts, time.Unix(asked, 0)); got != want {
@@ -62,8 +62,8 @@ func printTo(series *string) gauger {
 func TestAShareOfLinksThatWereNotAllCountedIsMarked(t *testing.T) {
 	n := &Node{fleet: &fleet.Fleet{}}
 	n.config.Counters = []string{fetchedCounter}
-	counting := &share{values: map[string]client.Count{fetchedCounter: 900}, part: &part{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
-	idle := &share{part: &part{}}
+	counting := &share{values: map[string]client.Count{fetchedCounter: 900}, part: &answerPart{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
+	idle := &share{part: &answerPart{}}
 	counting.Kbps, idle.Kbps = 8, 8
 	g := n.group(item.Selection{Since: 1}, 1, []*share{counting, idle})
 	var series string
@@ -136,7 +136,7 @@ func TestAGroupThatHasNeverCountedIsNoQuietOne(t *testing.T) {
 }
 
 func BenchmarkLengthSoFar(b *testing.B) {
-	parts := make([]part, 2400)
+	parts := make([]answerPart, 2400)
 	for i := range parts {
 		parts[i].takenAt = time.UnixMilli(int64(i) * 7919 % 900)
 	}

@@ -37,7 +37,7 @@ func (n *Node) readLabel(query *httpapi.Query, parameter, label string) string {
 }
 
 // sources adds up the traffic of the branches that answered, for each value of a label, with the largest first.
-func sources(roster *answer.Roster, label string, parts []part, missing []client.Missing) []client.Source {
+func sources(roster *answer.Roster, label string, parts []answerPart, missing []client.Missing) []client.Source {
 	sums := map[string]client.Source{}
 	add := func(branch string, missing int, traffic float64) {
 		value := branch

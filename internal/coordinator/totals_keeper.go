@@ -76,7 +76,7 @@ func (n *Node) serveTotalsBackup(w http.ResponseWriter, _ *http.Request) error {
 	return n.totals.Backup(w)
 }
 
-type keeper struct {
+type totalsKeeper struct {
 	*Node
 	// seen has how each branch was at the last look.
 	seen map[string]branchSigns
@@ -99,7 +99,7 @@ type branchSigns struct {
 
 // keepTotals runs until ctx ends.
 func (n *Node) keepTotals(ctx context.Context) {
-	k := &keeper{Node: n, pending: map[string]bool{}, caughtUpAt: time.Now(), topsTried: map[totals.Period]bool{}, pulled: map[string]*pulled{}}
+	k := &totalsKeeper{Node: n, pending: map[string]bool{}, caughtUpAt: time.Now(), topsTried: map[totals.Period]bool{}, pulled: map[string]*pulled{}}
 	for n.config.TotalsEvery > 0 && rest(ctx, n.config.TotalsEvery) == nil {
 		n.noteTotals(k.pullFromOthers(ctx))
 		if k.isBusy() || !k.lookAtBranches() || !k.hasTurn() || k.pass(ctx) != nil {
@@ -114,7 +114,7 @@ func (n *Node) keepTotals(ctx context.Context) {
 
 // isBusy reports whether others are asking. Standing questions may leave no pause
 // at all, so after an hour of waiting the keeper makes do with few being under way.
-func (k *keeper) isBusy() bool {
+func (k *totalsKeeper) isBusy() bool {
 	underway := len(k.engine.Underway())
 	return underway > crowd/2 || underway > 0 && time.Since(k.caughtUpAt) < k.config.Hour
 }
@@ -128,10 +128,10 @@ func rest(ctx context.Context, d time.Duration) error {
 }
 
 // hasTurn reports whether this is the coordinator that fetches the totals.
-func (k *keeper) hasTurn() bool { return k.peers == nil || k.peers.HasUpkeep() }
+func (k *totalsKeeper) hasTurn() bool { return k.peers == nil || k.peers.HasUpkeep() }
 
 // lookAtBranches notes which have changed, and reports whether any can be asked.
-func (k *keeper) lookAtBranches() (anyUp bool) {
+func (k *totalsKeeper) lookAtBranches() (anyUp bool) {
 	seen := map[string]branchSigns{}
 	for _, b := range k.fleet.Branches().Branches {
 		was := k.seen[b.Name]
@@ -155,7 +155,7 @@ func (k *keeper) lookAtBranches() (anyUp bool) {
 }
 
 // pass asks about every period that needs it, the newest of each kind first.
-func (k *keeper) pass(ctx context.Context) error {
+func (k *totalsKeeper) pass(ctx context.Context) error {
 	c, now := k.calendar(), k.config.Now().Unix()
 	firstMonth := c.Start(c.DateOf(now).Month().AddMonths(-window.KeptMonths))
 	list, err := k.totals.Heads(firstMonth)
@@ -163,7 +163,7 @@ func (k *keeper) pass(ctx context.Context) error {
 		k.noteTotals(err)
 		return err
 	}
-	heads := map[totals.Period]totals.Head{}
+	heads := map[totals.Period]totals.RecordHead{}
 	for _, h := range list {
 		heads[h.Period] = h
 	}
@@ -196,7 +196,7 @@ func (k *keeper) pass(ctx context.Context) error {
 
 // fetch asks all branches about a period, or else those of pending that need it.
 // It takes out of pending those that have nothing older, and renews head.Oldest.
-func (k *keeper) fetch(ctx context.Context, head *totals.Head, all bool, pending map[string]bool) error {
+func (k *totalsKeeper) fetch(ctx context.Context, head *totals.RecordHead, all bool, pending map[string]bool) error {
 	p := head.Period
 	had, err := k.totals.Get(p, pending)
 	if err != nil {
@@ -251,7 +251,7 @@ func (k *keeper) fetch(ctx context.Context, head *totals.Head, all bool, pending
 
 // fetchTops asks for the objects of the days and months that branches keep. Each is followed by a long rest,
 // so it leaves some to the next pass. A fleet with a retention is to forget its keys, so it has none stored.
-func (k *keeper) fetchTops(ctx context.Context) error {
+func (k *totalsKeeper) fetchTops(ctx context.Context) error {
 	c, now, began := k.calendar(), k.config.Now().Unix(), time.Now()
 	tried := map[totals.Period]bool{}
 	var wanted []totals.Period
@@ -281,7 +281,7 @@ func (k *keeper) fetchTops(ctx context.Context) error {
 }
 
 // fetchTop asks for a period's objects, if the stored ones are of less traffic than its totals.
-func (k *keeper) fetchTop(ctx context.Context, p totals.Period) error {
+func (k *totalsKeeper) fetchTop(ctx context.Context, p totals.Period) error {
 	counter := max(slices.Index(k.config.Counters, defaultCounter), 0)
 	record, err := k.totals.Get(p, nil)
 	if err != nil || record.Traffic(counter) <= cmp.Or(record.Top, new(totals.Top)).Traffic {
@@ -307,7 +307,7 @@ func (k *keeper) fetchTop(ctx context.Context, p totals.Period) error {
 var errStandby = errors.New("another coordinator now fetches the totals")
 
 // whenIdle asks once nobody else does, gives up if a crowd comes, and then rests for the bytes that it took of a link.
-func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes float64, _ error)) error {
+func (k *totalsKeeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes float64, _ error)) error {
 	look := k.config.TotalsEvery / (10 * idleLooks)
 	for quiet := 0; ; quiet++ {
 		if k.isBusy() {
@@ -338,7 +338,7 @@ func (k *keeper) whenIdle(ctx context.Context, ask func(context.Context) (bytes 
 }
 
 // slowestKbps is read for each rest, since links come, go and are measured during a pass. With none up, no rest is needed.
-func (k *keeper) slowestKbps() float64 {
+func (k *totalsKeeper) slowestKbps() float64 {
 	slowest := math.Inf(1)
 	for _, b := range k.fleet.Branches().Branches {
 		if b.State != client.StateDown {

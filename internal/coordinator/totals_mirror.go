@@ -23,7 +23,7 @@ const totalsHeadsPath, totalsRecordPath = "/v1/totals/heads", "/v1/totals/record
 // A totalsListing has a coordinator's records after so many Writes. Whoever names that number gets no Heads.
 type totalsListing struct {
 	Writes uint64
-	Heads  []totals.Head
+	Heads  []totals.RecordHead
 }
 
 func (n *Node) serveTotalsHeads(w http.ResponseWriter, r *http.Request) (err error) {
@@ -57,7 +57,7 @@ type pulled struct {
 }
 
 // pullFromOthers returns only this coordinator's own failures. What another cannot give now, it is asked for next time.
-func (k *keeper) pullFromOthers(ctx context.Context) (err error) {
+func (k *totalsKeeper) pullFromOthers(ctx context.Context) (err error) {
 	if k.peers == nil {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (k *keeper) pullFromOthers(ctx context.Context) (err error) {
 	return err
 }
 
-func (k *keeper) pull(ctx context.Context, route mirror.Route, had *pulled) error {
+func (k *totalsKeeper) pull(ctx context.Context, route mirror.Route, had *pulled) error {
 	var theirs totalsListing
 	if json.Unmarshal(getFrom(ctx, route, totalsHeadsPath+"?"+had.writes), &theirs) != nil || had.writes == fmt.Sprint(theirs.Writes) {
 		return nil

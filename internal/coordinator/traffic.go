@@ -156,7 +156,7 @@ type share struct {
 	answer.Entry
 	values map[string]client.Count
 	// part is nil if it did not answer, and missing is nil unless the answer lists it.
-	part    *part
+	part    *answerPart
 	missing *client.Missing
 	// writtenOff means that the answer names a loss of the branch.
 	writtenOff bool
@@ -186,7 +186,7 @@ func sharesOf(found answer.Lookup) []*share {
 func (n *Node) group(selection item.Selection, seconds float64, members []*share) client.Group {
 	g := client.Group{Branches: len(members), Counters: map[string]client.Bounds{}}
 	sums, bounded := map[string]client.Count{}, true
-	var parts []part
+	var parts []answerPart
 	for _, s := range members {
 		if s.writtenOff {
 			g.WrittenOff++

@@ -101,7 +101,7 @@ func (n *Node) gridFor(q *question, now time.Time) window.Grid {
 // checkClock refuses an answer whose window was counted back from the coordinator's clock, if most
 // of the branches that answered contradict that clock. The window would then not be the one asked
 // for: on a clock that is fast it could lie in the future. Their snapshots were asked for at asked.
-func (n *Node) checkClock(asked time.Time, parts []part) error {
+func (n *Node) checkClock(asked time.Time, parts []answerPart) error {
 	tolerance := window.ClockTolerance(n.config.Hour)
 	earliest, latest := asked.Add(-tolerance), n.config.Now().Add(tolerance)
 	var agreeing int
@@ -153,7 +153,7 @@ func (n *Node) oldestKept() int64 {
 // lengthSoFar returns how many seconds of a window with a start lie before an answer's snapshots, by the middle one.
 // Every rate rests on this: the question may have waited for them, or they may be an earlier question's.
 // The time of asking serves only if no branch has answered.
-func lengthSoFar(s item.Selection, parts []part, asked time.Time) float64 {
+func lengthSoFar(s item.Selection, parts []answerPart, asked time.Time) float64 {
 	if s.Since == 0 {
 		return 0
 	}

@@ -9,7 +9,7 @@ import (
 
 // addWindowShares says, of each branch that did not answer, how much of the window so far its
 // snapshot covers. A window without a start has no such share.
-func addWindowShares(missing []client.Missing, selection item.Selection, parts []part, asked time.Time) {
+func addWindowShares(missing []client.Missing, selection item.Selection, parts []answerPart, asked time.Time) {
 	since, until := time.Unix(selection.Since, 0), asked
 	if end := time.Unix(selection.Until, 0); selection.Until != 0 && end.Before(asked) {
 		until = end

@@ -14,7 +14,7 @@ import (
 )
 
 // answerCoverage is coverage for a whole answer, which also names what was written off.
-func (n *Node) answerCoverage(selection item.Selection, counters item.CounterSet, parts []part, missing []client.Missing) client.Coverage {
+func (n *Node) answerCoverage(selection item.Selection, counters item.CounterSet, parts []answerPart, missing []client.Missing) client.Coverage {
 	coverage := n.coverage(selection, counters, parts)
 	coverage.WrittenOff = n.writtenOff(selection, parts, missing)
 	if len(missing) > 0 {
@@ -28,7 +28,7 @@ func (n *Node) answerCoverage(selection item.Selection, counters item.CounterSet
 
 // writtenOff returns the accepted losses that may have changed the parts of an answer, or what its
 // missing branches would add.
-func (n *Node) writtenOff(selection item.Selection, parts []part, missing []client.Missing) (all []client.WriteOff) {
+func (n *Node) writtenOff(selection item.Selection, parts []answerPart, missing []client.Missing) (all []client.WriteOff) {
 	since := selection.Since
 	if !selection.Windowed() {
 		since = n.oldestKept()

@@ -14,8 +14,8 @@ import (
 
 const sampleBytes = 300
 
-// A Tally says what became of some lines.
-type Tally struct {
+// A LineCounts says what became of some lines.
+type LineCounts struct {
 	Counted, Ignored, Bad int
 	// FirstBad is the start of the first line that could not be counted, and WhyBad the cause.
 	FirstBad string
@@ -29,7 +29,7 @@ type Tally struct {
 
 // A cutter turns lines into batches. It starts a new one wherever a window can start.
 type cutter struct {
-	Tally
+	LineCounts
 	counters []string
 	newBatch func() *client.Batch
 	// untimed makes batches as an outbox of version 4 did, which said nothing of their lines.

@@ -19,7 +19,7 @@ const lookBytes, lookLines = 256 << 10, 100
 type Sample struct {
 	// Files is how many the log has, live and rotated.
 	Files int
-	Tally
+	LineCounts
 	// Unclear, if not nil, says which flag the lines would wait for.
 	Unclear error
 }
@@ -39,7 +39,7 @@ func Look(config Config) (Sample, error) {
 	for r := range parser.Records(slices.Concat(lines[max(0, len(lines)-lookLines):]...)) {
 		c.add(r)
 	}
-	sample := Sample{Files: files, Tally: c.Tally}
+	sample := Sample{Files: files, LineCounts: c.LineCounts}
 	if !spool.Is(config.Log) {
 		sample.Unclear = parser.Settle()
 	}

@@ -71,7 +71,7 @@ type reader struct {
 	whyWaiting error
 	layoutWait
 	receiving
-	total Tally
+	total LineCounts
 	// badInARow counts the bad lines since the last good one.
 	badInARow int
 	// delay is what LogDelay gave at the time delayRead.
@@ -447,14 +447,14 @@ func (r *reader) cut(c chunk) {
 		r.pending = append(r.pending, storedBatch{gaps, label{Earliest: noLines}})
 	}
 	r.pending, r.at.LastLine, r.at.Layout = append(r.pending, lines.sealed...), lines.lastLine, r.parser.Layout
-	r.note(lines.Tally)
+	r.note(lines.LineCounts)
 	if len(c.lines) > 0 {
 		r.at.Memory = r.parser.Memory()
 	}
 }
 
 // note counts a chunk's lines, and logs what an operator should know of them.
-func (r *reader) note(t Tally) {
+func (r *reader) note(t LineCounts) {
 	r.lines.Add(float64(t.Counted))
 	r.badLines.Add(float64(t.Bad))
 	r.ignoredLines.Add(float64(t.Ignored))

@@ -170,7 +170,7 @@ func (w *world) start() {
 	f := &w.Folder
 	w.process = Start(f.Has)
 	exists := w.Note.Histories != nil
-	w.log(w.process.Heed(&f.State, f.Has, Finding{
+	w.log(w.process.ChangeFor(&f.State, f.Has, Finding{
 		Note: w.Note.Note, Original: exists, Related: exists && !w.NoteLost,
 		News: slices.ContainsFunc(w.Note.Histories, func(h history) bool { return !f.knows(h) }),
 	}))

@@ -38,9 +38,9 @@ func (s *State) Note(d Disk, runs []uint64) Note {
 	return Note{Batches: s.known(d), Runs: runs, Unheard: slices.Sorted(maps.Keys(s.Unheard)), WrittenOff: s.WrittenOff}
 }
 
-// Heed returns the change that a finding calls for, but for the note's batches. Once the change
+// ChangeFor returns the change that a finding calls for, but for the note's batches. Once the change
 // has been applied, tell those to Learn like any other evidence.
-func (p *Process) Heed(s *State, d Disk, f Finding) (c Change) {
+func (p *Process) ChangeFor(s *State, d Disk, f Finding) (c Change) {
 	c.WrittenOff = maps.Clone(f.Note.WrittenOff)
 	maps.DeleteFunc(c.WrittenOff, func(producer string, number uint64) bool {
 		last, _ := d.Last(producer)

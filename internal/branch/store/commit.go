@@ -396,7 +396,7 @@ func (s *Store) newGroup(refusal error) *group {
 	g := &group{Store: s, refusal: refusal, manifest: s.manifest.Copy(), usedBefore: s.used()}
 	g.keepTime()
 	g.age()
-	g.heed()
+	g.applyNotes()
 	if doubts := s.committer.doubts; len(doubts) > 0 {
 		g.owe(doubts, nil, 0)
 	}

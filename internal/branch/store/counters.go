@@ -151,6 +151,3 @@ func (s *Store) noteCheckpoint() {
 		s.loggedCounters, s.savedCounters = len(s.opts.Counters), s.opts.Counters
 	}
 }
-
-// Counters returns the names of the counters, in order.
-func (s *Store) Counters() []string { return slices.Clone(s.opts.Counters) }

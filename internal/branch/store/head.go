@@ -18,9 +18,9 @@ const (
 	shortHeads = 4
 )
 
-// A head lists the slots whose values are above a floor, at its tally's position. Values only rise, so it
+// A tallyHead lists the slots whose values are above a floor, at its tally's position. Values only rise, so it
 // has all that are above the floor at any earlier snapshot, and a change concerns it only by passing the floor.
-type head struct {
+type tallyHead struct {
 	floor uint64
 	// slots is in id order. It is replaced, never changed, so a reader may keep it.
 	slots []uint32
@@ -30,7 +30,7 @@ type head struct {
 	depth int
 }
 
-func (h *head) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
+func (h *tallyHead) outgrown() bool { return len(h.slots)+len(h.risen) > 2*h.depth }
 
 // deepSlots returns how many items the deep head should have.
 func (t *tally) deepSlots(p *Snapshot) int { return p.deepSlots(t.summary.levels.Above(0), t.listed) }
@@ -80,7 +80,7 @@ func (t *tally) candidates(p *Snapshot, levels *item.Histogram, threshold uint64
 }
 
 // headFor returns the shortest head that serves a threshold, or nil.
-func (t *tally) headFor(threshold uint64) (best *head) {
+func (t *tally) headFor(threshold uint64) (best *tallyHead) {
 	for _, h := range t.heads {
 		if h.floor <= threshold && (best == nil || h.floor > best.floor) {
 			best = h
@@ -93,7 +93,7 @@ func (t *tally) headFor(threshold uint64) (best *head) {
 // deep one. Values in a young window soon outgrow any floor. The tally's position is p's.
 func (t *tally) trimHeads(p *Snapshot) error {
 	deep := t.heads[0]
-	t.heads = slices.DeleteFunc(t.heads, func(h *head) bool { return h != deep && h.outgrown() })
+	t.heads = slices.DeleteFunc(t.heads, func(h *tallyHead) bool { return h != deep && h.outgrown() })
 	if !deep.outgrown() {
 		return nil
 	}
@@ -108,8 +108,8 @@ func (t *tally) trimHeads(p *Snapshot) error {
 }
 
 // shorten makes a head of at most so many slots from one that has been merged. The tally's position is p's.
-func (t *tally) shorten(p *Snapshot, long *head, depth int) (*head, error) {
-	h := &head{floor: max(long.floor, t.summary.levels.Leaving(depth, 0).Ceiling()), depth: depth}
+func (t *tally) shorten(p *Snapshot, long *tallyHead, depth int) (*tallyHead, error) {
+	h := &tallyHead{floor: max(long.floor, t.summary.levels.Leaving(depth, 0).Ceiling()), depth: depth}
 	table := &Table{snapshot: p, tally: t}
 	if !p.isWorthRemembering(len(long.slots)) {
 		table.Pace(longRead + 1) // no question needs most of these slots
@@ -124,7 +124,7 @@ func (t *tally) shorten(p *Snapshot, long *head, depth int) (*head, error) {
 }
 
 // merge puts the risen slots among the rest.
-func (h *head) merge(p *Snapshot) error {
+func (h *tallyHead) merge(p *Snapshot) error {
 	if len(h.risen) == 0 {
 		return nil
 	}

@@ -67,7 +67,7 @@ func (s *Store) KeepNote(f Finding, save func(manifest.Note) error) error {
 		n = max(n, 1)
 		c.save, c.ready, c.copied = save, f.Ready, f.Copied
 		c.found, c.aside = notes[:n], notes[n:]
-		g.heed()
+		g.applyNotes()
 	})
 }
 
@@ -83,7 +83,7 @@ func (g *group) recallNotes(tips []lineage.Tip) {
 		found[0].Batches = manifest.CloneMap(found[0].Batches)
 		manifest.Raise(found[0].Batches, maps.Collect(l.Batches()))
 		c.found, c.aside = found, c.aside[n:]
-		g.heed()
+		g.applyNotes()
 	}
 }
 
@@ -120,8 +120,8 @@ func (n *noting) saveNote(l *manifest.Manifest) error {
 	return n.save(note)
 }
 
-// heed logs what the committer's notes show, if it has found any.
-func (g *group) heed() {
+// applyNotes logs what the committer's notes show, if it has found any.
+func (g *group) applyNotes() {
 	l, c := g.manifest, &g.committer
 	if len(c.found) == 0 {
 		return
@@ -141,7 +141,7 @@ func (g *group) heed() {
 	newest := anonymous.Newest(l.Producers)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })
 	news := slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.Knows(t) })
-	change := c.process.Heed(&l.State, l, repair.Finding{
+	change := c.process.ChangeFor(&l.State, l, repair.Finding{
 		Note: note.Note, Original: original, Copied: c.copied, Related: l.HasAnyRun(note.Followed), News: news,
 	})
 	if original {

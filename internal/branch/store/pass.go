@@ -13,8 +13,8 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 )
 
-// A reading is how far a keyReader has got. It is guarded by Store.mu.
-type reading struct {
+// A keyReading is how far a keyReader has got. It is guarded by Store.mu.
+type keyReading struct {
 	// begun is set once it has had the keys in memory. It hears of those that are bound later in some other way.
 	begun bool
 	// files has the numbers of those that it has had since. Keys move only to new files, so it is ready when it has had all that there are.
@@ -25,7 +25,7 @@ type reading struct {
 }
 
 // abandoned counts the tables that wait for their turn only to give up. A pass that took their sieves along would do the work that nobody wants.
-func (r *reading) abandoned() (n int) {
+func (r *keyReading) abandoned() (n int) {
 	for _, failure := range r.queued {
 		if (*failure)() != nil {
 			n++
@@ -34,11 +34,11 @@ func (r *reading) abandoned() (n int) {
 	return n
 }
 
-func (r *reading) progress() *reading { return r }
+func (r *keyReading) progress() *keyReading { return r }
 
 // A keyReader learns something about the keys that have a prefix, in steps. It may meet a key more than once.
 type keyReader interface {
-	progress() *reading
+	progress() *keyReading
 	// begin is called first, under Store.mu.
 	begin(*rows.Rows)
 	// look is called with some of a step's keys and their slots, perhaps without a lock. Those that have the prefix have their bits set in which.
@@ -67,11 +67,11 @@ func (all keyReaders) learn(r *rows.Rows, home uint8) (err error) {
 }
 
 // those returns the readers of whose progress something is true. The caller holds Store.mu.
-func (all keyReaders) those(test func(*reading) bool) keyReaders {
+func (all keyReaders) those(test func(*keyReading) bool) keyReaders {
 	return slices.DeleteFunc(slices.Clone(all), func(reader keyReader) bool { return !test(reader.progress()) })
 }
 
-func isUnready(r *reading) bool { return !r.ready }
+func isUnready(r *keyReading) bool { return !r.ready }
 
 type pass struct {
 	*Snapshot
@@ -164,11 +164,11 @@ func (ps *pass) gather() error {
 	err := ps.write(func() {
 		for _, t := range s.tallies.all {
 			if t.sieve != nil && t.holders > t.sieve.abandoned() && !t.sieve.ready && t.keys.prefix == ps.prefix &&
-				!slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &t.sieve.reading }) {
+				!slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &t.sieve.keyReading }) {
 				ps.readers = append(ps.readers, &sifting{sieve: t.sieve})
 			}
 		}
-		joining = ps.readers.those(func(r *reading) bool { return !r.begun })
+		joining = ps.readers.those(func(r *keyReading) bool { return !r.begun })
 		for _, reader := range joining {
 			reader.begin(s.rows)
 		}
@@ -222,7 +222,7 @@ func (ps *pass) nextFile() (next *keyFile, wanting keyReaders, err error) {
 				next = s.keyFiles[i]
 			}
 		}
-		wanting = ps.readers.those(func(r *reading) bool { return next != nil && !r.ready && !slices.Contains(r.files, next.Number) })
+		wanting = ps.readers.those(func(r *keyReading) bool { return next != nil && !r.ready && !slices.Contains(r.files, next.Number) })
 	})
 	return next, wanting, err
 }

@@ -53,7 +53,7 @@ func TestAPassLeavesOutTheFilterOfATableThatWasAbandonedInTheQueue(t *testing.T)
 	abandoned.Abandon()
 	ps := &pass{Snapshot: p}
 	wantError(t, ps.gather(), nil)
-	if len(ps.readers) != 1 || ps.readers[0].progress() != &wanted.tally.sieve.reading {
+	if len(ps.readers) != 1 || ps.readers[0].progress() != &wanted.tally.sieve.keyReading {
 		t.Errorf("the pass has %d readers", len(ps.readers))
 	}
 	s.keysTurn.Unlock()

@@ -209,9 +209,9 @@ func (sc *scan) count() {
 }
 
 // head returns a head of the scan's depth. Its slots are sorted only if it is used.
-func (sc *scan) head() *head {
+func (sc *scan) head() *tallyHead {
 	sc.raiseFloor()
-	h := &head{floor: sc.floor, risen: make([]uint32, len(sc.above)), depth: sc.depth}
+	h := &tallyHead{floor: sc.floor, risen: make([]uint32, len(sc.above)), depth: sc.depth}
 	for i, it := range sc.above {
 		h.risen[i] = it.slot
 	}

@@ -23,7 +23,7 @@ type sieve struct {
 	sieveKey
 	matcher *item.Matcher
 	users   int // tallies
-	reading
+	keyReading
 	// kept has a bit for each slot. It is nil until loading begins.
 	kept []uint64
 }

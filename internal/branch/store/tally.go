@@ -46,7 +46,7 @@ type tally struct {
 	position uint64
 	summary  summary
 	// heads is empty until there has been a scan. The first is the deep one.
-	heads []*head
+	heads []*tallyHead
 	// listed is how many items the last read of the largest needed.
 	listed int
 }

@@ -82,7 +82,7 @@ type reach struct {
 	prefix  string
 	level   int
 	matcher *item.Matcher
-	reading
+	keyReading
 	// added is how many directories the reading of its keys has added, and addedGroups how many of those are at its level.
 	added, addedGroups int
 }

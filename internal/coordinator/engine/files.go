@@ -120,7 +120,7 @@ func (e *Engine) Load() error {
 		}
 	}
 	e.sweepOutlines()
-	// The folder gets its heads and its deed before the first answer needs them.
+	// The folder gets its heads and its version before the first answer needs them.
 	_ = e.awaitDisk(context.Background())
 	return err
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // The next process must not count a missing branch at an older snapshot than an answer has. So an answer leaves only once the
-// file of the branches' heads is on the disk, or else once they are in etcd (deed.go).
+// file of the branches' heads is on the disk, or else once they are in etcd (folderversion.go).
 // With no etcd it leaves once that file is gone, since the next process then drops all the others.
 const (
 	// diskPatience is how long an answer waits for the disk.
@@ -43,17 +43,17 @@ type headKeeper struct {
 	stored   time.Time
 
 	// These guard themselves. turns counts those that have begun.
-	deed  deed
-	turns atomic.Uint64
+	version folderVersion
+	turns   atomic.Uint64
 }
 
 // saveHeads returns nil once no answer so far can be undone by a kill or a power cut.
 func (e *Engine) saveHeads(ctx context.Context) error {
-	if e.heads.deed.isVoid() && e.voidDeed(ctx) == nil {
+	if e.heads.version.isVoid() && e.voidVersion(ctx) == nil {
 		return nil
 	}
 	err := e.awaitDisk(ctx)
-	if errors.Is(err, ErrDisk) && e.voidDeed(ctx) == nil {
+	if errors.Is(err, ErrDisk) && e.voidVersion(ctx) == nil {
 		return nil
 	}
 	return err
@@ -118,7 +118,7 @@ func (e *Engine) writeHeads(stopping bool) error {
 		return e.doWithoutHeads()
 	}
 	// The number is drawn before the file is, so that has every answer that has left under an earlier one.
-	number := k.deed.nextIfDoubted()
+	number := k.version.nextIfDoubted()
 	var file schedule.File
 	var due bool
 	e.locked(func(time.Time) { file, due = e.scheduler.UnsavedHeads(!k.saved) })
@@ -133,18 +133,18 @@ func (e *Engine) writeHeads(stopping bool) error {
 		}
 		k.saved = true
 	}
-	if number != 0 && e.saveDeed(number) != nil {
+	if number != 0 && e.saveVersion(number) != nil {
 		k.saved, k.failed = false, time.Now()
 		return ErrDisk // the next process would take etcd's heads
 	}
-	e.firstDeed()
+	e.firstVersion()
 	e.copyHeadsAtRest(stopping)
 	return nil
 }
 
 // doWithoutHeads is called when the disk has not taken them. ErrDisk sends them to etcd.
 func (e *Engine) doWithoutHeads() error {
-	if e.heads.deed.id != "" {
+	if e.heads.version.id != "" {
 		return ErrDisk
 	}
 	return e.removeHeads()

@@ -74,7 +74,7 @@ func (f *Fleet) followClockSteps(ctx context.Context) {
 	var votes []time.Duration
 	var differing int
 	for running := true; running; {
-		running = sleep(ctx, sweepEvery)
+		running = uptime.Sleep(ctx, sweepEvery)
 		if running { // or else the connections are closing
 			votes, differing = f.clockVotes(f.now())
 		}

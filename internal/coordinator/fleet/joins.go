@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/sys/uptime"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
@@ -48,7 +49,7 @@ func (f *Fleet) recordLostJoins(ctx context.Context) {
 			return
 		case <-f.lostJoins:
 		}
-		if f.revokeReplaced(ctx) != nil && sleep(ctx, revokeAgain) {
+		if f.revokeReplaced(ctx) != nil && uptime.Sleep(ctx, revokeAgain) {
 			signal(f.lostJoins)
 		}
 	}

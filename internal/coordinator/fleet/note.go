@@ -21,9 +21,9 @@ import (
 	"github.com/fernway/treetop/internal/sys/durable"
 )
 
-// A note is one such file. It has the path of its writer's store, a zero byte and the seal.
+// A stampNote is one such file. It has the path of its writer's store, a zero byte and the seal.
 // If the stamp is a first roster's, the digests of that roster's branches come first.
-type note struct {
+type stampNote struct {
 	shownStamp
 	path     string
 	branches []string
@@ -39,7 +39,7 @@ func (f *Fleet) HearNote() {
 // readNotes returns the note that all heed who are given its path, and the one that this store keeps while that is another's.
 // So a copy of a folder has a witness if it is a move, and stops nobody if it is a rehearsal.
 // A copy also heeds the notes of the other copies, since any of them may have been the true store.
-func (f *Fleet) readNotes() (notes []note, failed error) {
+func (f *Fleet) readNotes() (notes []stampNote, failed error) {
 	if f.config.Note == "" {
 		return nil, nil
 	}
@@ -53,7 +53,7 @@ func (f *Fleet) readNotes() (notes []note, failed error) {
 		theirs, gone := os.Stat(writer)
 		own, _ := os.Stat(f.config.Store) // one that is missing is the same as none
 		foreign = writer != "" && writer != f.config.Store && !os.SameFile(theirs, own)
-		notes = append(notes, note{f.unseal(sealed), path, branches, mayBeOurs && (!foreign || gone != nil)})
+		notes = append(notes, stampNote{f.unseal(sealed), path, branches, mayBeOurs && (!foreign || gone != nil)})
 		return foreign
 	}
 	isCopy := read(f.config.Note, true)

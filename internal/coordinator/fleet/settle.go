@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fernway/treetop/internal/sys/uptime"
 	"github.com/fernway/treetop/internal/transport/link/protocol"
 )
 
@@ -69,7 +70,7 @@ func (v *vigil) add(turn time.Duration) {
 
 // keep runs the vigil for as long as any wait needs it. It takes no lock, so that a large and busy fleet cannot pass for a stall.
 func (v *vigil) keep(ctx context.Context) {
-	for last := time.Now(); v.length() < SettleLimit && sleep(ctx, rollEvery); {
+	for last := time.Now(); v.length() < SettleLimit && uptime.Sleep(ctx, rollEvery); {
 		now := time.Now()
 		v.add(now.Sub(last))
 		last = now
@@ -117,7 +118,7 @@ func (r roll) settled(away, age, quiet time.Duration) bool {
 
 // sweep checks every second for what no message announces: silent links, expired certificates, and other coordinators' changes to the roster.
 func (f *Fleet) sweep(ctx context.Context) {
-	for sleep(ctx, sweepEvery) {
+	for uptime.Sleep(ctx, sweepEvery) {
 		f.Enforce()
 		f.countClocks()
 	}
@@ -126,7 +127,7 @@ func (f *Fleet) sweep(ctx context.Context) {
 // watch settles at the start, and after each stall of this process. Otherwise it
 // touches no branch, so that a large and busy fleet cannot make it late and pass for a stall.
 func (f *Fleet) watch(ctx context.Context, started time.Time) {
-	for f.settle(ctx, started, protocol.Never); sleep(ctx, tickEvery); {
+	for f.settle(ctx, started, protocol.Never); uptime.Sleep(ctx, tickEvery); {
 		f.mu.Lock()
 		stalled, stall := !isClosed(f.settledLocked()), time.Since(f.ticked)
 		resumed := f.resumed
@@ -152,7 +153,7 @@ func (f *Fleet) settle(ctx context.Context, started time.Time, away time.Duratio
 	}
 	expectedSince := max(time.Unix(lastSeen, 0).Add(-expectedWithin).Unix(), 1)
 	fewest, arrivals := math.MaxInt, int64(0)
-	for arrived := time.Duration(0); sleep(ctx, rollEvery+time.Duration(len(f.Members().All))*rollPerBranch); {
+	for arrived := time.Duration(0); uptime.Sleep(ctx, rollEvery+time.Duration(len(f.Members().All))*rollPerBranch); {
 		now, age := f.callRoll(started, expectedSince), time.Since(started)
 		if away == protocol.Never {
 			age = f.vigil.length()
@@ -188,14 +189,4 @@ func (f *Fleet) callRoll(started time.Time, expectedSince int64) (r roll) {
 		}
 	}
 	return r
-}
-
-// sleep reports whether ctx outlasted the pause.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pause):
-		return true
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/core/wire"
+	"github.com/fernway/treetop/internal/sys/uptime"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
@@ -198,7 +199,7 @@ func (f *Fleet) Publish(ctx context.Context) (witnessed bool) {
 			witnessed = witnessed || holds
 			return !awaited
 		})
-		if len(waiting) == 0 || !sleep(ctx, rollEvery) {
+		if len(waiting) == 0 || !uptime.Sleep(ctx, rollEvery) {
 			return witnessed
 		}
 	}

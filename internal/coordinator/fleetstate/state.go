@@ -88,8 +88,8 @@ type past struct {
 	V1   *v1Past         `json:"v1,omitempty"`
 }
 
-// A record is the JSON of the roster, or of a shard of revocations or invitations.
-type record struct {
+// A jsonRecord is the JSON of the roster, or of a shard of revocations or invitations.
+type jsonRecord struct {
 	Roster      *Roster                      `json:"roster,omitempty"`
 	Files       map[uint64]int64             `json:"files,omitempty"`
 	Resent      map[string]int64             `json:"resent,omitempty"`
@@ -107,7 +107,7 @@ func damaged(key string, err error) error {
 
 // Decode returns the state in records that were read together. It ignores keys that are not the state's.
 func Decode(records Records, now time.Time) (*State, error) {
-	s, all := &State{head: records[HeadKey], seats: records[seatsKey]}, record{Roster: &Roster{}}
+	s, all := &State{head: records[HeadKey], seats: records[seatsKey]}, jsonRecord{Roster: &Roster{}}
 	for key, value := range records {
 		var into any
 		switch kind, _, _ := strings.Cut(key, "/"); {
@@ -167,13 +167,13 @@ func (s *State) Records() Records {
 func (s *State) since(old *State) Records {
 	records := Records{}
 	if !reflect.DeepEqual(s.Roster, old.Roster) || !maps.Equal(s.Files, old.Files) || !maps.Equal(s.Resent, old.Resent) || old.IsV1() {
-		records[rosterKey] = encode(fenced{record{Roster: &s.Roster, Files: s.Files, Resent: s.Resent}, noSeats})
+		records[rosterKey] = encode(fenced{jsonRecord{Roster: &s.Roster, Files: s.Files, Resent: s.Resent}, noSeats})
 	}
 	for n, shard := range changedShards(old.Revocations, s.Revocations, func(a, b client.Revocation) bool { return a == b }) {
-		records[fmt.Sprintf("%s/%02d", revocationsKey, n)] = encode(record{Revocations: shard})
+		records[fmt.Sprintf("%s/%02d", revocationsKey, n)] = encode(jsonRecord{Revocations: shard})
 	}
 	for n, shard := range changedShards(old.Invitations, s.Invitations, Invitation.equal) {
-		records[invitationsShard(n)] = encode(fenced{record{Invitations: shard}, noSeats})
+		records[invitationsShard(n)] = encode(fenced{jsonRecord{Invitations: shard}, noSeats})
 	}
 	if s.Settings.Version != old.Settings.Version {
 		records[settingsKey] = encode(s.Settings)

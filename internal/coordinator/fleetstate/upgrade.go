@@ -148,7 +148,7 @@ func (s *State) Seats() (held []string) {
 
 // A fenced record stops the earliest coordinators of format 1, which took no seat. They want an object in Marks.
 type fenced struct {
-	record
+	jsonRecord
 	Marks string `json:"marks"`
 }
 

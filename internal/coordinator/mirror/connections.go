@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 const (
@@ -52,7 +54,7 @@ func (l *listener) acceptAll() {
 	for l.closed.Err() == nil {
 		tcp, err := l.Listener.Accept()
 		if err != nil {
-			sleep(l.closed, acceptPause)
+			uptime.Sleep(l.closed, acceptPause)
 			continue
 		}
 		l.mu.Lock()

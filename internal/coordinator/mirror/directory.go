@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 const (
@@ -86,7 +88,7 @@ func (g *Group) list(ctx context.Context, first bool) (entries map[string]entry,
 func (g *Group) followDirectory(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
-	for first := true; ctx.Err() == nil; sleep(ctx, listEvery) {
+	for first := true; ctx.Err() == nil; uptime.Sleep(ctx, listEvery) {
 		entries, err := g.list(ctx, first)
 		g.locked(func(now time.Time) {
 			g.listed = true
@@ -119,11 +121,4 @@ func (g *Group) followDirectory(ctx context.Context) {
 // sortedPeers is called with mu.
 func (g *Group) sortedPeers() []*peer {
 	return slices.SortedFunc(maps.Values(g.peers), func(a, b *peer) int { return cmp.Or(cmp.Compare(a.entry.URL, b.entry.URL), cmp.Compare(a.id, b.id)) })
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 const (
@@ -82,7 +84,7 @@ func (w *watched) Read(p []byte) (n int, _ error) {
 }
 
 func (g *Group) followBeats(ctx context.Context, p *peer) {
-	for warned := false; ctx.Err() == nil; sleep(ctx, redialEvery) {
+	for warned := false; ctx.Err() == nil; uptime.Sleep(ctx, redialEvery) {
 		err := g.follow(ctx, p, "/beats", func(stream io.Reader) error {
 			for beats := json.NewDecoder(stream); ; warned = false {
 				b := new(beat)
@@ -126,7 +128,7 @@ func (g *Group) sendBeats(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *Group) followViews(ctx context.Context, p *peer) {
-	for pause := redialEvery; ctx.Err() == nil; sleep(ctx, pause) {
+	for pause := redialEvery; ctx.Err() == nil; uptime.Sleep(ctx, pause) {
 		var opened time.Time
 		err := g.follow(ctx, p, "/views?wanted="+url.QueryEscape(g.config.Views.Wanted()), func(stream io.Reader) error {
 			opened = time.Now()
@@ -178,7 +180,7 @@ func (g *Group) sendViews(w http.ResponseWriter, r *http.Request) {
 			err = write(to)
 		} else {
 			err = errors.Join(to.upToDate(), control.Flush())
-			sleep(r.Context(), beatEvery)
+			uptime.Sleep(r.Context(), beatEvery)
 		}
 	}
 }

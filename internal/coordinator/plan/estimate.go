@@ -176,13 +176,13 @@ func (e *estimator) candidate(o *observed, id item.ID) candidate {
 	return c
 }
 
-// A tally has what has been observed of some items.
-type tally struct {
+// An observedTally has what has been observed of some items.
+type observedTally struct {
 	numbering
 	observed []observed
 }
 
-func (t *tally) of(id item.ID) *observed {
+func (t *observedTally) of(id item.ID) *observed {
 	number, isNew := t.number(id)
 	if isNew {
 		t.observed = append(slices.Grow(t.observed[:number], cap(t.ids)-number), observed{})
@@ -212,7 +212,7 @@ func (r *rounds) leadingCandidates(n int) []candidate {
 	e, best, bits := newEstimator(lists), shortlist{n: n}, r.bits()
 	idOf := func(fp item.Fingerprint) item.ID { return item.ID{Hi: uint64(fp) << (64 - bits)} }
 	// The lists are in order of id, and are taken one range at a time.
-	var seen, runners, together tally
+	var seen, runners, together observedTally
 	rangeBits := min(rangeBitsFor(count), bits)
 	for part := range item.Fingerprint(1) << rangeBits {
 		seen.reset()

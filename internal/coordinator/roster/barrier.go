@@ -48,21 +48,21 @@ func withPatience(ctx context.Context, patience time.Duration) (context.Context,
 	return ctx, func() { cancel(nil) }
 }
 
-// A reading is one read of the store, which all who asked for it before it began share.
-type reading struct {
+// A sharedReading is one read of the store, which all who asked for it before it began share.
+type sharedReading struct {
 	done chan struct{}
 	// err is set before done is closed.
 	err error
 }
 
 // startRead returns a read of the store that begins after the call.
-func (l *Ledger) startRead() *reading {
+func (l *Ledger) startRead() *sharedReading {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.nextRead != nil {
 		return l.nextRead
 	}
-	r := &reading{done: make(chan struct{})}
+	r := &sharedReading{done: make(chan struct{})}
 	l.nextRead = r
 	go func() {
 		l.turn <- struct{}{}
@@ -91,7 +91,7 @@ func (l *Ledger) Refresh(ctx context.Context) error {
 	return l.startRead().wait(ctx)
 }
 
-func (r *reading) wait(ctx context.Context) error {
+func (r *sharedReading) wait(ctx context.Context) error {
 	select {
 	case <-r.done:
 		return r.err

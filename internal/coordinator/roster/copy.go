@@ -38,11 +38,11 @@ type folderCopy struct {
 	writes   health
 	// writing lets one write run at a time. It guards has, which is as of the last that succeeded.
 	writing chan struct{}
-	has     edition
+	has     copyEdition
 }
 
-// An edition changes whenever a copy would.
-type edition struct {
+// A copyEdition changes whenever a copy would.
+type copyEdition struct {
 	state                    *fleetstate.State
 	changes, saved, absorbed uint64
 }
@@ -185,7 +185,7 @@ func (l *Ledger) writeCopy(ctx context.Context) {
 	c := l.copy
 	c.writing <- struct{}{}
 	defer func() { <-c.writing }()
-	now := edition{l.state(), l.marks.changes.Load(), l.saved.Load(), l.absorbed.Load()}
+	now := copyEdition{l.state(), l.marks.changes.Load(), l.saved.Load(), l.absorbed.Load()}
 	if now == c.has {
 		return
 	}

@@ -39,7 +39,7 @@ type Ledger struct {
 	// notNew is set by AwaitFormerStore.
 	notNew bool
 	log    *slog.Logger
-	// missedRotation is set by HeedRotations.
+	// missedRotation is set by WatchRotations.
 	missedRotation func() bool
 	// process tells this ledger from all others.
 	process string
@@ -78,7 +78,7 @@ type Ledger struct {
 	// receipt is what lackingReceipt last returned.
 	receipt fleetstate.Receipt
 	// nextRead is a reading that has not begun, or nil.
-	nextRead *reading
+	nextRead *sharedReading
 }
 
 // A view is the newest state that a ledger has seen. It is replaced, never changed.

@@ -318,7 +318,7 @@ func unpackShard(key string, still, moving []byte) (all []packedMark, _ error) {
 // unpackLarge reads the length of the still part, that part, and the moving one.
 func unpackLarge(key string, value []byte) ([]packedMark, error) {
 	var still string
-	both := part{bytes: value, unpacking: true}
+	both := packedPart{bytes: value, unpacking: true}
 	both.text(&still)
 	if both.failed {
 		return nil, fmt.Errorf("the stored record %q is damaged: it is cut short", key)

@@ -17,18 +17,18 @@ import (
 	"github.com/fernway/treetop/internal/core/lineage"
 )
 
-// A part is one of the two strings. Packing appends to its bytes, and unpacking consumes them.
-type part struct {
+// A packedPart is one of the two strings. Packing appends to its bytes, and unpacking consumes them.
+type packedPart struct {
 	bytes             []byte
 	unpacking, failed bool
 }
 
-type packer struct{ still, moving part }
+type packer struct{ still, moving packedPart }
 
 func (p *packer) reset() { p.still.bytes, p.moving.bytes = p.still.bytes[:0], p.moving.bytes[:0] }
 
 func unpacker(still, moving []byte) *packer {
-	return &packer{part{bytes: still, unpacking: true}, part{bytes: moving, unpacking: true}}
+	return &packer{packedPart{bytes: still, unpacking: true}, packedPart{bytes: moving, unpacking: true}}
 }
 
 // more reports whether an unpacker has marks left.
@@ -42,7 +42,7 @@ func (p *packer) end() error {
 	return nil
 }
 
-func (p *part) take(n uint64) (taken []byte) {
+func (p *packedPart) take(n uint64) (taken []byte) {
 	if n > uint64(len(p.bytes)) {
 		p.bytes, p.failed = nil, true
 		return nil
@@ -56,7 +56,7 @@ type integer interface {
 }
 
 // number is for a value that is usually small.
-func number[N integer](p *part, n *N) {
+func number[N integer](p *packedPart, n *N) {
 	if !p.unpacking {
 		p.bytes = binary.AppendUvarint(p.bytes, uint64(*n))
 	} else if value, size := binary.Uvarint(p.bytes); size > 0 {
@@ -67,7 +67,7 @@ func number[N integer](p *part, n *N) {
 }
 
 // id is for a random value.
-func (p *part) id(n *uint64) {
+func (p *packedPart) id(n *uint64) {
 	if !p.unpacking {
 		p.bytes = binary.LittleEndian.AppendUint64(p.bytes, *n)
 	} else if taken := p.take(8); taken != nil {
@@ -75,7 +75,7 @@ func (p *part) id(n *uint64) {
 	}
 }
 
-func (p *part) flag(b *bool) {
+func (p *packedPart) flag(b *bool) {
 	n := 0
 	if *b {
 		n = 1
@@ -86,7 +86,7 @@ func (p *part) flag(b *bool) {
 	}
 }
 
-func (p *part) text(s *string) {
+func (p *packedPart) text(s *string) {
 	n := uint64(len(*s))
 	number(p, &n)
 	if p.unpacking {

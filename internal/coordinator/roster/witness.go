@@ -70,8 +70,8 @@ func (l *Ledger) lackingReceipt(more ...fleetstate.Receipt) fleetstate.Receipt {
 	return l.receipt
 }
 
-// HeedRotations makes the ledger outdated for as long as missed returns true. No recovery ends that. Call it before Load.
-func (l *Ledger) HeedRotations(missed func() bool) { l.missedRotation = missed }
+// WatchRotations makes the ledger outdated for as long as missed returns true. No recovery ends that. Call it before Load.
+func (l *Ledger) WatchRotations(missed func() bool) { l.missedRotation = missed }
 
 // Outdated returns nil, or ErrOutdated with the evidence. A stamp that the view lacks is usual just after
 // another coordinator's change, so with a shared store it counts only once a later read has lacked it too.

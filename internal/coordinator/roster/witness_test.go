@@ -35,7 +35,7 @@ func TestAThiefsStampLooksLikeThatOfALostChange(t *testing.T) {
 func TestARevocationIsStoredThoughARotationWasMissed(t *testing.T) {
 	l := live(t, newMemoryStore(), "a")
 	before := l.state().Stamp
-	l.HeedRotations(func() bool { return true })
+	l.WatchRotations(func() bool { return true })
 	if _, err := l.Revoke(t.Context(), client.Revocation{Serial: "ab"}); !errors.Is(err, ErrOutdated) || !l.Revoked("ab") || l.state().Stamp == before {
 		t.Errorf("got %v, and the revocations are %v", err, l.Revocations())
 	}

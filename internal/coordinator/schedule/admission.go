@@ -32,7 +32,7 @@ const (
 )
 
 type admission struct {
-	claims map[claimKey]*claim
+	claims map[claimKey]*queueClaim
 	// lastClaim is when the newest began.
 	lastClaim time.Time
 }
@@ -42,8 +42,8 @@ type claimKey struct {
 	question xxh3.Uint128
 }
 
-// A claim is a question that has been refused ever since some time.
-type claim struct {
+// A queueClaim is a question that has been refused ever since some time.
+type queueClaim struct {
 	// It was last asked at last, and keeps its room until lapses, by when it should have been asked again.
 	since, last, lapses time.Time
 	// forPin means that it lacked a pin. Otherwise it lacked the time for its cost.
@@ -71,7 +71,7 @@ type precedence struct {
 // precedenceOver adds up the claims that are older than a job's own. Of each other asker only
 // the oldest counts, so that an asker gains nothing over the others by asking many questions.
 func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p precedence) {
-	add := func(c *claim) {
+	add := func(c *queueClaim) {
 		if c.forPin {
 			p.pins = min(p.pins+1, claimedPins)
 			return
@@ -81,7 +81,7 @@ func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p pr
 			p.pressing.addCost(c.cost, c.cost, c.slowest)
 		}
 	}
-	oldest := map[*asker]*claim{}
+	oldest := map[*asker]*queueClaim{}
 	for key, c := range s.claims {
 		switch other := oldest[key.asker]; {
 		case !c.since.Before(since) || c.last.Sub(c.since) < claimAfter || now.After(c.lapses):
@@ -109,7 +109,7 @@ func (s *Scheduler) admit(now time.Time, j *job) bool {
 	if c == nil || now.Sub(c.last) > claimLife {
 		// No two claims have one age, or neither would leave room for the other.
 		s.lastClaim = later(now, s.lastClaim.Add(1))
-		c = &claim{since: s.lastClaim, last: now}
+		c = &queueClaim{since: s.lastClaim, last: now}
 	}
 	older, hasClaim := s.precedenceOver(now, j, c.since), now.Sub(c.since) >= claimAfter
 	// The oldest claim has stood in line for its turn, so nothing that is asked from now on passes it.
@@ -140,7 +140,7 @@ func (s *Scheduler) countClaims(now time.Time) {
 	for _, a := range s.askers {
 		a.claims = 0
 	}
-	maps.DeleteFunc(s.claims, func(_ claimKey, c *claim) bool { return now.Sub(c.last) > claimLife })
+	maps.DeleteFunc(s.claims, func(_ claimKey, c *queueClaim) bool { return now.Sub(c.last) > claimLife })
 	for key := range s.claims {
 		key.asker.claims++
 	}

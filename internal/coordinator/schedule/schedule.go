@@ -191,7 +191,7 @@ func New(config Config) *Scheduler {
 	s.all = map[viewKey]*view{}
 	s.shelf = outline.NewShelf(config.ReadOutline)
 	s.askers = map[string]*asker{}
-	s.claims = map[claimKey]*claim{}
+	s.claims = map[claimKey]*queueClaim{}
 	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {

@@ -258,8 +258,8 @@ func (s *Store) HasDamage() bool {
 	return false
 }
 
-// A Head is what can be told of a record without reading its entries.
-type Head struct {
+// A RecordHead is what can be told of a record without reading its entries.
+type RecordHead struct {
 	Period
 	Checksum uint64
 	Fetched  int64
@@ -268,14 +268,14 @@ type Head struct {
 }
 
 // Heads lists the records of periods that start at since or later, but for those that are known to be damaged.
-func (s *Store) Heads(since int64) (heads []Head, _ error) {
+func (s *Store) Heads(since int64) (heads []RecordHead, _ error) {
 	err := s.transact(false, func(bucket *bolt.Bucket) error {
 		for _, kind := range []Kind{Month, Day, Hour} {
 			c, last := bucket.Cursor(), Period{kind, math.MaxInt64, 0}.key()
 			for key, value := c.Seek(Period{kind, max(since, 0), 0}.key()); len(key) == len(last) && bytes.Compare(key, last) < 0; key, value = c.Next() {
 				p := Period{kind, int64(binary.BigEndian.Uint64(key[1:])), int64(binary.BigEndian.Uint64(key[9:]))}
 				if _, isDamaged := s.damaged.Load(p); !isDamaged && len(value) >= headBytes {
-					heads = append(heads, Head{p, binary.LittleEndian.Uint64(value), int64(binary.LittleEndian.Uint64(value[8:])), value[headBytes-1]&oldestFlag != 0})
+					heads = append(heads, RecordHead{p, binary.LittleEndian.Uint64(value), int64(binary.LittleEndian.Uint64(value[8:])), value[headBytes-1]&oldestFlag != 0})
 				}
 			}
 		}

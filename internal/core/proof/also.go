@@ -53,7 +53,7 @@ func (s *Sum) addAmounts(v *Verdict, list *List) {
 			continue
 		}
 		names := NewNames(slices.Clone(ids))
-		t := tally{s, list, counter, newNamed(names), newNamed(names), true}
+		t := counterTally{s, list, counter, newNamed(names), newNamed(names), true}
 		t.add(v.parts, false)
 		if !v.complete {
 			// A subtotal may have values of branches that have since gone missing.
@@ -70,8 +70,8 @@ func (s *Sum) addAmounts(v *Verdict, list *List) {
 	}
 }
 
-// A tally adds up one counter of some items. A branch gives its value in its bounds, or by a list that has had that counter.
-type tally struct {
+// A counterTally adds up one counter of some items. A branch gives its value in its bounds, or by a list that has had that counter.
+type counterTally struct {
 	sum     *Sum
 	list    *List
 	counter int
@@ -81,10 +81,10 @@ type tally struct {
 	listsWhole bool
 }
 
-func (t *tally) isRanked() bool { return t.counter == t.sum.question.Selection.Counter }
+func (t *counterTally) isRanked() bool { return t.counter == t.sum.question.Selection.Counter }
 
 // add takes in the branches that are missing, or else all others.
-func (t *tally) add(parts []Part, missing bool) {
+func (t *counterTally) add(parts []Part, missing bool) {
 	// An item that a branch does not name counts as one unknown value.
 	column := &Bounds{Cover: Cover{Threshold: 1}, Bits: item.FingerprintBits}
 	for b, bounds := range t.sum.branches {
@@ -103,7 +103,7 @@ func (t *tally) add(parts []Part, missing bool) {
 }
 
 // column returns the values that some bounds, which may be nil, give in the counter.
-func (t *tally) column(b *Bounds) (*Names, Values, *Rough) {
+func (t *counterTally) column(b *Bounds) (*Names, Values, *Rough) {
 	if b != nil && t.isRanked() {
 		return b.Names, b.Values, b.Rough
 	} else if b != nil && b.AlsoOf(t.counter).Len() > 0 && b.gives(t.sum.question, t.counter) {
@@ -112,7 +112,7 @@ func (t *tally) column(b *Bounds) (*Names, Values, *Rough) {
 	return NoNames, Values{}, nil
 }
 
-func (t *tally) prefetchAfter(b int) {
+func (t *counterTally) prefetchAfter(b int) {
 	if next := prefetchAfter(t.sum.branches, b); next != nil {
 		prefetch.Slice(next.Also)
 		_, values, _ := t.column(t.sum.branches[b+1])
@@ -125,7 +125,7 @@ func (n named) amount(i int) Amount {
 }
 
 // amounts returns the sums so far of its items, in any order.
-func (t *tally) amounts(ids []item.ID) []Amount {
+func (t *counterTally) amounts(ids []item.ID) []Amount {
 	amounts := make([]Amount, len(ids))
 	for row, id := range ids {
 		i, _ := t.listed.names.Index(id)

@@ -53,11 +53,11 @@ type Match struct {
 	// Dropped has the places in the first set of the items that the second lacks.
 	Dropped []int
 	// kept has the items of both, and added those of the second alone.
-	kept, added []run
+	kept, added []matchedRun
 }
 
-// A run is n items that follow one another in both sets, starting at from in the first and at to in the second.
-type run struct{ from, to, n int }
+// A matchedRun is n items that follow one another in both sets, starting at from in the first and at to in the second.
+type matchedRun struct{ from, to, n int }
 
 // NewMatch compares two sets.
 func NewMatch(from, to *Names) *Match {
@@ -68,14 +68,14 @@ func NewMatch(from, to *Names) *Match {
 		case j == len(b) || i < len(a) && a[i].Compare(b[j]) < 0:
 			m.Dropped, i = append(m.Dropped, i), i+1
 		case i == len(a) || a[i] != b[j]:
-			r := run{to: j}
+			r := matchedRun{to: j}
 			for j++; j < len(b) && (i == len(a) || b[j].Hi < a[i].Hi); {
 				j++
 			}
 			r.n = j - r.to
 			m.added = append(m.added, r)
 		default:
-			r := run{from: i, to: j}
+			r := matchedRun{from: i, to: j}
 			for i < len(a) && j < len(b) && a[i] == b[j] {
 				i, j, r.n = i+1, j+1, r.n+1
 			}

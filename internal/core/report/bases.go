@@ -17,8 +17,8 @@ const (
 	mostBases, smallView = 4 * basesPerView, basesBytes / 16
 )
 
-// A keeper has a branch's bases.
-type keeper interface {
+// A baseKeeper has a branch's bases.
+type baseKeeper interface {
 	find(tag uint32, digest uint64) *Report
 	keep(tag uint32, r *Report)
 }

@@ -155,10 +155,10 @@ func (n *ShortNames) mayName(id item.ID) bool {
 }
 
 // A match says where the numbers of one list go in another.
-type match []run
+type match []matchedRun
 
-// A run is n numbers that follow one another in both lists.
-type run struct{ from, to, n int }
+// A matchedRun is n numbers that follow one another in both lists.
+type matchedRun struct{ from, to, n int }
 
 // with returns the match with one more number.
 func (m match) with(from, to int) match {
@@ -166,7 +166,7 @@ func (m match) with(from, to int) match {
 		m[last].n++
 		return m
 	}
-	return append(m, run{from, to, 1})
+	return append(m, matchedRun{from, to, 1})
 }
 
 // match takes each slot to that of the same name among some new names. Those of different forms have nothing in common.
@@ -200,7 +200,7 @@ func (m match) carry(w *workspace, old []uint64, n int) []uint64 {
 // unmatched returns the places in a list of n numbers to which nothing goes. The runs must rise.
 func (m match) unmatched(n int) (places []uint64) {
 	at := 0
-	for _, r := range append(slices.Clip(m), run{to: n}) {
+	for _, r := range append(slices.Clip(m), matchedRun{to: n}) {
 		for ; at < r.to; at++ {
 			places = append(places, uint64(at))
 		}

@@ -87,7 +87,7 @@ func (r *Reporter) Answer(t Table, ask *wire.Ask, send func(*wire.Tell) error, a
 	return r.answer(t, also, ask, &r.bases, send)
 }
 
-func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases keeper, send func(*wire.Tell) error) (err error) {
+func (r *Reporter) answer(t Table, also []Table, ask *wire.Ask, bases baseKeeper, send func(*wire.Tell) error) (err error) {
 	if ask == nil || max(mostLeaders(ask), ask.Runners, ask.LeaderKeys, ask.List.GetSkipLeaders()) > MaxLeaders ||
 		ask.SpareBits >= item.FingerprintBits || max(ask.Report.GetThreshold(), ask.Report.GetCellCap()) >= item.Levels || ask.Report.GetMostCeilings() > MaxCeilings ||
 		len(ask.ValuesOfIds)%item.IDBytes != 0 || ask.Report.GetLift() > item.MaxValue {
@@ -159,7 +159,7 @@ func mostLeaders(ask *wire.Ask) uint32 {
 
 // tellReport makes the report that ask describes, unless that needs a base which is gone. Things are not as the coordinator
 // expects if there is none, if the total has doubled since the base, or if the names are too short for so many items.
-func tellReport(t Table, o others, ask *wire.ReportAsk, bases keeper, lots *lotList, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
+func tellReport(t Table, o others, ask *wire.ReportAsk, bases baseKeeper, lots *lotList, bits int) (made *Report, d *wire.Difference, asExpected bool, err error) {
 	base := bases.find(ask.View, ask.Base).asBaseFor(ask)
 	if base == nil && ask.PrefixBits == 0 {
 		return nothing, nil, false, nil

@@ -22,7 +22,7 @@ const (
 // A deltaWriter is given the fields that a message has, in order of id.
 type deltaWriter struct {
 	known cursor
-	next  keeper
+	next  templateKeeper
 
 	codes [(2*mostKnown + 16) / 8]byte
 	bits  uint
@@ -125,7 +125,7 @@ func appendPatch(to, old, now []byte) []byte {
 type deltaReader struct {
 	coding.Decoder
 	known cursor
-	next  keeper
+	next  templateKeeper
 
 	// codes[read:] are those of the template's fields that are still to come, and added[taken:] the ids of the new ones, up to a noField.
 	codes       [mostKnown]uint8

@@ -87,7 +87,7 @@ func pieceAt(pieces []piece, i int) *piece {
 }
 
 // start has c and k go through one half of a piece. A read is expected to have the oldest pin.
-func (p *piece) start(c *cursor, k *keeper, h half, l *layout, oldestPin uint64) {
+func (p *piece) start(c *cursor, k *templateKeeper, h half, l *layout, oldestPin uint64) {
 	c.expected = [2]expectation{}
 	if h == asked {
 		c.expected = [...]expectation{{l.echoed, p.known.echo}, {pinField, oldestPin}}

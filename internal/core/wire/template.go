@@ -84,8 +84,8 @@ func (c *cursor) advance() {
 	}
 }
 
-// A keeper writes one half of a template, if that is not nil.
-type keeper struct {
+// A templateKeeper writes one half of a template, if that is not nil.
+type templateKeeper struct {
 	*template
 	half half
 	// room is for so many more bytes of data. From message bulk on, bytes are seldom the same twice.
@@ -94,8 +94,8 @@ type keeper struct {
 }
 
 // start expects a template of about so many bytes. It writes in the array that the template has, if that has room.
-func (k *keeper) start(t *template, h half, l *layout, bytes int) {
-	*k = keeper{t, h, mostKept, l.bulk, l.echoed}
+func (k *templateKeeper) start(t *template, h half, l *layout, bytes int) {
+	*k = templateKeeper{t, h, mostKept, l.bulk, l.echoed}
 	if t == nil {
 		return
 	}
@@ -108,7 +108,7 @@ func (k *keeper) start(t *template, h half, l *layout, bytes int) {
 	t.fields, t.counts[h], t.counts[told], t.echo = t.fields[:t.split], 0, 0, 0
 }
 
-func (k *keeper) keep(id fieldID, present bool, n uint64, data []byte) {
+func (k *templateKeeper) keep(id fieldID, present bool, n uint64, data []byte) {
 	t := k.template
 	if t == nil || t.counts[k.half] == mostKnown {
 		return

@@ -21,7 +21,7 @@ import (
 const familiarViews = 12
 
 // keepAsking begins questions until ctx ends, and gives one up only if questions ends. So do the other askers.
-func (r *run) keepAsking(ctx, questions context.Context, rng *rand.Rand) {
+func (r *checkRun) keepAsking(ctx, questions context.Context, rng *rand.Rand) {
 	for sleep(ctx, upTo(rng, 200*time.Millisecond)) {
 		x := r.draw(rng)
 		r.ask(questions, x)
@@ -32,7 +32,7 @@ func (r *run) keepAsking(ctx, questions context.Context, rng *rand.Rand) {
 }
 
 // draw makes up a question.
-func (r *run) draw(rng *rand.Rand) *Exchange {
+func (r *checkRun) draw(rng *rand.Rand) *Exchange {
 	x := &Exchange{Coordinator: rng.IntN(len(r.fleet.Coordinators))}
 	q := &x.Question
 	if rng.IntN(10) < 6 {
@@ -98,7 +98,7 @@ func (r *run) draw(rng *rand.Rand) *Exchange {
 }
 
 // view makes up a counter, a prefix, some branches and a window.
-func (r *run) view(rng *rand.Rand) client.Question {
+func (r *checkRun) view(rng *rand.Rand) client.Question {
 	q := client.Question{By: counters[oneOf(rng, rng.IntN(firstCounters), rng.IntN(len(counters)))]}
 	if rng.IntN(3) > 0 {
 		q.Prefix = oneOf(rng, prefixes...)
@@ -171,7 +171,7 @@ func narrow(rng *rand.Rand, q *client.Question) {
 
 // ask puts a question and records it. It returns the exchange's index, or -1 if
 // ctx cut it short.
-func (r *run) ask(ctx context.Context, x *Exchange) int {
+func (r *checkRun) ask(ctx context.Context, x *Exchange) int {
 	limited, cancel := withPatience(ctx, x.Question.Wait)
 	defer cancel()
 	var err error
@@ -255,7 +255,7 @@ var trialLink = netmodel.Shape{Kbps: 100_000, RTT: 800 * time.Millisecond}
 const trialAskings, mostAskings, trialLateness = 4, 16, 50 * time.Millisecond
 
 // timeRounds times questions on long links, where no coordinator can hide a round.
-func (r *run) timeRounds(ctx context.Context) {
+func (r *checkRun) timeRounds(ctx context.Context) {
 	for _, s := range r.sites {
 		s.Link.Set(trialLink)
 	}
@@ -292,7 +292,7 @@ func (r *run) timeRounds(ctx context.Context) {
 	r.write(func(record *Record) { record.Trials = trials })
 }
 
-func (r *run) restartTogether(ctx context.Context, servers []*server) {
+func (r *checkRun) restartTogether(ctx context.Context, servers []*server) {
 	if len(servers) > 0 {
 		servers[0].restart(ctx, kill, func() { r.restartTogether(ctx, servers[1:]) })
 	}

@@ -93,8 +93,8 @@ func (c Config) draws(kind Kind) bool {
 	return c.Kinds == nil || slices.Contains(c.Kinds, kind)
 }
 
-// A run is a fleet under test, and the record so far.
-type run struct {
+// A checkRun is a fleet under test, and the record so far.
+type checkRun struct {
 	Config
 	calendar Calendar
 	fleet    *launch.Fleet
@@ -166,7 +166,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	connections := &http.Transport{MaxIdleConnsPerHost: 32}
-	r := &run{
+	r := &checkRun{
 		Config: config, calendar: calendar, fleet: fleet, proxy: proxy, traffic: newTraffic(spec.Seed, len(fleet.Branches)), abort: abort,
 		http:    &http.Client{Transport: bearer{adminsocket.Follow(connections), fleet}},
 		clients: map[int]*client.Client{}, crowdClients: map[int]*client.Client{},
@@ -197,17 +197,17 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 	}
 	for _, b := range fleet.Branches {
 		r.record.Branches = append(r.record.Branches, b.Name)
-		r.sites = append(r.sites, &site{run: r, Branch: b})
+		r.sites = append(r.sites, &site{checkRun: r, Branch: b})
 		if !r.draws(addCounters) {
 			r.traffic.added[b.Index] = Progress{1, 1, 1}
 		}
 	}
 	r.record.Added = r.traffic.added
 	for i, c := range fleet.Coordinators {
-		r.coordinators = append(r.coordinators, &server{run: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
+		r.coordinators = append(r.coordinators, &server{checkRun: r, node: node{coordinatorPart, i}, Process: c.Process, dir: c.Dir})
 	}
 	if e := fleet.Etcd; e != nil {
-		r.etcd = &server{run: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
+		r.etcd = &server{checkRun: r, node: node{etcdPart, 0}, Process: e.Process, dir: e.Dir}
 	}
 
 	stopRelays, err := r.startRelays(ctx)
@@ -258,7 +258,7 @@ func Run(ctx context.Context, config Config) (*Record, error) {
 
 // storm runs the askers and the faults until there have been enough of both.
 // It leaves open questions running in askers, until questions ends, so that they give the recovery no more time.
-func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
+func (r *checkRun) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 	over := make(chan struct{})
 	var faults sync.WaitGroup
 	// A flap or a region's outage is one fault here, and many in the record.
@@ -317,7 +317,7 @@ func (r *run) storm(ctx, questions context.Context, askers *sync.WaitGroup) {
 
 // recover reports whether every coordinator comes to give exact answers again:
 // by both plans, for groups, for windows that begin now, and to a standing question.
-func (r *run) recover(ctx context.Context) bool {
+func (r *checkRun) recover(ctx context.Context) bool {
 	questions := []func() *Exchange{
 		func() *Exchange { return topTen(client.Question{Where: r.honest()}) },
 		func() *Exchange { return topTen(client.Question{Where: r.honest(), Plan: "tput", Wait: patience / 2}) },
@@ -346,7 +346,7 @@ func (r *run) recover(ctx context.Context) bool {
 
 // askRareKinds asks for a history and a comparison. A short run draws only a few of each, and a
 // fault may fail them all.
-func (r *run) askRareKinds(ctx context.Context) {
+func (r *checkRun) askRareKinds(ctx context.Context) {
 	history := topTen(client.Question{Where: r.honest()})
 	history.Key, history.Period, history.Points = r.traffic.someKey(r.random("history", 0)), client.Hour, 3
 	r.ask(ctx, history)
@@ -355,7 +355,7 @@ func (r *run) askRareKinds(ctx context.Context) {
 }
 
 // steady selects the honest branches whose clocks are never wrong.
-func (r *run) steady() (where []string) {
+func (r *checkRun) steady() (where []string) {
 	for _, s := range r.sites {
 		if !takesWrongClock(s.Index) && s != r.rogue {
 			where = append(where, "name="+s.Name)
@@ -365,7 +365,7 @@ func (r *run) steady() (where []string) {
 }
 
 // honest selects every branch but the rogue.
-func (r *run) honest() (where []string) {
+func (r *checkRun) honest() (where []string) {
 	for _, s := range r.sites {
 		if r.rogue != nil && s != r.rogue {
 			where = append(where, "name="+s.Name)
@@ -379,7 +379,7 @@ func topTen(q client.Question) *Exchange {
 	return &Exchange{Question: q}
 }
 
-func (r *run) awaitExact(ctx context.Context, coordinator int, question func() *Exchange) bool {
+func (r *checkRun) awaitExact(ctx context.Context, coordinator int, question func() *Exchange) bool {
 	for deadline := time.Now().Add(patience); ; {
 		x := question()
 		x.Coordinator = coordinator
@@ -397,14 +397,14 @@ func (r *run) awaitExact(ctx context.Context, coordinator int, question func() *
 }
 
 // stuck records that the fleet did not get over a fault, which ends the run.
-func (r *run) stuck(ctx context.Context, why error) {
+func (r *checkRun) stuck(ctx context.Context, why error) {
 	if ctx.Err() == nil {
 		r.write(func(record *Record) { record.Stuck = append(record.Stuck, why.Error()) })
 	}
 }
 
 // sound reports whether nothing is stuck, and no node has died of itself.
-func (r *run) sound() (sound bool) {
+func (r *checkRun) sound() (sound bool) {
 	death := r.fleet.Err()
 	r.write(func(record *Record) {
 		if death != nil && len(record.Stuck) == 0 {
@@ -416,19 +416,19 @@ func (r *run) sound() (sound bool) {
 }
 
 // must aborts the run if a step that is the lab's own business failed.
-func (r *run) must(err error) {
+func (r *checkRun) must(err error) {
 	if err != nil {
 		r.abort(err)
 	}
 }
 
-func (r *run) write(change func(*Record)) {
+func (r *checkRun) write(change func(*Record)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(r.record)
 }
 
-func (r *run) eachSite(do func(*site)) {
+func (r *checkRun) eachSite(do func(*site)) {
 	var all sync.WaitGroup
 	for _, s := range r.sites {
 		all.Go(func() { do(s) })
@@ -437,14 +437,14 @@ func (r *run) eachSite(do func(*site)) {
 }
 
 // random gives each actor a stream of its own.
-func (r *run) random(role string, index int) *rand.Rand {
+func (r *checkRun) random(role string, index int) *rand.Rand {
 	var seed [32]byte
 	copy(seed[:], fmt.Sprintf("%x %x %s", r.Fleet.Seed, index, role))
 	return rand.New(rand.NewChaCha8(seed))
 }
 
 // call makes one HTTP request. Headers are names and values in turn. The status is 0 if no whole reply came.
-func (r *run) call(ctx context.Context, method, url, contentType, body string, headers ...string) (status int, reply []byte) {
+func (r *checkRun) call(ctx context.Context, method, url, contentType, body string, headers ...string) (status int, reply []byte) {
 	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
 		r.abort(err)

@@ -14,7 +14,7 @@ const closureLasts = 35 * time.Second
 
 // keepClosing closes one branch after another, until over is closed. It has its own random
 // numbers, and adds nothing to the count of faults, so a seed has the others with it as without.
-func (r *run) keepClosing(ctx context.Context, over <-chan struct{}) {
+func (r *checkRun) keepClosing(ctx context.Context, over <-chan struct{}) {
 	// A closed branch is switched off, or is cut off and counts on, or is left on.
 	deck := []Kind{kill, kill, cutBoth, ""}
 	troublemaker{deck, 4 * time.Second, r.closeBranch}.run(ctx, r.random("closures", 0), over, new(atomic.Int64))
@@ -22,7 +22,7 @@ func (r *run) keepClosing(ctx context.Context, over <-chan struct{}) {
 
 // closeBranch marks a branch as closed, asks about windows around that time, and reopens it.
 // Some closures are backdated, and so cover batches that the branch has been seen to count.
-func (r *run) closeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) closeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 	s := oneOf(rng, r.sites...)
 	if !s.busy.TryLock() {
 		return
@@ -58,7 +58,7 @@ func (r *run) closeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 }
 
 // changeClosures sends a change to one coordinator, which may refuse it.
-func (r *run) changeClosures(ctx context.Context, rng *rand.Rand, change client.ClosureChange) {
+func (r *checkRun) changeClosures(ctx context.Context, rng *rand.Rand, change client.ClosureChange) {
 	edit := &Edit{Coordinator: rng.IntN(len(r.coordinators)), Closures: &change, Sent: now()}
 	if made, err := r.clients[edit.Coordinator].ChangeClosures(ctx, change); err == nil {
 		edit.Version, edit.Unchanged = made.Version, len(made.Changed) == 0

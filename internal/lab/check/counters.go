@@ -69,7 +69,7 @@ func (s *site) counterArgs() []string {
 }
 
 // addCounters restarts every node but the rogue with more counters, in random order, while the other faults go on.
-func (r *run) addCounters(ctx context.Context, rng *rand.Rand) {
+func (r *checkRun) addCounters(ctx context.Context, rng *rand.Rand) {
 	sleep(ctx, 5*time.Second)
 	for _, i := range rng.Perm(len(r.sites) + len(r.coordinators)) {
 		if i >= len(r.sites) {
@@ -116,7 +116,7 @@ func someCounters(rng *rand.Rand) (also []string) {
 }
 
 // fitCounters replaces the counters of a question that its coordinator may not have yet.
-func (r *run) fitCounters(x *Exchange) {
+func (r *checkRun) fitCounters(x *Exchange) {
 	x.Added = !r.draws(addCounters) || !slices.ContainsFunc(r.coordinators, func(s *server) bool {
 		return (x.Coordinator == s.index || x.Coordinator == anyCoordinator) && !s.added.Load()
 	})

@@ -21,7 +21,7 @@ const (
 )
 
 // keepCrowding sends crowds, without waiting for their answers.
-func (r *run) keepCrowding(ctx, questions context.Context, rng *rand.Rand) {
+func (r *checkRun) keepCrowding(ctx, questions context.Context, rng *rand.Rand) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for n := 1; sleep(ctx, upTo(rng, 2*time.Second)); n++ {
@@ -55,7 +55,7 @@ func (r *run) keepCrowding(ctx, questions context.Context, rng *rand.Rand) {
 const panels = 12
 
 // keepRefreshing asks a dashboard's questions again and again. Most are about the last few steps, with other counters.
-func (r *run) keepRefreshing(ctx, questions context.Context, rng *rand.Rand) {
+func (r *checkRun) keepRefreshing(ctx, questions context.Context, rng *rand.Rand) {
 	for sleep(ctx, upTo(rng, 4*time.Second)) {
 		var asking sync.WaitGroup
 		coordinator := rng.IntN(len(r.fleet.Coordinators))
@@ -73,7 +73,7 @@ func (r *run) keepRefreshing(ctx, questions context.Context, rng *rand.Rand) {
 }
 
 // seldom draws from more views than a coordinator keeps whole. So one that comes up again has lost some of its reports, or all.
-func (r *run) seldom(rng *rand.Rand) *Exchange {
+func (r *checkRun) seldom(rng *rand.Rand) *Exchange {
 	view := r.random("seldom", rng.IntN(flood))
 	x := &Exchange{Question: r.view(view)}
 	x.Question.K, x.Question.Wait = oneOf(view, 10, 100, 100, 1000), oneOf(rng, 0, 0, 3*time.Second)
@@ -98,7 +98,7 @@ func (i impatient) RoundTrip(request *http.Request) (*http.Response, error) {
 	return nil, errRefused
 }
 
-func (r *run) clientFor(x *Exchange) *client.Client {
+func (r *checkRun) clientFor(x *Exchange) *client.Client {
 	if x.InCrowd {
 		return r.crowdClients[x.Coordinator]
 	}

@@ -95,7 +95,7 @@ type troublemaker struct {
 	strike func(context.Context, *rand.Rand, Kind)
 }
 
-func (r *run) troublemakers() []troublemaker {
+func (r *checkRun) troublemakers() []troublemaker {
 	var all []troublemaker
 	add := func(rest time.Duration, strike func(context.Context, *rand.Rand, Kind), deck ...Kind) {
 		deck = slices.DeleteFunc(deck, func(k Kind) bool { return !r.draws(k) })
@@ -158,11 +158,11 @@ func (t troublemaker) run(ctx context.Context, rng *rand.Rand, over <-chan struc
 }
 
 // inflict does something, lets it last, undoes it, and records when.
-func (r *run) inflict(ctx context.Context, n node, kind Kind, lasts time.Duration, do, undo func()) {
+func (r *checkRun) inflict(ctx context.Context, n node, kind Kind, lasts time.Duration, do, undo func()) {
 	r.inflictAs(ctx, &Fault{Part: n.part, Index: n.index, Kind: kind}, lasts, do, undo)
 }
 
-func (r *run) inflictAs(ctx context.Context, f *Fault, lasts time.Duration, do, undo func()) {
+func (r *checkRun) inflictAs(ctx context.Context, f *Fault, lasts time.Duration, do, undo func()) {
 	f.Began = now()
 	do()
 	f.Struck = now()
@@ -179,12 +179,12 @@ func outage(rng *rand.Rand) time.Duration {
 	return upTo(rng, oneOf(rng, 100*time.Millisecond, time.Second, 3*time.Second, 7*time.Second))
 }
 
-func (r *run) wrongTime(rng *rand.Rand) time.Duration {
+func (r *checkRun) wrongTime(rng *rand.Rand) time.Duration {
 	hour := r.calendar.Hour
 	return oneOf(rng, hour/3, 3*hour, 10*hour, 20*time.Minute) * oneOf[time.Duration](rng, 1, -1)
 }
 
-func (r *run) strikeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) strikeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 	for _, i := range rng.Perm(len(r.sites)) {
 		if s := r.sites[i]; (kind != wrongClock || takesWrongClock(i)) && s.busy.TryLock() {
 			defer s.busy.Unlock()
@@ -198,7 +198,7 @@ func (r *run) strikeBranch(ctx context.Context, rng *rand.Rand, kind Kind) {
 
 // strikeRegion strikes many branches with one fault. They draw the same random
 // numbers, and so fail and return together.
-func (r *run) strikeRegion(ctx context.Context, rng *rand.Rand, _ Kind) {
+func (r *checkRun) strikeRegion(ctx context.Context, rng *rand.Rand, _ Kind) {
 	kind, seed, first := oneOf(rng, kill, cutBoth, slow, flap), rng.Uint64(), rng.IntN(3)
 	var region sync.WaitGroup
 	for i := first; i < len(r.sites); i += 3 {
@@ -303,7 +303,7 @@ func (s *site) runTwin(ctx context.Context, rng *rand.Rand) {
 
 // A server is a coordinator or etcd.
 type server struct {
-	*run
+	*checkRun
 	node
 	*launch.Process
 	dir     string
@@ -382,7 +382,7 @@ func (s *server) startBlind(ctx context.Context, rng *rand.Rand) {
 
 // strikeWithAmnesia leaves no trace of an accepted loss but on an old copy of the branch's disk, and then starts the branch
 // on that copy. It is asked before its producers return, so only the coordinator's new marks can show what it lacks.
-func (r *run) strikeWithAmnesia(ctx context.Context, rng *rand.Rand, _ Kind) {
+func (r *checkRun) strikeWithAmnesia(ctx context.Context, rng *rand.Rand, _ Kind) {
 	s := oneOf(rng, slices.DeleteFunc(slices.Clone(r.sites), func(s *site) bool { return !takesAnonymous(s.Index) || s == r.rogue })...)
 	r.coordinatorsBusy.Lock()
 	defer r.coordinatorsBusy.Unlock()
@@ -417,7 +417,7 @@ func (r *run) strikeWithAmnesia(ctx context.Context, rng *rand.Rand, _ Kind) {
 }
 
 // restoreBlind leaves no trace of one producer on any disk. The branch is asked once the others have replayed, while that one holds back.
-func (r *run) restoreBlind(ctx context.Context, rng *rand.Rand, _ Kind) {
+func (r *checkRun) restoreBlind(ctx context.Context, rng *rand.Rand, _ Kind) {
 	s := oneOf(rng, slices.DeleteFunc(slices.Clone(r.sites), func(s *site) bool { return s == r.rogue })...)
 	r.coordinatorsBusy.Lock()
 	defer r.coordinatorsBusy.Unlock()
@@ -457,7 +457,7 @@ func (s *site) askAwhile(ctx context.Context) {
 }
 
 // relabel puts one of two rosters. It may be refused, as when etcd is down.
-func (r *run) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
 	shift := rng.IntN(2)
 	r.inflict(ctx, node{rosterPart, 0}, kind, 0, func() {
 		r.putRoster(ctx, rng.IntN(len(r.coordinators)), shift, usualRate)
@@ -465,7 +465,7 @@ func (r *run) relabel(ctx context.Context, rng *rand.Rand, kind Kind) {
 }
 
 // rerate raises some rates in the roster and lowers others, and then puts them back. Either may be refused.
-func (r *run) rerate(ctx context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) rerate(ctx context.Context, rng *rand.Rand, kind Kind) {
 	put := func(kbps func(usual int) int) func() {
 		return func() { r.putRoster(ctx, rng.IntN(len(r.coordinators)), rng.IntN(2), kbps) }
 	}
@@ -476,7 +476,7 @@ func (r *run) rerate(ctx context.Context, rng *rand.Rand, kind Kind) {
 func usualRate(usual int) int { return usual }
 
 // rosterText returns one of the two rosters. kbps gives each link its rate there.
-func (r *run) rosterText(shift int, kbps func(usual int) int) string {
+func (r *checkRun) rosterText(shift int, kbps func(usual int) int) string {
 	roster := "name,kbps,region\n"
 	for i, s := range r.sites {
 		roster += fmt.Sprintf("%s,%d,%s\n", s.Name, kbps(s.NominalKbps), region(i, len(r.sites), shift))
@@ -485,7 +485,7 @@ func (r *run) rosterText(shift int, kbps func(usual int) int) string {
 }
 
 // putRoster sends a coordinator one of the two rosters.
-func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(usual int) int) {
+func (r *checkRun) putRoster(ctx context.Context, coordinator, shift int, kbps func(usual int) int) {
 	roster := r.rosterText(shift, kbps)
 	edit := &Edit{Coordinator: coordinator, Shift: shift, Sent: now()}
 	status, reply := r.call(ctx, http.MethodPut, r.fleet.CoordinatorURLs[coordinator]+"/v1/roster?overwrite=true", "text/csv", roster)
@@ -501,7 +501,7 @@ func (r *run) putRoster(ctx context.Context, coordinator, shift int, kbps func(u
 
 // administer accepts the losses that no replay can end, and no others: those of anonymous batches, and
 // restores that no mark vouches for. As the advice is, it waits until the branch's numbered batches are all back.
-func (r *run) administer(ctx context.Context) {
+func (r *checkRun) administer(ctx context.Context) {
 	rng := r.random("administrator", 0)
 	for c := 0; sleep(ctx, time.Second); c = (c + 1) % len(r.fleet.Coordinators) {
 		r.acceptRoster(ctx, c)

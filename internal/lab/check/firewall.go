@@ -16,7 +16,7 @@ const fallbackTakes = 20 * time.Second
 
 // changeFirewalls does so until over is closed. It has its own random numbers, so a seed has the
 // same other faults with it as without.
-func (r *run) changeFirewalls(ctx context.Context, over <-chan struct{}, struck *atomic.Int64) {
+func (r *checkRun) changeFirewalls(ctx context.Context, over <-chan struct{}, struck *atomic.Int64) {
 	deck := slices.DeleteFunc([]Kind{noUDP, noUDP, smallMTU}, func(k Kind) bool { return !r.draws(k) })
 	if len(r.troublemakers()) > 0 {
 		struck = new(atomic.Int64) // nor fewer of them
@@ -29,7 +29,7 @@ func (r *run) changeFirewalls(ctx context.Context, over <-chan struct{}, struck 
 // changeFirewall gives a branch's link a firewall, or takes away the one that it has. The firewall
 // outlasts the fault's record, so the branch meets the other faults on its new transport. Taking it
 // away is not recorded, since the return to UDP must cost nothing.
-func (r *run) changeFirewall(_ context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) changeFirewall(_ context.Context, rng *rand.Rand, kind Kind) {
 	// Most branches are spared, so that the other faults still mostly meet UDP.
 	s := oneOf(rng, r.sites[len(r.sites)*3/4:]...)
 	if s.Link.Firewall() != (emulator.Firewall{}) {

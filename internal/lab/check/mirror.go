@@ -35,7 +35,7 @@ type relay struct {
 }
 
 // startRelays has each coordinator listed in etcd under the address of a relay. They run until stop.
-func (r *run) startRelays(ctx context.Context) (stop func(), err error) {
+func (r *checkRun) startRelays(ctx context.Context) (stop func(), err error) {
 	var servers []*http.Server
 	stop = func() {
 		for _, s := range servers {
@@ -115,7 +115,7 @@ func (b faultyBody) Read(p []byte) (int, error) {
 }
 
 // strikeMirror spoils one relay or all. It then kills a coordinator, at times, so that another must go by what it has got.
-func (r *run) strikeMirror(ctx context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) strikeMirror(ctx context.Context, rng *rand.Rand, kind Kind) {
 	struck := oneOf(rng, r.coordinators, []*server{oneOf(rng, r.coordinators...)})
 	set := func(kind Kind) {
 		for _, s := range struck {
@@ -155,7 +155,7 @@ func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // keepOverstepping asks each coordinator what a token may not, until ctx ends. No fault and no forwarding may let that in.
-func (r *run) keepOverstepping(ctx context.Context) {
+func (r *checkRun) keepOverstepping(ctx context.Context) {
 	for c := 0; len(r.coordinators) > 1 && sleep(ctx, 300*time.Millisecond); c = (c + 1) % len(r.coordinators) {
 		for token, query := range map[string]string{"a stranger's": "k=1", r.fleet.Access.ReaderToken(): "k=1&cold=true"} {
 			target := r.fleet.CoordinatorURLs[c] + "/v1/top?" + query

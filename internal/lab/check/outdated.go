@@ -12,7 +12,7 @@ import (
 const outdatedText = "roster or revocations are out of date"
 
 // acceptRoster does what such a coordinator advises once its store is lost, and records the roster that is then in force as an edit.
-func (r *run) acceptRoster(ctx context.Context, c int) {
+func (r *checkRun) acceptRoster(ctx context.Context, c int) {
 	if !r.beyondRecall(ctx) {
 		return
 	}
@@ -37,7 +37,7 @@ func (r *run) acceptRoster(ctx context.Context, c int) {
 
 // beyondRecall reports whether the store has lost its disk, and every coordinator knows that.
 // Each has then offered its copy, so the acceptance must lose nothing that any of them has.
-func (r *run) beyondRecall(ctx context.Context) bool {
+func (r *checkRun) beyondRecall(ctx context.Context) bool {
 	var lost bool
 	r.write(func(record *Record) {
 		lost = slices.ContainsFunc(record.Faults, func(f *Fault) bool {
@@ -58,7 +58,7 @@ func (r *Record) keeper() node {
 	return node{etcdPart, 0}
 }
 
-func (r *run) hasShift(text []byte, shift int) bool {
+func (r *checkRun) hasShift(text []byte, shift int) bool {
 	for i, s := range r.sites {
 		_, row, _ := strings.Cut(string(text), "\n"+s.Name+",")
 		row, _, _ = strings.Cut(row, "\n")

@@ -56,7 +56,7 @@ type failingOver struct {
 	kills func(host string) int64
 }
 
-func (r *run) killsAt(host string) int64 {
+func (r *checkRun) killsAt(host string) int64 {
 	i := slices.IndexFunc(r.fleet.CoordinatorURLs, func(url string) bool { return strings.HasSuffix(url, "//"+host) })
 	return r.coordinators[i].kills.Load()
 }

@@ -71,7 +71,7 @@ func TestAQuestionThatIsOpenWhenTheFaultsEndIsRecorded(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		r := &run{record: &Record{}, coordinators: []*server{{}}, clients: map[int]*client.Client{0: c}}
+		r := &checkRun{record: &Record{}, coordinators: []*server{{}}, clients: map[int]*client.Client{0: c}}
 		faults, cancel := context.WithTimeout(t.Context(), took/2)
 		defer cancel()
 		r.keepScraping(faults, t.Context(), r.random("scraper", 0))

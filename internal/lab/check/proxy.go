@@ -53,11 +53,11 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 
 // keepResetting ends the tunnels of one branch after another, until over is closed.
 // Like keepClosing, it leaves a seed its other faults.
-func (r *run) keepResetting(ctx context.Context, over <-chan struct{}) {
+func (r *checkRun) keepResetting(ctx context.Context, over <-chan struct{}) {
 	troublemaker{[]Kind{proxyReset}, 3 * time.Second, r.resetTunnels}.run(ctx, r.random("proxy", 0), over, new(atomic.Int64))
 }
 
-func (r *run) resetTunnels(ctx context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) resetTunnels(ctx context.Context, rng *rand.Rand, kind Kind) {
 	s := oneOf(rng, r.sites...)
 	for _, addr := range s.Link.Addrs() {
 		_, port, _ := net.SplitHostPort(addr)

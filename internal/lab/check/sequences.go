@@ -47,7 +47,7 @@ func hasTimeOfBirth(path string) bool {
 	return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) == nil && stat.Mask&unix.STATX_BTIME != 0
 }
 
-func (r *run) playSequence(ctx context.Context, rng *rand.Rand, kind Kind) {
+func (r *checkRun) playSequence(ctx context.Context, rng *rand.Rand, kind Kind) {
 	r.coordinatorsBusy.Lock()
 	defer r.coordinatorsBusy.Unlock()
 	r.write(func(record *Record) { record.Sequences = append(record.Sequences, kind) })

@@ -55,7 +55,7 @@ func TestFleetKeepsItsPromisesInEachSequence(t *testing.T) {
 // A troublemaker's random numbers follow from its place in the list.
 func TestSequencesAreDrawnOnlyOnRequestAndMoveNoOtherFault(t *testing.T) {
 	decks := func(config Config, coordinators int) (all [][]Kind) {
-		r := &run{Config: config, fleet: new(launch.Fleet), sites: make([]*site, 12), coordinators: make([]*server, coordinators)}
+		r := &checkRun{Config: config, fleet: new(launch.Fleet), sites: make([]*site, 12), coordinators: make([]*server, coordinators)}
 		for _, worker := range r.troublemakers() {
 			all = append(all, worker.deck)
 		}

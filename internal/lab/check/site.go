@@ -20,7 +20,7 @@ import (
 
 // A site is one branch with its producers, through all of its lives.
 type site struct {
-	*run
+	*checkRun
 	*launch.Branch
 
 	// busy is held by whoever is doing something to the branch, and guards the fields below.

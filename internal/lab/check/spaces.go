@@ -29,7 +29,7 @@ func (t *traffic) spacesInUse() []string {
 }
 
 // drawSpace makes every other question one about the other space, if the run has that.
-func (r *run) drawSpace(rng *rand.Rand, x *Exchange) {
+func (r *checkRun) drawSpace(rng *rand.Rand, x *Exchange) {
 	if r.Spaces && rng.IntN(2) == 0 {
 		x.Question.Of = otherSpace
 	}

@@ -46,7 +46,7 @@ func (s standingQuestion) at(coordinator int) *Exchange {
 	return &Exchange{Coordinator: coordinator, Standing: s.name, Question: s.question}
 }
 
-func (r *run) keepScraping(ctx, questions context.Context, rng *rand.Rand) {
+func (r *checkRun) keepScraping(ctx, questions context.Context, rng *rand.Rand) {
 	for sleep(ctx, upTo(rng, standingEvery)) {
 		r.ask(questions, oneOf(rng, standingQuestions...).at(rng.IntN(len(r.coordinators))))
 	}
@@ -54,7 +54,7 @@ func (r *run) keepScraping(ctx, questions context.Context, rng *rand.Rand) {
 
 // readStanding reads a standing question's answer, and scrapes its series. Those name no
 // snapshots, so they are kept only if the answer is the same before the scrape and after it.
-func (r *run) readStanding(ctx context.Context, x *Exchange) (err error) {
+func (r *checkRun) readStanding(ctx context.Context, x *Exchange) (err error) {
 	c := r.clientFor(x)
 	before, err := c.StandingAnswer(ctx, x.Standing)
 	if err != nil {

@@ -77,12 +77,12 @@ type sweeper struct {
 	*sweep
 	rows    []workload.Update
 	spare   [][]workload.Values
-	shelves []*tally
+	shelves []*poolTally
 	kinds   []*kind
 }
 
-// A tally sums one pool over some branches.
-type tally struct {
+// A poolTally sums one pool over some branches.
+type poolTally struct {
 	pool   uint32
 	values []workload.Values
 	// layers is nil if there is only one branch. Otherwise it has what each window adds to the one before, until all branches are in.
@@ -103,8 +103,8 @@ func (s *sweeper) zeros(n int) []workload.Values {
 	return append(old[:0], make([]workload.Values, n)...)
 }
 
-func (s *sweeper) newTally(pool uint32, ranks int, branches []int) *tally {
-	t := &tally{pool: pool, floors: make([]uint64, len(s.searches))}
+func (s *sweeper) newTally(pool uint32, ranks int, branches []int) *poolTally {
+	t := &poolTally{pool: pool, floors: make([]uint64, len(s.searches))}
 	if s.windows > 0 {
 		t.values = s.zeros(ranks)
 	}
@@ -142,7 +142,7 @@ func (o Oracle) spanAt(spans []Span, model int) (all Span) {
 }
 
 func (s *sweeper) sweepPart(ctx context.Context, branches []int) {
-	holders, ranks, common := map[uint32][]int{}, map[uint32]int{}, map[uint32]*tally{}
+	holders, ranks, common := map[uint32][]int{}, map[uint32]int{}, map[uint32]*poolTally{}
 	for _, b := range branches {
 		for _, shelf := range s.Workload.Branches[b].Shelves {
 			holders[shelf.Pool], ranks[shelf.Pool] = append(holders[shelf.Pool], b), max(ranks[shelf.Pool], shelf.Len)
@@ -227,7 +227,7 @@ func (s *sweeper) draw(b int, seq uint64, counting *counting) {
 	counting.add(s.rows, s.kinds)
 }
 
-func (s *sweeper) add(t *tally, it workload.Item, k *kind, more *workload.Values) {
+func (s *sweeper) add(t *poolTally, it workload.Item, k *kind, more *workload.Values) {
 	if k.number >= len(t.lowest) || t.lowest[k.number][0] == 0 { // no floor is 0
 		lowest := workload.Values{noCut, noCut, noCut, noCut}
 		for _, n := range k.alone {
@@ -249,7 +249,7 @@ func below(v, floors *workload.Values) bool {
 }
 
 // collect gives the searches of a window the items that have reached their floors.
-func (s *sweeper) collect(t *tally, window int) {
+func (s *sweeper) collect(t *poolTally, window int) {
 	found := map[int][]workload.Item{}
 	for _, it := range t.high {
 		v := t.values[it.Rank()]

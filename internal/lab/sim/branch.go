@@ -41,7 +41,7 @@ type branch struct {
 	reporter *report.Reporter
 	// selected has the selections of keys that the process has read from its disk. It belongs to the branch's work in the pool.
 	selected map[item.Selection]bool
-	workshop workshop
+	schedule workSchedule
 	// peers has one for each coordinator.
 	peers []*peer
 	// held has what waits for a paused process or a hung disk.
@@ -73,7 +73,7 @@ func (b *branch) load(now time.Time) {
 
 func (b *branch) start() {
 	b.epoch, b.held, b.selected = b.fleet.random.Uint64()|1, nil, map[item.Selection]bool{{}: true}
-	b.site, b.workshop = new(protocol.Site), workshop{readyAt: map[made]time.Duration{}}
+	b.site, b.schedule = new(protocol.Site), workSchedule{readyAt: map[workItem]time.Duration{}}
 	b.forgetBases()
 }
 

@@ -124,15 +124,12 @@ type cores struct {
 	fleet *Fleet
 	// freeAt has when each will have done all that it has been given.
 	freeAt []time.Duration
-	// used is the time that the process has had of them.
-	used time.Duration
 	// starved is when the last work that had to wait over a second for one began.
 	starved time.Duration
 }
 
 // take gives some time to the core that is free soonest, and returns when it will have passed.
 func (c *cores) take(d time.Duration) time.Duration {
-	c.used += d
 	first := 0
 	for i, at := range c.freeAt {
 		if at < c.freeAt[first] {
@@ -154,9 +151,6 @@ func (c *cores) spend(some ...Unit) time.Duration {
 	var d time.Duration
 	for _, u := range some {
 		c.fleet.done[u], d = c.fleet.done[u]+1, d+c.fleet.config.Costs[u]
-		if u == Host {
-			c.used -= c.fleet.config.Costs[u]
-		}
 	}
 	return c.take(d)
 }

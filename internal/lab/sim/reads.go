@@ -14,12 +14,12 @@ import (
 // serveTime is how long a branch takes over a request that needs nothing made.
 const serveTime = 2 * time.Millisecond
 
-// A making is one kind of thing that a store makes.
-type making int
+// A workKind is one kind of thing that a store makes.
+type workKind int
 
 const (
 	// prefixTally sums a counter under a prefix, and windowTally in a window. One that slides is made ahead of time.
-	prefixTally making = iota
+	prefixTally workKind = iota
 	windowTally
 	// siftedTally sums a counter of the keys that a pass has found.
 	siftedTally
@@ -27,13 +27,13 @@ const (
 	textPass
 	suffixPass
 	depthPass
-	makings
+	workKinds
 )
 
 // readTimes are those of a branch of timedKeys keys: a fixed part, and a part in proportion to the keys under
 // the prefix. They are from BenchmarkFirstReads and BenchmarkReads in package store, and must follow those.
 // Each filter pays for a whole pass here, though those that wait together share one.
-var readTimes = [makings]struct{ fixed, allKeys time.Duration }{
+var readTimes = [workKinds]struct{ fixed, allKeys time.Duration }{
 	prefixTally: {7 * time.Millisecond, 45 * time.Millisecond},
 	windowTally: {70 * time.Millisecond, 30 * time.Millisecond},
 	siftedTally: {10 * time.Millisecond, 50 * time.Millisecond},
@@ -44,24 +44,24 @@ var readTimes = [makings]struct{ fixed, allKeys time.Duration }{
 
 const timedKeys = 5_000_000
 
-// A made is a thing that a store has made. The selection has only what the thing depends on, and since and end are those of a window.
-type made struct {
-	making
+// A workItem is a thing that a store has made. The selection has only what the thing depends on, and since and end are those of a window.
+type workItem struct {
+	workKind
 	selection  item.Selection
 	since, end uint64
 }
 
-// A workshop is what one process of a branch has made, or is making.
-type workshop struct {
-	readyAt map[made]time.Duration
+// A workSchedule is what one process of a branch has made, or is making.
+type workSchedule struct {
+	readyAt map[workItem]time.Duration
 	freeAt  time.Duration
 }
 
 // readyFor returns when the branch will have made all that some reads need, which arrive now.
 func (b *branch) readyFor(reads *wire.Reads) time.Duration {
-	f, w := b.fleet, &b.workshop
+	f, w := b.fleet, &b.schedule
 	ready := f.now
-	need := func(m made) {
+	need := func(m workItem) {
 		if _, begun := w.readyAt[m]; !begun {
 			w.freeAt = max(w.freeAt, f.now) + b.timeToMake(m)
 			w.readyAt[m] = w.freeAt
@@ -73,22 +73,22 @@ func (b *branch) readyFor(reads *wire.Reads) time.Duration {
 		if _, known := f.library.numbers[s.Prefix]; !known || read.Ask.GetLookup() != nil || f.config.ReadTimes == 0 {
 			continue
 		}
-		tally := made{making: prefixTally, selection: keysOf(s)}
+		tally := workItem{workKind: prefixTally, selection: keysOf(s)}
 		if s.Filter != (item.Filter{}) {
-			pass := made{making: textPass, selection: item.Selection{Prefix: s.Prefix, Filter: s.Filter}}
+			pass := workItem{workKind: textPass, selection: item.Selection{Prefix: s.Prefix, Filter: s.Filter}}
 			if s.Filter == (item.Filter{Suffix: s.Filter.Suffix}) {
-				pass.making = suffixPass
+				pass.workKind = suffixPass
 			}
-			tally.making = siftedTally
+			tally.workKind = siftedTally
 			need(pass)
 		}
 		if s.Depth > 0 {
-			tally.making = siftedTally
-			need(made{making: depthPass, selection: item.Selection{Prefix: s.Prefix, Depth: s.Depth}})
+			tally.workKind = siftedTally
+			need(workItem{workKind: depthPass, selection: item.Selection{Prefix: s.Prefix, Depth: s.Depth}})
 		}
 		now := b.seqAt(f.time())
 		if since, end := b.span(s, now); since > 0 || end < now {
-			tally.making, tally.since = windowTally, since
+			tally.workKind, tally.since = windowTally, since
 			if end < now {
 				tally.end = end
 			}
@@ -99,7 +99,7 @@ func (b *branch) readyFor(reads *wire.Reads) time.Duration {
 			tally.selection.Counter = counter
 			before := tally
 			before.since = b.seqAt(time.Unix(window.At(f.time(), f.hourSeconds()).Floor(time.Unix(s.Since-1, 0)), 0))
-			if at, slides := w.readyAt[before]; slides && tally.making == windowTally && tally.end == 0 {
+			if at, slides := w.readyAt[before]; slides && tally.workKind == windowTally && tally.end == 0 {
 				w.readyAt[tally] = at
 			}
 			need(tally)
@@ -108,8 +108,8 @@ func (b *branch) readyFor(reads *wire.Reads) time.Duration {
 	return ready + serveTime
 }
 
-func (b *branch) timeToMake(m made) time.Duration {
-	l, t := b.fleet.library, readTimes[m.making]
+func (b *branch) timeToMake(m workItem) time.Duration {
+	l, t := b.fleet.library, readTimes[m.workKind]
 	dir, keys, under := l.numbers[m.selection.Prefix], 0.0, 0.0
 	for _, s := range l.workload.Branches[b.Index].Shelves {
 		x := l.indexes[s.Pool]()

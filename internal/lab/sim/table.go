@@ -31,13 +31,13 @@ type table struct {
 	// keysRead counts the calls of Key.
 	keysRead int
 	// reserve has no sorted items. heads is in order of use, the most recent last.
-	reserve   head
-	heads     []*head
+	reserve   tallyHead
+	heads     []*tallyHead
 	histogram item.Histogram
 }
 
-// A head has at least every slot whose value is above its floor, which is the ceiling of a level. It may have one twice.
-type head struct {
+// A tallyHead has at least every slot whose value is above its floor, which is the ceiling of a level. It may have one twice.
+type tallyHead struct {
 	floor uint64
 	// sorted is in order of id, and added has the rest.
 	sorted []named
@@ -107,7 +107,7 @@ func (t *table) change(s slot, from, to cell) {
 	}
 }
 
-func (h *head) note(s slot, old, value uint64) {
+func (h *tallyHead) note(s slot, old, value uint64) {
 	if old > h.floor || value <= h.floor {
 		return
 	}
@@ -137,7 +137,7 @@ func (t *table) move(old, value uint64) bool {
 func (t *table) head(threshold uint64) []named {
 	c, level := t.counts, item.LevelOf(min(threshold+1, item.MaxValue))-1
 	floor, needed := level.Ceiling(), t.histogram.Above(level)
-	var h *head
+	var h *tallyHead
 	for _, other := range t.heads {
 		if other.floor <= floor && (h == nil || other.floor > h.floor) {
 			h = other
@@ -145,11 +145,11 @@ func (t *table) head(threshold uint64) []named {
 	}
 	switch above := func(s slot) bool { return c.value(s, t.counter) > floor }; {
 	case h != nil && len(h.sorted) > 2*needed+chunk && h.floor < floor:
-		h = &head{floor: floor, sorted: slices.Clone(slices.DeleteFunc(slices.Clone(h.inOrder(c)), func(n named) bool { return !above(n.slot) }))}
+		h = &tallyHead{floor: floor, sorted: slices.Clone(slices.DeleteFunc(slices.Clone(h.inOrder(c)), func(n named) bool { return !above(n.slot) }))}
 	case h == nil && t.reserve.floor <= floor:
-		h = &head{floor: floor, added: slices.DeleteFunc(slices.Clone(t.reserve.added), func(s slot) bool { return !above(s) })}
+		h = &tallyHead{floor: floor, added: slices.DeleteFunc(slices.Clone(t.reserve.added), func(s slot) bool { return !above(s) })}
 	case h == nil:
-		h = &head{floor: floor, added: make([]slot, 0, needed)}
+		h = &tallyHead{floor: floor, added: make([]slot, 0, needed)}
 		t.scan(func(b *bundle) {
 			for i, value := range b.valuesOf(c, t.counter) {
 				if value > floor && t.alone(b.slots[i]) {
@@ -158,12 +158,12 @@ func (t *table) head(threshold uint64) []named {
 			}
 		})
 	}
-	t.heads = append(slices.DeleteFunc(t.heads, func(other *head) bool { return other == h }), h)
+	t.heads = append(slices.DeleteFunc(t.heads, func(other *tallyHead) bool { return other == h }), h)
 	t.heads = slices.Delete(t.heads, 0, max(0, len(t.heads)-mostHeads))
 	return h.inOrder(c)
 }
 
-func (h *head) inOrder(c *counts) []named {
+func (h *tallyHead) inOrder(c *counts) []named {
 	if len(h.added) == 0 {
 		return h.sorted
 	}

@@ -104,8 +104,8 @@ func (c Config) chosen(f fleet, r row) bool {
 	return f.name != fullFleet && !strings.HasPrefix(f.name, standIns) && c.obstacle(r.name) == nil
 }
 
-// A run is a fleet with its chosen rows, and this host's part in it.
-type run struct {
+// A targetsRun is a fleet with its chosen rows, and this host's part in it.
+type targetsRun struct {
 	fleet
 	config bench.Config
 }
@@ -119,7 +119,7 @@ func (c Config) configFor(f fleet) bench.Config {
 	return config
 }
 
-func (c Config) runs() (runs []run, err error) {
+func (c Config) runs() (runs []targetsRun, err error) {
 	scale := func(d time.Duration) time.Duration {
 		return max(time.Duration(c.Length*float64(d)).Round(time.Second), shortest)
 	}
@@ -128,7 +128,7 @@ func (c Config) runs() (runs []run, err error) {
 		if len(f.rows) == 0 {
 			continue
 		}
-		r := run{fleet: f, config: c.configFor(f)}
+		r := targetsRun{fleet: f, config: c.configFor(f)}
 		r.config.Traffic.Data = ""
 		f.change(&r.config, c)
 		for _, row := range f.rows {
@@ -222,7 +222,7 @@ func Run(ctx context.Context, c Config) error {
 
 // Check checks the records that a run on many hosts has left in the Folder, and prints the table of targets again.
 func Check(ctx context.Context, c Config) error {
-	var runs []run
+	var runs []targetsRun
 	var reports []bench.Report
 	var failures []error
 	for _, f := range fleets {
@@ -236,7 +236,7 @@ func Check(ctx context.Context, c Config) error {
 			failures = append(failures, fmt.Errorf("the %s fleet: %w", f.name, err))
 		}
 		f.rows = slices.DeleteFunc(slices.Clone(f.rows), func(r row) bool { return len(resultsOf(report, r)) == 0 })
-		runs, reports = append(runs, run{fleet: f}), append(reports, report)
+		runs, reports = append(runs, targetsRun{fleet: f}), append(reports, report)
 	}
 	if len(runs) == 0 {
 		return fmt.Errorf("there is no record in %q: give --out the folder that host 0 wrote", c.Folder)
@@ -249,7 +249,7 @@ func resultsOf(report bench.Report, r row) []bench.Result {
 	return slices.DeleteFunc(slices.Clone(report.Phases), func(result bench.Result) bool { return result.Name != r.name })
 }
 
-func (c Config) start(ctx context.Context, r run) (report bench.Report, err error) {
+func (c Config) start(ctx context.Context, r targetsRun) (report bench.Report, err error) {
 	if c.Simulation != nil {
 		return bench.Simulate(ctx, r.config, *c.Simulation)
 	}
@@ -266,7 +266,7 @@ func (c Config) start(ctx context.Context, r run) (report bench.Report, err erro
 	return bench.Run(ctx, r.config)
 }
 
-func printTable(w io.Writer, runs []run, reports []bench.Report) {
+func printTable(w io.Writer, runs []targetsRun, reports []bench.Report) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\n==== The targets\nrow\tfigure\tmeasured\ttarget\t")
 	for i, r := range runs {

@@ -111,7 +111,7 @@ func TestHostsDivideEachFleet(t *testing.T) {
 func TestTheRowsOnStandInsRunOnlyByNameAndEachOnItsOwnFleet(t *testing.T) {
 	t.Parallel()
 	c := smallConfig(io.Discard)
-	if runs, err := c.runs(); err != nil || slices.ContainsFunc(runs, func(r run) bool { return r.config.Traffic.Models > 0 }) {
+	if runs, err := c.runs(); err != nil || slices.ContainsFunc(runs, func(r targetsRun) bool { return r.config.Traffic.Models > 0 }) {
 		t.Errorf("by default the runs are %+v, with error %v", runs, err)
 	}
 	c.Fleet.Branches, c.Fleet.CoordinatorArgs = 48, []string{"--memory=1000"}

@@ -131,7 +131,7 @@ func (p *Parser) readDeclared(m *fitting) error {
 	f, e := m.format, &p.entry
 	*e = entry{times: e.times, ended: e.ended, escaped: true}
 	shape := hashText(uint32(len(f.text)), f.literals[len(f.literals)/2])
-	p.line = reading{form: declaredForm, format: f, shape: shape, outline: shape}
+	p.line = layoutReading{form: declaredForm, format: f, shape: shape, outline: shape}
 	get := func(r role) optional { return f.value(r, m.values) }
 	text := func(r role) string {
 		if value := get(r).text; value != "-" {

@@ -111,7 +111,7 @@ func (p *Parser) recognise(line string) error {
 	}
 	err = unfit(line, err)
 	if err == errUnfit && looksLikeRequest(line) {
-		p.line = reading{doubt: doubt{role: urlRole, strength: marked}}
+		p.line = layoutReading{doubt: doubt{role: urlRole, strength: marked}}
 	}
 	return err
 }

@@ -30,7 +30,7 @@ func (p *Parser) readEnvoy(line string) error {
 		return errUnfit
 	}
 	e := &p.entry
-	p.line = reading{form: envoyForm, shape: uint32(envoyForm), outline: uint32(envoyForm)}
+	p.line = layoutReading{form: envoyForm, shape: uint32(envoyForm), outline: uint32(envoyForm)}
 	e.method, e.url, e.status, e.size = words[1][1:], words[2], some(words[4]), some(words[7])
 	e.ended = began.Add(time.Duration(lasted) * time.Millisecond)
 	last := strings.Split(quoted[1:len(quoted)-1], `" "`)

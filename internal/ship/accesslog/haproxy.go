@@ -48,7 +48,7 @@ func (p *Parser) readHAProxy(line string) error {
 	}
 
 	e := &p.entry
-	p.line = reading{form: haproxyForm, shape: uint32(haproxyForm), outline: uint32(haproxyForm)}
+	p.line = layoutReading{form: haproxyForm, shape: uint32(haproxyForm), outline: uint32(haproxyForm)}
 	e.ended, e.status, e.size = began.Add(time.Duration(lasted)*time.Millisecond), some(status), some(size)
 	if status == "-1" {
 		return errNoTraffic // the client left before any reply

@@ -269,7 +269,7 @@ func (p *Parser) readWithoutURL() error {
 		return errNoTraffic
 	} else if found[messageRole].given {
 		message, outer := strings.TrimRight(found[messageRole].text, "\r\n"), p.line
-		p.entry.url, p.entry.method, p.entry.whyOtherKey, p.line = "", "", nil, reading{}
+		p.entry.url, p.entry.method, p.entry.whyOtherKey, p.line = "", "", nil, layoutReading{}
 		err := p.detect(message)
 		switch {
 		case err == nil && strings.Contains(message, "\n"):
@@ -277,7 +277,7 @@ func (p *Parser) readWithoutURL() error {
 		case err != errUnfit && err != errNoTraffic:
 			return err
 		case !hasStatus && !(found[cacheRole].given && found[sizeRole].given) && (err == errNoTraffic || found[levelRole].given):
-			p.line = reading{}
+			p.line = layoutReading{}
 			return errNoTraffic
 		case p.line.doubt.strength != none:
 			return errNoURL

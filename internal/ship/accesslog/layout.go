@@ -49,8 +49,8 @@ type doubt struct {
 	fields [2]*meaning
 }
 
-// A reading is what a line has shown of its layout.
-type reading struct {
+// A layoutReading is what a line has shown of its layout.
+type layoutReading struct {
 	form   form
 	format *nginxFormat // for declaredForm
 	doubt  doubt        // the strongest

@@ -96,7 +96,7 @@ type Parser struct {
 
 	// The rest is reused from line to line.
 	entry      entry
-	line       reading
+	line       layoutReading
 	combined   combinedLine
 	labelled   labelledLine
 	fitting    fitting
@@ -134,7 +134,7 @@ func (p *Parser) Records(data []byte) iter.Seq[Record] {
 				r = p.parse(text)
 			}
 			if lacksItsEnd(line) {
-				r, p.line = Record{Kind: Unreadable, Ended: r.Ended, Cause: errPiece}, reading{}
+				r, p.line = Record{Kind: Unreadable, Ended: r.Ended, Cause: errPiece}, layoutReading{}
 			}
 			r.Line, r.End = line, end
 			// What is left of a torn line shows nothing of a layout that other lines have shown.
@@ -184,7 +184,7 @@ var ErrZeros = errors.New("the log has zeros in place of lines, as after a power
 const byteOrderMark = "\uFEFF"
 
 func (p *Parser) parse(line string) Record {
-	p.entry, p.line, p.unsure = entry{times: 1}, reading{}, false
+	p.entry, p.line, p.unsure = entry{times: 1}, layoutReading{}, false
 	var r Record
 	err := p.read(line)
 	if p.Redacted && strings.IndexByte(line, filler) >= 0 {

@@ -53,10 +53,10 @@ func (p *Parser) readSquid(line string) error {
 	if seconds, millis, _ := strings.Cut(first[0], "."); isDigits(seconds) && isDigits(millis) {
 		read = p.readSquidNative
 	}
-	p.line = reading{form: squidForm, shape: uint32(squidForm)}
+	p.line = layoutReading{form: squidForm, shape: uint32(squidForm)}
 	if err := read(line); err != nil {
 		if err == errUnfit {
-			p.line = reading{}
+			p.line = layoutReading{}
 		}
 		return err
 	}

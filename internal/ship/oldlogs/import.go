@@ -131,7 +131,7 @@ func (im *importer) load(ctx context.Context) error {
 	}
 	if err == nil && len(im.runs) == 0 {
 		err = im.planAnew(ctx, rest)
-		rest = run{}
+		rest = importRun{}
 	}
 	if err == nil {
 		err = im.begin(ctx)
@@ -164,9 +164,9 @@ func (im *importer) noteImported(imported []client.ImportedFile) {
 
 // planAnew gives an import its first run. If an earlier release has sent batches of it, the files
 // may have grown since, so that run is saved only once it has been found to give the same ones.
-func (im *importer) planAnew(ctx context.Context, first run) error {
+func (im *importer) planAnew(ctx context.Context, first importRun) error {
 	first.FirstBatch = 1
-	im.runs = []run{first}
+	im.runs = []importRun{first}
 	i := slices.IndexFunc(im.known.Plans, func(p client.ImportPlan) bool { return p.Name == im.name })
 	if i < 0 {
 		return im.Client.SaveImportPlan(ctx, im.saved())
@@ -261,7 +261,7 @@ func (im *importer) begin(ctx context.Context) error {
 func formatTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
 
 // sendAll sends what the branch lacks of the plan's runs, and then adds the rest of its files if it may.
-func (im *importer) sendAll(ctx context.Context, rest run) error {
+func (im *importer) sendAll(ctx context.Context, rest importRun) error {
 	for _, r := range im.runs {
 		im.progress.Bytes += r.storedBytes()
 	}
@@ -296,7 +296,7 @@ func (im *importer) sendAll(ctx context.Context, rest run) error {
 }
 
 // addRun saves and sends one more run.
-func (im *importer) addRun(ctx context.Context, r run) error {
+func (im *importer) addRun(ctx context.Context, r importRun) error {
 	for i, f := range r.files {
 		// A file that was empty may start a moment earlier, if its cache holds lines back.
 		if r.Files[i].From == 0 && f.first < im.progress.Last.Unix()-window.Grace {
@@ -318,7 +318,7 @@ func (im *importer) addRun(ctx context.Context, r run) error {
 	return err
 }
 
-func (im *importer) sendRun(ctx context.Context, r run) error {
+func (im *importer) sendRun(ctx context.Context, r importRun) error {
 	if r.FirstBatch != im.made+1 {
 		return errChanged
 	}

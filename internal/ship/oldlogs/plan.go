@@ -23,8 +23,8 @@ import (
 // unknownLength is that of a damaged file. It is read to its end, so a whole copy can take its place.
 const unknownLength = math.MaxInt64
 
-// A run is a client.ImportRun, with the files at hand.
-type run struct {
+// An importRun is a client.ImportRun, with the files at hand.
+type importRun struct {
 	client.ImportRun
 	// files has one for each of Files.
 	files []*file
@@ -33,7 +33,7 @@ type run struct {
 // A plan is a client.ImportPlan, with the files at hand.
 type plan struct {
 	name string
-	runs []run
+	runs []importRun
 	// lacksFiles means that the import has further runs, whose files were not named.
 	lacksFiles bool
 	// added are files that are to join it.
@@ -94,7 +94,7 @@ func plansOf(ctx context.Context, files []*file, saved []client.ImportPlan) (pla
 func planFrom(saved client.ImportPlan, files []*file) (*plan, error) {
 	p := &plan{name: saved.Name}
 	for _, savedRun := range saved.Runs {
-		r := run{ImportRun: savedRun}
+		r := importRun{ImportRun: savedRun}
 		for _, planned := range r.Files {
 			f, err := find(planned, files)
 			if f == nil {
@@ -126,7 +126,7 @@ func (p *plan) files() map[*file]int64 {
 }
 
 // rest returns a run with the text that the plan's runs do not have. It has no files if there is none.
-func (p *plan) rest() (r run, _ error) {
+func (p *plan) rest() (r importRun, _ error) {
 	read := p.files()
 	for f, from := range read {
 		if from < f.length {
@@ -154,7 +154,7 @@ func (p *plan) saved() client.ImportPlan {
 }
 
 // confine has the run's files give only its lines, and returns them in order.
-func (r run) confine() []*file {
+func (r importRun) confine() []*file {
 	for i, f := range r.files {
 		f.from, f.to, f.written = r.Files[i].From, r.Files[i].To, r.Files[i].Written
 	}
@@ -163,7 +163,7 @@ func (r run) confine() []*file {
 	return files
 }
 
-func (r run) storedBytes() (n int64) {
+func (r importRun) storedBytes() (n int64) {
 	for _, f := range r.files {
 		n += f.size
 	}

@@ -27,17 +27,17 @@ const (
 	chunkRuns = rows.ChunkSlots / PackSlots
 )
 
-type run = [PackSlots]uint64
+type slotRun = [PackSlots]uint64
 
 func packedBytes(values int, width uint) int { return int((uint(values)*width + 7) / 8) }
 
-func widthOf(v *run) uint {
+func widthOf(v *slotRun) uint {
 	all := v[0] | v[1] | v[2] | v[3] | v[4] | v[5] | v[6] | v[7] | v[8] | v[9] | v[10] | v[11] | v[12] | v[13] | v[14] | v[15]
 	return uint(bits.Len64(all & rows.ValueMask))
 }
 
 // pack writes a run at the start of b, and may overwrite the rest of packRoom.
-func pack(b []byte, values *run, width uint) {
+func pack(b []byte, values *slotRun, width uint) {
 	out := (*[packRoom]byte)(b)
 	var word uint64
 	var at, used uint
@@ -59,7 +59,7 @@ func pack(b []byte, values *run, width uint) {
 }
 
 // unpack adds the run at the start of b to values.
-func unpack(b []byte, values *run, width uint) {
+func unpack(b []byte, values *slotRun, width uint) {
 	in, mask := (*[packRoom]byte)(b), uint64(1)<<(width&63)-1
 	get := func(bit uint) uint64 { return binary.LittleEndian.Uint64(in[bit/8&127:]) >> (bit % 8) }
 	if width > pairBits {
@@ -79,7 +79,7 @@ func unpack(b []byte, values *run, width uint) {
 	pair((*[2]uint64)(values[14:]), get(14*width))
 }
 
-func (c *Column) run(i int) *run { return (*run)(c[i*PackSlots:]) }
+func (c *Column) run(i int) *slotRun { return (*slotRun)(c[i*PackSlots:]) }
 
 func (c *Column) Subtract(other *Column) {
 	for i := range c {
@@ -97,7 +97,7 @@ func (c *Column) Append(b []byte) []byte {
 			b = append(b, 0)
 			continue
 		}
-		var nonzero run
+		var nonzero slotRun
 		var mask uint16
 		n := 0
 		for j, v := range values {

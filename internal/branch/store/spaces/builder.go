@@ -21,7 +21,7 @@ type Builder struct {
 }
 
 type building struct {
-	part
+	batchPart
 	*pending // or nil
 }
 
@@ -38,8 +38,8 @@ type update struct {
 	values     values
 }
 
-// A part is what one batch has of one space.
-type part struct {
+// A batchPart is what one batch has of one space.
+type batchPart struct {
 	named, partial item.CounterSet
 	// withheld means that the batch had some, which the branch may not store.
 	withheld bool
@@ -121,11 +121,11 @@ func (b *Builder) Finish(personal bool) (parts []byte, withheld Set) {
 	return parts, withheld
 }
 
-func readParts(text []byte) (parts [item.Spaces]part, ok bool) {
+func readParts(text []byte) (parts [item.Spaces]batchPart, ok bool) {
 	d := coding.Decoder{Rest: text}
 	for len(d.Rest) > 0 {
 		word := d.Uvarint()
-		p := part{item.CounterSet(d.Uvarint()), item.CounterSet(d.Uvarint()), word&1 == 1, d.Bytes()}
+		p := batchPart{item.CounterSet(d.Uvarint()), item.CounterSet(d.Uvarint()), word&1 == 1, d.Bytes()}
 		if word>>1 >= uint64(item.Spaces) {
 			return parts, false
 		}

@@ -14,10 +14,9 @@ import (
 
 // A Sum has every counter of a selection's items, over the batches of one window.
 type Sum struct {
-	// items are in order of id. Each has width values, from its place on.
+	// items are in order of id. Each has a value for each counter, from its place on.
 	items  []summed
 	values []uint64
-	width  int
 	// Of the counts that have lost their names and are in no item, inside is surely the selection's, and doubtful may be.
 	inside, doubtful values
 	// Uncounted means that the window has batches which left the space out, and none which named it.
@@ -68,7 +67,7 @@ func (h *History) Sum(q Query, counters int, secret item.Secret, pace func()) *S
 const pacedRows = 1 << 10
 
 func (h *History) addUp(q Query, counters int, secret item.Secret, pace func()) *Sum {
-	sum, matcher, places := &Sum{width: counters}, q.Keys.Matcher(), map[string]int{}
+	sum, matcher, places := new(Sum), q.Keys.Matcher(), map[string]int{}
 	add := func(key []byte, v *values) {
 		place, known := places[string(key)]
 		if !known {

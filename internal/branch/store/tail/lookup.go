@@ -16,8 +16,8 @@ type place struct {
 	rank uint32
 }
 
-// A record is a live one that was found by its id.
-type record struct {
+// A liveRecord is a live one that was found by its id.
+type liveRecord struct {
 	id item.ID
 	place
 	history []byte
@@ -27,7 +27,7 @@ type record struct {
 const readers, readerRanges = 32, 256
 
 // within returns in id order the live records of some parts that are in some rising ranges.
-func (t *Tail) within(ranges []idRange, wanted func(part int) bool, keep func(place) bool) (records []*record, _ error) {
+func (t *Tail) within(ranges []idRange, wanted func(part int) bool, keep func(place) bool) (records []*liveRecord, _ error) {
 	var mu sync.Mutex
 	var all errgroup.Group
 	all.SetLimit(readers)
@@ -44,7 +44,7 @@ func (t *Tail) within(ranges []idRange, wanted func(part int) bool, keep func(pl
 						if at := (place{uint32(i), uint32(rank)}); !p.dead.has(rank) && keep(at) {
 							mu.Lock()
 							defer mu.Unlock()
-							records = append(records, &record{id, at, slices.Clone(history)})
+							records = append(records, &liveRecord{id, at, slices.Clone(history)})
 						}
 					})
 					if err != nil {
@@ -58,14 +58,14 @@ func (t *Tail) within(ranges []idRange, wanted func(part int) bool, keep func(pl
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(records, func(a, b *record) int { return a.id.Compare(b.id) })
+	slices.SortFunc(records, func(a, b *liveRecord) int { return a.id.Compare(b.id) })
 	return records, nil
 }
 
 // find returns the record of each of some rising ids, or nil. With remember it keeps them for the next
 // question, of whatever selection: the largest keys in memory are asked about again and again.
-func (t *Tail) find(ids []item.ID, remember bool) ([]*record, error) {
-	records := make([]*record, len(ids))
+func (t *Tail) find(ids []item.ID, remember bool) ([]*liveRecord, error) {
+	records := make([]*liveRecord, len(ids))
 	var unknown []int
 	var ranges []idRange
 	t.mu.Lock()
@@ -93,7 +93,7 @@ func (t *Tail) find(ids []item.ID, remember bool) ([]*record, error) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		if t.records == nil {
-			t.records = map[item.ID]*record{}
+			t.records = map[item.ID]*liveRecord{}
 		}
 		for _, i := range unknown {
 			t.recordBytes += records[i].bytes() - t.records[ids[i]].bytes()
@@ -113,7 +113,7 @@ func (t *Tail) find(ids []item.ID, remember bool) ([]*record, error) {
 
 // inherit gives a new Tail what an older one has looked up. Carry returns the same id's record in the new one,
 // if it knows. Most are nil: the largest keys have no record, and finding that out takes a read in every run.
-func (t *Tail) inherit(old *Tail, carry func(item.ID, *record) (_ *record, known bool)) *Tail {
+func (t *Tail) inherit(old *Tail, carry func(item.ID, *liveRecord) (_ *liveRecord, known bool)) *Tail {
 	old.mu.Lock()
 	t.records = maps.Clone(old.records)
 	old.mu.Unlock()
@@ -128,7 +128,7 @@ func (t *Tail) inherit(old *Tail, carry func(item.ID, *record) (_ *record, known
 	return t
 }
 
-func (r *record) bytes() int {
+func (r *liveRecord) bytes() int {
 	if r == nil {
 		return 0
 	}

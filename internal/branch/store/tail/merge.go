@@ -30,7 +30,7 @@ type Merge struct {
 // A source is a run that is being merged. It remembers the rank in the new run of each record that is kept,
 // in under two bits for each.
 type source struct {
-	*part
+	*runPart
 	kept    bitmap   // by its own ranks
 	became  bitmap   // by those of the new run
 	anchors []uint32 // for each word of kept, the new rank of its first member
@@ -55,14 +55,14 @@ func (t *Tail) NextMerge(edges Edges, room int64, hurry bool) *Merge {
 	if hurry {
 		least = mostMerged
 	}
-	merge := func(parts []*part) *Merge {
+	merge := func(parts []*runPart) *Merge {
 		m := &Merge{config: t.config, edges: edges}
 		for _, p := range parts {
 			live := p.liveAfter(edges.Horizon)
-			m.sources, m.Keys = append(m.sources, &source{part: p}), m.Keys+live
+			m.sources, m.Keys = append(m.sources, &source{runPart: p}), m.Keys+live
 			m.Bytes += int64(float64(p.file.Size()) * float64(live) / float64(p.Keys))
 		}
-		if m.Keys > 0 && (m.Bytes > room || slices.ContainsFunc(parts, func(p *part) bool { return p.unmergeable.Load() })) {
+		if m.Keys > 0 && (m.Bytes > room || slices.ContainsFunc(parts, func(p *runPart) bool { return p.unmergeable.Load() })) {
 			return nil
 		}
 		return m
@@ -225,22 +225,22 @@ func (m *Merge) writeIDs(w *runWriter, failed **source) error {
 // Result returns a Tail that has the merged run, which is nil if it has no keys, in place of its sources.
 // Now is the newest Tail. The records that have died in it since the merge began are dead in the result too.
 func (m *Merge) Result(now *Tail, run *Run) *Tail {
-	first := slices.IndexFunc(now.parts, func(p *part) bool { return p.Run == m.sources[0].Run })
+	first := slices.IndexFunc(now.parts, func(p *runPart) bool { return p.Run == m.sources[0].Run })
 	before, merged, after := now.parts[:first], now.parts[first:first+len(m.sources)], now.parts[first+len(m.sources):]
-	with := func(result ...*part) *Tail {
-		return newTail(m.config, slices.Concat(before, result, after)).inherit(now, func(id item.ID, r *record) (*record, bool) {
+	with := func(result ...*runPart) *Tail {
+		return newTail(m.config, slices.Concat(before, result, after)).inherit(now, func(id item.ID, r *liveRecord) (*liveRecord, bool) {
 			if r == nil || int(r.part) < first {
 				return r, true
 			}
-			return &record{id, place{r.part - uint32(len(merged)-len(result)), r.rank}, r.history}, int(r.part) >= first+len(merged)
+			return &liveRecord{id, place{r.part - uint32(len(merged)-len(result)), r.rank}, r.history}, int(r.part) >= first+len(merged)
 		})
 	}
 	if run == nil {
 		return with()
 	}
-	result := &part{Run: run, live: m.live}
+	result := &runPart{Run: run, live: m.live}
 	for i, s := range m.sources {
-		if merged[i] == s.part {
+		if merged[i] == s.runPart {
 			continue
 		}
 		if result.dead == nil {

@@ -20,8 +20,8 @@ var ErrNoText = errors.New("the text of a key is missing, or does not have its i
 type Move struct {
 	*Tail
 	edges    Edges
-	parts    []*part   // with the records that have been taken over marked dead
-	arrivals []arrival // in the order of their offers
+	parts    []*runPart // with the records that have been taken over marked dead
+	arrivals []arrival  // in the order of their offers
 	states   []state
 	// order has the first bits of each arrival's id above its number, in the order of the ids.
 	order []uint64
@@ -303,7 +303,7 @@ func (m *Move) prefetch(numbers []uint64) {
 
 // Result returns the Tail with the run that Write wrote.
 func (m *Move) Result(run *Run) *Tail {
-	return newTail(m.config, append(m.parts, &part{Run: run, live: m.live})).inherit(m.Tail, func(id item.ID, r *record) (*record, bool) {
+	return newTail(m.config, append(m.parts, &runPart{Run: run, live: m.live})).inherit(m.Tail, func(id item.ID, r *liveRecord) (*liveRecord, bool) {
 		i, _ := slices.BinarySearch(m.order, id.Hi&^numberMask)
 		return r, i == len(m.order) || m.order[i] > id.Hi|numberMask
 	})

@@ -302,7 +302,7 @@ func (c *passCursor) pass(from, to int, keys func(first int, values []uint64)) e
 
 // A passCursor reads a selection's chunks of one run.
 type passCursor struct {
-	*part
+	*runPart
 	s              *Selection
 	number         int
 	column, shapes func(int) ([]byte, error)
@@ -320,7 +320,7 @@ type passCursor struct {
 func (s *Selection) cursor(number int, ahead bool) *passCursor {
 	p := s.tail.parts[number]
 	return &passCursor{
-		part: p, s: s, number: number, column: p.file.Reader(ahead), shapes: p.file.Reader(ahead),
+		runPart: p, s: s, number: number, column: p.file.Reader(ahead), shapes: p.file.Reader(ahead),
 		keys: p.keyCursor(ahead && s.filtered()), buffer: make([]uint64, min(p.chunkKeys(), p.Keys)),
 	}
 }

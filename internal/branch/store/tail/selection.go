@@ -399,7 +399,7 @@ func remember[K comparable, V any](s *Selection, m *map[K]V, key K, value V) {
 }
 
 // itemsOf returns those of some records that are items. A record may be nil.
-func (s *Selection) itemsOf(records []*record) ([]entry, error) {
+func (s *Selection) itemsOf(records []*liveRecord) ([]entry, error) {
 	ranges, err := s.ranges()
 	if err != nil {
 		return nil, err

@@ -64,24 +64,24 @@ type Config struct {
 // A Tail is a set of runs, and says which of their records are live. It is safe for concurrent use.
 type Tail struct {
 	config *Config
-	parts  []*part // oldest first
+	parts  []*runPart // oldest first
 
 	mu          sync.Mutex
-	records     map[item.ID]*record // of the ids that were looked up lately; nil if there is none
+	records     map[item.ID]*liveRecord // of the ids that were looked up lately; nil if there is none
 	recordBytes int
 	selections  map[Query]*Selection
 	uses        uint64
 }
 
-// A part is a run as one Tail has it.
-type part struct {
+// A runPart is a run as one Tail has it.
+type runPart struct {
 	*Run
 	dead bitmap // by rank; nil if none is
 	// live counts the other records by the last cut of their history.
 	live []int
 }
 
-func newTail(config *Config, parts []*part) *Tail {
+func newTail(config *Config, parts []*runPart) *Tail {
 	return &Tail{config: config, parts: parts, selections: map[Query]*Selection{}}
 }
 
@@ -127,14 +127,14 @@ func (t *Tail) WriteDead(add Writer) error {
 
 // Open returns the Tail that had this Info, these runs and this file from WriteDead.
 func Open(config *Config, infos []PartInfo, runs []*Run, dead File) (*Tail, error) {
-	var parts []*part
+	var parts []*runPart
 	read := dead.Reader(false)
 	for i, run := range runs {
 		block, err := read(i)
 		if err != nil {
 			return nil, err
 		}
-		p, d := &part{Run: run, live: infos[i].Live}, coding.Decoder{Rest: block}
+		p, d := &runPart{Run: run, live: infos[i].Live}, coding.Decoder{Rest: block}
 		words := d.Uvarint()
 		if d.Bad || uint64(len(d.Rest)) != 8*words || words != 0 && int(words) != wordsFor(run.Keys) || len(p.live) != len(run.Cuts) {
 			return nil, dead.Malformed(i)
@@ -166,7 +166,7 @@ func (t *Tail) Bytes() (size int64) {
 	return size
 }
 
-func (p *part) liveAfter(horizon uint64) (keys int) {
+func (p *runPart) liveAfter(horizon uint64) (keys int) {
 	for _, n := range p.live[cutsUpTo(p.Cuts, horizon):] {
 		keys += n
 	}
@@ -174,8 +174,8 @@ func (p *part) liveAfter(horizon uint64) (keys int) {
 }
 
 // clone returns a part in which records may be marked dead.
-func (p *part) clone() *part {
-	c := &part{Run: p.Run, dead: newBitmap(p.Keys), live: slices.Clone(p.live)}
+func (p *runPart) clone() *runPart {
+	c := &runPart{Run: p.Run, dead: newBitmap(p.Keys), live: slices.Clone(p.live)}
 	copy(c.dead, p.dead)
 	return c
 }

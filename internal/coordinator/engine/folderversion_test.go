@@ -119,14 +119,14 @@ func TestACoordinatorWhoseDiskTakesNoChangeStillRanks(t *testing.T) {
 	s.wantViews(t, e, 1)
 }
 
-// The disk has stopped in the write of a new deed, which lands after an answer has left.
-func TestADeedThatLandsLateIsVoidToo(t *testing.T) {
+// The disk has stopped in the write of a new version, which lands after an answer has left.
+func TestAVersionThatLandsLateIsVoidToo(t *testing.T) {
 	e, s := withEtcd(t)
 	e.hang()
 	check(t, e.answerOnce(t))
-	number := e.heads.deed.nextIfDoubted()
+	number := e.heads.version.nextIfDoubted()
 	check(t, e.answerOnce(t))
-	e.saveDeed(number)
+	e.saveVersion(number)
 	s.wantNewestHeads(t, e)
 }
 
@@ -146,20 +146,20 @@ func TestNoAnswerLeavesThatNeitherTheDiskNorEtcdHasConfirmed(t *testing.T) {
 	s.wantViews(t, e, 1)
 }
 
-func TestViewsUnderADamagedDeedAreDropped(t *testing.T) {
+func TestViewsUnderADamagedVersionAreDropped(t *testing.T) {
 	e, s := withEtcd(t)
-	check(t, os.Truncate(filepath.Join(e.config.Dir, deedName), 3))
+	check(t, os.Truncate(filepath.Join(e.config.Dir, versionFile), 3))
 	s.wantViews(t, e, 0)
 }
 
-func TestViewsFromBeforeDeedsAreKept(t *testing.T) {
+func TestViewsFromBeforeVersionsAreKept(t *testing.T) {
 	e, s := withEtcd(t)
-	check(t, os.Remove(filepath.Join(e.config.Dir, deedName)))
+	check(t, os.Remove(filepath.Join(e.config.Dir, versionFile)))
 	s.wantViews(t, e, 1)
 }
 
-// Etcd loses its disk while the coordinator runs, and answers go on under the void deed.
-func TestAnEtcdThatHasLostTheVoidDeedIsToldAgain(t *testing.T) {
+// Etcd loses its disk while the coordinator runs, and answers go on under the void version.
+func TestAnEtcdThatHasLostTheVoidVersionIsToldAgain(t *testing.T) {
 	e, s := withEtcd(t)
 	e.hang()
 	check(t, e.answerOnce(t))
@@ -169,7 +169,7 @@ func TestAnEtcdThatHasLostTheVoidDeedIsToldAgain(t *testing.T) {
 }
 
 // Etcd loses its disk after the last answer, and the coordinator is killed some seconds later.
-func TestAnEtcdThatHasLostTheVoidDeedIsToldAgainWithoutAnAnswer(t *testing.T) {
+func TestAnEtcdThatHasLostTheVoidVersionIsToldAgainWithoutAnAnswer(t *testing.T) {
 	e, s := withEtcd(t)
 	e.hang()
 	check(t, e.answerOnce(t))
@@ -180,7 +180,7 @@ func TestAnEtcdThatHasLostTheVoidDeedIsToldAgainWithoutAnAnswer(t *testing.T) {
 
 // Etcd goes back after the last answer, and the coordinator is killed before it can tell etcd again.
 // Its twin never gave that answer. All that survives of the two is the same, so no start can know.
-func TestAVoidDeedThatEtcdHasLostLeavesTheSameBytesAsNoAnswer(t *testing.T) {
+func TestAVoidVersionThatEtcdHasLostLeavesTheSameBytesAsNoAnswer(t *testing.T) {
 	e, s := withEtcd(t)
 	survivors := func() map[string]string {
 		all := map[string]string{}
@@ -212,7 +212,7 @@ func TestViewsAreDroppedIfEtcdLacksSomeOfTheHeads(t *testing.T) {
 		e, s := withEtcd(t)
 		e.hang()
 		check(t, e.answerOnce(t))
-		spoil(s, e.heads.deed.id)
+		spoil(s, e.heads.version.id)
 		s.wantViews(t, e, 0)
 	}
 }
@@ -240,13 +240,13 @@ func TestViewsOutliveARestartOnADiskThatRefusesEveryWrite(t *testing.T) {
 	s.wantNewestHeads(t, e)
 }
 
-// The disk takes the heads again, but no new deed, so the next process would pass them over.
-func TestNoAnswerLeavesThroughTheDiskUnderAVoidDeed(t *testing.T) {
+// The disk takes the heads again, but no new version, so the next process would pass them over.
+func TestNoAnswerLeavesThroughTheDiskUnderAVoidVersion(t *testing.T) {
 	e, s := withEtcd(t)
 	undo := e.hang()
 	check(t, e.answerOnce(t))
 	undo()
-	block(t, filepath.Join(e.config.Dir, deedName))
+	block(t, filepath.Join(e.config.Dir, versionFile))
 	s.down = true
 	if err := e.answerOnce(t); !errors.Is(err, ErrDisk) {
 		t.Errorf("got %v", err)

@@ -25,22 +25,22 @@ import (
 type SharedStore func(ctx context.Context, key string, change func(old []byte) ([]byte, error)) error
 
 const (
-	deedName = "views-deed"
-	// voidKey is followed by a folder's id. The record has the highest number of its deeds that are void, and then a random word if etcd has the heads.
+	versionFile = "views-deed"
+	// voidKey is followed by a folder's id. The record has the highest number of its versions that are void, and then a random word if etcd has the heads.
 	voidKey = "void-views/"
 	// headsKey is followed by that id and the number of a part, since etcd limits a record's size.
 	headsKey, headParts = "view-heads/", 16
-	// sharedPatience is how long one exchange with etcd may take. A start tries mostDeedReads of them.
-	sharedPatience, mostDeedReads = 5 * time.Second, 12
-	repeatVoidEvery               = time.Second
+	// sharedPatience is how long one exchange with etcd may take. A start tries mostVersionReads of them.
+	sharedPatience, mostVersionReads = 5 * time.Second, 12
+	repeatVoidEvery                  = time.Second
 )
 
-// A deed is a file that gives the folder of views an id and a number. A coordinator whose disk takes no change declares
-// that number void in etcd, and puts each answer's heads there. The next process reads etcd before it starts, and takes those heads if its deed is void.
+// A folderVersion is a file that gives the folder of views an id and a number. A coordinator whose disk takes no change declares
+// that number void in etcd, and puts each answer's heads there. The next process reads etcd before it starts, and takes those heads if its version is void.
 // Once the disk has the heads again, the folder gets the next number. Numbers only rise, so a write that lands late does no harm.
-type deed struct {
+type folderVersion struct {
 	mu sync.Mutex
-	// id is empty if the disk may have no deed.
+	// id is empty if the disk may have no version.
 	id string
 	// A failed write may still have landed, so each number is known only as a range: the one on
 	// disk is in [saved, drawn], and the one in etcd in [void, doubted].
@@ -55,14 +55,14 @@ type deed struct {
 }
 
 // isVoid reports whether etcd has been told not to trust the folder's heads, whatever has been written to it.
-func (d *deed) isVoid() bool {
+func (d *folderVersion) isVoid() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.id != "" && d.void >= d.drawn
 }
 
-// nextIfDoubted returns the number of a new deed if the folder's may be void, and otherwise 0.
-func (d *deed) nextIfDoubted() uint64 {
+// nextIfDoubted returns the number of a new version if the folder's may be void, and otherwise 0.
+func (d *folderVersion) nextIfDoubted() uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.id == "" || d.doubted < d.saved {
@@ -72,18 +72,18 @@ func (d *deed) nextIfDoubted() uint64 {
 	return d.drawn
 }
 
-func (e *Engine) writeDeed(id string, number uint64) error {
-	err := renameio.WriteFile(filepath.Join(e.config.Dir, deedName), fmt.Appendln(nil, id, number), 0o600, renameio.WithTempDir(e.config.Dir))
+func (e *Engine) writeVersion(id string, number uint64) error {
+	err := renameio.WriteFile(filepath.Join(e.config.Dir, versionFile), fmt.Appendln(nil, id, number), 0o600, renameio.WithTempDir(e.config.Dir))
 	if err != nil {
 		return err
 	}
 	return durable.Sync(e.config.Dir)
 }
 
-// saveDeed is called with the turn.
-func (e *Engine) saveDeed(number uint64) error {
-	d := &e.heads.deed
-	if err := e.writeDeed(d.id, number); err != nil {
+// saveVersion is called with the turn.
+func (e *Engine) saveVersion(number uint64) error {
+	d := &e.heads.version
+	if err := e.writeVersion(d.id, number); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -92,10 +92,10 @@ func (e *Engine) saveDeed(number uint64) error {
 	return nil
 }
 
-// voidDeed returns nil once etcd knows that the folder may lack the heads of any answer so far. If it can, it leaves them there.
+// voidVersion returns nil once etcd knows that the folder may lack the heads of any answer so far. If it can, it leaves them there.
 // It writes each time, since etcd may have lost its disk. Callers that wait together share one write.
-func (e *Engine) voidDeed(ctx context.Context) error {
-	d := &e.heads.deed
+func (e *Engine) voidVersion(ctx context.Context) error {
+	d := &e.heads.version
 	earlier := d.turns.Load()
 	d.telling.Lock()
 	defer d.telling.Unlock()
@@ -106,7 +106,7 @@ func (e *Engine) voidDeed(ctx context.Context) error {
 }
 
 func (e *Engine) tellVoid(ctx context.Context) error {
-	d := &e.heads.deed
+	d := &e.heads.version
 	d.mu.Lock()
 	id, number := d.id, d.drawn
 	d.doubted = max(d.doubted, number)
@@ -141,9 +141,9 @@ func readVoid(record []byte) (void uint64, hasHeads bool) {
 	return void, hasHeads
 }
 
-// repeatVoid tells etcd again of a deed that is void, if it has gone back since the last answer. Once the disk is well, it removes the heads.
+// repeatVoid tells etcd again of a version that is void, if it has gone back since the last answer. Once the disk is well, it removes the heads.
 func (e *Engine) repeatVoid(ctx context.Context) {
-	d := &e.heads.deed
+	d := &e.heads.version
 	d.telling.Lock()
 	d.mu.Lock()
 	id, told, well := d.id, d.told, d.doubted < d.saved
@@ -156,7 +156,7 @@ func (e *Engine) repeatVoid(ctx context.Context) {
 	d.telling.Unlock()
 	if d.isVoid() {
 		if found, err := e.updateShared(ctx, voidKey+id, bytes.Clone); err == nil && !bytes.Equal(found, told) {
-			_ = e.voidDeed(ctx) // the next call tries again
+			_ = e.voidVersion(ctx) // the next call tries again
 		}
 	}
 }
@@ -196,10 +196,10 @@ func (e *Engine) shareHeads(ctx context.Context, id string) error {
 	return err
 }
 
-// loadNewestHeads takes the heads from where the deed and etcd say that they are. It fails if the deed is damaged, or etcd cannot be read.
+// loadNewestHeads takes the heads from where the version and etcd say that they are. It fails if the version is damaged, or etcd cannot be read.
 func (e *Engine) loadNewestHeads() error {
-	d := &e.heads.deed
-	text, err := os.ReadFile(filepath.Join(e.config.Dir, deedName))
+	d := &e.heads.version
+	text, err := os.ReadFile(filepath.Join(e.config.Dir, versionFile))
 	if e.config.Shared == nil || errors.Is(err, fs.ErrNotExist) {
 		return e.loadHeads()
 	}
@@ -208,7 +208,7 @@ func (e *Engine) loadNewestHeads() error {
 		return err
 	}
 	d.drawn = d.saved
-	for range mostDeedReads {
+	for range mostVersionReads {
 		again := time.After(sharedPatience)
 		d.told, err = e.updateShared(context.Background(), voidKey+d.id, bytes.Clone)
 		if err == nil {
@@ -237,13 +237,13 @@ func (e *Engine) loadNewestHeads() error {
 	return err
 }
 
-// firstDeed gives a folder that has none its deed, without which a disk that fails stops the rankings. It is called with the turn.
-func (e *Engine) firstDeed() {
-	d := &e.heads.deed
+// firstVersion gives a folder that has none its version, without which a disk that fails stops the rankings. It is called with the turn.
+func (e *Engine) firstVersion() {
+	d := &e.heads.version
 	if e.config.Shared == nil || d.id != "" || e.heads.forGood {
 		return
 	}
-	if id := rand.Text(); e.writeDeed(id, 1) == nil {
+	if id := rand.Text(); e.writeVersion(id, 1) == nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.id, d.saved, d.drawn, d.doubted = id, 1, 1, 0
