@@ -19,7 +19,7 @@ The first ran `05465ad3`, and was stopped after one row, since [all its question
 
 No link carried over 43% of its rate. An answer took 180 ms of the coordinator's cores in `full`. With 1% away, 82% of small questions' rows were certain for all time.
 
-CHECKED
+**None of the second run's 4,711 answers was wrong, and all 5,596,501 acknowledged batches were kept.** No host lost power this time. The first run's answers were not checked.
 
 **This is no comparison with [3404](3404-the-whole-fleet-on-twice-the-hosts.md)'s 8.8 s.** The build differs, but the dashboards are lighter too, and the hosts were quieter: they lost about 3% to neighbours, where those lost 7%.
 
