@@ -52,7 +52,7 @@ func (s *Sum) replacing(places []int, bounds []*Bounds, gain uint64) *Sum {
 // search finds a sum's peaks. If it can, it takes the whole's, and changes the excess of the branches that were replaced.
 func (s *Sum) search(cut uint64) (peaks []Peak, below uint64) {
 	// A search of the whole for a lower cut would take longer than one of s.
-	shared := s.whole != nil && (s.gain == 0 || saturate(s.whole.below, s.gain) < cut)
+	shared := s.whole != nil && (saturate(s.whole.below, s.gain) < cut || s.gain == 0 && !s.replacedMakeManyPeaks(cut))
 	if shared {
 		peaks, below = s.whole.Peaks(cut - s.gain)
 		below = saturate(below, s.gain)
@@ -68,6 +68,26 @@ func (s *Sum) search(cut uint64) (peaks []Peak, below uint64) {
 		}
 	}
 	return slices.DeleteFunc(peaks, func(p Peak) bool { return p.Excess == 0 }), below
+}
+
+// ceilingsPerPeak is about how many ceilings a search sums in the time that one peak takes. It sets only the speed.
+const ceilingsPerPeak = 256
+
+// replacedMakeManyPeaks reports whether the whole's peaks at a cut would take longer than a search of s, by those that the replaced branches make alone.
+func (s *Sum) replacedMakeManyPeaks(cut uint64) bool {
+	ceilings, peaks := tableLen, 0
+	for i := range s.covers {
+		ceilings += s.covers[i].Ceilings.Len()
+	}
+	for _, b := range s.replaced {
+		cover := s.whole.covers[b]
+		for level, n := range cover.Ceilings.Levels() {
+			if n > 0 && item.Level(level).Ceiling()-cover.Threshold >= cut {
+				peaks += int(n)
+			}
+		}
+	}
+	return peaks*ceilingsPerPeak > ceilings
 }
 
 // Without ends a pass, and returns the list as if some branches had listed nothing. It is only to be read.

@@ -73,3 +73,14 @@ func BenchmarkJudgeWithLateBranches(b *testing.B) {
 		sum.Judge(1000, Evidence{List: list, Key: func(item.ID) string { return "" }})
 	}
 }
+
+// BenchmarkNarrowQuestionBesideOutlines plans and judges a question on few keys, while 24 of 2,400 branches are missing.
+func BenchmarkNarrowQuestionBesideOutlines(b *testing.B) {
+	q, names, branches, missing := besideOutlines(2400, 24, 20_000)
+	b.ReportAllocs()
+	for b.Loop() {
+		whole := Add(q, names, branches)
+		whole.Without(missing).Peaks(item.Level(30).Ceiling())
+		whole.Judge(10, Evidence{GivenUp: missing, Key: func(item.ID) string { return "" }})
+	}
+}

@@ -123,8 +123,8 @@ func (r *rivals) add(base Row, peaks []Peak, below uint64) {
 }
 
 // strongest bounds the n items that could rank highest, in that order. It takes the rivals
-// under the open fingerprints and the rows, and adds the rivals under all other fingerprints.
-func (s *Sum) strongest(r *rivals, rows []Row, list *List, n int) []Row {
+// under the open fingerprints and the rows, and adds the rivals under all other fingerprints, of which n are known to reach least.
+func (s *Sum) strongest(r *rivals, rows []Row, list *List, n int, least uint64) []Row {
 	first := func(rows []Row) []Row {
 		rows = slices.Concat(rows, r.few, slices.Repeat([]Row{r.many}, n))
 		slices.SortFunc(rows, func(a, b Row) int { return cmp.Or(cmp.Compare(b.Upper, a.Upper), strings.Compare(a.Key, b.Key)) })
@@ -135,10 +135,26 @@ func (s *Sum) strongest(r *rivals, rows []Row, list *List, n int) []Row {
 	if list.all {
 		return rows
 	}
-	last := rows[n-1].Upper
+	last := max(rows[n-1].Upper, least)
 	peaks, below := s.Peaks(max(1, last-min(last, s.thresholdSum)))
 	r.add(Row{Upper: s.thresholdSum}, slices.DeleteFunc(peaks, func(p Peak) bool { return list.opened[p.Fingerprint] }), below)
 	return first(rows)
+}
+
+// reachedByMissing returns an upper bound that n fingerprints reach by the ceilings of one missing branch alone, or 0.
+// An outline has ceilings for all of a branch's large keys, and beside the rows of a narrow question each of them is a peak.
+func (s *Sum) reachedByMissing(parts []Part, n int) (upper uint64) {
+	for b, cover := range s.covers {
+		if !parts[b].Missing || cover.Ceilings.Len() < n {
+			continue
+		}
+		counts, level := cover.Ceilings.Levels(), item.Level(item.Levels-1)
+		for reached := int(counts[level]); reached < n; reached += int(counts[level]) {
+			level--
+		}
+		upper = max(upper, saturate(s.thresholdSum, level.Ceiling()-cover.Threshold))
+	}
+	return upper
 }
 
 // A missing branch's threshold is added to the bound of every rival, since any one

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -78,5 +79,55 @@ func TestASumThatIsMadeFromAnotherHasItsOwnPeaks(t *testing.T) {
 				t.Fatalf("seed %d: the thresholds or names differ from those of a fresh sum", seed)
 			}
 		}
+	}
+}
+
+// besideOutlines returns some branches with few and low ceilings, but for the first few, which have so many high ones each.
+func besideOutlines(n, outlined, each int) (q *Question, names *Names, branches []*Bounds, missing []int) {
+	random := rand.New(rand.NewPCG(1, 2))
+	q, names = &Question{Bits: item.FingerprintBits, Start: time.Unix(1, 0)}, NewNames([]item.ID{{Lo: 1}})
+	for b := range n {
+		ceilings, lowest := make([]Ceiling, 100), 1
+		if b < outlined {
+			ceilings, lowest, missing = make([]Ceiling, each), 40, append(missing, b)
+		}
+		for i := range ceilings {
+			ceilings[i] = NewCeiling(item.Fingerprint(random.IntN(1<<q.Bits)), item.Level(lowest+int(min(60, 4*random.ExpFloat64()))*lowest/40))
+		}
+		slices.Sort(ceilings)
+		packed := PackCeilings(Merge(nil, ceilings))
+		q.Branches = append(q.Branches, fmt.Sprint(b))
+		branches = append(branches, &Bounds{
+			Source: Source{Branch: q.Branches[b]}, Names: names, Values: PackValues([]uint64{1}), Cover: Cover{Ceilings: packed}, Singles: packed, Bits: q.Bits,
+		})
+	}
+	return q, names, branches, missing
+}
+
+// An outline's ceilings are all far above a narrow question's rows. Neither a plan nor a verdict needs more than a few of them.
+func TestOutlinesOfMissingBranchesMakeNoDeepSearch(t *testing.T) {
+	const k = 10
+	q, names, branches, missing := besideOutlines(40, 8, 5000)
+	evidence := Evidence{GivenUp: missing, Key: func(item.ID) string { return "" }}
+	whole := Add(q, names, branches)
+	whole.Without(missing).Peaks(item.Level(30).Ceiling())
+	got := whole.Judge(k, evidence)
+	if len(whole.peaks) > 50*k {
+		t.Errorf("the whole has found %d peaks for a top %d", len(whole.peaks), k)
+	}
+
+	peaks, below := Add(q, names, branches).Peaks(1)
+	if below > 0 {
+		t.Fatalf("some peaks of up to %d were left out", below)
+	}
+	slices.SortFunc(peaks, func(a, b Peak) int { return cmp.Compare(b.Excess, a.Excess) })
+	if got.rival.Upper != peaks[0].Excess {
+		t.Errorf("the rival has %d, want %d", got.rival.Upper, peaks[0].Excess)
+	}
+	// A sum that has all its peaks gives them to the verdict, whatever the cut.
+	deep := Add(q, names, branches)
+	deep.Peaks(1)
+	if want := deep.Judge(k, evidence); !slices.Equal(got.strongest, want.strongest) || got.AnsweredRest() != want.AnsweredRest() {
+		t.Errorf("the strongest are %v and the rest %d, want %v and %d", got.strongest, got.AnsweredRest(), want.strongest, want.AnsweredRest())
 	}
 }

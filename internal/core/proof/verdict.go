@@ -160,8 +160,9 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 	}
 	s.openRivals(&r, list, others)
 	v.rival = r.all
+	least := s.reachedByMissing(v.parts, v.k+1+len(list.opened))
 	if !v.complete {
-		v.strongest = s.strongest(&r, v.rows, list, v.k+1)
+		v.strongest = s.strongest(&r, v.rows, list, v.k+1, least)
 	}
 	slices.SortFunc(v.rows, ByRank)
 	// Whichever rows are listed, some other will be a rival that is at least this strong.
@@ -176,7 +177,7 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 			other = max(other, row.Lower)
 		}
 	}
-	v.rival = stronger(v.rival, s.closedRival(list, other))
+	v.rival = stronger(v.rival, s.closedRival(list, max(other, least)))
 }
 
 // upperAfter returns the upper bound that follows the k highest of some rows, or 0.
