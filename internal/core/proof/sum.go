@@ -21,9 +21,9 @@ type Sum struct {
 	// The total of an item that is not named is at most thresholdSum, plus its fingerprint's excess in each of the covers.
 	covers       []Cover
 	thresholdSum uint64
-	// peaks has some fingerprints' excess, and below bounds that of all others.
-	peaks []Peak
-	below uint64
+	// peaks has some fingerprints' excess, and below bounds that of all others. They were last searched for at cut.
+	peaks      []Peak
+	below, cut uint64
 	// whole, unless it is nil, is a sum that differs only in the replaced branches. No fingerprint's excess is over gain above its excess there.
 	whole    *Sum
 	replaced []int
@@ -146,8 +146,9 @@ func (s *Sum) Cover(b int) Cover { return s.covers[b] }
 // Peaks returns the fingerprints whose excess is at least cut ≥ 1, and a bound on the excess of all others.
 // That is under cut unless there are too many peaks, and then it is the highest of those that were left out.
 func (s *Sum) Peaks(cut uint64) (peaks []Peak, below uint64) {
-	if s.below >= cut {
+	if s.below >= cut && s.cut != cut {
 		s.peaks, s.below = s.search(cut)
+		s.cut = cut
 	}
 	return slices.Clone(s.peaks), s.below
 }

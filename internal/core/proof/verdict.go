@@ -168,7 +168,7 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 	// Whichever rows are listed, some other will be a rival that is at least this strong.
 	other := v.rival.Upper
 	if !v.complete {
-		other = max(other, upperAfter(v.rows, v.k))
+		other = max(other, least, upperAfter(v.rows, v.k))
 	}
 	for i, row := range v.rows {
 		if !row.listable() {
@@ -177,7 +177,7 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 			other = max(other, row.Lower)
 		}
 	}
-	v.rival = stronger(v.rival, s.closedRival(list, max(other, least)))
+	v.rival = stronger(v.rival, s.closedRival(list, other))
 }
 
 // upperAfter returns the upper bound that follows the k highest of some rows, or 0.
