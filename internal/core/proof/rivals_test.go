@@ -131,3 +131,19 @@ func TestOutlinesOfMissingBranchesMakeNoDeepSearch(t *testing.T) {
 		t.Errorf("the strongest are %v and the rest %d, want %v and %d", got.strongest, got.AnsweredRest(), want.strongest, want.AnsweredRest())
 	}
 }
+
+// A search that had to leave peaks out would only leave them out again.
+func TestASearchIsNotRepeatedForTheSameCut(t *testing.T) {
+	spilling := Cover{Ceilings: PackCeilings([]Ceiling{NewCeiling(0, 5)}), Cells: Cells{Shift: 15, Cap: 5}}
+	sum := Add(&Question{Branches: []string{""}, Bits: 24}, NoNames, []*Bounds{{Names: NoNames, Cover: spilling, Bits: 24}})
+	if _, below := sum.Peaks(1); below == 0 {
+		t.Fatal("no peak was left out")
+	}
+	first := &sum.peaks[0]
+	if sum.Peaks(1); &sum.peaks[0] != first {
+		t.Error("it searched again")
+	}
+	if sum.Peaks(2); &sum.peaks[0] == first {
+		t.Error("it did not search for another cut, which may leave fewer out")
+	}
+}
