@@ -18,3 +18,4 @@
 | [3041](3041-rough-values.md) | Only possible winners need exact values, and only heavy branches are told which those are. | |
 | [3202](3202-other-counters-of-rough-names.md) | Other counters of rough names, and tests that reach them | |
 | [3463](3463-roofs-by-earlier-totals.md) | A lead for more certain rows: roofs by a key's earlier total (not built) | |
+| [3910](3910-peaks-beside-missing-branches.md) | A slow successor, and the peaks of missing branches | |
