@@ -13,8 +13,8 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 )
 
-// A reading is how far a keyReader has got. It is guarded by Store.mu.
-type reading struct {
+// A keyReading is how far a keyReader has got. It is guarded by Store.mu.
+type keyReading struct {
 	// begun is set once it has had the keys in memory. It hears of those that are bound later in some other way.
 	begun bool
 	// files has the numbers of those that it has had since. Keys move only to new files, so it is ready when it has had all that there are.
@@ -25,7 +25,7 @@ type reading struct {
 }
 
 // abandoned counts the tables that wait for their turn only to give up. A pass that took their sieves along would do the work that nobody wants.
-func (r *reading) abandoned() (n int) {
+func (r *keyReading) abandoned() (n int) {
 	for _, failure := range r.queued {
 		if (*failure)() != nil {
 			n++
@@ -34,15 +34,18 @@ func (r *reading) abandoned() (n int) {
 	return n
 }
 
-func (r *reading) progress() *reading { return r }
+func (r *keyReading) progress() *keyReading { return r }
 
 // A keyReader learns something about the keys that have a prefix, in steps. It may meet a key more than once.
 type keyReader interface {
-	progress() *reading
+	progress() *keyReading
 	// begin is called first, under Store.mu.
 	begin(*rows.Rows)
 	// look is called with some of a step's keys and their slots, perhaps without a lock. Those that have the prefix have their bits set in which.
 	look(slots []uint32, keys *item.Keys, which uint64)
+	// decidedBy reports whether it needs no more of some keys than their start. It may then be given just that, by lookAtStart.
+	decidedBy(start []byte) bool
+	lookAtStart(slots []uint32, start []byte)
 	// learn ends a step, under Store.mu. Only the slots that are still at this home have the keys that look was given.
 	learn(r *rows.Rows, home uint8) error
 }
@@ -64,11 +67,11 @@ func (all keyReaders) learn(r *rows.Rows, home uint8) (err error) {
 }
 
 // those returns the readers of whose progress something is true. The caller holds Store.mu.
-func (all keyReaders) those(test func(*reading) bool) keyReaders {
+func (all keyReaders) those(test func(*keyReading) bool) keyReaders {
 	return slices.DeleteFunc(slices.Clone(all), func(reader keyReader) bool { return !test(reader.progress()) })
 }
 
-func isUnready(r *reading) bool { return !r.ready }
+func isUnready(r *keyReading) bool { return !r.ready }
 
 type pass struct {
 	*Snapshot
@@ -161,11 +164,11 @@ func (ps *pass) gather() error {
 	err := ps.write(func() {
 		for _, t := range s.tallies.all {
 			if t.sieve != nil && t.holders > t.sieve.abandoned() && !t.sieve.ready && t.keys.prefix == ps.prefix &&
-				!slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &t.sieve.reading }) {
+				!slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &t.sieve.keyReading }) {
 				ps.readers = append(ps.readers, &sifting{sieve: t.sieve})
 			}
 		}
-		joining = ps.readers.those(func(r *reading) bool { return !r.begun })
+		joining = ps.readers.those(func(r *keyReading) bool { return !r.begun })
 		for _, reader := range joining {
 			reader.begin(s.rows)
 		}
@@ -219,7 +222,7 @@ func (ps *pass) nextFile() (next *keyFile, wanting keyReaders, err error) {
 				next = s.keyFiles[i]
 			}
 		}
-		wanting = ps.readers.those(func(r *reading) bool { return next != nil && !r.ready && !slices.Contains(r.files, next.Number) })
+		wanting = ps.readers.those(func(r *keyReading) bool { return next != nil && !r.ready && !slices.Contains(r.files, next.Number) })
 	})
 	return next, wanting, err
 }
@@ -253,16 +256,16 @@ func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err 
 			return false, err
 		}
 		stepEnd := min(end, (rank/slotsPerBlock+1)*slotsPerBlock)
-		// Sorted keys that lie between two of one group are in it too, and need not be read.
-		if d, alone := readers[0].(*deepening); alone && len(readers) == 1 {
-			group, err := d.groupOfRanks(&ends, rank, stepEnd-1)
-			if err != nil {
-				return false, err
+		// Sorted keys start as the first and the last of them both do. That may be all that is needed of them.
+		start, err := ends.sharedStart(rank, stepEnd-1)
+		if err != nil {
+			return false, err
+		}
+		if !slices.ContainsFunc(readers, func(reader keyReader) bool { return !reader.decidedBy(start) }) {
+			for _, reader := range readers {
+				reader.lookAtStart(ps.slots[rank%slotsPerBlock:][:stepEnd-rank], start)
 			}
-			if group != nil {
-				d.addGroup(group)
-				d.slots, rank = append(d.slots, ps.slots[rank%slotsPerBlock:][:stepEnd-rank]...), stepEnd
-			}
+			rank = stepEnd
 		}
 		for rank < stepEnd {
 			first := rank - rank%keysPerBlock

@@ -23,7 +23,7 @@ type sieve struct {
 	sieveKey
 	matcher *item.Matcher
 	users   int // tallies
-	reading
+	keyReading
 	// kept has a bit for each slot. It is nil until loading begins.
 	kept []uint64
 }
@@ -87,6 +87,14 @@ func (f *sifting) look(slots []uint32, keys *item.Keys, which uint64) {
 	}
 	for word := (f.sifter.KeepsEach(keys) ^ f.usual()) & which; word != 0; word &= word - 1 {
 		f.exceptions = append(f.exceptions, slots[bits.TrailingZeros64(word)])
+	}
+}
+
+func (f *sifting) decidedBy(start []byte) bool { return f.matcher.Excludes(start) }
+
+func (f *sifting) lookAtStart(slots []uint32, _ []byte) {
+	if f.usual() != 0 {
+		f.exceptions = append(f.exceptions, slots...)
 	}
 }
 

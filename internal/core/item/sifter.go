@@ -2,7 +2,8 @@ package item
 
 // Filtering many keys at once. A text that a key has ends either in what the key shares with the one before it,
 // which then has it too, or in its rest. So it is enough to search the rests, where they lie, and to look at each
-// rest's first bytes for a text that began before them.
+// rest's first bytes for a text that began before them. If each text has a byte that is rare in the keys, it is
+// quicker still to look only around those bytes.
 
 import (
 	"bytes"
@@ -29,6 +30,9 @@ type Sifter struct {
 
 	// lacked has for each text the place of the byte that some keys last lacked.
 	lacked [MaxFilterTexts]int
+	// rare has for each text the place of the byte that has lately been rarest in the keys. Each turn compares another with it.
+	rare [MaxFilterTexts]int
+	turn int
 
 	// Of the keys in hand: which have each text, and how many more places may be compared.
 	having [MaxFilterTexts]uint64
@@ -100,9 +104,24 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 	if s.half == Queried {
 		return s.keepsPaths(k)
 	}
+	spelt := false // whether the keys may have any text
+	for i := range s.texts {
+		if s.wanted>>i&1 == 1 && !s.maySpell(k, i) {
+			return 0
+		}
+		spelt = spelt || s.wanted != 0 || s.maySpell(k, i)
+	}
 	clear(s.having[:len(s.texts)])
 	s.tries = len(k.text) / 2
-	if len(s.places) > 1 && s.maySpell(k) {
+	switch {
+	case len(s.places) == 1 || !spelt:
+	case s.haveRareBytes(k):
+		for i, text := range s.texts {
+			if len(text) > 1 {
+				s.having[i] = s.findAround(k, text, s.rare[i])
+			}
+		}
+	default:
 		s.find(k, k)
 		s.find(k, s.seamsOf(k))
 	}
@@ -136,19 +155,75 @@ func (s *Sifter) KeepsEach(k *Keys) (kept uint64) {
 	return kept
 }
 
-// maySpell reports whether some keys have between them all the bytes of any text. Sorted neighbours are
+// maySpell reports whether some keys have between them all the bytes of a text. Sorted neighbours are
 // alike, so they mostly lack one, and the same as the last did. Looking for a byte is far quicker than sampling.
-func (s *Sifter) maySpell(k *Keys) bool {
-	for i, text := range s.texts {
-		at, left := &s.lacked[i], len(text)
-		for ; left > 0 && bytes.IndexByte(k.text, text[*at]) >= 0; left-- {
-			*at = (*at + 1) % len(text)
+func (s *Sifter) maySpell(k *Keys, i int) bool {
+	text, at := s.texts[i], &s.lacked[i]
+	for range len(text) {
+		if bytes.IndexByte(k.text, text[*at]) < 0 {
+			return false
 		}
-		if left == 0 {
-			return true
+		*at = (*at + 1) % len(text)
+	}
+	return true
+}
+
+// samplesPerByte is how many samples take as long as a look around one byte.
+const samplesPerByte = 16
+
+// haveRareBytes reports whether looking around one byte of each text is quicker than sampling.
+func (s *Sifter) haveRareBytes(k *Keys) bool {
+	s.turn++
+	left := len(k.text) / s.stride / samplesPerByte
+	for i, text := range s.texts {
+		if len(text) == 1 {
+			continue
+		}
+		n := bytes.Count(k.text, []byte{text[s.rare[i]]})
+		if other := s.turn % len(text); n > 4 && other != s.rare[i] {
+			if m := bytes.Count(k.text, []byte{text[other]}); m < n {
+				n, s.rare[i] = m, other
+			}
+		}
+		left -= n + 4 // going through the keys' text takes as long as a few looks
+		if left < 0 {
+			return false
 		}
 	}
-	return false
+	return true
+}
+
+// findAround returns a bit for each key that has a text. Wherever the text lies, its byte at
+// an offset is in the rest of that key, or of an earlier one with which the key shares it.
+func (s *Sifter) findAround(k *Keys, text string, offset int) (having uint64) {
+	parts, i := k.parts[:k.n], 0
+	for at := 0; s.tries >= 0; at++ {
+		n := bytes.IndexByte(k.text[at:], text[offset])
+		if n < 0 {
+			break
+		}
+		for at += n; i < len(parts) && int(parts[i].end) <= at; {
+			i++
+		}
+		if i == len(parts) {
+			break
+		}
+		place := int(parts[i].shared) + at - int(parts[i].start) // in the key
+		if at < int(parts[i].start) || place < offset {
+			continue
+		}
+		// A key that shares all the bytes where the text would lie is like the one before it.
+		start := place - offset
+		for j := i; j < len(parts) && (j == i || int(parts[j].shared) > place); {
+			alike := k.Sharing(j, start+len(text))
+			s.tries--
+			if k.hasAt(j, start, text) {
+				having |= alike
+			}
+			j = bits.Len64(alike)
+		}
+	}
+	return having
 }
 
 // endsWell is hasSuffix for one of some keys.

@@ -140,10 +140,12 @@ func TestASearchIsNotRepeatedForTheSameCut(t *testing.T) {
 		t.Fatal("no peak was left out")
 	}
 	first := &sum.peaks[0]
-	if sum.Peaks(1); &sum.peaks[0] != first {
+	sum.Peaks(1)
+	if &sum.peaks[0] != first {
 		t.Error("it searched again")
 	}
-	if sum.Peaks(2); &sum.peaks[0] == first {
+	sum.Peaks(2)
+	if &sum.peaks[0] == first {
 		t.Error("it did not search for another cut, which may leave fewer out")
 	}
 }

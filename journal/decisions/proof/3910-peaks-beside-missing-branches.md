@@ -49,7 +49,8 @@ On the fleet's profile we expect about 3 s of the 57 to go. That is an estimate.
 | --- | --- | --- | --- |
 | that, after the change | 3.26 | 0 | failing branches and the queue; planning took 0.07 s |
 | that, before it | void | | the machine left the coordinator 0.7 cores, and the emulator was 160 ms late |
-| `--cores 2`, before it | 9.2 | 1 | the queue and the stand-ins; the emulator did not keep time |
+| `--cores 2`, before it | 9.2, void | 1 | the queue and the stand-ins; the emulator was 17 ms late |
+| `--cores 2`, after it | 28 among the useful, void | 85 | other work had put a load of 200 on the 32 cores, and the emulator was 95 ms late |
 | `lab sim`, 12 stand-ins, for 72 s, before and after | 5.84 | 0 | all waited for one failing branch |
 
 So 3.26 s is no gain of the change. That simulation had only 10 deep searches of 703, none with over 41,027 peaks, and its successor held about 110 views where the fleet's held 440.
