@@ -17,7 +17,6 @@
 | [720](720-what-a-poll-costs.md) | What a familiar question costs to read and sum: plain ceilings and tight loops, and why there is still no cache. | |
 | [3041](3041-rough-values.md) | Only possible winners need exact values, and only heavy branches are told which those are. | |
 | [3202](3202-other-counters-of-rough-names.md) | Other counters of rough names, and tests that reach them | |
-| [3463](3463-roofs-by-earlier-totals.md) | A lead for more certain rows: roofs by a key's earlier total (not built) | |
-| [3910](3910-peaks-beside-missing-branches.md) | A slow successor, and the peaks of missing branches | |
 | [3463](3463-roofs-by-earlier-totals.md) | A lead for more certain rows: roofs by a key's earlier total (not built) | by [3880](3880-tiers-of-a-roof.md) |
 | [3880](3880-tiers-of-a-roof.md) | A roof has tiers, by what a key had in the step before, so more rows are certain. | |
+| [3910](3910-peaks-beside-missing-branches.md) | A slow successor, and the peaks of missing branches | |
