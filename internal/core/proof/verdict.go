@@ -160,14 +160,15 @@ func (s *Sum) bound(v *Verdict, list *List, known func(item.ID) string) {
 	}
 	s.openRivals(&r, list, others)
 	v.rival = r.all
+	least := s.reachedByMissing(v.parts, v.k+1+len(list.opened))
 	if !v.complete {
-		v.strongest = s.strongest(&r, v.rows, list, v.k+1)
+		v.strongest = s.strongest(&r, v.rows, list, v.k+1, least)
 	}
 	slices.SortFunc(v.rows, ByRank)
 	// Whichever rows are listed, some other will be a rival that is at least this strong.
 	other := v.rival.Upper
 	if !v.complete {
-		other = max(other, upperAfter(v.rows, v.k))
+		other = max(other, least, upperAfter(v.rows, v.k))
 	}
 	for i, row := range v.rows {
 		if !row.listable() {
