@@ -42,5 +42,5 @@ No link carried over 43% of its rate. An answer took 180 ms of the coordinator's
 
 ## The takeover
 
-Familiar small questions after the kill had a median of 4.5 s. The slowest queued for 6.5 s, and then waited 4 s for their plans. The successor's host lost under 6% of its time, and the successor took 2.2 of its 4 cores.
+Familiar small questions after the kill had a median of 4.5 s. The slowest queued for 6.5 s, and then waited 4 s for their plans. The successor's host lost under 6% of its time, and the successor took 2.2 of its 4 cores on average. [3910](../decisions/proof/3910-peaks-beside-missing-branches.md) looks closer.
 So [3622](3622-the-slow-successor.md) was wrong to put the slow successor down to its host alone.
