@@ -129,3 +129,4 @@
 | [3881](3881-one-shop-away-as-a-new-user.md) | One shop away, as a new user sees it. | |
 | [3703](3703-the-whole-fleet-on-a-new-seed.md) | The whole fleet on a new seed. | |
 | [3920](3920-trying-to-break-the-tiers.md) | Trying to break the tiers of a roof. | |
+| [3860](3860-the-promises-at-the-last-commit.md) | The promises at the last commit, with power cuts, personal data and zones | |
