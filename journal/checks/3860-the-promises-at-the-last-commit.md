@@ -65,7 +65,7 @@ Neither long run of `test/shipping` ended waiting for a person, as those of [251
 
 ## Failures
 
-1. **`available` (P56): a client that fails over had no answer in 120 s.** Meanwhile etcd lost its store four times, and all 503s came just after those, as P53 demands. One attempt of 33 s died with its coordinator, and the last was 18 s old.
+1. **`available` (P56): a client that fails over had no answer in 120 s.** Meanwhile etcd lost its store four times, and each 503 came within 12 s of such a loss, where P53 demands one. One attempt of 33 s died with its coordinator, and the last was 18 s old.
    No attempt outlasted P58. Others' rounds then waited 5 to 8 s each for failing branches, so we infer that this one's did. The judge has no excuse for it, so **such a run can fail again.**
 2. **3600's `healthy` comes from TCP under loss.** With 3% loss and 12 branches, `lab bench` (seed 451600) left out no healthy branch in 878 answers on UDP. On TCP 15 of 398 answers lacked one, and 72 of 480 while another branch was dead. One branch was left out of 21 of those.
    Those that we read were called silent. A segment that is lost twice holds up its stream for three round trips and 0.6 s, and then still has to arrive, while a round waits for two and 1.5 s. The lab's TCP is slower to recover than the kernel's. The record of 3600 is gone, so that run itself was not traced.
