@@ -37,4 +37,6 @@ The second row left out every pause. Those of reads were then put back, which ma
 
 An import that was killed twice, and run on 8, 3 and 5 cores, gave the same answers too. So did one with no temporary folder, in 10.3 s. Its peak was 230 MB.
 
+**A default branch uses two cores,** so it takes the last two changes only if `GOMAXPROCS` gives it more, as it did here. The row for two cores is the default's.
+
 **What is left.** It is as fast as awk only with several cores, and takes three times the processor time. The 410 days are the branch's files and syncs, and took up to 13.7 s while the disk was busy. A baseline reads every row, though five minutes change one in a hundred. Writing only those would need another way to save copies.
