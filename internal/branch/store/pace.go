@@ -52,6 +52,7 @@ func (p *pacer) hurried() bool { return p.now() < p.hurriedUntil.Load() }
 
 // hasSpareCore reports whether a core is left to look at the network while a batch and a checkpoint each have one.
 // They then need no pauses, which would wake other threads and take a third of a bulk load's time.
+// A branch keeps to two cores, which leaves the rest to its cache. Raise its GOMAXPROCS for a large import: see journal 3811.
 func hasSpareCore() bool { return runtime.GOMAXPROCS(0) > 2 }
 
 // background paces a checkpoint or a move. One that batches are waiting for gives way to nothing, unless there is only one core.
