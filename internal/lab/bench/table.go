@@ -99,7 +99,7 @@ func (r Result) print(w io.Writer) {
 	}
 	fmt.Fprintln(w, ".")
 	if r.Recovery != nil {
-		fmt.Fprintf(w, "No small familiar question waited over %g s from %.1f s after the coordinator was killed or the overload ended.\n", slowFamiliar, *r.Recovery)
+		fmt.Fprintf(w, "Outside a rush, no small familiar question waited over %g s from %.1f s after the coordinator was killed or the overload ended.\n", slowFamiliar, *r.Recovery)
 	}
 	if r.FirstExact != nil {
 		fmt.Fprintf(w, "The first exact answer about all branches came %s s after the coordinator was started again.\n", seconds(*r.FirstExact))
