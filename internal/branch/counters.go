@@ -42,9 +42,9 @@ func (s *session) unnamed(snap *store.Snapshot, selection item.Selection) (item.
 }
 
 func (s *session) withoutHidden(unnamed item.Unnamed) item.Unnamed {
-	for i := range unnamed {
-		if s.hides(i % item.MaxCounters) {
-			unnamed[i] = 0
+	for counter := range item.MaxCounters {
+		if s.hides(counter) {
+			unnamed.Amounts[counter], unnamed.Reasons[counter] = 0, 0
 		}
 	}
 	return unnamed

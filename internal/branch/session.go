@@ -254,8 +254,8 @@ func (s *session) read(ctx context.Context, p *pin, read *wire.Read, send func(*
 }
 
 // byName returns a table without item.OtherKey, if that holds unnamed traffic and so is no key of anyone's.
-func (s *session) byName(t *store.Table, of item.Space, unnamed item.Level) report.Table {
-	if unnamed == 0 || of != item.Objects {
+func (s *session) byName(t *store.Table, of item.Space, overflow item.Level) report.Table {
+	if overflow == 0 || of != item.Objects {
 		return t
 	}
 	return report.Without(t, s.node.config.Identity.Secret().ID([]byte(item.OtherKey)))
@@ -335,7 +335,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed *item.
 		if err != nil {
 			return nil, err
 		}
-		switch named := s.byName(table, selection.Space, unnamed[selection.Counter]); {
+		switch named := s.byName(table, selection.Space, unnamed.Amounts[selection.Counter]); {
 		case !report.IsSums(id):
 			values = append(values, named.Value(item.ReadID(id)))
 		case table.Sampled():

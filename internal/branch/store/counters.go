@@ -78,7 +78,7 @@ func (s *Store) otherCounters() error {
 }
 
 // checkRenamed fails if the options of a folder that has just been recovered have another name
-// for its first counter, which was never added, for a default one, or for one that a batch has used.
+// for its first counter, which was never added, for a default one, or for one that a batch has used in any space.
 func (s *Store) checkRenamed() error {
 	for c, name := range s.savedCounters {
 		if name == s.opts.Counters[c] {
@@ -87,7 +87,7 @@ func (s *Store) checkRenamed() error {
 		if slices.Contains(s.opts.Counters, name) || slices.Contains(s.savedCounters, s.opts.Counters[c]) || slices.Contains(item.DefaultCounters(), name) {
 			return s.otherCounters() // it is out of place or left out, and not mistyped
 		}
-		used := c == 0 || s.manifest.CountedOf(c, name).Named != item.Span{}
+		used := c == 0 || s.manifest.CountedOf(c, name).Named != item.Span{} || s.spaces.Named().Has(c)
 		// A batch that has a counter for part of its traffic adds to it without naming it.
 		for slot := uint32(0); slot < s.rows.Slots() && !used; slot++ {
 			used = s.rows.Value(slot, c) > 0

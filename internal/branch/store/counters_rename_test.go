@@ -60,6 +60,19 @@ func TestACounterThatWasNeverNamedCanBeRenamed(t *testing.T) {
 	}
 }
 
+func TestACounterThatWasUsedInAnySpaceKeepsItsName(t *testing.T) {
+	for of := item.Objects + 1; of < item.Spaces; of++ {
+		s := mistyped(t, vfs.NewMem())
+		b := s.NewBatch("", 0)
+		b.NamesOf(of, 0b0100, 0)
+		wantError(t, b.AddOf(of, []byte("a/"), []uint64{0, 0, 9000, 0}), nil)
+		must(s.Apply(t.Context(), b))
+		if _, err := withCounters(t, s, "purges", "errors"); err == nil {
+			t.Errorf("a counter with counts by %s was renamed", of.Name())
+		}
+	}
+}
+
 func TestACounterThatWasUsedKeepsItsName(t *testing.T) {
 	s := mistyped(t, vfs.NewMem())
 	if _, err := withCounters(t, s, "purgse", "faults"); err == nil {

@@ -51,7 +51,7 @@ func (n *notedStore) wantExact(since, until int64, want bool) {
 	p, sel := n.s.Pin(), item.Selection{Since: since, Until: until}
 	defer p.Close()
 	_, _, lost, err := p.window(sel)
-	if exact := err == nil && !lost.Any() && must(p.Unnamed(sel))[0] == 0; exact != want {
+	if exact := err == nil && !lost.Any() && must(p.Unnamed(sel)).Level(0) == 0; exact != want {
 		n.Errorf("the window from hour %d is exact: %t (%v, %v, %+v)", (since-at(0))/hour, exact, err, lost, p.manifest.Flaws())
 	}
 }

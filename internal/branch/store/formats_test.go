@@ -134,7 +134,7 @@ func TestKeysThatFormat5SaysEarlierBatchesLackedAreInNoExactWindow(t *testing.T)
 	m.restart()
 	m.wait(11)
 	mustSend(t, m.s, "p", 3, one("/a", 4))
-	m.wantLines(minutes(0), minutes(5), 1, item.Unbounded)
+	m.wantLines(minutes(0), minutes(5), 1, item.CountersFull)
 	m.wantLines(minutes(10), 0, 4, 0)
 }
 

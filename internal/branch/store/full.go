@@ -48,34 +48,29 @@ func (p *Snapshot) Unnamed(sel item.Selection) (u item.Unnamed, _ error) {
 // unnamedIn is Unnamed for the batches since+1 to until. It reads item.OtherKey in a window that has them all.
 func (p *Snapshot) unnamedIn(sel item.Selection, since, until uint64, within item.Window) (u item.Unnamed, _ error) {
 	l := p.manifest
-	fault := p.logFault(sel, since, until)
-	if fault == 0 && l.LackedKeys.Overlaps(since, until) {
-		fault = item.Unbounded
-	}
+	fault := p.fault(sel, since, until)
 	for counter := range p.store.opts.Counters {
 		if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
 			t, err := p.table(item.Selection{Counter: counter, Since: within.Since, Until: within.Until})
 			if err != nil {
 				return u, err
 			}
-			u[counter], err = item.LevelOf(t.Value(p.store.otherID)), t.Err()
+			u.Amounts[counter], err = item.LevelOf(t.Value(p.store.otherID)), t.Err()
 			t.Close()
 			if err != nil {
 				return u, err
 			}
 		}
-		if fault != 0 {
-			u.Unbound(counter, fault)
-		}
+		u.Reasons[counter] = fault
 	}
 	return u, nil
 }
 
 // fault returns why nothing bounds what the batches since+1 to until lack of a selection's window, or 0.
-func (p *Snapshot) fault(sel item.Selection, since, until uint64) item.Level {
+func (p *Snapshot) fault(sel item.Selection, since, until uint64) item.Reason {
 	fault := p.logFault(sel, since, until)
 	if fault == 0 && p.manifest.LackedKeys.Overlaps(since, until) {
-		return item.Unbounded
+		return item.CountersFull
 	}
 	return fault
 }

@@ -30,7 +30,7 @@ func (g *group) dateGaps(told []window.Gap, wallAhead int64) (gaps []manifest.Lo
 }
 
 // logFault returns why the batches since+1 to until may not be the lines of a selection's window, or 0 if they are.
-func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Level {
+func (p *Snapshot) logFault(sel item.Selection, since, until uint64) item.Reason {
 	if !sel.Windowed() {
 		if len(p.Gaps()) > 0 {
 			return item.LinesLost

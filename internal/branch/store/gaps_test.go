@@ -25,7 +25,7 @@ func TestAGapMarksJustWhatItCouldChange(t *testing.T) {
 	before := m.s.Pin()
 	defer before.Close()
 	m.ship(gapFrom(minutes(7), minutes(10)))
-	want := func(withoutWindow item.Level) {
+	want := func(withoutWindow item.Reason) {
 		t.Helper()
 		m.restart()
 		m.meet(0)

@@ -107,7 +107,7 @@ func (l *life) checkValues(p *Snapshot, sel item.Selection) {
 		if got := table.Value(l.s.otherID); got != other {
 			l.Fatalf("%+v: %s has %d, want %d (%v)", sel, item.OtherKey, got, other, table.Err())
 		}
-		if got := must(p.Unnamed(sel))[sel.Counter]; got != item.LevelOf(other) {
+		if got := must(p.Unnamed(sel)).Level(sel.Counter); got != item.LevelOf(other) {
 			l.Fatalf("%+v: at most %d is said to be unnamed, want %d", sel, got.Ceiling(), other)
 		}
 		for id, value := range table.Under([]item.Fingerprint{hot.Fingerprint(item.FingerprintBits)}, item.FingerprintBits) {

@@ -193,7 +193,7 @@ func (st *lossStory) check() (exact int) {
 			if err != nil {
 				continue
 			}
-			whole := !table.Lost().Any() && must(p.Unnamed(sel))[0] == 0
+			whole := !table.Lost().Any() && must(p.Unnamed(sel)).Level(0) == 0
 			for producer, times := range st.sent {
 				for i, when := range times {
 					has := table.Value(testSecret.ID(fmt.Append(nil, producer, "/", i+1))) > 0
@@ -257,6 +257,60 @@ func TestWindowsHoldTheirOwnRequestsThroughAnyLoss(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Whenever the loss is found, a window is right or refused. One that reaches from before the loss to the present is exact.
+func TestWindowsHoldTheirOwnRequestsAfterAWholeReplay(t *testing.T) {
+	for seed := range uint64(120) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			st := &lossStory{T: t, rng: rand.New(rand.NewPCG(seed, 1)), clock: newClock(), sent: map[string][]int64{}}
+			st.clock.Store(at(0) + 100)
+			st.s = mustOpen(t, testOptions(vfs.NewMem(), st.clock))
+			cast := [][]string{{"job"}, {"log"}, {"job", "log", "logB"}}[seed%3]
+			st.sent["first"] = []int64{st.clock.Load()}
+			st.deliver("first", 1)
+			st.live(cast)
+			old := copyOf(t, st.s)
+			st.live(cast)
+			seen, foundLate := tipOf(st.s), seed%2 == 0
+			st.s = old
+			if !foundLate {
+				wantError(t, st.s.Owe(nil, seen), nil)
+			}
+			for _, producer := range cast {
+				for n := st.s.NextBatch(producer); n <= uint64(len(st.sent[producer])); n++ {
+					st.clock.Add(st.rng.Int64N(2) * hour)
+					st.deliver(producer, n)
+				}
+			}
+			wantError(t, st.s.Owe(nil, seen), nil)
+			st.clock.Add(hour)
+			st.s = reopen(t, st.s)
+			st.check()
+			wantWrittenOff(t, st.s, at(0), 0, false)
+		})
+	}
+}
+
+func TestALogsReplayLeavesEveryWindowExact(t *testing.T) {
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	empty := copyOf(t, s)
+	ship := func(s *Store, h int64) { shipAs(t, s, "log", uint64(h+1), endedAt(at(h)+10), one("/a", 1<<h)) }
+	for h := range int64(3) {
+		c.Store(at(h) + 10)
+		ship(s, h)
+	}
+	c.Store(at(4))
+	wantError(t, empty.Owe(nil, tipOf(s)), nil)
+	for h := range int64(3) {
+		wantRefusal(t, empty, at(0), 0, ErrWindowLost)
+		ship(empty, h)
+	}
+	for h := range int64(3) {
+		wantValue(t, empty, "/a", at(h), at(h+1), 1<<h)
 	}
 }
 

@@ -50,12 +50,12 @@ func (m *machine) ship(of window.Lines, lines ...line) {
 func endedAt(t int64) window.Lines { return window.Lines{Ended: window.Period{t, t}} }
 
 // wantLines checks what a window has of "/a", and why that may not be what the log had.
-func (m *machine) wantLines(since, until int64, value uint64, fault item.Level) {
+func (m *machine) wantLines(since, until int64, value uint64, fault item.Reason) {
 	m.Helper()
 	p := m.s.PinFor(m.heard)
 	unnamed, _ := p.Unnamed(item.Selection{Since: since, Until: until})
-	if got, err := valueAt(p, "/a", since, until); got != value || err != nil || unnamed[0] != fault {
-		m.Fatalf("the window has %d with the fault %d (%v), want %d with %d", got, unnamed[0], err, value, fault)
+	if got, err := valueAt(p, "/a", since, until); got != value || err != nil || unnamed.Reasons[0] != fault || unnamed.Amounts[0] != 0 {
+		m.Fatalf("the window has %d with the fault %d (%v), want %d with %d", got, unnamed.Reasons[0], err, value, fault)
 	}
 }
 
@@ -256,7 +256,7 @@ func TestWholeWindowsHaveTheirOwnRequests(t *testing.T) {
 				p, sel := m.s.PinFor(m.heard), item.Selection{Since: since, Until: until}
 				defer p.Close()
 				unnamed, err := p.Unnamed(sel)
-				if errors.Is(err, ErrTimeUnknown) || errors.Is(err, ErrWindowMisplaced) || unnamed[0] != 0 {
+				if errors.Is(err, ErrTimeUnknown) || errors.Is(err, ErrWindowMisplaced) || unnamed.Level(0) != 0 {
 					return false
 				}
 				table := must(p.Select(sel))
@@ -344,7 +344,7 @@ func TestAnEmptyBatchThatStandsForLinesMarksTheirWindow(t *testing.T) {
 	m.wait(11)
 	m.ship(endedAt(minutes(11)), one("/a", 1))
 	m.wantLines(minutes(0), minutes(5), 1, 0)
-	m.wantLines(minutes(5), minutes(10), 0, item.Unbounded)
+	m.wantLines(minutes(5), minutes(10), 0, item.CountersFull)
 }
 
 func TestABacklogWithSlowTimesMarksAllOfItsOutage(t *testing.T) {
@@ -376,7 +376,7 @@ func TestLinesFromBeforeABootDoNotMoveUnmarkedWithItsClock(t *testing.T) {
 			for since, want := range map[int64]uint64{minutes(5): 7, minutes(65): 0} {
 				p := m.s.PinFor(m.heard)
 				faults, _ := p.Unnamed(item.Selection{Since: since, Until: since + 5*minute})
-				if got, err := valueAt(p, "/a", since, since+5*minute); got != want && err == nil && faults[0] == 0 {
+				if got, err := valueAt(p, "/a", since, since+5*minute); got != want && err == nil && faults.Level(0) == 0 {
 					t.Errorf("a whole window has %d in place of %d", got, want)
 				}
 			}

@@ -112,7 +112,7 @@ type spaceWindow struct {
 	since, until uint64
 	lost         item.Loss
 	// fault says why nothing bounds what it lacks, or is 0.
-	fault item.Level
+	fault item.Reason
 }
 
 func (p *Snapshot) sumSpace(sel item.Selection) (w spaceWindow, err error) {
@@ -168,12 +168,9 @@ func (w spaceWindow) unnamed(counters int, level func(counter int) item.Level) (
 	for counter := range counters {
 		most, fault := level(counter), w.fault
 		if most == item.Unbounded {
-			most, fault = item.Levels-1, cmp.Or(fault, item.Unbounded)
+			most, fault = item.Levels-1, cmp.Or(fault, item.CountersFull)
 		}
-		u[counter] = most
-		if fault != 0 {
-			u.Unbound(counter, fault)
-		}
+		u.Amounts[counter], u.Reasons[counter] = most, fault
 	}
 	return u
 }

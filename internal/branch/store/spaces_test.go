@@ -20,12 +20,12 @@ func sendStatus(t *testing.T, s *Store, value uint64) {
 	must(s.Apply(t.Context(), b))
 }
 
-func wantStatuses(t *testing.T, s *Store, since, until int64, want uint64, lacks item.Level) {
+func wantStatuses(t *testing.T, s *Store, since, until int64, want uint64, lacks item.Reason) {
 	t.Helper()
 	p := s.Pin()
 	defer p.Close()
 	totals, unnamed, err := p.SpaceTotals(item.Selection{Space: item.Statuses, Since: since, Until: until})
-	if err != nil || totals[0] != want || (unnamed[0] == 0) != (lacks == 0) {
+	if err != nil || totals[0] != want || unnamed.Reasons[0] != lacks || unnamed.Amounts[0] != 0 {
 		t.Fatalf("from %d to %d it has %v and lacks %v, want %d and %v: %v", since, until, totals, unnamed, want, lacks, err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // window returns the batches that a selection covers, since+1 to until, and the losses in it that were written off.
-// It refuses one that overlaps any other loss, since those batches are here, but under the time of their replay.
+// It refuses one that any other loss has spoilt: see lossIn.
 func (p *Snapshot) window(sel item.Selection) (since, until uint64, writtenOff item.Loss, err error) {
 	return p.windowWith(sel, nil)
 }

@@ -246,7 +246,7 @@ const (
 const DetailAwaited = "its shipper has stopped, is far behind or needs a flag, and has not sent all of the log that this question needs: run 'treetop doctor' there"
 
 // logFaults has the detail of each way in which a branch's batches may not be the lines of its logs.
-var logFaults = map[item.Level]string{
+var logFaults = map[item.Reason]string{
 	item.LinesLost:      "its log has a gap, so it may lack some requests: 'treetop branches' says why, and 'treetop accept-loss' ends that for questions without a window",
 	item.LinesMisplaced: "some lines of its log came late, and count at a later time than their own: this window may lack those, or have some from before it",
 	item.LinesAwaited:   DetailAwaited,
@@ -262,14 +262,14 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 	for b, p := range parts {
 		var m client.Missing
 		switch {
-		case p.Missing && (p.Source == nil || p.Source.Unnamed[0] != item.LinesMisplaced):
+		case p.Missing && (p.Source == nil || p.Source.Unnamed.Reasons[0] != item.LinesMisplaced):
 			m = o.Reasons[names[b]]
-		case logFaults[p.Source.Unnamed[0]] != "":
-			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed[0]]}
-			m.NotCounted = p.Source.Unnamed[0] == item.NotCounted || p.Source.Unnamed[0] == item.NotKept
+		case logFaults[p.Source.Unnamed.Reasons[0]] != "":
+			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed.Reasons[0]]}
+			m.NotCounted = p.Source.Unnamed.Reasons[0] == item.NotCounted || p.Source.Unnamed.Reasons[0] == item.NotKept
 		case p.Source.HasUnnamed(asked):
 			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
-			if slices.Contains(p.Source.Unnamed[:], item.Unbounded) {
+			if slices.Contains(p.Source.Unnamed.Reasons[:], item.CountersFull) {
 				m.Detail = detailCounterFull
 			} else if p.Source.Selection.Space != item.Objects {
 				m.Detail = detailSpaceFull

@@ -45,11 +45,9 @@ func (s Selection) Outlasts(earlier Window, now int64) bool {
 // is kept, since it alone can make a window have too much.
 func (u Unnamed) Or(other Unnamed) (either Unnamed) {
 	for counter := range MaxCounters {
-		either[counter] = LevelOf(max(u.Overflow(counter), other.Overflow(counter)))
-		if u[counter] == LinesMisplaced || other[counter] == LinesMisplaced {
-			either.Unbound(counter, LinesMisplaced)
-		} else if why := max(u[counter], other[counter]); why >= Levels {
-			either.Unbound(counter, why)
+		either.Amounts[counter], either.Reasons[counter] = max(u.Amounts[counter], other.Amounts[counter]), max(u.Reasons[counter], other.Reasons[counter])
+		if u.Reasons[counter] == LinesMisplaced || other.Reasons[counter] == LinesMisplaced {
+			either.Reasons[counter] = LinesMisplaced
 		}
 	}
 	return either

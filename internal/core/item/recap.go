@@ -50,6 +50,9 @@ type Roof struct {
 	Earlier uint64
 }
 
+// Unbounded stands in place of a level for a value that may be beyond the scale.
+const Unbounded Level = 255
+
 // LevelAbove is LevelOf for any value. It is Unbounded beyond the scale.
 func LevelAbove(v uint64) Level {
 	if v > MaxValue {

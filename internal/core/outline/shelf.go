@@ -78,7 +78,7 @@ func (o Stored) header(branch string) []byte {
 // Put returns what a record is to know of the outline in a reply, and what writes its file. Directories is their number.
 func (s *Shelf) Put(reply *report.Reply, slot uint8, directories uint64) (Stored, func(io.Writer) error) {
 	counter, o := reply.Selection.Counter, reply.Outline
-	stored := Stored{spanOf(&reply.Source), directories, uint8(counter), slot, reply.Unnamed[counter]}
+	stored := Stored{spanOf(&reply.Source), directories, uint8(counter), slot, reply.Unnamed.Level(counter)}
 	header := stored.header(reply.Branch)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -118,7 +118,7 @@ func (s *Shelf) piece(q *proof.Question, branch string, stored Stored) *proof.Bo
 	p := *kept.piece
 	p.Source = stored.source(branch)
 	p.Selection = item.Selection{Counter: int(stored.Counter), Prefix: key.prefix, Filter: q.Selection.Filter, Depth: key.depth}
-	p.Unnamed[stored.Counter] = stored.Unnamed
+	p.Unnamed.Amounts[stored.Counter] = stored.Unnamed
 	return &p
 }
 

@@ -91,7 +91,7 @@ func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
 		level = roof.Sum[q.Selection.Counter]
 		p.Residual = level.Ceiling()
 	} else if roof.Full {
-		p.Unnamed[q.Selection.Counter] = level
+		p.Unnamed.Amounts[q.Selection.Counter] = level
 	}
 	if level >= item.Levels {
 		return nil
@@ -118,7 +118,7 @@ func (q *Question) LoweredRoofPiece(b int, h *History, source Source, roof item.
 	}
 	// Pieces leave out OtherKey where it holds unnamed traffic. In the roof's batches it may be a producer's own key.
 	if strings.HasPrefix(item.OtherKey, s.Prefix) {
-		before = saturate(before, earlier.Unnamed[s.Counter].Ceiling())
+		before = saturate(before, earlier.Unnamed.Amounts[s.Counter].Ceiling())
 	}
 	p.Threshold = min(p.Threshold, roof.Tiers[s.Counter].After(before).Ceiling())
 	return p
@@ -130,7 +130,7 @@ func (q *Question) piecesAmong(b int, bounds []*Bounds) []*Bounds {
 
 // IsPiece reports whether some bounds, which may be nil, hold for the question's items in their own batches.
 func (q *Question) IsPiece(b int, p *Bounds) bool {
-	if p == nil || p.Unnamed[q.Selection.Counter] >= item.Levels {
+	if p == nil || p.Unnamed.Level(q.Selection.Counter) >= item.Levels {
 		return false
 	}
 	moved := *p
@@ -235,7 +235,7 @@ func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
 		} else {
 			whole.Unweighed = saturate(whole.Unweighed, p.Threshold)
 		}
-		whole.Unnamed[s.Counter] = whole.Unnamed[s.Counter].Plus(p.Unnamed[s.Counter])
+		whole.Unnamed.Amounts[s.Counter] = whole.Unnamed.Amounts[s.Counter].Plus(p.Unnamed.Amounts[s.Counter])
 	}
 	if whole.Residual == math.MaxUint64 {
 		whole.Residual = 0

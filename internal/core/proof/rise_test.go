@@ -42,15 +42,15 @@ func drawShop(r *rand.Rand, q *proof.Question, names *proof.Names, keyOf map[ite
 	fault := r.IntN(32)
 	switch fault {
 	case 0:
-		b.Unnamed[0] = 3
+		b.Unnamed.Amounts[0] = 3
 		s.now[pick(r, shopKeys...)] += 3
 	case 1:
-		e.Unnamed[0] = 3
+		e.Unnamed.Amounts[0] = 3
 		s.before[pick(r, shopKeys...)] += 3
 	case 2:
 		e.Lost = item.Loss{Until: 1}
 	case 3:
-		e.Unnamed.Unbound(0, item.LinesLost)
+		e.Unnamed.Reasons[0] = item.LinesLost
 	case 4:
 		b.Snapshot.Seq = 1 // its first batch
 	case 5:
@@ -137,7 +137,7 @@ func TestRisesAgreeWithBruteForce(t *testing.T) {
 			if shops[b].missing {
 				e.GivenUp = append(e.GivenUp, b)
 			}
-			told = told && !shops[b].missing && !shops[b].unlike && *all[b].Before == proof.Earlier{Window: q.Before} && all[b].Unnamed[0] == 0
+			told = told && !shops[b].missing && !shops[b].unlike && *all[b].Before == proof.Earlier{Window: q.Before} && all[b].Unnamed.Level(0) == 0
 		}
 		v := proof.Add(q, names, all).Judge(candidates, e).ByRise(1 + r.IntN(4))
 		if err := refuteRises(v, shops); err != nil || told && !v.Exact() {

@@ -9,20 +9,31 @@ import (
 )
 
 // TellUnnamed returns u as it travels, which is in no bytes if the branch has counted everything.
+// Each counter has a byte with its amount. If it has a reason, that takes the byte, and the amount is MaxCounters further on.
 func TellUnnamed(u item.Unnamed) []byte {
-	told := make([]byte, len(u))
-	for counter, level := range u {
-		told[counter] = byte(level)
+	told := make([]byte, 2*item.MaxCounters)
+	for counter, amount := range u.Amounts {
+		told[counter] = byte(amount)
+		if reason := u.Reasons[counter]; reason != 0 {
+			told[counter], told[item.MaxCounters+counter] = byte(reason), byte(amount)
+		}
 	}
 	return bytes.TrimRight(told, "\x00")
 }
 
 func readUnnamed(told []byte) (u item.Unnamed, err error) {
-	for counter, level := range told {
-		if counter >= len(u) || level >= item.Levels && (item.Level(level) < item.NotCounted || counter >= item.MaxCounters) {
-			return u, errMalformed
+	var all [2 * item.MaxCounters]byte
+	if copy(all[:], told) < len(told) {
+		return u, errMalformed
+	}
+	for counter, amount := range all[:item.MaxCounters] {
+		if reason := item.Reason(amount); reason >= item.NotCounted {
+			u.Reasons[counter], amount = reason, all[item.MaxCounters+counter]
 		}
-		u[counter] = item.Level(level)
+		if max(amount, all[item.MaxCounters+counter]) >= item.Levels {
+			return item.Unnamed{}, errMalformed
+		}
+		u.Amounts[counter] = item.Level(amount)
 	}
 	return u, nil
 }

@@ -7,7 +7,10 @@ import (
 )
 
 func TestOnlyLevelsAreReadAsUnnamed(t *testing.T) {
-	for _, want := range []item.Unnamed{{}, {0, 7}, {item.Levels - 1, 7: item.Unbounded}} {
+	for _, want := range []item.Unnamed{
+		{}, {Amounts: [item.MaxCounters]item.Level{0, 7}},
+		{Amounts: [item.MaxCounters]item.Level{item.Levels - 1, 3}, Reasons: [item.MaxCounters]item.Reason{1: item.LinesLost, 7: item.CountersFull}},
+	} {
 		if got, err := readUnnamed(TellUnnamed(want)); got != want || err != nil {
 			t.Errorf("%v is read as %v (%v)", want, got, err)
 		}

@@ -214,6 +214,23 @@ func (l *Manifest) IsReplayed(lost loss) bool {
 	return lost.Ongoing || lost.Replayed || !l.hasWrittenOff()
 }
 
+// IsMended reports whether the loss with some index has surely been replayed in full. The oldest may have been merged with one that was written off.
+func (l *Manifest) IsMended(i int) bool {
+	mayBeMixed := i == 0 && l.LossCount > MaxLosses && l.hasWrittenOff()
+	return l.Losses[i].Replayed && !l.Losses[i].Ongoing && !mayBeMixed
+}
+
+// KeptItsTimes reports whether a loss can have been replayed only by batches of logs, each placed at the time of its lines.
+// Moved alone does not show that, since it lacks a replay that came before the loss was known.
+func (l *Manifest) KeptItsTimes(lost loss) bool {
+	for producer, last := range l.Producers {
+		if last.Seq > lost.FromSeq && last.LastLine == 0 && repair.Replayable(producer) {
+			return false
+		}
+	}
+	return lost.Moved == item.Span{}
+}
+
 // PeriodOf returns the seconds that the batches of a loss which has ended can be from.
 func (l *Manifest) PeriodOf(lost loss, trustProvisional bool) window.Period {
 	from := l.earliestArrival(lost.FromSeq, trustProvisional)

@@ -178,6 +178,14 @@ func (s slice) join(later slice) slice {
 	return slice{s.batches.Join(later.batches), s.named | later.named, s.leftOut | later.leftOut, cmp.Or(s.arrived, later.arrived), s.rows.plus(later.rows)}
 }
 
+// Named returns the counters that some batch has named in some space.
+func (h *History) Named() (named item.CounterSet) {
+	for _, s := range h.spaces {
+		named |= s.named
+	}
+	return named
+}
+
 // Deleted returns the last batch of which a space no longer has the counts, or 0.
 func (h *History) Deleted(of item.Space) uint64 { return h.spaces[of].deleted }
 
