@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -72,10 +73,13 @@ func (r Route) IsLocal() bool { return r.to == nil }
 
 // Forward sends a question to the other coordinator. The caller closes the reply.
 func (r Route) Forward(ctx context.Context, pathAndQuery string, from Asker) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlOf(r.to, pathAndQuery), nil)
+	path, query, _ := strings.Cut(pathAndQuery, "?")
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, urlOf(r.to, path), nil)
 	if err != nil {
 		return nil, err
 	}
+	// The query travels as the guards have read it. Parsed as part of a URL, it would end at a #.
+	request.URL.RawQuery = query
 	request.Header.Set(askerHeader, url.QueryEscape(from.Name))
 	request.Header.Set(waitedHeader, from.Waited.String())
 	if from.Admin {
