@@ -355,7 +355,7 @@ func TestConnectionsThatNeverSayHelloAreLimited(t *testing.T) {
 	c.awaitRoster("b1")
 	addr := must(net.ResolveUDPAddr("udp", r.addrs[0]))(t)
 	config := must(must(pki.Load(r.authority.Path("b1")))(t).ClientTLS())(t)
-	config.NextProtos = []string{"treetop/6"}
+	config.NextProtos = []string{"treetop/7"}
 	before := liveMegabytes()
 
 	var senders sync.WaitGroup

@@ -81,7 +81,7 @@ func TestARotationDropsAThiefWhoNeverSentABeat(t *testing.T) {
 	r := newRig(t, 1, "b1")
 	r.check(os.WriteFile(r.path("stolen.pem"), must(os.ReadFile(r.authority.Path(pki.Coordinator)))(t), 0o600))
 	stolen := must(must(pki.Load(r.path("stolen.pem")))(t).ServerTLS())(t)
-	stolen.NextProtos = []string{"treetop/6"}
+	stolen.NextProtos = []string{"treetop/7"}
 	socket := must(net.ListenPacket("udp", "127.0.0.1:0"))(t)
 	defer socket.Close()
 	transport := &quic.Transport{Conn: socket}

@@ -28,7 +28,7 @@ func quicConfig() *quic.Config {
 
 // protocols are the names of the protocol, with its packets and its messages, newest first. A node speaks
 // only the first. It agrees to the others so that it can tell an older peer so.
-var protocols = []string{"treetop/6", "treetop/5", "treetop/4", "treetop/3", "treetop/2", "treetop/1"}
+var protocols = []string{"treetop/7", "treetop/6", "treetop/5", "treetop/4", "treetop/3", "treetop/2", "treetop/1"}
 
 // dialledProtocols are those that a branch offers. With more, a hello with a stamp may take another packet.
 var dialledProtocols = protocols[:2:2]

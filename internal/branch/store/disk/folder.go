@@ -25,7 +25,7 @@ const (
 	PackedFormat    = 3 // the first whose columns are packed
 	BasedFormat     = 4 // the first whose files of counters name their base
 	watermarkFormat = 5 // the first whose watermark is synced before an acknowledgement
-	Format          = 10
+	Format          = 11
 )
 
 // The files of a data folder. All but the first two are numbered.
