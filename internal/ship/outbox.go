@@ -25,7 +25,9 @@ import (
 const (
 	// DefaultOutboxBytes holds over a day of batches at 3,000 requests a second.
 	DefaultOutboxBytes = 4 << 30
-	// keptFor is how long an acknowledged batch is kept, if there is room.
+	// One part in waitingShare of the outbox is kept free for batches that wait for the branch.
+	waitingShare = 8
+	// keptFor is how far back the acknowledged batches reach, if there is room.
 	keptFor = 30 * 24 * time.Hour
 	// Acknowledged batches give way when the disk has less free than a tenth, or this if it is less.
 	diskSlack = 2 << 30
@@ -39,6 +41,7 @@ const (
 type outbox struct {
 	codec
 	dir    string
+	logDir string // where lines wait while the outbox is full
 	limit  int64
 	folder *os.File      // locked
 	added  chan struct{} // nudged by each commit
@@ -61,7 +64,7 @@ func openOutbox(config Config) (*outbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &outbox{codec: newCodec(), dir: config.Dir, limit: cmp.Or(config.OutboxBytes, DefaultOutboxBytes), folder: folder, added: make(chan struct{}, 1)}
+	o := &outbox{codec: newCodec(), dir: config.Dir, logDir: filepath.Dir(config.Log), limit: cmp.Or(config.OutboxBytes, DefaultOutboxBytes), folder: folder, added: make(chan struct{}, 1)}
 	err = o.lock()
 	if err == nil {
 		err = o.load(config)
@@ -358,21 +361,38 @@ func (o *outbox) setForfeit(forfeit bool) {
 
 var errFull = errors.New("the outbox is full of batches that wait for the branch, so further lines wait in the log")
 
-// makeRoom drops the oldest acknowledged batches that are in the way. It returns errFull if the
-// others alone reach the limit.
+// makeRoom drops the oldest acknowledged batches that are in the way. It returns errFull if those that
+// wait for the branch have taken the rest of the room.
+//
+// A branch that is away may come back restored, and need every batch since its backup. So the acknowledged
+// batches have a share of the outbox, and an age, that only further acknowledgements use up. Lines that
+// can wait in the log never push them out: only a disk that is filling does.
 func (o *outbox) makeRoom() error {
-	size := o.size()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.segments) > 1 && (o.forfeit || o.segments[1].first <= o.state.Offered) {
+	var size, acknowledged int64
+	var newest time.Time // of the acknowledged batches
+	for _, s := range o.segments {
+		size += s.size
+		if s.first <= o.state.Offered {
+			newest = s.modified
+		}
+	}
+	spent := 0 // so many segments have only acknowledged batches
+	for ; spent+1 < len(o.segments) && (o.forfeit || o.segments[spent+1].first <= o.state.Offered); spent++ {
+		acknowledged += o.segments[spent].size
+	}
+	for ; spent > 0; spent-- {
 		oldest := o.segments[0]
-		if size < o.limit && time.Since(oldest.modified) < keptFor && !o.diskIsShort() {
+		isSurplus := acknowledged > o.limit-o.limit/waitingShare || min(newest.Sub(oldest.modified), time.Since(oldest.modified)) >= keptFor
+		linesCannotWait := size >= o.limit && (o.forfeit || diskIsShort(o.logDir))
+		if !isSurplus && !linesCannotWait && !diskIsShort(o.dir) {
 			break
 		}
 		if err := os.RemoveAll(oldest.path(o.dir)); err != nil {
 			return err
 		}
-		o.segments, size = o.segments[1:], size-oldest.size
+		o.segments, size, acknowledged = o.segments[1:], size-oldest.size, acknowledged-oldest.size
 	}
 	if size >= o.limit && !o.forfeit && o.state.Offered < o.state.Last {
 		return errFull
@@ -380,7 +400,8 @@ func (o *outbox) makeRoom() error {
 	return nil
 }
 
-func (o *outbox) diskIsShort() bool {
+// diskIsShort is a variable so that tests need not fill a disk.
+var diskIsShort = func(dir string) bool {
 	var disk unix.Statfs_t
-	return unix.Fstatfs(int(o.folder.Fd()), &disk) == nil && disk.Bavail < disk.Blocks/10 && disk.Bavail*uint64(disk.Bsize) < diskSlack
+	return unix.Statfs(dir, &disk) == nil && disk.Bavail < disk.Blocks/10 && disk.Bavail*uint64(disk.Bsize) < diskSlack
 }

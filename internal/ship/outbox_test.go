@@ -158,6 +158,54 @@ func TestTheOutboxKeepsWithinItsSize(t *testing.T) {
 	}
 }
 
+// fillOutbox acknowledges batches until the first has been dropped. It returns a backup that just lacks none of those that are gone.
+func (w *world) fillOutbox() []applied {
+	w.config.OutboxBytes = 8 << 10
+	for n := range 100 {
+		w.serve(fmt.Sprint("/", n), 1)
+		w.expectExact()
+	}
+	w.must(w.read())
+	st := w.ship.outbox.current()
+	return w.backup()[:len(w.applied)-int(st.Last-w.ship.outbox.segments[0].first)]
+}
+
+func TestLinesThatCanWaitPushOutNoBatchThatARestoreNeeds(t *testing.T) {
+	t.Parallel()
+	for name, pause := range map[string]time.Duration{"a busy shop": 0, "a long outage": 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				backup := w.fillOutbox()
+				var err error
+				for range 100 {
+					w.serve("/waiting", 1)
+					err = w.read()
+					time.Sleep(pause)
+				}
+				if !errors.Is(err, errFull) {
+					t.Fatalf("the reader says %v", err)
+				}
+				w.restore(backup)
+				w.expectError(w.poll(), "full")
+				w.expectExact()
+			})
+		})
+	}
+}
+
+func TestAcknowledgedBatchesGiveWayToLinesOnAFillingDisk(t *testing.T) {
+	w := newWorld(t)
+	w.fillOutbox()
+	defer func(was func(string) bool) { diskIsShort = was }(diskIsShort)
+	diskIsShort = func(dir string) bool { return dir == filepath.Dir(w.config.Log) }
+	for range 30 {
+		w.serve("/waiting", 1)
+		w.must(w.read())
+	}
+	w.expectExact()
+}
+
 func TestOldBatchesAreDropped(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -167,6 +215,7 @@ func TestOldBatchesAreDropped(t *testing.T) {
 			w.expectExact()
 			time.Sleep(24 * time.Hour)
 		}
+		w.must(w.read())
 		if n := len(w.ship.outbox.segments); n != 30 {
 			t.Errorf("the outbox has the batches of %d days", n)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/fernway/treetop/client"
 )
@@ -48,8 +47,8 @@ func (r *replay) bookmark(number uint64) string {
 	return r.state.bookmark(r.newest.label)
 }
 
-// leaveOut stores and returns what can be sent of a batch that the branch will never take, so that
-// later ones can follow.
+// leaveOut stores and returns what can be sent of a batch, if the branch has named lines that it will
+// never take, so that later ones can follow.
 func (r *replay) leaveOut(batch *client.Batch, why *client.Problem) (*client.Batch, error) {
 	var rest *client.Batch
 	refused, number := &r.previous, r.last
@@ -68,14 +67,9 @@ func (r *replay) leaveOut(batch *client.Batch, why *client.Problem) (*client.Bat
 		if err != nil {
 			return nil, err
 		}
-	case r.refusedOnce != number:
-		// The branch may have just dropped a counter. The next attempt asks.
-		r.refusedOnce = number
-		return nil, fmt.Errorf("batch %d: %v", number, why)
 	default:
-		r.Logger.Error("the branch refuses a batch, so a gap takes its place", "error", why)
-		rest = client.NewLogBatch(0, r.branch.Counters[0])
-		rest.AddGap(time.Time{}, time.Now(), "the branch refused a batch")
+		// The branch may be of another release, or have just dropped a counter. The lines are kept until it takes them.
+		return nil, fmt.Errorf("the branch refuses batch %d, which waits in the outbox (are both of one release?): %v", number, why)
 	}
 	if rest.Len() == batch.Len() {
 		return nil, why // the fault is not in the lines

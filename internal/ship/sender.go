@@ -33,8 +33,6 @@ type sender struct {
 	delivered time.Time
 	// idle is the index of an empty batch of this process, which is cheap to repeat.
 	idle uint64
-	// refusedOnce is the number of the last batch that the branch refused whole.
-	refusedOnce uint64
 }
 
 // run sends until ctx ends, or until all is sent that was committed before read was closed.

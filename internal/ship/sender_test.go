@@ -71,15 +71,21 @@ func TestAFullCounterStopsOnlyItsKey(t *testing.T) {
 	}
 }
 
-func TestAGapTakesThePlaceOfABatchThatIsRefusedWhole(t *testing.T) {
+func TestABatchThatIsRefusedWholeWaitsUntilTheBranchTakesIt(t *testing.T) {
 	w := newWorld(t)
 	w.refuse = "/refused"
 	w.serve("/refused", 1)
-	w.expectError(w.poll(), "batch 2")
-	w.serve("/a", 5)
-	w.expectGap("refused a batch")
-	delete(w.want, "/refused")
-	w.expectCounted()
+	for range 3 {
+		err := w.poll()
+		w.expectError(err, "refuses batch 2")
+		if isFinal(err) {
+			t.Fatal("the refusal stops the shipper")
+		}
+		w.serve("/a", 5)
+	}
+	w.kill()
+	w.refuse = ""
+	w.expectExact()
 }
 
 func TestABatchKeepsTheCountersWithWhichItWasFirstSent(t *testing.T) {
