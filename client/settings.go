@@ -49,6 +49,11 @@ func (c *Client) Settings(ctx context.Context) (*Settings, error) {
 
 // SetSettings replaces them all, and returns them with their new version. It needs the right to administer.
 func (c *Client) SetSettings(ctx context.Context, settings Settings) (*Settings, error) {
-	body, _ := json.Marshal(settings) // strings cannot fail
+	// Each is named even if it is empty, since one that is left out stays as it is.
+	body, _ := json.Marshal(map[string]any{ // strings cannot fail
+		"version": settings.Version, "coordinators": append([]string{}, settings.Coordinators...),
+		"drop_params": append([]string{}, settings.DropParams...), "keep_params": append([]string{}, settings.KeepParams...),
+		"zone": settings.Zone, "min_coverage": settings.MinCoverage, "personal_seconds": settings.PersonalSeconds,
+	})
 	return decode[Settings](c.offer(ctx, http.MethodPut, "/v1/settings", http.Header{"Content-Type": {"application/json"}}, body))
 }

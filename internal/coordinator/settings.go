@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,8 +33,8 @@ func (n *Node) serveSettings(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
-	var settings client.Settings
-	if err := readJSON(r, &settings); err != nil {
+	settings, err := readSettings(r, n.ledger.Settings())
+	if err != nil {
 		return err
 	}
 	settings.Unwitnessed = false // an earlier reply may have been edited and sent back
@@ -41,7 +42,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 	if err := checkSettings(settings); err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "nothing was stored: %v", err)
 	}
-	settings, err := n.ledger.SetSettings(r.Context(), settings)
+	settings, err = n.ledger.SetSettings(r.Context(), settings)
 	if errors.Is(err, fleetstate.ErrStaleSettings) {
 		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: make the change again, with the version that GET /v1/settings gives", err)
 	} else if err != nil {
@@ -52,6 +53,29 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		"zone", settings.Zone, "personal_seconds", settings.PersonalSeconds)
 	settings.Unwitnessed = n.publish(r.Context())
 	return httpapi.WriteJSON(w, settings)
+}
+
+// readSettings returns the settings that a request asks for. One that it leaves out stays as it is, since the sender may be
+// of a release that does not know it. If that leaves nothing to change, the sender must have meant to clear one, and is told how.
+func readSettings(r *http.Request, before client.Settings) (client.Settings, error) {
+	body := json.RawMessage("{}")
+	if err := readJSON(r, &body); err != nil {
+		return before, err
+	}
+	var given, merged client.Settings
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&given); err != nil {
+		return before, httpapi.Problemf(http.StatusBadRequest, "the body must be the settings, as JSON: %v", err)
+	}
+	present, _ := json.Marshal(before) // strings cannot fail
+	_ = errors.Join(json.Unmarshal(present, &merged), json.Unmarshal(body, &merged))
+	merged.Version = given.Version
+	if fleetstate.SameSettings(merged, before) && !fleetstate.SameSettings(given, before) && given.Version == before.Version {
+		return before, httpapi.Problemf(http.StatusBadRequest, "nothing was changed: a setting that is left out stays as it is. "+
+			`To clear one, give its empty value, as in "personal_seconds": 0, or use the command of this release`)
+	}
+	return merged, nil
 }
 
 // zonesAfter returns the fleet's zones once one has been chosen. While nothing has been counted it holds for the past too, as an import needs.

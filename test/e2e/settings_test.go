@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -24,6 +25,31 @@ func (r *rig) changeSettings(c node, change func(*client.Settings)) {
 	settings := must(admin.Settings(r.Context()))(r)
 	change(settings)
 	must(admin.SetSettings(r.Context(), *settings))(r)
+}
+
+func TestASettingThatAChangeLeavesOutStays(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	c.awaitReady()
+	all := client.Settings{
+		Coordinators: r.addrs, Params: client.Params{DropParams: []string{"a", "b"}},
+		Zones: client.Zones{Zone: "Europe/Berlin"}, MinCoverage: "99%", PersonalSeconds: 3600,
+	}
+	all.Version = must(c.api.SetSettings(t.Context(), all))(t).Version
+	c.wantReply("PUT", "/v1/settings", `{"version":1,"drop_params":["stale"]}`, 412, "")
+	if got := must(c.api.Settings(t.Context()))(t); !reflect.DeepEqual(*got, all) {
+		t.Fatalf("after a refused change the settings are %+v", got)
+	}
+	c.wantReply("PUT", "/v1/settings", fmt.Sprintf(`{"version":%d,"drop_params":["token"]}`, all.Version), 200, "")
+	got := must(c.api.Settings(t.Context()))(t)
+	if all.Version, all.DropParams = got.Version, []string{"token"}; !reflect.DeepEqual(*got, all) {
+		t.Fatalf("the settings are %+v", got)
+	}
+	// This is how a program of an earlier release asks to clear one.
+	c.wantReply("PUT", "/v1/settings", fmt.Sprintf(`{"version":%d,"drop_params":["token"]}`, all.Version), 400, "personal_seconds")
+	if got := must(c.api.SetSettings(t.Context(), client.Settings{Version: all.Version}))(t); !reflect.DeepEqual(*got, client.Settings{Version: got.Version}) {
+		t.Fatalf("the client's empty settings have left %+v", got)
+	}
 }
 
 func TestBranchesLearnOfAnAddedCoordinator(t *testing.T) {

@@ -16,8 +16,7 @@ var ErrStaleSettings = errors.New("someone else has changed the settings meanwhi
 // Settings that s has get a new version too, since the branches may have such lost ones.
 func (s *State) SetSettings(to client.Settings, now time.Time, random Random) (*State, error) {
 	if to.Version != s.Settings.Version {
-		if slices.Equal(to.Coordinators, s.Settings.Coordinators) && to.Params.Equal(s.Settings.Params) &&
-			to.MinCoverage == s.Settings.MinCoverage && to.Zone == s.Settings.Zone && to.PersonalSeconds == s.Settings.PersonalSeconds {
+		if SameSettings(to, s.Settings) {
 			return s, nil
 		}
 		return nil, ErrStaleSettings
@@ -26,4 +25,10 @@ func (s *State) SetSettings(to client.Settings, now time.Time, random Random) (*
 	next.Settings = to
 	next.Settings.Version = max(now.UnixMilli(), to.Version+1)
 	return next.stamped(random), nil
+}
+
+// SameSettings reports whether two have the same value for each setting that an administrator can change.
+func SameSettings(a, b client.Settings) bool {
+	return slices.Equal(a.Coordinators, b.Coordinators) && a.Params.Equal(b.Params) &&
+		a.MinCoverage == b.MinCoverage && a.Zone == b.Zone && a.PersonalSeconds == b.PersonalSeconds
 }

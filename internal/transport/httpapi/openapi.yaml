@@ -535,8 +535,8 @@ paths:
     put:
       tags: [coordinator]
       operationId: setSettings
-      summary: Replace the settings
-      description: Needs `admin`. A change whose `version` is not the one in force is 412. They may have 1,024 bytes.
+      summary: Change the settings
+      description: Needs `admin`. A setting that is left out stays as it is, and an empty value clears one. A change whose `version` is not the one in force is 412. They may have 1,024 bytes.
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
       responses:
         "200": {description: The settings are stored., content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
