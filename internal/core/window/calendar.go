@@ -8,9 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
-	_ "time/tzdata" // a container may have no zones
 )
 
 // mostEarlierZones keeps the settings small. They cross each link with every hello.
@@ -43,22 +41,6 @@ func (z Zones) Changed(to string, now, hour int64) Zones {
 	}
 	earlier = append(slices.Clone(earlier), EarlierZone{cmp.Or(z.Zone, "UTC"), now})
 	return Zones{to, earlier[max(0, len(earlier)-mostEarlierZones):]}
-}
-
-// locations has each zone that has been loaded, by its name.
-var locations sync.Map
-
-// LoadZone returns the zone with a name. The empty name is UTC.
-func LoadZone(name string) (*time.Location, error) {
-	if zone, ok := locations.Load(name); ok {
-		return zone.(*time.Location), nil
-	}
-	zone, err := time.LoadLocation(name)
-	if err != nil || name == "Local" || name == "localtime" { // those differ from machine to machine
-		return time.UTC, fmt.Errorf("%q is not a time zone such as Europe/Berlin or UTC", name)
-	}
-	locations.Store(name, zone)
-	return zone, nil
 }
 
 // A Date is a number of days since 1 January 1970.
