@@ -124,9 +124,10 @@ func (a applicant) apply(ctx context.Context, addr string, config *tls.Config, r
 			return reply, err
 		}
 	}
-	if e, ok := errors.AsType[net.Error](err); a.streams == nil || len(addrs) > 0 && !(ok && e.Timeout()) {
+	if a.streams == nil {
 		return nil, err
 	}
+	// As for a branch's dials, an echo says whether UDP is at fault. The error cannot: a firewall or a missing route gives many kinds.
 	to, failure := a.findFallback(ctx, addr, addrs)
 	if failure != nil || to.Transport() == udp.TransportUDP {
 		return nil, errors.Join(err, failure)
