@@ -20,11 +20,11 @@ func (c *Client) Backup(ctx context.Context) (io.ReadCloser, error) {
 
 // A BackupState is what a branch's /readyz says of the backups that it takes by itself.
 type BackupState struct {
-	// File is the newest good one, which was taken AgeSeconds ago. It is empty if there is none.
+	// File is the newest one, which was taken AgeSeconds ago. It is empty if there is none.
 	File       string `json:"file,omitempty"`
 	AgeSeconds int64  `json:"age_seconds,omitempty"`
 	// Overdue means that it is twice as old as it should get, or that there is none though one has been tried.
 	Overdue bool `json:"overdue"`
-	// Problem says why the last attempt failed.
+	// Problem says why the last attempt failed, or what File lacks.
 	Problem string `json:"problem,omitempty"`
 }

@@ -46,6 +46,14 @@ func TestTheUnitsRestartWhateverTheStatus(t *testing.T) {
 	}
 }
 
+// systemd starts no unit while a disk that is mounted on one of its state folders is missing.
+func TestTheBranchStartsWithoutTheDiskOfItsBackups(t *testing.T) {
+	unit := read(t, "systemd/treetop-branch.service")
+	if regexp.MustCompile(`(?m)^(StateDirectory|RequiresMountsFor)=.*backups`).MatchString(unit) || !strings.Contains(unit, "\nReadWritePaths=-/var/lib/treetop/backups\n") {
+		t.Errorf("the unit is:\n%s", unit)
+	}
+}
+
 func TestTheKeeperMayReadSettingsInHomeFolders(t *testing.T) {
 	if text := read(t, "systemd/treetop-spool@.service.d/processes.conf"); !strings.Contains(text, "\nProtectHome=read-only\n") {
 		t.Errorf("its last drop-in is:\n%s", text)

@@ -443,7 +443,7 @@ func (n *Node) troubles() uint32 {
 	if health.NearKeyLimit() || health.DiskLow {
 		sum |= wire.Trouble_TROUBLE_NEARLY_FULL
 	}
-	if n.backups != nil && n.backups.overdue.Load() {
+	if n.backups != nil && n.backups.isOverdue() {
 		sum |= wire.Trouble_TROUBLE_BACKUP_OLD
 	}
 	if health.Unvouched() {

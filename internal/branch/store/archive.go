@@ -24,6 +24,42 @@ import (
 // Shortfall says what the backup lacks besides what its fields report, or returns "".
 func (a *Archive) Shortfall() string { return a.manifest.Shortfall() }
 
+// Flaw says what the backup lacks of all that its branch once had, or returns "".
+func (a *Archive) Flaw() string {
+	switch {
+	case a.LacksCounts:
+		return "the branch has lost some counts to damage"
+	case a.KeysWithoutText > 0:
+		return "the branch has lost the text of some keys to damage"
+	case a.LacksBaseline:
+		return "the branch has lost part of a baseline to damage"
+	}
+	return a.Shortfall()
+}
+
+// IsOwnBackup reports whether a file is a backup of this branch. It reads little of the file.
+func (s *Store) IsOwnBackup(file *os.File) (bool, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
+	f, err := backup.Open(io.NewSectionReader(file, 0, info.Size()))
+	if err != nil {
+		return false, err
+	}
+	st, err := readState(f)
+	if err != nil {
+		return false, err
+	}
+	s.filesMu.RLock()
+	defer s.filesMu.RUnlock()
+	return st.owner.is(s.saved.owner), nil
+}
+
+func (o owner) is(other owner) bool {
+	return o.Branch == other.Branch && o.SecretCheck == other.SecretCheck
+}
+
 // CheckBackup is backup.Check for a backup whose state must also be readable.
 func CheckBackup(contents io.Reader) error {
 	return backup.Check(contents, func(state disk.Folder) error {
@@ -104,7 +140,7 @@ func (a *Archive) Lacks(older *Archive) error {
 	if had.Seq == 0 {
 		return nil
 	}
-	if a.owner.Branch != older.owner.Branch || a.owner.SecretCheck != older.owner.SecretCheck {
+	if !a.owner.is(older.owner) {
 		return fmt.Errorf("it is the backup of another branch, %q", older.owner.Branch)
 	}
 	tip := lineage.Tip{Point: lineage.Point{Run: cmp.Or(had.Runs.Last(), lineage.Root), Seq: had.Seq}, Digest: had.Digests.Last()}

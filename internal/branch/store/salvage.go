@@ -47,7 +47,8 @@ func findFillers(f disk.Folder, name string, keys int) (lost []filler, _ error) 
 		return nil, err
 	}
 	defer file.Close()
-	if file.Blocks() == 0 && file.Format >= disk.BasedFormat { // see backup.Empty
+	// See backup.Empty. A file of dead keys has a block for each run, so it may well have none.
+	if kind, _, _ := disk.ParseName(name); file.Blocks() == 0 && file.Format >= disk.BasedFormat && kind != disk.DeadKind {
 		return []filler{{file: name, block: -1}}, nil
 	}
 	var buf []byte

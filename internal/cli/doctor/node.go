@@ -211,7 +211,7 @@ func checkBackup(b client.BackupState) Finding {
 		found = fmt.Sprintf("the newest is %s, from %v ago", b.File, time.Duration(b.AgeSeconds)*time.Second)
 	}
 	if b.Problem != "" {
-		found += "; the last attempt failed: " + b.Problem
+		found += "; " + b.Problem
 	}
 	if b.Overdue || b.Problem != "" {
 		return c.warn(found, "See that --backup-dir has room, and that the branch may write to it. The branch tries again by itself.")
