@@ -28,6 +28,9 @@ const (
 
 var hostName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
 
+var errStaleSettings = httpapi.Problemf(http.StatusPreconditionFailed,
+	"%v; nothing was stored: make the change again, with the version that GET /v1/settings gives", fleetstate.ErrStaleSettings)
+
 func (n *Node) serveSettings(w http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(w, n.ledger.Settings())
 }
@@ -44,7 +47,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 	}
 	settings, err = n.ledger.SetSettings(r.Context(), settings)
 	if errors.Is(err, fleetstate.ErrStaleSettings) {
-		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: make the change again, with the version that GET /v1/settings gives", err)
+		return errStaleSettings
 	} else if err != nil {
 		return n.unsaved(err)
 	}
@@ -68,10 +71,14 @@ func readSettings(r *http.Request, before client.Settings) (client.Settings, err
 	if err := decoder.Decode(&given); err != nil {
 		return before, httpapi.Problemf(http.StatusBadRequest, "the body must be the settings, as JSON: %v", err)
 	}
+	if fleetstate.SameSettings(given, before) {
+		return given, nil
+	} else if given.Version != before.Version {
+		return before, errStaleSettings
+	}
 	present, _ := json.Marshal(before) // strings cannot fail
 	_ = errors.Join(json.Unmarshal(present, &merged), json.Unmarshal(body, &merged))
-	merged.Version = given.Version
-	if fleetstate.SameSettings(merged, before) && !fleetstate.SameSettings(given, before) && given.Version == before.Version {
+	if fleetstate.SameSettings(merged, before) {
 		return before, httpapi.Problemf(http.StatusBadRequest, "nothing was changed: a setting that is left out stays as it is. "+
 			`To clear one, give its empty value, as in "personal_seconds": 0, or use the command of this release`)
 	}
