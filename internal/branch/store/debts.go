@@ -31,6 +31,7 @@ func (s *Store) OweAfterAcceptance(progress map[string]uint64, tips ...lineage.T
 		g.afterAcceptance = true
 		g.recallNotes(tips)
 		g.owe(progress, tips, 0)
+		g.addEvent(manifest.Event{AcceptedElsewhere: true})
 	})
 }
 

@@ -88,7 +88,11 @@ func TestOnlyTheSameBatchesPayForLostOnes(t *testing.T) {
 				wantBehind(t, old, value != 2)
 				wantError(t, old.AcceptLoss(), nil)
 				wantHeld(t, old, seen, true)
-				wantRefusal(t, old, at(0), 0, map[bool]error{true: ErrWindowLost, false: errWrittenOff}[value == 2 || toldAfter > 2])
+				if value == 2 {
+					wantValue(t, old, "/a", at(0), 0, 6)
+				} else {
+					wantRefusal(t, old, at(0), 0, map[bool]error{true: ErrWindowLost, false: errWrittenOff}[toldAfter > 2])
+				}
 			})
 		}
 	}

@@ -23,7 +23,7 @@ func (p *Snapshot) lossIn(sel item.Selection, since, until uint64) (writtenOff i
 			add(lost)
 		}
 	}
-	for i, lost := range l.Losses {
+	for _, lost := range l.Losses {
 		lacksLines := lost.LinesFrom != 0
 		endsBefore := sel.Until != 0 && l.PlacedAfter(until, lost.FromSeq) && !(lacksLines && lost.LinesFrom < sel.Until)
 		startsAfter := !lost.Ongoing && sel.Since > lost.To.Unix
@@ -38,7 +38,7 @@ func (p *Snapshot) lossIn(sel item.Selection, since, until uint64) (writtenOff i
 			return item.Loss{}, ErrWindowLost
 		case !l.IsReplayed(lost):
 			add(l.PeriodOf(lost, p.confirmed))
-		case l.IsMended(i) && (startsBefore && endsAfter || l.KeptItsTimes(lost)):
+		case lost.IsMended() && (startsBefore && endsAfter || l.KeptItsTimes(lost)):
 		default:
 			return item.Loss{}, ErrWindowLost
 		}

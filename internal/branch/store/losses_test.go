@@ -260,7 +260,19 @@ func TestWindowsHoldTheirOwnRequestsThroughAnyLoss(t *testing.T) {
 	}
 }
 
-// Whenever the loss is found, a window is right or refused. One that reaches from before the loss to the present is exact.
+// showProgress has each producer that the store waits for send a new, empty batch.
+func showProgress(t *testing.T, s *Store) {
+	for _, producer := range s.Health().Unheard {
+		b := s.NewBatch(producer, s.NextBatch(producer))
+		b.Numbered(repair.Newest, true)
+		if strings.HasPrefix(producer, "log") {
+			b.OfLog(new(window.Lines))
+		}
+		must(s.Apply(t.Context(), b))
+	}
+}
+
+// Whenever the loss is found, a window is right or refused. If it is found before the replay, one that holds both is exact.
 func TestWindowsHoldTheirOwnRequestsAfterAWholeReplay(t *testing.T) {
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -286,10 +298,15 @@ func TestWindowsHoldTheirOwnRequestsAfterAWholeReplay(t *testing.T) {
 				}
 			}
 			wantError(t, st.s.Owe(nil, seen), nil)
+			showProgress(t, st.s)
 			st.clock.Add(hour)
 			st.s = reopen(t, st.s)
 			st.check()
-			wantWrittenOff(t, st.s, at(0), 0, false)
+			if !foundLate && len(st.s.published().Losses) > 0 {
+				wantWrittenOff(t, st.s, at(0), 0, false)
+				wantError(t, st.s.OweAfterAcceptance(nil, seen), nil)
+				wantRefusal(t, reopen(t, st.s), at(0), 0, ErrWindowLost)
+			}
 		})
 	}
 }
@@ -309,6 +326,7 @@ func TestALogsReplayLeavesEveryWindowExact(t *testing.T) {
 		wantRefusal(t, empty, at(0), 0, ErrWindowLost)
 		ship(empty, h)
 	}
+	showProgress(t, empty)
 	for h := range int64(3) {
 		wantValue(t, empty, "/a", at(h), at(h+1), 1<<h)
 	}

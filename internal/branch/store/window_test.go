@@ -132,7 +132,10 @@ func TestWindowsOverALoss(t *testing.T) {
 	for h := int64(1); h <= 5; h++ {
 		wantRefusal(t, s, at(h), at(h+1), ErrWindowLost)
 	}
-	wantRefusal(t, s, at(0), 0, ErrWindowLost)
+	wantRefusal(t, s, at(0), at(5), ErrWindowLost)
+	wantRefusal(t, s, at(2), 0, ErrWindowLost)
+	wantValue(t, s, "/a", at(0), at(6), 15)
+	wantValue(t, s, "/a", at(1), 0, 30)
 	wantValue(t, s, "/a", at(0), at(1), 1)
 	wantValue(t, s, "/a", at(6), 0, 16)
 	wantValue(t, s, "/a", 0, 0, 31)
@@ -161,10 +164,13 @@ func TestAWindowOverAWrittenOffLossHasAllThatIsLeft(t *testing.T) {
 	wantValue(t, s, "/a", at(0), at(2), 3)
 	wantValue(t, s, "/a", at(6), 0, 8)
 
-	// A later loss that is replayed has put its batch at the wrong time.
+	// A later loss that is replayed puts its batch at the wrong time, but within this window.
 	wantError(t, s.Owe(map[string]uint64{"q": 2}), nil)
+	c.Store(at(7) + 10)
 	mustSend(t, s, "q", 2, one("/a", 16))
-	wantRefusal(t, s, at(1), 0, ErrWindowLost)
+	showProgress(t, s)
+	wantRefusal(t, s, at(1), 0, errWrittenOff)
+	wantRefusal(t, s, at(7), 0, ErrWindowLost)
 }
 
 func TestLossUnderRetention(t *testing.T) {

@@ -304,7 +304,7 @@ func (j *judge) restores(branch int, readings []*reading) {
 }
 
 // windows checks that a window holds the batches that first arrived in it, and
-// no others. A replayed batch thus belongs to no window that a branch can call whole.
+// no others. A window that has a replayed batch must thus hold its first arrival too.
 // Each edge may be off by as much as the branch's clock has been.
 func (j *judge) windows(branch int, readings []*reading) {
 	type edge struct {

@@ -131,7 +131,7 @@ var plantedBugs = []struct {
 		{"branch/repair/offer.go", "return p.judgeSkip(s, d, o)", "_, c := p.judgeSkip(s, d, o)\nreturn KnownSkip, Change{Heard: c.Heard}"},
 	}},
 	{"serves a window that overlaps a replay", Windows, []Kind{rollBack, wipe}, []edit{
-		{"branch/store/losses.go", "			return item.Loss{}, ErrWindowLost\n", ""},
+		{"branch/store/losses.go", "case endsBefore:", "case endsBefore, l.IsReplayed(lost):"},
 	}},
 	{"begins each hour late", Windows, []Kind{kill}, []edit{
 		{"branch/store/clock.go", "max((r.uptimeMicros()+offset)/manifest.MicrosPerSecond, 1)", "max((r.uptimeMicros()+offset-300_000)/manifest.MicrosPerSecond, 1)"},

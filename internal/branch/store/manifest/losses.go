@@ -29,6 +29,8 @@ type loss struct {
 	Late bool `json:"late,omitempty"`
 	// Replayed means that it was not written off, so only a replay can have ended it.
 	Replayed bool `json:"replayed,omitempty"`
+	// Mendable means that it includes no loss that was written off, here or on another disk. Formats before 11 never say so.
+	Mendable bool `json:"mendable,omitempty"`
 	// LinesFrom is the earliest second that a lost line or gap of a log can be from, or 0 if no log lost a batch.
 	LinesFrom int64 `json:"lines_from,omitempty"`
 	// LinesOf says, while it is Ongoing, which debt LinesFrom is for. What no replay can undo is under "". It is replaced and never changed.
@@ -46,17 +48,20 @@ func (l *Manifest) lose(fromSeq uint64) {
 		l.Losses[n-1].FromSeq, l.Losses[n-1].Late = min(l.Losses[n-1].FromSeq, fromSeq), false
 		return
 	}
+	last, had := *l.LastLoss(), len(l.Losses)
 	l.dropBareLoss() // the new one covers it, and may yet be written off
+	mendable := len(l.Losses) == had || last.Mendable
 	l.LossCount++
 	if len(l.Losses) >= MaxLosses {
 		l.Losses[1].FromSeq = min(l.Losses[0].FromSeq, l.Losses[1].FromSeq)
+		l.Losses[1].Mendable = l.Losses[0].IsMended() && l.Losses[1].IsMended()
 		l.Losses[1].Replayed = l.Losses[0].Replayed || l.Losses[1].Replayed
 		l.Losses[1].LinesFrom = earlierOf(l.Losses[0].LinesFrom, l.Losses[1].LinesFrom)
 		l.Losses[1].Moved = l.Losses[0].Moved.Join(l.Losses[1].Moved)
 		l.Losses[1].Older = false // no loss is earlier now
 		l.Losses = l.Losses[1:]
 	}
-	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true})
+	l.Losses = append(l.Losses, loss{FromSeq: fromSeq, Ongoing: true, Replayed: true, Mendable: mendable})
 }
 
 // settle ends the ongoing loss once nothing is missing.
@@ -214,10 +219,14 @@ func (l *Manifest) IsReplayed(lost loss) bool {
 	return lost.Ongoing || lost.Replayed || !l.hasWrittenOff()
 }
 
-// IsMended reports whether the loss with some index has surely been replayed in full. The oldest may have been merged with one that was written off.
-func (l *Manifest) IsMended(i int) bool {
-	mayBeMixed := i == 0 && l.LossCount > MaxLosses && l.hasWrittenOff()
-	return l.Losses[i].Replayed && !l.Losses[i].Ongoing && !mayBeMixed
+// IsMended reports whether every batch of a loss has surely been replayed.
+func (lost loss) IsMended() bool { return lost.Replayed && lost.Mendable && !lost.Ongoing }
+
+// doubtReplays records that another disk has written off batches, which any loss so far may include.
+func (l *Manifest) doubtReplays() {
+	for i := range l.Losses {
+		l.Losses[i].Mendable = false
+	}
 }
 
 // KeptItsTimes reports whether a loss can have been replayed only by batches of logs, each placed at the time of its lines.
@@ -291,6 +300,7 @@ func (l *Manifest) endLoss(at int64) {
 	if n > 1 && l.Losses[n-2].To == lost.To && l.IsReplayed(l.Losses[n-2]) { // they are one loss
 		same := &l.Losses[n-2]
 		same.FromSeq, same.Moved = min(same.FromSeq, lost.FromSeq), same.Moved.Join(lost.Moved)
+		same.Mendable = same.Mendable && lost.IsMended()
 		l.Losses = l.Losses[:n-1]
 	}
 }

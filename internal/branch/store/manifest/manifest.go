@@ -133,6 +133,8 @@ type Event struct {
 	Moved item.Span `json:"moved,omitzero"`
 	// LinesFrom is that of the logs whose producers had not shown how far they had got when a loss was accepted.
 	LinesFrom int64 `json:"lines_from,omitempty"`
+	// AcceptedElsewhere says that a mark knows of a loss which was accepted on another disk.
+	AcceptedElsewhere bool `json:"accepted_elsewhere,omitempty"`
 	// Whole says that the note knows of nothing after the backup from which the folder was restored.
 	Whole bool `json:"whole,omitempty"`
 
@@ -186,6 +188,8 @@ func (l *Manifest) AddEvent(e *Event) {
 	switch {
 	case e.Replay && len(l.Losses) > 0:
 		l.LastLoss().Ongoing, l.LastLoss().Late = true, false // so that it ends now
+	case e.AcceptedElsewhere:
+		l.doubtReplays()
 	case e.Excused != nil:
 		l.Excused[e.Excused.Producer] = *e.Excused
 	case e.Judged != nil:
