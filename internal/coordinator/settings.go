@@ -28,9 +28,6 @@ const (
 
 var hostName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
 
-var errStaleSettings = httpapi.Problemf(http.StatusPreconditionFailed,
-	"%v; nothing was stored: make the change again, with the version that GET /v1/settings gives", fleetstate.ErrStaleSettings)
-
 func (n *Node) serveSettings(w http.ResponseWriter, _ *http.Request) error {
 	return httpapi.WriteJSON(w, n.ledger.Settings())
 }
@@ -47,7 +44,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 	}
 	settings, err = n.ledger.SetSettings(r.Context(), settings)
 	if errors.Is(err, fleetstate.ErrStaleSettings) {
-		return errStaleSettings
+		return httpapi.Problemf(http.StatusPreconditionFailed, "%v; nothing was stored: make the change again, with the version that GET /v1/settings gives", err)
 	} else if err != nil {
 		return n.unsaved(err)
 	}
@@ -71,10 +68,8 @@ func readSettings(r *http.Request, before client.Settings) (client.Settings, err
 	if err := decoder.Decode(&given); err != nil {
 		return before, httpapi.Problemf(http.StatusBadRequest, "the body must be the settings, as JSON: %v", err)
 	}
-	if fleetstate.SameSettings(given, before) {
-		return given, nil
-	} else if given.Version != before.Version {
-		return before, errStaleSettings
+	if given.Version != before.Version || fleetstate.SameSettings(given, before) {
+		return given, nil // the ledger refuses a change from another version
 	}
 	present, _ := json.Marshal(before) // strings cannot fail
 	_ = errors.Join(json.Unmarshal(present, &merged), json.Unmarshal(body, &merged))
