@@ -91,6 +91,7 @@ type Node struct {
 	// inReserve counts the addresses that lead to a coordinator which another has reached.
 	inReserve atomic.Int64
 	pinSets   pinSets
+	queues    readQueues
 	knocker   knocker
 	// stretch is as in lineage.Tip.
 	stretch atomic.Uint32

@@ -153,10 +153,17 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 	if first.Behind() {
 		return errBehind
 	}
+	leave, err := s.enter(ctx, reads.Reads, pins)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	// New filters share a pass over the keys if their tables are open when it runs. A failure is met again below.
+	early := make([]*store.Table, len(reads.Reads))
 	for i, read := range reads.Reads {
-		if selection := read.Selection.Item(); i > 0 && pins[i] != nil && selection.Filter != (item.Filter{}) {
+		if selection := read.Selection.Item(); i > 0 && pins[i] != nil && selection.Filter != (item.Filter{}) && selection.Space == item.Objects {
 			if table, err := pins[i].Select(selection.Counts()); err == nil {
+				early[i] = table
 				defer table.Close()
 			}
 		}
@@ -180,6 +187,9 @@ func (s *session) serveReads(ctx context.Context, r *replier, reads *wire.Reads)
 			return nil
 		}
 		err := confined(s.node.log, func() error { return s.read(ctx, p, read, send) })
+		if early[i] != nil { // or the call would hold the sums of all its reads at once
+			early[i].Close()
+		}
 		if r.broken || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		} else if err != nil {

@@ -42,6 +42,13 @@ func (t *Table) groupsAbove(threshold uint64) (groups []valued) {
 	if !t.ready() || t.tally.tree == nil {
 		return nil
 	}
+	count := 0
+	for _, sum := range t.summarize().groups {
+		if sum > threshold {
+			count++
+		}
+	}
+	groups = make([]valued, 0, count)
 	first := 1
 	for sums := range slices.Chunk(t.summarize().groups, rows.ChunkSlots) {
 		t.Pace(len(sums) / sumsPerRow)

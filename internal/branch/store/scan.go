@@ -60,7 +60,7 @@ func (p *Snapshot) chunks() int { return blocksFor(int(p.slots), rows.ChunkSlots
 
 // take makes the tally what a scan has found at a position. The caller holds t.mu.
 func (t *tally) take(p *Snapshot, sc *scan, position uint64) {
-	t.position, t.summary, t.heads = position, sc.summary, nil
+	t.position, t.summary, t.shared, t.heads = position, sc.summary, false, nil
 	// With the values in hand, shorter heads cost little. The first question then need not go through the deep one.
 	// Nor need it read the baselines again for the largest.
 	remembered := !t.readsBaselines()
@@ -163,6 +163,9 @@ type slotValue struct {
 func (sc *scan) addGrouped(r *chunkReader) {
 	if len(r.groups) == 0 {
 		return
+	}
+	if sc.summary.groups == nil && r.tally.keys.prefix == "" {
+		sc.summary.groups = make(groupSums, 0, r.grouping.last) // growing would leave copies
 	}
 	sc.summary.groups.cover(slices.Max(r.groups))
 	left, sums := 0, sc.summary.groups

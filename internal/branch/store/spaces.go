@@ -15,7 +15,6 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/item"
-	"github.com/fernway/treetop/internal/core/report/sorted"
 )
 
 // AddOf is Add for a key of any space. The batch must also be told what it names there: see NamesOf.
@@ -131,7 +130,7 @@ func (p *Snapshot) sumSpace(sel item.Selection) (w spaceWindow, err error) {
 		w.fault = item.NotKept
 	}
 	keys := item.Selection{Space: sel.Space, Prefix: sel.Prefix, Filter: sel.Filter, Depth: sel.Depth}
-	w.Sum = p.spaces.Sum(spaces.Query{Keys: keys, Since: w.since, Until: w.until}, len(p.store.opts.Counters), p.store.opts.Secret, p.paceLong)
+	w.Sum = p.spaces.Sum(spaces.Query{Keys: keys, Since: w.since, Until: w.until}, p.store.opts.Secret, p.paceLong)
 	if w.Straddled {
 		return w, fmt.Errorf("%w: its counts by %s are not cut at that time", ErrWindowNotKept, sel.Space.Name())
 	} else if w.Uncounted && w.fault == 0 {
@@ -140,27 +139,16 @@ func (p *Snapshot) sumSpace(sel item.Selection) (w spaceWindow, err error) {
 	return w, nil
 }
 
-// A spaceTable holds its sum so that the tables of other counters find it again.
-type spaceTable struct {
-	sorted.Table
-	sum *spaces.Sum
-}
-
 func (p *Snapshot) spaceTable(sel item.Selection) (*Table, error) {
 	w, err := p.sumSpace(sel)
 	if err != nil {
 		return nil, err
 	}
-	t := &Table{snapshot: p, sinceSeq: w.since, seq: w.until, lost: w.lost, space: &spaceTable{sum: w.Sum}}
-	if sel.Counter >= len(p.store.opts.Counters) {
-		return t, nil
-	}
-	var fits bool
-	t.space.Table, fits = w.Table(sel.Counter)
+	table, fits := w.Table(sel.Counter)
 	if !fits {
 		return nil, fmt.Errorf("%w: ask for a shorter window", ErrGroupOverflow)
 	}
-	return t, nil
+	return &Table{snapshot: p, sinceSeq: w.since, seq: w.until, lost: w.lost, space: table}, nil
 }
 
 // unnamed returns the bounds that level gives for each counter.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/fernway/treetop/internal/branch/store/rows"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/item"
 )
@@ -32,7 +33,7 @@ type Table struct {
 	// halves is set instead of tally and join if the selection is by path.
 	halves *halves
 	// space is set instead of all three if the selection is not of objects.
-	space *spaceTable
+	space *spaces.Table
 
 	loadOnce      sync.Once
 	summaryOnce   sync.Once
@@ -93,15 +94,18 @@ func (p *Snapshot) table(sel item.Selection) (*Table, error) {
 		t := &Table{snapshot: p, sinceSeq: since, seq: until, lost: lost}
 		return t, t.addHalves(sel)
 	}
-	key := tallyKey{spanKey: spanKey{counter: sel.Counter, sinceSeq: since, untilSeq: until}, keys: sieveKey{sel.Prefix, sel.Filter}, depth: sel.Depth}
-	if until == p.Seq() {
-		key.untilSeq = 0
-	}
-	t, err := p.tableOf(key)
+	t, err := p.tableOf(p.tallyKey(sel, since, until))
 	if err == nil {
 		t.lost = lost
 	}
 	return t, err
+}
+
+func (p *Snapshot) tallyKey(sel item.Selection, since, until uint64) tallyKey {
+	if until == p.Seq() {
+		until = 0
+	}
+	return tallyKey{spanKey: spanKey{counter: sel.Counter, sinceSeq: since, untilSeq: until}, keys: sieveKey{sel.Prefix, sel.Filter}, depth: sel.Depth}
 }
 
 // hotTableOf returns the part in memory of a selection whose window is not empty. That is the part that is
@@ -230,6 +234,9 @@ func (t *Table) summarize() *summary {
 			var err error
 			t.summary, err = t.tally.summaryAt(t.snapshot)
 			t.ok(err)
+			if isLarge[uint64](len(t.summary.groups)) {
+				t.snapshot.store.evict() // older questions' sums give way to this one's
+			}
 		}
 	})
 	return &t.summary

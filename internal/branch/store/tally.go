@@ -45,6 +45,8 @@ type tally struct {
 	mu       sync.Mutex // guards the rest
 	position uint64
 	summary  summary
+	// shared means that some table has the summary's groups, so that they must be copied before they change.
+	shared bool
 	// heads is empty until there has been a scan. The first is the deep one.
 	heads []*tallyHead
 	// listed is how many items the last read of the largest needed.
@@ -151,7 +153,10 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 		return summary{}, ErrGroupOverflow
 	}
 	sum = t.summary
-	sum.groups = slices.Clone(sum.groups)
+	shares := len(later.pages) == 0
+	if !shares {
+		sum.groups = slices.Clone(sum.groups)
+	}
 	err = later.each(p, t, func(slot uint32, from, to uint64) {
 		if group := t.groupOf(slot); group > 0 {
 			sum.groups[group-1] -= to - from
@@ -162,7 +167,7 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	if err != nil {
 		return summary{}, err
 	}
-	sum.levels[0] = 0
+	sum.levels[0], t.shared = 0, t.shared || shares
 	return sum, nil
 }
 
@@ -219,6 +224,9 @@ func (t *tally) catchUp(p *Snapshot) error {
 	for _, t := range behind {
 		if !t.scanned() {
 			continue
+		}
+		if t.shared && len(changes.pages) > 0 {
+			t.summary.groups, t.shared = slices.Clone(t.summary.groups), false
 		}
 		if err := changes.each(p, t, t.rise); err != nil {
 			t.heads = nil

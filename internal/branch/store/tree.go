@@ -113,13 +113,21 @@ func (ts *tallies) kindFor(sel item.Selection, needsFlat bool) treeKind {
 	return treeKind{}
 }
 
-// treeOf returns the tree of a kind that serves new tables, and notes its use.
-func (ts *tallies) treeOf(kind treeKind, opts *Options, now time.Duration) *tree {
-	i := slices.IndexFunc(ts.trees, func(tr *tree) bool { return tr.kind == kind && !tr.full() })
-	if i < 0 {
-		i, ts.trees = len(ts.trees), append(ts.trees, newTree(opts, kind))
+// servingTree returns the tree of a kind that serves new tables, or nil.
+func (ts *tallies) servingTree(kind treeKind) *tree {
+	if i := slices.IndexFunc(ts.trees, func(tr *tree) bool { return tr.kind == kind && !tr.full() }); i >= 0 {
+		return ts.trees[i]
 	}
-	tr := ts.trees[i]
+	return nil
+}
+
+// treeOf is servingTree, but makes one if need be, and notes its use.
+func (ts *tallies) treeOf(kind treeKind, opts *Options, now time.Duration) *tree {
+	tr := ts.servingTree(kind)
+	if tr == nil {
+		tr = newTree(opts, kind)
+		ts.trees = append(ts.trees, tr)
+	}
 	tr.usedAt = now
 	if kind == wholePaths && len(tr.reaches) <= mostReaches {
 		tr.keptUntil = now + pathsFor
@@ -197,20 +205,33 @@ func (tr *tree) expired(now time.Duration) bool {
 	return tr.full() || tr.overgrown() && now > tr.keptUntil
 }
 
-// reachFor returns a reach that serves a selection.
-func (tr *tree) reachFor(prefix string, depth int) *reach {
-	level := strings.Count(prefix, "/") + depth
+// findReach returns a reach that serves a selection or else nil, and its level.
+func (tr *tree) findReach(prefix string, depth int) (_ *reach, level int) {
+	level = strings.Count(prefix, "/") + depth
 	if tr.flat() {
 		level = 1
 	}
-	i := slices.IndexFunc(tr.reaches, func(r *reach) bool {
-		return r.level == level && (r.prefix == prefix || r.ready && strings.HasPrefix(prefix, r.prefix))
-	})
-	if i >= 0 {
-		return tr.reaches[i]
+	for _, r := range tr.reaches {
+		if r.level == level && (r.prefix == prefix || r.ready && strings.HasPrefix(prefix, r.prefix)) {
+			return r, level
+		}
 	}
-	r := &reach{prefix: prefix, level: level, matcher: item.Selection{Prefix: prefix, Depth: depth}.Matcher()}
-	tr.reaches = append(tr.reaches, r)
+	return nil, level
+}
+
+// isReady reports whether the tree already has every group of a selection.
+func (tr *tree) isReady(prefix string, depth int) bool {
+	r, _ := tr.findReach(prefix, depth)
+	return r != nil && r.ready
+}
+
+// reachFor returns a reach that serves a selection.
+func (tr *tree) reachFor(prefix string, depth int) *reach {
+	r, level := tr.findReach(prefix, depth)
+	if r == nil {
+		r = &reach{prefix: prefix, level: level, matcher: item.Selection{Prefix: prefix, Depth: depth}.Matcher()}
+		tr.reaches = append(tr.reaches, r)
+	}
 	return r
 }
 
@@ -245,10 +266,11 @@ type grouping struct {
 	*tree
 	level  int
 	groups []uint32 // outside the heap
+	last   uint32   // the highest of those
 }
 
 func (tr *tree) grouping(level int) *grouping {
-	return &grouping{tr, level, allocate[uint32](tr.limits.groups + item.MaxKeyBytes)[:0]}
+	return &grouping{tr, level, allocate[uint32](tr.limits.groups + item.MaxKeyBytes)[:0], 0}
 }
 
 // appendGroups appends the groups of some slots. The caller holds Store.mu.
@@ -261,6 +283,7 @@ func (g *grouping) appendGroups(groups, slots []uint32) []uint32 {
 		var group uint32
 		if int(d.level) == g.level {
 			group = uint32(len(g.groups))
+			g.last = group
 		} else if int(d.level) > g.level {
 			group = g.groups[d.parent]
 		}

@@ -25,6 +25,21 @@ func (v *values) add(other *values) {
 	}
 }
 
+// appendTo appends the values as a row has them.
+func (v *values) appendTo(r rows) rows {
+	var set item.CounterSet
+	for c, value := range v {
+		if value > 0 {
+			set = set.With(c)
+		}
+	}
+	r = binary.AppendUvarint(r, uint64(set))
+	for _, c := range set.All() {
+		r = binary.AppendUvarint(r, v[c])
+	}
+	return r
+}
+
 // A cursor reads rows. Its key is valid until the next call of next.
 type cursor struct {
 	coding.Decoder
@@ -109,17 +124,8 @@ func (w *writer) finish() rows {
 }
 
 func (w *writer) add(key []byte, v *values) {
-	var set item.CounterSet
-	for c, value := range v {
-		if value > 0 {
-			set = set.With(c)
-		}
-	}
 	w.addKey(key)
-	w.rows = binary.AppendUvarint(w.rows, uint64(set))
-	for _, c := range set.All() {
-		w.rows = binary.AppendUvarint(w.rows, v[c])
-	}
+	w.rows = v.appendTo(w.rows)
 }
 
 func (w *writer) addKey(key []byte) {

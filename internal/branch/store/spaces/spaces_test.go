@@ -57,7 +57,7 @@ func (w *world) tidy(personalHorizon uint64) (deleted bool) {
 func (w *world) cut() { w.edges = append(w.edges, w.seq()) }
 
 func (w *world) sum(keys item.Selection, since, until uint64) *Sum {
-	return w.Sum(Query{keys, since, until}, counters, secret, func() {})
+	return w.Sum(Query{keys, since, until}, secret, func() {})
 }
 
 // truth adds up one counter of a query with no help from the package.
@@ -78,8 +78,9 @@ func (w *world) truth(keys item.Selection, since, until uint64, counter int) (it
 func itemsOf(sum *Sum, counter int) map[string]uint64 {
 	table, _ := sum.Table(counter)
 	items := map[string]uint64{}
-	for _, e := range table {
-		items[e.Key] = e.Value
+	for id, value := range table.Above(0) {
+		key, _ := table.Key(id)
+		items[key] = value
 	}
 	return items
 }
@@ -236,7 +237,7 @@ func FuzzLoad(f *testing.F) {
 	f.Add(w.Blocks()[0])
 	f.Fuzz(func(t *testing.T, block []byte) {
 		if h := Load([][]byte{block}, 1); h != nil {
-			h.Sum(Query{Keys: item.Selection{Space: item.Statuses}, Until: 1}, counters, secret, func() {})
+			h.Sum(Query{Keys: item.Selection{Space: item.Statuses}, Until: 1}, secret, func() {})
 			if Load(h.Blocks(), 1) == nil {
 				t.Error("what it has read cannot be written and read again")
 			}
@@ -256,6 +257,6 @@ func BenchmarkSum(b *testing.B) {
 		w.cut()
 	}
 	for b.Loop() {
-		w.addUp(Query{Keys: item.Selection{Space: item.Statuses}, Until: w.seq()}, counters, secret, func() {})
+		w.addUp(Query{Keys: item.Selection{Space: item.Statuses}, Until: w.seq()}, secret, func() {})
 	}
 }

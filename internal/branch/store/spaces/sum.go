@@ -3,20 +3,22 @@ package spaces
 import (
 	"bytes"
 	"slices"
-	"strings"
+	"sort"
 	"sync"
 	"weak"
 
+	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
-	"github.com/fernway/treetop/internal/core/proof"
-	"github.com/fernway/treetop/internal/core/report/sorted"
 )
 
 // A Sum has every counter of a selection's items, over the batches of one window.
+// Its keys stay front-coded, since in full they can take hundreds of times the room of their space.
 type Sum struct {
-	// items are in order of id. Each has a value for each counter, from its place on.
-	items  []summed
-	values []uint64
+	// items are in order of id.
+	items []summed
+	// rows has the items' keys and values. The key at each offset in whole shares nothing with the one before it.
+	rows  rows
+	whole []uint32
 	// Of the counts that have lost their names and are in no item, inside is surely the selection's, and doubtful may be.
 	inside, doubtful values
 	// Uncounted means that the window has batches which left the space out, and none which named it.
@@ -25,10 +27,10 @@ type Sum struct {
 	Straddled bool
 }
 
+// summed has an item's id, and the offsets of its key and its values in the rows.
 type summed struct {
-	id    item.ID
-	key   string
-	place int
+	id          item.ID
+	key, values uint32
 }
 
 // A Query is a selection with its window turned into the batches Since+1 to Until. Both must be edges.
@@ -46,16 +48,28 @@ type recentSums struct {
 
 const mostRecentSums = 64
 
-// Sum adds up a query in so many counters. It calls pace between the steps of its work.
-func (h *History) Sum(q Query, counters int, secret item.Secret, pace func()) *Sum {
+// SumBytes estimates the most memory that a sum and so many of its tables take. The shortest row has five bytes.
+func (h *History) SumBytes(q Query, tables int) (bytes int) {
+	for _, s := range h.spaces[q.Keys.Space].slices {
+		if s.batches.Overlaps(q.Since, q.Until) {
+			bytes += len(s.rows)
+		}
+	}
+	return bytes * (10 + 2*tables)
+}
+
+// Sum adds up a query. It calls pace between the steps of its work.
+func (h *History) Sum(q Query, secret item.Secret, pace func()) *Sum {
 	r := h.sums
-	r.mu.Lock() // one sum at a time, since that of a full space takes tens of megabytes
-	defer r.mu.Unlock()
+	r.mu.Lock()
 	sum := r.sums[q].Value()
+	r.mu.Unlock()
 	if sum != nil {
 		return sum
 	}
-	sum = h.addUp(q, counters, secret, pace)
+	sum = h.addUp(q, secret, pace)
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.sums == nil || len(r.sums) == mostRecentSums {
 		r.sums = map[Query]weak.Pointer[Sum]{}
 	}
@@ -63,66 +77,113 @@ func (h *History) Sum(q Query, counters int, secret item.Secret, pace func()) *S
 	return sum
 }
 
-// pacedRows take about 100 µs.
-const pacedRows = 1 << 10
+const (
+	// pacedRows take about 100 µs.
+	pacedRows = 1 << 10
+	// A sum has a whole key after every wholeEvery bytes of rows, or after as many as that key has.
+	wholeEvery = 512
+)
 
-func (h *History) addUp(q Query, counters int, secret item.Secret, pace func()) *Sum {
-	sum, matcher, places := new(Sum), q.Keys.Matcher(), map[string]int{}
-	add := func(key []byte, v *values) {
-		place, known := places[string(key)]
-		if !known {
-			place = len(sum.values)
-			sum.items, sum.values = append(sum.items, summed{secret.ID(key), string(key), place}), append(sum.values, make([]uint64, counters)...)
-			places[sum.items[len(sum.items)-1].key] = place
-		}
-		for c, value := range v[:counters] {
-			sum.values[place+c] = min(sum.values[place+c]+value, tooLarge)
-		}
-	}
+func (h *History) addUp(q Query, secret item.Secret, pace func()) *Sum {
+	sum, matcher, prefix := new(Sum), q.Keys.Matcher(), []byte(q.Keys.Prefix)
 	var named, leftOut item.CounterSet
-	read, prefix := 0, q.Keys.Prefix
+	var lists []rows
 	for _, s := range h.spaces[q.Keys.Space].slices {
-		if !s.batches.Overlaps(q.Since, q.Until) {
-			continue
-		}
-		sum.Straddled = sum.Straddled || len(s.rows) > 0 && (s.batches[0] <= q.Since || s.batches[1] > q.Until)
-		named, leftOut = named|s.named, leftOut|s.leftOut
-		for c := s.rows.cursor(); c.next(); {
-			read++
-			if read%pacedRows == 0 {
-				pace()
-			}
-			directory, isRemainder := bytes.CutSuffix(c.key, []byte(remainderMark))
-			switch within := strings.HasPrefix(string(directory), prefix); {
-			case !isRemainder && !matcher.Keeps(c.key):
-			case isRemainder && (!within || q.Keys.Filter != item.Filter{}):
-				if within || strings.HasPrefix(prefix, string(directory)) {
-					sum.doubtful.add(&c.values)
-				}
-			case matcher.Group(directory) != nil: // every key of a remainder is in the group of its directory
-				add(matcher.Group(directory), &c.values)
-			case isRemainder:
-				sum.inside.add(&c.values)
-			default:
-				add(c.key, &c.values)
-			}
+		if s.batches.Overlaps(q.Since, q.Until) {
+			sum.Straddled = sum.Straddled || len(s.rows) > 0 && (s.batches[0] <= q.Since || s.batches[1] > q.Until)
+			named, leftOut, lists = named|s.named, leftOut|s.leftOut, append(lists, s.rows)
 		}
 	}
 	sum.Uncounted = named == 0 && leftOut != 0
-	slices.SortFunc(sum.items, func(a, b summed) int { return a.id.Compare(b.id) })
+
+	// The keys of a group are mostly neighbours, so an item is written only when another follows it.
+	var w writer
+	var key []byte
+	var total values
+	flush := func() {
+		if len(key) == 0 {
+			return
+		}
+		at := uint32(len(w.rows))
+		if n := len(sum.whole); n == 0 || int(at-sum.whole[n-1]) > max(wholeEvery, len(key)) {
+			sum.whole, w.last = append(sum.whole, at), w.last[:0]
+		}
+		w.addKey(key)
+		sum.items = append(sum.items, summed{secret.ID(key), at, uint32(len(w.rows))})
+		w.rows = total.appendTo(w.rows)
+	}
+	add := func(next []byte, v *values) {
+		if !bytes.Equal(key, next) {
+			flush()
+			key, total = append(key[:0], next...), values{}
+		}
+		total.add(v)
+	}
+	for c, read := sumOf(lists, pace).cursor(), 1; c.next(); read++ {
+		if read%pacedRows == 0 {
+			pace()
+		}
+		directory, isRemainder := bytes.CutSuffix(c.key, []byte(remainderMark))
+		switch within := bytes.HasPrefix(directory, prefix); {
+		case !isRemainder && !matcher.Keeps(c.key):
+		case isRemainder && (!within || q.Keys.Filter != item.Filter{}):
+			if within || bytes.HasPrefix(prefix, directory) {
+				sum.doubtful.add(&c.values)
+			}
+		case matcher.Group(directory) != nil: // every key of a remainder is in the group of its directory
+			add(matcher.Group(directory), &c.values)
+		case isRemainder:
+			sum.inside.add(&c.values)
+		default:
+			add(c.key, &c.values)
+		}
+	}
+	flush()
+	sum.rows = w.rows
+	sum.sort()
 	return sum
 }
 
-// Table returns one counter of the items. It fails if some value is above item.MaxValue.
-func (s *Sum) Table(counter int) (t sorted.Table, ok bool) {
+// sumOf adds up lists of rows by halves, so that few rows are copied often.
+func sumOf(lists []rows, pace func()) rows {
+	if len(lists) == 0 {
+		return nil
+	} else if len(lists) == 1 {
+		return lists[0]
+	}
+	a, b := sumOf(lists[:len(lists)/2], pace), sumOf(lists[len(lists)/2:], pace)
+	pace()
+	return a.plus(b)
+}
+
+// sort puts the items in order, and joins the parts of any group whose keys were not neighbours.
+func (s *Sum) sort() {
+	slices.SortFunc(s.items, func(a, b summed) int { return a.id.Compare(b.id) })
+	joined := s.items[:0]
 	for _, it := range s.items {
-		if value := s.values[it.place+counter]; value == tooLarge {
-			return nil, false
-		} else if value > 0 {
-			t = append(t, proof.Entry{ID: it.id, Value: value, Key: it.key})
+		if n := len(joined) - 1; n >= 0 && joined[n].id == it.id {
+			total, more := s.valuesOf(joined[n]), s.valuesOf(it)
+			total.add(&more)
+			joined[n].values, s.rows = uint32(len(s.rows)), total.appendTo(s.rows)
+		} else {
+			joined = append(joined, it)
 		}
 	}
-	return t, true
+	s.items = joined
+}
+
+func (s *Sum) valuesOf(it summed) values {
+	c := cursor{coded: s.rows[it.values:]}
+	c.decode()
+	return c.values
+}
+
+func (s *Sum) keyOf(it summed) string {
+	from := s.whole[sort.Search(len(s.whole), func(i int) bool { return s.whole[i] > it.key })-1]
+	c := cursor{Decoder: coding.Decoder{Rest: s.rows[from:]}}
+	for len(s.rows)-len(c.Rest) <= int(it.key) && c.nextKey() {
+	}
+	return string(c.key)
 }
 
 // Unnamed bounds what any one item may have of a counter beyond its value.
@@ -135,7 +196,7 @@ func (s *Sum) Unnamed(counter int) item.Level {
 func (s *Sum) Total(counter int) (total uint64, lacks item.Level, ok bool) {
 	total, ok = s.inside[counter], s.inside[counter] < tooLarge
 	for _, it := range s.items {
-		value := s.values[it.place+counter]
+		value := s.valuesOf(it)[counter]
 		total += value
 		ok = ok && value < tooLarge && total >= value
 	}
