@@ -386,7 +386,7 @@ func (t *target) connect(ctx context.Context, old *server) (_ *server, err error
 	t.mux.envelopes.begin(to.Remote, kind)
 	t.mux.flights.begin()
 	t.finishing.Store(0)
-	q, err := t.transport.Dial(ctx, to, config, quicConfig())
+	q, err := t.transport.Dial(ctx, to, config, t.mux.flights.traced(quicConfig()))
 	if !t.mux.flights.wasAnswered() && to.Stream == nil {
 		t.unanswered = to
 	} else {

@@ -40,9 +40,9 @@ type meteredRoute struct {
 	kept bool
 	// conn is set when the handshake is complete. The peer may then move to an address whose writes would not fail.
 	conn atomic.Pointer[quic.Conn]
-	// The handshake began at began. repeating means that QUIC has given up waiting for the peer, and heard nothing since (repeats.go).
-	began     time.Time
-	repeating atomic.Bool
+	// The handshake began at began.
+	began time.Time
+	repeats
 }
 
 // unmetered returns the route of one of QUIC's addresses.
@@ -64,16 +64,14 @@ func (m *meteredRoute) AddProducer() qlogwriter.Recorder { return m }
 func (*meteredRoute) Close() error                       { return nil }
 
 func (m *meteredRoute) RecordEvent(event qlogwriter.Event) {
+	m.repeats.RecordEvent(event)
 	switch event := event.(type) {
 	case qlog.PacketBuffered:
 		// Each of a stranger's copies of one envelope would count. QUIC itself holds no more than 32 such packets.
 		if !m.kept {
 			m.drawn.Add(udp.MaxReceived)
 		}
-	case qlog.PTOCountUpdated:
-		m.repeating.Store(event.PTOCount > 0)
 	case qlog.PacketReceived:
-		m.repeating.Store(false)
 		for _, f := range event.Frames {
 			m.drawn.Add(frameCost + held(f))
 		}
