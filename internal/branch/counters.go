@@ -44,7 +44,7 @@ func (s *session) unnamed(snap *store.Snapshot, selection item.Selection) (item.
 func (s *session) withoutHidden(unnamed item.Unnamed) item.Unnamed {
 	for counter := range item.MaxCounters {
 		if s.hides(counter) {
-			unnamed.Amounts[counter], unnamed.Reasons[counter] = 0, 0
+			unnamed.Set(counter, 0, 0)
 		}
 	}
 	return unnamed

@@ -345,7 +345,7 @@ func (s *session) lookUp(snap snapshot, selection item.Selection, unnamed *item.
 		if err != nil {
 			return nil, err
 		}
-		switch named := s.byName(table, selection.Space, unnamed.Amounts[selection.Counter]); {
+		switch named := s.byName(table, selection.Space, unnamed.Amount(selection.Counter)); {
 		case !report.IsSums(id):
 			values = append(values, named.Value(item.ReadID(id)))
 		case table.Sampled():

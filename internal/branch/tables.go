@@ -38,7 +38,7 @@ func (s *session) openTables(t *tables, p *pin, selection item.Selection, ask *w
 			return nil
 		}
 		t.open = append(t.open, table)
-		return s.byName(table, selection.Space, unnamed.Amounts[selection.Counter])
+		return s.byName(table, selection.Space, unnamed.Amount(selection.Counter))
 	}
 	counts, also := selection.Counts(), item.CounterSet(ask.GetAlso())
 	t.unnamed, err = s.unnamed(p.Snapshot, counts)

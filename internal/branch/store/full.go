@@ -50,18 +50,19 @@ func (p *Snapshot) unnamedIn(sel item.Selection, since, until uint64, within ite
 	l := p.manifest
 	fault := p.fault(sel, since, until)
 	for counter := range p.store.opts.Counters {
+		var overflow item.Level
 		if l.OverflowAllowed && l.Counted[counter].LeftOut.Overlaps(since, until) {
 			t, err := p.table(item.Selection{Counter: counter, Since: within.Since, Until: within.Until})
 			if err != nil {
 				return u, err
 			}
-			u.Amounts[counter], err = item.LevelOf(t.Value(p.store.otherID)), t.Err()
+			overflow, err = item.LevelOf(t.Value(p.store.otherID)), t.Err()
 			t.Close()
 			if err != nil {
 				return u, err
 			}
 		}
-		u.Reasons[counter] = fault
+		u.Set(counter, overflow, fault)
 	}
 	return u, nil
 }

@@ -54,8 +54,8 @@ func (m *machine) wantLines(since, until int64, value uint64, fault item.Reason)
 	m.Helper()
 	p := m.s.PinFor(m.heard)
 	unnamed, _ := p.Unnamed(item.Selection{Since: since, Until: until})
-	if got, err := valueAt(p, "/a", since, until); got != value || err != nil || unnamed.Reasons[0] != fault || unnamed.Amounts[0] != 0 {
-		m.Fatalf("the window has %d with the fault %d (%v), want %d with %d", got, unnamed.Reasons[0], err, value, fault)
+	if got, err := valueAt(p, "/a", since, until); got != value || err != nil || unnamed.Reason(0) != fault || unnamed.Amount(0) != 0 {
+		m.Fatalf("the window has %d with the fault %d (%v), want %d with %d", got, unnamed.Reason(0), err, value, fault)
 	}
 }
 

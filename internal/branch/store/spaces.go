@@ -4,7 +4,6 @@ package store
 // before those of its objects, so it applies whole. The state file has them all as of its checkpoint.
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -154,11 +153,7 @@ func (p *Snapshot) spaceTable(sel item.Selection) (*Table, error) {
 // unnamed returns the bounds that level gives for each counter.
 func (w spaceWindow) unnamed(counters int, level func(counter int) item.Level) (u item.Unnamed) {
 	for counter := range counters {
-		most, fault := level(counter), w.fault
-		if most == item.Unbounded {
-			most, fault = item.Levels-1, cmp.Or(fault, item.CountersFull)
-		}
-		u.Amounts[counter], u.Reasons[counter] = most, fault
+		u.Set(counter, level(counter), w.fault)
 	}
 	return u
 }

@@ -25,7 +25,7 @@ func wantStatuses(t *testing.T, s *Store, since, until int64, want uint64, lacks
 	p := s.Pin()
 	defer p.Close()
 	totals, unnamed, err := p.SpaceTotals(item.Selection{Space: item.Statuses, Since: since, Until: until})
-	if err != nil || totals[0] != want || unnamed.Reasons[0] != lacks || unnamed.Amounts[0] != 0 {
+	if err != nil || totals[0] != want || unnamed.Reason(0) != lacks || unnamed.Amount(0) != 0 {
 		t.Fatalf("from %d to %d it has %v and lacks %v, want %d and %v: %v", since, until, totals, unnamed, want, lacks, err)
 	}
 }

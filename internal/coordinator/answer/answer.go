@@ -262,14 +262,14 @@ func (o *Outcome) missing(names []string, parts []proof.Part, asked item.Counter
 	for b, p := range parts {
 		var m client.Missing
 		switch {
-		case p.Missing && (p.Source == nil || p.Source.Unnamed.Reasons[0] != item.LinesMisplaced):
+		case p.Missing && (p.Source == nil || p.Source.Unnamed.Reason(0) != item.LinesMisplaced):
 			m = o.Reasons[names[b]]
-		case logFaults[p.Source.Unnamed.Reasons[0]] != "":
-			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed.Reasons[0]]}
-			m.NotCounted = p.Source.Unnamed.Reasons[0] == item.NotCounted || p.Source.Unnamed.Reasons[0] == item.NotKept
+		case logFaults[p.Source.Unnamed.Reason(0)] != "":
+			m = client.Missing{Reason: client.Behind, Gap: true, Detail: logFaults[p.Source.Unnamed.Reason(0)]}
+			m.NotCounted = p.Source.Unnamed.Reason(0) == item.NotCounted || p.Source.Unnamed.Reason(0) == item.NotKept
 		case p.Source.HasUnnamed(asked):
 			m = client.Missing{Reason: client.OverBudget, Full: true, Detail: detailFull}
-			if slices.Contains(p.Source.Unnamed.Reasons[:], item.CountersFull) {
+			if slices.Contains(p.Source.Unnamed[:], byte(item.CountersFull)) {
 				m.Detail = detailCounterFull
 			} else if p.Source.Selection.Space != item.Objects {
 				m.Detail = detailSpaceFull

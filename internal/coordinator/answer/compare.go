@@ -67,7 +67,7 @@ func Unlike(s *proof.Source) *report.Absence {
 	}
 	switch _, bounded := s.Before.Unnamed.Most(s.Selection.Counter); {
 	case !bounded:
-		a.Gap, why = logFaults[s.Before.Unnamed.Reasons[0]] != "", "the earlier window lacks lines of its log"
+		a.Gap, why = logFaults[s.Before.Unnamed.Reason(0)] != "", "the earlier window lacks lines of its log"
 	case s.Before.Lost.Any():
 		why = "batches of the earlier window were lost and written off"
 	case s.Before.SinceSeq == 0:

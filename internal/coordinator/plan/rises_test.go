@@ -34,7 +34,7 @@ func (w *world) riser(s *site) (r riser) {
 	r.counted = [2]reporttest.Table{s.table(s.seq()-w.rand.IntN(2), ""), s.table(s.seq(), "")}
 	for window := range 2 {
 		if n := w.value(w.rand, 0); w.rand.IntN(40) == 0 {
-			r.unnamed[window], r.levels[window].Amounts[0] = map[string]uint64{pick(w.rand, "/0/0/k/0", "/"): n}, item.LevelOf(n)
+			r.unnamed[window], r.levels[window] = map[string]uint64{pick(w.rand, "/0/0/k/0", "/"): n}, item.Unnamed{byte(item.LevelOf(n))}
 		}
 	}
 	return r

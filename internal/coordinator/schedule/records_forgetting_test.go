@@ -170,10 +170,10 @@ func TestRoofsWithAFalseSeqDoNotPassForNewerAfterARestart(t *testing.T) {
 func TestAForgottenReportLeavesRoomForWhatAFullBranchCouldNotName(t *testing.T) {
 	t.Parallel()
 	w, away := twoRegions(Config{NoUpkeep: true})
-	unnamed := item.Unnamed{Amounts: [item.MaxCounters]item.Level{item.LevelOf(1 << 40)}}
+	unnamed := item.Unnamed{byte(item.LevelOf(1 << 40))}
 	away.counts["unnamed"], away.unnamed = 1<<40, "unnamed"
 	away.lie = func(_ *wire.Ask, tell *wire.Tell) time.Duration {
-		tell.Unnamed = []byte{byte(unnamed.Amounts[0])}
+		tell.Unnamed = []byte{byte(unnamed.Amount(0))}
 		return 0
 	}
 	q, d := Question{K: 1, Selection: item.Selection{Depth: 1}}, disk{}

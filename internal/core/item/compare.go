@@ -45,10 +45,11 @@ func (s Selection) Outlasts(earlier Window, now int64) bool {
 // is kept, since it alone can make a window have too much.
 func (u Unnamed) Or(other Unnamed) (either Unnamed) {
 	for counter := range MaxCounters {
-		either.Amounts[counter], either.Reasons[counter] = max(u.Amounts[counter], other.Amounts[counter]), max(u.Reasons[counter], other.Reasons[counter])
-		if u.Reasons[counter] == LinesMisplaced || other.Reasons[counter] == LinesMisplaced {
-			either.Reasons[counter] = LinesMisplaced
+		reason := max(u.Reason(counter), other.Reason(counter))
+		if u.Reason(counter) == LinesMisplaced || other.Reason(counter) == LinesMisplaced {
+			reason = LinesMisplaced
 		}
+		either.Set(counter, max(u.Amount(counter), other.Amount(counter)), reason)
 	}
 	return either
 }

@@ -1,18 +1,18 @@
 package item
 
+import "cmp"
+
 // Unnamed bounds, for each counter, the traffic in one window that a branch has not counted by name, as when it was full. Nothing
 // says which keys it was for, so any key or group may have had all of it, whatever a question's prefix and filter.
-type Unnamed struct {
-	// Amounts bounds what the branch was sent and had no room to name, whatever else it lacks.
-	Amounts [MaxCounters]Level
-	// Reasons says why it may lack more, by an amount that is not known. It is 0 if it does not.
-	Reasons [MaxCounters]Reason
-}
+//
+// Each counter has an amount and a reason, which only the methods can tell apart. The bytes are as replies and coordinators' files
+// have them: a counter's place has its amount, or else its reason, and the amount is then MaxCounters further on.
+type Unnamed [2 * MaxCounters]byte
 
 // A Reason says why nothing bounds what a window lacks.
 type Reason uint8
 
-// These are above every level, since a reply has one byte for either.
+// These are above every level.
 const (
 	// NotCounted means that the branch has had traffic in the window, and has counted none of it in the question's space.
 	NotCounted Reason = 250 + iota
@@ -28,12 +28,39 @@ const (
 	CountersFull
 )
 
+// Amount bounds what the branch was sent of one counter and had no room to name, whatever else it lacks.
+func (u Unnamed) Amount(counter int) Level {
+	if u.Reason(counter) != 0 {
+		counter += MaxCounters
+	}
+	return Level(u[counter])
+}
+
+// Reason says why a counter may lack more than its amount, or is 0.
+func (u Unnamed) Reason(counter int) Reason {
+	if u[counter] < Levels {
+		return 0
+	}
+	return Reason(u[counter])
+}
+
+// Set gives a counter its amount and its reason. An amount that is Unbounded stands for CountersFull.
+func (u *Unnamed) Set(counter int, amount Level, reason Reason) {
+	if amount >= Levels {
+		amount, reason = Levels-1, cmp.Or(reason, CountersFull)
+	}
+	u[counter], u[MaxCounters+counter] = byte(amount), 0
+	if reason != 0 {
+		u[counter], u[MaxCounters+counter] = byte(reason), byte(amount)
+	}
+}
+
 // Level bounds all that one counter lacks. It is Unbounded if there is a reason.
 func (u Unnamed) Level(counter int) Level {
-	if u.Reasons[counter] != 0 {
+	if u.Reason(counter) != 0 {
 		return Unbounded
 	}
-	return u.Amounts[counter]
+	return u.Amount(counter)
 }
 
 // Most returns the bound of one counter, if it has one.
@@ -43,7 +70,7 @@ func (u Unnamed) Most(counter int) (most uint64, bounded bool) {
 }
 
 // Overflow returns the amount of one counter.
-func (u Unnamed) Overflow(counter int) uint64 { return u.Amounts[counter].Ceiling() }
+func (u Unnamed) Overflow(counter int) uint64 { return u.Amount(counter).Ceiling() }
 
 // A Loss spans the seconds in which lost batches may have arrived. Since is 0 if they may be from any earlier time. The zero Loss is none.
 type Loss struct{ Since, Until int64 }

@@ -18,7 +18,7 @@ func TestNoChoiceMakesAClaimAboutThoseThatAnsweredWrong(t *testing.T) {
 		tr := newTrial(seed, seed%2 == 0)
 		for _, b := range tr.bounds {
 			if b != nil && tr.IntN(8) == 0 {
-				b.Unnamed = pick(tr.Rand, item.Unnamed{Reasons: [item.MaxCounters]item.Reason{item.LinesLost}}, item.Unnamed{Amounts: [item.MaxCounters]item.Level{3}})
+				b.Unnamed = pick(tr.Rand, item.Unnamed{byte(item.LinesLost)}, item.Unnamed{3})
 			}
 		}
 		k := pick(tr.Rand, 1, 2, 3, 5, 30)

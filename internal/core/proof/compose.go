@@ -91,7 +91,7 @@ func (q *Question) RoofPiece(source Source, roof item.Roof) *Bounds {
 		level = roof.Sum[q.Selection.Counter]
 		p.Residual = level.Ceiling()
 	} else if roof.Full {
-		p.Unnamed.Amounts[q.Selection.Counter] = level
+		p.Unnamed.Set(q.Selection.Counter, level, 0)
 	}
 	if level >= item.Levels {
 		return nil
@@ -118,7 +118,7 @@ func (q *Question) LoweredRoofPiece(b int, h *History, source Source, roof item.
 	}
 	// Pieces leave out OtherKey where it holds unnamed traffic. In the roof's batches it may be a producer's own key.
 	if strings.HasPrefix(item.OtherKey, s.Prefix) {
-		before = saturate(before, earlier.Unnamed.Amounts[s.Counter].Ceiling())
+		before = saturate(before, earlier.Unnamed.Amount(s.Counter).Ceiling())
 	}
 	p.Threshold = min(p.Threshold, roof.Tiers[s.Counter].After(before).Ceiling())
 	return p
@@ -235,7 +235,7 @@ func addPieces(pieces []*Bounds, s item.Selection) *Bounds {
 		} else {
 			whole.Unweighed = saturate(whole.Unweighed, p.Threshold)
 		}
-		whole.Unnamed.Amounts[s.Counter] = whole.Unnamed.Amounts[s.Counter].Plus(p.Unnamed.Amounts[s.Counter])
+		whole.Unnamed.Set(s.Counter, whole.Unnamed.Amount(s.Counter).Plus(p.Unnamed.Amount(s.Counter)), 0)
 	}
 	if whole.Residual == math.MaxUint64 {
 		whole.Residual = 0

@@ -96,7 +96,7 @@ func (p *past) piece(epoch, since, seq uint64) (piece *proof.Bounds) {
 	case 0:
 		spoil := []func(){
 			func() { source.Sender = 9 }, func() { source.Generation = 0 }, func() { source.Branch = "here" }, func() { source.Selection.Counter = 1 },
-			func() { source.Selection.Prefix += "x" }, func() { source.Selection.Depth++ }, func() { source.Unnamed.Reasons[0] = item.LinesLost },
+			func() { source.Selection.Prefix += "x" }, func() { source.Selection.Depth++ }, func() { source.Unnamed.Set(0, 0, item.LinesLost) },
 		}
 		pick(p.Rand, spoil...)()
 		piece = p.report(nil)
@@ -317,8 +317,8 @@ func TestPiecesThatMeetAreAlwaysEnoughAndTheTightestAreTaken(t *testing.T) {
 	}
 
 	full := p.q.RoofPiece(p.history.Head, item.Roof{SinceSeq: 2, Seq: 6, Most: [item.MaxCounters]item.Level{5}, Full: true})
-	if b := p.q.Compose(1, &p.history, p.history.Head.Snapshot, []*proof.Bounds{full, roof(6, 12, 4)}); b.Unnamed.Amounts[0] != 5 {
-		t.Errorf("it has %d that is unnamed, want 5", b.Unnamed.Amounts[0])
+	if b := p.q.Compose(1, &p.history, p.history.Head.Snapshot, []*proof.Bounds{full, roof(6, 12, 4)}); b.Unnamed.Amount(0) != 5 {
+		t.Errorf("it has %d that is unnamed, want 5", b.Unnamed.Amount(0))
 	}
 	pieces := []*proof.Bounds{roof(0, 12, 1)}
 	p.history.Head.Sender = 9
@@ -363,7 +363,7 @@ func TestOtherKeyMayHaveHadAllThatWasUnnamed(t *testing.T) {
 		p := newPast(0)
 		p.q.Selection = item.Selection{Prefix: prefix}
 		outlined := p.q.RoofPiece(p.history.Head, item.Roof{Seq: 1})
-		outlined.Unnamed.Amounts[0] = item.LevelOf(hot)
+		outlined.Unnamed.Set(0, item.LevelOf(hot), 0)
 		roof := item.Roof{SinceSeq: 1, Seq: 2, Earlier: 1}
 		roof.Most[0], roof.Tiers[0].Top = item.LevelOf(hot), item.LevelOf(hot)
 		if piece := p.q.LoweredRoofPiece(1, &p.history, p.history.Head, roof, []*proof.Bounds{outlined}); piece.Threshold < hot != lowered {

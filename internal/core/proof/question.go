@@ -100,7 +100,7 @@ func (q *Question) Admits(b int, bounds *Bounds) bool {
 		return false
 	}
 	// Late lines can put a window's counts above the truth. Only a branch that answers is listed with that warning.
-	if bounds.Unnamed.Reasons[0] == item.LinesMisplaced && q.Start.After(bounds.Asked) {
+	if bounds.Unnamed.Reason(0) == item.LinesMisplaced && q.Start.After(bounds.Asked) {
 		return false
 	}
 	return bounds.Selection.Includes(q.Selection)

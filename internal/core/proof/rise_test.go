@@ -42,15 +42,15 @@ func drawShop(r *rand.Rand, q *proof.Question, names *proof.Names, keyOf map[ite
 	fault := r.IntN(32)
 	switch fault {
 	case 0:
-		b.Unnamed.Amounts[0] = 3
+		b.Unnamed.Set(0, 3, 0)
 		s.now[pick(r, shopKeys...)] += 3
 	case 1:
-		e.Unnamed.Amounts[0] = 3
+		e.Unnamed.Set(0, 3, 0)
 		s.before[pick(r, shopKeys...)] += 3
 	case 2:
 		e.Lost = item.Loss{Until: 1}
 	case 3:
-		e.Unnamed.Reasons[0] = item.LinesLost
+		e.Unnamed.Set(0, e.Unnamed.Amount(0), item.LinesLost)
 	case 4:
 		b.Snapshot.Seq = 1 // its first batch
 	case 5:

@@ -20,9 +20,9 @@ func TestNoUnnamedTrafficMakesAVerdictWrong(t *testing.T) {
 				continue
 			}
 			unnamed := tr.value()
-			b.Unnamed.Amounts[0], full = item.LevelOf(unnamed), full || unnamed > 0
+			b.Unnamed, full = item.Unnamed{byte(item.LevelOf(unnamed))}, full || unnamed > 0
 			if tr.IntN(20) == 0 {
-				b.Unnamed.Reasons[0], unnamed, full = item.CountersFull, 4*item.MaxValue, true
+				b.Unnamed, unnamed, full = item.Unnamed{byte(item.CountersFull)}, 4*item.MaxValue, true
 			}
 			totals[pick(tr.Rand, victim, victim, pick(tr.Rand, tr.keys...))] += unnamed
 		}

@@ -9,31 +9,14 @@ import (
 )
 
 // TellUnnamed returns u as it travels, which is in no bytes if the branch has counted everything.
-// Each counter has a byte with its amount. If it has a reason, that takes the byte, and the amount is MaxCounters further on.
-func TellUnnamed(u item.Unnamed) []byte {
-	told := make([]byte, 2*item.MaxCounters)
-	for counter, amount := range u.Amounts {
-		told[counter] = byte(amount)
-		if reason := u.Reasons[counter]; reason != 0 {
-			told[counter], told[item.MaxCounters+counter] = byte(reason), byte(amount)
-		}
-	}
-	return bytes.TrimRight(told, "\x00")
-}
+func TellUnnamed(u item.Unnamed) []byte { return bytes.TrimRight(u[:], "\x00") }
 
 func readUnnamed(told []byte) (u item.Unnamed, err error) {
-	var all [2 * item.MaxCounters]byte
-	if copy(all[:], told) < len(told) {
-		return u, errMalformed
-	}
-	for counter, amount := range all[:item.MaxCounters] {
-		if reason := item.Reason(amount); reason >= item.NotCounted {
-			u.Reasons[counter], amount = reason, all[item.MaxCounters+counter]
+	for i, b := range told {
+		if i >= len(u) || b >= item.Levels && (item.Reason(b) < item.NotCounted || i >= item.MaxCounters) {
+			return u, errMalformed
 		}
-		if max(amount, all[item.MaxCounters+counter]) >= item.Levels {
-			return item.Unnamed{}, errMalformed
-		}
-		u.Amounts[counter] = item.Level(amount)
+		u[i] = b
 	}
 	return u, nil
 }

@@ -7,10 +7,7 @@ import (
 )
 
 func TestOnlyLevelsAreReadAsUnnamed(t *testing.T) {
-	for _, want := range []item.Unnamed{
-		{}, {Amounts: [item.MaxCounters]item.Level{0, 7}},
-		{Amounts: [item.MaxCounters]item.Level{item.Levels - 1, 3}, Reasons: [item.MaxCounters]item.Reason{1: item.LinesLost, 7: item.CountersFull}},
-	} {
+	for _, want := range []item.Unnamed{{}, {0, 7}, {item.Levels - 1, 7: byte(item.CountersFull)}} {
 		if got, err := readUnnamed(TellUnnamed(want)); got != want || err != nil {
 			t.Errorf("%v is read as %v (%v)", want, got, err)
 		}

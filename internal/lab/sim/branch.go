@@ -320,7 +320,7 @@ func (b *branch) read(now time.Time, reporter answerer, seq uint64, read *wire.R
 			return report.Without(grouped{t}, *b.unnamed)
 		}
 		for counter := range counters {
-			unnamed.Amounts[counter] = item.LevelOf(c.table(now, item.Selection{}, counter).Value(*b.unnamed))
+			unnamed.Set(counter, item.LevelOf(c.table(now, item.Selection{}, counter).Value(*b.unnamed)), 0)
 		}
 	}
 	tables := c.tablesOf(now, selection, item.CounterSet(read.Ask.Also).With(selection.Counter))
