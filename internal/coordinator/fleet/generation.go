@@ -1,8 +1,6 @@
 package fleet
 
-// generationBits holds any generation of a mark, which checkStanding keeps below the Unix time in
-// milliseconds.
-const generationBits = 44
+import "github.com/fernway/treetop/internal/core/proof"
 
 // SetRollbacks says how often this coordinator has found each branch's mark to have forgotten an
 // accepted loss. Call it before Run, and do not change the map afterwards.
@@ -13,7 +11,7 @@ func (f *Fleet) SetRollbacks(rollbacks map[string]uint64) { f.rollbacks.Store(&r
 // That voids the saved reports of this branch, and of no other.
 func (f *Fleet) reportGeneration(branch string, generation uint64) uint64 {
 	if rollbacks := f.rollbacks.Load(); rollbacks != nil {
-		generation += (*rollbacks)[branch] << generationBits
+		generation += (*rollbacks)[branch] << proof.GenerationBits
 	}
 	return generation
 }

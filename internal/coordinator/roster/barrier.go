@@ -120,6 +120,9 @@ func (l *Ledger) Begin(ctx context.Context) *Footing {
 	return f
 }
 
+// IsRead reports whether the store was read for the question.
+func (f *Footing) IsRead() bool { return f.unread == nil }
+
 // Confirm returns nil if the roster and revocations that the question began with had every change
 // that was confirmed before it arrived. Otherwise it says why that is not known. The error is ErrOutdated, ErrOvertaken or both.
 func (f *Footing) Confirm(ctx context.Context) (*client.Unverified, error) {

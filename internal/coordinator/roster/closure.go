@@ -51,6 +51,20 @@ func (r *Roster) ClosedThroughout(first, last time.Time) map[string]client.Closu
 	return closed
 }
 
+// ClosedAfter returns the branches with a closure that ends after a time.
+func (r *Roster) ClosedAfter(t time.Time) (names []string) {
+	for name, closures := range r.closures {
+		if slices.ContainsFunc(closures, func(c client.Closure) bool { return endOf(c).After(t) }) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (r *Roster) isClosed(branch string, at time.Time) bool {
+	return slices.ContainsFunc(r.closures[branch], func(c client.Closure) bool { return !c.Since.After(at) && endOf(c).After(at) })
+}
+
 // takeClosures turns the label closedColumn into closures. If a cell is faulty, it changes nothing.
 func (r *Roster) takeClosures() error {
 	if !slices.Contains(r.Labels, closedColumn) {

@@ -1,14 +1,17 @@
 package roster
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/branchmark"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
 )
 
@@ -88,4 +91,34 @@ func TestABranchForgetsOnlyClosuresThatHaveEnded(t *testing.T) {
 	if _, err := r.changeClosures(nth(maxClosures+1), hourOfClosure(2)); !errors.Is(err, ErrClosure) || r.closures["a"][0] != nth(1).Closure {
 		t.Errorf("got %v, with %v", err, r.closures)
 	}
+}
+
+// Questions leave a closed branch out by its Seen, at other coordinators and after a kill too.
+func TestWhenABranchWasSeenIsStoredAtOnceIfItIsClosedAndElseAtAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, now := newMemoryStore(), time.Now().Unix()
+		load := func(s *memoryStore) *Ledger {
+			l := s.ledger()
+			check(t, l.Load(t.Context()))
+			return l
+		}
+		l := load(store)
+		closed := *l.view.Load()
+		closed.roster = &Roster{closures: map[string][]client.Closure{"closed": {{}}}}
+		l.Raise("open", branchmark.Mark{Seen: now})
+		l.Raise("closed", branchmark.Mark{Seen: now})
+		save(t, l)
+		stored := func(branch string) int64 { return load(store.clone()).Mark(branch).Seen - now }
+		l.view.Store(&closed)
+		l.Raise("closed", branchmark.Mark{Seen: now + 1})
+		if _, err := l.Begin(t.Context()).Verify(t.Context()); err != nil || stored("closed") != 1 {
+			t.Errorf("an answer leaves before the store has the closed branch as seen: %v", err)
+		}
+		l.Raise("open", branchmark.Mark{Seen: now + 2})
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		if l.Run(stopped); stored("open") != 2 {
+			t.Error("a stop has not stored when the open branch was seen")
+		}
+	})
 }

@@ -26,7 +26,7 @@ const (
 	restPerMark      = time.Millisecond
 	// It rests longer only to keep to half a megabyte a second, or large marks could fill etcd with their history.
 	restPerByte = 2 * time.Microsecond
-	// seenEvery is how often the marks are written for the sake of Seen alone.
+	// seenEvery is how often the marks are written for the sake of Seen alone, but for those of closed branches.
 	seenEvery = time.Minute
 )
 
@@ -157,6 +157,7 @@ func (l *Ledger) Run(ctx context.Context) {
 	}
 	// An etcd that is down must not hold up the stop.
 	if l.copy == nil || l.Unverified() == nil {
+		l.marks.touchAll() // for their Seen
 		_, _ = l.flush(context.WithoutCancel(ctx), l.marks.changes.Load())
 	}
 }
@@ -262,6 +263,10 @@ func (l *Ledger) raise(p *markPlace, serial string, mark branchmark.Mark) {
 	case refused:
 		l.retractions.Add(1)
 	case adds:
+		signal(l.saveDue)
+	case l.Roster().isClosed(p.branch, time.Unix(mark.Seen, 0)):
+		// Questions leave a closed branch out unless it has been seen, so every coordinator must learn that at once.
+		l.marks.with(p, func(s *markShard, _ *heldMark) { l.marks.touch(s) })
 		signal(l.saveDue)
 	}
 }

@@ -91,7 +91,7 @@ func (s *Scheduler) HeadsFor(peer string, since uint64) (write func(io.Writer) e
 	records, some := make([]*outline.Record, len(s.branches)), false
 	for number, b := range s.branches {
 		if b.changedAt > since || b.tradedAt > since && b.tradedWith != peer {
-			records[number], some = b.newest().WithGap(b.LastGap), true
+			records[number], some = b.forPeers(), true
 		}
 	}
 	if !some {
@@ -100,11 +100,30 @@ func (s *Scheduler) HeadsFor(peer string, since uint64) (write func(io.Writer) e
 	return s.headsFile(records, s.writeWholeHeads).Write, s.trades
 }
 
+// rollbacks returns the part of the branch's generations that only this coordinator counts.
+func (b *branch) rollbacks() uint64 {
+	return b.Generation >> proof.GenerationBits << proof.GenerationBits
+}
+
+// forPeers returns the branch's newest record with the generation of the shared mark. It is nil if a rollback has made it void.
+func (b *branch) forPeers() *outline.Record {
+	r := b.newest().WithGap(b.LastGap)
+	if r == nil || r.Head.Generation < b.rollbacks() {
+		return nil
+	}
+	if r.Head.Generation >= 1<<proof.GenerationBits {
+		r = new(*r)
+		r.Head.Generation %= 1 << proof.GenerationBits
+	}
+	return r
+}
+
 // AdoptHeads takes what a peer's HeadsFor has written, which the caller has checked for damage.
 func (s *Scheduler) AdoptHeads(now time.Time, peer string, data []byte) error {
 	s.trades, s.headsDue = s.trades+1, true
 	s.Outdate() // a kept answer may be behind the peer's
 	return s.readHeads(data, func(b *branch, h outline.Head, _ points) error {
+		h.Source.Generation = h.Source.Generation%(1<<proof.GenerationBits) + b.rollbacks()
 		if s.placeOf(b.newest()).isBefore(s.placeOf(&outline.Record{History: proof.History{Head: h.Source}})) {
 			foreign, err := b.newest().MovedTo(h, s.hour())
 			if err != nil {

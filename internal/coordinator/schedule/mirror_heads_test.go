@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/proof"
 )
 
 // A trader is one of several coordinators, with its disk and what it has told its askers.
@@ -159,5 +160,26 @@ func BenchmarkATradeOfAllHeads(b *testing.B) {
 		w.run(2 * time.Second)
 		b.StartTimer()
 		b.ReportMetric(float64(active.giveHeads(b, standby)), "bytes")
+	}
+}
+
+// One coordinator has once found the branch's mark rolled back, so its generations are in a higher range than the other's.
+func TestATradedHeadIsVoidAtBothCoordinatorsOnceALossIsAccepted(t *testing.T) {
+	t.Parallel()
+	const rollback = 1 << proof.GenerationBits
+	for _, ranges := range [][2]uint64{{rollback, 0}, {0, rollback}, {2 * rollback, rollback}} {
+		w := newWorld(Config{NoUpkeep: true})
+		w.add(300*time.Millisecond, 2000, "north", 10)
+		from, to := newTrader(w, "a"), newTrader(w.beside(), "b")
+		from.put(Question{K: 1})
+		from.run(time.Minute)
+		to.observe()
+		sender, taker := from.roster[0], to.roster[0]
+		sender.Generation, sender.record.Head.Generation, taker.Generation = ranges[0], ranges[0], ranges[1]
+		from.giveHeads(t, to)
+		held := to.stands(taker, &taker.newest().Head)
+		if taker.Generation++; !held || to.stands(taker, &taker.newest().Head) {
+			t.Errorf("with the ranges %v the head has the generation %d", ranges, taker.newest().Head.Generation)
+		}
 	}
 }
