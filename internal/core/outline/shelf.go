@@ -118,7 +118,7 @@ func (s *Shelf) piece(q *proof.Question, branch string, stored Stored) *proof.Bo
 	p := *kept.piece
 	p.Source = stored.source(branch)
 	p.Selection = item.Selection{Counter: int(stored.Counter), Prefix: key.prefix, Filter: q.Selection.Filter, Depth: key.depth}
-	p.Unnamed.Set(stored.Counter, stored.Unnamed, 0)
+	p.Unnamed.Set(int(stored.Counter), stored.Unnamed, 0)
 	return &p
 }
 
