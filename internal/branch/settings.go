@@ -58,11 +58,10 @@ func openSettings(dir string, st *store.Store, own []string, log *slog.Logger) *
 
 // hear takes the settings in a request, if it has any.
 func (s *settings) hear(text []byte) {
-	defer func() {
-		if !s.greeted.Swap(true) || len(text) > 0 {
-			s.keepPersonal()
-		}
-	}()
+	defer s.greeted.Store(true)
+	if !s.greeted.Load() || len(text) > 0 {
+		defer s.keepPersonal() // before batches with personal counts are let in
+	}
 	var told client.Settings
 	if len(text) == 0 || json.Unmarshal(text, &told) != nil {
 		return
@@ -72,17 +71,12 @@ func (s *settings) hear(text []byte) {
 	}
 }
 
-// keepPersonal gives the store the retention of the personal spaces. A branch that cannot know it yet, as
-// on a new disk, deletes nothing, and has batches with such counts wait.
+// keepPersonal gives the store the retention of the personal spaces. A restored branch goes by that of its backup
+// until it hears the fleet's, and has batches with such counts wait meanwhile.
 func (s *settings) keepPersonal() {
-	unheard := s.unheard()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if unheard && !s.greeted.Load() {
-		s.store.KeepPersonal(store.PersonalUnknown)
-	} else {
-		s.store.KeepPersonal(time.Duration(s.held.PersonalSeconds) * time.Second)
-	}
+	s.store.KeepPersonal(time.Duration(s.held.PersonalSeconds) * time.Second)
 }
 
 // take keeps the newer settings, and reports whether the store lacks those.

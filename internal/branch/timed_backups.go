@@ -211,7 +211,7 @@ func (b *timedBackups) take(ctx context.Context) error {
 		return err
 	}
 	defer os.Remove(b.temp)
-	if err := errors.Join(b.store.Backup(ctx, file), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(b.store.BackupWithoutPersonal(ctx, file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	fresh, err := readArchive(b.temp)

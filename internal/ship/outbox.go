@@ -237,10 +237,7 @@ func (o *outbox) commit(at *position, batches ...storedBatch) error {
 	for _, b := range batches {
 		next.Last, next.Latest = next.Last+1, max(next.Latest, b.Latest)
 		b.Latest, b.Tag = next.Latest, mathrand.Uint64()
-		frames = o.appendFrame(frames, next.Last, b)
-		if b.HasPersonal() {
-			next.FirstPersonal, next.LastPersonal = cmp.Or(next.FirstPersonal, next.Last), next.Last
-		}
+		frames = o.appendFrame(frames, next.Last, o.admitPersonal(b, &next))
 	}
 	if o.state.Position.Followed != nil {
 		next.LastFollowed = next.Last
@@ -267,7 +264,7 @@ func (o *outbox) append(index uint64, frames []byte) error {
 		return nil
 	}
 	if n := len(o.segments); n > 0 {
-		if last := &o.segments[n-1]; last.size < min(o.limit/16, mostSegmentBytes) && last.modified.YearDay() == time.Now().YearDay() && !o.personalHasExpired(last) {
+		if last := &o.segments[n-1]; last.size < min(o.limit/16, mostSegmentBytes) && last.modified.YearDay() == time.Now().YearDay() {
 			return o.extend(last, frames)
 		}
 	}

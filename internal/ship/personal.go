@@ -1,79 +1,165 @@
 package ship
 
 // An outbox keeps its batches for a month, to mend a branch that has lost its disk. Their counts by client
-// and agent must go sooner, so each segment is written again without them once it is older than the fleet's
-// retention of those. A branch takes such a batch for the same one, since it tells a log's by their objects.
+// and agent must go sooner, so a segment is written again without those whose lines are older than the fleet's
+// retention. A branch takes such a batch for the same one, since it tells a log's by their objects.
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
 
-	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/sys/durable"
 )
 
-// personalHasExpired reports whether a segment may have personal counts that are to be deleted. The caller holds o.mu.
-func (o *outbox) personalHasExpired(s *segment) bool {
-	st := &o.state
-	return st.FirstPersonal > 0 && s.first <= st.LastPersonal && time.Since(s.modified) >= time.Duration(st.PersonalSeconds)*time.Second
-}
+// noPersonal is the oldestPersonal of a segment that has no such counts.
+const noPersonal = math.MaxInt64
 
-// deletePersonal deletes the expired personal counts of one segment, if there are any.
-func (o *outbox) deletePersonal(counters []string) error {
-	isLast, err := o.deletePersonalUnlessLast()
-	if isLast { // the state has that one's length, so another must follow it first
-		return o.commit(nil, storedBatch{client.NewLogBatch(0, counters...), label{Earliest: noLines}})
+// expiry returns the Unix time up to which personal counts have expired. The caller holds o.mu.
+func (o *outbox) expiry() int64 {
+	if o.state.PersonalSeconds == 0 {
+		return noPersonal - 1
 	}
-	return err
+	return time.Now().Unix() - o.state.PersonalSeconds
 }
 
-func (o *outbox) deletePersonalUnlessLast() (isLast bool, _ error) {
+// oldestLine returns the time by which a batch's personal counts expire, if it was stored by some time.
+func (l label) oldestLine(stored time.Time) int64 {
+	return min(cmp.Or(l.Earliest, noLines), stored.Unix())
+}
+
+// admitPersonal returns a batch that is to be stored under the index next.Last, without its personal counts if those have expired.
+// It notes any others. The caller holds o.mu.
+func (o *outbox) admitPersonal(b storedBatch, next *state) storedBatch {
+	oldest := b.oldestLine(time.Now())
+	switch {
+	case !b.HasPersonal():
+	case oldest <= o.expiry():
+		b.Batch = b.WithoutPersonal()
+	default:
+		next.FirstPersonal, next.LastPersonal = cmp.Or(next.FirstPersonal, next.Last), next.Last
+		if n := len(o.segments); n > 0 { // if the batch goes to a new one, this is only read once more
+			o.segments[n-1].oldestPersonal = min(o.segments[n-1].oldestPersonal, oldest)
+		}
+	}
+	return b
+}
+
+// deletePersonal deletes the expired personal counts of at most one segment, and reports whether there may be more.
+// It waits until the oldest have been expired for an hour, so that a segment is seldom written.
+func (o *outbox) deletePersonal() (more bool, _ error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.segments) == 0 {
-		return false, nil
-	}
-	i := slices.IndexFunc(o.segments[1:], func(s segment) bool { return s.first > o.state.FirstPersonal })
-	if i < 0 {
-		return o.personalHasExpired(&o.segments[len(o.segments)-1]), nil
-	} else if s := &o.segments[i]; o.personalHasExpired(s) {
-		if err := o.rewriteWithoutPersonal(s); err != nil {
-			return false, o.unwritten(err)
+	next, hour := o.state, cmp.Or(o.state.HourSeconds, int64(time.Hour/time.Second))
+	for i := range o.segments {
+		s, isLast := &o.segments[i], i == len(o.segments)-1
+		if next.FirstPersonal == 0 || s.first > next.LastPersonal {
+			break
+		} else if !isLast && o.segments[i+1].first <= next.FirstPersonal {
+			continue
 		}
-	} else if s.first <= o.state.LastPersonal || o.state.FirstPersonal == 0 {
-		return false, nil
+		expiry := o.expiry()
+		if s.modified.Unix() > time.Now().Unix()+hour { // the clock has gone back, so their age is not known
+			expiry = noPersonal - 1
+		}
+		switch {
+		case s.oldestPersonal <= expiry-hour:
+			if err := o.rewriteWithoutPersonal(s, expiry); err != nil {
+				return false, o.unwritten(err)
+			}
+			return true, nil
+		case s.oldestPersonal < noPersonal || s.first > next.FirstPersonal:
+		case isLast || o.segments[i+1].first > next.LastPersonal:
+			next.FirstPersonal, next.LastPersonal = 0, 0
+		default:
+			next.FirstPersonal = o.segments[i+1].first
+		}
 	}
-	next := o.state
-	next.FirstPersonal = o.segments[i+1].first
-	if next.FirstPersonal > next.LastPersonal {
-		next.FirstPersonal, next.LastPersonal = 0, 0
+	if next.FirstPersonal == o.state.FirstPersonal {
+		return false, nil
 	}
 	return false, o.save(next)
 }
 
-func (o *outbox) rewriteWithoutPersonal(s *segment) error {
+// rewriteWithoutPersonal deletes a segment's personal counts up to a time, and notes the oldest that are left.
+func (o *outbox) rewriteWithoutPersonal(s *segment, expiry int64) error {
 	path := s.path(o.dir)
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	frames := map[uint64]extent{}
-	indexFrames(frames, data, 0)
+	frames, left, changed := map[uint64]extent{}, int64(noPersonal), false
+	indexFrames(frames, data[:min(s.size, int64(len(data)))], 0)
 	var kept []byte
 	for _, index := range slices.Sorted(maps.Keys(frames)) {
-		b, err := o.unpack(data[frames[index].offset:])
-		if err != nil {
+		frame := data[frames[index].offset:][:frames[index].length]
+		if head, _ := frameAt(frame); head.oldestLine(s.modified) > expiry {
+			left = min(left, head.oldestLine(s.modified))
+		} else if b, err := o.unpack(frame); err != nil {
+			return err
+		} else if b.HasPersonal() {
+			b.Batch, changed = b.WithoutPersonal(), true
+			frame = o.appendFrame(nil, index, b)
+		}
+		kept = append(kept, frame...)
+	}
+	// Frames that were replaced or are damaged go too.
+	if changed || len(kept) < len(data) {
+		if err := o.replaceSegment(s, kept); err != nil {
 			return err
 		}
-		b.Batch = b.WithoutPersonal()
-		kept = o.appendFrame(kept, index, b)
+	}
+	s.oldestPersonal = left
+	return nil
+}
+
+// replaceSegment gives a segment other contents. A start cuts the last segment to the length in the state, so that must never be too short.
+func (o *outbox) replaceSegment(s *segment, frames []byte) error {
+	if longer := o.state; s.first == longer.Segment && int64(len(frames)) > longer.SegmentBytes {
+		longer.SegmentBytes = int64(len(frames))
+		if err := saveState(o.dir, longer); err != nil {
+			return err
+		}
 	}
 	o.frames = nil
-	if err := durable.Replace(path, kept); err != nil {
+	err := durable.Replace(s.path(o.dir), frames)
+	if info, unknown := os.Stat(s.path(o.dir)); unknown == nil { // a failure may have come after the renaming
+		s.size = info.Size()
+	}
+	if err == nil && s.first == o.state.Segment {
+		err = o.save(o.state)
+	}
+	return errors.Join(err, os.Chtimes(s.path(o.dir), time.Time{}, s.modified))
+}
+
+// ExpirePersonal deletes the expired personal counts in the outbox of a shipper that has stopped.
+// It does nothing if there is no outbox, or if the shipper runs, and so sees to them itself.
+func ExpirePersonal(dir string) error {
+	if st, err := loadState(dir); errors.Is(err, fs.ErrNotExist) || err == nil && st.FirstPersonal == 0 {
+		return nil
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
 		return err
 	}
-	s.size = int64(len(kept))
-	return os.Chtimes(path, time.Time{}, s.modified)
+	o := &outbox{codec: newCodec(), dir: dir, folder: folder}
+	defer o.close()
+	if err := durable.TryLock(folder); errors.Is(err, durable.ErrLocked) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	o.state, err = loadState(dir)
+	if err == nil {
+		err = o.dropUncommitted()
+	}
+	for more := true; more && err == nil; {
+		more, err = o.deletePersonal()
+	}
+	return err
 }

@@ -196,7 +196,7 @@ func (r *reader) step() (c chunk, err error) {
 		r.cut(*c)
 	}
 	err = r.outbox.makeRoom()
-	if failure := r.outbox.deletePersonal(r.Rules.Counters); failure != nil {
+	if _, failure := r.outbox.deletePersonal(); failure != nil {
 		r.warn("cannot delete old counts by client and agent from the outbox", "error", failure)
 	}
 	if err == nil && !holdsBack() {

@@ -25,6 +25,8 @@ type segment struct {
 	first    uint64
 	size     int64
 	modified time.Time
+	// oldestPersonal is no later than the oldest line whose client or agent it has. It is 0 until the segment has been read.
+	oldestPersonal int64
 }
 
 const segmentSuffix = ".batches"
@@ -156,7 +158,7 @@ func listSegments(dir string) (all []segment, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			all = append(all, segment{first, info.Size(), info.ModTime()})
+			all = append(all, segment{first: first, size: info.Size(), modified: info.ModTime()})
 		}
 	}
 	return all, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -21,10 +22,18 @@ import (
 
 // Backup writes a tar archive of the store, with every batch acknowledged before the call. Updates and checkpoints
 // go on meanwhile. It fails if it meets a damaged block, and then mends what it can for the next.
-func (s *Store) Backup(ctx context.Context, w io.Writer) (err error) {
+func (s *Store) Backup(ctx context.Context, w io.Writer) error { return s.backUp(ctx, w, true) }
+
+// BackupWithoutPersonal is Backup for a copy that may be kept for longer than personal counts may. A store
+// that is restored from it says that those are gone.
+func (s *Store) BackupWithoutPersonal(ctx context.Context, w io.Writer) error {
+	return s.backUp(ctx, w, false)
+}
+
+func (s *Store) backUp(ctx context.Context, w io.Writer, personal bool) (err error) {
 	// A repair may end, or a loss be found, while the files are being opened.
 	lacks := s.shortfall()
-	members, err := s.openMembers()
+	members, err := s.openMembers(personal)
 	lacks = cmp.Or(lacks, s.shortfall())
 	defer func() {
 		for _, m := range members {
@@ -50,7 +59,7 @@ func (s *Store) shortfall() string {
 	return s.manifest.Shortfall()
 }
 
-func (s *Store) openMembers() (members []backup.Member, _ error) {
+func (s *Store) openMembers(personal bool) (members []backup.Member, _ error) {
 	s.filesMu.RLock()
 	defer s.filesMu.RUnlock()
 	s.mu.RLock()
@@ -105,12 +114,19 @@ func (s *Store) openMembers() (members []backup.Member, _ error) {
 			return members, err
 		}
 		seg.Synced = end.Length
+		if !personal {
+			seg.Edit = withholdPersonal
+		}
 		members = append(members, backup.Segment(seg))
 		end.Length = seg.Previous
 	}
 	// The state file on disk may already be that of the next checkpoint.
 	inMemory := disk.Folder{FS: vfs.NewMem()}
-	err := writeState(inMemory, s.saved)
+	saved := *s.saved
+	if !personal {
+		saved.spaces, _ = saved.spaces.Expire(math.MaxInt64)
+	}
+	err := writeState(inMemory, &saved)
 	if err == nil {
 		err = add(inMemory, disk.StateName)
 	}

@@ -77,9 +77,10 @@ func (s *Store) apply(entry []byte) error {
 	if h.Seq != s.manifest.Seq+1 {
 		return fmt.Errorf("batch %d follows batch %d", h.Seq, s.manifest.Seq)
 	}
+	oldest := s.manifest.OldestLine(h)
 	s.manifest.AddBatch(h)
 	s.spaces = s.spaces.With(spaces.Batch{
-		Seq: h.Seq, Arrived: h.At, HasObjects: len(d.Rest) > 0, OfLog: h.Placement != nil, Counters: s.opts.Counters[:s.loggedCounters], Parts: h.Spaces,
+		Seq: h.Seq, Arrived: h.At, Oldest: oldest, HasObjects: len(d.Rest) > 0, OfLog: h.Placement != nil, Counters: s.opts.Counters[:s.loggedCounters], Parts: h.Spaces,
 	})
 	if s.spaces == nil {
 		return disk.ErrMalformed
@@ -185,6 +186,9 @@ func (s *Store) applyEvent(e *manifest.Event) error {
 	}
 	if e.Baseline != nil && e.Baseline.Day != nil {
 		e.Baseline.Day.Sums = s.rows.Sums
+	}
+	if e.Clock != nil {
+		s.keepAges(e.Clock, e.At)
 	}
 	s.manifest.AddEvent(e)
 	if e.Baseline != nil && s.manifest.Seq > 0 {

@@ -319,6 +319,7 @@ func (s *Store) PinFor(heard Heard) *Snapshot {
 	p := s.pinLocked(now, false)
 	p.passed, p.shipped = s.passedAt(now.Unix())
 	p.logsHeld = s.logsHeld
+	p.spaces, _ = p.spaces.Expire(s.expiry())
 	p.known, p.confirmed = known, known && s.confirms(heard.agreed)
 	if ahead := max(s.opts.Now().Unix(), heard.sent.Unix()) - now.Unix(); !p.confirmed && ahead > s.tolerance() {
 		p.lag = ahead

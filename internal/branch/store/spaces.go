@@ -5,10 +5,8 @@ package store
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
@@ -65,36 +63,19 @@ func (b *Batch) finishSpaces() (withheld spaces.Set) {
 	return withheld
 }
 
-// PersonalUnknown stands for the retention of the personal spaces while the fleet's is not known. Nothing is deleted meanwhile.
-const PersonalUnknown = time.Duration(math.MaxInt64)
-
-// KeepPersonal sets for how long the personal spaces keep their counts. With 0 they keep none. It is PersonalUnknown at first.
-func (s *Store) KeepPersonal(retention time.Duration) {
-	if s.personal.Swap(int64(retention)) != int64(retention) {
-		s.queue.signal()
-	}
-}
-
 // tidySpaces runs on the committer, or in recovery. It works without the lock, since nobody else replaces s.spaces.
 func (s *Store) tidySpaces() {
 	s.mu.RLock()
 	l, old := s.manifest, s.spaces
-	now, known := s.now()
+	expiry := s.expiry()
 	s.mu.RUnlock()
-	rules := spaces.Rules{Horizon: l.Horizon, Room: s.opts.limits.spaceBytes, HasEdge: func(first, last uint64) bool {
+	rules := spaces.Rules{Horizon: l.Horizon, Hour: s.hourSeconds(), Room: s.opts.limits.spaceBytes, HasEdge: func(first, last uint64) bool {
 		i := sort.Search(len(l.Baselines), func(i int) bool { return l.Baselines[i].Seq >= first })
 		return i < len(l.Baselines) && l.Baselines[i].Seq <= last
 	}}
-	// A wrong clock may delete these too soon, unlike other counts. Answers then say that they are gone.
-	switch retention := time.Duration(s.personal.Load()); retention {
-	case 0:
-		rules.PersonalHorizon = l.Seq
-	case PersonalUnknown:
-	default:
-		rules.PersonalHorizon = l.LastBefore(now.Add(-retention).Unix(), known)
-	}
-	tidy, deleted := old.Tidy(rules)
-	if deleted { // only a checkpoint takes them off the disk
+	tidy, expired := old.Expire(expiry)
+	tidy, deleted := tidy.Tidy(rules)
+	if expired || deleted { // only a checkpoint takes them off the disk
 		s.committer.changes++
 	}
 	if tidy != old {
@@ -214,5 +195,6 @@ func (st *state) readSpaces(file *disk.BlockFile) error {
 	if st.spaces == nil {
 		return file.Malformed(1)
 	}
+	st.spaces = st.spaces.Dated(st.Manifest.PlacedFrom, st.Manifest.LastBatch.Unix)
 	return nil
 }

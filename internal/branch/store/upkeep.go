@@ -42,9 +42,6 @@ func (s *Store) upkeepLoop() {
 			s.evict()
 			s.watchRoom()
 			wake(s.mover.mergeDue)
-			if retention := s.personal.Load(); retention != 0 && retention != int64(PersonalUnknown) {
-				s.queue.signal() // personal counts expire with or without batches
-			}
 		}
 	}
 }

@@ -17,6 +17,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -212,6 +213,8 @@ type Segment struct {
 	// pastWatermark holds the entries that replay has met after synced.
 	pastWatermark [][]byte
 	end           int64 // of the last entry that replay has met
+	// Edit, if set, may overwrite part of each entry that CopyTo writes.
+	Edit func(entry []byte)
 }
 
 func (f Folder) OpenSegment(number uint64) (*Segment, error) {
@@ -260,6 +263,16 @@ func (s *Segment) replay(sure, limit int64, apply func([]byte) error) (int64, er
 func (s *Segment) CopyTo(w io.Writer) error {
 	if _, err := w.Write(LogHead(s.Name, s.Previous, s.Synced)); err != nil {
 		return err
+	}
+	if s.Edit != nil {
+		records := record.NewWriter(w)
+		var failure error // of w, which is no damage
+		_, err := s.replay(s.Synced, s.Synced, func(entry []byte) error {
+			s.Edit(entry)
+			_, failure = records.WriteRecord(entry)
+			return failure
+		})
+		return cmp.Or(failure, err, records.Flush())
 	}
 	_, err := s.replayFrom(io.TeeReader(io.NewSectionReader(s.File, LogHeadBytes, s.Synced), w), s.Synced, func([]byte) error { return nil })
 	return err

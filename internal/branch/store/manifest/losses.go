@@ -185,12 +185,16 @@ func (p Progress) lastLineAfter(h BatchHeader) int64 {
 	return max(last, 1)
 }
 
+// isReplay reports whether a batch that has yet to apply has the number of a lost one.
+func (l *Manifest) isReplay(h BatchHeader) bool {
+	return h.Number <= max(l.Owed[h.Producer], l.WrittenOff[h.Producer]) && repair.Replayable(h.Producer)
+}
+
 // noteMoved records a batch that is being applied, if it may be a replay that counts at another time than its own.
 func (l *Manifest) noteMoved(h BatchHeader) {
-	repeats := h.Number <= max(l.Owed[h.Producer], l.WrittenOff[h.Producer]) && repair.Replayable(h.Producer)
 	// A log's batch that is not placed at its arrival has its own time, or is recorded as misplaced.
 	timed := h.Placement != nil && h.Placement.StartLate > 0
-	if repeats && !timed && h.Digests != (Digests{}) {
+	if l.isReplay(h) && !timed && h.Digests != (Digests{}) {
 		lost := l.LastLoss()
 		lost.Moved = lost.Moved.Join(item.Span{h.Seq, h.Seq})
 		lost.Older = lost.Older || h.Number <= l.WrittenOff[h.Producer] && len(l.Losses) > 1

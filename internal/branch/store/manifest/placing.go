@@ -77,6 +77,24 @@ func (l *Manifest) UnendedBaseline() *Baseline {
 	return nil
 }
 
+// OldestLine returns the earliest Unix time that the requests of the next batch can be from.
+func (l *Manifest) OldestLine(h BatchHeader) int64 {
+	p := h.Placement
+	if p == nil && l.isReplay(h) {
+		return l.PlacedFrom(l.LastLoss().FromSeq)
+	} else if p == nil {
+		return h.At
+	}
+	oldest := h.At - p.StartLate
+	for _, ended := range p.Misplaced {
+		oldest = min(oldest, ended[0])
+	}
+	return oldest
+}
+
+// PlacedFrom returns a Unix time before which a batch was not placed, or 0.
+func (l *Manifest) PlacedFrom(seq uint64) int64 { return l.earliestArrival(seq, true) }
+
 // placeBatch records where the next batch goes.
 func (l *Manifest) placeBatch(h BatchHeader) {
 	var p Placement

@@ -12,6 +12,7 @@ package spaces
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/fernway/treetop/internal/core/coding"
@@ -43,7 +44,9 @@ type slice struct {
 	named, leftOut item.CounterSet
 	// arrived is the Unix time of the first that named any, or 0.
 	arrived int64
-	rows    rows
+	// oldest is the Unix time by which it expires in a personal space (expiry.go). It is 0 until Dated, if an earlier format stored it.
+	oldest int64
+	rows   rows
 }
 
 // Begin returns the history of a folder whose batches up to seq were counted in no other space.
@@ -58,8 +61,8 @@ func Begin(seq uint64) *History {
 // A Batch is what History.With needs to know of one.
 type Batch struct {
 	Seq uint64
-	// Arrived is a Unix time.
-	Arrived int64
+	// Arrived is a Unix time, and Oldest the earliest that any of its requests can be from.
+	Arrived, Oldest int64
 	// HasObjects means that it adds to some object, and OfLog that it was made from a log.
 	HasObjects, OfLog bool
 	// Counters has the names of the folder's.
@@ -83,7 +86,7 @@ func (h *History) With(b Batch) *History {
 	next := &History{spaces: h.spaces, sums: new(recentSums)}
 	for of := item.Objects + 1; of < item.Spaces; of++ {
 		s, part := &next.spaces[of], parts[of]
-		added := slice{batches: item.Span{b.Seq, b.Seq}, named: part.named, rows: slices.Clone(part.rows)}
+		added := slice{batches: item.Span{b.Seq, b.Seq}, named: part.named, oldest: max(b.Oldest, 1), rows: slices.Clone(part.rows)}
 		switch {
 		case part.withheld:
 			s.deleted = b.Seq
@@ -111,8 +114,10 @@ func (h *History) With(b Batch) *History {
 type Rules struct {
 	// HasEdge reports whether a window can start or end after any of the batches first to last.
 	HasEdge func(first, last uint64) bool
-	// No question reaches back to the batch Horizon, nor to PersonalHorizon in a personal space.
-	Horizon, PersonalHorizon uint64
+	// No question reaches back to the batch Horizon.
+	Horizon uint64
+	// Hour is the seconds at whose multiples the personal spaces are cut, so that their counts can expire apart.
+	Hour int64
 	// Room is the most bytes that the rows of one space may take.
 	Room int
 }
@@ -122,24 +127,40 @@ type Rules struct {
 func (h *History) Tidy(r Rules) (_ *History, deleted bool) {
 	next, changed := &History{spaces: h.spaces, sums: new(recentSums)}, false
 	for of := item.Objects + 1; of < item.Spaces; of++ {
-		s, horizon := &next.spaces[of], r.Horizon
+		s := &next.spaces[of]
+		hadRows := s.drop(func(old *slice) bool { return old.batches[1] <= r.Horizon })
+		deleted = deleted || of.Personal() && hadRows
 		if of.Personal() {
-			horizon = max(horizon, r.PersonalHorizon)
+			s.slices = merge(s.slices, r.HasEdge, r.Hour)
 		}
-		for ; len(s.slices) > 0 && s.slices[0].batches[1] <= horizon; s.slices = s.slices[1:] {
-			old := s.slices[0]
-			if old.named == 0 && len(s.slices) == 1 { // it still shows that the space is not counted
-				break
-			}
-			s.deleted, deleted = max(s.deleted, old.batches[1]), deleted || of.Personal() && len(old.rows) > 0
+		// Without room for its hours, a personal space keeps its names, and each day expires with its first hour.
+		if !of.Personal() || s.bytes() > r.Room || len(s.slices) > mostHourlySlices {
+			s.slices = merge(s.slices, r.HasEdge, math.MaxInt64)
 		}
-		s.slices = fit(merge(s.slices, r.HasEdge), r.Room)
+		s.slices = fit(s.slices, r.Room)
 		changed = changed || len(s.slices) != len(h.spaces[of].slices) || s.bytes() != h.spaces[of].bytes()
 	}
 	if !changed {
 		return h, false
 	}
 	return next, deleted
+}
+
+// drop deletes some slices, and reports whether any had rows. It leaves the last if that only shows that the space is not counted.
+func (s *space) drop(isOld func(*slice) bool) (hadRows bool) {
+	all := s.slices
+	goes := func(i int) bool { return isOld(&all[i]) && (all[i].named != 0 || i < len(all)-1) }
+	for i := range all {
+		if goes(i) {
+			if len(s.slices) == len(all) {
+				s.slices = slices.Clip(all[:i])
+			}
+			s.deleted, hadRows = max(s.deleted, all[i].batches[1]), hadRows || len(all[i].rows) > 0
+		} else if len(s.slices) < len(all) {
+			s.slices = append(s.slices, all[i])
+		}
+	}
+	return hadRows
 }
 
 func (s *space) bytes() (n int) {
@@ -152,16 +173,16 @@ func (s *space) bytes() (n int) {
 // Bytes returns the memory that the rows of a space take.
 func (h *History) Bytes(of item.Space) int { return h.spaces[of].bytes() }
 
-// merge returns a new list, in which neighbours that have no edge between them are one slice. After the last
-// edge, a slice waits until the later ones are nearly as large, so that each batch does not rewrite all of it.
-func merge(all []slice, hasEdge func(first, last uint64) bool) []slice {
+// merge returns a new list, in which neighbours that have no edge between them and are of one period of so many
+// seconds are one slice. After the last edge, a slice waits until the later ones are nearly as large, so that each batch does not rewrite all of it.
+func merge(all []slice, hasEdge func(first, last uint64) bool, period int64) []slice {
 	merged := make([]slice, 0, len(all))
 	for i, next := range all {
 		isClosed := hasEdge(next.batches[1], ^uint64(0))
 		for n := len(merged) - 1; n >= 0; n-- {
 			last := merged[n]
 			// Slices that name nothing have no rows, and may reach over edges.
-			mustCut := (last.named != 0 || next.named != 0) && hasEdge(last.batches[0], next.batches[1]-1)
+			mustCut := (last.named != 0 || next.named != 0) && (last.oldest/period != next.oldest/period || hasEdge(last.batches[0], next.batches[1]-1))
 			// The cut after the last batch that left something out says since when the space has counted.
 			dates := last.leftOut&^next.leftOut != 0 && !slices.ContainsFunc(all[i+1:], func(s slice) bool { return s.leftOut != next.leftOut })
 			if mustCut || dates || !isClosed && 4*len(last.rows) > 5*len(next.rows) {
@@ -175,7 +196,11 @@ func merge(all []slice, hasEdge func(first, last uint64) bool) []slice {
 }
 
 func (s slice) join(later slice) slice {
-	return slice{s.batches.Join(later.batches), s.named | later.named, s.leftOut | later.leftOut, cmp.Or(s.arrived, later.arrived), s.rows.plus(later.rows)}
+	oldest := min(s.oldest, later.oldest)
+	if s.named|later.named == 0 {
+		oldest = later.oldest
+	}
+	return slice{s.batches.Join(later.batches), s.named | later.named, s.leftOut | later.leftOut, cmp.Or(s.arrived, later.arrived), oldest, s.rows.plus(later.rows)}
 }
 
 // Named returns the counters that some batch has named in some space.
@@ -214,12 +239,15 @@ func (h *History) Coverage(of item.Space, counters int, since, seq uint64) *item
 	return coverage
 }
 
+// datedBlock is added to the first number of a block whose slices have the field oldest, as all do since format 11.
+const datedBlock = 1 << 16
+
 // Blocks returns what Load reads: a block for each space after that of objects.
 func (h *History) Blocks() (blocks [][]byte) {
 	for _, s := range h.spaces[1:] {
-		b := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(s.named)), s.deleted)
+		b := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(s.named)|datedBlock), s.deleted)
 		for _, one := range s.slices {
-			for _, n := range []uint64{one.batches[0], one.batches[1], uint64(one.named), uint64(one.leftOut), uint64(one.arrived)} {
+			for _, n := range []uint64{one.batches[0], one.batches[1], uint64(one.named), uint64(one.leftOut), uint64(one.arrived), uint64(one.oldest)} {
 				b = binary.AppendUvarint(b, n)
 			}
 			b = coding.AppendBytes(b, one.rows)
@@ -238,9 +266,14 @@ func Load(blocks [][]byte, seq uint64) *History {
 	h := Begin(seq)
 	for i, block := range blocks {
 		d := coding.Decoder{Rest: block}
-		s := space{named: item.CounterSet(d.Uvarint()), deleted: d.Uvarint()}
+		first := d.Uvarint()
+		s := space{named: item.CounterSet(first), deleted: d.Uvarint()}
 		for len(d.Rest) > 0 {
-			one := slice{item.Span{d.Uvarint(), d.Uvarint()}, item.CounterSet(d.Uvarint()), item.CounterSet(d.Uvarint()), int64(d.Uvarint()), slices.Clone(d.Bytes())}
+			one := slice{batches: item.Span{d.Uvarint(), d.Uvarint()}, named: item.CounterSet(d.Uvarint()), leftOut: item.CounterSet(d.Uvarint()), arrived: int64(d.Uvarint())}
+			if first&datedBlock != 0 {
+				one.oldest = int64(d.Uvarint())
+			}
+			one.rows = slices.Clone(d.Bytes())
 			if !one.rows.sound() {
 				return nil
 			}

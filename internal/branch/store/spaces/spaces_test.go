@@ -43,12 +43,14 @@ func (w *world) add(ofLog bool, updates ...sent) {
 	}
 	parts, _ := b.Finish(true)
 	w.batches = append(w.batches, updates)
-	w.History = w.With(Batch{Seq: w.seq(), Arrived: 1000 + int64(w.seq()), HasObjects: true, OfLog: ofLog, Counters: item.DefaultCounters()[:counters], Parts: parts})
+	w.History = w.With(Batch{Seq: w.seq(), Arrived: 1000 + int64(w.seq()), Oldest: 1000 + int64(w.seq()), HasObjects: true, OfLog: ofLog, Counters: item.DefaultCounters()[:counters], Parts: parts})
 	w.tidy(0)
 }
 
-func (w *world) tidy(personalHorizon uint64) (deleted bool) {
-	w.History, deleted = w.Tidy(Rules{Room: w.room, PersonalHorizon: personalHorizon, HasEdge: func(first, last uint64) bool {
+// tidy lets the personal counts of the batches up to a seq expire.
+func (w *world) tidy(expired int64) (deleted bool) {
+	w.History, deleted = w.Expire(1000 + expired)
+	w.History, _ = w.Tidy(Rules{Room: w.room, Hour: 3, HasEdge: func(first, last uint64) bool {
 		return slices.ContainsFunc(w.edges, func(edge uint64) bool { return first <= edge && edge <= last })
 	}})
 	return deleted

@@ -1,0 +1,85 @@
+package store
+
+// The expiry of personal counts. Other counts age only by time that has surely passed (ageing.go). These go as soon
+// as they may be too old: by the time of their lines, and by the uptime or the wall clock, whichever has run further.
+// No coordinator need confirm either. A wrong clock thus deletes them early, and answers then say that they are gone.
+
+import (
+	"math"
+	"time"
+
+	"github.com/fernway/treetop/internal/branch/store/manifest"
+	"github.com/fernway/treetop/internal/branch/store/spaces"
+	"github.com/fernway/treetop/internal/core/coding"
+)
+
+// PersonalUnknown is the retention of the personal spaces from Open until KeepPersonal. Nothing expires meanwhile.
+const PersonalUnknown = time.Duration(math.MaxInt64)
+
+// KeepPersonal sets for how long the personal spaces keep their counts. With 0 they keep none.
+func (s *Store) KeepPersonal(retention time.Duration) {
+	if s.personal.Swap(int64(retention)) != int64(retention) {
+		s.queue.signal()
+	}
+}
+
+// expiry returns the Unix time, by the published timeline, up to which personal counts have expired. The caller holds s.mu.
+func (s *Store) expiry() int64 {
+	retention := time.Duration(s.personal.Load())
+	if retention == PersonalUnknown {
+		return 0
+	} else if retention == 0 {
+		return math.MaxInt64
+	}
+	r := s.readClocks()
+	now := r.Wall.UnixMicro()
+	if s.follows(s.manifest, r) {
+		now = max(now-s.hearing.wallAhead, r.uptimeMicros()+s.manifest.Timeline.OffsetMicros)
+	}
+	return time.UnixMicro(now).Add(-retention).Unix()
+}
+
+// withholdExpired keeps the personal counts of the group's next batch out of the log, if they are too old already.
+func (g *group) withholdExpired(h manifest.BatchHeader) {
+	if retention := time.Duration(g.personal.Load()); retention != PersonalUnknown && g.manifest.OldestLine(h) <= g.now-int64(retention/time.Second) {
+		spaces.WithholdPersonal(h.Spaces)
+	}
+}
+
+// keepAges is called before a change of the timeline applies, so that no personal count grows younger by it.
+// After a boot at an earlier time nothing says how old they are, so they expire. The caller holds s.mu.
+func (s *Store) keepAges(c *manifest.ClockChange, now int64) {
+	l := s.manifest
+	back := (l.Timeline.OffsetMicros - c.OffsetMicros) / manifest.MicrosPerSecond
+	if c.Boot != "" {
+		back = 0
+		if last := max(l.LastBatch.Unix, l.Timeline.Agreed); now < last-s.tolerance() {
+			back = last
+		}
+	}
+	if back > 0 {
+		s.spaces = s.spaces.SetBack(back)
+	}
+}
+
+// expiryLoop has the committer delete personal counts when no batch comes. It also has a boot logged, since
+// only then does the uptime count.
+func (s *Store) expiryLoop() {
+	for s.rest(min(warmEvery, time.Duration(s.stepSeconds())*time.Second)) {
+		s.mu.RLock()
+		left, _ := s.spaces.Expire(s.expiry())
+		due := left != s.spaces || left.HasPersonal() && !s.follows(s.manifest, s.readClocks())
+		s.mu.RUnlock()
+		if due {
+			_ = s.alone(func(*group) {}) // s.logErr has any failure
+		}
+	}
+}
+
+// withholdPersonal overwrites the personal counts in an entry of the log.
+func withholdPersonal(entry []byte) {
+	if len(entry) > 0 && entry[0] != manifest.EventEntry {
+		h, _ := manifest.ReadBatchHeader(&coding.Decoder{Rest: entry[1:]}, entry[0]) // a restore finds any fault
+		spaces.WithholdPersonal(h.Spaces)
+	}
+}
