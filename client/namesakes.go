@@ -50,8 +50,9 @@ type Namesakes struct {
 	// Params are the fleet's, as the branch has last heard them, from the Settings of SettingsVersion. That is 0 if it has heard none.
 	Params          Params `json:"params,omitzero"`
 	SettingsVersion int64  `json:"settings_version,omitzero"`
-	// PersonalSeconds is from those Settings too.
+	// PersonalSeconds and PersonalSince are from those Settings too.
 	PersonalSeconds int64 `json:"personal_seconds,omitzero"`
+	PersonalSince   int64 `json:"personal_since,omitzero"`
 	// SettingsUnheard means that the fleet may have Params which the branch has had no chance to hear.
 	SettingsUnheard bool `json:"settings_unheard,omitzero"`
 }

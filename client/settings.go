@@ -23,6 +23,9 @@ type Settings struct {
 	// PersonalSeconds is how long branches keep their counts by client and by agent. With 0 they keep none, and delete any that they have.
 	// They show who fills a link. They are off because they are personal data. Turn them on where you may keep that (journal 3520).
 	PersonalSeconds int64 `json:"personal_seconds,omitempty"`
+	// PersonalSince is a Unix time before which no such counts may be kept, whatever PersonalSeconds is now. So a branch that
+	// has missed a shorter setting still deletes what that would have. Only coordinators set it.
+	PersonalSince int64 `json:"personal_since,omitempty"`
 	// Unwitnessed is as in a RosterChange. Only SetSettings sets it.
 	Unwitnessed bool `json:"unwitnessed,omitempty"`
 }

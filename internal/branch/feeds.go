@@ -385,6 +385,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found.SettingsUnheard = n.settings.unheard() // first, so that the settings are no older
 	settings := n.settings.current()
 	found.Params, found.Zones, found.PersonalSeconds = settings.Params, settings.Zones, settings.PersonalSeconds
+	found.PersonalSince = settings.PersonalSince
 	found.SettingsVersion = settings.Version
 	// This comes first, so that the snapshot has all of an import that has ended.
 	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })

@@ -24,6 +24,9 @@ const (
 	itemBytes, ceilingBytes = 160, 8
 )
 
+// A large call of later rounds goes first, while the store may still have what their first rounds found. Paged calls go by their pins.
+const laterRound, firstRound = 0, 1
+
 type readQueues struct{ small, large, paged readQueue }
 
 // A readQueue is a weighted semaphore whose callers go in order of rank, and those of one rank in order of arrival.
@@ -50,16 +53,22 @@ func (s *session) enter(ctx context.Context, reads []*wire.Read, pins []*pin) (l
 			bytes = max(bytes, s.readBytes(pins[i], read))
 		}
 	}
-	switch queues := &s.node.queues; {
-	case bytes <= freeBytes:
+	queues := &s.node.queues
+	if bytes <= freeBytes {
 		return func() {}, nil
-	case isPaged(reads[0]):
+	} else if isPaged(reads[0]) {
 		return queues.paged.enter(ctx, bytes, reads[0].Pin)
-	case bytes <= smallBytes:
-		return queues.small.enter(ctx, bytes, 0)
-	default:
-		return queues.large.enter(ctx, bytes, 0)
+	} else if bytes <= smallBytes {
+		return queues.small.enter(ctx, bytes, firstRound)
 	}
+	rank := uint64(laterRound)
+	for i, read := range reads {
+		if pins[i] != nil && pins[i].rounds.Load() == 0 {
+			pins[i].Expect(read.Selection.Item().Counts())
+			rank = firstRound
+		}
+	}
+	return queues.large.enter(ctx, bytes, rank)
 }
 
 // readBytes estimates the most memory that a read takes.

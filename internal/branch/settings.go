@@ -9,10 +9,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/branch/store"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // settingsFile names the settings in the store, and a copy, which is read only if the store has none.
@@ -76,7 +76,7 @@ func (s *settings) hear(text []byte) {
 func (s *settings) keepPersonal() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.store.KeepPersonal(time.Duration(s.held.PersonalSeconds) * time.Second)
+	s.store.KeepPersonal(window.Personal{Seconds: s.held.PersonalSeconds, Since: s.held.PersonalSince})
 }
 
 // take keeps the newer settings, and reports whether the store lacks those.

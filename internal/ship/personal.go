@@ -14,18 +14,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/durable"
 )
 
 // noPersonal is the oldestPersonal of a segment that has no such counts.
 const noPersonal = math.MaxInt64
 
-// expiry returns the Unix time up to which personal counts have expired. The caller holds o.mu.
-func (o *outbox) expiry() int64 {
-	if o.state.PersonalSeconds == 0 {
-		return noPersonal - 1
+// expiry returns the Unix time up to which personal counts have expired, if they are kept for so many seconds longer. The caller holds o.mu.
+func (o *outbox) expiry(longer int64) int64 {
+	kept := window.Personal{Seconds: o.state.PersonalSeconds, Since: o.state.PersonalSince}
+	if kept.Seconds > 0 {
+		kept.Seconds += longer
 	}
-	return time.Now().Unix() - o.state.PersonalSeconds
+	return kept.Expired(time.Now().Unix())
 }
 
 // oldestLine returns the time by which a batch's personal counts expire, if it was stored by some time.
@@ -39,7 +41,7 @@ func (o *outbox) admitPersonal(b storedBatch, next *state) storedBatch {
 	oldest := b.oldestLine(time.Now())
 	switch {
 	case !b.HasPersonal():
-	case oldest <= o.expiry():
+	case oldest <= o.expiry(0):
 		b.Batch = b.WithoutPersonal()
 	default:
 		next.FirstPersonal, next.LastPersonal = cmp.Or(next.FirstPersonal, next.Last), next.Last
@@ -63,12 +65,12 @@ func (o *outbox) deletePersonal() (more bool, _ error) {
 		} else if !isLast && o.segments[i+1].first <= next.FirstPersonal {
 			continue
 		}
-		expiry := o.expiry()
+		expiry, due := o.expiry(0), o.expiry(hour)
 		if s.modified.Unix() > time.Now().Unix()+hour { // the clock has gone back, so their age is not known
-			expiry = noPersonal - 1
+			expiry, due = window.AllExpired, window.AllExpired
 		}
 		switch {
-		case s.oldestPersonal <= expiry-hour:
+		case s.oldestPersonal <= due:
 			if err := o.rewriteWithoutPersonal(s, expiry); err != nil {
 				return false, o.unwritten(err)
 			}

@@ -23,8 +23,9 @@ type fleetRules struct {
 	// Params are the fleet's too, from the highest SettingsVersion heard: a branch on a new or old disk may not have that yet.
 	Params          client.Params `json:"params,omitzero"`
 	SettingsVersion int64         `json:"settings_version,omitzero"`
-	// PersonalSeconds is from those settings too.
+	// PersonalSeconds and PersonalSince are from those settings too.
 	PersonalSeconds int64 `json:"personal_seconds,omitzero"`
+	PersonalSince   int64 `json:"personal_since,omitzero"`
 	// Zones are of the same version.
 	Zones client.Zones `json:"zones,omitzero"`
 	// Unheard means that the branch has been reached, but has never yet known the fleet's settings.
@@ -41,7 +42,7 @@ func (r fleetRules) after(branch client.Namesakes) fleetRules {
 	r.HourSeconds = branch.HourSeconds
 	if branch.SettingsVersion > r.SettingsVersion {
 		r.Params, r.Zones, r.PersonalSeconds = branch.Params, branch.Zones, branch.PersonalSeconds
-		r.SettingsVersion = branch.SettingsVersion
+		r.SettingsVersion, r.PersonalSince = branch.SettingsVersion, branch.PersonalSince
 	}
 	return r
 }

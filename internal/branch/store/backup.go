@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/anonymous"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // Backup writes a tar archive of the store, with every batch acknowledged before the call. Updates and checkpoints
@@ -124,7 +124,7 @@ func (s *Store) openMembers(personal bool) (members []backup.Member, _ error) {
 	inMemory := disk.Folder{FS: vfs.NewMem()}
 	saved := *s.saved
 	if !personal {
-		saved.spaces, _ = saved.spaces.Expire(math.MaxInt64)
+		saved.spaces, _ = saved.spaces.Expire(window.AllExpired)
 	}
 	err := writeState(inMemory, &saved)
 	if err == nil {

@@ -22,16 +22,13 @@ func (p *Snapshot) ReadBytes(selections ...item.Selection) (bytes, items int) {
 	bySpace := map[spaces.Query]int{}
 	for _, sel := range selections {
 		since, until, _, err := p.window(sel)
-		parts := []item.Selection{sel}
 		if err != nil || since == until || sel.Space >= item.Spaces { // the read will meet any failure
 			continue
 		} else if sel.Space != item.Objects {
 			bySpace[spaces.Query{Keys: item.Selection{Space: sel.Space}, Since: since, Until: until}]++
 			continue
-		} else if sel.Paths() {
-			parts = sel.Halves()
 		}
-		for _, part := range parts {
+		for _, part := range partsOf(sel) {
 			if sel.Counter < len(p.store.opts.Counters) {
 				tables = append(tables, p.tallyKey(part, since, until))
 			}

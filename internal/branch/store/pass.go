@@ -162,10 +162,19 @@ func (ps *pass) gather() error {
 	s := ps.store
 	var joining keyReaders
 	err := ps.write(func() {
+		take := func(sv *sieve) {
+			if !sv.ready && sv.prefix == ps.prefix && !slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &sv.keyReading }) {
+				ps.readers = append(ps.readers, &sifting{sieve: sv})
+			}
+		}
 		for _, t := range s.tallies.all {
-			if t.sieve != nil && t.holders > t.sieve.abandoned() && !t.sieve.ready && t.keys.prefix == ps.prefix &&
-				!slices.ContainsFunc(ps.readers, func(reader keyReader) bool { return reader.progress() == &t.sieve.keyReading }) {
-				ps.readers = append(ps.readers, &sifting{sieve: t.sieve})
+			if t.sieve != nil && t.holders > t.sieve.abandoned() {
+				take(t.sieve)
+			}
+		}
+		for _, sv := range s.tallies.sieves {
+			if sv.expected > 0 {
+				take(sv)
 			}
 		}
 		joining = ps.readers.those(func(r *keyReading) bool { return !r.begun })

@@ -19,6 +19,14 @@ type halves struct {
 	levels func() *item.Histogram
 }
 
+// partsOf returns the selections whose tables add up to that of a selection of objects.
+func partsOf(sel item.Selection) []item.Selection {
+	if sel.Paths() {
+		return sel.Halves()
+	}
+	return []item.Selection{sel}
+}
+
 // addHalves makes an empty table that of a selection by path.
 func (t *Table) addHalves(sel item.Selection) error {
 	parts := sel.Halves()

@@ -5,43 +5,42 @@ package store
 // No coordinator need confirm either. A wrong clock thus deletes them early, and answers then say that they are gone.
 
 import (
-	"math"
 	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/coding"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
-// PersonalUnknown is the retention of the personal spaces from Open until KeepPersonal. Nothing expires meanwhile.
-const PersonalUnknown = time.Duration(math.MaxInt64)
-
-// KeepPersonal sets for how long the personal spaces keep their counts. With 0 they keep none.
-func (s *Store) KeepPersonal(retention time.Duration) {
-	if s.personal.Swap(int64(retention)) != int64(retention) {
+// KeepPersonal sets for how long the personal spaces keep their counts. Until it is called, none expire.
+func (s *Store) KeepPersonal(kept window.Personal) {
+	if was := s.personal.Swap(&kept); was == nil || *was != kept {
 		s.queue.signal()
 	}
 }
 
-// expiry returns the Unix time, by the published timeline, up to which personal counts have expired. The caller holds s.mu.
-func (s *Store) expiry() int64 {
-	retention := time.Duration(s.personal.Load())
-	if retention == PersonalUnknown {
-		return 0
-	} else if retention == 0 {
-		return math.MaxInt64
+// expiredAt returns the Unix time up to which personal counts have expired at another.
+func (s *Store) expiredAt(now int64) int64 {
+	if kept := s.personal.Load(); kept != nil {
+		return kept.Expired(now)
 	}
+	return -1
+}
+
+// expiry is expiredAt for the present, by the published timeline. The caller holds s.mu.
+func (s *Store) expiry() int64 {
 	r := s.readClocks()
 	now := r.Wall.UnixMicro()
 	if s.follows(s.manifest, r) {
 		now = max(now-s.hearing.wallAhead, r.uptimeMicros()+s.manifest.Timeline.OffsetMicros)
 	}
-	return time.UnixMicro(now).Add(-retention).Unix()
+	return s.expiredAt(now / manifest.MicrosPerSecond)
 }
 
 // withholdExpired keeps the personal counts of the group's next batch out of the log, if they are too old already.
 func (g *group) withholdExpired(h manifest.BatchHeader) {
-	if retention := time.Duration(g.personal.Load()); retention != PersonalUnknown && g.manifest.OldestLine(h) <= g.now-int64(retention/time.Second) {
+	if len(h.Spaces) > 0 && g.manifest.OldestLine(h) <= g.expiredAt(g.now) {
 		spaces.WithholdPersonal(h.Spaces)
 	}
 }

@@ -22,7 +22,9 @@ type sieveKey struct {
 type sieve struct {
 	sieveKey
 	matcher *item.Matcher
-	users   int // tallies
+	users   int // tallies and snapshots
+	// expected is how many of those are snapshots.
+	expected int
 	keyReading
 	// kept has a bit for each slot. It is nil until loading begins.
 	kept []uint64
@@ -70,6 +72,51 @@ func (sv *sieve) admit(slot uint32, key []byte) {
 		sv.cover(slot)
 		sv.set(slot, sv.matcher.Keeps(key))
 	}
+}
+
+// useSieve returns the sieve of some keys, and keeps it until releaseSieve.
+func (ts *tallies) useSieve(keys sieveKey) *sieve {
+	if ts.sieves[keys] == nil {
+		ts.sieves[keys] = &sieve{sieveKey: keys, matcher: item.Selection{Prefix: keys.prefix, Filter: keys.filter}.Matcher()}
+	}
+	ts.sieves[keys].users++
+	return ts.sieves[keys]
+}
+
+func (ts *tallies) releaseSieve(sv *sieve) {
+	sv.users--
+	if sv.users == 0 {
+		delete(ts.sieves, sv.sieveKey)
+	}
+}
+
+// Expect says that a selection will be read, perhaps in several rounds. If there is room, the snapshot keeps its sieves
+// until it closes, and other reads' passes take them along. So a read that waits for memory needs no pass of its own.
+func (p *Snapshot) Expect(sel item.Selection) {
+	if sel.Space != item.Objects || sel.Check() != nil {
+		return
+	}
+	ts := &p.store.tallies
+	_ = p.write(func() { // the read meets any failure
+		for _, part := range partsOf(sel) {
+			keys := sieveKey{part.Prefix, part.Filter}
+			hasRoom := (ts.expected+1)*int(p.slots)/8 <= p.store.opts.limits.cacheBytes
+			if hasRoom && part.Filter != (item.Filter{}) && !slices.Contains(p.expected, ts.sieves[keys]) {
+				sv := ts.useSieve(keys)
+				p.expected, sv.expected, ts.expected = append(p.expected, sv), sv.expected+1, ts.expected+1
+			}
+		}
+	})
+}
+
+// releaseExpected undoes Expect. The caller holds Store.mu.
+func (p *Snapshot) releaseExpected() {
+	ts := &p.store.tallies
+	for _, sv := range p.expected {
+		sv.expected, ts.expected = sv.expected-1, ts.expected-1
+		ts.releaseSieve(sv)
+	}
+	p.expected = nil
 }
 
 // A sifting is the keyReader of a sieve.

@@ -290,6 +290,7 @@ type Snapshot struct {
 	closed   bool
 	held     []*tally   // once for each open table
 	editions []*edition // likewise
+	expected []*sieve   // from Expect
 }
 
 // Pin returns the present state, which holds every acknowledged batch. The
@@ -360,6 +361,7 @@ func (p *Snapshot) closeLocked() {
 		t.holders--
 	}
 	p.held, p.editions = nil, nil
+	p.releaseExpected()
 }
 
 // Epoch is new each time that the store is opened, or finds that it was reverted with its memory.
@@ -504,7 +506,7 @@ func (p *Snapshot) column(chunk, counter int, values *disk.Column) error {
 // duplicateLocked pins an open snapshot once more. The caller holds store.mu.
 func (p *Snapshot) duplicateLocked() *Snapshot {
 	h, twin := &p.store.undo, *p
-	twin.held, twin.editions, twin.upkeep = nil, nil, false
+	twin.held, twin.editions, twin.expected, twin.upkeep = nil, nil, nil, false
 	h.pins = slices.Insert(h.pins, slices.Index(h.pins, p), &twin)
 	return &twin
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // AddOf is Add for a key of any space. The batch must also be told what it names there: see NamesOf.
@@ -57,7 +58,7 @@ func (b *Batch) finishSpaces() (withheld spaces.Set) {
 	}
 	// A batch that stands for no traffic neither names a space nor leaves one out.
 	if b.others != nil && (b.Len() > 0 || b.partial != 0) {
-		b.parts, withheld = b.others.Finish(b.store.personal.Load() != 0)
+		b.parts, withheld = b.others.Finish(b.store.expiredAt(0) != window.AllExpired)
 		b.others = nil
 	}
 	return withheld

@@ -38,7 +38,7 @@
 //
 // One goroutine writes the log and changes the rows (commit.go), another writes
 // checkpoints (checkpoint.go), and two get ready for the next questions (upkeep.go).
-// Three more move keys to the tail, free their slots and merge its files.
+// Three more move keys to the tail, free their slots and merge its files. One has personal counts expire (personal.go).
 package store
 
 import (
@@ -64,6 +64,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/tail"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
@@ -260,7 +261,7 @@ type Store struct {
 	undo     undoLog
 	recapper recapper
 	spaces   *spaces.History
-	personal atomic.Int64 // from KeepPersonal, and needs no lock
+	personal atomic.Pointer[window.Personal] // from KeepPersonal, and needs no lock
 	changes  [item.MaxCounters]changeLog
 	hearing  hearing
 	boundary boundary
@@ -311,6 +312,7 @@ func Open(opts Options) (*Store, error) {
 	s.workers.Go(s.commitLoop)
 	s.workers.Go(s.upkeepLoop)
 	s.workers.Go(s.warmLoop)
+	s.workers.Go(s.expiryLoop)
 	s.workers.Go(s.moveLoop)
 	s.workers.Go(s.freeLoop)
 	s.workers.Go(s.mergeLoop)
@@ -328,7 +330,6 @@ func newStore(opts Options) *Store {
 		upkeepDue: make(chan struct{}, 1),
 	}
 	s.tallies = tallies{all: map[tallyKey]*tally{}, spans: map[spanKey]*span{}, sieves: map[sieveKey]*sieve{}}
-	s.personal.Store(int64(PersonalUnknown))
 	s.queue.wake = make(chan struct{}, 1)
 	s.initEditions()
 	s.metrics = newMetrics(s)

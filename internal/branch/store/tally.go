@@ -268,6 +268,7 @@ type tallies struct {
 	sieves   map[sieveKey]*sieve
 	trees    []*tree // of each kind, at most one is not full
 	prefixes prefixes
+	expected int // the sum of the sieves'
 }
 
 // hold returns the tally for a key, and keeps it until its table or the snapshot closes.
@@ -297,11 +298,7 @@ func (ts *tallies) add(key tallyKey) *tally {
 	t := &tally{tallyKey: key, span: ts.spans[key.spanKey]}
 	switch keys := key.keys; {
 	case keys.filter != item.Filter{}:
-		if ts.sieves[keys] == nil {
-			ts.sieves[keys] = &sieve{sieveKey: keys, matcher: item.Selection{Prefix: keys.prefix, Filter: keys.filter}.Matcher()}
-		}
-		t.sieve = ts.sieves[keys]
-		t.sieve.users++
+		t.sieve = ts.useSieve(keys)
 	case keys.prefix != "":
 		t.filter = ts.prefixes.use(keys.prefix)
 	}
@@ -329,10 +326,7 @@ func (ts *tallies) drop(t *tally) {
 		t.filter.release()
 	}
 	if t.sieve != nil {
-		t.sieve.users--
-		if t.sieve.users == 0 {
-			delete(ts.sieves, t.keys)
-		}
+		ts.releaseSieve(t.sieve)
 	}
 	if t.tree != nil {
 		t.tree.users--

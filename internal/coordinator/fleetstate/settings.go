@@ -24,7 +24,16 @@ func (s *State) SetSettings(to client.Settings, now time.Time, random Random) (*
 	next := *s
 	next.Settings = to
 	next.Settings.Version = max(now.UnixMilli(), to.Version+1)
+	next.Settings.PersonalSince = personalSince(s.Settings, to.PersonalSeconds, now.Unix())
 	return next.stamped(random), nil
+}
+
+// personalSince returns PersonalSince once the retention has changed. It stays 0 until that is first shortened or taken away.
+func personalSince(was client.Settings, seconds, now int64) int64 {
+	if was.PersonalSince == 0 && seconds >= was.PersonalSeconds {
+		return 0
+	}
+	return max(min(was.PersonalSince, now), now-min(was.PersonalSeconds, seconds))
 }
 
 // SameSettings reports whether two have the same value for each setting that an administrator can change.
