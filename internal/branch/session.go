@@ -398,6 +398,8 @@ func (r *replier) describe(snap snapshot) {
 	r.standing.Coverage.LogGaps = uint32(len(r.gaps))
 	r.standing.Coverage.LastGap, r.standing.Coverage.LastMisplaced = snap.LastFlaws()
 	r.standing.Coverage.SetWrittenOff(snap.WrittenOff())
+	r.standing.Coverage.SetRevisions(snap.Revision(), snap.RevisionsAfter(r.request.KnownRevision))
+	r.node.store.HearRevision(r.request.KnownRevision)
 	r.node.settings.hear(r.request.Settings)
 	r.standing.Receipts = r.node.witness.hearReceipts(r.request)
 	r.standing.Stamp = r.node.witness.hear(r.request)

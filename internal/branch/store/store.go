@@ -270,6 +270,8 @@ type Store struct {
 	answered atomic.Int64
 	tallies  tallies
 	unsaved  map[uint64]*Snapshot // baselines that have no file yet, by seq
+	// knownRevision is from HearRevision, and needs no lock.
+	knownRevision atomic.Uint64
 	// doubted is set while evidence of a loss could not be written down, and unlogged has that evidence.
 	doubted  bool
 	unlogged map[string]uint64

@@ -280,7 +280,7 @@ func (m *Member) Call(reads *wire.Reads, request link.Request, deliver func(Repl
 	defer func() { draft.reads.Reads = nil }()
 	if reads.Take {
 		c.session.tellStamp(body)
-		body.Tips = c.before.tipsToAsk()
+		body.Tips, body.KnownRevision = c.before.tipsToAsk(), mark.Revisions.Latest()
 	}
 	var err error
 	request.Body, c.exchange, err = c.session.caller.Ask(b.fleet.tellTime(body, c.before.clock))

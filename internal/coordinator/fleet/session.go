@@ -287,7 +287,7 @@ func (s *session) exchange(ctx context.Context, request *wire.Request, priority 
 	request.KnownOwed = s.knownOwed
 	s.branch.mu.Unlock()
 	request.KnownSeq, request.KnownGeneration = before.seq, before.accepted.Generation
-	request.Tips = before.tipsToAsk()
+	request.Tips, request.KnownRevision = before.tipsToAsk(), before.mark.Revisions.Latest()
 	body, exchange, err := s.caller.Ask(s.branch.fleet.tellTime(request, before.clock))
 	if err != nil {
 		return nil, before, err
@@ -361,6 +361,7 @@ func (s *session) observe(reply *wire.Reply, before basis) *Absence {
 	seq := reply.Snapshot.Seq
 	got := before.complete(standing)
 	got.Seen, got.WrittenOff = b.fleet.seenAt(reply.Snapshot), readWrittenOff(standing.GetCoverage())
+	got.Revisions = standing.GetCoverage().NewRevisions()
 	lacking := got.Lacks(before.mark)
 	tip := before.completeTip(reply, got.Progress)
 	var unheld []lineage.Tip

@@ -232,7 +232,7 @@ func (m *marks) absorb(old, found records) error {
 	differs := func(key string) bool { return !bytes.Equal(old[key], found[key]) }
 	for n := range m.shards {
 		still, moving := shardKeys(n)
-		if changed[n] || slices.ContainsFunc(append([]string{still, moving, writtenOffKey(n)}, large[n]...), differs) {
+		if changed[n] || slices.ContainsFunc(append([]string{still, moving, writtenOffKey(n), revisionsKey(n)}, large[n]...), differs) {
 			merging.Go(func() error { return m.absorbShard(n, found, large[n]) })
 		}
 	}
@@ -260,7 +260,7 @@ func storedIn(n int, found records, largeKeys []string) ([]packedMark, error) {
 	if err != nil {
 		return nil, err
 	}
-	return stored, addWrittenOff(stored, n, found)
+	return stored, addPast(stored, n, found)
 }
 
 func (m *marks) absorbShard(n int, found records, largeKeys []string) error {
@@ -339,7 +339,7 @@ func (m *marks) pack(since uint64, onlyStored bool) (packed records, count int) 
 			one, held.sent.mark = &packer{}, held.before
 			one.mark(&held.branch, &held.before)
 		}
-		held.sent.hash = hashParts(one.still.bytes, one.moving.bytes) ^ hashWrittenOff(held.sent.mark.WrittenOff)
+		held.sent.hash = hashParts(one.still.bytes, one.moving.bytes) ^ hashPast(&held.sent.mark)
 		count++
 		return one, &held.sent.mark
 	})
@@ -364,16 +364,22 @@ func (m *marks) packWhere(wanted func(*markShard) bool, choose func(*heldMark) (
 			for _, held := range s.sorted {
 				held.packed.prefetch()
 			}
-			var lost packer
+			var lost, revised packer
 			for _, held := range s.sorted {
 				one, mark := choose(held)
 				p.add(held.branch, one, packed)
 				if len(mark.WrittenOff) > 0 {
 					lost.writtenOff(&held.branch, &mark.WrittenOff)
 				}
+				if len(mark.Revisions) > 0 {
+					revised.revisions(&held.branch, &mark.Revisions)
+				}
 			}
 			if lost.still.bytes != nil {
 				packed[writtenOffKey(n)] = lost.still.bytes
+			}
+			if revised.still.bytes != nil {
+				packed[revisionsKey(n)] = revised.still.bytes
 			}
 			still, moving := shardKeys(n)
 			packed[still], packed[moving] = append([]byte(nil), p.still.bytes...), append([]byte(nil), p.moving.bytes...)
@@ -419,7 +425,7 @@ func writeOrder(packed, has records) (groups [][]string) {
 	for n := range repacked {
 		still, moving := shardKeys(n)
 		_, repacked[n] = packed[still]
-		group := slices.DeleteFunc([]string{still, moving, writtenOffKey(n)}, func(key string) bool { return !differs(key) })
+		group := slices.DeleteFunc([]string{still, moving, writtenOffKey(n), revisionsKey(n)}, func(key string) bool { return !differs(key) })
 		if repacked[n] && len(group) > 0 {
 			groups = append(groups, group)
 		}

@@ -62,10 +62,11 @@ func TestPackingKeepsEveryFieldOfAMark(t *testing.T) {
 	var p packer
 	fill(reflect.ValueOf(&want).Elem(), new(uint64))
 	p.mark(new("b1"), &want)
-	var lost packer
+	var lost, revised packer
+	revised.revisions(new("b1"), &want.Revisions)
 	lost.writtenOff(new("b1"), &want.WrittenOff)
 	still, moving := shardKeys(0)
-	got, err := storedIn(0, records{still: p.still.bytes, moving: p.moving.bytes, writtenOffKey(0): lost.still.bytes}, nil)
+	got, err := storedIn(0, records{still: p.still.bytes, moving: p.moving.bytes, writtenOffKey(0): lost.still.bytes, revisionsKey(0): revised.still.bytes}, nil)
 	if err != nil || len(got) != 1 || got[0].branch != "b1" || !reflect.DeepEqual(got[0].mark, want) {
 		t.Fatalf("got %+v, %v\nwant %+v", got, err, want)
 	}

@@ -37,6 +37,8 @@ const (
 	MaxForgiven = 16
 	// An id from firstTime to lastTime is the Unix second of an acceptance. A random one is in that range once in 2^30.
 	firstTime, lastTime = 1 << 30, 1 << 34
+	// A mark with too many revisions drops those that are 30 days older than its last. The stored totals have long taken note of them.
+	revisionsKeptMillis = 30 * 24 * 3600 * 1000
 	// Untraced stands in Progress for the tips or producers that a mark had no room for. No branch has a batch of this name.
 	Untraced = anonymous.Prefix + "untraced"
 )
@@ -68,6 +70,8 @@ type Mark struct {
 	// WrittenOff has the times of all the losses and gaps that any disk of the branch has accepted.
 	// It is never forgiven, since a later disk may know nothing of them.
 	WrittenOff []window.Period `json:"written_off,omitempty"`
+	// Revisions are those of all its disks, and are never forgiven either.
+	Revisions window.Revisions `json:"revisions,omitempty"`
 }
 
 // An Epoch is what a mark knows of one process of its branch.
@@ -94,6 +98,9 @@ func (m Mark) Bytes() int {
 	}
 	return n
 }
+
+// HasCounted reports whether the branch is known to have counted anything, even if that has since been lost.
+func (m Mark) HasCounted() bool { return len(m.Progress)+len(m.Forgiven)+len(m.WrittenOff) > 0 }
 
 // Forgives reports whether m knows of a loss that was accepted after all of other's progress.
 // A mark from a build that stored no epochs is forgiven by any higher generation.
@@ -168,6 +175,8 @@ func (m Mark) Merge(other Mark) Mark {
 	if len(other.WrittenOff) > 0 && !slices.Equal(m.WrittenOff, other.WrittenOff) {
 		m.WrittenOff = window.Unite(slices.Concat(m.WrittenOff, other.WrittenOff), window.MaxWrittenOff)
 	}
+	latest := max(m.Revisions.Latest(), other.Revisions.Latest(), revisionsKeptMillis)
+	m.Revisions = m.Revisions.With(other.Revisions, latest-revisionsKeptMillis)
 	return m
 }
 
@@ -306,6 +315,6 @@ func mergeForgiven(a, b map[uint64]uint64) map[uint64]uint64 {
 // AddsTo reports whether m, which has been merged with old, is worth a write. A change of Seen alone is not.
 func (m Mark) AddsTo(old Mark) bool {
 	return !old.Covers(m) || old.Generation != m.Generation || old.Since != m.Since || !slices.Equal(old.Epochs, m.Epochs) ||
-		!slices.Equal(old.WrittenOff, m.WrittenOff) ||
+		!slices.Equal(old.WrittenOff, m.WrittenOff) || !slices.Equal(old.Revisions, m.Revisions) ||
 		m.Coverage.Compare(old.Coverage) != 0 || old.Seen == 0 && m.Seen != 0 || !slices.EqualFunc(old.Tips, m.Tips, lineage.Tip.Same)
 }

@@ -26,6 +26,8 @@ type Coverage struct {
 	NotFed bool `json:"not_fed,omitempty"`
 	// LastFlaw is the last batch that told of a gap or had misplaced lines, or 0. A coordinator fills that in for a report too.
 	LastFlaw uint64 `json:"-"`
+	// Revision is the number of the branch's last window.Revision. It is 0 in a coverage that has been saved.
+	Revision uint64 `json:"-"`
 }
 
 // An Omission describes counters that some of a branch's batches have left out. Those with the same spans share one.

@@ -7,6 +7,9 @@ import (
 	"github.com/fernway/treetop/internal/core/window"
 )
 
+// year10000 is the first time that JSON cannot hold.
+const year10000 = 253402300800
+
 // NewCoverage returns a coverage as it travels. Its seq is that of the reply's snapshot.
 func NewCoverage(c *item.Coverage) *Coverage {
 	// The last counters are as good as absent while every batch has left them out, which takes no bytes to say.
@@ -35,7 +38,6 @@ func NewCoverage(c *item.Coverage) *Coverage {
 
 // Possible reports whether an honest branch can have told the coverage, which may be nil, of a snapshot with a seq.
 func (c *Coverage) Possible(seq uint64) bool {
-	const year10000 = 253402300800 // which JSON cannot hold
 	isTime := func(unix int64) bool { return unix >= 0 && unix < year10000 }
 	impossible := func(g *Gap) bool {
 		return g.Counters>>c.Counters != 0 || max(g.FirstLeftOut, g.AfterLeftOut, g.FirstNamed, g.LastNamed) > seq || !isTime(g.Since)
@@ -48,7 +50,7 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 	if c == nil {
 		return nil
 	}
-	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince}
+	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince, Revision: min(c.Revision, maxRevision)}
 	if c.FirstBytesServed > 0 {
 		coverage.BytesServed = item.Span{c.FirstBytesServed, seq - min(c.AfterBytesServed, seq)}
 	}

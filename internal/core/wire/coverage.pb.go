@@ -222,7 +222,10 @@ type Coverage struct {
 	LastGap       uint64 `protobuf:"varint,8,opt,name=last_gap,json=lastGap,proto3" json:"last_gap,omitempty"`
 	LastMisplaced uint64 `protobuf:"varint,9,opt,name=last_misplaced,json=lastMisplaced,proto3" json:"last_misplaced,omitempty"`
 	// The first and the last second of each period in which losses or gaps have been accepted.
-	WrittenOff    []int64 `protobuf:"varint,10,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	WrittenOff []int64 `protobuf:"varint,10,rep,packed,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// The number of the last revision, and those after the request's known_revision.
+	Revision      uint64      `protobuf:"varint,11,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revisions     []*Revision `protobuf:"bytes,12,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +323,89 @@ func (x *Coverage) GetWrittenOff() []int64 {
 	return nil
 }
 
+func (x *Coverage) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Coverage) GetRevisions() []*Revision {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+// Revision is window.Revision.
+type Revision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	AfterLoss     bool                   `protobuf:"varint,4,opt,name=after_loss,json=afterLoss,proto3" json:"after_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revision) Reset() {
+	*x = Revision{}
+	mi := &file_coverage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revision) ProtoMessage() {}
+
+func (x *Revision) ProtoReflect() protoreflect.Message {
+	mi := &file_coverage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revision.ProtoReflect.Descriptor instead.
+func (*Revision) Descriptor() ([]byte, []int) {
+	return file_coverage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Revision) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Revision) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *Revision) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Revision) GetAfterLoss() bool {
+	if x != nil {
+		return x.AfterLoss
+	}
+	return false
+}
+
 // Gap is item.Omission.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +423,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_coverage_proto_msgTypes[4]
+	mi := &file_coverage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +435,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_coverage_proto_msgTypes[4]
+	mi := &file_coverage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +448,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_coverage_proto_rawDescGZIP(), []int{4}
+	return file_coverage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Gap) GetCounters() uint32 {
@@ -423,7 +509,7 @@ const file_coverage_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12'\n" +
 	"\x0fbacklog_seconds\x18\x03 \x01(\rR\x0ebacklogSeconds\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\"\xcc\x02\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"\x9e\x03\n" +
 	"\bCoverage\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12%\n" +
 	"\x04gaps\x18\x02 \x03(\v2\x11.treetop.wire.GapR\x04gaps\x12\x1d\n" +
@@ -436,7 +522,15 @@ const file_coverage_proto_rawDesc = "" +
 	"\x0elast_misplaced\x18\t \x01(\x04R\rlastMisplaced\x12\x1f\n" +
 	"\vwritten_off\x18\n" +
 	" \x03(\x03R\n" +
-	"writtenOffJ\x04\b\x04\x10\x05\"\xc3\x01\n" +
+	"writtenOff\x12\x1a\n" +
+	"\brevision\x18\v \x01(\x04R\brevision\x124\n" +
+	"\trevisions\x18\f \x03(\v2\x16.treetop.wire.RevisionR\trevisionsJ\x04\b\x04\x10\x05\"m\n" +
+	"\bRevision\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x1d\n" +
+	"\n" +
+	"after_loss\x18\x04 \x01(\bR\tafterLoss\"\xc3\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bcounters\x18\x01 \x01(\rR\bcounters\x12$\n" +
 	"\x0efirst_left_out\x18\x02 \x01(\x04R\ffirstLeftOut\x12$\n" +
@@ -459,23 +553,25 @@ func file_coverage_proto_rawDescGZIP() []byte {
 	return file_coverage_proto_rawDescData
 }
 
-var file_coverage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_coverage_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_coverage_proto_goTypes = []any{
 	(*Feeds)(nil),    // 0: treetop.wire.Feeds
 	(*LogGap)(nil),   // 1: treetop.wire.LogGap
 	(*Feed)(nil),     // 2: treetop.wire.Feed
 	(*Coverage)(nil), // 3: treetop.wire.Coverage
-	(*Gap)(nil),      // 4: treetop.wire.Gap
+	(*Revision)(nil), // 4: treetop.wire.Revision
+	(*Gap)(nil),      // 5: treetop.wire.Gap
 }
 var file_coverage_proto_depIdxs = []int32{
 	2, // 0: treetop.wire.Feeds.feeds:type_name -> treetop.wire.Feed
 	1, // 1: treetop.wire.Feeds.gaps:type_name -> treetop.wire.LogGap
-	4, // 2: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: treetop.wire.Coverage.gaps:type_name -> treetop.wire.Gap
+	4, // 3: treetop.wire.Coverage.revisions:type_name -> treetop.wire.Revision
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_coverage_proto_init() }
@@ -489,7 +585,7 @@ func file_coverage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_coverage_proto_rawDesc), len(file_coverage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

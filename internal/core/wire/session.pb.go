@@ -163,6 +163,8 @@ type Request struct {
 	KnownSeq uint64 `protobuf:"varint,1,opt,name=known_seq,json=knownSeq,proto3" json:"known_seq,omitempty"`
 	// The newest generation that the branch has reported on this connection.
 	KnownGeneration uint64 `protobuf:"varint,8,opt,name=known_generation,json=knownGeneration,proto3" json:"known_generation,omitempty"`
+	// The last revision in the mark.
+	KnownRevision uint64 `protobuf:"varint,10,opt,name=known_revision,json=knownRevision,proto3" json:"known_revision,omitempty"`
 	// Tips of the mark, each with only its point and digest. The standing says which of them the snapshot holds.
 	Tips []*Tip `protobuf:"bytes,9,rep,name=tips,proto3" json:"tips,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -237,6 +239,13 @@ func (x *Request) GetKnownSeq() uint64 {
 func (x *Request) GetKnownGeneration() uint64 {
 	if x != nil {
 		return x.KnownGeneration
+	}
+	return 0
+}
+
+func (x *Request) GetKnownRevision() uint64 {
+	if x != nil {
+		return x.KnownRevision
 	}
 	return 0
 }
@@ -1799,10 +1808,12 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xd0\x05\n" +
+	"\rsession.proto\x12\ftreetop.wire\x1a\task.proto\x1a\x0ecoverage.proto\"\xf7\x05\n" +
 	"\aRequest\x12\x1b\n" +
 	"\tknown_seq\x18\x01 \x01(\x04R\bknownSeq\x12)\n" +
 	"\x10known_generation\x18\b \x01(\x04R\x0fknownGeneration\x12%\n" +
+	"\x0eknown_revision\x18\n" +
+	" \x01(\x04R\rknownRevision\x12%\n" +
 	"\x04tips\x18\t \x03(\v2\x11.treetop.wire.TipR\x04tips\x12+\n" +
 	"\x05reads\x18\a \x01(\v2\x13.treetop.wire.ReadsH\x00R\x05reads\x12+\n" +
 	"\x05hello\x18\x04 \x01(\v2\x13.treetop.wire.HelloH\x00R\x05hello\x12&\n" +

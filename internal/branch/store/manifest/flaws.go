@@ -30,6 +30,8 @@ type Flaws struct {
 	Own int `json:"own,omitempty"`
 	// Unlisted has, by producer, how far back the lost batches reached whose flaws no note listed.
 	Unlisted map[string]Hindsight `json:"unlisted,omitempty"`
+	// Revisions keep their numbers, since a replay makes none.
+	Revisions window.Revisions `json:"revisions,omitempty"`
 	// Of is, in a note, the end of the lineage whose batches have told of no others.
 	Of lineage.Point `json:"of,omitzero"`
 }
@@ -43,7 +45,7 @@ func (l *Manifest) Flaws() Flaws {
 			f.Misplaced = append(f.Misplaced, Misplaced{gap.Period(), gap.Late})
 		}
 	}
-	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, len(l.Misplaced), l.Unlisted, lineage.Point{Run: l.Runs.Last(), Seq: l.Seq}}
+	return Flaws{unite(f.Lines), unite(f.Losses), f.Misplaced, len(l.Misplaced), l.Unlisted, l.Revisions, lineage.Point{Run: l.Runs.Last(), Seq: l.Seq}}
 }
 
 // unite returns in order at most MaxLogRecords periods that cover the given ones.
@@ -74,6 +76,7 @@ func (l *Manifest) AddFlaws(f *Flaws) {
 	for producer, r := range f.Unlisted {
 		l.addUnlisted(producer, r)
 	}
+	l.addRevisions(f.Revisions)
 	l.EarlierLosses = unite(slices.Concat(l.EarlierLosses, f.Losses))
 }
 

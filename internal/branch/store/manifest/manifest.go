@@ -33,6 +33,8 @@ type Manifest struct {
 	EarlierLosses []window.Period `json:"earlier_losses,omitempty"`
 	// Unlisted is as in Flaws. It is replaced and never changed.
 	Unlisted map[string]Hindsight `json:"unlisted,omitempty"`
+	// Revisions are this disk's, and those that a note has passed on (revisions.go).
+	Revisions window.Revisions `json:"revisions,omitempty"`
 
 	// Baselines are in order of Seq.
 	Baselines []Baseline `json:"baselines,omitempty"`
@@ -209,6 +211,7 @@ func (l *Manifest) AddEvent(e *Event) {
 	case e.Unpairing != nil:
 		l.Unpairing = *e.Unpairing
 	case e.Clock != nil:
+		l.reviseSetBack(e.Clock, e.At)
 		l.changeClockUnderPlaces(e.Clock, e.At)
 	case e.Texts != nil:
 		l.Texts = e.Texts

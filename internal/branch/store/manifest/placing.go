@@ -32,6 +32,8 @@ type Placement struct {
 
 	Imported []window.ImportedFile `json:"imported,omitempty"`
 	Source   *Source               `json:"source,omitempty"`
+
+	Revisions window.Revisions `json:"revisions,omitempty"`
 }
 
 // append starts the entry of a batch that has this placement, which may be nil.
@@ -83,6 +85,7 @@ func (l *Manifest) placeBatch(h BatchHeader) {
 	if h.Placement != nil {
 		p = *h.Placement
 		l.AddLogBatch(h.Seq, &p)
+		l.addRevisions(p.Revisions)
 	}
 	if p.Blank {
 		l.placing = placing{l.Blank + 1, l.LastArrival(), l.Late}

@@ -10,7 +10,7 @@ import (
 	"github.com/fernway/treetop/internal/core/window"
 )
 
-func TestCoordinatorsUniteWhatWasWrittenOffInARecordOfItsOwn(t *testing.T) {
+func TestCoordinatorsUniteWriteOffsAndRevisionsInRecordsOfTheirOwn(t *testing.T) {
 	store := newMemoryStore()
 	one, other := store.ledger(), store.ledger()
 	one.Raise("b1", branchmark.Mark{Progress: branchmark.Progress{"p": 1}})
@@ -22,6 +22,11 @@ func TestCoordinatorsUniteWhatWasWrittenOffInARecordOfItsOwn(t *testing.T) {
 	save(t, one)
 	other.Raise("b1", branchmark.Mark{WrittenOff: []window.Period{{500, 600}}})
 	save(t, other)
+	revisions := window.Revisions{{Number: 5, Touched: window.Period{1, 2}}, {Number: 7, Touched: window.Period{8, 9}}}
+	for i, ledger := range []*Ledger{one, other} {
+		ledger.Raise("b1", branchmark.Mark{Revisions: revisions[i : i+1]})
+		save(t, ledger)
+	}
 	if !bytes.Equal(before, slices.Concat(store.records[still], store.records[moving])) {
 		t.Error("the records that earlier releases read have changed")
 	}
@@ -30,7 +35,7 @@ func TestCoordinatorsUniteWhatWasWrittenOffInARecordOfItsOwn(t *testing.T) {
 	save(t, one)
 	later := store.ledger()
 	check(t, later.Load(t.Context()))
-	if got := later.Mark("b1"); len(got.Progress) > 0 || !slices.Equal(got.WrittenOff, []window.Period{{0, 100}, {500, 600}}) {
+	if got := later.Mark("b1"); len(got.Progress) > 0 || !slices.Equal(got.WrittenOff, []window.Period{{0, 100}, {500, 600}}) || !slices.Equal(got.Revisions, revisions) {
 		t.Errorf("the store has %+v", got)
 	}
 }
