@@ -177,7 +177,7 @@ func TestAPlantedAddressIsInNoFileAndNoAnswerOnceItHasExpired(t *testing.T) {
 func TestClientsExpireWithNoBatchAndNoCoordinator(t *testing.T) {
 	t.Parallel()
 	for name, event := range map[string]func(*machine){
-		"time passes":                       func(m *machine) { m.Add(5 * hour) },
+		"time passes":                       func(m *machine) { m.Add(5*hour + 1) },
 		"a boot finds an earlier time":      func(m *machine) { m.wallError.Store(-1000 * hour); m.reboot(0) },
 		"a shorter setting has been missed": func(m *machine) { m.Add(1) },
 	} {

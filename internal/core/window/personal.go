@@ -14,7 +14,7 @@ func (p Personal) Expired(now int64) int64 {
 	case p.Seconds == 0:
 		return AllExpired
 	case p.Since > now+Grace: // it was read from a wrong clock, and would let nothing be counted until then
-		return now - p.Seconds
+		return now - p.Seconds - 1
 	}
-	return max(now-p.Seconds, p.Since-1)
+	return max(now-p.Seconds, p.Since) - 1
 }
