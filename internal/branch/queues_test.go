@@ -98,7 +98,7 @@ func TestTheCostliestReadsAtOnceKeepToTheirMemory(t *testing.T) {
 	tier.Slow(t)
 	tier.Alone(t)
 	const batch, reads = 20_000, 32
-	n, keys, long := start(t), tier.Size(batch, 15*batch), strings.Repeat("a", 450)
+	n, keys, long := start(t), tier.Size(batch, 6*batch), strings.Repeat("a", 100)
 	for first := 0; first < keys; first += batch {
 		b, values := n.store.NewBatch("", 0), make([]uint64, len(n.config.Counters))
 		b.NamesOf(item.Statuses, 0b111, 0)
@@ -128,7 +128,7 @@ func TestTheCostliestReadsAtOnceKeepToTheirMemory(t *testing.T) {
 			all.Wait()
 		})
 		t.Logf("by %s: %d MB", name, peak>>20)
-		if peak > 4*queueBytes {
+		if peak > 3*queueBytes {
 			t.Errorf("%d reads by %s took %d MB", reads, name, peak>>20)
 		}
 	}

@@ -12,7 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/branch"
+	"github.com/fernway/treetop/internal/branch/store"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
@@ -157,6 +161,61 @@ func TestPersonalDataIsKeptOnlyAsTheFleetSays(t *testing.T) {
 	c.stop() // which saves all that it keeps
 	r.check(r.holding("other-till"))
 	r.coordinator(0).want("", "exact /a=4")
+}
+
+// Each story ends with a branch that has not heard of the present setting from its start, or never hears it.
+func TestPersonalDataGoesFromABranchThatWasAway(t *testing.T) {
+	const till = "198.51.100.77"
+	keepFor := func(r *rig, c node, retention time.Duration) {
+		r.changeSettings(c, func(s *client.Settings) { s.PersonalSeconds = int64(retention.Seconds()) })
+	}
+	for name, story := range map[string]func(r *rig, c, b node){
+		"it is restored, and has no link": func(r *rig, c, b node) {
+			backup := must(b.api.Backup(r.Context()))(r.T)
+			must(store.Restore(vfs.Default, r.path("restored"), backup))(r.T)
+			r.check(backup.Close())
+			b.stop()
+			c.stop()
+			r.copyDir("b1", "restored")
+			r.wipe("restored")
+			r.setHour(6)
+			r.branch("b1")
+		},
+		"it was off while the setting was": func(r *rig, c, b node) {
+			b.stop()
+			r.setHour(1)
+			keepFor(r, c, 0)
+			keepFor(r, c, 5*time.Hour)
+			r.branch("b1")
+		},
+		"it has taken a timed backup": func(r *rig, _, b node) {
+			b.stop()
+			r.branch("b1", func(c *branch.Config) { c.BackupDir, c.BackupEvery = r.path("backups"), time.Second })
+			r.eventually(func() error {
+				_, err := os.Stat(r.path("backups/backup-000001.tar"))
+				return err
+			})
+			r.check(os.Link(r.path("backups/backup-000001.tar"), r.path("kept.tar")))
+			r.setHour(6)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, "b1")
+			r.setHour(0)
+			c := r.coordinator(0)
+			keepFor(r, c, 5*time.Hour)
+			b := r.branch("b1")
+			c.await("b1", client.StateUp)
+			r.eventually(func() error {
+				_, err := os.Stat(r.path("b1/" + store.SettingsText))
+				return err
+			})
+			b.post(withSpaces + "\t/a\t1\t1\nclient\t" + till + "\t1\t1\n")
+			c.want("of=client", "exact "+till+"=1")
+			story(r, c, b)
+			r.eventually(func() error { return r.holding(till) })
+		})
+	}
 }
 
 func TestPersonalDataWaitsUntilABranchHasHeardTheSettings(t *testing.T) {

@@ -31,3 +31,15 @@ func TestARestoredStoresSettingsCanBeGivenAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALongerRetentionBringsBackNoPersonalCounts(t *testing.T) {
+	s := &State{}
+	for _, step := range []struct{ now, seconds, since int64 }{
+		{1000, 100, 0}, {1010, 500, 0}, {2000, 50, 1950}, {2100, 500, 2050}, {2110, 600, 2050}, {3000, 0, 3000}, {3300, 100, 3300},
+	} {
+		s, _ = s.SetSettings(client.Settings{Version: s.Settings.Version, PersonalSeconds: step.seconds, PersonalSince: 1}, time.Unix(step.now, 0), rand.Uint64)
+		if s.Settings.PersonalSince != step.since {
+			t.Errorf("after %+v it has %+v", step, s.Settings)
+		}
+	}
+}
