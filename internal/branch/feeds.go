@@ -387,7 +387,7 @@ func (n *Node) serveNamesakes(w http.ResponseWriter, r *http.Request) error {
 	found.Params, found.Zones, found.PersonalSeconds = settings.Params, settings.Zones, settings.PersonalSeconds
 	found.SettingsVersion = settings.Version
 	// This comes first, so that the snapshot has all of an import that has ended.
-	importing := slices.ContainsFunc(n.feeds.list(), func(f client.Feed) bool { return importName.MatchString(f.Name) })
+	importing := n.unfinishedImport() != ""
 	snap := n.store.Pin()
 	defer snap.Close()
 	found.Batches, found.Lost = namesakes(name, snap.PossibleShippers()), namesakes(name, maps.All(snap.LostBatches()))

@@ -15,9 +15,11 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -141,5 +143,26 @@ func (n *Node) saveImportPlans(plans map[string][]client.ImportRun) error {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch cannot save the import's plan: %v", err)
 	}
 	n.imports.runs = plans
+	return nil
+}
+
+// unfinishedImport returns the name of an import that has begun and not ended, or "".
+func (n *Node) unfinishedImport() string {
+	n.feeds.mu.Lock()
+	defer n.feeds.mu.Unlock()
+	for id := range n.feeds.byID {
+		if strings.HasPrefix(id.name, client.ImportPrefix) && importName.MatchString(id.name) {
+			return id.name
+		}
+	}
+	return ""
+}
+
+// awaitImport refuses a batch of the present, for now, if an import has yet to get there. Its other lines could never be placed after that batch.
+func (n *Node) awaitImport() error {
+	if name := n.unfinishedImport(); name != "" && n.store.LastPlaced() < n.store.Now().Unix()-window.Grace {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "old logs are being imported, and must be counted first; nothing was applied. "+
+			"If the import has stopped, run it again, or give it up with 'treetop retire-feed %s'", name)
+	}
 	return nil
 }

@@ -121,6 +121,13 @@ func (n *Node) ingest(w http.ResponseWriter, r *http.Request, body *meteredBody)
 		batch.Discard()
 		return errPersonalUnheard
 	}
+	// Shippers wait by themselves, and a log's batch with no lines has no time.
+	if (lines == nil || batch.Len() > 0) && r.Header.Get(client.SourceHeader) == "" && !importName.MatchString(producer) {
+		if err := n.awaitImport(); err != nil {
+			batch.Discard()
+			return err
+		}
+	}
 	if err := n.noteReportedLoss(r, producer, number, marks.isNew, batch); err != nil {
 		batch.Discard()
 		return err
