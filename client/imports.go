@@ -26,6 +26,9 @@ type ImportRun struct {
 	// With 0 they end as in earlier releases, at every step since its last file began.
 	Newest int64 `json:"newest,omitzero"`
 	Zones  Zones `json:"zones,omitzero"`
+	// CountedUntil is the Unix time of the branch's newest counts before the run, or 1 if it had none. Lines that are
+	// out of order count at their own times, as far back as that. With 0 they count where they stand, as in earlier releases.
+	CountedUntil int64 `json:"counted_until,omitzero"`
 }
 
 // A PlannedFile is the part of a file's text, as it is when unpacked, that belongs to an ImportRun.

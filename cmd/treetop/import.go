@@ -110,7 +110,7 @@ func runImport(cmd *cobra.Command, config oldlogs.Config) error {
 		cmd.PrintErrf("The lines that have come since the import are left to the shipper, in %s.\n", strings.Join(done.Left, ", "))
 	}
 	if done.Unreadable > 0 {
-		err = errors.Join(err, fmt.Errorf("%d more could not be read, so the branch has gaps: see 'treetop accept-loss'. The first was in %w", done.Unreadable, done.Cause))
+		err = errors.Join(err, fmt.Errorf("%d more could not be counted, so the branch has gaps: see 'treetop accept-loss'. The first was in %w", done.Unreadable, done.Cause))
 	} else if done.Cause != nil {
 		err = errors.Join(err, fmt.Errorf("the branch has a gap for the time of %w", done.Cause))
 	}

@@ -4,6 +4,7 @@ package oldlogs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"iter"
@@ -29,11 +30,13 @@ type chunk struct {
 	// cuts are from accesslog.PageCuts. endsInZeros means that some follow its last record.
 	cuts        []int
 	endsInZeros bool
-	// packed has count records, and causes has the errors that they name. newest is the latest of their times.
-	packed []byte
-	count  int
-	causes []error
-	newest int64
+	// packed has count records, and causes has the errors that they name. Their times are from oldest to newest.
+	packed         []byte
+	count          int
+	causes         []error
+	oldest, newest int64
+	// lag is the most that one of them is older than one before it.
+	lag int64
 }
 
 // A record is an accesslog.Record with all that an import needs to know of its text. Its time may be one that cannot be right.
@@ -102,7 +105,10 @@ func (f *file) pack(parser *accesslog.Parser, text []byte, counters []string) *c
 	b, others := make([]byte, 0, len(text)/2), []byte(nil)
 	for r := range parser.Records(text) {
 		whole, flags, lastLine := text[start:r.End], uint64(r.Kind), 0
-		start, c.count, c.newest = r.End, c.count+1, max(c.newest, timeOf(r, now))
+		start, c.count = r.End, c.count+1
+		if at := timeOf(r, now); at != 0 {
+			c.oldest, c.newest, c.lag = min(cmp.Or(c.oldest, at), at), max(c.newest, at), max(c.lag, c.newest-at)
+		}
 		if bytes.IndexByte(whole, 0) >= 0 {
 			flags |= zerosFlag
 		}

@@ -1,13 +1,19 @@
 package oldlogs
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/metrics"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 )
 
@@ -70,5 +76,36 @@ func TestAQuietSiteIsTheTwinOfAnExtract(t *testing.T) {
 	_, joined := survey(t.Context(), []string{dir + "/joined"}, rules, new(spill))
 	if quiet != extract || !strings.Contains(fmt.Sprint(apart), "join the two") || joined != nil {
 		t.Errorf("apart they give %v, and joined %v", apart, joined)
+	}
+}
+
+func TestTheSurveyOfManyFilesKeepsLittle(t *testing.T) {
+	tier.Alone(t)
+	dir, paths := t.TempDir(), []string(nil)
+	for hour := range 1000 {
+		var text string
+		for i := range 3 {
+			text += fmt.Sprintf("192.0.2.1 - - [%s] \"GET /a HTTP/1.1\" 200 10\n", time.Unix(1.7e9+int64(3600*hour+i), 0).UTC().Format("02/Jan/2006:15:04:05 -0700"))
+		}
+		paths = append(paths, filepath.Join(dir, fmt.Sprint(hour)))
+		if err := os.WriteFile(paths[hour], []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var peak uint64
+	var surveying errgroup.Group
+	ctx, ended := context.WithCancel(t.Context())
+	surveying.Go(func() error {
+		defer ended()
+		_, err := survey(ctx, paths, accesslog.Rules{Counters: []string{"requests"}}, new(spill))
+		return err
+	})
+	for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ctx.Err() == nil; peak = max(peak, live[0].Value.Uint64()) {
+		time.Sleep(50 * time.Millisecond)
+		runtime.GC()
+		metrics.Read(live)
+	}
+	if err := surveying.Wait(); err != nil || peak > 100<<20 {
+		t.Errorf("it kept %d MiB, and ended with %v", peak>>20, err)
 	}
 }

@@ -53,8 +53,8 @@ type file struct {
 	opening opening
 	// countsOthers has its lines count in the other key spaces too.
 	countsOthers bool
-	// last is the time of its newest line.
-	last int64
+	// last is the time of its newest line. No line is over lag seconds older than one before it.
+	last, lag int64
 	// name is what the branch knows it by. It is a digest of its text up to the first line with a time, so a live file keeps it.
 	name [sha256.Size]byte
 	// start is that digest's id, even if the file has had to take another name.
@@ -79,6 +79,7 @@ func (f *file) is(imported window.ImportedFile) bool { return imported.ID == f.i
 // A line is a request that ended at a time. With a cause, it stands for so many unreadable lines, from between two times.
 type line struct {
 	at          int64
+	behind      int64 // the time of the newest line before it in its file
 	orAt        int64 // see accesslog.Record.OrEnded
 	key         string
 	values      [item.MaxCounters]uint64
@@ -157,13 +158,14 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules, spill *s
 		if i := slices.IndexFunc(files, f.startsLike); i >= 0 {
 			return nil, fmt.Errorf("%s starts with the same lines as %s, so they would count twice: leave the shorter out", path, files[i].path)
 		}
-		files = append(files, f)
+		if files = append(files, f); len(files) > window.MaxImported {
+			return nil, tooManyFiles(len(paths))
+		}
 	}
 	if len(files) == 0 {
 		return nil, errors.New("the logs have no requests")
 	}
-	overlaps, err := readWhole(ctx, files, rules, spill)
-	if err != nil {
+	if err := readWhole(ctx, files, rules, spill); err != nil {
 		return nil, err
 	}
 	named := map[[sha256.Size]byte]int{}
@@ -176,12 +178,11 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules, spill *s
 		}
 	}
 	arrange(files)
-	for _, f := range files {
-		if err := overlaps[f].check(files); err != nil {
-			return nil, err
-		}
-	}
 	return files, nil
+}
+
+func tooManyFiles(n int) error {
+	return fmt.Errorf("a branch can import %d files, and not %d: leave out the oldest", window.MaxImported, n)
 }
 
 // arrange puts files in the order in which they start, and returns the name of their import.
@@ -328,6 +329,7 @@ func (f *file) parse(ctx context.Context, rules accesslog.Rules, send func(parse
 					lines = endGap(lines, r.at)
 				}
 				r.at = cmp.Or(r.at, max(newest, f.first))
+				r.behind = newest
 				lines, newest = append(lines, r.line), max(newest, r.at)
 			}
 		}

@@ -88,7 +88,7 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 		}
 	}
 	if remembered > window.MaxImported {
-		return Progress{}, fmt.Errorf("a branch can import %d files, and not %d: leave out the oldest", window.MaxImported, remembered)
+		return Progress{}, tooManyFiles(remembered)
 	}
 	known, err := config.Client.Imports(ctx)
 	if err != nil {
@@ -126,7 +126,7 @@ func (im *importer) load(ctx context.Context) error {
 	rest, err := im.rest()
 	for _, f := range rest.files {
 		if !im.ofEarlierRelease {
-			rest.Newest, rest.Zones = max(rest.Newest, f.last), branch.Zones
+			rest.Newest, rest.Zones, rest.CountedUntil = max(rest.Newest, f.last), branch.Zones, max(branch.CountedUntil, 1)
 		}
 	}
 	if err == nil && len(im.runs) == 0 {
@@ -166,8 +166,11 @@ func (im *importer) noteImported(imported []client.ImportedFile) {
 // may have grown since, so that run is saved only once it has been found to give the same ones.
 func (im *importer) planAnew(ctx context.Context, first importRun) error {
 	first.FirstBatch = 1
-	im.runs = []importRun{first}
 	i := slices.IndexFunc(im.known.Plans, func(p client.ImportPlan) bool { return p.Name == im.name })
+	if i >= 0 { // the branch's newest counts may be this import's own
+		first.CountedUntil = min(first.CountedUntil, 1)
+	}
+	im.runs = []importRun{first}
 	if i < 0 {
 		return im.Client.SaveImportPlan(ctx, im.saved())
 	} else if len(im.known.Plans[i].Runs) > 0 {
@@ -328,7 +331,13 @@ func (im *importer) sendRun(ctx context.Context, r importRun) error {
 	}
 	im.zones, im.grid = r.Zones, r.Zones.Calendar(int64(im.hour/time.Second)).Grid(time.Unix(cmp.Or(r.Newest, files[len(files)-1].first), 0))
 	im.open()
-	err := merge(ctx, files, im.Rules, func(f *file, l *line) error { return im.add(ctx, f, l) }, func(read int64) { im.advance(ctx, read) })
+	add, err := func(f *file, l *line) error { return im.add(ctx, f, l, countAndPass) }, error(nil)
+	if r.CountedUntil != 0 {
+		add, err = im.inOrder(ctx, files, max(r.CountedUntil, im.progress.Last.Unix()))
+	}
+	if err == nil {
+		err = merge(ctx, files, im.Rules, add, func(read int64) { im.advance(ctx, read) })
+	}
 	if err == nil {
 		err = im.send(ctx)
 	}
@@ -343,7 +352,7 @@ func (im *importer) open() {
 	im.reached = nil
 }
 
-func (im *importer) add(ctx context.Context, f *file, l *line) error {
+func (im *importer) add(ctx context.Context, f *file, l *line, turn turn) error {
 	p, at := im.progress, time.Unix(l.at, 0)
 	if l.cause != nil {
 		if p.Unreadable == 0 {
@@ -361,27 +370,39 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 	if im.rulesUnknown && strings.Contains(l.key, "?") {
 		return errors.New("the branch has not yet heard from a coordinator which parameters to drop from a query: let it connect first")
 	}
+	addLine := func() error {
+		if turn == passOnly {
+			return nil
+		}
+		return im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
+	}
 	err := client.ErrBatchFull
 	hasRoom := im.batch.Len() < batchKeys && (!f.countsOthers || im.batch.Room() >= accesslog.MostOthersBytes)
 	if hasRoom && len(im.reached) < window.MaxImportedInBatch && (l.at <= im.newest || im.newest == 0 || im.grid.Floor(at) <= im.newest) {
-		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
+		err = addLine()
 	}
 	if errors.Is(err, client.ErrBatchFull) {
 		if err := im.send(ctx); err != nil {
 			return err
 		}
-		err = im.batch.AddLine(at, l.key, l.values[:len(im.Rules.Counters)]...)
+		err = addLine()
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.path, err)
 	}
 	// A batch that will not be sent again must have only lines that the branch has counted.
-	if im.made+1 < im.had && l.end > f.counted {
+	if im.made+1 < im.had && l.end > f.counted && turn != countOnly {
 		return errChanged
 	}
 	// And a new batch must have none: a lost import may have been run again with other files beside this one.
 	if im.made >= im.had && l.end <= f.counted {
 		return fmt.Errorf("another import has counted %s, so use 'treetop accept-loss' if the branch still awaits this one; %w", f.path, ErrNotNew)
+	}
+	if turn != countOnly {
+		im.reach(f, l)
+	}
+	if turn == passOnly {
+		return nil
 	}
 	// One file may end in the second in which the next starts.
 	if im.made >= im.had && im.others[0] <= l.at && l.at < im.others[1] {
@@ -401,7 +422,6 @@ func (im *importer) add(ctx context.Context, f *file, l *line) error {
 		im.batch.MarkBytesServed()
 	}
 	im.newest = max(im.newest, l.at)
-	im.reach(f, l)
 	p.Lines++
 	if p.Lines == 1 || at.Before(p.First) {
 		p.First = at

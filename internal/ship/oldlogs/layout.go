@@ -1,6 +1,7 @@
 package oldlogs
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -15,20 +16,26 @@ const mostFiles = 8
 
 // readWhole refuses files with lines whose layout is unclear. It reads them to their ends, since a layout
 // may change anywhere, and what has been imported cannot be counted again with a flag.
-// So that no file need be read again, it learns all else on the way, and returns where they overlap.
-func readWhole(ctx context.Context, files []*file, rules accesslog.Rules, spill *spill) (map[*file]*overlap, error) {
-	overlaps := map[*file]*overlap{}
+// So that no file need be read again, it learns all else on the way, and refuses files that overlap.
+func readWhole(ctx context.Context, files []*file, rules accesslog.Rules, spill *spill) error {
+	overlaps := make([]error, len(files))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), mostFiles))
-	for _, f := range files {
-		o := newOverlap(f, files)
-		overlaps[f] = o
-		group.Go(func() error { return f.readWhole(ctx, rules, spill, o) })
+	for i, f := range files {
+		group.Go(func() error {
+			o := newOverlap(f, files) // it has an entry for every other file, so only a few exist at once
+			err := f.readWhole(ctx, rules, spill, o)
+			overlaps[i] = o.check(files)
+			return err
+		})
 	}
-	return overlaps, group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(overlaps...)
 }
 
-// readWhole sets length, last, kept and damage. No more than that length is read from then on.
+// readWhole sets length, last, lag, kept and damage. No more than that length is read from then on.
 func (f *file) readWhole(ctx context.Context, rules accesslog.Rules, spill *spill, o *overlap) error {
 	f.countsOthers, f.kept = true, &keptChunks{spill: spill}
 	parser, err := f.newParser(rules)
@@ -36,6 +43,9 @@ func (f *file) readWhole(ctx context.Context, rules accesslog.Rules, spill *spil
 		return err
 	}
 	f.damage = f.parseChunks(ctx, parser, rules.Counters, o.add, func(c *chunk) {
+		if c.oldest != 0 {
+			f.lag = max(f.lag, c.lag, f.last-c.oldest)
+		}
 		f.length, f.last = f.length+c.length, max(f.last, c.newest)
 		if f.kept != nil && !f.kept.add(c) {
 			f.kept = nil

@@ -1,0 +1,69 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
+)
+
+func TestAnImportPutsLinesInTheirOwnDaysWhateverTheirOrder(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	rng := rand.New(rand.NewPCG(tier.Seed(t), 0))
+	lines := slices.Collect(bytes.Lines(oldLog("/a", daysAgo(12), daysAgo(3))))
+	for range 200 {
+		i, j := rng.IntN(len(lines)), rng.IntN(len(lines))
+		lines[i], lines[j] = lines[j], lines[i]
+	}
+	lines = slices.Insert(lines, 5000, oldLog("/1970", time.Unix(60, 0), time.Unix(120, 0)))
+	files := map[string][]byte{"a.log": slices.Concat(lines...), "b.log": oldLog("/b", daysAgo(8), daysAgo(6))}
+	if done := must(b.importLogs(files))(t); done.Lines != 11*1440+1 || done.Unreadable != 0 {
+		t.Errorf("the import ended with %+v", done)
+	}
+	if again := must(b.importLogs(files))(t); again.Sent != 0 {
+		t.Errorf("the same import sent %d more batches", again.Sent)
+	}
+	// A further file has a line that is too old for its day. That must cost no other day.
+	late := oldLog("/late", daysAgo(12), daysAgo(12).Add(time.Minute))
+	files["c.log"] = slices.Concat(oldLog("/a", daysAgo(3), daysAgo(2)), late)
+	if done := must(b.importLogs(files))(t); done.Unreadable != 1 {
+		t.Errorf("the import ended with %+v", done)
+	}
+	c.want(between(daysAgo(12), daysAgo(11)), "incomplete b1:behind")
+	for day := 11; day > 2; day-- {
+		want := "exact /a=1440"
+		if day == 8 || day == 7 {
+			want += " /b=1440"
+		}
+		c.want(between(daysAgo(day), daysAgo(day-1)), want)
+	}
+}
+
+func TestOtherProducersWaitForAnUnfinishedImport(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	whole := gzipped(oldLog("/a", daysAgo(14), daysAgo(1)))
+	if _, err := b.importLogs(map[string][]byte{"a.log.gz": whole[:len(whole)/2]}); err == nil {
+		t.Fatal("a file that was cut short is imported")
+	}
+	b.stop()
+	b = r.branch("b1")
+	for _, path := range []string{"/v1/updates", "/v1/updates?producer=job&batch=1"} {
+		b.wantReply("POST", path, "key\trequests\n/live\t1\n", 503, "retire-feed")
+	}
+	must(b.importLogs(map[string][]byte{"a.log.gz": whole}))(t)
+	b.send("job", 1, "/live", 1)
+	c.awaitSummary(between(daysAgo(3), daysAgo(1)), fmt.Sprint("exact /a=", 2*1440))
+}
