@@ -45,6 +45,8 @@ type PlannedFile struct {
 	To   int64 `json:"to,string"`
 	// Written is the Unix time at which the file had last been changed.
 	Written int64 `json:"written"`
+	// Follows is the Unix time at which the file before it of the same log starts, or 0 if there is none.
+	Follows int64 `json:"follows,omitzero"`
 }
 
 // Imports is what a branch knows of its imports, even if it has lost their batches.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
+	"github.com/fernway/treetop/internal/sys/lease"
 )
 
 // An identity tells a file from others, whatever its name. It has no device, whose number can
@@ -118,22 +119,7 @@ func (f *file) refresh() (err error) {
 	return nil
 }
 
-// hasWriter reports whether some process has the file open for writing, since the kernel then
-// refuses a lease. It tells only the file's owner, or a process with CAP_LEASE. A network's file
-// system refuses leases for other reasons too.
-func (f *file) hasWriter() (has, known bool) {
-	var system unix.Statfs_t
-	if unix.Fstatfs(int(f.disk.Fd()), &system) != nil ||
-		slices.Contains([]uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, uint32(system.Type)) {
-		return false, false
-	}
-	_, err := unix.FcntlInt(f.disk.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
-	if err == nil {
-		_, _ = unix.FcntlInt(f.disk.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // closing the file ends it too
-	}
-	has = errors.Is(err, unix.EAGAIN)
-	return has, has || err == nil
-}
+func (f *file) hasWriter() (has, known bool) { return lease.HasWriter(f.disk) }
 
 // sync puts the file on disk. One on a read-only medium is there already.
 func (f *file) sync() error {

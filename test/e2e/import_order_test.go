@@ -6,12 +6,14 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
+	"github.com/fernway/treetop/internal/ship/oldlogs"
 )
 
 func TestAnImportPutsLinesInTheirOwnDaysWhateverTheirOrder(t *testing.T) {
@@ -66,4 +68,36 @@ func TestOtherProducersWaitForAnUnfinishedImport(t *testing.T) {
 	must(b.importLogs(map[string][]byte{"a.log.gz": whole}))(t)
 	b.send("job", 1, "/live", 1)
 	c.awaitSummary(between(daysAgo(3), daysAgo(1)), fmt.Sprint("exact /a=", 2*1440))
+}
+
+func TestAnImportLeavesALineThatIsBeingWritten(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	text := oldLog("/a", pastNoon(-60), pastNoon(-50))
+	cut := bytes.LastIndex(text, []byte(" \"-\" \"-\""))
+	writer, config := must(os.Create(r.path("a.log")))(t), oldlogs.Config{Client: b.api, Paths: []string{r.path("a.log")}}
+	defer writer.Close()
+	must(writer.Write(text[:cut]))(t)
+	if done := must(oldlogs.Import(t.Context(), config))(t); done.Lines != 9 || len(done.Left) != 1 {
+		t.Errorf("the import ended with %+v", done)
+	}
+	must(writer.Write(text[cut:]))(t)
+	must(oldlogs.Import(t.Context(), config))(t)
+	c.want("", "exact /a=10")
+}
+
+func TestAGapAtTheStartOfALogReachesBackToItsLines(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.setMinute(1)
+	c, b := r.coordinator(0), r.branch("b1")
+	c.await("b1", client.StateUp)
+	damaged := append(oldLog("/hot", daysAgo(9).Add(time.Hour), daysAgo(9).Add(61*time.Minute))[:50], '\n')
+	must(b.importLogs(map[string][]byte{
+		"a.log.1": oldLog("/a", daysAgo(12), daysAgo(11)), "a.log": oldLog("/a", daysAgo(6), daysAgo(5)),
+		"b.log": append(damaged, oldLog("/b", daysAgo(4), daysAgo(3))...),
+	}))(t)
+	c.want(between(daysAgo(9), daysAgo(8)), "incomplete b1:behind")
+	c.want(between(daysAgo(3), daysAgo(2)), "exact")
 }

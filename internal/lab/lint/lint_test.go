@@ -48,7 +48,7 @@ var layers = [][]string{
 	{"internal/core/anonymous", "internal/core/item", "internal/lab/testkit/knownbug", "internal/lab/testkit/mutation", "internal/transport/peeraddr", "internal/sys/prefetch", "internal/lab/testkit/poison", "internal/lab/testkit/testlog", "internal/core/window"},
 	{"internal/lab/testkit/tier", "internal/lab/testkit/fakeprocess", "internal/ship/cache"},
 	{"internal/ship/spool"},
-	{"internal/sys/adminsocket", "internal/sys/safetext", "internal/sys/datafolder", "internal/core/missing", "internal/sys/cores", "internal/sys/crew", "internal/sys/durable", "internal/sys/logqueue", "internal/sys/machine", "internal/sys/offheap", "internal/sys/textfile", "internal/sys/uptime"},
+	{"internal/sys/adminsocket", "internal/sys/safetext", "internal/sys/datafolder", "internal/core/missing", "internal/sys/cores", "internal/sys/crew", "internal/sys/durable", "internal/sys/lease", "internal/sys/logqueue", "internal/sys/machine", "internal/sys/offheap", "internal/sys/textfile", "internal/sys/uptime"},
 }
 
 // bans lists what some packages may not import even so, nor anything under it.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/fernway/treetop/internal/ship/accesslog"
-	"github.com/fernway/treetop/internal/ship/cache/nginx"
 )
 
 // CountersIn returns the rules' counters, less those that the logs say nothing of, as a log with no
@@ -13,11 +12,15 @@ import (
 func CountersIn(ctx context.Context, paths []string, rules accesslog.Rules) []string {
 	counted, unknown := map[string]bool{}, map[string]bool{}
 	for _, path := range paths {
-		f := &file{path: path, to: surveyChunks * chunkBytes, formats: nginx.Formats(path)()}
+		f, err := newFile(path)
+		if err != nil {
+			continue
+		}
 		parser, err := f.newParser(rules)
 		if err != nil {
 			continue
 		}
+		chunks := 0
 		// The import itself says what is wrong with a file.
 		_ = f.chunks(ctx, func(text []byte, _ int64) (enough error) {
 			for r := range parser.Records(text) {
@@ -27,6 +30,9 @@ func CountersIn(ctx context.Context, paths []string, rules accesslog.Rules) []st
 					unknown[name] = unknown[name] || slices.Contains(r.Unknown, name)
 					enough = errEnough
 				}
+			}
+			if chunks++; chunks == surveyChunks {
+				return errEnough
 			}
 			return enough
 		})

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -36,12 +37,16 @@ const (
 	openingLines = 1024
 )
 
+// rotationMarks are the numbers, dates and endings by which the names of one log's files differ.
+var rotationMarks = regexp.MustCompile(`[-._/][0-9]+|\.(gz|zst|bz2|xz)$`)
+
 // errEnough ends the reading of a file early.
 var errEnough = errors.New("enough has been read")
 
 // A file is one log.
 type file struct {
-	path string
+	path   string
+	stored storedFile
 	// size is its bytes as stored, and length those of its text. Only the lines of that from from to to are read.
 	size, length int64
 	from, to     int64
@@ -51,6 +56,8 @@ type file struct {
 	first   int64
 	head    [sha256.Size]byte
 	opening opening
+	// endsInPiece means that its last line is still being written, and is left out.
+	endsInPiece bool
 	// countsOthers has its lines count in the other key spaces too.
 	countsOthers bool
 	// last is the time of its newest line. No line is over lag seconds older than one before it.
@@ -63,6 +70,8 @@ type file struct {
 	firstSum uint64
 	// Its lines are from after the start of the file before, which is 0 if there is none, and from before it was last written.
 	after, written int64
+	// follows is the start of the file before it of the same log, or 0. Another site's log says nothing of its lines' times.
+	follows int64
 	// newest is the time of the newest of them that is in a batch.
 	newest int64
 	// counted is the offset up to which the branch had its text when this run began.
@@ -95,29 +104,20 @@ type line struct {
 	since, until int64
 }
 
-// read calls use with the file, and with its text.
-func (f *file) read(use func(stored *os.File, text io.Reader) error) error {
-	stored, err := os.Open(f.path)
-	if err != nil {
-		return err
-	}
-	defer stored.Close()
-	text, err := accesslog.Open(stored)
-	if err != nil {
-		return fmt.Errorf("%s: %w", f.path, err)
-	}
-	defer text.Close()
-	return use(stored, text)
-}
-
 // chunks calls each with the file's text, some whole lines at a time, and with how many more of its stored bytes have been read.
 func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) error) error {
 	return f.read(func(stored *os.File, text io.Reader) error {
-		var before int64
+		var before, offsetInText int64
 		for reader := bufio.NewReaderSize(io.LimitReader(text, f.to), chunkBytes); ctx.Err() == nil; {
 			chunk, err := reader.Peek(chunkBytes)
 			if err != nil && err != io.EOF {
 				return fmt.Errorf("%s: %w", f.path, err)
+			}
+			if err == io.EOF && f.to == unknownLength && f.stored.isLive {
+				whole := chunk[:bytes.LastIndexByte(chunk, '\n')+1]
+				chunk, f.endsInPiece = whole, len(whole) < len(chunk)
+			} else if err == io.EOF && f.to != unknownLength && offsetInText+int64(len(chunk)) < f.to {
+				return f.errReplaced()
 			}
 			offset := f.size // it only shows progress
 			if err == nil {
@@ -133,23 +133,31 @@ func (f *file) chunks(ctx context.Context, each func(text []byte, read int64) er
 				return failure
 			}
 			_, _ = reader.Discard(len(chunk)) // it is in the buffer
-			before = offset
+			before, offsetInText = offset, offsetInText+int64(len(chunk))
 		}
 		return ctx.Err()
 	})
 }
 
+func newFile(path string) (*file, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	} else if !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
+	}
+	f := &file{path: path, size: info.Size(), to: unknownLength, written: info.ModTime().Unix(), formats: nginx.Formats(path)()}
+	f.stored, err = identify(path)
+	return f, err
+}
+
 // survey returns the files that have lines, in the order in which they start. It keeps what it parses in a spill.
 func survey(ctx context.Context, paths []string, rules accesslog.Rules, spill *spill) (files []*file, _ error) {
 	for _, path := range paths {
-		info, err := os.Stat(path)
+		f, err := newFile(path)
 		if err != nil {
 			return nil, err
-		} else if !info.Mode().IsRegular() {
-			return nil, fmt.Errorf("%s is not a file: name each log, as in access.log.*", path)
-		}
-		f := &file{path: path, size: info.Size(), to: unknownLength, written: info.ModTime().Unix(), formats: nginx.Formats(path)()}
-		if err := f.findStart(ctx, rules); err != nil {
+		} else if err := f.findStart(ctx, rules); err != nil {
 			return nil, err
 		} else if f.first == 0 {
 			continue
@@ -178,6 +186,11 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules, spill *s
 		}
 	}
 	arrange(files)
+	starts := map[string]int64{}
+	for _, f := range files {
+		log := rotationMarks.ReplaceAllString(f.path, "")
+		f.follows, starts[log] = starts[log], f.first
+	}
 	return files, nil
 }
 

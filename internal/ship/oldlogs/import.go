@@ -99,6 +99,11 @@ func Import(ctx context.Context, config Config) (Progress, error) {
 		return Progress{}, err
 	}
 	var progress Progress
+	for _, f := range files {
+		if f.endsInPiece {
+			progress.Left = append(progress.Left, f.path)
+		}
+	}
 	for _, p := range plans {
 		im := &importer{Config: config, plan: p, progress: &progress, known: known}
 		failure := im.load(ctx)
@@ -144,7 +149,7 @@ func (im *importer) load(ctx context.Context) error {
 	switch err := im.sendAll(ctx, rest); {
 	case err == nil:
 		return im.Client.RetireFeed(ctx, im.name)
-	case im.isWhole && errors.Is(err, ErrNotNew), im.progress.Sent == sent && (errors.Is(err, ErrNotNew) || wasFinished && errors.Is(err, errChanged)):
+	case im.isWhole && errors.Is(err, ErrNotNew), im.progress.Sent == sent && wasFinished && (errors.Is(err, ErrNotNew) || errors.Is(err, errChanged)):
 		return errors.Join(fmt.Errorf("nothing more was imported: %w", err), im.Client.RetireFeed(ctx, im.name))
 	default:
 		return fmt.Errorf("%w; the import is unfinished, so windows list the branch until it is run again, or 'treetop retire-feed %s' is", err, im.name)
@@ -293,7 +298,9 @@ func (im *importer) sendAll(ctx context.Context, rest importRun) error {
 		return fmt.Errorf("%s has further lines, which are left to its shipper; %w", rest.files[0].path, ErrNotNew)
 	}
 	for _, f := range rest.files {
-		im.progress.Left = append(im.progress.Left, f.path)
+		if !f.endsInPiece { // that one is named already
+			im.progress.Left = append(im.progress.Left, f.path)
+		}
 	}
 	return nil
 }

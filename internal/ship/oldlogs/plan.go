@@ -139,7 +139,7 @@ func (p *plan) rest() (r importRun, _ error) {
 		if err != nil {
 			return r, err
 		}
-		r.Files = append(r.Files, client.PlannedFile{ID: f.id(), Start: f.start, Head: head, HeadBytes: n, From: read[f], To: f.length, Written: f.written})
+		r.Files = append(r.Files, client.PlannedFile{ID: f.id(), Start: f.start, Head: head, HeadBytes: n, From: read[f], To: f.length, Written: f.written, Follows: f.follows})
 	}
 	return r, nil
 }
@@ -160,6 +160,11 @@ func (r importRun) confine() []*file {
 	}
 	files := slices.Clone(r.files)
 	arrange(files)
+	for i, f := range r.files {
+		if r.CountedUntil != 0 { // earlier releases went by the file before of any log
+			f.after = r.Files[i].Follows
+		}
+	}
 	return files
 }
 
