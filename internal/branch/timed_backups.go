@@ -126,7 +126,8 @@ func (b *timedBackups) state() *client.BackupState {
 	} else if b.flaw != "" && b.read == b.newest {
 		s.Problem = "the backup is not whole, so keep the older ones: " + b.flaw
 	}
-	if s.Overdue = s.Problem != ""; b.newest != "" {
+	s.Overdue = s.Problem != ""
+	if b.newest != "" {
 		age := time.Since(b.taken).Abs()
 		s.AgeSeconds, s.Overdue = int64(age/time.Second), age > 2*b.every
 	}

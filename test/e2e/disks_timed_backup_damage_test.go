@@ -60,7 +60,8 @@ func (n node) awaitBackup(wanted func(client.BackupState) bool) (state client.Ba
 		var ready struct{ Backup client.BackupState }
 		_, text := n.do("GET", "/readyz", "")
 		n.check(json.Unmarshal([]byte(text), &ready))
-		if state = ready.Backup; !wanted(state) {
+		state = ready.Backup
+		if !wanted(state) {
 			return fmt.Errorf("the branch says %+v", state)
 		}
 		return nil

@@ -42,7 +42,8 @@ func TestASettingThatAChangeLeavesOutStays(t *testing.T) {
 	}
 	c.wantReply("PUT", "/v1/settings", fmt.Sprintf(`{"version":%d,"drop_params":["token"]}`, all.Version), 200, "")
 	got := must(c.api.Settings(t.Context()))(t)
-	if all.Version, all.DropParams = got.Version, []string{"token"}; !reflect.DeepEqual(*got, all) {
+	all.Version, all.DropParams = got.Version, []string{"token"}
+	if !reflect.DeepEqual(*got, all) {
 		t.Fatalf("the settings are %+v", got)
 	}
 	// This is how a program of an earlier release asks to clear one.

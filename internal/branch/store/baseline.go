@@ -37,11 +37,12 @@ func (g *group) cut(slots uint32, late int64) {
 		return
 	}
 	b := manifest.Baseline{
-		Seq: l.Seq, After: l.LastArrival(), AfterLate: l.Late, Through: l.Stamp(g.now), ThroughLate: late,
+		Seq: l.Seq, After: l.LastArrival(), AfterLate: l.Late, AfterFixed: l.Fixed, Through: l.Stamp(g.now), ThroughLate: late,
 		Step: g.stepSeconds(), Slots: slots, Counters: g.loggedCounters,
 	}
 	// One at a midnight UTC gets a Day too, which tells it from those of earlier formats. Its sums are filled in when it applies.
-	if b.CoversOne(calendar.DayStart) || b.Covers(manifest.HoursPerDay*g.hourSeconds()) {
+	// So does one that is cut before the boot's time is known, since it may turn out to stand for any midnight.
+	if b.CoversOne(calendar.DayStart) || b.Covers(manifest.HoursPerDay*g.hourSeconds()) || !l.Timeline.Known {
 		b.Day = &manifest.Day{Zone: calendar.ZoneOf(calendar.DateOf(g.now - late)).String()}
 	}
 	// Midnights are kept for months, and are whole so that they keep no other file.

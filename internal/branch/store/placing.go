@@ -12,7 +12,8 @@ package store
 // Lines that this leaves in another window than their own are recorded as misplaced (gaps.go).
 //
 // A placed time is kept as so many seconds before an arrival. The timeline and ageing see only arrivals, so
-// no time in a log can move the clock or have a key forgotten. Doubt about an arrival carries over to its place.
+// no time in a log can move the clock or have a key forgotten. Doubt about an arrival carries over to its place,
+// unless the lines are from before that doubt can have begun, as those of an import or a long backlog are.
 
 import (
 	"time"
@@ -129,6 +130,7 @@ func (g *group) place(b *Batch) *manifest.Placement {
 	end := max(earliest, min(ended[1], g.now))
 	start := min(max(earliest, grid.Floor(time.Unix(end, 0)), ended.Join(strays)[0]), end)
 	p.StartLate, p.Late = g.now-start, g.now-end
+	p.Fixed = wallAhead == 0 && l.CanFix(end)
 	// A quiet branch answers for edges that the grid no longer has, so every step counts as one.
 	edge := start - start%g.stepSeconds()
 	// A log is in order only to within seconds, so the first lines of a step's batch may be from just before it.

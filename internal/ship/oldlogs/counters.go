@@ -31,7 +31,8 @@ func CountersIn(ctx context.Context, paths []string, rules accesslog.Rules) []st
 					enough = errEnough
 				}
 			}
-			if chunks++; chunks == surveyChunks {
+			chunks++
+			if chunks == surveyChunks {
 				return errEnough
 			}
 			return enough

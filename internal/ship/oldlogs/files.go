@@ -166,7 +166,8 @@ func survey(ctx context.Context, paths []string, rules accesslog.Rules, spill *s
 		if i := slices.IndexFunc(files, f.startsLike); i >= 0 {
 			return nil, fmt.Errorf("%s starts with the same lines as %s, so they would count twice: leave the shorter out", path, files[i].path)
 		}
-		if files = append(files, f); len(files) > window.MaxImported {
+		files = append(files, f)
+		if len(files) > window.MaxImported {
 			return nil, tooManyFiles(len(paths))
 		}
 	}

@@ -34,7 +34,8 @@ func identify(path string) (s storedFile, _ error) {
 		return s, err
 	}
 	defer file.Close()
-	if s.info, err = file.Stat(); err != nil {
+	s.info, err = file.Stat()
+	if err != nil {
 		return s, err
 	}
 	has, known := lease.HasWriter(file)

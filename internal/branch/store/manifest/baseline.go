@@ -24,6 +24,9 @@ type Baseline struct {
 	// Those two batches were placed so many seconds before they arrived (placing.go), and windows go by that. Blank batches are passed over.
 	AfterLate   int64 `json:"after_late,omitempty"`
 	ThroughLate int64 `json:"through_late,omitempty"`
+	// These say whether those places are Fixed.
+	AfterFixed   bool `json:"after_fixed,omitempty"`
+	ThroughFixed bool `json:"through_fixed,omitempty"`
 	// Step is the seconds at whose multiples the batches after it were cut. It is 0 if only hours were.
 	Step int64 `json:"step,omitempty"`
 	// Blank is how many blank batches came after batch Seq, before the next was placed.
@@ -33,7 +36,7 @@ type Baseline struct {
 	Counters int    `json:"counters"`
 	// Base is the Seq of the baseline on which the file builds, or 0 if it is whole. See copies.go.
 	Base uint64 `json:"base,omitempty"`
-	// Day is nil unless it stood for a midnight when it was cut, in format 10 or later. It never changes.
+	// Day is nil unless it stood for a midnight when it was cut, or might once the time was known, in format 10 or later. It never changes.
 	Day *Day `json:"day,omitempty"`
 }
 

@@ -33,7 +33,7 @@ type midnights struct {
 	moving []Baseline
 }
 
-// A midnightRow has a Seq, the two ends, how late those are, which of them are provisional, and the sums.
+// A midnightRow has a Seq, the two ends, how late those are, which of them are provisional and fixed, and the sums.
 type midnightRow [6 + item.MaxCounters]int64
 
 // packMidnights writes for each a uvarint with a bit for each number of its row that differs from the row before, and those differences.
@@ -41,8 +41,8 @@ func packMidnights(all []Baseline) (packed []byte) {
 	var last midnightRow
 	for _, b := range all {
 		row := midnightRow{int64(b.Seq), b.After.Unix, b.Through.Unix, b.AfterLate, b.ThroughLate}
-		for i, m := range [...]Moment{b.After, b.Through} {
-			if m.Provisional {
+		for i, isSet := range [...]bool{b.After.Provisional, b.Through.Provisional, b.AfterFixed, b.ThroughFixed} {
+			if isSet {
 				row[5] |= 1 << i
 			}
 		}
@@ -73,6 +73,7 @@ func (l *Manifest) Midnights() (all []Baseline) {
 			}
 		}
 		b := Baseline{Seq: uint64(row[0]), After: Moment{row[1], row[5]&1 != 0}, Through: Moment{row[2], row[5]&2 != 0}, AfterLate: row[3], ThroughLate: row[4], Day: new(Day)}
+		b.AfterFixed, b.ThroughFixed = row[5]&4 != 0, row[5]&8 != 0
 		for counter := range b.Day.Sums {
 			b.Day.Sums[counter] = uint64(row[6+counter])
 		}

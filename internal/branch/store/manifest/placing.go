@@ -18,6 +18,8 @@ type placing struct {
 	// The batch before those had arrived by Arrived, and was placed Late seconds earlier.
 	Arrived Moment `json:"arrived,omitzero"`
 	Late    int64  `json:"late,omitempty"`
+	// Fixed is as in a Placement.
+	Fixed bool `json:"fixed,omitempty"`
 }
 
 // A Placement is what the committer has made of a log's batch. It is in the batch's own entry of the log, so a crash keeps both or neither.
@@ -29,6 +31,8 @@ type Placement struct {
 	Misplaced   []window.Period `json:"misplaced,omitempty"`
 	Gaps        []LogGap        `json:"gaps,omitempty"`
 	BytesServed bool            `json:"bytes_served,omitempty"`
+	// Fixed means that the place is from before the time that a pause or a boot can yet put in doubt. It stays when the arrival moves for those.
+	Fixed bool `json:"fixed,omitempty"`
 
 	Imported []window.ImportedFile `json:"imported,omitempty"`
 	Source   *Source               `json:"source,omitempty"`
@@ -88,49 +92,69 @@ func (l *Manifest) placeBatch(h BatchHeader) {
 		l.addRevisions(p.Revisions)
 	}
 	if p.Blank {
-		l.placing = placing{l.Blank + 1, l.LastArrival(), l.Late}
+		l.placing = placing{l.Blank + 1, l.LastArrival(), l.Late, l.Fixed}
 		return
 	}
 	// The baseline may be much older than its batch, as when a crash came between them.
 	if b := l.UnendedBaseline(); b != nil {
-		b.Through, b.ThroughLate, b.Blank = l.Stamp(h.At), p.StartLate, uint32(l.Seq-b.Seq)
+		b.Through, b.ThroughLate, b.ThroughFixed, b.Blank = l.Stamp(h.At), p.StartLate, p.Fixed, uint32(l.Seq-b.Seq)
 	}
 	l.placing = placing{}
 	if p.Late > 0 {
-		l.placing = placing{Arrived: l.Stamp(h.At), Late: p.Late}
+		l.placing = placing{Arrived: l.Stamp(h.At), Late: p.Late, Fixed: p.Fixed}
 	}
+}
+
+// CanFix reports whether the next batch's place is Fixed if it ends at a time. A pause can have come only since the
+// last agreement, and a boot's wrong clock has dated only the lines since that boot. Places must also stay in order.
+func (l *Manifest) CanFix(end int64) bool {
+	t := l.Timeline
+	doubtFrom := t.Agreed
+	if !t.Known {
+		doubtFrom = t.OffsetMicros / MicrosPerSecond
+	}
+	return end < doubtFrom-window.Grace && t.Agreed >= t.Settles && (l.Fixed || !l.LastArrival().Provisional)
 }
 
 // A place is a time in an unpublished manifest that is kept as so many seconds before an arrival.
 type place struct {
 	arrival *Moment
 	late    *int64
+	fixed   *bool
 	latest  bool
 }
 
 // places yields those that are not at their arrivals.
 func (l *Manifest) places() iter.Seq[place] {
 	return func(yield func(place) bool) {
-		offer := func(p place) bool { return *p.late == 0 || yield(p) }
-		more := offer(place{&l.Arrived, &l.Late, true})
+		offer := func(p place) bool { return *p.late == 0 && !*p.fixed || yield(p) }
+		more := offer(place{&l.Arrived, &l.Late, &l.Fixed, true})
 		for b := range l.edges() {
-			more = more && offer(place{&b.After, &b.AfterLate, true}) && offer(place{&b.Through, &b.ThroughLate, false})
+			more = more && offer(place{&b.After, &b.AfterLate, &b.AfterFixed, true}) && offer(place{&b.Through, &b.ThroughLate, &b.ThroughFixed, false})
 		}
 	}
 }
 
 // changeClockUnderPlaces is changeClock, but no place becomes narrower. When arrivals are corrected,
 // the log's clock may have shared their error or not, so a place must allow for both.
+// A fixed place stays where it is, unless the change shows that an agreement was wrong.
 func (l *Manifest) changeClockUnderPlaces(c *ClockChange, now int64) {
-	before := map[place]int64{}
+	before := map[place]Moment{}
 	for p := range l.places() {
-		before[p] = p.arrival.Unix
+		before[p] = *p.arrival
 	}
 	l.LogGaps = slices.Clone(l.LogGaps) // their ends are among the moments
 	l.changeClock(c, now)
+	wasSetBack := l.Timeline.Agreed < l.Timeline.SetBackUntil
 	for p, was := range before {
-		if moved := p.arrival.Unix - was; p.latest == (moved < 0) {
-			*p.late = max(*p.late+moved, 0)
+		switch moved := p.arrival.Unix - was.Unix; {
+		case moved == 0:
+		case *p.fixed && was.Provisional && !wasSetBack:
+			*p.late += moved // which is below 0 while a boot's clock is earlier than the place
+		case p.latest == (moved < 0):
+			*p.late, *p.fixed = max(*p.late+moved, 0), false
+		default:
+			*p.fixed = false
 		}
 	}
 }
