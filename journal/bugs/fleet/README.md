@@ -153,3 +153,6 @@
 | [3481](3481-a-standing-answer-got-503.md) | A standing question got 503 after an accepted loss |
 | [3482](3482-a-url-that-nobody-can-dial.md) | A coordinator was named by a URL that nobody can dial |
 | [3702](3702-upkeep-chose-the-active-one.md) | Upkeep chose the active coordinator |
+| [4001](4001-a-closed-branch-was-seen-only-in-memory.md) | Only one coordinator's memory knew that a closed branch had been heard |
+| [4002](4002-a-rollback-count-went-to-other-coordinators.md) | A coordinator's count of rollbacks went to the others, in its heads |
+| [4252](4252-an-old-command-wiped-settings.md) | A command of an earlier release cleared the settings that it did not know |

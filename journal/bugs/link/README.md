@@ -57,3 +57,5 @@
 | [3682](3682-a-restart-raised-a-rate.md) | A restart raised a rate to the roster's |
 | [3712](3712-a-restart-forgot-a-test.md) | A restart forgot the test that was under way |
 | [3890](3890-a-stall-in-the-first-test.md) | A stall in the first test held questions up for a minute |
+| [4200](4200-a-slow-branch-drops-its-own-handshake.md) | A slow branch dropped the end of its own handshake |
+| [4254](4254-renewal-fell-back-only-after-a-time-out.md) | Joining and renewing fell back on TCP only after a time-out |

@@ -47,3 +47,4 @@
 | [2826](2826-waiting-lines-keep-dropped-parameters.md) | Waiting lines kept dropped parameters |
 | [2921](2921-a-query-in-its-own-field-did-not-wait.md) | A query in its own field did not wait for the fleet's rules |
 | [3660](3660-personal-data-beyond-the-setting.md) | Clients and agents were kept beyond the fleet's setting |
+| [4000](4000-hash-sign-passed-the-personal-guard.md) | A # in a question took it past the guard on personal data |

@@ -295,3 +295,11 @@
 | [3403](3403-an-older-shipper-could-not-replay.md) | After going back, a shipper could not replay its outbox |
 | [3810](3810-an-import-left-lines-out-of-the-spaces.md) | An import left most lines out of the other key spaces |
 | [3831](3831-a-log-that-nginx-names-twice.md) | A log that nginx names twice doubled every count |
+| [4250](4250-waiting-lines-pushed-out-a-replay.md) | Lines that could wait pushed out the batches that a restore needed |
+| [4251](4251-a-refused-batch-became-a-gap.md) | A batch that an older branch refused became a gap for good |
+| [4261](4261-a-live-batch-spoiled-an-import.md) | One live batch spoiled the rest of an import |
+| [4262](4262-one-line-emptied-a-month.md) | One line out of order emptied an imported month |
+| [4263](4263-an-import-of-many-files-took-gigabytes.md) | An import of 4,000 files took 4 GB |
+| [4264](4264-a-rotation-swapped-an-imports-files.md) | A rotation during an import swapped its files |
+| [4265](4265-an-import-counted-half-a-line.md) | An import counted half a line |
+| [4266](4266-a-gap-was-dated-by-another-site.md) | An import dated a gap by another site's log |

@@ -141,3 +141,7 @@
 | [2800](2800-a-late-tip-prolonged-a-loss.md) | A late tip made a replayed loss last until it came |
 | [3642](3642-a-short-totals-file-stalled-reports.md) | A totals file that was cut short stalled every report |
 | [3643](3643-damage-cost-backups.md) | Damage cost backups that were sound |
+| [4255](4255-a-backup-disk-stopped-the-branch.md) | A dead or hung disk of backups stopped its branch |
+| [4256](4256-damage-ended-timed-backups.md) | Damage ended timed backups, or passed unmentioned |
+| [4257](4257-an-expired-tail-passed-for-damage.md) | Keys on disk that had all expired passed for damage |
+| [4258](4258-anothers-backup-passed-for-own.md) | Another branch's backup passed for a branch's own |

@@ -26,3 +26,6 @@
 | [3580](3580-a-held-request-put-off-an-agreement.md) | A request that was held up put off the logging of an agreement |
 | [3640](3640-a-report-took-what-it-lacked-for-nothing.md) | A report took what the store lacked for nothing |
 | [3641](3641-one-new-shop-stopped-a-refusal.md) | One new shop stopped the refusal of an old window |
+| [4253](4253-a-machines-own-zones.md) | A shop with older time zones lost its days and months |
+| [4259](4259-a-boot-moved-imported-months.md) | A boot moved imported months out of their windows |
+| [4260](4260-a-slow-boot-lost-a-midnight.md) | A midnight that a boot with a slow clock had crossed was kept for only five weeks |
