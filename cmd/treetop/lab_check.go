@@ -15,7 +15,7 @@ import (
 func newLabCheckCommand() *cobra.Command {
 	var (
 		config      = check.Config{Fleet: launch.Spec{Branches: 12, Seed: rand.Uint64N(1e9), Loss: launch.ReferenceLoss}}
-		kinds       []string
+		kinds, runs []string
 		save, judge string
 		show        int
 	)
@@ -24,13 +24,16 @@ func newLabCheckCommand() *cobra.Command {
 		Short: "Hold a fleet to its promises while its nodes fail under load",
 		Long: `Check starts a fleet, and records what producers and askers send and get back while
 nodes are killed, paused, cut off, slowed, wiped, rolled back, restored, cloned and given
-wrong clocks, disks that hang and bad links, singly and by the region. It then holds the
-record against each promise in docs/reference/promises.md, and exits with 1 if any was broken.
-Give --dir to keep the nodes' logs.`,
+wrong clocks, disks that hang and bad links, singly and by the region. Smaller fleets then go
+through months of logs and reports, personal data, closures, gentle stops, a dashboard's rises and
+the questions that take the most memory. It holds the record against each promise in
+docs/reference/promises.md, and exits with 1 if any was broken. Give --dir to keep the nodes' logs.`,
 		Example: `  treetop lab check
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
   treetop lab check --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
-  treetop lab check --sequences
+  treetop lab check --runs months,personal
+  treetop lab check --runs memory --branches 200
+  treetop lab check --runs faults --sequences
   treetop lab check --rogue
   treetop lab check --crowds --links 20000kbps/40ms --hour 12s
   treetop lab check --judge run.json.gz --show 50`,
@@ -42,6 +45,11 @@ Give --dir to keep the nodes' logs.`,
 				}
 				config.Kinds = append(config.Kinds, check.Kind(kind))
 			}
+			for _, run := range runs {
+				if !slices.Contains(check.Runs(), run) {
+					return usagef("--runs takes some of %v, not %q", check.Runs(), run)
+				}
+			}
 			if err := config.Validate(); err != nil {
 				return usageError{err}
 			}
@@ -51,7 +59,7 @@ Give --dir to keep the nodes' logs.`,
 				record, err = check.Load(judge)
 			} else {
 				config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-				record, err = check.Run(cmd.Context(), config)
+				record, err = check.RunEach(cmd.Context(), config, runs)
 				if err == nil {
 					err = record.Save(save)
 				}
@@ -71,6 +79,7 @@ Give --dir to keep the nodes' logs.`,
 	flags := cmd.Flags()
 	config.Fleet.RegisterFlags(flags)
 	flags.Lookup("seed").DefValue = "a new one"
+	flags.StringSliceVar(&runs, "runs", check.Runs(), "the runs to make, each on a fleet of its own; the flags for faults and links concern only the first")
 	flags.IntVar(&config.Faults, "faults", 60, "go on until there have been this many faults")
 	flags.IntVar(&config.Answers, "answers", 1000, "and this many answers")
 	flags.StringSliceVar(&kinds, "only", nil, fmt.Sprint("the kinds of fault to draw from, of ", check.Kinds(), " (default: all but the sequences, which begin at lost-change)"))

@@ -157,6 +157,7 @@ func Judge(record *Record) *Verdict {
 	for _, what := range record.Stuck {
 		j.hold(Recovers, false, func() Violation { return Violation{Where: "the fleet", What: what} })
 	}
+	j.shops()
 	slices.SortFunc(j.verdict.Violations, func(a, b Violation) int {
 		return cmp.Or(a.At.Compare(b.At), cmp.Compare(a.What, b.What))
 	})

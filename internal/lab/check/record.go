@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/lab/check/shops"
 )
 
 // A Record is all that the clients of a run sent and got back, and all that was
@@ -40,6 +41,8 @@ type Record struct {
 	Faults    []*Fault
 	Edits     []*Edit
 	Trials    []*Trial
+	// Shops has the runs of package shops, which have fleets of their own.
+	Shops []*shops.Record `json:",omitempty"`
 	// Stuck lists what did not come back once its fault was over.
 	Stuck []string
 }

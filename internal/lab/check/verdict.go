@@ -22,7 +22,7 @@ type Verdict struct {
 	Seen map[string]map[string]int
 }
 
-var topics = []string{"batches", "faults", "answers", "questions", "selections", "rounds", "waits", "openings", "sharing", "missing"}
+var topics = []string{"batches", "faults", "answers", "questions", "selections", "rounds", "waits", "openings", "sharing", "missing", "shops"}
 
 func newVerdict(record *Record) *Verdict {
 	v := &Verdict{Tests: map[Promise]int{}, Seen: map[string]map[string]int{}}
@@ -123,7 +123,7 @@ func (v *Verdict) Print(w io.Writer, few int) {
 	}
 	fmt.Fprintf(w, "\n%-15s %10s %10s\n", "promise", "tests", "broken")
 	broken := v.Broken()
-	for _, promise := range promises {
+	for _, promise := range slices.Concat(promises, shopsPromises()) {
 		fmt.Fprintf(w, "%-15s %10d %10d\n", promise, v.Tests[promise], broken[promise])
 	}
 	shown := map[Promise]int{}

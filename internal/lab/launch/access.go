@@ -70,6 +70,9 @@ func (a Access) TokenOf(asker operators.Asker) string {
 // ReaderToken returns one that may ask, and no more.
 func (a Access) ReaderToken() string { return a.Token + "-reader" }
 
+// PersonalToken returns one that may ask, also about clients and agents.
+func (a Access) PersonalToken() string { return a.Token + "-personal" }
+
 // guard writes the files that a coordinator at addr needs, with names that
 // begin with prefix, and returns the flags that name them.
 func (a Access) guard(prefix, addr string) ([]string, error) {
@@ -91,6 +94,7 @@ func (a Access) guard(prefix, addr string) ([]string, error) {
 		tokens = fmt.Appendf(tokens, "%v ask,admin %x\n", asker, sha256.Sum256([]byte(a.TokenOf(asker))))
 	}
 	tokens = fmt.Appendf(tokens, "reader ask %x\n", sha256.Sum256([]byte(a.ReaderToken())))
+	tokens = fmt.Appendf(tokens, "personal ask,personal %x\n", sha256.Sum256([]byte(a.PersonalToken())))
 	flags := []string{"--tokens", prefix + ".tokens"}
 	if !isLoopback(addr) {
 		flags = append(flags, "--tls-cert", prefix+".crt", "--tls-key", prefix+".key")

@@ -10,6 +10,6 @@
 
 **Fix.** The branch goes by QUIC's own account of what is a repeat, as the coordinator did already. Both now share that code, and the 100 ms are gone.
 
-**Test.** `TestABranchThatIsSlowToFinishItsHandshakeLosesNoMoreThanThatTime`. On a link with a round trip of 600 ms, 300 ms of work took a dial from 0.9 s to 4.2 s, and from 1.4 s to 6.3 s if the coordinator started second. Now it adds the 300 ms.
+**Test.** `TestABranchThatIsSlowToFinishItsHandshakeLosesNoMoreThanThatTime`. On a link with a round trip of 600 ms, 300 ms of work took a dial from 0.9 s to 4.2 s, and from 1.4 s to 6.3 s if the coordinator started second. Now it adds the 300 ms. None of 360 runs on one core failed.
 
 **Cost.** QUIC builds its trace events for a branch's handshake, which is a dozen packets.

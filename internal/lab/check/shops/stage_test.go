@@ -1,0 +1,3 @@
+//test:fleet
+
+package shops
