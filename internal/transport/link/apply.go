@@ -173,7 +173,7 @@ func (a applicant) dial(ctx context.Context, to udp.Route, config *tls.Config) (
 	}
 	m.flights.begin()
 	transport := newTransport(m)
-	q, err = transport.Dial(ctx, to, config, quicConfig())
+	q, err = transport.Dial(ctx, to, config, m.flights.traced(quicConfig()))
 	if err == nil && a.keys != nil {
 		go remind(q, m)
 	}
