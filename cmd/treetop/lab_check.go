@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -30,7 +31,7 @@ the questions that take the most memory. It holds the record against each promis
 docs/reference/promises.md, and exits with 1 if any was broken. Give --dir to keep the nodes' logs.`,
 		Example: `  treetop lab check
   treetop lab check --branches 36 --coordinators 3 --faults 1000 --answers 10000
-  treetop lab check --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
+  treetop lab check --runs faults --only wipe,roll-back --dir /tmp/fleet --save run.json.gz
   treetop lab check --runs months,personal
   treetop lab check --runs memory --branches 200
   treetop lab check --runs faults --sequences
@@ -60,8 +61,8 @@ docs/reference/promises.md, and exits with 1 if any was broken. Give --dir to ke
 			} else {
 				config.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 				record, err = check.RunEach(cmd.Context(), config, runs)
-				if err == nil {
-					err = record.Save(save)
+				if record != nil {
+					err = errors.Join(err, record.Save(save))
 				}
 			}
 			if err != nil {

@@ -37,7 +37,7 @@ func TestEveryLineCountsOnceThroughFaults(t *testing.T) {
 	}
 	dir := *keepIn
 	if dir == "" {
-		dir = t.TempDir()
+		dir = launchtest.Folder(t, "")
 	}
 	f := newFleet(t, *binary, dir, []*site{
 		{name: "spooled", files: []string{"nginx.spool"}},
@@ -61,7 +61,7 @@ func TestEveryLineCountsOnceThroughFaults(t *testing.T) {
 	for _, breach := range j.breaches[:min(len(j.breaches), 20)] {
 		t.Error(breach)
 	}
-	t.Logf("%d breaches with -seed %d -faults-for %v; -dir keeps the record", len(j.breaches), *seed, *faultsFor)
+	t.Logf("%d breaches with -seed %d -faults-for %v", len(j.breaches), *seed, *faultsFor)
 }
 
 func (f *fleet) startAll() {

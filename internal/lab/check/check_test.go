@@ -1,6 +1,7 @@
 package check
 
 import (
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
@@ -69,22 +70,17 @@ func TestAFleetWithKeysOnDiskKeepsItsPromises(t *testing.T) {
 	}
 }
 
-// mustKeepPromises makes a run in a new folder under parent, and ends the test if that breaks a promise. The record is saved until the test ends.
+// mustKeepPromises makes a run in a new folder under parent, and ends the test if that breaks a promise. A test that fails keeps the record.
 func mustKeepPromises(t *testing.T, config Config, parent string) (record *Record, verdict *Verdict, saved string) {
 	t.Helper()
-	// A failure leaves this folder, with the record and the logs.
-	dir, err := os.MkdirTemp(parent, "treetop-check-")
-	if err != nil {
-		t.Fatal(err)
-	}
-	config.Fleet.Dir = dir
-	record, err = Run(t.Context(), config)
-	saved = filepath.Join(dir, "check.json.gz")
-	if err == nil {
-		err = record.Save(saved)
+	config.Fleet.Dir = launchtest.Folder(t, parent)
+	record, err := Run(t.Context(), config)
+	saved = filepath.Join(config.Fleet.Dir, "check.json.gz")
+	if record != nil {
+		err = errors.Join(err, record.Save(saved))
 	}
 	if err != nil {
-		t.Fatalf("%v\nThe logs are in %s.", err, dir)
+		t.Fatalf("seed %d: %v", *seed, err)
 	}
 	verdict = Judge(record)
 	t.Logf("seed %d\n%s", *seed, report(verdict))
@@ -94,7 +90,6 @@ func mustKeepPromises(t *testing.T, config Config, parent string) (record *Recor
 			"The logs are beside the record: treetop lab check --judge %s",
 			verdict.Broken(), first.Promise, first.Where, first.What, saved)
 	}
-	t.Cleanup(func() { os.RemoveAll(dir) })
 	return record, verdict, saved
 }
 

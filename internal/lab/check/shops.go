@@ -25,12 +25,13 @@ func Runs() []string {
 }
 
 // RunEach makes some of Runs, and returns one record of them all. That of the faults needs an idle machine, so the others follow it.
+// After an error, the record is what had been written until then, or nil.
 func RunEach(ctx context.Context, config Config, runs []string) (record *Record, err error) {
 	record = &Record{Seed: config.Fleet.Seed}
 	if slices.Contains(runs, faultsRun) {
 		record, err = Run(ctx, config)
 		if err != nil {
-			return nil, err
+			return record, err
 		}
 	}
 	kinds := slices.DeleteFunc(shops.Kinds(), func(kind shops.Kind) bool { return !slices.Contains(runs, string(kind)) })
@@ -49,6 +50,7 @@ func RunEach(ctx context.Context, config Config, runs []string) (record *Record,
 		together.Go(func() { record.Shops[i], failures[i] = shops.Run(ctx, kind, spec, noEtcd == nil) })
 	}
 	together.Wait()
+	record.Shops = slices.DeleteFunc(record.Shops, func(r *shops.Record) bool { return r == nil })
 	return record, errors.Join(failures...)
 }
 

@@ -67,13 +67,18 @@ func Judge(record *Record) *Verdict {
 		case x.path() == "/v1/report":
 			j.report(x)
 		case of == "client":
-			j.clientsIn(x)
+			j.expired(x.Sent, x.String(), func(client string) string {
+				if strings.Contains(x.Body, client) {
+					return "the answer"
+				}
+				return ""
+			})
 		case x.path() == "/v1/top" && of == "":
 			j.top(x)
 		}
 	}
 	for _, search := range record.Searches {
-		j.clientsInFiles(search)
+		j.expired(search.Began, "the files", func(client string) string { return search.Found[client] })
 	}
 	for _, a := range record.Acts {
 		if a.Action == stop {
@@ -83,7 +88,7 @@ func Judge(record *Record) *Verdict {
 	for _, peak := range record.Peaks {
 		limit := int64(branchBytes)
 		if peak.Coordinator {
-			limit = coordinatorBytes
+			limit = coordinatorBytes + coordinatorBytes/16 // a peak includes the pages of the program's own file
 		}
 		j.hold(WithinMemory, peak.Bytes <= limit, time.Time{}, peak.Node, "it took %d MiB, and may take %d", peak.Bytes>>20, limit>>20)
 	}
@@ -156,19 +161,14 @@ func (j *judge) goneBy(b *Batch) (earliest time.Time, found bool) {
 	return earliest, found
 }
 
-func (j *judge) clientsIn(x *Reply) {
+// expired checks that a reply or a search, which began at some time, has found no client that had to be gone. place says where it has found one.
+func (j *judge) expired(at time.Time, where string, place func(client string) string) {
 	for _, b := range j.Batches {
-		if gone, known := j.goneBy(b); b.Client != "" && known && x.Sent.After(gone) {
-			j.ofReply(x, Expires, !strings.Contains(x.Body, b.Client), "it shows a client of %s, %v after that had to be gone", b.Shop, x.Sent.Sub(gone))
-		}
-	}
-}
-
-func (j *judge) clientsInFiles(search *Search) {
-	for _, b := range j.Batches {
-		if gone, known := j.goneBy(b); b.Client != "" && known && search.Began.After(gone) {
-			file := search.Found[b.Client]
-			j.hold(Expires, file == "", search.Began, file, "it has a client, %v after that had to be gone", search.Began.Sub(gone))
+		if gone, known := j.goneBy(b); b.Client != "" && known && at.After(gone) {
+			found := place(b.Client)
+			if !j.hold(Expires, found == "", at, where, "%s has a client of %s from %v before, which had to be gone for %v", found, b.Shop, at.Sub(b.At), at.Sub(gone)) {
+				return
+			}
 		}
 	}
 }

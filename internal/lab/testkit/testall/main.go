@@ -31,7 +31,7 @@ func main() {
 	flag.StringVar(&o.run, "run", "", "run only the tests whose names match this `regexp`")
 	flag.StringVar(&o.stage, "stage", "", "run only the stages whose names match this `regexp`")
 	flag.IntVar(&o.count, "count", 1, "how often to run each test, in search of those that fail now and then")
-	flag.StringVar(&o.dir, "dir", "bin/test/all", "the `folder` for the tests' programs, and for times.tsv")
+	flag.StringVar(&o.dir, "dir", "bin/test/all", "the `folder` for the tests' programs, times.tsv and the output of failures")
 	flag.IntVar(&o.cores, "cores", runtime.NumCPU(), "how many cores to keep busy")
 	flag.BoolVar(&o.fresh, "fresh", false, "draw a fresh seed for each property test")
 	flag.BoolVar(&o.list, "list", false, "print each test with its build and stage, and run none")
@@ -54,7 +54,7 @@ func testAll(out io.Writer, o options, patterns []string) error {
 	if len(patterns) == 0 {
 		patterns = []string{"./..."}
 	}
-	results := newReport(out)
+	results := newReport(out, o.dir)
 	packages, err := findPackages(patterns)
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func testAll(out io.Writer, o options, patterns []string) error {
 	}
 	results.expect(jobs)
 	runStages(jobs, max(o.cores, 1), results)
-	return results.finish(o.dir)
+	return results.finish()
 }
 
 // runStages runs the stages that have real deadlines in turn, and the others beside them.

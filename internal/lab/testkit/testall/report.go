@@ -18,14 +18,16 @@ import (
 type report struct {
 	out   io.Writer
 	start time.Time
+	// dir gets the times, and the whole output of each failure.
+	dir string
 
 	mu      sync.Mutex
 	left    map[*testPackage]int
 	results []result
 }
 
-func newReport(out io.Writer) *report {
-	return &report{out: out, start: time.Now(), left: map[*testPackage]int{}}
+func newReport(out io.Writer, dir string) *report {
+	return &report{out: out, dir: dir, start: time.Now(), left: map[*testPackage]int{}}
 }
 
 func (r *report) note(format string, args ...any) {
@@ -52,6 +54,7 @@ func (r *report) add(ended result) {
 		seeds := strings.Join(ended.seedVariables(), " ")
 		fmt.Fprintf(r.out, "This failed: %s go test %s %s -run '^%s$'\n", seeds, ended.build.flags, ended.pkg.name, ended.test)
 		fmt.Fprint(r.out, chatter.ReplaceAllString(ended.output, ""))
+		r.save(ended)
 	}
 	r.left[ended.pkg]--
 	if r.left[ended.pkg] > 0 {
@@ -69,9 +72,23 @@ func (r *report) add(ended result) {
 	fmt.Fprintf(r.out, "%s\t%s\t%.3fs\n", word, ended.pkg.name, wall.Seconds())
 }
 
-// finish saves every run's times in a folder, and prints the longest, the failures and the totals.
+// save keeps a failure's output under a name of its own, since it may never come again.
+func (r *report) save(failure result) {
+	file, err := os.CreateTemp(r.dir, failure.test+"-*.log")
+	if err == nil {
+		_, err = file.WriteString(failure.output)
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		fmt.Fprintf(r.out, "Its output could not be saved: %v\n", err)
+	} else {
+		fmt.Fprintf(r.out, "Its output is in %s\n", file.Name())
+	}
+}
+
+// finish saves every run's times, and prints the longest, the failures and the totals.
 // Each failure has its reasons again, since the end of a long output may be all that is kept.
-func (r *report) finish(dir string) error {
+func (r *report) finish() error {
 	slices.SortFunc(r.results, func(a, b result) int { return cmp.Compare(b.wall, a.wall) })
 	lines, counts := []string{"seconds\tprocessor\tstage\tbuild\toutcome\tpackage\ttest\n"}, map[outcome]int{}
 	var failures strings.Builder
@@ -85,7 +102,7 @@ func (r *report) finish(dir string) error {
 			}
 		}
 	}
-	path := filepath.Join(dir, "times.tsv")
+	path := filepath.Join(r.dir, "times.tsv")
 	fmt.Fprintf(r.out, "The longest, from %s:\n%s%s", path, strings.Join(lines[:min(len(lines), 11)], ""), &failures)
 	fmt.Fprintf(r.out, "%d passed, %d failed, %d skipped\n", counts[passed], counts[failed], counts[skipped])
 	err := os.WriteFile(path, []byte(strings.Join(lines, "")), 0o644)
