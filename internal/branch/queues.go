@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/report"
 	"github.com/fernway/treetop/internal/core/wire"
 )
 
@@ -22,6 +23,8 @@ const (
 	queueBytes = 24 << 20
 	// An item that a reply names or lists takes about itemBytes while that is made, and a ceiling ceilingBytes.
 	itemBytes, ceilingBytes = 160, 8
+	// A key is in the table's answer, the reply, and its encoding.
+	keyCopies = 3
 )
 
 // A large call of later rounds goes first, while the store may still have what their first rounds found. Paged calls go by their pins.
@@ -90,10 +93,16 @@ func (s *session) readBytes(p *pin, read *wire.Read) int {
 		}
 	}
 	bytes, items := p.ReadBytes(tables...)
-	report := ask.GetReport()
 	listed := int(max(ask.GetLeaders(), ask.GetAllLeaders(), ask.GetList().GetSkipLeaders())+ask.GetRunners()) +
-		wire.Count(ask.GetList().GetUnder()) + wire.Count(ask.GetKeys().GetUnder()) + wire.Count(report.GetAdd())
-	return bytes + min(listed, items)*itemBytes + min(int(report.GetMostCeilings()), items)*ceilingBytes
+		wire.Count(ask.GetList().GetUnder()) + wire.Count(ask.GetKeys().GetUnder()) + wire.Count(ask.GetReport().GetAdd())
+	keyed := int(ask.GetLeaderKeys()) + wire.Count(ask.GetKeys().GetUnder())
+	if ask.GetWholeKeys() {
+		keyed = listed
+	}
+	if !ask.GetPaged() { // any key may be of the longest
+		bytes += min(keyed, items, report.MaxKeyedLeaders) * keyCopies * item.MaxKeyBytes
+	}
+	return bytes + min(listed, items)*itemBytes + min(int(ask.GetReport().GetMostCeilings()), items)*ceilingBytes
 }
 
 func (q *readQueue) enter(ctx context.Context, bytes int, rank uint64) (leave func(), _ error) {

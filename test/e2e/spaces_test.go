@@ -166,6 +166,8 @@ func TestPersonalDataIsKeptOnlyAsTheFleetSays(t *testing.T) {
 // Each story ends with a branch that has not heard of the present setting from its start, or never hears it.
 func TestPersonalDataGoesFromABranchThatWasAway(t *testing.T) {
 	const till = "198.51.100.77"
+	// The fleet's store dates a change of the settings by the real clock.
+	setClock := func(r *rig, hours time.Duration) { r.clock.Store(time.Now().Add(hours * time.Hour).Unix()) }
 	keepFor := func(r *rig, c node, retention time.Duration) {
 		r.changeSettings(c, func(s *client.Settings) { s.PersonalSeconds = int64(retention.Seconds()) })
 	}
@@ -178,14 +180,14 @@ func TestPersonalDataGoesFromABranchThatWasAway(t *testing.T) {
 			c.stop()
 			r.copyDir("b1", "restored")
 			r.wipe("restored")
-			r.setHour(6)
+			setClock(r, 5)
 			r.branch("b1")
 		},
 		"it was off while the setting was": func(r *rig, c, b node) {
 			b.stop()
-			r.setHour(1)
 			keepFor(r, c, 0)
 			keepFor(r, c, 5*time.Hour)
+			setClock(r, 0)
 			r.branch("b1")
 		},
 		"it has taken a timed backup": func(r *rig, _, b node) {
@@ -196,20 +198,20 @@ func TestPersonalDataGoesFromABranchThatWasAway(t *testing.T) {
 				return err
 			})
 			r.check(os.Link(r.path("backups/backup-000001.tar"), r.path("kept.tar")))
-			r.setHour(6)
+			setClock(r, 5)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1, "b1")
-			r.setHour(0)
-			c := r.coordinator(0)
-			keepFor(r, c, 5*time.Hour)
-			b := r.branch("b1")
+			setClock(r, -1)
+			c, b := r.coordinator(0), r.branch("b1")
 			c.await("b1", client.StateUp)
+			keepFor(r, c, 5*time.Hour)
 			r.eventually(func() error {
 				_, err := os.Stat(r.path("b1/" + store.SettingsText))
 				return err
 			})
+			c.top("") // it has acted on them by the time that it answers this
 			b.post(withSpaces + "\t/a\t1\t1\nclient\t" + till + "\t1\t1\n")
 			c.want("of=client", "exact "+till+"=1")
 			story(r, c, b)

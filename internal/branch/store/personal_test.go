@@ -33,6 +33,7 @@ func sendClient(t *testing.T, s *Store, producer string, number uint64, client s
 // allBytes returns the contents of every file of a store, once it has settled.
 func allBytes(s *Store) (all []byte) {
 	settle(s)
+	settle(s) // the committer may have looked at the time just before the first
 	for _, name := range must(s.opts.FS.List(s.opts.Dir)) {
 		if file, err := s.opts.FS.Open(s.folder.Path(name)); err == nil {
 			all = append(all, must(io.ReadAll(file))...)
