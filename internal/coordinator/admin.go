@@ -13,6 +13,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/core/anonymous"
 	"github.com/fernway/treetop/internal/transport/httpapi"
@@ -37,7 +38,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if !n.caughtUp.Load() {
-		return errNotCaughtUp
+		return question.ErrNotCaughtUp
 	}
 	text, err := io.ReadAll(io.LimitReader(r.Body, roster.MaxBytes+1))
 	if err != nil {
@@ -48,7 +49,7 @@ func (n *Node) changeRoster(w http.ResponseWriter, r *http.Request) error {
 		return httpapi.Problemf(http.StatusBadRequest, "the roster is not valid: %v", err)
 	}
 	// The branches may yet show a later roster, and putting that back would undo this edit.
-	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+	if err := n.questions.AwaitReady(r.Context(), question.StartPatience); err != nil {
 		return err
 	}
 	n.putting.RLock()
@@ -175,10 +176,10 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 	}
 	revocation, err := n.ledger.Revoke(r.Context(), client.Revocation{Serial: request.Serial, Branch: holder, Reason: request.Reason, At: n.config.Now().UTC()})
 	if errors.Is(err, roster.ErrOutdated) && n.ledger.Revoked(request.Serial) {
-		n.enforce()
-		return outdated(fmt.Errorf("the certificate is barred from now on, but that is not confirmed, so send it again once this is mended: %w", err))
+		n.questions.Enforce()
+		return question.Outdated(fmt.Errorf("the certificate is barred from now on, but that is not confirmed, so send it again once this is mended: %w", err))
 	} else if errors.Is(err, roster.ErrOutdated) {
-		return outdated(fmt.Errorf("the revocation is not in force, so send it again once this is mended: %w", err))
+		return question.Outdated(fmt.Errorf("the revocation is not in force, so send it again once this is mended: %w", err))
 	} else if err != nil {
 		return n.unsaved(err)
 	}
@@ -186,7 +187,7 @@ func (n *Node) revoke(w http.ResponseWriter, r *http.Request) (err error) {
 	revocation.Unwitnessed = n.publish(r.Context())
 	// It is in force at once. But the branches may yet show a later state, and putting that back would lift it.
 	if revocation.Unwitnessed && n.fleet.AwaitsWitnesses() {
-		if _, err := n.confirm(r.Context()); err != nil {
+		if _, err := n.questions.Confirm(r.Context()); err != nil {
 			return err
 		}
 		revocation.Unwitnessed = n.publish(r.Context())

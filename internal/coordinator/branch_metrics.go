@@ -6,15 +6,26 @@ import (
 	"math/big"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/question"
 )
 
 // staleAfter so many turns without a new answer, a question's traffic is no longer exported.
 const staleAfter = 5
+
+// isStale reports whether an answer of some age is too old for series that have no age beside them.
+// A turn lasts as long as its asking, if that takes longer than the time between two.
+func (s *standingState) isStale(age, turn time.Duration) bool {
+	if s.failure == nil {
+		turn = max(turn, s.took)
+	}
+	return age > staleAfter*turn
+}
 
 func trafficSeries(name, help string, labels ...string) *prometheus.Desc {
 	return prometheus.NewDesc("treetop_traffic_"+name, help, append([]string{"question", "group", "branch", "region"}, labels...), nil)
@@ -44,24 +55,22 @@ func (n *Node) serveBranchMetrics(w http.ResponseWriter, r *http.Request) error 
 	series, answers := 2*len(current.Entries), map[string]*client.Traffic{}
 	for _, s := range n.standingQuestions() {
 		state := n.stateOf(s)
-		// These series have no age beside them, so an old answer must not pass for the present.
-		stale := state.failure != nil && n.ageSeconds(state) > staleAfter*n.config.StandingEvery.Seconds()
-		if t := state.traffic; t != nil && !stale && n.ledger.Outdated() == nil {
+		if t := state.traffic; t != nil && !state.isStale(seconds(n.ageSeconds(state)), n.config.StandingEvery) && n.ledger.Outdated() == nil {
 			series, answers[s.name] = series+len(t.Groups)*(7+len(n.config.Counters)), t
 		}
 	}
 	return scrape(w, r, series, func(gauge gauger) {
 		// Until the branches have had time to connect, all would seem to be down.
-		if n.caughtUp.Load() && n.awaited() == nil {
+		if n.caughtUp.Load() && n.questions.IsReady() {
 			for _, b := range n.branches().Branches {
 				collectBranch(b, gauge.of(b.Name, b.Labels[region]))
 			}
 		}
-		for question, t := range answers {
+		for name, t := range answers {
 			for _, g := range t.Groups {
 				labels := map[string]string{region: g.Labels[region]}
 				labels[t.Group] = g.Name
-				collectGroup(g, t.Seconds, gauge.of(question, g.Name, labels[nameLabel], labels[region]))
+				collectGroup(g, t.Seconds, gauge.of(name, g.Name, labels[question.NameLabel], labels[region]))
 			}
 		}
 	})

@@ -22,6 +22,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/desk"
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
@@ -96,7 +97,7 @@ type Node struct {
 	engine        *engine.Engine
 	standing      atomic.Pointer[standingFile]
 	desk          *desk.Desk
-	suspensions   suspensions
+	questions     *question.Service
 	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new.
 	doubted bool
 	// readingFile is held from reading the roster file until that is noted.
@@ -113,20 +114,14 @@ type Node struct {
 	foundOpen atomic.Bool
 	// loaded is closed once the engine has read its files.
 	loaded chan struct{}
-	// held counts the questions that are waiting for the node to be ready.
-	held atomic.Int64
 	// retaining guards retentionFile.
 	retaining sync.Mutex
-	// enforcing guards enforced, which has the rules as of the last enforce.
-	enforcing sync.Mutex
-	enforced  roster.Rules
 	// accepting lets one saveAccepted run at a time, and accepted is the text that it last wrote.
 	accepting sync.Mutex
 	accepted  string
 	// rollbacks is as in acceptances. It is set before the coordinator has caught up, and never changes after.
 	rollbacks map[string]uint64
 
-	removed removedBranches
 	standby
 	storedTotals
 }
@@ -174,9 +169,6 @@ func Open(config Config) (_ *Node, err error) {
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
 		return nil, err
 	}
-	if err := n.loadStanding(); err != nil {
-		return nil, err
-	}
 	n.desk = &desk.Desk{
 		Identity: config.Identity, Ledger: n.ledger, Ready: n.caughtUp.Load, Audit: n.http,
 		AwaitWitnesses: n.awaitWitnessesOfJoins,
@@ -208,6 +200,15 @@ func Open(config Config) (_ *Node, err error) {
 		return nil, err
 	}
 	if err := n.openMirror(); err != nil {
+		return nil, err
+	}
+	n.questions = question.New(question.Config{
+		HTTP: n.http, Ledger: n.ledger, Fleet: n.fleet, Engine: n.engine, Totals: n.totals, Peers: n.peers, Health: n.health,
+		Authority: config.Identity.Authority, CaughtUp: n.caughtUp.Load, Loaded: n.loaded, KeepTotals: n.keepSoon, NoteTotals: n.noteTotals,
+		Counters: config.Counters, Hour: config.Hour, Retention: config.Retention, Plan: config.Plan, Now: config.Now, Uptime: config.Uptime,
+	})
+	n.http.Finish = n.questions.Finish
+	if err := n.loadStanding(); err != nil {
 		return nil, err
 	}
 	n.registerMetrics()

@@ -15,19 +15,9 @@ import (
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/core/item"
 )
-
-func TestAWindowLastsUntilItsSnapshots(t *testing.T) {
-	parts := []answerPart{{takenAt: time.Unix(1012, 0)}, {takenAt: time.Unix(9000, 0)}, {takenAt: time.Unix(1011, 0)}, {takenAt: time.Unix(5, 0), missing: true}}
-	for _, asked := range []int64{1002, 1012, 1290} {
-		for until, want := range map[int64]float64{0: 12, 1300: 12, 1005: 5} {
-			if got := lengthSoFar(item.Selection{Since: 1000, Until: until}, parts, time.Unix(asked, 0)); got != want {
-				t.Errorf("a window until %d, asked for at %d, has lasted %v s; want %v", until, asked, got, want)
-			}
-		}
-	}
-}
 
 // outputsOf returns all that shows an answer, but for JSON. The console's CSV is held to this one by its own tests.
 func outputsOf(a *client.Answer) map[string]string {
@@ -43,7 +33,7 @@ func outputsOf(a *client.Answer) map[string]string {
 // outputsOfTraffic is outputsOf for traffic that has an answer's coverage.
 func outputsOfTraffic(a *client.Answer) map[string]string {
 	g := client.Group{Branches: 1, Answered: 1, Counters: map[string]client.Bounds{a.By: {}}, PartlyCounted: slices.Collect(maps.Keys(a.PartlyCounted))}
-	traffic := &client.Traffic{Status: a.Status, Group: nameLabel, Groups: []client.Group{g}, Total: g, Coverage: a.Coverage}
+	traffic := &client.Traffic{Status: a.Status, Group: question.NameLabel, Groups: []client.Group{g}, Total: g, Coverage: a.Coverage}
 	var series string
 	collectTraffic(traffic, printTo(&series))
 	return map[string]string{
@@ -61,8 +51,8 @@ func printTo(series *string) gauger {
 
 func TestAShareOfLinksThatWereNotAllCountedIsMarked(t *testing.T) {
 	n := &Node{fleet: &fleet.Fleet{}}
-	n.config.Counters = []string{fetchedCounter}
-	counting := &share{values: map[string]client.Count{fetchedCounter: 900}, part: &answerPart{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
+	n.config.Counters = []string{"bytes_missed"}
+	counting := &share{values: map[string]client.Count{"bytes_missed": 900}, part: &answerPart{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
 	idle := &share{part: &answerPart{}}
 	counting.Kbps, idle.Kbps = 8, 8
 	g := n.group(item.Selection{Since: 1}, 1, []*share{counting, idle})

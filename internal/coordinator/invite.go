@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
@@ -36,17 +37,17 @@ func (n *Node) invite(w http.ResponseWriter, r *http.Request) error {
 	}
 	// A newer fleet.db would bring back the invitation that this one replaces.
 	if n.fleet.AwaitsWitnesses() {
-		if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+		if err := n.questions.AwaitReady(r.Context(), question.StartPatience); err != nil {
 			return err
 		}
 	}
-	before := n.rules()
+	before := n.questions.Rules()
 	invitation, err := n.desk.Invite(r.Context(), request.Branch, time.Now().Add(life).UTC())
 	if err != nil {
 		return n.unsaved(err)
 	}
 	made := n.describeInvitation(request.Branch)
-	made.Unwitnessed = n.rules() != before && n.publish(r.Context())
+	made.Unwitnessed = n.questions.Rules() != before && n.publish(r.Context())
 	made.Text = invitation.String()
 	_, made.Port, _ = net.SplitHostPort(n.BranchAddr())
 	return httpapi.WriteJSON(w, made)
@@ -74,7 +75,7 @@ func (n *Node) awaitWitnessesOfJoins(ctx context.Context) error {
 	if !n.foundOpen.Load() && !n.fleet.AwaitsWitnesses() {
 		return nil
 	}
-	return n.awaitReady(ctx, joinPatience)
+	return n.questions.AwaitReady(ctx, joinPatience)
 }
 
 func (n *Node) describeInvitation(branch string) client.Invitation {

@@ -5,9 +5,13 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
+
+// checkEvery is how often a recovery looks whether its wait is over.
+const checkEvery = 50 * time.Millisecond
 
 func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	var request struct {
@@ -16,7 +20,7 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(r, &request); err != nil {
 		return err
 	}
-	if err := n.awaitReady(r.Context(), questionPatience); err != nil {
+	if err := n.questions.AwaitReady(r.Context(), question.StartPatience); err != nil {
 		return err
 	}
 	dryRun := r.Method != http.MethodPost
@@ -47,7 +51,7 @@ func (n *Node) acceptRoster(w http.ResponseWriter, r *http.Request) error {
 func (n *Node) unsaved(err error) error {
 	switch {
 	case errors.Is(err, roster.ErrOutdated):
-		return outdated(err)
+		return question.Outdated(err)
 	case errors.Is(err, roster.ErrNothingToAccept):
 		return httpapi.Problemf(http.StatusConflict, "%v", err)
 	}

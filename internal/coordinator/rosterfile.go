@@ -70,7 +70,7 @@ func (n *Node) reloadRoster(ctx context.Context, asked bool) error {
 		askedAt = n.ledger.Roster().Version
 	}
 	// Nobody sends a signal again, so this outlasts the longest wait for branches.
-	if err := n.awaitReady(ctx, time.Minute); err != nil {
+	if err := n.questions.AwaitReady(ctx, time.Minute); err != nil {
 		return err
 	}
 	return n.applyRosterFile(ctx, askedAt, earlier)

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
@@ -23,6 +24,8 @@ const (
 	maxSettingsBytes = 1024
 	// Each address that does not answer costs every branch a dial now and then.
 	maxCoordinators = 8
+	// mostPersonal is the longest retention of the personal spaces.
+	mostPersonal = 30 * 24 * time.Hour
 )
 
 var hostName = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)

@@ -12,8 +12,8 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/roster"
-	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -24,7 +24,7 @@ const (
 	firstRetry = 2 * time.Second
 	// A change of the rules is noticed within rulesEvery.
 	rulesEvery = time.Second
-	// renewalPatience outlasts two askings of 70 s: the active coordinator's, and then this one's own.
+	// renewalPatience outlasts two askings of 70 s: one that is under way, and the next.
 	renewalPatience = 150 * time.Second
 	// standingAsker is whom they count against, among the tokens and addresses of other askers.
 	standingAsker = "standing questions"
@@ -45,6 +45,8 @@ type standingState struct {
 	// traffic takes its place if the question is about that.
 	traffic *client.Traffic
 	asked   time.Duration
+	// took is how long it took to get.
+	took time.Duration
 	// answeredBy is the URL of the coordinator that gave it, if that is another.
 	answeredBy string
 	// rules were in force when it was asked for, and tried when the last asking began.
@@ -61,7 +63,7 @@ type standingRules struct {
 }
 
 func (n *Node) standingRules() standingRules {
-	rules := standingRules{Rules: n.rules()}
+	rules := standingRules{Rules: n.questions.Rules()}
 	for _, generation := range n.ledger.Voided() {
 		rules.accepted += generation
 	}
@@ -124,7 +126,7 @@ func (n *Node) refresh(ctx context.Context, s *standingQuestion, rules standingR
 	old := s.state.Load()
 	asking, stop := rules.whileTheyHold(ctx, n.standingRules)
 	defer stop()
-	state, err := n.askAnywhere(asking, s.query)
+	state, err := n.askOnce(asking, s.query)
 	if !rules.holdUnder(n.standingRules()) {
 		return false
 	}
@@ -159,37 +161,34 @@ func (r standingRules) whileTheyHold(ctx context.Context, now func() standingRul
 	return ctx, cancel
 }
 
-// askOnce reads a question as of now, since its window may slide, and returns one of the two kinds of answer.
-func (n *Node) askOnce(ctx context.Context, query string) (answer *engine.Answer, traffic *client.Traffic, _ error) {
+// askOnce returns a new state with only an answer. It reads the question as of now, since its window may slide.
+func (n *Node) askOnce(ctx context.Context, query string) (*standingState, error) {
+	began := time.Now()
 	q, err := n.readStanding(query)
-	if err == nil && q.Key == item.AllKeys {
-		traffic, err = n.traffic(ctx, q)
-	} else if err == nil {
-		answer, err = n.top(ctx, q.question)
+	if err != nil {
+		return nil, err
 	}
-	return answer, traffic, err
+	reply, err := n.questions.Ask(ctx, q, question.EveryRight)
+	if err != nil {
+		return nil, err
+	}
+	return &standingState{answer: reply.Top, traffic: reply.Traffic, asked: reply.Asked, took: time.Since(began), answeredBy: reply.AnsweredBy}, nil
 }
 
 // stateOf returns a question's state, without an answer that the present rules have withdrawn.
 // While the coordinator would not hear of one, the answer is unverified.
 func (n *Node) stateOf(s *standingQuestion) *standingState {
-	state := s.state.Load()
+	state := *s.state.Load()
 	if !state.rules.holdUnder(n.standingRules()) {
 		return &standingState{failure: state.failure}
 	}
-	doubt := n.ledger.Unverified()
-	if doubt != nil && state.traffic != nil {
-		state = new(*state)
-		state.traffic = new(*state.traffic)
-		state.traffic.Status, state.traffic.Unverified = client.Incomplete, doubt
-	}
-	if doubt != nil && state.answer != nil {
-		state = new(*state)
-		state.answer = new(*state.answer)
-		state.answer.Answer = new(*state.answer.Answer)
-		markUnverified(state.answer.Answer, doubt)
-	}
-	return state
+	reply := state.reply().WithDoubt(n.ledger.Unverified())
+	state.answer, state.traffic = reply.Top, reply.Traffic
+	return &state
+}
+
+func (s *standingState) reply() *question.Reply {
+	return &question.Reply{Top: s.answer, Traffic: s.traffic, AnsweredBy: s.answeredBy}
 }
 
 // awaitRenewal waits, if the answer has been withdrawn, until an asking under the present rules has ended.
@@ -236,37 +235,29 @@ func (n *Node) serveStandingAnswer(w http.ResponseWriter, r *http.Request) error
 	if i < 0 {
 		return httpapi.Problemf(http.StatusNotFound, "this coordinator has no standing question %q: add it to the file that --standing names", name)
 	}
-	doubt, err := n.confirm(r.Context())
+	doubt, err := n.questions.Confirm(r.Context())
 	if err != nil {
 		return err
 	}
 	questions[i].awaitRenewal(r.Context(), n.standingRules)
 	state := n.stateOf(questions[i])
-	if state.answeredBy != "" {
-		w.Header().Set(client.AnsweredByHeader, state.answeredBy)
-	}
+	reply := state.reply()
 	switch {
 	case state.traffic != nil:
-		traffic := *state.traffic
-		traffic.AgeSeconds = n.ageSeconds(state)
-		if doubt != nil {
-			traffic.Status, traffic.Unverified = client.Incomplete, doubt
-		}
-		if err := engine.ReserveListing(r.Context(), n.ledger.Roster()); err != nil {
-			return err
-		}
-		return httpapi.WriteJSON(w, traffic)
-	case state.answer == nil && state.failure != nil:
-		return httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: %v", name, state.failure)
-	case state.answer == nil:
-		return httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: ask again in a moment", name)
+		reply.Traffic = new(*state.traffic)
+		err = engine.ReserveListing(r.Context(), n.ledger.Roster())
+		reply.Traffic.AgeSeconds = n.ageSeconds(state)
+	case state.answer != nil:
+		reply.Top = new(*state.answer)
+		reply.Top.Answer, err = new(*state.answer.Answer), state.answer.Reserve(r.Context())
+		reply.Top.AgeSeconds = n.ageSeconds(state)
+	case state.failure != nil:
+		err = httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: %v", name, state.failure)
+	default:
+		err = httpapi.Laterf(http.StatusServiceUnavailable, "%s has no answer yet: ask again in a moment", name)
 	}
-	if err := state.answer.Reserve(r.Context()); err != nil {
+	if err != nil {
 		return err
 	}
-	aged := *state.answer
-	aged.Answer = new(*state.answer.Answer)
-	aged.AgeSeconds = n.ageSeconds(state)
-	markUnverified(aged.Answer, doubt)
-	return httpapi.AppendJSON(w, aged.Encoder(r.Context()))
+	return reply.WithDoubt(doubt).Write(r.Context(), w)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"os"
 	"regexp"
@@ -14,11 +13,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/crew"
 	"github.com/fernway/treetop/internal/sys/textfile"
-	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (
@@ -85,12 +83,12 @@ func (n *Node) parseStanding(text []byte) (questions []*standingQuestion, _ erro
 			return nil, fail("%v", err)
 		}
 		s.state.Store(&standingState{})
-		s.series = mostSeries(q.question)
+		s.series = mostSeries(q)
 		if at := slices.IndexFunc(inForce, func(old *standingQuestion) bool { return old.name == s.name && old.query == s.query }); at >= 0 {
 			s = inForce[at]
 		}
 		questions, series = append(questions, s), series+s.series
-		if q.Key == item.AllKeys {
+		if q.Kind == question.Traffic {
 			traffic++
 		}
 		if len(questions) > maxStandingQuestions || series > maxStandingSeries {
@@ -127,16 +125,14 @@ func timeless(query string, step time.Duration) string {
 	return strings.Join(parameters, "&")
 }
 
-// readStanding returns a question of either kind. One about traffic has item.AllKeys for its Key.
-func (n *Node) readStanding(text string) (q trafficQuestion, err error) {
+// readStanding reads a ranking, or a question about traffic.
+func (n *Node) readStanding(text string) (*question.Request, error) {
+	kind := question.Top
 	text, isTraffic := strings.CutPrefix(text, aboutTraffic)
-	query := httpapi.ParseQuery(&http.Request{URL: &url.URL{RawQuery: text}})
 	if isTraffic {
-		q, err = n.readTraffic(query)
-	} else {
-		q.question, err = n.readTop(query)
+		kind = question.Traffic
 	}
-	q.Asker = standingAsker
+	q, err := n.questions.Parse(kind, text, standingAsker)
 	if err == nil && q.Selection.Space.Personal() {
 		err = errors.New("a standing question cannot be about clients or agents: any token could read its answer, and Prometheus would keep it")
 	}

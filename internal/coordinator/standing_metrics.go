@@ -15,6 +15,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
@@ -78,10 +79,10 @@ const namedMissing = 20
 const namedSources = 100
 
 // mostSeries returns how many series a question can have in one scrape.
-func mostSeries(q *question) int {
+func mostSeries(q *question.Request) int {
 	const ofQuestion, ofComparison, ofKey = 21 + namedMissing, 5, 6
 	columns := q.Also.With(q.Selection.Counter)
-	series := ofQuestion + 2*namedSources*len(q.sources) + columns.Counters().Len()
+	series := ofQuestion + 2*namedSources*len(q.Sources) + columns.Counters().Len()
 	if columns.Has(item.Before) {
 		series += ofComparison
 	}
@@ -303,7 +304,7 @@ func collectAnswer(a *engine.Answer, gauge gauger, label func(key string) string
 		if ratios.ByteHitRatio != nil {
 			gauge(byteHitRatioDesc, *ratios.ByteHitRatio, key)
 		}
-		for counter, b := range boundsOf(a.By, it) {
+		for counter, b := range question.BoundsOf(a.By, it) {
 			gauge(lowerDesc, toFloat(b.Lower, big.ToNegativeInf), key, counter)
 			gauge(upperDesc, atMost(b.Upper), key, counter)
 		}

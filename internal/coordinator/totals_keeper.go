@@ -22,6 +22,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/window"
@@ -29,8 +30,6 @@ import (
 
 const (
 	totalsAsker = "stored totals"
-	// storedObjects is how many are kept of each day and month.
-	storedObjects = 100
 	// The keeper may take keeperShare of the slowest link. A question about totals takes about totalsBytes of it, packets and all.
 	keeperShare, totalsBytes = 0.02, 400
 	// The coordinator is idle once idleLooks in a row have found no question. With crowd questions under way, the keeper gives up its own.
@@ -156,7 +155,7 @@ func (k *totalsKeeper) lookAtBranches() (anyUp bool) {
 
 // pass asks about every period that needs it, the newest of each kind first.
 func (k *totalsKeeper) pass(ctx context.Context) error {
-	c, now := k.calendar(), k.config.Now().Unix()
+	c, now := k.questions.Calendar(), k.config.Now().Unix()
 	firstMonth := c.Start(c.DateOf(now).Month().AddMonths(-window.KeptMonths))
 	list, err := k.totals.Heads(firstMonth)
 	if err != nil {
@@ -170,7 +169,7 @@ func (k *totalsKeeper) pass(ctx context.Context) error {
 	// Lines may count a minute late, which is a thirtieth of an hour with a minute to spare.
 	ended := now - c.Hour/30
 	for _, kind := range []totals.Kind{totals.Month, totals.Hour, totals.Day} {
-		oldest, pending, fleetHasOlder := max(firstMonth, k.oldestKept()), maps.Clone(k.pending), true
+		oldest, pending, fleetHasOlder := max(firstMonth, k.questions.OldestKept()), maps.Clone(k.pending), true
 		if kind == totals.Hour {
 			oldest = max(oldest, now-window.KeptHours*c.Hour)
 		}
@@ -202,7 +201,8 @@ func (k *totalsKeeper) fetch(ctx context.Context, head *totals.RecordHead, all b
 	if err != nil {
 		return err
 	}
-	q, names := &question{read: k.config.Now()}, []string{}
+	read, names := k.config.Now(), []string{}
+	var where map[string][]string
 	for name, always := range pending {
 		if e := had.Of(name); always || e == nil || e.Flaws != 0 || e.Seq == 0 {
 			names = append(names, name)
@@ -213,13 +213,12 @@ func (k *totalsKeeper) fetch(ctx context.Context, head *totals.RecordHead, all b
 	if !all && len(names) == 0 {
 		return nil
 	} else if !all {
-		q.Where = map[string][]string{nameLabel: names}
+		where = map[string][]string{question.NameLabel: names}
 	}
-	q.Asker = totalsAsker
 	var news *totals.Record
 	var traffic *client.Traffic
 	err = k.whenIdle(ctx, func(ctx context.Context) (bytes float64, err error) {
-		news, traffic, err = k.askTotals(ctx, q, p)
+		news, traffic, err = k.questions.FetchTotals(ctx, totalsAsker, where, p)
 		return totalsBytes, err
 	})
 	refused := errors.Is(err, schedule.ErrWindow)
@@ -238,7 +237,7 @@ func (k *totalsKeeper) fetch(ctx context.Context, head *totals.RecordHead, all b
 		}
 	}
 	if all {
-		news.Fetched, news.Refused = q.read.Unix(), refused
+		news.Fetched, news.Refused = read.Unix(), refused
 	} else if len(news.Entries) == 0 {
 		return nil
 	}
@@ -252,7 +251,7 @@ func (k *totalsKeeper) fetch(ctx context.Context, head *totals.RecordHead, all b
 // fetchTops asks for the objects of the days and months that branches keep. Each is followed by a long rest,
 // so it leaves some to the next pass. A fleet with a retention is to forget its keys, so it has none stored.
 func (k *totalsKeeper) fetchTops(ctx context.Context) error {
-	c, now, began := k.calendar(), k.config.Now().Unix(), time.Now()
+	c, now, began := k.questions.Calendar(), k.config.Now().Unix(), time.Now()
 	tried := map[totals.Period]bool{}
 	var wanted []totals.Period
 	for kind, kept := range map[totals.Kind]int{totals.Month: window.KeptMonths, totals.Day: window.KeptDays} {
@@ -282,20 +281,17 @@ func (k *totalsKeeper) fetchTops(ctx context.Context) error {
 
 // fetchTop asks for a period's objects, if the stored ones are of less traffic than its totals.
 func (k *totalsKeeper) fetchTop(ctx context.Context, p totals.Period) error {
-	counter := max(slices.Index(k.config.Counters, defaultCounter), 0)
+	counter := max(slices.Index(k.config.Counters, question.DefaultCounter), 0)
 	record, err := k.totals.Get(p, nil)
 	if err != nil || record.Traffic(counter) <= cmp.Or(record.Top, new(totals.Top)).Traffic {
 		return err
 	}
-	q := &question{read: k.config.Now()}
-	// It is cold so that it takes no memory from the views that people use.
-	q.Selection.Counter, q.K, q.Asker, q.Cold, q.Explain = counter, storedObjects, totalsAsker, true, true
 	return k.whenIdle(ctx, func(ctx context.Context) (bytes float64, _ error) {
-		a, err := k.askTop(ctx, q, p)
+		a, err := k.questions.FetchTop(ctx, totalsAsker, counter, p)
 		if a == nil || a.Unverified != nil {
 			return totalsBytes, err
 		}
-		_, err = k.totals.Add(&totals.Record{Period: p, Top: topOf(a, counter, record)})
+		_, err = k.totals.Add(&totals.Record{Period: p, Top: question.TopOf(a, counter, record)})
 		k.noteTotals(err)
 		for _, round := range a.Explain.Rounds { // one link may carry twice the average
 			bytes += totalsBytes + 2*float64(round.BytesSent+round.BytesReceived)/float64(max(round.Asked, 1))

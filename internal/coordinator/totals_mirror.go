@@ -107,10 +107,7 @@ func (k *totalsKeeper) pull(ctx context.Context, route mirror.Route, had *pulled
 
 // getFrom returns another coordinator's reply, or nil.
 func getFrom(ctx context.Context, route mirror.Route, path string) []byte {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(route.Lease, cancel)()
-	reply, err := route.Forward(ctx, path, mirror.Asker{Name: totalsAsker})
+	reply, err := route.Forward(ctx, path, nil)
 	if err != nil {
 		return nil
 	}

@@ -386,20 +386,18 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 	return &Answer{Answer: a.Answer, Roster: outcome.Roster, Parts: outcome.Verdict.Parts(), Unsaved: unsaved, snapshots: a.Snapshots}, nil
 }
 
-// Item returns every counter of the question's Key, in one round.
+// Item returns every counter of the question's Key, in one round. The caller has reserved the memory for that.
 func (e *Engine) Item(ctx context.Context, q *schedule.Question) (answer.Lookup, error) {
 	terms := q.Terms(time.Now())
 	outcome, err := e.ask(ctx, q)
-	if err == nil {
-		// Each branch has a snapshot, and may be a holder of each counter.
-		bytes := 2 * snapshotBytes * len(outcome.Lookups)
-		err = replybudget.ReserveKeeping(ctx, bytes, outcome, bytes)
-	}
 	if err != nil {
 		return answer.Lookup{}, err
 	}
 	return outcome.Look(terms, e.config.Secret, e.config.Counters)
 }
+
+// End frees the pins that were set aside for the parts of a request.
+func (e *Engine) End(p *schedule.Parts) { e.locked(func(time.Time) { e.scheduler.End(p) }) }
 
 // Outdate keeps all that has been asked of the branches so far from serving a later question.
 func (e *Engine) Outdate() { e.locked(func(time.Time) { e.scheduler.Outdate() }) }

@@ -34,14 +34,6 @@ func (a *Answer) Reserve(ctx context.Context) error {
 	return replybudget.Reserve(ctx, snapshotBytes*a.Branches+a.itemBytes())
 }
 
-// Encoder returns AppendJSON, in a form whose time is not held against the context's asker.
-func (a *Answer) Encoder(ctx context.Context) func([]byte) ([]byte, error) {
-	return func(b []byte) ([]byte, error) {
-		defer replybudget.Wording(ctx)()
-		return a.AppendJSON(b)
-	}
-}
-
 func (a *Answer) itemBytes() (bytes int) {
 	for _, it := range a.Items {
 		bytes += rowBytes*(1+len(it.Also)) + keyBytes(it.Key)

@@ -66,6 +66,9 @@ func (r Route) TakeHeads(ctx context.Context) error {
 func (r Route) trade(ctx context.Context, evenIfNoneToGive bool) error {
 	g, t := r.group, &r.to.trades
 	earlier := t.begun.Load()
+	// The wait for the turn counts too, or many questions would wait out one dead connection in turn.
+	ctx, cancel := context.WithTimeout(ctx, hangUpAfter)
+	defer cancel()
 	select {
 	case t.turn <- struct{}{}:
 		defer func() { <-t.turn }()
@@ -80,8 +83,6 @@ func (r Route) trade(ctx context.Context, evenIfNoneToGive bool) error {
 	if write == nil && !evenIfNoneToGive {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, hangUpAfter)
-	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, urlOf(r.to, "/heads"), packTrade(t.have, write))
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ const (
 	hangUpAfter = 10 * time.Second
 	// A start waits up to lookPatience to hear the others, and up to mirrorPatience for the active one's views.
 	lookPatience, mirrorPatience = time.Second, 30 * time.Second
-	// drainPatience is how long a stop waits for the questions that others have forwarded.
+	// drainPatience is how long a stop waits for others to read its replies.
 	drainPatience = 10 * time.Second
 )
 
@@ -71,8 +71,8 @@ type Config struct {
 	// Health is called for each beat.
 	Health func() Health
 	Views  Views
-	// Answer serves a question that another coordinator has let in.
-	Answer     func(w http.ResponseWriter, r *http.Request, from Asker)
+	// Answer serves what another coordinator has sent with Route.Forward.
+	Answer     http.HandlerFunc
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -91,7 +91,7 @@ type Group struct {
 	peers map[string]*peer
 	// changed is closed and replaced when this coordinator's beat has news.
 	changed chan struct{}
-	// own ends when this coordinator turns out to be cut off, so that its questions can go to another.
+	// own ends when this coordinator is cut off or still starting, and hears another that can take its questions.
 	own lease
 	// It began to run at began. Listed means that the store has been read since, or has failed.
 	began  time.Time
@@ -145,7 +145,7 @@ func (g *Group) Run(ctx context.Context) {
 	routes.HandleFunc("GET /beats", g.sendBeats)
 	routes.HandleFunc("GET /views", g.sendViews)
 	routes.HandleFunc("POST /heads", g.serveTrade)
-	routes.HandleFunc("GET /v1/", g.answer)
+	routes.HandleFunc("/v1/", g.answer)
 	server := &http.Server{
 		ReadHeaderTimeout: hangUpAfter, IdleTimeout: 2 * time.Minute, ErrorLog: log.New(io.Discard, "", 0),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -214,7 +214,8 @@ func (g *Group) review(now time.Time) {
 	for _, p := range g.peers {
 		p.lease.keep(p.alive && !(g.role.self.canServe() && (!p.beat.Verified || p.beat.isCutOff(&g.role.self))))
 	}
-	g.own.keep(!g.role.self.Verified || !g.role.self.Ready || !g.role.isCutOff())
+	outdone := g.role.isCutOff() || !g.role.self.Ready && g.role.bestOther() != nil
+	g.own.keep(!outdone || !g.role.self.Verified || !g.hasLooked(now))
 	g.announce()
 }
 
@@ -273,7 +274,7 @@ func (g *Group) StepDown() {
 	})
 }
 
-// Drain follows StepDown. It waits for the questions that others have forwarded, and gives the last views time to leave.
+// Drain follows StepDown. It waits for the requests that others have forwarded, and gives the last views time to leave.
 func (g *Group) Drain() {
 	for limit, quiet := time.Now().Add(drainPatience), 0; quiet < 3 && time.Now().Before(limit); time.Sleep(beatEvery) {
 		g.locked(func(time.Time) {

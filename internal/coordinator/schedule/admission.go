@@ -14,6 +14,8 @@ import (
 //
 // Costs are estimates, so admission goes by how fast the queue really drains (drain.go).
 //
+// A request that has several questions, such as the points of a history, is admitted or refused as a whole.
+//
 // A question that is refused and asked again has a claim. Questions that came later leave room for it, so it is admitted in the end.
 const (
 	// mostPins is how many jobs may be in the queue. Each will hold a pin at each of its branches.
@@ -27,7 +29,7 @@ const (
 	claimPause = 3 * time.Second
 	// The claims of one asker and of all are bounded.
 	mostOwnClaims, mostClaims = 256, 4096
-	// Claims keep at most claimedPins free. That admits the oldest, and those that are never asked again shut nobody out.
+	// Claims keep at most claimedPins free, or as many as the largest needs. That admits the oldest, and those that are never asked again shut nobody out.
 	claimedPins = mostPins / 8
 )
 
@@ -35,6 +37,26 @@ type admission struct {
 	claims map[claimKey]*queueClaim
 	// lastClaim is when the newest began.
 	lastClaim time.Time
+	// promised has the requests for which pins are set aside, each with the job by which it was admitted.
+	promised map[*Parts]*job
+}
+
+// Parts joins the questions of one request. The first that needs a job is admitted or refused for all of them.
+// Count pins are then set aside until End, so at most that many may be under way at once.
+type Parts struct {
+	Count   int
+	refused bool
+}
+
+// End frees the pins of a request that will ask no more questions.
+func (s *Scheduler) End(p *Parts) { delete(s.promised, p) }
+
+// pins returns how many a new job needs, with the other parts of its request.
+func (j *job) pins() int {
+	if j.parts == nil {
+		return 1
+	}
+	return j.parts.Count
 }
 
 type claimKey struct {
@@ -46,8 +68,8 @@ type claimKey struct {
 type queueClaim struct {
 	// It was last asked at last, and keeps its room until lapses, by when it should have been asked again.
 	since, last, lapses time.Time
-	// forPin means that it lacked a pin. Otherwise it lacked the time for its cost.
-	forPin  bool
+	// pins is how many it needs, if it lacked those. Otherwise it lacked the time for its cost.
+	pins    int
 	cost    cost
 	slowest *branch
 }
@@ -56,7 +78,7 @@ type queueClaim struct {
 func claimKeyOf(j *job) claimKey {
 	q, keys := j.questions[0], j.selection
 	keys.Since, keys.Until = 0, 0
-	text := fmt.Sprintf("%#v %d %d %q %d %t %t ", keys, j.k, j.also, q.Key, q.Wait, q.Cold, q.TPUT)
+	text := fmt.Sprintf("%#v %d %d %q %d %t %t %d ", keys, j.k, j.also, q.Key, q.Wait, q.Cold, q.TPUT, j.pins())
 	return claimKey{j.asker, xxh3.HashString128(text + j.where)}
 }
 
@@ -64,7 +86,7 @@ func claimKeyOf(j *job) claimKey {
 type precedence struct {
 	// time has all their costs, and pressing those of the ones that have just been asked.
 	time, pressing backlog
-	// pins counts those that lack a pin, and ownPins those among them of the job's asker.
+	// pins is how many are kept free for those that lack some, and ownPins the part of that for the job's asker.
 	pins, ownPins int
 }
 
@@ -72,8 +94,8 @@ type precedence struct {
 // the oldest counts, so that an asker gains nothing over the others by asking many questions.
 func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p precedence) {
 	add := func(c *queueClaim) {
-		if c.forPin {
-			p.pins = min(p.pins+1, claimedPins)
+		if c.pins > 0 {
+			p.pins = min(p.pins+c.pins, max(claimedPins, p.pins, c.pins))
 			return
 		}
 		p.time.addCost(c.cost, c.cost, c.slowest)
@@ -98,8 +120,25 @@ func (s *Scheduler) precedenceOver(now time.Time, j *job, since time.Time) (p pr
 	return p
 }
 
-// admit reports whether a new job may join the queue. If not, it notes the claim.
+// admit reports whether a new job may join the queue.
 func (s *Scheduler) admit(now time.Time, j *job) bool {
+	switch p := j.parts; {
+	case p == nil:
+		return s.admitOrClaim(now, j)
+	case s.promised[p] == nil && !p.refused:
+		own := j.cost
+		j.cost = own.times(float64(p.Count))
+		p.refused = !s.admitOrClaim(now, j)
+		j.cost = own
+		if !p.refused {
+			s.promised[p] = j
+		}
+	}
+	return !j.parts.refused
+}
+
+// admitOrClaim reports whether there are pins and time for a new job. If not, it notes the claim.
+func (s *Scheduler) admitOrClaim(now time.Time, j *job) bool {
 	key := claimKeyOf(j)
 	if j.questions[0].Sequel {
 		delete(s.claims, key)
@@ -125,7 +164,10 @@ func (s *Scheduler) admit(now time.Time, j *job) bool {
 		return true
 	}
 	c.last, c.lapses = now, now.Add(claimPause+2*now.Sub(c.last))
-	c.forPin, c.cost, c.slowest = !hasPin, j.cost, j.slowest
+	c.pins, c.cost, c.slowest = 0, j.cost, j.slowest
+	if !hasPin {
+		c.pins = j.pins()
+	}
 	if s.claims[key] != nil || j.asker.claims < mostOwnClaims && len(s.claims) < mostClaims {
 		if s.claims[key] == nil {
 			j.asker.claims++
@@ -184,26 +226,32 @@ func (s *Scheduler) hasRoomAtTheHead(j *job) bool {
 	return head.of(j) < burstBacklog+longCost
 }
 
-// hasPinFor reports whether a pin is free for a new job, and its asker may have it. Pins that are held for long are counted apart too.
+// hasPinFor reports whether the pins that a new job needs are free, and its asker may have them. Pins that are held for long are counted apart too.
 func (s *Scheduler) hasPinFor(j *job, older precedence) bool {
 	free, freeLasting, own := mostPins-older.pins, lastingPins-older.pins, older.ownPins
+	take := func(other *job, pins int) {
+		lasting := other.budget > defaultBudget
+		free -= pins
+		if lasting {
+			freeLasting -= pins
+		}
+		if other.asker == j.asker && lasting == j.isLasting() {
+			own += pins
+		}
+	}
+	for p, first := range s.promised {
+		take(first, p.Count)
+	}
 	for _, other := range s.jobs {
-		if other.isUpkeep() {
-			continue
-		}
-		free--
-		if other.isLasting() {
-			freeLasting--
-		}
-		if other.asker == j.asker && other.isLasting() == j.isLasting() {
-			own++
+		if !other.isUpkeep() && s.promised[other.parts] == nil {
+			take(other, 1)
 		}
 	}
 	if j.isLasting() {
 		free = min(free, freeLasting)
 	}
 	// One asker may hold three times as many as it leaves free.
-	return own < 3*free
+	return own < 3*(free-j.pins()+1)
 }
 
 // isLasting reports whether the job may hold its pins for longer than most.

@@ -114,7 +114,8 @@ func TestARepeatedQuestionIsNotRefusedForTheWaitThatItHasSpent(t *testing.T) {
 		}
 		w.run(0)
 		if repeated {
-			q.Repeat(3 * time.Second)
+			q.Sequel = true
+			q.Spend(w.now, 3*time.Second)
 		}
 		all, asked := w.record(), w.put(q)
 		w.run(time.Minute)

@@ -21,13 +21,6 @@ func (q *Question) Terms(arrived time.Time) answer.Question {
 	return answer.Question{Selection: q.Selection, K: q.K, Also: q.Also, Before: q.Before, Rises: q.Rises, Key: q.Key, Where: q.Where, Arrived: arrived, MaxAge: q.MaxAge, Explain: q.Explain}
 }
 
-// Repeat readies a question for another asking, after an answer that took some time and cannot be given.
-// What is left of its wait may be too short to be admitted by, so it needs only a pin.
-func (q *Question) Repeat(spent time.Duration) {
-	ofWait := min(spent, max(q.Wait-time.Millisecond, 0)) // a wait of 0 would be the default
-	q.Sequel, q.Wait, q.Waited = true, q.Wait-ofWait, q.Waited+spent-ofWait
-}
-
 // others returns the counters that the branches must send beside the one that the question ranks by.
 func (q *Question) others() item.CounterSet {
 	return q.Also &^ item.CounterSet(0).With(q.Selection.Counter)

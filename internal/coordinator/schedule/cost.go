@@ -28,6 +28,8 @@ func (c cost) plus(d cost) cost {
 	return cost{c.links + d.links, c.breadth, c.port + d.port, c.cores + d.cores}
 }
 
+func (c cost) times(n float64) cost { return cost{n * c.links, c.breadth, n * c.port, n * c.cores} }
+
 func (c cost) minus(d cost) cost {
 	return cost{max(0, c.links-d.links), c.breadth, max(0, c.port-d.port), max(0, c.cores-d.cores)}
 }

@@ -71,7 +71,9 @@ func (j *job) roundDeadline(now time.Time) time.Time {
 func (j *job) lastMoment() time.Time {
 	var waited time.Duration
 	for _, q := range j.questions {
-		waited = max(waited, q.Waited)
+		if q.Due.IsZero() {
+			waited = max(waited, q.Waited)
+		}
 	}
 	last := j.lastTurn().Add(2*j.leastRound() - answerTime - min(waited, max(j.leastRound()/4, 2*j.leastRound()-leastLeft)))
 	if j.cutoff.IsZero() {
@@ -89,14 +91,24 @@ func (j *job) lastEnd() time.Time {
 	return last.Add(-min(last.Sub(j.round.start)/10, listVerdictTime))
 }
 
-// TimeLeft returns how soon after its asking a question is promised its answer: by its deadline and two more rounds.
-func (q *Question) TimeLeft() time.Duration {
-	most := defaultBudget*3/2 + 2*defaultBudget
-	if q.Wait > 0 {
-		budget := max(q.Wait, leastBudget)
-		most = budget + 2*min(budget, defaultBudget)
+// Limit returns how soon after it came a request is promised its answer: by its deadline and two more rounds.
+func (q *Question) Limit() time.Duration {
+	switch {
+	case q.Wait > 0:
+		return q.Wait + 2*defaultBudget
+	case q.TPUT:
+		return yardstickBudget*3/2 + 2*defaultBudget
 	}
-	return most - q.Waited
+	return defaultBudget*3/2 + 2*defaultBudget
+}
+
+// Spend readies a question whose request came some time ago, so that it still ends within its Limit.
+// A short time only shortens the rounds after its deadline, since a question that is Due can share no job with others.
+func (q *Question) Spend(now time.Time, spent time.Duration) {
+	q.Waited = spent
+	if q.Wait > 0 && spent > answerTime || spent > 2*defaultBudget-leastLeft {
+		q.Due = now.Add(q.Limit() - spent - answerTime)
+	}
 }
 
 // isHeldUp reports whether a call has waited behind others of ours: it has not left, or its branch has since answered one of those.

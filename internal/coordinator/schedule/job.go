@@ -42,6 +42,8 @@ type job struct {
 	// view is nil for a job that leaves no reports.
 	view      *view
 	questions []*Question
+	// parts is that of the question for which it was made.
+	parts *Parts
 	// Its answer has k items.
 	k int
 

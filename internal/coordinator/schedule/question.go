@@ -16,7 +16,7 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 	j.also, j.before, j.rises = q.others(), q.Before, q.Rises
 	j.where = whereOf(q)
 	j.k = q.K
-	j.questions, j.era = []*Question{q}, s.era
+	j.questions, j.parts, j.era = []*Question{q}, q.Parts, s.era
 	j.familiar = q.Key != "" || q.learns() && s.guideFor(q) != nil
 	if q.TPUT {
 		j.priority = Exempt
@@ -31,6 +31,10 @@ func (s *Scheduler) newQuestionJob(now time.Time, q *Question, members []*branch
 		// The first round leaves half of the time to the others, unless the asker wants to wait.
 		j.cutoff = q.Due.Add(-answerTime)
 		half := now.Add(j.cutoff.Sub(now) / 2)
+		if q.Wait > 0 {
+			j.waitUntil = now.Add(q.Wait - q.Waited)
+			j.budget = min(j.budget, max(q.Wait-q.Waited, half.Sub(now), leastBudget))
+		}
 		j.deadline = earlier(j.cutoff, later(j.waitUntil, earlier(j.deadline, half)))
 	}
 	s.place(now, j)

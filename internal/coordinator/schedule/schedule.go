@@ -94,11 +94,13 @@ type Question struct {
 	// Admitted means that it has already waited, so it is not refused for what it seems to cost. It still
 	// gets ErrBusy if there is no pin for it, or if its turn has not come by the last time at which it could start.
 	Admitted bool
-	// Sequel means that other questions of the same request have been answered. It then needs only a free pin.
+	// Sequel means that it is asked again, after an answer that could not be given. It then needs only a free pin.
 	Sequel bool
-	// Waited is how long it has waited for etcd or for the coordinator to be ready, which must not put off its end.
+	// Parts is nil unless it is one of several questions that make up a request.
+	Parts *Parts
+	// Waited is the time that its request has spent before this asking, which must not put off its end. Spend sets it and Due.
 	Waited time.Duration
-	// Due, if set, is when a repeated question must have its answer, even if that leaves branches out.
+	// Due, if set, is when it must have its answer, even if that leaves branches out.
 	Due time.Time
 	// Hold, if set, keeps it from starting. The caller calls Release once Hold is closed.
 	// It is admitted or refused at once all the same, and a refusal sets Hold to nil.
@@ -112,7 +114,8 @@ type Question struct {
 // Anew returns a question to ask in place of one that was withdrawn.
 func (q *Question) Anew(now time.Time) *Question {
 	again := *q
-	again.Waited, again.job = q.Waited+now.Sub(q.arrived), nil
+	again.job = nil
+	again.Spend(now, q.Waited+now.Sub(q.arrived))
 	return &again
 }
 
@@ -192,6 +195,7 @@ func New(config Config) *Scheduler {
 	s.shelf = outline.NewShelf(config.ReadOutline)
 	s.askers = map[string]*asker{}
 	s.claims = map[claimKey]*queueClaim{}
+	s.promised = map[*Parts]*job{}
 	s.prices = map[kind]price{}
 	s.counters = make([]counter, config.Counters)
 	for i := range s.counters {

@@ -31,6 +31,7 @@ var layers = [][]string{
 	{"internal/ship/setup"},
 	{"internal/ship/cache/nginx", "internal/ship/cache/squid", "internal/ship/cache/varnish"},
 	{"internal/coordinator", "internal/branch", "internal/ship"},
+	{"internal/coordinator/question"},
 	{"internal/coordinator/console", "internal/coordinator/desk", "internal/coordinator/mirror", "internal/cli/display", "internal/coordinator/engine"},
 	{"internal/coordinator/engine/replybudget", "internal/coordinator/totals"},
 	{"internal/ship/receive"},

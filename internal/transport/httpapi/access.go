@@ -33,8 +33,6 @@ type caller struct {
 	rights []Right
 	// why says what a stranger should change.
 	why string
-	// forwarded means that another node has let it ask, and forwardedAdmin that it has found it to be an administrator too.
-	forwarded, forwardedAdmin bool
 }
 
 type callerKey struct{}
@@ -66,10 +64,6 @@ func (s *Server) identify(r *http.Request) caller {
 func (s *Server) Authorize(r *http.Request, right Right) error {
 	who := callerOf(r)
 	switch {
-	case who.forwarded && (right == Ask || right == Admin && who.forwardedAdmin):
-		return nil
-	case who.forwarded:
-		return Problemf(http.StatusForbidden, "%q lacks the right %q", who.name, right)
 	case s.tokens == nil:
 		return s.checkLocal(r, right)
 	case right == Public:

@@ -27,13 +27,16 @@ import (
 )
 
 const (
-	// drainTimeout is how long requests under way may go on once a node is told to stop.
+	// drainTimeout is how long requests under way may go on once a node that is told to stop has finished its work.
 	drainTimeout = 10 * time.Second
 	// readTimeout is for a TLS handshake, and then for all of a request. Only a
 	// caller that has the right to send a body gets bodyTimeout for it instead.
 	readTimeout = 10 * time.Second
 	bodyTimeout = 2 * time.Minute
 	idleTimeout = 2 * time.Minute
+	// mostTargetBytes lets a question name each of 10,000 branches. The standard library's own refusal of
+	// a long request does not say what to change, so its limit is higher.
+	mostTargetBytes, mostHeaderBytes = 1 << 20, 2 << 20
 )
 
 // Config says where a node listens and whom it trusts.
@@ -76,6 +79,9 @@ type Server struct {
 	// knowsOwners means that the kernel tells who has the other end of a connection.
 	knowsOwners    bool
 	warnedOfHangUp atomic.Pointer[time.Time]
+
+	// Finish, if set, is called at a stop, and returns once the work that callers wait for has ended.
+	Finish func()
 
 	debugPages []debugPage
 	requests   *prometheus.CounterVec
@@ -264,6 +270,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	r = r.WithContext(context.WithValue(r.Context(), callerKey{}, who))
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("X-Frame-Options", "DENY")
+	if len(r.RequestURI) > mostTargetBytes {
+		writeProblem(w, Problemf(http.StatusRequestURITooLong, "the path and query may have %d bytes, not %d: select branches by a label, or name fewer in where", mostTargetBytes, len(r.RequestURI)))
+		return
+	}
 	s.mux.ServeHTTP(&replyWriter{ResponseWriter: w, request: r}, r)
 }
 
@@ -273,7 +283,7 @@ func (s *Server) Run(ctx context.Context) error {
 		Handler:        http.HandlerFunc(s.serve),
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
-		MaxHeaderBytes: 256 << 10,
+		MaxHeaderBytes: mostHeaderBytes,
 		ErrorLog:       log.New(newErrorLog(s.log), "", 0),
 		ConnContext:    withConn,
 		ConnState:      noteState,
@@ -301,8 +311,18 @@ func (s *Server) Run(ctx context.Context) error {
 		return fmt.Errorf("serve HTTP: %w", err)
 	case <-ctx.Done():
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	drain, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
+	go func() {
+		if s.Finish != nil {
+			s.Finish()
+		}
+		select {
+		case <-drain.Done():
+		case <-time.After(drainTimeout):
+			cancel()
+		}
+	}()
 	// Shutdown waits for each idle peer in turn to take TLS's last alert, which strangers need not do.
 	defer context.AfterFunc(drain, func() { s.listener.evict(0) })()
 	if server.Shutdown(drain) != nil {

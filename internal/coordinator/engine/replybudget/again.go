@@ -42,7 +42,7 @@ func (v *visit) awaitAgain(ctx context.Context) bool {
 			b.askingAgain, v.dropped = true, false
 			return true
 		}
-		b.hangUpFor(v)
+		b.hangUpFor(v, anyVisit)
 		b.pause(ctx)
 	}
 	return false

@@ -1,7 +1,8 @@
 // Package replybudget bounds the memory of requests and of replies that have not been read.
 //
 // The scheduler counts the memory of a question's job. A Budget counts the rest: the question's text, from its arrival,
-// and its answer, until the asker has read it. An answer is worded only once there is room for it.
+// and its answer, until the asker has read it. A ranking is worded only once there is room for it. Any other
+// request knows its size beforehand, and gets its room before it is asked (work.go).
 package replybudget
 
 import (
@@ -63,6 +64,7 @@ type Budget struct {
 	askingAgain bool
 	// freed is closed and replaced when a large one ends, or one that waits is dropped.
 	freed chan struct{}
+	workRoom
 }
 
 // A turn is an asker's place among those that wait, and the bytes that it waits for. It goes to the
@@ -89,6 +91,7 @@ func New() *Budget {
 	return &Budget{
 		byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, turns: map[string]*turn{}, paces: map[string]pace{},
 		parked: map[string]*visit{}, writeFile: writeUnnamed, freed: make(chan struct{}),
+		workRoom: workRoom{workByAsker: map[string]int{}, claims: map[claimKey]*claim{}},
 	}
 }
 
@@ -108,6 +111,8 @@ type visit struct {
 	// It holds bytes, of which answers are for those. It began to wait, or became large, at since.
 	bytes, answers int
 	since          time.Time
+	// work is the part of answers that it got from ReserveWork.
+	work int
 	// While it waits it keeps an outcome alive, which takes keeps bytes.
 	outcome *answer.Outcome
 	keeps   int
@@ -159,6 +164,7 @@ func (v *visit) end() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	v.add(-v.bytes)
+	v.endWork()
 	if b.parked[v.asker] == v {
 		delete(b.parked, v.asker)
 		b.notePace(v)
@@ -228,7 +234,7 @@ func ReserveKeeping(ctx context.Context, bytes int, outcome *answer.Outcome, kee
 			joined = time.Now()
 			b.sendBack(v.asker)
 		}
-		b.hangUpFor(v)
+		b.hangUpFor(v, anyVisit)
 		b.pause(ctx)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -243,7 +249,7 @@ func ReserveKeeping(ctx context.Context, bytes int, outcome *answer.Outcome, kee
 	return nil
 }
 
-// Wording says that the context's reply is being worded, until done is called. Its asker's time starts then.
+// Wording says that the context's reply is not ready, until done is called. Its asker's time starts then.
 func Wording(ctx context.Context) (done func()) {
 	v, _ := ctx.Value(visitKey{}).(*visit)
 	if v == nil {
@@ -253,6 +259,9 @@ func Wording(ctx context.Context) (done func()) {
 		v.budget.mu.Lock()
 		defer v.budget.mu.Unlock()
 		v.wording, v.since = wording, time.Now()
+		if !wording && v.answers > smallBytes {
+			v.budget.large[v] = true
+		}
 	}
 	set(true)
 	return func() { set(false) }
@@ -338,13 +347,15 @@ func (b *Budget) keptByWaiting() (bytes int) {
 	return bytes
 }
 
-// hangUpFor ends the oldest slow reader of the asker that holds most, if that is more than the waiting visit's asker holds.
-func (b *Budget) hangUpFor(waiting *visit) {
+func anyVisit(*visit) bool { return true }
+
+// hangUpFor ends, among some visits, the oldest slow reader of the asker that holds most, if that is more than the waiting visit's asker holds.
+func (b *Budget) hangUpFor(waiting *visit, among func(*visit) bool) {
 	var worst *visit
 	most := b.byAsker[waiting.asker]
 	for v := range b.large {
 		held := b.byAsker[v.asker]
-		if !v.wording && time.Since(v.since) > slowReader && (held > most || worst != nil && held == most && v.since.Before(worst.since)) {
+		if among(v) && !v.wording && time.Since(v.since) > slowReader && (held > most || worst != nil && held == most && v.since.Before(worst.since)) {
 			worst, most = v, held
 		}
 	}

@@ -51,6 +51,7 @@ func Park(ctx context.Context, dir string, body []byte) io.Reader {
 	}
 	v.add(-v.answers)
 	v.answers = 0
+	v.endWork()
 	delete(b.large, v)
 	b.wake()
 	return v.file

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // A month's report asks the branches, and fills in from the stored totals what they no longer have or cannot tell.
 
@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -22,75 +21,67 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
-	"github.com/fernway/treetop/internal/sys/safetext"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
 const (
 	usualReportObjects = 20
+	// StoredObjects is how many are kept of each day and month.
+	StoredObjects = 100
 	// reportRowBytes is about what a branch's row takes, in memory and in JSON.
 	reportRowBytes = 1500
 )
 
+// A reportQuestion's Request has the branches, and the counter and number of the objects.
 type reportQuestion struct {
-	// question has the branches, and the counter and number of the objects.
-	*question
+	*Request
 	calendar window.Calendar
-	label    string
-	// month and earlier are first days. Earlier is 0 unless there is a month to compare with.
-	month, earlier window.Date
 }
 
-func (n *Node) serveReport(w http.ResponseWriter, r *http.Request) error {
-	query := httpapi.ParseQuery(r)
-	q, format := n.readReport(query), query.Text("format")
-	if query.Has("format") && format != "csv" && format != "json" {
-		query.Failf("format must be json or csv, not %q", format)
-	}
-	if err := query.Err(); err != nil {
-		return err
-	}
-	q.Asker = n.http.Asker(r)
-	report, err := n.report(r.Context(), q)
-	if err != nil {
-		n.engine.CountFailure(err)
-		return err
-	}
-	n.engine.CountAnswer(map[bool]client.Status{true: client.Exact, false: client.Incomplete}[report.Status == client.Exact])
-	if err := engine.Reserve(r.Context(), 2*reportRowBytes*len(report.Branches)); err != nil {
-		return err
-	}
-	if format != "csv" {
-		return httpapi.WriteJSON(w, report)
-	}
-	w.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	return safetext.CSV(w, report.Rows())
+func (svc *Service) answerReport(ctx context.Context, request *Request) (*Reply, error) {
+	report, err := svc.report(ctx, reportQuestion{request, svc.Calendar()})
+	return &Reply{Report: report}, err
 }
 
-func (n *Node) readReport(query *httpapi.Query) reportQuestion {
-	q := reportQuestion{question: readWhereAndWait(query), calendar: n.calendar()}
-	q.read = n.config.Now()
-	q.Selection.Counter, q.K = n.readCounter(query), int(query.Uint("k", usualReportObjects, 1, storedObjects))
-	if labels, given := n.ledger.Roster().Values(), query.Text("group"); given != "" {
-		q.label = n.readLabel(query, "group", given)
+// reportParts counts the totals of each month, and the objects.
+func reportParts(q *Request) int { return len(q.Windows) + 1 }
+
+func (svc *Service) reportBytes(q *Request, branches int) int {
+	return lookupBytes(svc, q, branches) + len(q.Windows)*2*reportRowBytes*branches
+}
+
+func (svc *Service) readReport(query *httpapi.Query, request *Request) {
+	q := reportQuestion{Request: request, calendar: svc.Calendar()}
+	readWhereAndWait(query, request)
+	q.Selection.Counter, q.K = svc.readCounter(query), int(query.Uint("k", usualReportObjects, 1, StoredObjects))
+	if labels, given := svc.Ledger.Roster().Values(), query.Text("group"); given != "" {
+		q.Label = svc.readLabel(query, "group", given)
 	} else if names := slices.Sorted(maps.Keys(labels)); len(names) > 0 {
-		q.label = names[max(0, slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, "region") }))]
+		q.Label = names[max(0, slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, "region") }))]
 	}
-	present := q.calendar.DateOf(q.read.Unix()).Month()
+	present := q.calendar.DateOf(q.Read.Unix()).Month()
 	text := cmp.Or(query.Text("month"), present.AddMonths(-1).MonthName())
 	var err error
-	q.month, err = window.ParseDate(text + "-01")
-	if err != nil || q.month > present {
+	q.Month, err = window.ParseDate(text + "-01")
+	if err != nil || q.Month > present {
 		query.Failf("month must be one that has begun, such as %s, not %q", present.AddMonths(-1).MonthName(), text)
 	}
 	if text := query.Text("compare"); query.Has("compare") {
 		shift, _ := window.ParseShift(text)
-		q.earlier = q.month.AddMonths(-shift.Months)
-		if shift.Months == 0 || q.earlier <= 0 {
+		q.Earlier = q.Month.AddMonths(-shift.Months)
+		if shift.Months == 0 || q.Earlier <= 0 {
 			query.Failf("compare must be months or years, such as 1mo or 1y, not %q", text)
 		}
 	}
-	return q
+	format := query.Text("format")
+	if q.asCSV = format == "csv"; query.Has("format") && !q.asCSV && format != "json" {
+		query.Failf("format must be json or csv, not %q", format)
+	}
+	for _, month := range []window.Date{q.Month, q.Earlier} {
+		if month > 0 {
+			q.Windows = append(q.Windows, item.Window{Since: q.period(month).Since, Until: q.period(month).Until})
+		}
+	}
 }
 
 func (q reportQuestion) period(month window.Date) totals.Period {
@@ -98,16 +89,16 @@ func (q reportQuestion) period(month window.Date) totals.Period {
 }
 
 // report asks about both months and the objects at once, so that they share their calls to each branch.
-func (n *Node) report(ctx context.Context, q reportQuestion) (*client.Report, error) {
+func (svc *Service) report(ctx context.Context, q reportQuestion) (*client.Report, error) {
 	var report, before *client.Report
 	var live *engine.Answer
 	group, ctx := errgroup.WithContext(ctx)
 	askObjects := sync.OnceValue(func() (err error) {
-		live, err = n.askTop(ctx, q.question, q.period(q.month))
+		live, err = svc.askTop(ctx, q.Request, q.period(q.Month))
 		return err
 	})
-	records := n.readMonth(group, q, q.month)
-	stored := n.storedTops(q, records)
+	records := svc.readMonth(group, q, q.Month)
+	stored := svc.storedTops(q, records)
 	// The branches are spared the objects if the stored ones are of the same traffic. Mostly the store shows whether they can be.
 	group.Go(func() error {
 		if stored.mayCover() {
@@ -116,16 +107,16 @@ func (n *Node) report(ctx context.Context, q reportQuestion) (*client.Report, er
 		return askObjects()
 	})
 	group.Go(func() (err error) {
-		report, err = n.monthsTotals(ctx, q, q.month, records)
+		report, err = svc.monthsTotals(ctx, q, q.Month, records)
 		if err == nil && !stored.cover(report) {
 			err = askObjects()
 		}
 		return err
 	})
-	if q.earlier != 0 {
-		records := n.readMonth(group, q, q.earlier)
+	if q.Earlier != 0 {
+		records := svc.readMonth(group, q, q.Earlier)
 		group.Go(func() (err error) {
-			before, err = n.monthsTotals(ctx, q, q.earlier, records)
+			before, err = svc.monthsTotals(ctx, q, q.Earlier, records)
 			return err
 		})
 	}
@@ -146,16 +137,16 @@ type storedMonth struct {
 }
 
 // readMonth reads the days in a group, so that the branches are asked meanwhile.
-func (n *Node) readMonth(group *errgroup.Group, q reportQuestion, month window.Date) storedMonth {
+func (svc *Service) readMonth(group *errgroup.Group, q reportQuestion, month window.Date) storedMonth {
 	p := q.period(month)
 	days := sync.OnceValues(func() ([]*totals.Record, *totals.Record) {
-		return n.storedRecords(p.Parts(q.calendar)...), n.storedRecords(totals.PeriodOf(q.calendar, totals.Day, p.Since-1))[0]
+		return svc.storedRecords(p.Parts(q.calendar)...), svc.storedRecords(totals.PeriodOf(q.calendar, totals.Day, p.Since-1))[0]
 	})
 	group.Go(func() error {
 		days()
 		return nil
 	})
-	return storedMonth{n.storedRecords(p)[0], days}
+	return storedMonth{svc.storedRecords(p)[0], days}
 }
 
 // A monthsBranch is a branch of a report, with the most that is known of it.
@@ -166,29 +157,29 @@ type monthsBranch struct {
 }
 
 // monthsTotals returns a report without its objects.
-func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.Date, stored storedMonth) (*client.Report, error) {
+func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month window.Date, stored storedMonth) (*client.Report, error) {
 	p := q.period(month)
-	fresh, traffic, refusal := n.askTotals(ctx, q.question, p)
+	fresh, traffic, refusal := svc.askTotals(ctx, q.Request, p)
 	if refusal != nil && !errors.Is(refusal, schedule.ErrWindow) && !errors.Is(refusal, answer.ErrWhere) {
 		return nil, refusal
 	}
 	days, dayBefore := stored.days()
 	// The day before has the labels of a branch that left on the first.
-	branches, err := n.branchesOfMonth(q, p, slices.Concat([]*totals.Record{dayBefore}, days, []*totals.Record{stored.month}), traffic)
+	branches, err := svc.branchesOfMonth(q, p, slices.Concat([]*totals.Record{dayBefore}, days, []*totals.Record{stored.month}), traffic)
 	if err != nil {
 		return nil, err
 	} else if errors.Is(refusal, answer.ErrWhere) && !slices.ContainsFunc(branches, func(b *monthsBranch) bool { return b.removed }) {
 		return nil, refusal
 	}
 	report := &client.Report{
-		Month: month.MonthName(), Zone: q.calendar.ZoneOf(month).String(), Since: *windowEnd(p.Since), Until: *windowEnd(p.Until), UnderWay: p.Until > q.read.Unix(),
-		Counters: n.config.Counters, Group: q.label, Groups: []client.ReportRow{}, Branches: []client.ReportRow{}, Days: []client.ReportRow{}, Missing: []client.Missing{},
-		Top:        client.ReportTop{Status: client.Incomplete, By: n.config.Counters[q.Selection.Counter], Objects: []client.ReportObject{}},
-		Unverified: cmp.Or(traffic.Unverified, n.ledger.Unverified()), NotFed: traffic.NotFed, MinCoverage: n.ledger.Settings().MinCoverage,
+		Month: month.MonthName(), Zone: q.calendar.ZoneOf(month).String(), Since: *windowEnd(p.Since), Until: *windowEnd(p.Until), UnderWay: p.Until > q.Read.Unix(),
+		Counters: svc.Counters, Group: q.Label, Groups: []client.ReportRow{}, Branches: []client.ReportRow{}, Days: []client.ReportRow{}, Missing: []client.Missing{},
+		Top:        client.ReportTop{Status: client.Incomplete, By: svc.Counters[q.Selection.Counter], Objects: []client.ReportObject{}},
+		Unverified: cmp.Or(traffic.Unverified, svc.Ledger.Unverified()), NotFed: traffic.NotFed, MinCoverage: svc.Ledger.Settings().MinCoverage,
 	}
-	branches = n.fillIn(q.calendar, p, branches, fresh)
+	branches = svc.fillIn(q.calendar, p, branches, fresh)
 	if refusal == nil && report.Unverified == nil && !report.UnderWay {
-		n.keepSoon(fresh)
+		svc.KeepTotals(fresh)
 	}
 
 	byValue, reasons := map[string][]*monthsBranch{}, map[string]client.Missing{}
@@ -196,7 +187,7 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		reasons[m.Branch] = m
 	}
 	for _, b := range branches {
-		row := n.reportRow(b.Name, p, b)
+		row := svc.reportRow(b.Name, p, b)
 		row.Labels = b.Labels
 		if e := b.Sum.Entry; e != nil {
 			row.Snapshot = snapshotOf(e)
@@ -210,11 +201,11 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 				report.WrittenOff = append(report.WrittenOff, *w)
 			}
 		}
-		report.Branches, byValue[b.Labels[q.label]] = append(report.Branches, row), append(byValue[b.Labels[q.label]], b)
+		report.Branches, byValue[b.Labels[q.Label]] = append(report.Branches, row), append(byValue[b.Labels[q.Label]], b)
 	}
 	for value, members := range byValue {
-		if q.label != "" && q.label != nameLabel {
-			report.Groups = append(report.Groups, n.reportRow(value, p, members...))
+		if q.Label != "" && q.Label != NameLabel {
+			report.Groups = append(report.Groups, svc.reportRow(value, p, members...))
 		}
 	}
 	for _, rows := range [][]client.ReportRow{report.Groups, report.Branches} {
@@ -223,11 +214,11 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		})
 	}
 	for _, day := range days {
-		if day.Until <= q.read.Unix() {
-			report.Days = append(report.Days, n.dayRow(q.calendar, day, branches))
+		if day.Until <= q.Read.Unix() {
+			report.Days = append(report.Days, svc.dayRow(q.calendar, day, branches))
 		}
 	}
-	report.Total = n.reportRow("", p, branches...)
+	report.Total = svc.reportRow("", p, branches...)
 	report.Status = report.Total.Status()
 	if report.Unverified != nil {
 		report.Status = client.Incomplete
@@ -236,13 +227,13 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 }
 
 // storedRecords returns one for each period. A report goes on without those that cannot be read, and so lists their branches as missing.
-func (n *Node) storedRecords(periods ...totals.Period) (records []*totals.Record) {
+func (svc *Service) storedRecords(periods ...totals.Period) (records []*totals.Record) {
 	var failure error
 	for _, p := range periods {
-		r, err := n.totals.Get(p, nil)
+		r, err := svc.Totals.Get(p, nil)
 		records, failure = append(records, r), cmp.Or(failure, err)
 	}
-	n.noteTotals(failure)
+	svc.NoteTotals(failure)
 	return records
 }
 
@@ -263,10 +254,14 @@ func (b *monthsBranch) whyMissing(m client.Missing, refusal error, p totals.Peri
 }
 
 // reportRow adds up some branches.
-func (n *Node) reportRow(name string, p totals.Period, members ...*monthsBranch) client.ReportRow {
+func (svc *Service) reportRow(name string, p totals.Period, members ...*monthsBranch) client.ReportRow {
 	row := client.ReportRow{Name: name, Branches: len(members), Counts: map[string]client.Count{}}
 	var sum totals.Sum
-	count := func(n *int, is bool) { *n += int(oneIf(is)) }
+	count := func(n *int, is bool) {
+		if is {
+			*n++
+		}
+	}
 	for _, b := range members {
 		count(&row.Stored, b.stored)
 		count(&row.Missing, b.Whole < p.Until-p.Since)
@@ -278,7 +273,7 @@ func (n *Node) reportRow(name string, p totals.Period, members ...*monthsBranch)
 		}
 	}
 	whole := map[string]uint64{}
-	for counter, name := range n.config.Counters {
+	for counter, name := range svc.Counters {
 		row.Counts[name] = client.Count(sum.Values[counter])
 		if sum.Partly.Has(counter) {
 			row.PartlyCounted = append(row.PartlyCounted, name)
@@ -291,7 +286,7 @@ func (n *Node) reportRow(name string, p totals.Period, members ...*monthsBranch)
 }
 
 // dayRow adds up what a day's record has of some branches.
-func (n *Node) dayRow(c window.Calendar, day *totals.Record, branches []*monthsBranch) client.ReportRow {
+func (svc *Service) dayRow(c window.Calendar, day *totals.Record, branches []*monthsBranch) client.ReportRow {
 	members := make([]*monthsBranch, len(branches))
 	for i, b := range branches {
 		members[i] = &monthsBranch{removed: b.removed}
@@ -299,5 +294,5 @@ func (n *Node) dayRow(c window.Calendar, day *totals.Record, branches []*monthsB
 			members[i].Sum, members[i].stored = totals.SumOf(e, day.Period), true
 		}
 	}
-	return n.reportRow(c.DateOf(day.Since).String(), day.Period, members...)
+	return svc.reportRow(c.DateOf(day.Since).String(), day.Period, members...)
 }

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 import (
 	"cmp"
@@ -11,27 +11,27 @@ import (
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
-// nameLabel stands for a branch's own name wherever a label can.
-const nameLabel = "name"
+// NameLabel stands for a branch's own name wherever a label can.
+const NameLabel = "name"
 
 // readSources returns the labels by which an answer is to break down its traffic.
-func (n *Node) readSources(query *httpapi.Query) []string {
+func (svc *Service) readSources(query *httpapi.Query) []string {
 	labels := query.All("sources")
 	for i, label := range labels {
-		labels[i] = n.readLabel(query, "sources", label)
+		labels[i] = svc.readLabel(query, "sources", label)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(labels)))
 }
 
 // readLabel returns the roster's spelling of the label that a parameter names.
-func (n *Node) readLabel(query *httpapi.Query, parameter, label string) string {
-	current := n.ledger.Roster()
+func (svc *Service) readLabel(query *httpapi.Query, parameter, label string) string {
+	current := svc.Ledger.Roster()
 	if spelt, ok := (&answer.Roster{Labels: current.Labels}).Label(label); ok {
 		return spelt
 	}
 	// Before the roster is read, the question is refused for that.
 	if current.Version > 0 {
-		query.Failf("%s must be one of the roster's labels (%s), not %q", parameter, strings.Join(append([]string{nameLabel}, current.Labels...), ", "), label)
+		query.Failf("%s must be one of the roster's labels (%s), not %q", parameter, strings.Join(append([]string{NameLabel}, current.Labels...), ", "), label)
 	}
 	return label
 }
@@ -41,7 +41,7 @@ func sources(roster *answer.Roster, label string, parts []answerPart, missing []
 	sums := map[string]client.Source{}
 	add := func(branch string, missing int, traffic float64) {
 		value := branch
-		if label != nameLabel {
+		if label != NameLabel {
 			place, _ := slices.BinarySearchFunc(roster.Entries, branch, func(e answer.Entry, name string) int { return cmp.Compare(e.Name, name) })
 			value = roster.Entries[place].Labels[label]
 		}

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 import (
 	"cmp"
@@ -21,10 +21,10 @@ const (
 )
 
 // readComparison reads compare and sort, once the question has its window.
-func (n *Node) readComparison(query *httpapi.Query, q *question) {
+func (svc *Service) readComparison(query *httpapi.Query, q *Request) {
 	order := query.Text("sort")
-	if before, given := n.readEarlier(query, q, order == client.ByRise); given {
-		q.Before, q.Also = before, q.Also.With(item.Before)
+	if before, given := svc.readEarlier(query, q, order == client.ByRise); given {
+		q.Before, q.Also, q.Windows = before, q.Also.With(item.Before), append(q.Windows, before)
 	}
 	switch {
 	case !query.Has("sort") || order == "total":
@@ -34,7 +34,7 @@ func (n *Node) readComparison(query *httpapi.Query, q *question) {
 		query.Failf("sort=rise needs compare, such as compare=1d")
 	case q.K > mostRises:
 		query.Failf("with sort=rise, k must be at most %d", mostRises)
-	case len(q.sources) > 0:
+	case len(q.Sources) > 0:
 		query.Failf("sources add up counts, and cannot be given with sort=rise")
 	default:
 		q.Selection.Depth += item.ByRise
@@ -43,9 +43,9 @@ func (n *Node) readComparison(query *httpapi.Query, q *question) {
 }
 
 // readEarlier returns the window that compare names, if it is given.
-func (n *Node) readEarlier(query *httpapi.Query, q *question, byRise bool) (_ item.Window, given bool) {
+func (svc *Service) readEarlier(query *httpapi.Query, q *Request, byRise bool) (_ item.Window, given bool) {
 	shift, err := window.ParseShift(query.Text("compare"))
-	switch step := time.Duration(window.Step(n.hourSeconds())) * time.Second; {
+	switch step := time.Duration(window.Step(svc.hourSeconds())) * time.Second; {
 	case !query.Has("compare"):
 	case err != nil:
 		query.Failf("compare: %v", err)
@@ -54,7 +54,7 @@ func (n *Node) readEarlier(query *httpapi.Query, q *question, byRise bool) (_ it
 	case q.Selection.Since == 0:
 		query.Failf("compare needs a window with a start: give last or since")
 	default:
-		return n.earlierWindow(query, q, shift, byRise), true
+		return svc.earlierWindow(query, q, shift, byRise), true
 	}
 	return item.Window{}, false
 }
@@ -62,11 +62,11 @@ func (n *Node) readEarlier(query *httpapi.Query, q *question, byRise bool) (_ it
 // earlierWindow moves a window back. An open end is taken to be now. Branches keep fewer edges the older those are, so
 // the result is widened. A time that the asker has named is moved only with widen, as in the question's own window.
 // A rise is a plain difference, so its earlier window may not be widened, but to the end of the step that is still open.
-func (n *Node) earlierWindow(query *httpapi.Query, q *question, shift window.Shift, byRise bool) item.Window {
-	s, now := q.Selection, q.read
+func (svc *Service) earlierWindow(query *httpapi.Query, q *Request, shift window.Shift, byRise bool) item.Window {
+	s, now := q.Selection, q.Read
 	// The two hours of steps count from the start of the present one, so that the last hour can be held against the one before.
-	step := window.Step(n.hourSeconds())
-	grid, end := n.gridFor(q, time.Unix(now.Unix()/step*step, 0)), now
+	step := window.Step(svc.hourSeconds())
+	grid, end := svc.gridFor(q, time.Unix(now.Unix()/step*step, 0)), now
 	ended := s.Until != 0 && s.Until <= now.Unix()
 	if ended {
 		end = time.Unix(s.Until, 0)
@@ -77,8 +77,8 @@ func (n *Node) earlierWindow(query *httpapi.Query, q *question, shift window.Shi
 	}
 	w := item.Window{Since: grid.Floor(from), Until: grid.Ceil(to)}
 	switch moved := w.Since != from.Unix() && !query.Has("last") || w.Until != to.Unix() && ended; {
-	case w.Since <= 0 || w.Since < n.oldestKept():
-		query.Failf("the fleet keeps nothing before %s: compare with a later window", formatTime(n.oldestKept()))
+	case w.Since <= 0 || w.Since < svc.OldestKept():
+		query.Failf("the fleet keeps nothing before %s: compare with a later window", formatTime(svc.OldestKept()))
 	case byRise && (w.Since != from.Unix() || w.Until-to.Unix() >= step || (to.Sub(from)-end.Sub(time.Unix(s.Since, 0))).Abs() > time.Second):
 		query.Failf("a rise needs windows of one length, and branches keep the earlier one only as %s to %s. %s, whose change compares rates",
 			formatTime(w.Since), formatTime(w.Until), adviceOnRise(grid, from, to, now, shift))
@@ -104,26 +104,25 @@ func adviceOnRise(grid window.Grid, from, to, now time.Time, shift window.Shift)
 // keepPace moves the end of a rise's earlier window on by the steps that have begun since the question was read.
 // An open window runs to its snapshots, so it has grown meanwhile. If it is about to outlast the earlier one,
 // the question first waits for that step to end, since a branch that it reached later would be left out.
-func (n *Node) keepPace(q *question) {
-	step, now := window.Step(n.hourSeconds()), n.config.Now()
+func (svc *Service) keepPace(q *Request) {
+	step, now := window.Step(svc.hourSeconds()), svc.Now()
 	next := time.Unix((now.Unix()/step+1)*step, 0)
 	if left := next.Sub(now); left < time.Duration(step)*time.Second/lastPartOfStep && q.Selection.Outlasts(q.Before, next.Unix()) {
 		time.Sleep(left)
-		q.Waited += left
 	}
-	end := (n.config.Now().Unix()/step + 1) * step
+	end := (svc.Now().Unix()/step + 1) * step
 	q.Before.Until = max(q.Before.Until, q.Before.Since+min(end, cmp.Or(q.Selection.Until, end))-q.Selection.Since)
 }
 
 // comparison describes the earlier window of an answer whose own has lasted so many seconds.
-func (n *Node) comparison(q *question, snapshots answer.Snapshots, missing []client.Missing, length float64) *client.Earlier {
+func (svc *Service) comparison(q *Request, snapshots answer.Snapshots, missing []client.Missing, length float64) *client.Earlier {
 	var parts []answerPart
 	for name, s := range snapshots {
 		if s.Before != nil {
 			parts = append(parts, answerPart{branch: name, sinceSeq: s.Before.SinceSeq, seq: s.Before.Seq, counted: s.Coverage})
 		}
 	}
-	coverage := n.answerCoverage(q.Selection.In(q.Before), item.CounterSet(0).With(q.Selection.Counter), parts, missing)
+	coverage := svc.answerCoverage(q.Selection.In(q.Before), item.CounterSet(0).With(q.Selection.Counter), parts, missing)
 	return &client.Earlier{
 		Since: *windowEnd(q.Before.Since), Until: *windowEnd(q.Before.Until), PartlyCounted: coverage.PartlyCounted, LateStart: coverage.LateStart,
 		BytesServed: coverage.BytesServed, WrittenOff: coverage.WrittenOff, LengthRatio: float64(q.Before.Until-q.Before.Since) / length,

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // Traffic is a lookup of item.AllKeys, which gives each branch's sums. They are grouped and sorted here.
 
@@ -7,7 +7,6 @@ import (
 	"context"
 	"maps"
 	"math"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -27,60 +26,45 @@ const (
 	byLinkShare    = "link_share"
 )
 
-type trafficQuestion struct {
-	*question
-	label, order string
-	// earlier is the window to compare with, if any.
-	earlier item.Window
-}
-
-func (n *Node) serveTraffic(w http.ResponseWriter, r *http.Request) error {
-	q, err := n.readTraffic(httpapi.ParseQuery(r))
-	if err != nil {
-		return err
-	}
-	q.Asker = n.http.Asker(r)
-	traffic, err := n.traffic(r.Context(), q)
-	if err != nil {
-		return err
-	}
-	return httpapi.WriteJSON(w, traffic)
-}
-
-func (n *Node) readTraffic(query *httpapi.Query) (trafficQuestion, error) {
-	q := trafficQuestion{question: n.readBranches(query), order: cmp.Or(query.Text("sort"), byLinkShare)}
+func (svc *Service) readTraffic(query *httpapi.Query, q *Request) {
+	readBranches(query, q)
+	q.Order = cmp.Or(query.Text("sort"), byLinkShare)
 	q.Key, q.Selection.Prefix, q.Selection.Filter = item.AllKeys, readPrefix(query), readFilter(query)
-	n.readWindow(query, q.question)
-	q.earlier, _ = n.readEarlier(query, q.question, false)
-	q.label = n.readLabel(query, "group", cmp.Or(query.Text("group"), nameLabel))
-	orders := append([]string{byLinkShare, "hit_ratio", "byte_hit_ratio", nameLabel}, n.config.Counters...)
-	if !slices.Contains(orders, q.order) {
-		query.Failf("sort must be one of %s, not %q", strings.Join(orders, ", "), q.order)
+	svc.readWindow(query, q)
+	if earlier, given := svc.readEarlier(query, q, false); given {
+		q.Windows = append(q.Windows, earlier)
 	}
-	return q, query.Err()
+	q.Label = svc.readLabel(query, "group", cmp.Or(query.Text("group"), NameLabel))
+	orders := append([]string{byLinkShare, "hit_ratio", "byte_hit_ratio", NameLabel}, svc.Counters...)
+	if !slices.Contains(orders, q.Order) {
+		query.Failf("sort must be one of %s, not %q", strings.Join(orders, ", "), q.Order)
+	}
 }
 
-// traffic asks about both windows of a comparison at once, so that they share their calls to each branch.
-func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic, error) {
-	if q.earlier == (item.Window{}) {
-		return n.trafficIn(ctx, q)
-	}
-	earlier := q
-	earlier.question = new(*q.question)
-	earlier.Selection = q.Selection.In(q.earlier)
-	var t, before *client.Traffic
+// answerTraffic asks about both windows of a comparison at once, so that they share their calls to each branch.
+func (svc *Service) answerTraffic(ctx context.Context, q *Request) (*Reply, error) {
+	asked, each := svc.Now(), make([]*client.Traffic, len(q.Windows))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		t, err = n.trafficIn(ctx, q)
-		return err
-	})
-	group.Go(func() (err error) {
-		before, err = n.trafficIn(ctx, earlier)
-		return err
-	})
+	for i, w := range q.Windows {
+		group.Go(func() error {
+			found, err := svc.lookUp(ctx, q.in(w))
+			if err == nil {
+				each[i] = svc.trafficOf(q.in(w), found, asked)
+			}
+			return err
+		})
+	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	if len(each) > 1 {
+		addEarlier(each[0], each[1])
+	}
+	return &Reply{Traffic: each[0]}, nil
+}
+
+// addEarlier gives traffic that of the window to compare with.
+func addEarlier(t, before *client.Traffic) {
 	// A closure, or a change of the roster, may leave a group out of one window.
 	byName, listed := map[string]client.Group{}, namesOf(t.Missing)
 	for _, g := range before.Groups {
@@ -104,50 +88,40 @@ func (n *Node) traffic(ctx context.Context, q trafficQuestion) (*client.Traffic,
 		t.Status, t.Unverified = client.Incomplete, cmp.Or(t.Unverified, before.Unverified)
 	}
 	t.Before = before
-	return t, nil
-}
-
-func (n *Node) trafficIn(ctx context.Context, q trafficQuestion) (*client.Traffic, error) {
-	asked := n.config.Now()
-	found, err := n.lookUpOne(ctx, q.question)
-	if err != nil {
-		return nil, explain(err)
-	}
-	return n.trafficOf(q, found, asked), nil
 }
 
 // trafficOf groups and sorts what a lookup has found.
-func (n *Node) trafficOf(q trafficQuestion, found answer.Lookup, asked time.Time) *client.Traffic {
+func (svc *Service) trafficOf(q *Request, found answer.Lookup, asked time.Time) *client.Traffic {
 	t := &client.Traffic{
-		Status: found.Status, Group: q.label, Groups: []client.Group{}, Rounds: 1, Snapshots: found.Snapshots, Missing: found.Missing,
+		Status: found.Status, Group: q.Label, Groups: []client.Group{}, Rounds: 1, Snapshots: found.Snapshots, Missing: found.Missing,
 		Unverified: found.Unverified, Since: found.Since, Until: found.Until, Coverage: found.Coverage,
 	}
 	t.Seconds = lengthSoFar(q.Selection, partsOf(found.Named, absent(found.Missing)), asked)
 	all, byValue := sharesOf(found), map[string][]*share{}
 	for _, s := range all {
 		value := s.Name
-		if q.label != nameLabel {
-			value = s.Labels[q.label]
+		if q.Label != NameLabel {
+			value = s.Labels[q.Label]
 		}
 		byValue[value] = append(byValue[value], s)
 	}
-	t.Total = n.group(q.Selection, t.Seconds, all)
+	t.Total = svc.group(q.Selection, t.Seconds, all)
 	for value, members := range byValue {
-		g := n.group(q.Selection, t.Seconds, members)
+		g := svc.group(q.Selection, t.Seconds, members)
 		g.Name = value
-		if q.label == nameLabel {
+		if q.Label == NameLabel {
 			g.Labels = members[0].Labels
 		}
 		t.Groups = append(t.Groups, g)
 	}
-	for _, counter := range unusedCounters(q.order, found) {
+	for _, counter := range unusedCounters(q.Order, usesOf(found)) {
 		leaveOut(counter, &t.Coverage)
 		leaveOutOfGroup(counter, &t.Total)
 		for i := range t.Groups {
 			leaveOutOfGroup(counter, &t.Groups[i])
 		}
 	}
-	sortGroups(t.Groups, q.order)
+	sortGroups(t.Groups, q.Order)
 	return t
 }
 
@@ -183,7 +157,7 @@ func sharesOf(found answer.Lookup) []*share {
 }
 
 // group adds up some branches, over a window of so many seconds. The sums cannot overflow: see answer.Outcome.Look.
-func (n *Node) group(selection item.Selection, seconds float64, members []*share) client.Group {
+func (svc *Service) group(selection item.Selection, seconds float64, members []*share) client.Group {
 	g := client.Group{Branches: len(members), Counters: map[string]client.Bounds{}}
 	sums, bounded := map[string]client.Count{}, true
 	var parts []answerPart
@@ -200,18 +174,18 @@ func (n *Node) group(selection item.Selection, seconds float64, members []*share
 			continue
 		}
 		g.Answered, g.LinkKbps, parts = g.Answered+1, g.LinkKbps+s.Kbps, append(parts, *s.part)
-		for _, counter := range n.config.Counters {
+		for _, counter := range svc.Counters {
 			sums[counter] += s.values[counter]
 		}
 	}
-	for _, counter := range n.config.Counters {
+	for _, counter := range svc.Counters {
 		bounds := client.Bounds{Lower: sums[counter]}
 		if bounded {
 			bounds.Upper = new(bounds.Lower)
 		}
 		g.Counters[counter] = bounds
 	}
-	coverage := n.coverage(selection, everyCounter, parts)
+	coverage := svc.coverage(selection, everyCounter, parts)
 	g.PartlyCounted = slices.Sorted(maps.Keys(coverage.PartlyCounted))
 	g.HitRatio, g.ByteHitRatio = ratios(sums, coverage)
 	if late := coverage.LateStart; late != nil {
@@ -235,7 +209,7 @@ func sortGroups(groups []client.Group, order string) {
 	slices.SortFunc(groups, func(a, b client.Group) (c int) {
 		falling := func(counter string) int { return cmp.Compare(b.Counters[counter].Lower, a.Counters[counter].Lower) }
 		switch order {
-		case nameLabel:
+		case NameLabel:
 		case byLinkShare:
 			c = cmp.Or(cmp.Compare(rising(fullest(a), -1), rising(fullest(b), -1)), falling(fetchedCounter), falling("requests"))
 		case "hit_ratio":

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // Every fleet has the counters of errors, but producers from before those do not name them. An answer
 // with every counter would then always warn that two were never counted. Without the warning their zeros
@@ -14,29 +14,38 @@ import (
 )
 
 // readNeeded reads the counter that an answer with every counter must have, though it be unused.
-func (n *Node) readNeeded(query *httpapi.Query) string {
+func (svc *Service) readNeeded(query *httpapi.Query) string {
 	name := query.Text("also")
 	if query.Has("also") {
-		n.findCounter(query, "also", name)
+		svc.findCounter(query, "also", name)
 	}
 	return name
 }
 
+// A use says of one counter whether some branch has left it out, and whether some branch has counted it.
+type use struct{ leftOut, used bool }
+
+// usesOf returns what a lookup shows of each of item.ErrorCounters.
+func usesOf(found answer.Lookup) map[string]use {
+	uses, busy := map[string]use{}, 0
+	for _, s := range found.Named {
+		if s.SinceSeq < s.Seq {
+			busy++
+		}
+	}
+	for _, counter := range item.ErrorCounters() {
+		never := found.PartlyCounted[counter].Never
+		uses[counter] = use{never > 0, never < busy || found.Lower[counter] > 0}
+	}
+	return uses
+}
+
 // unusedCounters returns those to leave out of an answer that is made of some lookups.
-func unusedCounters(named string, lookups ...answer.Lookup) (unused []string) {
+func unusedCounters(named string, lookups ...map[string]use) (unused []string) {
 	for _, counter := range item.ErrorCounters() {
 		leftOut, used := false, counter == named
-		for _, found := range lookups {
-			if found.ItemAnswer == nil {
-				continue
-			}
-			never, busy := found.PartlyCounted[counter].Never, 0
-			for _, s := range found.Named {
-				if s.SinceSeq < s.Seq {
-					busy++
-				}
-			}
-			leftOut, used = leftOut || never > 0, used || never < busy || found.Lower[counter] > 0
+		for _, uses := range lookups {
+			leftOut, used = leftOut || uses[counter].leftOut, used || uses[counter].used
 		}
 		if leftOut && !used {
 			unused = append(unused, counter)

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 import (
 	"slices"
@@ -9,13 +9,13 @@ import (
 
 // withFeedProblems returns a copy of an answer's missing branches, in which those that await lines
 // also say what their shippers have complained of.
-func (n *Node) withFeedProblems(missing []client.Missing) []client.Missing {
+func (svc *Service) withFeedProblems(missing []client.Missing) []client.Missing {
 	missing = slices.Clone(missing) // answers can share it
 	for i, m := range missing {
 		if m.Detail != answer.DetailAwaited {
 			continue
 		}
-		if problems := n.fleet.FeedProblems(m.Branch); problems != "" {
+		if problems := svc.Fleet.FeedProblems(m.Branch); problems != "" {
 			missing[i].Detail += ". " + problems
 		}
 	}

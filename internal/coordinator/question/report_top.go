@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 import (
 	"cmp"
@@ -21,9 +21,9 @@ type storedTops struct {
 }
 
 // storedTops has none for a report on only some branches, or by another counter than is stored.
-func (n *Node) storedTops(q reportQuestion, records storedMonth) storedTops {
+func (svc *Service) storedTops(q reportQuestion, records storedMonth) storedTops {
 	of := func(r *totals.Record) *totals.Top {
-		if r.Top == nil || r.Top.By != n.config.Counters[q.Selection.Counter] || len(q.Where) > 0 {
+		if r.Top == nil || r.Top.By != svc.Counters[q.Selection.Counter] || len(q.Where) > 0 {
 			return nil
 		}
 		return r.Top

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // group=path adds up the keys that differ only in their query. A ranking, an item and a history all
 // read it here, so that a row by path and the lookup of that row are about the same keys.
@@ -19,7 +19,7 @@ func readByPath(query *httpapi.Query) bool {
 
 // readKey sets the key that a lookup is about. With group=path that is the key's path, which the
 // branches look up among the paths that start with it.
-func (q *question) readKey(query *httpapi.Query) {
+func (q *Request) readKey(query *httpapi.Query) {
 	q.Key = query.Text("key")
 	if err := item.CheckKey([]byte(q.Key)); err != nil {
 		query.Failf("key: %v", err)

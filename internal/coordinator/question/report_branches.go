@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // Which branches a month's report covers, and the most that is known of each.
 
@@ -18,8 +18,8 @@ import (
 
 // branchesOfMonth returns the branches that a report covers: those of the roster but any that
 // were closed throughout, and those that have left it and may have counted in the month.
-func (n *Node) branchesOfMonth(q reportQuestion, p totals.Period, records []*totals.Record, traffic *client.Traffic) ([]*monthsBranch, error) {
-	roster := n.ledger.Roster()
+func (svc *Service) branchesOfMonth(q reportQuestion, p totals.Period, records []*totals.Record, traffic *client.Traffic) ([]*monthsBranch, error) {
+	roster := svc.Ledger.Roster()
 	all, onRoster := answer.Roster{Labels: slices.Sorted(maps.Keys(roster.Values()))}, map[string]bool{}
 	for _, entry := range roster.Entries {
 		all.Entries, onRoster[entry.Name] = append(all.Entries, answer.Entry{Name: entry.Name, Labels: entry.Labels}), true
@@ -35,7 +35,7 @@ func (n *Node) branchesOfMonth(q reportQuestion, p totals.Period, records []*tot
 		}
 	}
 	// A branch may leave before any of its days has been stored.
-	for name, mark := range n.ledger.Marks() {
+	for name, mark := range svc.Ledger.Marks() {
 		if !onRoster[name] && len(mark.Progress) > 0 && mark.Seen >= p.Since {
 			former[name] = true
 		}
@@ -55,7 +55,7 @@ func (n *Node) branchesOfMonth(q reportQuestion, p totals.Period, records []*tot
 	}
 	places, err := all.Select(where)
 	// A branch whose labels went with it may have had any.
-	if !slices.ContainsFunc(slices.Collect(maps.Keys(where)), func(label string) bool { return textfile.Fold(label) == nameLabel }) {
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(where)), func(label string) bool { return textfile.Fold(label) == NameLabel }) {
 		for place, entry := range all.Entries {
 			if former[entry.Name] && labels[entry.Name] == "" && !slices.Contains(places, place) {
 				places = append(places, place)
@@ -77,7 +77,7 @@ func (n *Node) branchesOfMonth(q reportQuestion, p totals.Period, records []*tot
 
 // fillIn gives each branch its fresh entry, or what is stored if that is more.
 // It leaves out the removed branches that are known to have counted nothing.
-func (n *Node) fillIn(c window.Calendar, p totals.Period, branches []*monthsBranch, fresh *totals.Record) []*monthsBranch {
+func (svc *Service) fillIn(c window.Calendar, p totals.Period, branches []*monthsBranch, fresh *totals.Record) []*monthsBranch {
 	doubted := map[string]bool{}
 	for _, b := range branches {
 		e := fresh.Of(b.Name)
@@ -88,10 +88,10 @@ func (n *Node) fillIn(c window.Calendar, p totals.Period, branches []*monthsBran
 			doubted[b.Name] = e == nil || e.Flaws != 0 // a large fleet always has a new branch, which needs no hours
 		}
 	}
-	stored, err := n.totals.MonthSums(c, p, doubted, func(branch string, since, until int64) bool {
-		return slices.ContainsFunc(n.ledger.Mark(branch).WrittenOff, func(loss window.Period) bool { return loss.Touches(since, until) })
+	stored, err := svc.Totals.MonthSums(c, p, doubted, func(branch string, since, until int64) bool {
+		return slices.ContainsFunc(svc.Ledger.Mark(branch).WrittenOff, func(loss window.Period) bool { return loss.Touches(since, until) })
 	})
-	n.noteTotals(err)
+	svc.NoteTotals(err)
 	for _, b := range branches {
 		if sum, found := stored[b.Name]; found && sum.Exceeds(b.Sum) {
 			b.Sum, b.stored = sum, true

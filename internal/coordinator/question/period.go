@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // The questions about one period that a report and the stored totals share.
 
@@ -19,20 +19,57 @@ import (
 	"github.com/fernway/treetop/internal/core/item"
 )
 
+// periodTotals is the keeper's question about the totals of one period.
+const periodTotals Kind = "totals"
+
+// FetchTotals asks some branches for the totals to store of a period. With an error, the record and the answer are empty.
+func (svc *Service) FetchTotals(ctx context.Context, asker string, where map[string][]string, p totals.Period) (*totals.Record, *client.Traffic, error) {
+	q := &Request{Kind: periodTotals, Windows: []item.Window{{Since: p.Since, Until: p.Until}}, Read: svc.Now(), period: p}
+	q.Asker, q.Where = asker, where
+	reply, err := svc.serve(ctx, q, EveryRight, course{arrived: time.Now(), stays: true})
+	if err != nil {
+		return &totals.Record{Period: p}, new(client.Traffic), err
+	}
+	return reply.record, reply.Traffic, nil
+}
+
+func (svc *Service) answerTotals(ctx context.Context, q *Request) (*Reply, error) {
+	record, traffic, err := svc.askTotals(ctx, q, q.period)
+	return &Reply{Traffic: traffic, record: record}, err
+}
+
+// FetchTop asks all branches for the objects to store of a period. The answer is nil if none keeps that.
+func (svc *Service) FetchTop(ctx context.Context, asker string, counter int, p totals.Period) (*engine.Answer, error) {
+	if p.Since < svc.OldestKept() {
+		return nil, nil
+	}
+	q := &Request{Kind: Top, Windows: []item.Window{{Since: p.Since, Until: p.Until}}, Read: svc.Now()}
+	// It is cold so that it takes no memory from the views that people use.
+	q.Selection, q.K, q.Asker, q.Cold, q.Explain = item.Selection{Counter: counter, Since: p.Since, Until: p.Until}, StoredObjects, asker, true, true
+	switch reply, err := svc.serve(ctx, q, EveryRight, course{arrived: time.Now(), stays: true}); {
+	case err == nil:
+		return reply.Top, nil
+	case isAboutNothing(err):
+		return nil, nil
+	default:
+		return nil, err
+	}
+}
+
 // askTotals asks the branches of a question for their totals. With an error, the record and the answer are empty.
-func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Period) (*totals.Record, *client.Traffic, error) {
-	q := trafficQuestion{question: &question{read: branches.read}, label: nameLabel, order: nameLabel}
-	q.Key, q.Where, q.Wait, q.Asker = item.AllKeys, branches.Where, branches.Wait, branches.Asker
+func (svc *Service) askTotals(ctx context.Context, branches *Request, p totals.Period) (*totals.Record, *client.Traffic, error) {
+	q := &Request{Read: branches.Read, Label: NameLabel, Order: NameLabel, course: branches.course}
+	q.Key, q.Where, q.Wait, q.Asker, q.Parts = item.AllKeys, branches.Where, branches.Wait, branches.Asker, branches.Parts
 	q.Selection = item.Selection{Since: p.Since, Until: p.Until}
-	record, asked := &totals.Record{Period: p}, n.config.Now()
-	if p.Since < n.oldestKept() {
+	record, asked := &totals.Record{Period: p}, svc.Now()
+	if p.Since < svc.OldestKept() {
 		return record, new(client.Traffic), schedule.ErrWindow
 	}
-	found, err := n.lookUp(ctx, q.question)
+	found, err := svc.lookUp(ctx, q)
 	if err != nil {
 		return record, new(client.Traffic), err
 	}
-	traffic, lacksLines := n.trafficOf(q, found, asked), map[string]bool{}
+	traffic, lacksLines := svc.trafficOf(q, found, asked), map[string]bool{}
 	for _, m := range traffic.Missing {
 		lacksLines[m.Branch] = m.Gap || m.Full
 	}
@@ -57,7 +94,7 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 		if lacksLines[g.Name] || g.Missing > g.WrittenOff {
 			e.Flaws |= totals.Gap
 		}
-		for counter, name := range n.config.Counters {
+		for counter, name := range svc.Counters {
 			bounds, counted := g.Counters[name]
 			e.Values[counter] = uint64(bounds.Lower)
 			if !counted && e.Seq > e.SinceSeq || slices.Contains(g.PartlyCounted, name) {
@@ -65,7 +102,7 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 			}
 		}
 		// The entry outlives the fleet's list of counters, and has counted none that is added later.
-		for counter := len(n.config.Counters); counter < item.MaxCounters && e.Seq > e.SinceSeq; counter++ {
+		for counter := len(svc.Counters); counter < item.MaxCounters && e.Seq > e.SinceSeq; counter++ {
 			e.Partly = e.Partly.With(counter)
 		}
 		record.Entries = append(record.Entries, e)
@@ -78,21 +115,27 @@ func snapshotOf(e *totals.Entry) *client.Snapshot {
 }
 
 // askTop asks a question about a period. The answer is nil if no branch that it names keeps that.
-func (n *Node) askTop(ctx context.Context, q *question, p totals.Period) (*engine.Answer, error) {
-	if p.Since < n.oldestKept() {
+func (svc *Service) askTop(ctx context.Context, q *Request, p totals.Period) (*engine.Answer, error) {
+	if p.Since < svc.OldestKept() {
 		return nil, nil
 	}
 	q = new(*q)
 	q.Selection = item.Selection{Counter: q.Selection.Counter, Since: p.Since, Until: p.Until}
-	answer, err := n.top(ctx, q)
-	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Status == http.StatusBadRequest {
+	answer, err := svc.top(ctx, q)
+	if isAboutNothing(err) {
 		return nil, nil
 	}
 	return answer, err
 }
 
-// topOf returns what to store of an answer about a record's period.
-func topOf(a *engine.Answer, counter int, record *totals.Record) *totals.Top {
+// isAboutNothing reports whether a question was refused since no branch that it names has its window.
+func isAboutNothing(err error) bool {
+	problem, ok := errors.AsType[*client.Problem](explain(err))
+	return ok && problem.Status == http.StatusBadRequest
+}
+
+// TopOf returns what to store of an answer about a record's period.
+func TopOf(a *engine.Answer, counter int, record *totals.Record) *totals.Top {
 	top := &totals.Top{By: a.By}
 	for _, p := range partsOf(a.Snapshots(), absent(a.Missing)) {
 		e := record.Of(p.branch)

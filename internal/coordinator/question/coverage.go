@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 import (
 	"cmp"
@@ -68,19 +68,31 @@ func namesOf(missing []client.Missing) map[string]bool {
 	return names
 }
 
+// describe returns what every answer about one window says beside its counts: more of its missing
+// branches, and its coverage, with the branches that were closed, removed or written off.
+func (svc *Service) describe(q *Request, asked time.Time, under *answer.Roster, closed []client.ClosedBranch, counters item.CounterSet,
+	parts []answerPart, missing []client.Missing, hasCounts func(branch string) bool) ([]client.Missing, client.Coverage) {
+	missing = svc.withFeedProblems(missing)
+	addWindowShares(missing, q.Selection, parts, asked)
+	coverage := svc.answerCoverage(q.Selection, counters, parts, missing)
+	coverage.Removed, coverage.Closed = svc.removedFrom(q, under), closed
+	coverage.ClosedButCounting = svc.noteClosures(q, asked, missing, hasCounts)
+	return missing, coverage
+}
+
 // coverage says how much of some counters the parts of an answer about a selection have really counted.
-func (n *Node) coverage(selection item.Selection, counters item.CounterSet, parts []answerPart) client.Coverage {
+func (svc *Service) coverage(selection item.Selection, counters item.CounterSet, parts []answerPart) client.Coverage {
 	var sums [item.MaxCounters]gapSum
 	coverage := client.Coverage{Of: selection.Space.Name(), LateStart: lateStart(selection, parts, nil)}
-	for counter, name := range n.config.Counters {
+	for counter, name := range svc.Counters {
 		if counters.Has(counter) && (name == "bytes_saved" || name == "bytes_missed") {
 			coverage.BytesServed = bytesServed(parts)
 			break
 		}
 	}
-	keptSince := n.oldestKept()
+	keptSince := svc.OldestKept()
 	for _, p := range parts {
-		if n.fleet.NotFed(p.branch) || p.counted != nil && p.counted.NotFed {
+		if svc.Fleet.NotFed(p.branch) || p.counted != nil && p.counted.NotFed {
 			coverage.NotFed = append(coverage.NotFed, p.branch)
 		}
 		if p.counted != nil && p.sinceSeq > 0 {
@@ -97,7 +109,7 @@ func (n *Node) coverage(selection item.Selection, counters item.CounterSet, part
 	if !selection.Windowed() {
 		coverage.KeptSince = windowEnd(keptSince)
 	}
-	for counter, name := range n.config.Counters {
+	for counter, name := range svc.Counters {
 		sum := sums[counter]
 		if sum.Branches == 0 {
 			continue
@@ -203,7 +215,7 @@ func addRatios(a *client.Answer) {
 			continue
 		}
 		exact := map[string]client.Count{}
-		for counter, b := range boundsOf(a.By, *it) {
+		for counter, b := range BoundsOf(a.By, *it) {
 			if b.Upper != nil && *b.Upper == b.Lower {
 				exact[counter] = b.Lower
 			}
@@ -226,8 +238,8 @@ func ratios(values map[string]client.Count, coverage client.Coverage) (hitRatio,
 	return item.HitRatio.Of(whole), item.ByteHitRatio.Of(whole)
 }
 
-// boundsOf returns the bounds of every counter that an item has, the one that it is ranked by included.
-func boundsOf(by string, it client.Item) map[string]client.Bounds {
+// BoundsOf returns the bounds of every counter that an item has, the one that it is ranked by included.
+func BoundsOf(by string, it client.Item) map[string]client.Bounds {
 	bounds := map[string]client.Bounds{by: it.Count()}
 	maps.Copy(bounds, it.Also)
 	return bounds

@@ -1,6 +1,7 @@
-package coordinator
+package question
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -15,10 +16,10 @@ const latestUntil = 253402300799
 
 // readWindow gives a question its window, in Unix seconds, with 0 for an open end.
 // It rounds only if it is asked to: only the asker knows whether that is harmless.
-func (n *Node) readWindow(query *httpapi.Query, q *question) {
+func (svc *Service) readWindow(query *httpapi.Query, q *Request) {
 	var since, until int64
-	now := n.config.Now()
-	grid := n.gridFor(q, now)
+	now := q.Read
+	grid := svc.gridFor(q, now)
 	readEdge := func(name string) time.Time {
 		if start, isDay := grid.ParseDay(query.Text(name), now); isDay {
 			return start
@@ -29,8 +30,8 @@ func (n *Node) readWindow(query *httpapi.Query, q *question) {
 	// client.Question.Widen says what this gains, why it is off, and when to use it.
 	widen := query.Bool("widen")
 	if !widen {
-		n.checkEdge(query, "since", from, grid)
-		n.checkEdge(query, "until", to, grid)
+		svc.checkEdge(query, "since", from, grid)
+		svc.checkEdge(query, "until", to, grid)
 	}
 	var last time.Duration
 	if text := query.Text("last"); query.Has("last") {
@@ -48,7 +49,7 @@ func (n *Node) readWindow(query *httpapi.Query, q *question) {
 		if widen || last > 0 {
 			since = max(grid.Floor(from), 0)
 			// A retention starts at a midnight UTC, which may be in the middle of the fleet's day.
-			if oldest := n.oldestKept(); from.Unix() >= oldest {
+			if oldest := svc.OldestKept(); from.Unix() >= oldest {
 				since = max(since, oldest)
 			}
 		}
@@ -63,7 +64,7 @@ func (n *Node) readWindow(query *httpapi.Query, q *question) {
 		until = 0
 	}
 	// A question with no window stays one, and covers all that each branch keeps: see coverage.
-	if oldest := n.oldestKept(); oldest != 0 && (since != 0 || until != 0) {
+	if oldest := svc.OldestKept(); oldest != 0 && (since != 0 || until != 0) {
 		if since == 0 {
 			since = oldest
 		}
@@ -80,17 +81,21 @@ func (n *Node) readWindow(query *httpapi.Query, q *question) {
 	default:
 		query.Failf("until must be after since")
 	}
-	q.read, q.fromNow, q.Selection.Since, q.Selection.Until = now, query.Has("last"), since, until
+	q.FromNow, q.Selection.Since, q.Selection.Until = query.Has("last"), since, until
+	q.Windows = []item.Window{{Since: since, Until: until}}
 }
 
-func (n *Node) calendar() window.Calendar { return n.ledger.Settings().Calendar(n.hourSeconds()) }
+// Calendar returns the fleet's.
+func (svc *Service) Calendar() window.Calendar {
+	return svc.Ledger.Settings().Calendar(svc.hourSeconds())
+}
 
 // gridFor returns the times that branches keep for a question. They have the totals of more days than they have each key's counts of.
-func (n *Node) gridFor(q *question, now time.Time) window.Grid {
-	c := n.calendar()
+func (svc *Service) gridFor(q *Request, now time.Time) window.Grid {
+	c := svc.Calendar()
 	today := c.DateOf(now.Unix())
 	switch {
-	case n.config.Retention > 0:
+	case svc.Retention > 0:
 		return c.Grid(now)
 	case q.Key == item.AllKeys && q.Selection == item.Selection{Since: q.Selection.Since, Until: q.Selection.Until}:
 		return c.Grid(now).WithDaysFrom(c.Start(today.Month().AddMonths(-window.KeptMonths)))
@@ -98,12 +103,20 @@ func (n *Node) gridFor(q *question, now time.Time) window.Grid {
 	return c.Grid(now).WithDaysFrom(c.Start(today - window.KeptDays))
 }
 
-// checkClock refuses an answer whose window was counted back from the coordinator's clock, if most
-// of the branches that answered contradict that clock. The window would then not be the one asked
+// checkClocks refuses an answer whose window was counted back from a coordinator's clock, if most
+// of the branches that answered contradict that clock, or this one's. The window would then not be the one asked
 // for: on a clock that is fast it could lie in the future. Their snapshots were asked for at asked.
-func (n *Node) checkClock(asked time.Time, parts []answerPart) error {
-	tolerance := window.ClockTolerance(n.config.Hour)
-	earliest, latest := asked.Add(-tolerance), n.config.Now().Add(tolerance)
+func (svc *Service) checkClocks(q *Request, asked time.Time, parts []answerPart) error {
+	if !q.FromNow {
+		return nil
+	}
+	now := svc.Now()
+	return cmp.Or(svc.checkClock(asked, now, parts), svc.checkClock(asked.Add(q.ahead), now.Add(q.ahead), parts))
+}
+
+func (svc *Service) checkClock(asked, now time.Time, parts []answerPart) error {
+	tolerance := window.ClockTolerance(svc.Hour)
+	earliest, latest := asked.Add(-tolerance), now.Add(tolerance)
 	var agreeing int
 	var others []time.Time
 	for _, p := range parts {
@@ -124,14 +137,14 @@ func (n *Node) checkClock(asked time.Time, parts []answerPart) error {
 		formatTime(asked.Unix()), formatTime(others[len(others)/2].Unix()))
 }
 
-func (n *Node) checkEdge(query *httpapi.Query, name string, t time.Time, grid window.Grid) {
+func (svc *Service) checkEdge(query *httpapi.Query, name string, t time.Time, grid window.Grid) {
 	if !t.IsZero() && !grid.Allows(t) {
 		query.Failf("%s must be on a whole hour of the fleet (%v) or one of its midnights, or within the last two on a multiple of %v, such as %s or %s; or add widen=true",
-			name, n.config.Hour, time.Duration(window.Step(n.hourSeconds()))*time.Second, formatTime(grid.Floor(t)), formatTime(grid.Ceil(t)))
+			name, svc.Hour, time.Duration(window.Step(svc.hourSeconds()))*time.Second, formatTime(grid.Floor(t)), formatTime(grid.Ceil(t)))
 	}
 }
 
-func (n *Node) hourSeconds() int64 { return int64(n.config.Hour / time.Second) }
+func (svc *Service) hourSeconds() int64 { return int64(svc.Hour / time.Second) }
 
 func formatTime(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
 
@@ -142,12 +155,12 @@ func windowEnd(unix int64) *time.Time {
 	return new(time.Unix(unix, 0).UTC())
 }
 
-// oldestKept returns the start of the fleet's retention, or 0 if it has none.
-func (n *Node) oldestKept() int64 {
-	if n.config.Retention == 0 {
+// OldestKept returns the start of the fleet's retention, or 0 if it has none.
+func (svc *Service) OldestKept() int64 {
+	if svc.Retention == 0 {
 		return 0
 	}
-	return window.OldestKept(n.config.Now(), n.config.Hour, n.config.Retention)
+	return window.OldestKept(svc.Now(), svc.Hour, svc.Retention)
 }
 
 // lengthSoFar returns how many seconds of a window with a start lie before an answer's snapshots, by the middle one.

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // The samples of what branches are fetching now. They are beside a group's sums, and never in them.
 

@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // Losses that were written off. An answer names them from the branches' marks, and not from its
 // snapshots, so it does so too while a branch is away, or has another disk that never knew of them.
@@ -14,11 +14,11 @@ import (
 )
 
 // answerCoverage is coverage for a whole answer, which also names what was written off.
-func (n *Node) answerCoverage(selection item.Selection, counters item.CounterSet, parts []answerPart, missing []client.Missing) client.Coverage {
-	coverage := n.coverage(selection, counters, parts)
-	coverage.WrittenOff = n.writtenOff(selection, parts, missing)
+func (svc *Service) answerCoverage(selection item.Selection, counters item.CounterSet, parts []answerPart, missing []client.Missing) client.Coverage {
+	coverage := svc.coverage(selection, counters, parts)
+	coverage.WrittenOff = svc.writtenOff(selection, parts, missing)
 	if len(missing) > 0 {
-		coverage.MinCoverage = n.ledger.Settings().MinCoverage
+		coverage.MinCoverage = svc.Ledger.Settings().MinCoverage
 	}
 	if len(coverage.WrittenOff) > 0 {
 		coverage.LateStart = lateStart(selection, parts, coverage.WrittenOff)
@@ -28,10 +28,10 @@ func (n *Node) answerCoverage(selection item.Selection, counters item.CounterSet
 
 // writtenOff returns the accepted losses that may have changed the parts of an answer, or what its
 // missing branches would add.
-func (n *Node) writtenOff(selection item.Selection, parts []answerPart, missing []client.Missing) (all []client.WriteOff) {
+func (svc *Service) writtenOff(selection item.Selection, parts []answerPart, missing []client.Missing) (all []client.WriteOff) {
 	since := selection.Since
 	if !selection.Windowed() {
-		since = n.oldestKept()
+		since = svc.OldestKept()
 	}
 	add := func(branch string, periods []window.Period) {
 		for _, p := range periods {
@@ -44,11 +44,11 @@ func (n *Node) writtenOff(selection item.Selection, parts []answerPart, missing 
 		// A disk that is older than a window knows all its losses in it, and is then missing.
 		// That is finer than the mark, which joins periods.
 		if !selection.Windowed() || p.sinceSeq == 0 {
-			add(p.branch, n.ledger.Mark(p.branch).WrittenOff)
+			add(p.branch, svc.Ledger.Mark(p.branch).WrittenOff)
 		}
 	}
 	for _, m := range missing {
-		add(m.Branch, n.ledger.Mark(m.Branch).WrittenOff)
+		add(m.Branch, svc.Ledger.Mark(m.Branch).WrittenOff)
 	}
 	return oneForEachBranch(all)
 }

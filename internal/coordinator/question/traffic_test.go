@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 import (
 	"testing"
@@ -6,15 +6,6 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
 )
-
-func TestAnUnverifiedAnswerHasNoCertainRowOfEitherKind(t *testing.T) {
-	shared := []client.Item{{Key: "/a", Certain: true, CertainAmongAnswered: true}}
-	a := &client.Answer{Status: client.Exact, Items: shared}
-	markUnverified(a, &client.Unverified{})
-	if it := a.Items[0]; it.Certain || it.CertainAmongAnswered || !shared[0].CertainAmongAnswered {
-		t.Errorf("got %+v, and the shared row is %+v", it, shared[0])
-	}
-}
 
 // The roster may change while a question is under way.
 func TestTrafficTakesALinksRateFromTheRosterThatItWasAskedUnder(t *testing.T) {

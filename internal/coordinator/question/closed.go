@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 // A question leaves out a branch that was closed for all of its window, unless something suggests
 // that the branch has counted then. Journal 3321 has the rule and its reasons.
@@ -14,7 +14,6 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
-	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/core/window"
@@ -38,7 +37,7 @@ func (s openScope) equal(other openScope) bool {
 
 // span returns the first and the last instant that a question covers, in both of its windows.
 // The first is zero for all time.
-func (q *question) span(asked time.Time) (first, last time.Time) {
+func (q *Request) span(asked time.Time) (first, last time.Time) {
 	if since := q.Selection.Since; since != 0 {
 		first = time.Unix(since, 0)
 	}
@@ -52,8 +51,8 @@ func (q *question) span(asked time.Time) (first, last time.Time) {
 }
 
 // openScope returns the branches to ask. Unless byWindow is set, only client.OpenNow leaves any out.
-func (n *Node) openScope(q *question, asked time.Time, byWindow bool) openScope {
-	current, scope := n.ledger.Roster(), openScope{where: q.Where}
+func (svc *Service) openScope(q *Request, asked time.Time, byWindow bool) openScope {
+	current, scope := svc.Ledger.Roster(), openScope{where: q.Where}
 	labels := &answer.Roster{Labels: current.Labels}
 	closedNow, closedThroughout := map[string]client.Closure{}, map[string]client.Closure{}
 	if _, isLabel := labels.Label(openLabel); !isLabel && slices.Equal(q.Where[openLabel], []string{openValue}) {
@@ -72,7 +71,7 @@ func (n *Node) openScope(q *question, asked time.Time, byWindow bool) openScope 
 	}
 	places, _ := labels.Select(scope.where) // the engine refuses what is wrong with it
 	// A branch's clock may be ahead, and put into the window what it took just before.
-	quietSince := first.Add(-window.ClockTolerance(time.Duration(n.hourSeconds()) * time.Second))
+	quietSince := first.Add(-window.ClockTolerance(time.Duration(svc.hourSeconds()) * time.Second))
 	var names []string
 	for _, place := range places {
 		name := current.Entries[place].Name
@@ -81,7 +80,10 @@ func (n *Node) openScope(q *question, asked time.Time, byWindow bool) openScope 
 		if !isChosen && !isClosed {
 			continue
 		}
-		connected, heard := n.fleet.Contact(name)
+		connected, heard := svc.Fleet.Contact(name)
+		if there := q.heard[name]; there.After(heard) {
+			heard = there
+		}
 		if !isChosen {
 			if connected || !heard.IsZero() && !heard.Before(quietSince) {
 				continue
@@ -94,31 +96,51 @@ func (n *Node) openScope(q *question, asked time.Time, byWindow bool) openScope 
 	switch {
 	case len(names) == len(places) && byWindow:
 		// No answer can be over no branch, so they are asked and found missing.
-		return n.openScope(q, asked, false)
+		return svc.openScope(q, asked, false)
 	case len(names) > 0:
 		where := map[string][]string{}
 		maps.Copy(where, scope.where)
-		where[nameLabel+"!"] = slices.Concat(where[nameLabel+"!"], names)
+		where[NameLabel+"!"] = slices.Concat(where[NameLabel+"!"], names)
 		scope.where, scope.isEmpty = where, len(names) == len(places)
 	}
 	return scope
 }
 
+// heardClosed returns when this coordinator last heard each branch that a request might leave out as closed.
+// The active coordinator learns that from the store too, but later.
+func (svc *Service) heardClosed(q *Request) map[string]time.Time {
+	now, heard := svc.Now(), map[string]time.Time{}
+	firstEnd := now
+	for _, w := range q.Windows {
+		if w.Until != 0 && w.Until <= firstEnd.Unix() {
+			firstEnd = time.Unix(w.Until-1, 0)
+		}
+	}
+	for _, name := range svc.Ledger.Roster().ClosedAfter(firstEnd) {
+		if connected, last := svc.Fleet.Contact(name); connected {
+			heard[name] = now
+		} else if !last.IsZero() {
+			heard[name] = last
+		}
+	}
+	return heard
+}
+
 // verifiedAmongOpen is verified for the branches that closures leave, and also returns the others.
 // The store is read only once a question has begun, and may show that a branch has been reopened or
 // heard from. So the choice is made again at the end, and the question repeated if that differs.
-func verifiedAmongOpen[A any](ctx context.Context, n *Node, q *question, ask func(context.Context, *schedule.Question) (A, error),
+func verifiedAmongOpen[A any](ctx context.Context, svc *Service, q *Request, ask func(context.Context, *schedule.Question) (A, error),
 	parts func(A) []proof.Part) (none A, _ []client.ClosedBranch, _ *client.Unverified, _ error) {
-	sent, asked := q.Question, n.config.Now()
+	sent, asked := *q, svc.Now()
 	// The last asking does not depend on who is connected, so that branches cannot hold it up.
 	for _, byWindow := range []bool{true, true, false} {
-		began, scope := time.Now(), n.openScope(q, asked, byWindow)
+		scope := svc.openScope(q, asked, byWindow)
 		sent.Where = scope.where
-		got, doubt, err := verified(ctx, n, sent, ask, parts)
+		got, doubt, err := verified(ctx, svc, sent, ask, parts)
 		isRefused := errors.Is(err, answer.ErrWhere)
 		switch {
-		case (err == nil || isRefused) && !scope.equal(n.openScope(q, asked, byWindow)):
-			sent.Repeat(time.Since(began))
+		case (err == nil || isRefused) && !scope.equal(svc.openScope(q, asked, byWindow)):
+			sent.Sequel = true
 		case isRefused && scope.isEmpty:
 			return none, nil, nil, fmt.Errorf("%w: every branch that was asked for is closed", answer.ErrWhere)
 		default:
@@ -130,8 +152,8 @@ func verifiedAmongOpen[A any](ctx context.Context, n *Node, q *question, ask fun
 
 // noteClosures marks an answer's missing branches that are closed now. It returns those of the
 // branches with counts that were closed for all of the window.
-func (n *Node) noteClosures(q *question, asked time.Time, missing []client.Missing, hasCounts func(branch string) bool) (counting []string) {
-	current := n.ledger.Roster()
+func (svc *Service) noteClosures(q *Request, asked time.Time, missing []client.Missing, hasCounts func(branch string) bool) (counting []string) {
+	current := svc.Ledger.Roster()
 	closedNow := current.ClosedThroughout(asked, asked)
 	for i, m := range missing {
 		_, missing[i].Closed = closedNow[m.Branch]
@@ -143,35 +165,4 @@ func (n *Node) noteClosures(q *question, asked time.Time, missing []client.Missi
 	}
 	slices.Sort(counting)
 	return counting
-}
-
-// branches describes every branch, with the closure that it is in.
-func (n *Node) branches() client.Branches {
-	list, now := n.fleet.Branches(), n.config.Now()
-	closed := n.ledger.Roster().ClosedThroughout(now, now)
-	for i, b := range list.Branches {
-		if closure, isClosed := closed[b.Name]; isClosed {
-			list.Branches[i].Closed = &closure
-		}
-	}
-	return list
-}
-
-func (n *Node) changeClosures(w http.ResponseWriter, r *http.Request) error {
-	var request client.ClosureChange
-	if err := readJSON(r, &request); err != nil {
-		return err
-	}
-	change, err := n.ledger.ChangeClosures(r.Context(), request, n.config.Now())
-	switch {
-	case errors.Is(err, roster.ErrClosure):
-		return httpapi.Problemf(http.StatusBadRequest, "%v", err)
-	case errors.Is(err, roster.ErrTooLarge):
-		return httpapi.Problemf(http.StatusRequestEntityTooLarge, "%v; nothing was stored: forget old closures with 'treetop reopen'", err)
-	case err != nil:
-		return n.unsaved(err)
-	}
-	n.recordRoster(change, n.http.Caller(r), r.RemoteAddr)
-	change.Unwitnessed = n.publish(r.Context())
-	return httpapi.WriteJSON(w, change)
 }

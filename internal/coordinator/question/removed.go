@@ -1,4 +1,4 @@
-package coordinator
+package question
 
 import (
 	"cmp"
@@ -45,9 +45,9 @@ func (r *removedBranches) list(ledger *roster.Ledger, now *answer.Roster) []clie
 
 // removedFrom returns the branches that an answer's own roster lacks, and whose counts it would have had. Their
 // labels went with them, so only a question that names its branches is known not to concern them.
-func (n *Node) removedFrom(q *question, asked *answer.Roster) (removed []client.RemovedBranch) {
+func (svc *Service) removedFrom(q *Request, asked *answer.Roster) (removed []client.RemovedBranch) {
 	for label := range q.Where {
-		if textfile.Fold(label) == nameLabel {
+		if textfile.Fold(label) == NameLabel {
 			return nil
 		}
 	}
@@ -55,8 +55,8 @@ func (n *Node) removedFrom(q *question, asked *answer.Roster) (removed []client.
 	if q.Before.Since != 0 {
 		since = q.Before.Since
 	}
-	since = max(since, n.oldestKept())
-	for _, b := range n.removed.list(n.ledger, asked) {
+	since = max(since, svc.OldestKept())
+	for _, b := range svc.removed.list(svc.Ledger, asked) {
 		if b.LastSeen.Unix() >= since {
 			removed = append(removed, b)
 		}

@@ -1,0 +1,85 @@
+package replybudget
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/fernway/treetop/internal/coordinator/schedule"
+)
+
+// work reserves room, works and is read for so long, and returns what the asker gets.
+func work(ctx context.Context, b *Budget, asker string, bytes int, working, reading time.Duration) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	ctx, done, err := b.Attend(ctx, asker, 100, hangUp)
+	if err != nil {
+		return err
+	}
+	defer done()
+	ready := Wording(ctx)
+	if err := ReserveWork(ctx, bytes); err != nil {
+		return err
+	}
+	for _, takes := range []time.Duration{working, reading} {
+		select {
+		case <-ctx.Done():
+		case <-time.After(takes):
+		}
+		ready()
+	}
+	return ctx.Err()
+}
+
+func TestWorkKeepsToItsHalfAndALargeRequestGetsIn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 20 << 20
+		b := New()
+		b.SetLimit(limit)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		for i := range 40 {
+			go func() {
+				for time.Sleep(time.Duration(i) * 77 * time.Millisecond); ctx.Err() == nil; time.Sleep(time.Second) {
+					err := work(ctx, b, fmt.Sprint(i), limit/20, 3*slowReader, 0)
+					b.mu.Lock()
+					held := b.workBytes
+					b.mu.Unlock()
+					if held > limit/2 || errors.Is(err, context.Canceled) && ctx.Err() == nil {
+						t.Errorf("%d bytes are held, and a request that was not yet answered got %v", held, err)
+					}
+				}
+			}()
+		}
+		time.Sleep(10 * time.Second)
+		began := time.Now()
+		for ; errors.Is(work(ctx, b, "large", limit/2, 0, 0), schedule.ErrBusy); time.Sleep(time.Second) {
+			if time.Since(began) > time.Minute {
+				t.Fatal("the large request is still refused")
+			}
+		}
+		stop()
+		time.Sleep(time.Minute)
+		if b.bytes+b.workBytes+len(b.workByAsker)+len(b.large) != 0 {
+			t.Errorf("%d bytes are still held, by %v", b.bytes, b.byAsker)
+		}
+	})
+}
+
+func TestAnUnreadReplyGivesUpItsRoomForWork(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, unread := New(), make(chan error)
+		b.SetLimit(1 << 20)
+		go func() { unread <- work(t.Context(), b, "slow", 2<<20, 0, time.Hour) }()
+		time.Sleep(2 * slowReader)
+		first := work(t.Context(), b, "other", 100<<10, 0, 0)
+		if !errors.Is(first, schedule.ErrBusy) || <-unread == nil || work(t.Context(), b, "other", 100<<10, 0, 0) != nil {
+			t.Errorf("the first asking got %v, and the second is not let in in place of the unread reply", first)
+		}
+	})
+}
