@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"errors"
 	"net/http/httptest"
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/item"
@@ -36,6 +38,22 @@ func TestAlertsNameRealSeriesOfBranches(t *testing.T) {
 		series := `(?m)^` + string(selector[1]) + `\{branch="hull",.*` + string(selector[2])
 		if !regexp.MustCompile(series).Match(page.Body.Bytes()) {
 			t.Errorf("nothing exports %s", selector[0])
+		}
+	}
+}
+
+func TestTrafficIsNotExportedAfterFiveTurnsWhetherItsAskingFailsOrHangs(t *testing.T) {
+	failed := errors.New("no room")
+	for _, c := range []struct {
+		state standingState
+		age   time.Duration
+		stale bool
+	}{
+		{standingState{}, 10 * time.Second, false}, {standingState{}, 11 * time.Second, true}, {standingState{failure: failed}, 11 * time.Second, true},
+		{standingState{took: 20 * time.Second}, 40 * time.Second, false}, {standingState{took: 20 * time.Second, failure: failed}, 40 * time.Second, true},
+	} {
+		if c.state.isStale(c.age, 2*time.Second) != c.stale {
+			t.Errorf("%+v", c)
 		}
 	}
 }

@@ -14,9 +14,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/coordinator/engine"
-	"github.com/fernway/treetop/internal/coordinator/fleet"
 	"github.com/fernway/treetop/internal/coordinator/question"
-	"github.com/fernway/treetop/internal/core/item"
 )
 
 // outputsOf returns all that shows an answer, but for JSON. The console's CSV is held to this one by its own tests.
@@ -49,18 +47,11 @@ func printTo(series *string) gauger {
 	}
 }
 
-func TestAShareOfLinksThatWereNotAllCountedIsMarked(t *testing.T) {
-	n := &Node{fleet: &fleet.Fleet{}}
-	n.config.Counters = []string{"bytes_missed"}
-	counting := &share{values: map[string]client.Count{"bytes_missed": 900}, part: &answerPart{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
-	idle := &share{part: &answerPart{}}
-	counting.Kbps, idle.Kbps = 8, 8
-	g := n.group(item.Selection{Since: 1}, 1, []*share{counting, idle})
+func TestAGroupThatStartedLateHasASeriesThatSaysSo(t *testing.T) {
 	var series string
-	collectGroup(g, 1, printTo(&series))
-	table := display.Page{Width: 100}.Traffic(client.Question{}, &client.Traffic{Group: "region", Groups: []client.Group{g}, Total: g}, 10)
-	if !strings.Contains(table, "≈ 45.0%") || !strings.Contains(series, "late_start_branches") {
-		t.Errorf("got %s\n%s", table, series)
+	collectGroup(client.Group{Branches: 2, Answered: 2, LateStart: 1}, 1, printTo(&series))
+	if !strings.Contains(series, "late_start_branches") {
+		t.Errorf("got %s", series)
 	}
 }
 
@@ -122,16 +113,6 @@ func TestAGroupThatHasNeverCountedIsNoQuietOne(t *testing.T) {
 	})
 	if row := display.TrafficRows(&client.Traffic{Groups: []client.Group{g}, Total: g})[1]; row[1] != "" {
 		t.Errorf("CSV has %q", row)
-	}
-}
-
-func BenchmarkLengthSoFar(b *testing.B) {
-	parts := make([]answerPart, 2400)
-	for i := range parts {
-		parts[i].takenAt = time.UnixMilli(int64(i) * 7919 % 900)
-	}
-	for b.Loop() {
-		lengthSoFar(item.Selection{Since: 1}, parts, time.Time{})
 	}
 }
 

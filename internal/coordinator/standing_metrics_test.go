@@ -12,6 +12,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/engine"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/core/item"
 )
 
@@ -61,7 +62,7 @@ func TestMostSeriesIsEnoughForAnAnswerWithEverything(t *testing.T) {
 	one, half := client.Count(1), 0.5
 	bounds := client.Bounds{Lower: one, Upper: &one}
 	for _, before := range []*client.Earlier{nil, {}} {
-		q := &question{}
+		q := &question.Request{}
 		q.K, q.Also = 1, q.Also.With(1)
 		if before != nil {
 			q.Also = q.Also.With(item.Before)

@@ -17,3 +17,13 @@ func TestAWindowLastsUntilItsSnapshots(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkLengthSoFar(b *testing.B) {
+	parts := make([]answerPart, 2400)
+	for i := range parts {
+		parts[i].takenAt = time.UnixMilli(int64(i) * 7919 % 900)
+	}
+	for b.Loop() {
+		lengthSoFar(item.Selection{Since: 1}, parts, time.Time{})
+	}
+}
