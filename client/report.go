@@ -52,6 +52,9 @@ type Report struct {
 	// Missing has the branches of which neither they nor headquarters have the whole month.
 	Missing    []Missing   `json:"missing"`
 	Unverified *Unverified `json:"unverified,omitempty"`
+	// Closed has the branches that are left out as closed, and Removed those off the roster that are left out but might belong.
+	Closed  []ClosedBranch  `json:"closed,omitempty"`
+	Removed []RemovedBranch `json:"removed,omitempty"`
 	// WrittenOff names the losses that headquarters could not make up for. It and the next two are as in a Coverage.
 	WrittenOff  []WriteOff   `json:"written_off,omitempty"`
 	NotFed      []string     `json:"not_fed,omitempty"`
@@ -119,7 +122,8 @@ func (c *Client) Report(ctx context.Context, q ReportQuestion) (*Report, error) 
 
 func (r Report) flaws() flaws { return flawsOf(r.Missing, r.Total.Branches, r.Unverified) }
 
-// Rows returns a report as one table, header first. The column "row" is total, group, branch, day or object.
+// Rows returns a report as one table, header first. The column "row" is total, group, branch, day or object,
+// or else closed or removed for a branch that is left out.
 // Those of the month to compare with follow. A count is empty if nothing is known of it.
 func (r *Report) Rows() [][]string {
 	rows := [][]string{slices.Concat([]string{"month", "row", "name", "group", "status"}, r.Counters,
@@ -160,6 +164,15 @@ func (r *Report) Rows() [][]string {
 		first := copy(cells, []string{r.Month, "object", object.Key, "", string(r.Top.Status)})
 		cells[first+max(0, slices.Index(r.Counters, r.Top.By))] = strconv.FormatUint(uint64(object.Value), 10)
 		rows = append(rows, cells)
+	}
+	leftOut := func(why, branch string) {
+		rows = append(rows, append([]string{r.Month, why, branch}, make([]string, len(rows[0])-3)...))
+	}
+	for _, c := range r.Closed {
+		leftOut("closed", c.Branch)
+	}
+	for _, b := range r.Removed {
+		leftOut("removed", b.Branch)
 	}
 	if r.Before != nil {
 		rows = append(rows, r.Before.Rows()[1:]...)

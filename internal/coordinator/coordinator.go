@@ -100,6 +100,8 @@ type Node struct {
 	questions     *question.Service
 	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new.
 	doubted bool
+	// restored is zero, or when a lone coordinator's fleet.db was put back from a copy.
+	restored time.Time
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// tickets numbers the rosters that arrive over HTTP, and lastPut is the highest that was taken, changed or not.
@@ -204,7 +206,7 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n.questions = question.New(question.Config{
 		HTTP: n.http, Ledger: n.ledger, Fleet: n.fleet, Engine: n.engine, Totals: n.totals, Peers: n.peers, Health: n.health,
-		Authority: config.Identity.Authority, CaughtUp: n.caughtUp.Load, Loaded: n.loaded, KeepTotals: n.keepSoon, NoteTotals: n.noteTotals,
+		Authority: config.Identity.Authority, CaughtUp: n.caughtUp.Load, Loaded: n.loaded, Restored: n.restored, KeepTotals: n.keepSoon, NoteTotals: n.noteTotals,
 		Counters: config.Counters, Hour: config.Hour, Retention: config.Retention, Plan: config.Plan, Now: config.Now, Uptime: config.Uptime,
 	})
 	n.http.Finish = n.questions.Finish
@@ -227,7 +229,7 @@ func (n *Node) openLedger() (err error) {
 	if err != nil {
 		return err
 	}
-	records, err := n.local.Read(context.Background(), roster.DoubtsKey, roster.FleetKey)
+	records, err := n.local.Read(context.Background(), roster.DoubtsKey, roster.FleetKey, roster.RestoredKey)
 	if err != nil {
 		return err
 	}
@@ -244,6 +246,7 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	if len(n.config.Etcd) == 0 {
+		n.restored, _ = time.Parse(time.RFC3339, string(records[roster.RestoredKey])) // most have none
 		n.ledger = roster.NewLedger(n.local, n.log)
 		return nil
 	}

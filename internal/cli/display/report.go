@@ -50,6 +50,7 @@ func (p Page) Report(where []string, r *client.Report, limit int) string {
 	s += p.coverageNotes(client.Coverage{BytesServed: r.BytesServed, WrittenOff: r.WrittenOff, NotFed: r.NotFed}, r.Total.Branches)
 	for month := r; month != nil; month = month.Before {
 		s += p.paragraph(style, ReportVerdict(month, p.Now)) + p.MissingBranches(month.Missing)
+		s += p.coverageNotes(client.Coverage{Closed: month.Closed, Removed: month.Removed}, month.Total.Branches)
 	}
 	return s
 }

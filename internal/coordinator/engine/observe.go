@@ -72,24 +72,10 @@ func (e *Engine) checkWhere(where map[string][]string) error {
 	if len(where) == 0 {
 		return nil
 	}
-	return e.roster().CheckValues(where)
-}
-
-func (e *Engine) roster() *answer.Roster {
 	e.observer.mu.Lock()
-	defer e.observer.mu.Unlock()
-	return cmp.Or(e.observer.roster, &answer.Roster{})
-}
-
-// Count returns about how many branches a question selects. One that the roster cannot select counts as all.
-func (e *Engine) Count(where map[string][]string) int {
-	roster := e.roster()
-	if len(where) > 0 {
-		if places, err := roster.Select(where); err == nil {
-			return len(places)
-		}
-	}
-	return len(roster.Entries)
+	roster := cmp.Or(e.observer.roster, &answer.Roster{})
+	e.observer.mu.Unlock()
+	return roster.CheckValues(where)
 }
 
 // observeMembers is called under the observer's lock.

@@ -294,6 +294,10 @@ func (b *branch) endGreeting(s *session, err error) {
 }
 
 func (b *branch) turnAway(code string, why error) {
+	// A branch of another release is running, and may be counting, so it must not pass for a closed one that is off.
+	if code == warnSettings {
+		b.fleet.ledger.Raise(b.name, branchmark.Mark{Seen: time.Now().Unix()})
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.turnedAway = &client.Warning{Code: code, Advice: why.Error()}

@@ -171,7 +171,15 @@ func (svc *Service) prepare(ctx context.Context, q *Request, how kind) error {
 	if how.bytes == nil {
 		return nil
 	}
-	return replybudget.ReserveWork(ctx, how.bytes(svc, q, svc.Engine.Count(q.Where)))
+	return replybudget.ReserveWork(ctx, how.bytes(svc, q, svc.countBranches(q)))
+}
+
+// countBranches returns at least how many branches a request asks.
+func (svc *Service) countBranches(q *Request) int {
+	if len(q.Where) == 0 {
+		return len(svc.Ledger.Roster().Entries)
+	}
+	return len(svc.chosenOnRoster(q))
 }
 
 // holdUntilReady makes a request wait until the coordinator is ready.

@@ -10,10 +10,12 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/core/window"
@@ -50,14 +52,56 @@ func (q *Request) span(asked time.Time) (first, last time.Time) {
 	return first, asked
 }
 
+// withoutOpenNow returns a question's conditions on labels, and whether it has client.OpenNow beside those.
+func withoutOpenNow(r *answer.Roster, where map[string][]string) (_ map[string][]string, onlyOpen bool) {
+	if _, isLabel := r.Label(openLabel); isLabel || !slices.Equal(where[openLabel], []string{openValue}) {
+		return where, false
+	}
+	where = maps.Clone(where)
+	delete(where, openLabel)
+	return where, true
+}
+
+// A labelledRoster keeps the ledger's roster in the form that selects branches.
+type labelledRoster struct {
+	mu   sync.Mutex
+	from *roster.Roster
+	made *answer.Roster
+}
+
+func (l *labelledRoster) of(current *roster.Roster) *answer.Roster {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.from != current {
+		l.from, l.made = current, &answer.Roster{Version: current.Version, Labels: current.Labels}
+		for _, entry := range current.Entries {
+			l.made.Entries = append(l.made.Entries, answer.Entry{Name: entry.Name, Labels: entry.Labels})
+		}
+	}
+	return l.made
+}
+
+func (svc *Service) roster() *answer.Roster { return svc.labels.of(svc.Ledger.Roster()) }
+
+// chosenOnRoster returns the names of the roster's branches that a request chooses, in order, with any that are closed.
+func (svc *Service) chosenOnRoster(q *Request) (names []string) {
+	current := svc.roster()
+	where, _ := withoutOpenNow(current, q.Where)
+	places, _ := current.Select(where) // what is wrong with it is refused when it is asked
+	for _, place := range places {
+		names = append(names, current.Entries[place].Name)
+	}
+	return names
+}
+
 // openScope returns the branches to ask. Unless byWindow is set, only client.OpenNow leaves any out.
 func (svc *Service) openScope(q *Request, asked time.Time, byWindow bool) openScope {
-	current, scope := svc.Ledger.Roster(), openScope{where: q.Where}
-	labels := &answer.Roster{Labels: current.Labels}
-	closedNow, closedThroughout := map[string]client.Closure{}, map[string]client.Closure{}
-	if _, isLabel := labels.Label(openLabel); !isLabel && slices.Equal(q.Where[openLabel], []string{openValue}) {
-		scope.where, closedNow = maps.Clone(q.Where), current.ClosedThroughout(asked, asked)
-		delete(scope.where, openLabel)
+	current := svc.Ledger.Roster()
+	labels := svc.labels.of(current)
+	where, onlyOpen := withoutOpenNow(labels, q.Where)
+	scope, closedNow, closedThroughout := openScope{where: where}, map[string]client.Closure{}, map[string]client.Closure{}
+	if onlyOpen {
+		closedNow = current.ClosedThroughout(asked, asked)
 	}
 	first, last := q.span(asked)
 	if byWindow {
@@ -65,9 +109,6 @@ func (svc *Service) openScope(q *Request, asked time.Time, byWindow bool) openSc
 	}
 	if len(closedNow)+len(closedThroughout) == 0 {
 		return scope
-	}
-	for _, entry := range current.Entries {
-		labels.Entries = append(labels.Entries, answer.Entry{Name: entry.Name, Labels: entry.Labels})
 	}
 	places, _ := labels.Select(scope.where) // the engine refuses what is wrong with it
 	// A branch's clock may be ahead, and put into the window what it took just before.
@@ -81,9 +122,7 @@ func (svc *Service) openScope(q *Request, asked time.Time, byWindow bool) openSc
 			continue
 		}
 		connected, heard := svc.Fleet.Contact(name)
-		if there := q.heard[name]; there.After(heard) {
-			heard = there
-		}
+		heard = slices.MaxFunc([]time.Time{heard, q.heard[name], svc.Restored}, time.Time.Compare)
 		if !isChosen {
 			if connected || !heard.IsZero() && !heard.Before(quietSince) {
 				continue

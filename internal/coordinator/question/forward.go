@@ -21,6 +21,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/engine/replybudget"
 	"github.com/fernway/treetop/internal/coordinator/mirror"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -116,10 +117,15 @@ func (svc *Service) serveForwarded(w http.ResponseWriter, r *http.Request) error
 	if err != nil || kindOf(f.Request.Kind).read == nil {
 		return httpapi.Problemf(http.StatusBadRequest, "this is no forwarded question: %v", err)
 	}
+	// One of two clocks that differ is wrong, and must not cost the other coordinator its windows.
+	ahead := f.Sent.Sub(svc.Now())
+	if ahead.Abs() > window.ClockTolerance(svc.Hour) {
+		return httpapi.Problemf(http.StatusServiceUnavailable, "the clocks of the two coordinators differ by %v", ahead)
+	}
 	svc.Peers.Route() // this one may become active by it
 	text := len(f.Request.Key) + len(f.Request.Selection.Prefix) + len(fmt.Sprint(f.Request.Where, f.Request.Selection.Filter))
 	return svc.respond(w, r, &f.Request, text, EveryRight,
-		course{arrived: time.Now().Add(-f.Spent), admitted: f.Admitted, stays: true, heard: f.Heard, ahead: f.Sent.Sub(svc.Now())})
+		course{arrived: time.Now().Add(-f.Spent), admitted: f.Admitted, stays: true, heard: f.Heard, ahead: ahead})
 }
 
 // describeForwarded tells the standby what it needs of a reply that it may not decode.

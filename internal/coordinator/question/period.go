@@ -121,7 +121,11 @@ func (svc *Service) askTop(ctx context.Context, q *Request, p totals.Period) (*e
 	}
 	q = new(*q)
 	q.Selection = item.Selection{Counter: q.Selection.Counter, Since: p.Since, Until: p.Until}
-	answer, err := svc.top(ctx, q)
+	var answer *engine.Answer
+	err := svc.askOnRoster(q, func(q *Request) (err error) {
+		answer, err = svc.top(ctx, q)
+		return err
+	})
 	if isAboutNothing(err) {
 		return nil, nil
 	}

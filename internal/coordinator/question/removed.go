@@ -17,25 +17,25 @@ const removedLasts = 10 * time.Second
 
 // removedBranches keeps the branches that have counted and are off the roster, since finding them reads every mark.
 type removedBranches struct {
-	mu     sync.Mutex
-	roster *answer.Roster
-	listed time.Time
-	all    []client.RemovedBranch
+	mu      sync.Mutex
+	version int64
+	listed  time.Time
+	all     []client.RemovedBranch
 }
 
 func (r *removedBranches) list(ledger *roster.Ledger, now *answer.Roster) []client.RemovedBranch {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now == r.roster && time.Since(r.listed) < removedLasts {
+	if now.Version == r.version && time.Since(r.listed) < removedLasts {
 		return r.all
 	}
 	marks := ledger.Marks()
 	for _, entry := range now.Entries {
 		delete(marks, entry.Name)
 	}
-	r.roster, r.listed, r.all = now, time.Now(), nil
+	r.version, r.listed, r.all = now.Version, time.Now(), nil
 	for name, mark := range marks {
-		if len(mark.Progress) > 0 {
+		if len(mark.Progress)+len(mark.Forgiven)+len(mark.WrittenOff) > 0 {
 			r.all = append(r.all, client.RemovedBranch{Branch: name, LastSeen: time.Unix(mark.Seen, 0).UTC()})
 		}
 	}

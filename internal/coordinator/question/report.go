@@ -47,7 +47,10 @@ func (svc *Service) answerReport(ctx context.Context, request *Request) (*Reply,
 func reportParts(q *Request) int { return len(q.Windows) + 1 }
 
 func (svc *Service) reportBytes(q *Request, branches int) int {
-	return lookupBytes(svc, q, branches) + len(q.Windows)*2*reportRowBytes*branches
+	// Each month keeps an entry of each of its branches for each day. While a record is being read, it has one of every branch.
+	const entryBytes, records, recordsAtOnce = 400, 33, 4
+	month := branches*(2*reportRowBytes+records*entryBytes) + len(svc.Ledger.Roster().Entries)*recordsAtOnce*entryBytes
+	return lookupBytes(svc, q, branches) + len(q.Windows)*month
 }
 
 func (svc *Service) readReport(query *httpapi.Query, request *Request) {
@@ -138,15 +141,15 @@ type storedMonth struct {
 
 // readMonth reads the days in a group, so that the branches are asked meanwhile.
 func (svc *Service) readMonth(group *errgroup.Group, q reportQuestion, month window.Date) storedMonth {
-	p := q.period(month)
+	p, wanted := q.period(month), svc.mayCover(q.Request)
 	days := sync.OnceValues(func() ([]*totals.Record, *totals.Record) {
-		return svc.storedRecords(p.Parts(q.calendar)...), svc.storedRecords(totals.PeriodOf(q.calendar, totals.Day, p.Since-1))[0]
+		return svc.storedRecords(wanted, p.Parts(q.calendar)...), svc.storedRecords(wanted, totals.PeriodOf(q.calendar, totals.Day, p.Since-1))[0]
 	})
 	group.Go(func() error {
 		days()
 		return nil
 	})
-	return storedMonth{svc.storedRecords(p)[0], days}
+	return storedMonth{svc.storedRecords(wanted, p)[0], days}
 }
 
 // A monthsBranch is a branch of a report, with the most that is known of it.
@@ -154,18 +157,30 @@ type monthsBranch struct {
 	answer.Entry
 	totals.Sum
 	stored, removed bool
+	// inDoubt means that it is removed, and lacks a label by which the report chooses its branches. None of its counts are then added.
+	inDoubt bool
 }
 
 // monthsTotals returns a report without its objects.
 func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month window.Date, stored storedMonth) (*client.Report, error) {
 	p := q.period(month)
-	fresh, traffic, refusal := svc.askTotals(ctx, q.Request, p)
+	var fresh *totals.Record
+	var traffic *client.Traffic
+	refusal := svc.askOnRoster(q.Request, func(q *Request) (err error) {
+		fresh, traffic, err = svc.askTotals(ctx, q, p)
+		return err
+	})
 	if refusal != nil && !errors.Is(refusal, schedule.ErrWindow) && !errors.Is(refusal, answer.ErrWhere) {
 		return nil, refusal
 	}
 	days, dayBefore := stored.days()
 	// The day before has the labels of a branch that left on the first.
-	branches, err := svc.branchesOfMonth(q, p, slices.Concat([]*totals.Record{dayBefore}, days, []*totals.Record{stored.month}), traffic)
+	records, closed := slices.Concat([]*totals.Record{dayBefore}, days, []*totals.Record{stored.month}), traffic.Closed
+	if refusal != nil {
+		closed = svc.openScope(q.in(item.Window{Since: p.Since, Until: p.Until}), svc.Now(), true).leftOut
+	}
+	scope, err := svc.scopeOfMonth(q.Request, p, records, closed)
+	branches := scope.branches
 	if err != nil {
 		return nil, err
 	} else if errors.Is(refusal, answer.ErrWhere) && !slices.ContainsFunc(branches, func(b *monthsBranch) bool { return b.removed }) {
@@ -176,6 +191,7 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 		Counters: svc.Counters, Group: q.Label, Groups: []client.ReportRow{}, Branches: []client.ReportRow{}, Days: []client.ReportRow{}, Missing: []client.Missing{},
 		Top:        client.ReportTop{Status: client.Incomplete, By: svc.Counters[q.Selection.Counter], Objects: []client.ReportObject{}},
 		Unverified: cmp.Or(traffic.Unverified, svc.Ledger.Unverified()), NotFed: traffic.NotFed, MinCoverage: svc.Ledger.Settings().MinCoverage,
+		Closed: scope.closed, Removed: scope.removed,
 	}
 	branches = svc.fillIn(q.calendar, p, branches, fresh)
 	if refusal == nil && report.Unverified == nil && !report.UnderWay {
@@ -226,11 +242,13 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 	return report, nil
 }
 
-// storedRecords returns one for each period. A report goes on without those that cannot be read, and so lists their branches as missing.
-func (svc *Service) storedRecords(periods ...totals.Period) (records []*totals.Record) {
+// storedRecords returns one for each period, with the entries of some branches.
+// A report goes on without those that cannot be read, and so lists their branches as missing.
+func (svc *Service) storedRecords(wanted func(branch string) bool, periods ...totals.Period) (records []*totals.Record) {
 	var failure error
 	for _, p := range periods {
 		r, err := svc.Totals.Get(p, nil)
+		r.Entries = slices.Clone(slices.DeleteFunc(r.Entries, func(e totals.Entry) bool { return !wanted(e.Branch) }))
 		records, failure = append(records, r), cmp.Or(failure, err)
 	}
 	svc.NoteTotals(failure)
@@ -240,6 +258,8 @@ func (svc *Service) storedRecords(periods ...totals.Period) (records []*totals.R
 func (b *monthsBranch) whyMissing(m client.Missing, refusal error, p totals.Period) client.Missing {
 	switch {
 	case m.Branch != "":
+	case b.inDoubt:
+		m = client.Missing{Branch: b.Name, Reason: client.Unreachable, Detail: "it is off the roster, and headquarters has not stored a label by which this report chooses its branches"}
 	case b.removed:
 		m = client.Missing{Branch: b.Name, Reason: client.Unreachable, Detail: "it is off the roster"}
 	case refusal != nil:
@@ -290,7 +310,7 @@ func (svc *Service) dayRow(c window.Calendar, day *totals.Record, branches []*mo
 	members := make([]*monthsBranch, len(branches))
 	for i, b := range branches {
 		members[i] = &monthsBranch{removed: b.removed}
-		if e := day.Of(b.Name); e != nil {
+		if e := day.Of(b.Name); e != nil && !b.inDoubt {
 			members[i].Sum, members[i].stored = totals.SumOf(e, day.Period), true
 		}
 	}

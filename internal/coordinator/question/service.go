@@ -57,6 +57,8 @@ type Config struct {
 	// CaughtUp reports whether the ledger holds all that was stored before the start. Loaded is closed once the engine has read its files.
 	CaughtUp func() bool
 	Loaded   <-chan struct{}
+	// Restored is zero, or when the store was put back from a copy. Any branch may have been heard until then.
+	Restored time.Time
 	// KeepTotals is given what a report has read of a period that has ended, and NoteTotals any failure of Totals, or nil.
 	KeepTotals func(*totals.Record)
 	NoteTotals func(error)
@@ -86,6 +88,7 @@ type Service struct {
 
 	suspensions suspensions
 	removed     removedBranches
+	labels      labelledRoster
 }
 
 // New returns a Service.

@@ -54,7 +54,10 @@ const ownFileKey = "own-file"
 // A file that may be old gains it as it is opened, so no write can make the file look sound without storing the doubt.
 const DoubtsKey = "doubts"
 
-// copiedDoubt is its value in a file that is not the original.
+// RestoredKey, in a coordinator's own store, has when the file was last found to be a copy, in RFC 3339.
+const RestoredKey = "restored"
+
+// copiedDoubt is DoubtsKey's value in a file that is not the original.
 const copiedDoubt = `{"copied":true}`
 
 // A coordinator that has any branch writes the file each minute. One that is older than staleAfter may be from a snapshot of the disk.
@@ -205,6 +208,7 @@ func doubted(records map[string][]byte) map[string][]byte {
 func disown(records map[string][]byte) {
 	// The process that had the original may still be running.
 	delete(records, lastSeatKey)
+	records[RestoredKey] = []byte(time.Now().UTC().Format(time.RFC3339))
 	if len(records[DoubtsKey]) <= len("{}") { // format 1 kept stamps here
 		records[DoubtsKey] = []byte(copiedDoubt)
 	}

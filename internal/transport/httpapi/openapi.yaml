@@ -1400,6 +1400,8 @@ components:
         min_coverage: {$ref: "#/components/schemas/MinCoverage"}
         written_off: {$ref: "#/components/schemas/WrittenOff"}
         not_fed: {$ref: "#/components/schemas/NotFed"}
+        closed: {$ref: "#/components/schemas/Closed"}
+        removed: {$ref: "#/components/schemas/Removed"}
         before: {type: object, description: "With `compare`, the Report of the earlier month, without objects."}
 
     ReportRow:
