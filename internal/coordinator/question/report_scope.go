@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -26,9 +27,22 @@ type monthsScope struct {
 }
 
 // scopeOfMonth chooses among the roster's branches but the closed ones, and those that have left it and may have counted in the month.
-func (svc *Service) scopeOfMonth(q *Request, p totals.Period, records []*totals.Record, closed []client.ClosedBranch) (scope monthsScope, _ error) {
-	current := svc.roster()
-	where, onlyOpen := withoutOpenNow(current, q.Where)
+func (svc *Service) scopeOfMonth(q *Request, p totals.Period, records []*totals.Record, closed []client.ClosedBranch) (monthsScope, error) {
+	current, now := svc.roster(), svc.Now()
+	return monthsFleet{current, svc.removed.list(svc.Ledger, current), closed, svc.Ledger.Roster().ClosedThroughout(now, now)}.choose(q.Where, p, records)
+}
+
+// A monthsFleet is the roster, with the branches that have left it and those that the month's question has left out as closed.
+type monthsFleet struct {
+	roster    *answer.Roster
+	removed   []client.RemovedBranch
+	closed    []client.ClosedBranch
+	closedNow map[string]client.Closure
+}
+
+func (f monthsFleet) choose(where map[string][]string, p totals.Period, records []*totals.Record) (scope monthsScope, _ error) {
+	current := f.roster
+	where, onlyOpen := withoutOpenNow(current, where)
 	counted, labels := map[string]bool{}, map[string]string{}
 	for _, r := range records {
 		for i := range r.Entries {
@@ -44,7 +58,7 @@ func (svc *Service) scopeOfMonth(q *Request, p totals.Period, records []*totals.
 			former[name] = client.RemovedBranch{Branch: name}
 		}
 	}
-	for _, b := range svc.removed.list(svc.Ledger, current) {
+	for _, b := range f.removed {
 		former[b.Branch] = b
 	}
 	all, spelling := &answer.Roster{Labels: current.Labels, Entries: slices.Clone(current.Entries)}, spellingOf(current)
@@ -56,18 +70,27 @@ func (svc *Service) scopeOfMonth(q *Request, p totals.Period, records []*totals.
 	if err = cmp.Or(all.CheckValues(where), err); err != nil {
 		return scope, err
 	}
+	// Removed branches are held against only some of the conditions, and mostly the same ones.
+	byConditions := map[string][]int{}
+	chooses := func(some map[string][]string, place int) bool {
+		key := fmt.Sprintf("%q", slices.Sorted(maps.Keys(some)))
+		if _, known := byConditions[key]; !known {
+			byConditions[key], _ = all.Select(some) // it chooses at least the places that all conditions do
+		}
+		_, chosen := slices.BinarySearch(byConditions[key], place)
+		return chosen
+	}
 
-	closedNow, leftOut := svc.Ledger.Roster().ClosedThroughout(svc.Now(), svc.Now()), map[string]bool{}
-	for _, c := range closed {
-		if _, isNow := closedNow[c.Branch]; onlyOpen && isNow || !counted[c.Branch] {
+	leftOut := map[string]bool{}
+	for _, c := range f.closed {
+		if _, isNow := f.closedNow[c.Branch]; onlyOpen && isNow || !counted[c.Branch] {
 			scope.closed, leftOut[c.Branch] = append(scope.closed, c), true
 		}
 	}
 	for place, entry := range all.Entries {
-		_, chosen := slices.BinarySearch(places, place)
 		b, isFormer := former[entry.Name]
 		if !isFormer {
-			if chosen && !leftOut[entry.Name] {
+			if _, chosen := slices.BinarySearch(places, place); chosen && !leftOut[entry.Name] {
 				scope.branches = append(scope.branches, &monthsBranch{Entry: entry})
 			}
 			continue
@@ -76,23 +99,20 @@ func (svc *Service) scopeOfMonth(q *Request, p totals.Period, records []*totals.
 			continue
 		}
 		// Of a label that is not known, it may have had any value. One that the roster no longer has may have been renamed.
-		known, mayBeRenamed := maps.Clone(where), false
+		known, inUse := maps.Clone(where), maps.Clone(where)
 		for asked := range where {
 			label, _ := all.Label(strings.TrimSuffix(asked, "!"))
-			value, has := entry.Labels[label]
-			if label != NameLabel && !has {
+			if value, has := entry.Labels[label]; label != NameLabel && !has {
 				delete(known, asked)
+				delete(inUse, asked)
+			} else if has && !spelling.inUse[[2]string{label, value}] {
+				delete(inUse, asked)
 			}
-			mayBeRenamed = mayBeRenamed || has && !spelling.inUse[[2]string{label, value}]
 		}
-		inDoubt := len(known) < len(where)
-		if inDoubt {
-			others, _ := all.Select(known) // it fails only if it chooses none
-			_, chosen = slices.BinarySearch(others, place)
-		}
+		chosen, inDoubt := chooses(known, place), len(known) < len(where)
 		if chosen && !onlyOpen {
 			scope.branches = append(scope.branches, &monthsBranch{Entry: entry, removed: true, inDoubt: inDoubt})
-		} else if chosen || mayBeRenamed {
+		} else if chooses(inUse, place) {
 			scope.removed = append(scope.removed, b)
 		}
 	}

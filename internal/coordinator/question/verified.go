@@ -75,15 +75,18 @@ func (svc *Service) Enforce() {
 //
 // A question that a revocation overtakes is refused. But a branch can claim accepted losses at will, and must not stop all answers.
 // So the question is then asked again: once with that branch, and if its part is void once more, without it.
+// All its askings share the time that the first could have taken.
 func verified[A any](ctx context.Context, svc *Service, q Request, ask func(context.Context, *schedule.Question) (A, error),
 	parts func(A) []proof.Part) (none A, _ *client.Unverified, _ error) {
 	var askedFor []string
+	due := time.Now().Add(q.TimeLeft() - time.Second)
 	for {
 		rules, voidings := svc.Rules(), svc.Ledger.Voidings()
-		got, doubt, err := verifiedOnce(ctx, svc, q, ask)
-		if askedFor != nil && err == nil && doubt == nil {
-			doubt, err = svc.Confirm(ctx) // the store may have a further acceptance, from another coordinator
+		asking := verifiedOnce[A]
+		if askedFor != nil {
+			asking = verifiedAgain[A]
 		}
+		got, doubt, err := asking(ctx, svc, q, ask)
 		if err != nil || svc.Rules().TrustAlike(rules) && svc.Ledger.Voidings() == voidings {
 			return got, doubt, err
 		}
@@ -100,8 +103,22 @@ func verified[A any](ctx context.Context, svc *Service, q Request, ask func(cont
 				q.Without = append(slices.Clip(q.Without), name)
 			}
 		}
-		askedFor, q.Sequel = append(askedFor, forgiven...), true
+		askedFor, q.Sequel, q.Due = append(askedFor, forgiven...), true, due
 	}
+}
+
+// verifiedAgain repeats a question whose answer an accepted loss has made void. It gives up when that is due.
+func verifiedAgain[A any](ctx context.Context, svc *Service, q Request, ask func(context.Context, *schedule.Question) (A, error)) (A, *client.Unverified, error) {
+	inTime, cancel := context.WithDeadline(ctx, q.Due)
+	defer cancel()
+	got, doubt, err := verifiedOnce(inTime, svc, q, ask)
+	if err == nil && doubt == nil {
+		doubt, err = svc.Confirm(inTime) // the store may have a further acceptance, from another coordinator
+	}
+	if errors.Is(err, errTooLateToRefuse) || inTime.Err() != nil && ctx.Err() == nil {
+		err = httpapi.Laterf(http.StatusServiceUnavailable, "a loss was accepted during this question: ask again")
+	}
+	return got, doubt, err
 }
 
 func verifiedOnce[A any](ctx context.Context, svc *Service, q Request, ask func(context.Context, *schedule.Question) (A, error)) (none A, _ *client.Unverified, _ error) {

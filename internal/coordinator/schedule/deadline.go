@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -102,12 +103,22 @@ func (q *Question) Limit() time.Duration {
 	return defaultBudget*3/2 + 2*defaultBudget
 }
 
+// TimeLeft returns how soon an asking that starts at once ends, and with it any repeats. With a short wait that is well before its Limit.
+func (q *Question) TimeLeft() time.Duration {
+	if q.Wait == 0 {
+		return q.Limit()
+	}
+	budget := max(q.Wait, leastBudget)
+	return budget + 2*min(budget, defaultBudget)
+}
+
 // Spend readies a question whose request came some time ago, so that it still ends within its Limit.
 // A short time only shortens the rounds after its deadline, since a question that is Due can share no job with others.
 func (q *Question) Spend(now time.Time, spent time.Duration) {
 	q.Waited = spent
 	if q.Wait > 0 && spent > answerTime || spent > 2*defaultBudget-leastLeft {
-		q.Due = now.Add(q.Limit() - spent - answerTime)
+		due := now.Add(q.Limit() - spent - answerTime)
+		q.Due = earlier(cmp.Or(q.Due, due), due)
 	}
 }
 

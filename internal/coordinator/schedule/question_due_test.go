@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// A question that is asked again, after an accepted loss or a takeover, has only the rest of its time.
+// A question whose answer an accepted loss has made void is repeated in the rest of its time.
 func TestARepeatedQuestionIsAnsweredWhenItIsDue(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ wait, spent time.Duration }{
-		{100 * time.Millisecond, 29 * time.Second}, {100 * time.Millisecond, 35 * time.Second}, {3 * time.Second, 37 * time.Second},
-		{0, 45 * time.Second}, {45 * time.Second, 75 * time.Second}, {time.Minute, 55 * time.Second}, {time.Minute, 20 * time.Second},
+		{100 * time.Millisecond, 4 * time.Second}, {100 * time.Millisecond, 10 * time.Second},
+		{3 * time.Second, 9 * time.Second}, {0, 45 * time.Second}, {45 * time.Second, 75 * time.Second},
 	} {
 		for _, delay := range []time.Duration{0, 4 * time.Second, time.Hour} {
 			w := newWorld(Config{NoUpkeep: true})
@@ -20,13 +20,40 @@ func TestARepeatedQuestionIsAnsweredWhenItIsDue(t *testing.T) {
 			for _, slow := range w.sites[:2] {
 				slow.lagging, slow.delay = true, delay
 			}
-			q := Question{K: 20, Cold: true, Wait: test.wait, Sequel: true}
-			left := q.Limit() - time.Second - test.spent
+			q := Question{K: 20, Cold: true, Wait: test.wait}
+			left := q.TimeLeft() - time.Second - test.spent
+			q.Due = w.now.Add(left)
+			q.Sequel = true
 			q.Spend(w.now, test.spent)
 			all, asked := w.record(), w.put(q)
 			w.run(2 * time.Minute)
 			if g := all[asked]; g.Answer == nil || g.wait >= left || delay == 0 && !g.exact() {
 				t.Errorf("%+v, with %v left and replies delayed by %v: %v", test, left, delay, g)
+			}
+		}
+	}
+}
+
+// A question is asked anew after a takeover, or is held while a coordinator starts.
+func TestTimeSpentElsewhereDoesNotPutOffAQuestionsEnd(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{0, time.Second, 10 * time.Second, time.Minute} {
+		for spent := time.Second; spent < wait+35*time.Second; spent += 8 * time.Second {
+			for _, delay := range []time.Duration{0, 15 * time.Second, time.Hour} {
+				w := newWorld(Config{NoUpkeep: true})
+				for range 3 {
+					w.add(200*time.Millisecond, 512, "west", 300)
+				}
+				for _, slow := range w.sites[:2] {
+					slow.lagging, slow.delay = true, delay
+				}
+				q := Question{K: 20, Cold: true, Wait: wait, Admitted: true}
+				q.Spend(w.now, spent)
+				all, asked := w.record(), w.put(q)
+				w.run(3 * time.Minute)
+				if g := all[asked]; g.Answer == nil || spent+g.wait >= q.Limit() || delay == 0 && !g.exact() {
+					t.Errorf("with a wait of %v, %v spent, and replies delayed by %v: %v", wait, spent, delay, g)
+				}
 			}
 		}
 	}

@@ -36,7 +36,7 @@ func TestAHoldThatOutlastsTheWaitCostsNoBranch(t *testing.T) {
 	if !w.Release(q) {
 		t.Fatal("it has lost its place")
 	}
-	w.run(q.arrived.Add(3 * leastBudget).Sub(released))
+	w.run(q.arrived.Add(q.TimeLeft()).Sub(released))
 	wantExactSince(t, answers[q], released)
 }
 

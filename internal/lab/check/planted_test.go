@@ -54,7 +54,7 @@ var plantedBugs = []struct {
 		{"coordinator/answer/compare.go", "countIf(amount.Bounded, amount.Upper)", "countIf(true, amount.Upper)"},
 	}},
 	{"gives a ratio of a counter that was left out", Also, []Kind{kill}, []edit{
-		{"coordinator/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
+		{"coordinator/question/coverage.go", "coverage.PartlyCounted[counter]; !partly", "coverage.PartlyCounted[counter]; partly || !partly"},
 	}},
 	{"adds a missing branch to the totals of those that answered", Also, []Kind{kill, cutBoth}, []edit{
 		{"coordinator/answer/answer.go", "\t\ta.Items = append(a.Items, it)\n", "if it.Answered != nil {\nit.Answered.Values[a.By] = it.Lower\n}\na.Items = append(a.Items, it)\n"},
@@ -63,7 +63,7 @@ var plantedBugs = []struct {
 		{"core/proof/answered.go", "s.Without(places).bound(", "s.bound("},
 	}},
 	{"takes a branch to have been counting before its first batch", Counted, []Kind{wipe}, []edit{
-		{"coordinator/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
+		{"coordinator/question/coverage.go", "selection.Since == 0 || p.sinceSeq > 0", "selection.Since >= 0"},
 	}},
 	{"takes a counter that a batch leaves out for 0", Counted, []Kind{kill}, []edit{
 		{"branch/store/counters.go", "b.unnamed = ^named", "b.unnamed = 0"},
@@ -72,7 +72,7 @@ var plantedBugs = []struct {
 		{"branch/store/counters.go", "s.manifest.Counted[c].LeftOut = item.Span{1, s.manifest.Seq}", ""},
 	}},
 	{"dates a counter by the first branch to count it", Counted, []Kind{kill, addCounters}, []edit{
-		{"coordinator/coverage.go", "\ts.Branches++\n", "s.Branches++\nif s.since != 0 && gap.Since != 0 {\ns.since = min(s.since, gap.Since)\ngap.Since = s.since\n}\n"},
+		{"coordinator/question/coverage.go", "\ts.Branches++\n", "s.Branches++\nif s.since != 0 && gap.Since != 0 {\ns.since = min(s.since, gap.Since)\ngap.Since = s.since\n}\n"},
 	}},
 	{"bounds a branch by its neighbour's report", OneSnapshot, []Kind{kill, cutBoth}, []edit{
 		{"core/proof/question.go", "bounds.Branch != q.Branches[b] || ", ""},
@@ -140,10 +140,10 @@ var plantedBugs = []struct {
 		{"branch/store/window.go", "\tif t%step == 0 {\n", "t -= t % p.store.hourSeconds()\nif t%step == 0 {\n"},
 	}},
 	{"rounds the start of last up", Last, []Kind{kill}, []edit{
-		{"coordinator/window.go", "max(grid.Floor(from), 0)", "min(grid.Ceil(from), now.Unix())"},
+		{"coordinator/question/window.go", "max(grid.Floor(from), 0)", "min(grid.Ceil(from), now.Unix())"},
 	}},
 	{"counts last back from a wrong clock", Last, []Kind{wrongClock}, []edit{
-		{"coordinator/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
+		{"coordinator/question/window.go", "if len(others) <= agreeing {", "if len(others)+agreeing >= 0 {"},
 	}},
 	{"wants any one of contains", Exact, []Kind{pause}, []edit{
 		{"core/item/filter.go", "m.finder.in(key) == m.wanted", "m.finder.in(key)&^m.wanted == 0 && (m.wanted == 0 || m.finder.in(key) != 0)"},
@@ -166,19 +166,19 @@ var plantedBugs = []struct {
 		{"core/item/includes.go", "if s.Depth != 0 || other.Depth != 0 {", "other.Depth *= min(s.Depth, 1)\nif s.Depth != 0 {"},
 	}},
 	{"widens the end of a window inwards", Last, []Kind{kill}, []edit{
-		{"coordinator/window.go", "until = grid.Ceil(to)", "until = grid.Floor(to)"},
+		{"coordinator/question/window.go", "until = grid.Ceil(to)", "until = grid.Floor(to)"},
 	}},
 	{"counts a missing branch's old traffic in its source", Bounds, []Kind{kill, cutBoth}, []edit{
-		{"coordinator/sources.go", "if !p.missing {", "if true {"},
+		{"coordinator/question/sources.go", "if !p.missing {", "if true {"},
 	}},
 	{"bounds the traffic of a branch that did not answer", Bounds, []Kind{kill}, []edit{
-		{"coordinator/traffic.go", "bounded && s.part != nil && ", "bounded && "},
+		{"coordinator/question/traffic.go", "bounded && s.part != nil && ", "bounded && "},
 	}},
 	{"ends a history with the last whole period", Histories, []Kind{kill}, []edit{
-		{"coordinator/history.go", "now, count-1-i))", "now, count-i))"},
+		{"coordinator/question/history.go", "now, count-1-i)", "now, count-i)"},
 	}},
 	{"gives every point of a history the counts since its start", Windows, []Kind{kill}, []edit{
-		{"coordinator/history.go", "found, err := n.lookUp(ctx, &one)", "until := one.Selection.Until\none.Selection.Until = 0\nfound, err := n.lookUp(ctx, &one)\nif err == nil {\nfound.Until = windowEnd(until)\n}"},
+		{"coordinator/question/history.go", "found, err := svc.lookUp(ctx, q.in(w))", "found, err := svc.lookUp(ctx, q.in(item.Window{Since: w.Since}))\nif err == nil {\nfound.Until = windowEnd(w.Until)\n}"},
 	}},
 	{"dates a standing answer from its arrival", Fresh, []Kind{pause}, []edit{
 		{"coordinator/standing.go", "state.rules = rules", "state.asked, state.rules = n.config.Uptime().Elapsed, rules"},
@@ -243,7 +243,7 @@ var plantedBugs = []struct {
 		{"coordinator/roster/ledger.go", "await(ctx, l.readDue, readEvery)", "sleep(ctx, 5*time.Second)"},
 	}},
 	{"keeps its rows certain while it is unverified, with etcd", Unverified, []Kind{withoutEtcd}, []edit{
-		{"coordinator/current.go", "a.Items[i].Total, a.Items[i].Certain, a.Items[i].CertainAmongAnswered = nil, false, false", "a.Items[i].Total, a.Items[i].CertainAmongAnswered = nil, false"},
+		{"coordinator/question/reply.go", "a.Items[i].Total, a.Items[i].Certain, a.Items[i].CertainAmongAnswered = nil, false, false", "a.Items[i].Total, a.Items[i].CertainAmongAnswered = nil, false"},
 	}},
 }
 
