@@ -22,7 +22,12 @@ func (n *Node) addRoutes() {
 	s.Mount("GET /{$}", httpapi.Public, console.Handler())
 	s.Mount("GET /static/", httpapi.Public, console.Handler())
 
-	n.questions.AddRoutes()
+	s.Handle("GET /v1/top", httpapi.Ask, n.questions.Handler(question.Top))
+	s.Handle("GET /v1/item", httpapi.Ask, n.questions.Handler(question.Item))
+	s.Handle("GET /v1/traffic", httpapi.Ask, n.questions.Handler(question.Traffic))
+	s.Handle("GET /v1/history", httpapi.Ask, n.questions.Handler(question.History))
+	s.Handle("GET /v1/report", httpapi.Ask, n.questions.Handler(question.Report))
+	s.HandleForwarded("POST "+question.ForwardPath, n.questions.ServeForwarded)
 	s.HandleForwarded("GET "+totalsHeadsPath, n.serveTotalsHeads)
 	s.HandleForwarded("GET "+totalsRecordPath, n.serveTotalsRecord)
 	s.Handle("GET /v1/standing", httpapi.Ask, n.plain(n.serveStandingQuestions))

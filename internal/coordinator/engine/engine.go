@@ -396,6 +396,13 @@ func (e *Engine) Item(ctx context.Context, q *schedule.Question) (answer.Lookup,
 	return outcome.Look(terms, e.config.Secret, e.config.Counters)
 }
 
+// Admit is schedule.Scheduler.Admit.
+func (e *Engine) Admit(q *schedule.Question) (err error) {
+	e.observeChanges()
+	e.locked(func(now time.Time) { err = e.scheduler.Admit(now, q) })
+	return err
+}
+
 // End frees the pins that were set aside for the parts of a request.
 func (e *Engine) End(p *schedule.Parts) { e.locked(func(time.Time) { e.scheduler.End(p) }) }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/engine/replybudget"
 	"github.com/fernway/treetop/internal/coordinator/mirror"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
+	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -128,13 +129,12 @@ func (svc *Service) tryRoute(ctx context.Context, q *Request, route mirror.Route
 // answerHere has this coordinator's engine answer a request.
 func (svc *Service) answerHere(ctx context.Context, q *Request) (*Reply, error) {
 	how := kindOf(q.Kind)
-	if err := svc.prepare(ctx, q, how); err != nil {
+	q, err := svc.admit(ctx, q, how)
+	if err != nil {
 		svc.Engine.CountFailure(err)
 		return nil, err
 	}
-	if how.parts != nil && how.parts(q) > 1 {
-		q = new(*q)
-		q.Parts = &schedule.Parts{Count: how.parts(q)}
+	if q.Parts != nil {
 		defer svc.Engine.End(q.Parts)
 	}
 	asked := svc.Uptime().Elapsed
@@ -155,23 +155,33 @@ func (svc *Service) answerHere(ctx context.Context, q *Request) (*Reply, error) 
 	return reply, nil
 }
 
-// prepare returns nil once the coordinator is ready for a request, and has given it its memory.
-func (svc *Service) prepare(ctx context.Context, q *Request, how kind) error {
+// admit returns a request with its Parts, once the coordinator is ready and has given it its memory and its pins.
+// The engine admits a request of one part as that is asked.
+func (svc *Service) admit(ctx context.Context, q *Request, how kind) (*Request, error) {
 	if err := svc.holdUntilReady(ctx, q); err != nil {
-		return err
+		return nil, err
 	}
 	if q.Selection.Space.Personal() && svc.Ledger.Settings().PersonalSeconds == 0 {
 		// Another coordinator may have turned them on a moment ago.
 		if _, err := svc.Confirm(ctx); err != nil {
-			return err
+			return nil, err
 		} else if svc.Ledger.Settings().PersonalSeconds == 0 {
-			return errPersonalOff
+			return nil, errPersonalOff
 		}
 	}
-	if how.bytes == nil {
-		return nil
+	if how.bytes != nil {
+		if err := replybudget.ReserveWork(ctx, how.bytes(svc, q, svc.countBranches(q))); err != nil {
+			return nil, err
+		}
 	}
-	return replybudget.ReserveWork(ctx, how.bytes(svc, q, svc.countBranches(q)))
+	if how.parts == nil || how.parts(q) == 1 {
+		return q, nil
+	}
+	q = new(*q)
+	q.Parts = &schedule.Parts{Count: how.parts(q)}
+	lookup := schedule.Question{Key: cmp.Or(q.Key, item.AllKeys), Selection: q.Selection, Wait: q.Wait, Asker: q.Asker, Admitted: q.admitted, Parts: q.Parts}
+	lookup.Where, _ = withoutOpenNow(svc.roster(), q.Where)
+	return q, svc.Engine.Admit(&lookup)
 }
 
 // countBranches returns at least how many branches a request asks.

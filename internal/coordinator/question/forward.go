@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// Only other coordinators can reach forwardPath.
-	forwardPath = "/v1/question"
+	// ForwardPath is the route of ServeForwarded, which only other coordinators can reach.
+	ForwardPath = "/v1/question"
 	// A reply comes with its status, and a ranking with the length of its window.
 	statusHeader, secondsHeader = "Treetop-Status", "Treetop-Window-Seconds"
 	// mostForwardedBytes is far more than the longest question that is taken.
@@ -72,7 +72,7 @@ func (svc *Service) forward(ctx context.Context, q *Request, route mirror.Route)
 		return nil, err
 	}
 	reply := &Reply{Asked: svc.Uptime().Elapsed}
-	got, err := route.Forward(ctx, forwardPath, message.Bytes())
+	got, err := route.Forward(ctx, ForwardPath, message.Bytes())
 	if err != nil {
 		return nil, errNoReply
 	}
@@ -108,7 +108,8 @@ func (svc *Service) forward(ctx context.Context, q *Request, route mirror.Route)
 	return reply, nil
 }
 
-func (svc *Service) serveForwarded(w http.ResponseWriter, r *http.Request) error {
+// ServeForwarded answers a request that another coordinator has let in.
+func (svc *Service) ServeForwarded(w http.ResponseWriter, r *http.Request) error {
 	var f forwarded
 	message, err := io.ReadAll(io.LimitReader(r.Body, mostForwardedBytes))
 	if err == nil {

@@ -13,12 +13,9 @@ import (
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
-// AddRoutes serves each kind at /v1/KIND, and the requests that other coordinators forward.
-func (svc *Service) AddRoutes() {
-	for _, k := range []Kind{Top, Item, Traffic, History, Report} {
-		svc.HTTP.Handle("GET /v1/"+string(k), httpapi.Ask, func(w http.ResponseWriter, r *http.Request) error { return svc.serveAsked(w, r, k) })
-	}
-	svc.HTTP.HandleForwarded("POST "+forwardPath, svc.serveForwarded)
+// Handler serves a kind of question to clients.
+func (svc *Service) Handler(k Kind) httpapi.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error { return svc.serveAsked(w, r, k) }
 }
 
 func (svc *Service) serveAsked(w http.ResponseWriter, r *http.Request, k Kind) error {

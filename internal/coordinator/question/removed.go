@@ -35,7 +35,7 @@ func (r *removedBranches) list(ledger *roster.Ledger, now *answer.Roster) []clie
 	}
 	r.version, r.listed, r.all = now.Version, time.Now(), nil
 	for name, mark := range marks {
-		if len(mark.Progress)+len(mark.Forgiven)+len(mark.WrittenOff) > 0 {
+		if mark.HasCounted() {
 			r.all = append(r.all, client.RemovedBranch{Branch: name, LastSeen: time.Unix(mark.Seen, 0).UTC()})
 		}
 	}

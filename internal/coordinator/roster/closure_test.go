@@ -117,7 +117,8 @@ func TestWhenABranchWasSeenIsStoredAtOnceIfItIsClosedAndElseAtAStop(t *testing.T
 		l.Raise("open", branchmark.Mark{Seen: now + 2})
 		stopped, stop := context.WithCancel(t.Context())
 		stop()
-		if l.Run(stopped); stored("open") != 2 {
+		l.Run(stopped)
+		if stored("open") != 2 {
 			t.Error("a stop has not stored when the open branch was seen")
 		}
 	})

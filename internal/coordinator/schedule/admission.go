@@ -41,11 +41,21 @@ type admission struct {
 	promised map[*Parts]*job
 }
 
-// Parts joins the questions of one request. The first that needs a job is admitted or refused for all of them.
+// Parts joins the questions of one request. They are admitted or refused together.
 // Count pins are then set aside until End, so at most that many may be under way at once.
 type Parts struct {
 	Count   int
 	refused bool
+}
+
+// Admit decides on a request before its parts are asked, by a question that stands for each of them.
+// If the roster cannot select that one's branches, it leaves the decision to the first part.
+func (s *Scheduler) Admit(now time.Time, q *Question) error {
+	members, err := s.matching(q.Where)
+	if err == nil && !s.admit(now, s.newQuestionJob(now, q, members)) {
+		return ErrBusy
+	}
+	return nil
 }
 
 // End frees the pins of a request that will ask no more questions.

@@ -178,7 +178,8 @@ func TestATradedHeadIsVoidAtBothCoordinatorsOnceALossIsAccepted(t *testing.T) {
 		sender.Generation, sender.record.Head.Generation, taker.Generation = ranges[0], ranges[0], ranges[1]
 		from.giveHeads(t, to)
 		held := to.stands(taker, &taker.newest().Head)
-		if taker.Generation++; !held || to.stands(taker, &taker.newest().Head) {
+		taker.Generation++
+		if !held || to.stands(taker, &taker.newest().Head) {
 			t.Errorf("with the ranges %v the head has the generation %d", ranges, taker.newest().Head.Generation)
 		}
 	}

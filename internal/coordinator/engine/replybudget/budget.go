@@ -62,7 +62,7 @@ type Budget struct {
 	crowdedOut int
 	// askingAgain means that a visit which was dropped is getting its outcome anew.
 	askingAgain bool
-	// freed is closed and replaced when a large one ends, or one that waits is dropped.
+	// freed is closed and replaced when there may be more room, or one that waits is dropped.
 	freed chan struct{}
 	workRoom
 }
@@ -91,7 +91,7 @@ func New() *Budget {
 	return &Budget{
 		byAsker: map[string]int{}, large: map[*visit]bool{}, waiting: map[*visit]bool{}, turns: map[string]*turn{}, paces: map[string]pace{},
 		parked: map[string]*visit{}, writeFile: writeUnnamed, freed: make(chan struct{}),
-		workRoom: workRoom{workByAsker: map[string]int{}, claims: map[claimKey]*claim{}},
+		workRoom: workRoom{workByAsker: map[string]int{}, claims: map[claimKey]*claim{}, line: map[*claim]bool{}},
 	}
 }
 

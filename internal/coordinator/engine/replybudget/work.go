@@ -1,7 +1,7 @@
 package replybudget
 
 // A request that is not a ranking holds memory from its first branch's reply until its own has been read. It gets all
-// of that before it is asked, or is refused at once. Such requests may wait long for their branches, and cannot be
+// of that before it is asked, or is refused within a second. Such requests may wait long for their branches, and cannot be
 // hung up on meanwhile, so together they get only half of the budget.
 
 import (
@@ -12,14 +12,21 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 )
 
-// A request that is refused and asked again within claimLife has a claim. Later requests leave room for the oldest claim, so
-// it gets in once those under way have ended. It holds that room for claimPause, and twice the time between its last askings.
-const claimLife, claimPause, mostClaims = 150 * time.Second, 3 * time.Second, 4096
+const (
+	// A request waits workPatience for room, so that its 429 still comes within a second. At most mostWaiting do.
+	workPatience, mostWaiting = 500 * time.Millisecond, 256
+	// One that is refused has a claim, and goes before later ones if it is asked again within claimLife.
+	claimLife, mostClaims = 150 * time.Second, 4096
+	// If it was first in line and got no room even so, room is kept for it while it is away: for claimPause, and twice the time between its last askings.
+	claimPause = 3 * time.Second
+)
 
 type workRoom struct {
 	workBytes   int
 	workByAsker map[string]int
 	claims      map[claimKey]*claim
+	// line has the claims that are waiting, or for which room may be kept.
+	line map[*claim]bool
 }
 
 type claimKey struct {
@@ -27,8 +34,11 @@ type claimKey struct {
 	bytes int
 }
 
-// A claim was first refused at since, and last at last. It holds room until lapses.
-type claim struct{ since, last, lapses time.Time }
+// A claim was first made at since, and last refused at last. So many of its requests are waiting now. Room is kept for it until lapses.
+type claim struct {
+	bytes, waiting      int
+	since, last, lapses time.Time
+}
 
 // ReserveWork gives the context's request, if it has one, so many bytes until it ends. The error is schedule.ErrBusy.
 func ReserveWork(ctx context.Context, bytes int) error {
@@ -41,14 +51,9 @@ func ReserveWork(ctx context.Context, bytes int) error {
 	defer b.mu.Unlock()
 	if v.work > 0 {
 		return nil // it is being asked again
-	}
-	key := claimKey{v.asker, bytes}
-	if bytes > smallBytes && !b.hasWorkRoom(key) {
-		b.noteClaim(key)
-		b.hangUpFor(v, func(other *visit) bool { return other.work > 0 })
+	} else if bytes > smallBytes && !b.awaitWorkRoom(ctx, v, bytes) {
 		return schedule.ErrBusy
 	}
-	delete(b.claims, key)
 	v.add(bytes)
 	v.answers, v.work = v.answers+bytes, bytes
 	if v.work > smallBytes {
@@ -57,30 +62,61 @@ func ReserveWork(ctx context.Context, bytes int) error {
 	return nil
 }
 
-// hasWorkRoom reports whether a request fits beside the oldest claim. One alone may take any amount, and an asker that has others as much as it leaves free.
-func (b *Budget) hasWorkRoom(key claimKey) bool {
-	now, ahead := time.Now(), 0
-	oldest := now
-	if own := b.claims[key]; own != nil {
-		oldest = own.since
+// awaitWorkRoom reports whether a request has come to fit beside the first in line.
+// One alone may take any amount, and an asker that has others as much as it leaves free.
+func (b *Budget) awaitWorkRoom(ctx context.Context, v *visit, bytes int) bool {
+	key, now := claimKey{v.asker, bytes}, time.Now()
+	c := b.claims[key]
+	if c == nil || now.Sub(c.last) > claimLife {
+		c = &claim{bytes: bytes, since: now, last: now}
 	}
-	for other, c := range b.claims {
-		if c.since.Before(oldest) && now.Before(c.lapses) {
-			oldest, ahead = c.since, other.bytes
+	ctx, cancel := context.WithTimeout(ctx, workPatience)
+	defer cancel()
+	for {
+		ahead := b.aheadOf(c)
+		if b.workBytes+ahead == 0 || b.workByAsker[v.asker]+bytes <= b.limit/2-b.workBytes-ahead {
+			delete(b.claims, key)
+			c.lapses = time.Time{}
+			if b.line[c] {
+				b.wake()
+			}
+			return true
 		}
+		b.hangUpFor(v, func(other *visit) bool { return other.work > 0 })
+		if ctx.Err() != nil || len(b.line) >= mostWaiting && ahead > 0 {
+			if ahead == 0 && b.claims[key] == c {
+				c.lapses = time.Now().Add(claimPause + 2*now.Sub(c.last))
+			}
+			b.noteClaim(key, c)
+			return false
+		}
+		b.line[c] = true
+		c.waiting++
+		b.pause(ctx)
+		c.waiting--
 	}
-	return b.workBytes+ahead == 0 || b.workByAsker[key.asker]+key.bytes <= b.limit/2-b.workBytes-ahead
 }
 
-func (b *Budget) noteClaim(key claimKey) {
-	now := time.Now()
-	if c := b.claims[key]; c != nil && now.Sub(c.last) <= claimLife {
-		c.last, c.lapses = now, now.Add(claimPause+2*now.Sub(c.last))
-		return
+// aheadOf returns the bytes of the oldest claim in line, or 0 if none is older than own.
+func (b *Budget) aheadOf(own *claim) (bytes int) {
+	now, oldest := time.Now(), own.since
+	for c := range b.line {
+		if c != own && c.waiting == 0 && !now.Before(c.lapses) {
+			delete(b.line, c)
+		} else if c.since.Before(oldest) {
+			oldest, bytes = c.since, c.bytes
+		}
 	}
-	maps.DeleteFunc(b.claims, func(_ claimKey, c *claim) bool { return now.Sub(c.last) > claimLife })
-	if len(b.claims) < mostClaims {
-		b.claims[key] = &claim{since: now, last: now}
+	return bytes
+}
+
+func (b *Budget) noteClaim(key claimKey, c *claim) {
+	c.last = time.Now()
+	if len(b.claims) >= mostClaims {
+		maps.DeleteFunc(b.claims, func(_ claimKey, c *claim) bool { return time.Since(c.last) > claimLife })
+	}
+	if b.claims[key] != nil || len(b.claims) < mostClaims {
+		b.claims[key] = c
 	}
 }
 
@@ -90,6 +126,7 @@ func (v *visit) endWork() {
 		if b.workByAsker[v.asker] == 0 {
 			delete(b.workByAsker, v.asker)
 		}
+		b.wake()
 	}
 	v.work = 0
 }

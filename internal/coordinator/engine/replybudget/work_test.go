@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,9 +79,37 @@ func TestAnUnreadReplyGivesUpItsRoomForWork(t *testing.T) {
 		b.SetLimit(1 << 20)
 		go func() { unread <- work(t.Context(), b, "slow", 2<<20, 0, time.Hour) }()
 		time.Sleep(2 * slowReader)
-		first := work(t.Context(), b, "other", 100<<10, 0, 0)
-		if !errors.Is(first, schedule.ErrBusy) || <-unread == nil || work(t.Context(), b, "other", 100<<10, 0, 0) != nil {
-			t.Errorf("the first asking got %v, and the second is not let in in place of the unread reply", first)
+		if err := work(t.Context(), b, "other", 100<<10, 0, 0); err != nil || <-unread == nil {
+			t.Errorf("it got %v, and not the room of the unread reply", err)
+		}
+	})
+}
+
+// Each request takes all the room for a tenth of a second, and one that is refused is asked again a second later.
+func TestRoomIsNotKeptIdleForRequestsThatAreAway(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, began := New(), time.Now()
+		b.SetLimit(2 << 20)
+		var asking sync.WaitGroup
+		served := make([]int, 20)
+		for i := range served {
+			asking.Go(func() {
+				for time.Sleep(time.Duration(i) * 37 * time.Millisecond); time.Since(began) < time.Minute; {
+					asked := time.Now()
+					if work(t.Context(), b, fmt.Sprint(i), 1<<20, 100*time.Millisecond, 0) == nil {
+						served[i]++
+					} else if time.Since(asked) >= time.Second {
+						t.Error("a refusal has taken a second")
+					} else {
+						time.Sleep(time.Second)
+					}
+				}
+			})
+		}
+		asking.Wait()
+		if slices.Min(served) < 20 {
+			t.Errorf("of 600 turns the askers got %v", served)
 		}
 	})
 }
