@@ -99,7 +99,8 @@ func (f *questioned) wantOfEach(more string, forwards bool, holds func(path stri
 			var by string
 			for _, c := range []node{f.active, f.standby} {
 				g := c.get(f.Context(), path)
-				if by += g.by; !holds(path, g) {
+				by += g.by
+				if !holds(path, g) {
 					return fmt.Errorf("%s at %s: %+v", path, c.url, g)
 				}
 			}

@@ -13,7 +13,6 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/engine/replybudget"
 	"github.com/fernway/treetop/internal/coordinator/mirror"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
-	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -179,9 +178,10 @@ func (svc *Service) admit(ctx context.Context, q *Request, how kind) (*Request, 
 	}
 	q = new(*q)
 	q.Parts = &schedule.Parts{Count: how.parts(q)}
-	lookup := schedule.Question{Key: cmp.Or(q.Key, item.AllKeys), Selection: q.Selection, Wait: q.Wait, Asker: q.Asker, Admitted: q.admitted, Parts: q.Parts}
-	lookup.Where, _ = withoutOpenNow(svc.roster(), q.Where)
-	return q, svc.Engine.Admit(&lookup)
+	first := q.in(q.Windows[0]).Question
+	first.Admitted = q.admitted
+	first.Where, _ = withoutOpenNow(svc.roster(), q.Where)
+	return q, svc.Engine.Admit(&first)
 }
 
 // countBranches returns at least how many branches a request asks.

@@ -52,7 +52,8 @@ func (svc *Service) readHistory(query *httpapi.Query, q *Request) {
 	} else if readByPath(query) {
 		query.Failf("group=path needs a key: a prefix has all of its paths' keys already")
 	}
-	if q.Only = query.Text("by"); query.Has("by") {
+	q.Only = query.Text("by")
+	if query.Has("by") {
 		counter := svc.findCounter(query, "by", q.Only)
 		if !query.Has("key") {
 			q.Key, q.Selection.Counter = item.AllKeysInOneCounter, counter

@@ -77,7 +77,8 @@ func (svc *Service) readReport(query *httpapi.Query, request *Request) {
 		}
 	}
 	format := query.Text("format")
-	if q.asCSV = format == "csv"; query.Has("format") && !q.asCSV && format != "json" {
+	q.asCSV = format == "csv"
+	if query.Has("format") && !q.asCSV && format != "json" {
 		query.Failf("format must be json or csv, not %q", format)
 	}
 	for _, month := range []window.Date{q.Month, q.Earlier} {

@@ -67,7 +67,7 @@ func (f monthsFleet) choose(where map[string][]string, p totals.Period, records 
 	}
 	slices.SortFunc(all.Entries, func(a, b answer.Entry) int { return cmp.Compare(a.Name, b.Name) })
 	places, err := all.Select(where)
-	if err = cmp.Or(all.CheckValues(where), err); err != nil {
+	if err := cmp.Or(all.CheckValues(where), err); err != nil {
 		return scope, err
 	}
 	// Removed branches are held against only some of the conditions, and mostly the same ones.

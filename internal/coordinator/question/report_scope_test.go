@@ -40,7 +40,8 @@ func TestAReportCountsOrNamesEveryBranchThatMayBelong(t *testing.T) {
 		"region!=wset":             "refused",
 	} {
 		where, _ := url.ParseQuery(query)
-		if fleet.closed = nil; query == "" || query == "region!=north" {
+		fleet.closed = nil
+		if query == "" || query == "region!=north" {
 			fleet.closed = []client.ClosedBranch{{Branch: "shut"}}
 		}
 		scope, err := fleet.choose(where, month, []*totals.Record{stored})

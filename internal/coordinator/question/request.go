@@ -143,10 +143,11 @@ func (svc *Service) readScope(query *httpapi.Query, q *Request) {
 // readBranches reads which branches to ask about which key space, and how long to wait for them.
 func readBranches(query *httpapi.Query, q *Request) {
 	readWhereAndWait(query, q)
-	var err error
-	if q.Selection.Space, err = item.ParseSpace(query.Text("of")); err != nil {
+	space, err := item.ParseSpace(query.Text("of"))
+	if err != nil {
 		query.Failf("%v", err)
 	}
+	q.Selection.Space = space
 }
 
 // readWhereAndWait is readBranches for a route that is only about objects.

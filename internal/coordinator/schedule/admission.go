@@ -48,7 +48,7 @@ type Parts struct {
 	refused bool
 }
 
-// Admit decides on a request before its parts are asked, by a question that stands for each of them.
+// Admit decides on a request before its parts are asked, by its ranking, or else by one of its lookups.
 // If the roster cannot select that one's branches, it leaves the decision to the first part.
 func (s *Scheduler) Admit(now time.Time, q *Question) error {
 	members, err := s.matching(q.Where)
@@ -137,7 +137,9 @@ func (s *Scheduler) admit(now time.Time, j *job) bool {
 		return s.admitOrClaim(now, j)
 	case s.promised[p] == nil && !p.refused:
 		own := j.cost
-		j.cost = own.times(float64(p.Count))
+		if j.questions[0].Key != "" { // lookups cost little beside a ranking
+			j.cost = own.times(float64(p.Count))
+		}
 		p.refused = !s.admitOrClaim(now, j)
 		j.cost = own
 		if !p.refused {

@@ -17,7 +17,7 @@ const (
 	workPatience, mostWaiting = 500 * time.Millisecond, 256
 	// One that is refused has a claim, and goes before later ones if it is asked again within claimLife.
 	claimLife, mostClaims = 150 * time.Second, 4096
-	// If it was first in line and got no room even so, room is kept for it while it is away: for claimPause, and twice the time between its last askings.
+	// If it was first in line throughout and got no room even so, room is kept for it while it is away: for claimPause, and twice the time between its last askings.
 	claimPause = 3 * time.Second
 )
 
@@ -72,8 +72,9 @@ func (b *Budget) awaitWorkRoom(ctx context.Context, v *visit, bytes int) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, workPatience)
 	defer cancel()
-	for {
+	for first := true; ; {
 		ahead := b.aheadOf(c)
+		first = first && ahead == 0
 		if b.workBytes+ahead == 0 || b.workByAsker[v.asker]+bytes <= b.limit/2-b.workBytes-ahead {
 			delete(b.claims, key)
 			c.lapses = time.Time{}
@@ -84,7 +85,7 @@ func (b *Budget) awaitWorkRoom(ctx context.Context, v *visit, bytes int) bool {
 		}
 		b.hangUpFor(v, func(other *visit) bool { return other.work > 0 })
 		if ctx.Err() != nil || len(b.line) >= mostWaiting && ahead > 0 {
-			if ahead == 0 && b.claims[key] == c {
+			if first && b.claims[key] == c {
 				c.lapses = time.Now().Add(claimPause + 2*now.Sub(c.last))
 			}
 			b.noteClaim(key, c)
