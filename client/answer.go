@@ -47,9 +47,10 @@ type Answer struct {
 	Status Status `json:"status"`
 	By     string `json:"by"`
 	K      int    `json:"k"`
-	// Rounds counts the coordinator's request-and-reply waves.
-	Rounds int    `json:"rounds"`
-	Items  []Item `json:"items"`
+	// Rounds counts the coordinator's request-and-reply waves. If the question had to be repeated, EarlierRounds of them came before its last asking.
+	Rounds        int    `json:"rounds"`
+	EarlierRounds int    `json:"earlier_rounds,omitempty"`
+	Items         []Item `json:"items"`
 	// UnlistedUpper bounds every key that is not in Items. Nil means unbounded.
 	UnlistedUpper *Count              `json:"unlisted_upper"`
 	Snapshots     map[string]Snapshot `json:"snapshots"`

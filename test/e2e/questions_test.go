@@ -9,10 +9,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -344,4 +348,75 @@ func TestAQuestionMayNameEveryBranchOfALargeFleet(t *testing.T) {
 	r.branch(strings.Repeat("b", 60))
 	c.awaitTop(strings.Repeat(where, 9990), "exact")
 	c.wantReply("GET", "/v1/top?k=1"+strings.Repeat(where, 20_000), "", 414, "name fewer in where")
+}
+
+// The standby asks again, since the active coordinator's answer lacks a branch that only the standby reaches.
+func TestRoundsCountEveryAskingOfAQuestion(t *testing.T) {
+	names := []string{"far"}
+	for i := range 10 {
+		names = append(names, fmt.Sprint("b", i))
+	}
+	r := newRig(t, 2, names...)
+	r.useEtcd()
+	first := r.coordinator(0)
+	r.branch("far", r.dialling(1)).send("p", 1, "/a", 1)
+	for _, name := range names[1:] {
+		r.branch(name)
+	}
+	first.awaitTop("", "incomplete far:unreachable")
+	second := r.coordinator(1)
+	r.eventually(func() error {
+		first.top("")
+		answer := second.top("explain=true")
+		traffic := must(second.api.Traffic(t.Context(), client.TrafficQuestion{}))(t)
+		if summary(answer) != "exact /a=1" || answer.EarlierRounds == 0 || answer.Rounds != answer.EarlierRounds+len(answer.Explain.Rounds) || traffic.Rounds != 2 {
+			return fmt.Errorf("%s in %d rounds, %d of them earlier, and traffic in %d", summary(answer), answer.Rounds, answer.EarlierRounds, traffic.Rounds)
+		}
+		return nil
+	})
+}
+
+// Askers that do not read fill the memory, so the replies of the next would wait on the disk. Those about objects show that.
+func TestAReplyAboutPersonalDataIsNeverParked(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c, b := r.coordinator(0, func(c *coordinator.Config) { c.Memory = 64 << 20 }), r.branch("b1")
+	c.await("b1", client.StateUp)
+	r.changeSettings(c, func(s *client.Settings) { s.PersonalSeconds = 3600 })
+	var rows strings.Builder
+	for i := range 6000 {
+		fmt.Fprintf(&rows, "\t/%01000d\t1\t1\nclient\t%01000d\t1\t1\n", i, i)
+	}
+	r.eventually(func() error {
+		if _, text := b.do("POST", "/v1/updates", withSpaces+rows.String()); strings.Contains(text, "withheld") {
+			return errors.New(text)
+		}
+		return nil
+	})
+	for crowd, of := range []string{"&of=client", ""} {
+		path, parked := "/v1/top?k=6000&max_age=1h"+of, false
+		c.wantReply("GET", path+"&wait=1m", "", 200, `"rank":6000`)
+		var conns []net.Conn
+		for i := range 3 {
+			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, byte(1+crowd), byte(1+i))}, Control: func(_, _ string, c syscall.RawConn) error {
+				return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096) })
+			}}
+			conn := must(dialer.Dial("tcp", strings.TrimPrefix(c.url, "http://")))(t)
+			defer conn.Close()
+			must(fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: localhost\r\n\r\n", path))(t)
+			conns = append(conns, conn)
+		}
+		for _, conn := range conns {
+			_, _ = conn.Read(make([]byte, 1)) // it has its reply, or has been hung up on
+			for _, fd := range must(filepath.Glob("/proc/self/fd/*"))(t) {
+				name, _ := os.Readlink(fd) // it may have been closed
+				parked = parked || strings.HasPrefix(name, r.dir) && strings.Contains(name, "/.reply")
+			}
+		}
+		if parked != (of == "") {
+			t.Errorf("%s: a reply was parked: %t", path, parked)
+		}
+		for _, conn := range conns {
+			conn.Close()
+		}
+	}
 }

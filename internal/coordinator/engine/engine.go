@@ -355,6 +355,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 	terms := q.Terms(arrived)
 	var outcome *answer.Outcome
 	var unsaved error
+	var dropped int
 	err := replybudget.Persist(ctx, func(ctx context.Context, again bool) error {
 		ask := e.ask
 		if again {
@@ -365,6 +366,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 			return err
 		}
 		if err := reserveRanking(ctx, q, got); err != nil {
+			dropped += len(got.Explanation.Rounds)
 			return err
 		}
 		outcome, unsaved = got, err
@@ -383,6 +385,7 @@ func (e *Engine) Top(ctx context.Context, q *schedule.Question, plan string) (*A
 		a.Explain.CoordinatorSeconds = wait.Seconds()
 	}
 	e.metrics.answered(q.Class(outcome), a.Answer, wait)
+	a.Rounds, a.EarlierRounds = a.Rounds+dropped, dropped
 	return &Answer{Answer: a.Answer, Roster: outcome.Roster, Parts: outcome.Verdict.Parts(), Unsaved: unsaved, snapshots: a.Snapshots}, nil
 }
 

@@ -39,6 +39,8 @@ type course struct {
 	admitted bool
 	// stays means that it may not be forwarded: it has been already, or is this coordinator's own work.
 	stays bool
+	// rounds counts those of other coordinators' replies that could not be used.
+	rounds int
 	// relays means that another coordinator's reply is only passed on, and need not be decoded.
 	relays bool
 	// For a forwarded request, heard has when the first coordinator last heard some closed

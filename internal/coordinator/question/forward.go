@@ -42,8 +42,9 @@ type forwarded struct {
 	// It was sent at Sent by the standby's clock, and Spent after it came.
 	Sent  time.Time
 	Spent time.Duration
-	// Admitted and Heard are as in a course.
+	// The rest are as in a course.
 	Admitted bool
+	Rounds   int
 	Heard    map[string]time.Time
 }
 
@@ -68,7 +69,7 @@ func (svc *Service) forward(ctx context.Context, q *Request, route mirror.Route)
 		return nil, errNoReply
 	}
 	var message bytes.Buffer
-	if err := gob.NewEncoder(&message).Encode(forwarded{*q, svc.Now(), time.Since(q.arrived), q.admitted, svc.heardClosed(q)}); err != nil {
+	if err := gob.NewEncoder(&message).Encode(forwarded{*q, svc.Now(), time.Since(q.arrived), q.admitted, q.rounds, svc.heardClosed(q)}); err != nil {
 		return nil, err
 	}
 	reply := &Reply{Asked: svc.Uptime().Elapsed}
@@ -95,7 +96,13 @@ func (svc *Service) forward(ctx context.Context, q *Request, route mirror.Route)
 		return nil, err
 	}
 	body := make([]byte, got.ContentLength)
-	if _, err := io.ReadFull(got.Body, body); err != nil || incomplete && svc.mayDoBetter(body) || !isCurrent() || ranks && route.TakeHeads(ctx) != nil {
+	if _, err := io.ReadFull(got.Body, body); err != nil {
+		return nil, errNoReply
+	}
+	if incomplete && svc.mayDoBetter(body) || !isCurrent() || ranks && route.TakeHeads(ctx) != nil {
+		var dropped struct{ Rounds int }
+		_ = json.Unmarshal(body, &dropped) // only some kinds have them
+		q.rounds = max(q.rounds, dropped.Rounds)
 		return nil, errNoReply
 	}
 	if q.relays {
@@ -126,7 +133,7 @@ func (svc *Service) ServeForwarded(w http.ResponseWriter, r *http.Request) error
 	svc.Peers.Route() // this one may become active by it
 	text := len(f.Request.Key) + len(f.Request.Selection.Prefix) + len(fmt.Sprint(f.Request.Where, f.Request.Selection.Filter))
 	return svc.respond(w, r, &f.Request, text, EveryRight,
-		course{arrived: time.Now().Add(-f.Spent), admitted: f.Admitted, stays: true, heard: f.Heard, ahead: ahead})
+		course{arrived: time.Now().Add(-f.Spent), admitted: f.Admitted, rounds: f.Rounds, stays: true, heard: f.Heard, ahead: ahead})
 }
 
 // describeForwarded tells the standby what it needs of a reply that it may not decode.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/core/proof"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
@@ -34,7 +35,10 @@ func (svc *Service) answerItem(ctx context.Context, q *Request) (*Reply, error) 
 // lookUp has the engine answer a question with a Key.
 func (svc *Service) lookUp(ctx context.Context, q *Request) (none answer.Lookup, _ error) {
 	asked := svc.Now()
-	found, closed, doubt, err := verifiedAmongOpen(ctx, svc, q, svc.Engine.Item, func(l answer.Lookup) []proof.Part { return l.Parts })
+	found, closed, doubt, err := verifiedAmongOpen(ctx, svc, q, func(ctx context.Context, sent *schedule.Question) (answer.Lookup, error) {
+		q.lookups++
+		return svc.Engine.Item(ctx, sent)
+	}, func(l answer.Lookup) []proof.Part { return l.Parts })
 	if err != nil {
 		return none, err
 	}

@@ -95,6 +95,8 @@ type Request struct {
 	asCSV bool
 	// period is that of a request of the totals' keeper.
 	period totals.Period
+	// lookups counts how often the engine was asked for this part.
+	lookups int
 	// course is set by Ask, and shared by the copies that ask the request's parts.
 	*course
 }

@@ -57,8 +57,14 @@ func (svc *Service) top(ctx context.Context, q *Request) (*engine.Answer, error)
 		q = new(*q)
 		svc.keepPace(q)
 	}
+	rounds := q.rounds
 	a, closed, doubt, err := verifiedAmongOpen(ctx, svc, q, func(ctx context.Context, sent *schedule.Question) (*engine.Answer, error) {
-		return svc.Engine.Top(ctx, sent, q.Plan)
+		a, err := svc.Engine.Top(ctx, sent, q.Plan)
+		if err == nil {
+			a.Rounds, a.EarlierRounds = a.Rounds+rounds, a.EarlierRounds+rounds
+			rounds = a.Rounds
+		}
+		return a, err
 	}, func(a *engine.Answer) []proof.Part { return a.Parts })
 	if err != nil {
 		return nil, err

@@ -47,9 +47,10 @@ func (svc *Service) answerTraffic(ctx context.Context, q *Request) (*Reply, erro
 	group, ctx := errgroup.WithContext(ctx)
 	for i, w := range q.Windows {
 		group.Go(func() error {
-			found, err := svc.lookUp(ctx, q.in(w))
+			part := q.in(w)
+			found, err := svc.lookUp(ctx, part)
 			if err == nil {
-				each[i] = svc.trafficOf(q.in(w), found, asked)
+				each[i] = svc.trafficOf(part, found, asked)
 			}
 			return err
 		})
@@ -87,13 +88,13 @@ func addEarlier(t, before *client.Traffic) {
 	if before.Status != client.Exact {
 		t.Status, t.Unverified = client.Incomplete, cmp.Or(t.Unverified, before.Unverified)
 	}
-	t.Before = before
+	t.Before, t.Rounds = before, max(t.Rounds, before.Rounds)
 }
 
 // trafficOf groups and sorts what a lookup has found.
 func (svc *Service) trafficOf(q *Request, found answer.Lookup, asked time.Time) *client.Traffic {
 	t := &client.Traffic{
-		Status: found.Status, Group: q.Label, Groups: []client.Group{}, Rounds: 1, Snapshots: found.Snapshots, Missing: found.Missing,
+		Status: found.Status, Group: q.Label, Groups: []client.Group{}, Rounds: q.rounds + q.lookups, Snapshots: found.Snapshots, Missing: found.Missing,
 		Unverified: found.Unverified, Since: found.Since, Until: found.Until, Coverage: found.Coverage,
 	}
 	t.Seconds = lengthSoFar(q.Selection, partsOf(found.Named, absent(found.Missing)), asked)

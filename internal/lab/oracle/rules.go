@@ -19,7 +19,7 @@ func (t *trial) checkScope() {
 	if exact := a.Status == client.Exact; !exact && a.Status != client.Incomplete || exact != (len(a.Missing) == 0) {
 		t.faultf("the status is %q with %d branches missing", a.Status, len(a.Missing))
 	}
-	if a.Rounds > 3 && len(a.Missing) == 0 {
+	if a.Rounds-a.EarlierRounds > 3 && len(a.Missing) == 0 {
 		t.faultf("it took %d rounds", a.Rounds)
 	}
 	if !isEnd(a.Since, t.Since) || !isEnd(a.Until, t.Until) {

@@ -1155,6 +1155,7 @@ components:
         by: {type: string}
         k: {type: integer}
         rounds: {type: integer, description: "The coordinator's request-and-reply waves, pinning and fetching keys included."}
+        earlier_rounds: {type: integer, description: "How many of those came before the last asking, if a fault made the coordinator repeat the question."}
         items:
           type: array
           description: In an exact answer, the true top k, by total falling and then by key bytes rising. Otherwise the top k of the branches that answered, in falling order of `lower`.
