@@ -16,7 +16,8 @@ func newCloseCommand() *cobra.Command {
 	return withClosureFlags(false, &cobra.Command{
 		Use:   "close BRANCH...",
 		Short: "Mark branches as closed, so that answers can be exact without them",
-		Long: `Mark branches as closed on the roster, from a time and until one.
+		Long: `Mark branches as closed on the roster, from a time and until one. A closure that has begun
+takes the new end.
 
 A question whose whole window is within the closure leaves such a branch out, names it, and can be
 exact. That is so only if the branch has not been heard from since the window began. One that is

@@ -23,6 +23,8 @@ const (
 	openEnd = ".."
 	// maxClosures fit in a cell.
 	maxClosures = 48
+	// A closure from "now" by its sender's clock begins at most so much later by the coordinator's.
+	clocksDiffer = time.Minute
 )
 
 // ErrClosure is wrapped by the error of a change of closures that its sender must mend.
@@ -65,14 +67,18 @@ func (r *Roster) isClosed(branch string, at time.Time) bool {
 	return slices.ContainsFunc(r.closures[branch], func(c client.Closure) bool { return !c.Since.After(at) && endOf(c).After(at) })
 }
 
+func isClosedColumn(label string) bool { return strings.EqualFold(label, closedColumn) }
+
 // takeClosures turns the label closedColumn into closures. If a cell is faulty, it changes nothing.
 func (r *Roster) takeClosures() error {
-	if !slices.Contains(r.Labels, closedColumn) {
+	i := slices.IndexFunc(r.Labels, isClosedColumn)
+	if i < 0 {
 		return nil
 	}
+	column := r.Labels[i]
 	all := map[string][]client.Closure{}
 	for _, entry := range r.Entries {
-		closures, err := parseClosures(entry.Labels[closedColumn])
+		closures, err := parseClosures(entry.Labels[column])
 		if err != nil {
 			return fmt.Errorf("the %s of %s: %w", closedColumn, entry.Name, err)
 		}
@@ -81,9 +87,9 @@ func (r *Roster) takeClosures() error {
 		}
 	}
 	for _, entry := range r.Entries {
-		delete(entry.Labels, closedColumn)
+		delete(entry.Labels, column)
 	}
-	r.closures, r.Labels = all, slices.DeleteFunc(r.Labels, func(label string) bool { return label == closedColumn })
+	r.closures, r.Labels = all, slices.Delete(r.Labels, i, i+1)
 	return nil
 }
 
@@ -176,7 +182,7 @@ func (r *Roster) changeClosures(change client.ClosureChange, now time.Time) (*Ro
 	if len(change.Branches) == 0 || !period.Since.Before(endOf(period)) || !isWritable(period.Since) || !isWritable(period.Until) {
 		return nil, fmt.Errorf("%w: name some branches, and a time that ends after it begins", ErrClosure)
 	}
-	if slices.Contains(r.Labels, closedColumn) {
+	if slices.ContainsFunc(r.Labels, isClosedColumn) {
 		return nil, fmt.Errorf("%w: rename its label %s first", ErrClosure, closedColumn)
 	}
 	next := &Roster{Labels: r.Labels, Entries: r.Entries, closures: map[string][]client.Closure{}}
@@ -188,6 +194,8 @@ func (r *Roster) changeClosures(change client.ClosureChange, now time.Time) (*Ro
 		closures := withClosure(r.closures[name], period)
 		if change.Reopen {
 			closures = withoutClosure(r.closures[name], period)
+		} else if period.Since.Before(now.Add(clocksDiffer)) && period.Until.After(now) { // it gives the present closure its end
+			closures[slices.IndexFunc(closures, func(c client.Closure) bool { return !endOf(c).Before(period.Until) })].Until = period.Until
 		}
 		for len(closures) > maxClosures && endOf(closures[0]).Before(now) {
 			closures = closures[1:]
@@ -203,11 +211,25 @@ func (r *Roster) changeClosures(change client.ClosureChange, now time.Time) (*Ro
 	return next, nil
 }
 
-// ChangeClosures edits the roster that is stored, in one atomic step.
+// forgetOldest has each branch forget its oldest closure, if that has ended. It reports whether any had.
+func (r *Roster) forgetOldest(now time.Time) (forgot bool) {
+	for name, closures := range r.closures {
+		if endOf(closures[0]).After(now) {
+			continue
+		}
+		r.closures[name], forgot = closures[1:], true
+		if len(closures) == 1 {
+			delete(r.closures, name)
+		}
+	}
+	return forgot
+}
+
+// ChangeClosures edits the roster that is stored, in one atomic step. Closures that have ended make room in a full one.
 func (l *Ledger) ChangeClosures(ctx context.Context, to client.ClosureChange, now time.Time) (change client.RosterChange, err error) {
 	err = l.change(ctx, func(v *view) (next *fleetstate.State, _ error) {
 		edited, err := v.roster.changeClosures(to, now)
-		if err == nil {
+		for again := err == nil; again; again = errors.Is(err, ErrTooLarge) && edited.forgetOldest(now) {
 			next, change, err = v.replaceRoster(edited, client.RosterEdit{Overwrite: true})
 		}
 		return next, err

@@ -3,6 +3,7 @@ package roster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,8 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/fernway/treetop/client"
-	"github.com/fernway/treetop/internal/core/branchmark"
 	"github.com/fernway/treetop/internal/coordinator/fleetstate"
+	"github.com/fernway/treetop/internal/core/branchmark"
+	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
 func hourOfClosure(h int) time.Time { return time.Date(2027, 1, 4, h, 0, 0, 0, time.UTC) }
@@ -44,6 +46,9 @@ func TestClosuresAgreeWithAFlagForEachHour(t *testing.T) {
 			for h := since; h < until; h++ {
 				closed[h] = !reopen
 			}
+			for h := until; !reopen && since <= 5 && 5 < until && h < hours && closed[h]; h++ { // the present closure takes the new end
+				closed[h] = false
+			}
 		}
 		for first := range hours {
 			want := 1
@@ -69,6 +74,56 @@ func TestAFaultyClosureIsRefusedInAFileAndClosesNothingInTheStore(t *testing.T) 
 		stored, err := unpackRoster(fleetstate.Roster{CSV: compress(text)})
 		if err != nil || string(stored.CSV()) != string(text) || len(stored.ClosedThroughout(never, time.Time{})) > 0 {
 			t.Errorf("stored, %q gives %+v and %v", cell, stored, err)
+		}
+	}
+}
+
+func TestTheColumnOfClosuresMayHaveCapitals(t *testing.T) {
+	t.Parallel()
+	r, err := Parse([]byte("Name,Kbps,Closed_Periods\na,128,../..\n"))
+	if err != nil || len(r.Labels) > 0 || !r.isClosed("a", hourOfClosure(0)) {
+		t.Errorf("got %+v and %v", r, err)
+	}
+}
+
+func TestOnlyAClosureThatHasBegunTakesANewEnd(t *testing.T) {
+	t.Parallel()
+	r, _ := Parse([]byte("name,kbps,closed_periods\na,128,../..\n"))
+	for since, staysClosed := range map[int]bool{0: false, 2: false, 3: true} {
+		change := client.ClosureChange{Branches: []string{"a"}, Closure: client.Closure{Since: hourOfClosure(since), Until: hourOfClosure(5)}}
+		next, err := r.changeClosures(change, hourOfClosure(2))
+		if err != nil || !next.isClosed("a", hourOfClosure(4)) || next.isClosed("a", hourOfClosure(5)) != staysClosed {
+			t.Errorf("a closure from hour %d gives %v and %v", since, next.closures, err)
+		}
+	}
+}
+
+func TestClosuresThatHaveEndedMakeRoomInAFullRoster(t *testing.T) {
+	tier.Slow(t)
+	t.Parallel()
+	var names []string
+	var ended []client.Closure
+	for i := range 9 {
+		ended = append(ended, client.Closure{Since: hourOfClosure(2 * i), Until: hourOfClosure(2*i + 1)})
+	}
+	text := []byte("name,kbps,closed_periods\n")
+	for i := range 10_000 {
+		names = append(names, fmt.Sprintf("a-shop-with-a-long-name-%05d", i))
+		text = fmt.Appendf(text, "%s,128,%s\n", names[i], formatClosures(ended))
+	}
+	r, err := Parse(text)
+	check(t, err)
+	l, now := new(memoryStore).ledger(), hourOfClosure(30)
+	check(t, l.Load(t.Context()))
+	check(t, l.change(t.Context(), func(v *view) (next *fleetstate.State, err error) {
+		next, _, err = v.replaceRoster(r, client.RosterEdit{Overwrite: true})
+		return next, err
+	}))
+	for _, reopen := range []bool{false, true} {
+		now = now.Add(time.Hour)
+		_, err := l.ChangeClosures(t.Context(), client.ClosureChange{Branches: names, Closure: client.Closure{Since: now}, Reopen: reopen}, now)
+		if kept := l.Roster().closures[names[0]]; err != nil || l.Roster().isClosed(names[0], now) == reopen || len(kept) != 9 {
+			t.Fatalf("got %v, with %v", err, kept)
 		}
 	}
 }
