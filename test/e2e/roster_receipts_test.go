@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/wire"
 )
 
 func (r *rig) awaitInFile(path, text string, has bool) {
@@ -56,6 +58,38 @@ func TestBranchesBringBackEveryLostRevocation(t *testing.T) {
 		r.branch(name)
 		c.await(name, client.StateDown, "certificate_refused")
 	}
+}
+
+func TestOneBranchBringsBackMoreRevocationsThanOneReplyHolds(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.startAndStopCoordinator()
+	backup := must(os.ReadFile(r.path("coordinator0/fleet.db")))(t)
+	c := r.coordinator(0)
+	c.awaitReady()
+	const revoked = 64*wire.MaxShownReceipts + 100
+	for i := range revoked {
+		c.wantReply("POST", "/v1/revocations", revoking(fmt.Sprintf("%032x", 1<<40+i)), 200, "")
+	}
+	r.branch("b1")
+	r.eventually(func() error {
+		data, _ := os.ReadFile(r.path("b1/receipts"))
+		if n := bytes.Count(data, []byte("100000")); n < revoked {
+			return fmt.Errorf("the branch has %d revocations", n)
+		}
+		return nil
+	})
+	c.stop()
+	r.check(os.WriteFile(r.path("coordinator0/fleet.db"), backup, 0o600))
+	c = r.coordinator(0)
+	c.awaitReply("/readyz", "outdated")
+	c.accept()
+	r.eventually(func() error {
+		_, text := c.do("GET", "/v1/revocations", "")
+		if n := strings.Count(text, `"serial"`); n != revoked {
+			return fmt.Errorf("%d revocations are back", n)
+		}
+		return nil
+	})
 }
 
 func TestARefusedMachineBringsBackItsOwnRevocation(t *testing.T) {

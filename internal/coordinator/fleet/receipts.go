@@ -92,6 +92,8 @@ type heldReceipts struct {
 	ids  []uint64
 	// unseen means that it has got a stamp from another coordinator, and so perhaps receipts too.
 	unseen bool
+	// shown has the ids of those that it has shown so far, while it may have more to show.
+	shown []uint64
 	// failing means that it saved none of the last that it was given.
 	failing bool
 }
@@ -106,8 +108,10 @@ func (s *session) mayReplaceReceipts() bool {
 func (s *session) dueReceipts() (due *wire.Receipts) {
 	if !s.receipts.kept {
 		return nil
-	} else if s.receipts.unseen {
-		return s.branch.fleet.nameReceipts()
+	} else if s.receipts.unseen || s.receipts.shown != nil {
+		due = s.branch.fleet.nameReceipts()
+		due.Ids = append(due.Ids, s.receipts.shown...)
+		return due
 	}
 	for _, r := range s.branch.fleet.ownReceipts() {
 		if len(due.GetWhole()) < receiptsPerPoll && !slices.Contains(s.receipts.ids, r.id) {
@@ -128,12 +132,20 @@ func (s *session) hearReceipts(sent, told *wire.Receipts) {
 	s.branch.fleet.showReceipts(told)
 	isNew := func(id uint64) bool { return !slices.Contains(s.receipts.ids, id) }
 	gave, replaces := len(sent.Whole) > 0, s.mayReplaceReceipts()
+	// A reply has room for only a few, and the rest must be seen before any is replaced.
+	var shown []uint64
+	if len(told.GetWhole()) == wire.MaxShownReceipts && len(s.receipts.shown) < wire.MaxReceipts {
+		shown = s.receipts.shown
+		for _, r := range told.GetWhole() {
+			shown = append(shown, wire.ReceiptID(r.GetText()))
+		}
+	}
 	s.receipts = heldReceipts{
-		kept: told != nil, ids: told.GetIds(),
+		kept: told != nil, ids: told.GetIds(), shown: shown,
 		unseen:  s.receipts.unseen && (gave || !replaces),
 		failing: gave && !slices.ContainsFunc(told.GetIds(), isNew),
 	}
-	if replaces && !s.receipts.failing && s.dueReceipts() != nil {
+	if shown != nil || replaces && !s.receipts.failing && s.dueReceipts() != nil {
 		signal(s.wake)
 	}
 }

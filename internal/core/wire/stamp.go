@@ -12,7 +12,7 @@ const MaxStampBytes = 1 << 10
 // StampID is a Request's known_stamp for a sealed stamp, or for none. It is never 0.
 func StampID(stamp []byte) uint32 { return crc32.ChecksumIEEE(stamp) | 1 }
 
-// A branch keeps at most MaxReceipts, and shows at most MaxShownReceipts after a hello. Each has at most MaxReceiptBytes, with its name.
+// A branch keeps at most MaxReceipts, and shows at most MaxShownReceipts in a reply. Each has at most MaxReceiptBytes, with its name.
 const MaxReceipts, MaxShownReceipts, MaxReceiptBytes = 1024, 16, 4 << 10
 
 // ReceiptID stands for a receipt's text, whoever has sealed it.
