@@ -24,7 +24,7 @@ func (n *noteFile) readAncestry() (ancestry *lineage.Tip) {
 }
 
 func (n *noteFile) saveAncestry(ancestry *lineage.Tip) {
-	if err := n.replaceSummed(n.path+ancestrySuffix, ancestry); err != nil {
+	if err := n.replaceSummed(durable.Replace, n.path+ancestrySuffix, ancestry); err != nil {
 		n.log.Warn("could not list the earlier runs beside the note, so after a loss an old mark may pass for another", "error", err)
 	}
 }
@@ -41,11 +41,11 @@ func (n *noteFile) readSummed(path string, value any) bool {
 	return string(sum) == n.sum(text) && json.Unmarshal(text, value) == nil
 }
 
-// replaceSummed writes a checksum as the note's, a space, and a value as JSON.
-func (n *noteFile) replaceSummed(path string, value any) error {
+// replaceSummed has replace write a checksum as the note's, a space, and a value as JSON.
+func (n *noteFile) replaceSummed(replace func(string, []byte) error, path string, value any) error {
 	text, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return durable.Replace(path, fmt.Appendf(nil, "%s %s", n.sum(text), text))
+	return replace(path, fmt.Appendf(nil, "%s %s", n.sum(text), text))
 }

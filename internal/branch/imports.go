@@ -20,6 +20,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/sys/durable"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -135,11 +136,12 @@ func shareAFile(a, b client.ImportRun) bool {
 func (n *Node) saveImportPlans(plans map[string][]client.ImportRun) error {
 	paths := n.importsPaths()
 	if len(paths) > 1 {
-		if err := n.note.replaceSummed(paths[1], plans); err != nil {
+		if err := n.note.replaceSummed(durable.Replace, paths[1], plans); err != nil {
 			n.log.Warn("could not save an import's plan beside the note, so back up the data folder after the import", "error", err)
 		}
 	}
-	if err := n.note.replaceSummed(paths[0], plans); err != nil {
+	// The folder's copy gets a checksum that needs no identity too, for Verify.
+	if err := n.note.replaceSummed(replaceSummed, paths[0], plans); err != nil {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch cannot save the import's plan: %v", err)
 	}
 	n.imports.runs = plans

@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -30,7 +31,7 @@ func replaceSummed(path string, data []byte) error {
 // Verify checks the files of a data folder that are the branch's own, and not its store's. It changes nothing.
 func Verify(dir string) error {
 	_, all := openLosses(dir, nil, nil)
-	for _, name := range []string{stampFile, receiptsFile, feedsFile, settingsFile, BirthmarkFile} {
+	for _, name := range []string{stampFile, receiptsFile, feedsFile, settingsFile, importsFile, heardFile, BirthmarkFile} {
 		path := filepath.Join(dir, name)
 		if sound, err := isSound(path); err == nil && !sound {
 			all = errors.Join(all, fmt.Errorf("%s is damaged: it has no counts, so delete it", path))
@@ -45,6 +46,9 @@ func isSound(path string) (bool, error) {
 	data, err := os.ReadFile(path)
 	if err != nil || filepath.Base(path) == BirthmarkFile {
 		return isSoundBirthmark(string(data)), err
+	}
+	if filepath.Base(path) == heardFile {
+		return readHeard(filepath.Dir(path), true) != nil || json.Valid(data), nil // see readHeard
 	}
 	sums, err := os.ReadFile(path + sumSuffix)
 	return slices.Contains(strings.Fields(string(sums)), sumOf(data)), err

@@ -9,9 +9,11 @@ import (
 func TestVerifyFindsAnyFlippedBitOfASmallFile(t *testing.T) {
 	dir := t.TempDir()
 	check(t, birthmark(filepath.Join(dir, BirthmarkFile)).renew(12))
-	for _, name := range []string{stampFile, receiptsFile, feedsFile, settingsFile, BirthmarkFile} {
+	for _, name := range []string{stampFile, receiptsFile, feedsFile, settingsFile, importsFile, heardFile, BirthmarkFile} {
 		path := filepath.Join(dir, name)
-		if name != BirthmarkFile {
+		if name == heardFile {
+			check(t, os.WriteFile(path, withSum([]byte(`{"log":{}}`)), 0o600))
+		} else if name != BirthmarkFile {
 			check(t, replaceSummed(path, []byte("old")))
 			check(t, replaceSummed(path, []byte("new")))
 			check(t, os.WriteFile(path, []byte("old"), 0o600)) // as after a crash between the two writes
