@@ -379,7 +379,7 @@ func TestRoundsCountEveryAskingOfAQuestion(t *testing.T) {
 // Askers that do not read fill the memory, so the replies of the next would wait on the disk. Those about objects show that.
 func TestAReplyAboutPersonalDataIsNeverParked(t *testing.T) {
 	r := newRig(t, 1, "b1")
-	c, b := r.coordinator(0, func(c *coordinator.Config) { c.Memory = 64 << 20 }), r.branch("b1")
+	c, b := r.coordinator(0, func(c *coordinator.Config) { c.Memory = 256 << 20 }), r.branch("b1")
 	c.await("b1", client.StateUp)
 	r.changeSettings(c, func(s *client.Settings) { s.PersonalSeconds = 3600 })
 	var rows strings.Builder
@@ -396,7 +396,7 @@ func TestAReplyAboutPersonalDataIsNeverParked(t *testing.T) {
 		path, parked := "/v1/top?k=6000&max_age=1h"+of, false
 		c.wantReply("GET", path+"&wait=1m", "", 200, `"rank":6000`)
 		var conns []net.Conn
-		for i := range 3 {
+		for i := range 8 {
 			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, byte(1+crowd), byte(1+i))}, Control: func(_, _ string, c syscall.RawConn) error {
 				return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096) })
 			}}

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A request waits workPatience for room, so that its 429 still comes within a second. At most mostWaiting do.
-	workPatience, mostWaiting = 500 * time.Millisecond, 256
+	workPatience, mostWaiting = 300 * time.Millisecond, 256
 	// One that is refused has a claim, and goes before later ones if it is asked again within claimLife.
 	claimLife, mostClaims = 150 * time.Second, 4096
 	// If it was first in line throughout and got no room even so, room is kept for it while it is away: for claimPause, and twice the time between its last askings.
