@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"time"
 
@@ -23,7 +22,7 @@ func newCoordinatorBackupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save the fleet's roster, revocations, invitations and marks",
 		Long: `Save the fleet's roster, revocations, invitations and marks from a running coordinator.
-The totals that it has stored of past months, if any, go to FILE.totals.
+The totals that it has stored of past months, if any, are added to those in FILE.totals.
 
 To restore them, stop the coordinator, copy FILE to fleet.db and FILE.totals to totals.db in its
 data folder, and start it.
@@ -101,7 +100,7 @@ func checkFleetBackup(folder *os.Root, tempName, name string) error {
 	return nil
 }
 
-// backUpTotals replaces a file only if the new one has every period that the old one has.
+// backUpTotals saves the coordinator's totals, together with whatever the file that they replace has besides.
 func backUpTotals(cmd *cobra.Command, c *client.Client, path string) error {
 	body, err := c.BackupTotals(cmd.Context())
 	if err != nil {
@@ -112,31 +111,51 @@ func backUpTotals(cmd *cobra.Command, c *client.Client, path string) error {
 	if _, err := reader.Peek(1); err == io.EOF {
 		return nil
 	}
-	var fresh map[string]bool
-	var damage string
+	var periods, inherited int
 	err = replaceChecked(path, func(w io.Writer) error {
 		_, err := reader.WriteTo(w)
 		return err
 	}, func(folder *os.Root, tempName, name string) (err error) {
-		fresh, err = totals.Verify(folder.OpenFile, tempName)
-		// A record that no branch can give again stays damaged, and must not end all backups.
-		if errors.Is(err, totals.ErrDamagedRecords) {
-			damage = " Others are damaged, and count as missing."
-		} else if err != nil {
-			return fmt.Errorf("the new totals do not read back, so %s is unchanged: %w", name, err)
-		}
-		old, err := totals.Verify(folder.OpenFile, name)
-		maps.DeleteFunc(old, func(period string, _ bool) bool { return fresh[period] })
-		if len(old) > 0 {
-			err = errors.New("it has periods that the coordinator lacks")
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, totals.ErrDamagedRecords) {
-			return fmt.Errorf("the totals were not saved, in order to keep %s: %w; move it aside, or name another file", name, err)
-		}
-		return nil
+		periods, inherited, err = completeTotalsBackup(folder, tempName, name)
+		return err
 	})
-	if err == nil {
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Saved %s: the totals of %s.%s\n", path, counted(len(fresh), "period", "periods"), damage)
+	if err != nil {
+		return err
 	}
+	said := fmt.Sprintf("Saved %s: the totals of %s.", path, counted(periods, "period", "periods"))
+	if inherited > 0 {
+		said += fmt.Sprintf(" It keeps totals of %s that the coordinator lacks: copy it to %s in the coordinator's data folder.",
+			counted(inherited, "period", "periods"), totals.FileName)
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), said)
 	return err
+}
+
+// completeTotalsBackup checks a new backup, and adds to it what the old one has besides.
+func completeTotalsBackup(folder *os.Root, tempName, name string) (periods, inherited int, _ error) {
+	temp, err := folder.OpenFile(tempName, os.O_RDWR|os.O_APPEND, 0)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer temp.Close()
+	fresh, err := totals.ReadBackup(temp)
+	if err == nil && !fresh.Whole {
+		err = errors.New("they are cut short")
+	}
+	if err != nil {
+		return 0, 0, fmt.Errorf("the new totals do not read back, so %s is unchanged: %w", name, err)
+	}
+	file, err := folder.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fresh.Periods(), 0, nil
+	} else if err != nil {
+		return 0, 0, err
+	}
+	defer file.Close()
+	old, err := totals.ReadBackup(file)
+	if err != nil {
+		return 0, 0, fmt.Errorf("the totals were not saved, in order to keep %s: %w; move it aside, or name another file", name, err)
+	}
+	inherited, err = fresh.Inherit(old, temp)
+	return fresh.Periods(), inherited, errors.Join(err, temp.Sync())
 }

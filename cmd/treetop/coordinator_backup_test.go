@@ -18,6 +18,7 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/coordinator/totals"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // against runs a command against a coordinator that a handler stands for.
@@ -40,25 +41,56 @@ func serving(fleet, stored []byte) http.HandlerFunc {
 	}
 }
 
-func TestABackupOfTotalsReplacesOnlyOneWithNoFurtherPeriods(t *testing.T) {
+func TestABackupOfTotalsKeepsAllThatTheFileHad(t *testing.T) {
 	t.Parallel()
 	quiet, dir := slog.New(slog.DiscardHandler), t.TempDir()
-	store := totals.New(filepath.Join(dir, totals.FileName), "ours", quiet)
-	defer store.Close()
-	after := func(hour int64) []byte {
+	hour, saved := totals.Period{Kind: totals.Hour, Since: 3600, Until: 7200}, filepath.Join(dir, "backup.totals")
+	storeIn := func(dir string) *totals.Store {
+		return totals.New(totals.Config{Dir: dir, Fleet: "ours", Hour: 3600, Revisions: func(string) window.Revisions { return nil }, Log: quiet})
+	}
+	backupWith := func(branch string) []byte {
 		var backup bytes.Buffer
-		_, err := store.Add(&totals.Record{Period: totals.Period{Kind: totals.Hour, Since: hour, Until: hour + 1}})
-		if err := errors.Join(err, store.Backup(&backup)); err != nil {
+		store := storeIn(t.TempDir())
+		if err := errors.Join(store.Add(&totals.Record{Period: hour, Entries: []totals.Entry{{Branch: branch}}}), store.Backup(&backup)); err != nil {
 			t.Fatal(err)
 		}
 		return backup.Bytes()
 	}
-	fleet, older, newer := roster.NewLedger(nil, quiet).Backup("ours"), after(1), after(2)
-	for i, step := range []struct{ gets, want []byte }{{older, older}, {newer, newer}, {older, newer}, {newer[:len(newer)/2], newer}} {
+	fleet, york, damaged := roster.NewLedger(nil, quiet).Backup("ours"), backupWith("york"), backupWith("truro")
+	damaged[30]++
+	for i, step := range []struct {
+		gets       []byte
+		says, want string
+	}{
+		{york, "the totals of 1 period.\n", "york"},
+		{york, "the totals of 1 period.\n", "york"},
+		{backupWith("leeds"), "that the coordinator lacks", "leeds york"},
+		{york[:len(york)-1], "do not read back", "leeds york"},
+		{damaged, "that the coordinator lacks", "leeds york"},
+		{backupWith("truro"), "that the coordinator lacks", "leeds truro york"},
+	} {
 		out, err := against(t, serving(fleet, step.gets), newCoordinatorBackupCommand(), filepath.Join(dir, "backup"))
-		if got, _ := os.ReadFile(filepath.Join(dir, "backup.totals")); !bytes.Equal(got, step.want) || (err == nil) != (i < 2) {
-			t.Errorf("step %d: it said %q and %v, and left %d bytes", i, out, err, len(got))
+		restoredIn := t.TempDir()
+		store := storeIn(restoredIn)
+		if err := os.Link(saved, filepath.Join(restoredIn, totals.FileName)); err != nil {
+			t.Fatal(err)
 		}
+		_ = store.Absorb(t.Context(), func() {}) // it reports the damage
+		record, _ := store.Get(hour, nil)
+		var has []string
+		for _, e := range record.Entries {
+			has = append(has, e.Branch)
+		}
+		if !strings.Contains(fmt.Sprint(out, err), step.says) || strings.Join(has, " ") != step.want {
+			t.Errorf("step %d: it said %q and %v, and left %q", i, out, err, has)
+		}
+	}
+	// A file that has no totals at all may be anything.
+	if err := os.WriteFile(saved, []byte("notes"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := against(t, serving(fleet, york), newCoordinatorBackupCommand(), filepath.Join(dir, "backup")); err == nil {
+		t.Error("it has replaced some other file")
 	}
 }
 

@@ -23,7 +23,6 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/fleet"
 	"github.com/fernway/treetop/internal/coordinator/roster"
-	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/sys/datafolder"
@@ -168,7 +167,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
-	n.totals = totals.New(filepath.Join(config.Dir, totals.FileName), n.fleetID(), n.log)
+	n.openTotals()
 	config.Identity.KeepSuccessorIn(filepath.Join(config.Dir, "next-authority"))
 	n.ledger.WatchRotations(config.Identity.MissedRotation)
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
@@ -296,10 +295,7 @@ func (n *Node) close() {
 			_ = store.Close() // every write has been synced or reported
 		}
 	}
-	if n.totals != nil {
-		n.saving.Wait()
-		n.totals.Close()
-	}
+	n.saving.Wait()
 	if n.fleet != nil {
 		n.fleet.Close()
 	}
@@ -338,6 +334,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.config.Identity.LogChanges(ctx, n.log)
+		return nil
+	})
+	group.Go(func() error {
+		n.tendTotals(ctx)
 		return nil
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
@@ -456,6 +456,10 @@ func (n *Node) work(ctx context.Context) error {
 		})
 		group.Go(func() error {
 			n.keepTotals(ctx)
+			return nil
+		})
+		group.Go(func() error {
+			n.mirrorTotals(ctx)
 			return nil
 		})
 		// Views are warmed only now, or they would be planned for the first few branches.

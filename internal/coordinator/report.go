@@ -106,6 +106,9 @@ func (n *Node) report(ctx context.Context, q reportQuestion) (*client.Report, er
 		live, err = n.askTop(ctx, q.question, q.period(q.month))
 		return err
 	})
+	if err := n.awaitStoredTotals(ctx); err != nil {
+		return nil, err
+	}
 	records := n.readMonth(group, q, q.month)
 	stored := n.storedTops(q, records)
 	// The branches are spared the objects if the stored ones are of the same traffic. Mostly the store shows whether they can be.
@@ -163,6 +166,8 @@ type monthsBranch struct {
 	answer.Entry
 	totals.Sum
 	stored, removed bool
+	// revisions include those that came with its answer, after the days were read.
+	revisions window.Revisions
 }
 
 // monthsTotals returns a report without its objects.
@@ -196,6 +201,7 @@ func (n *Node) monthsTotals(ctx context.Context, q reportQuestion, month window.
 		reasons[m.Branch] = m
 	}
 	for _, b := range branches {
+		b.revisions = n.revisionsOf(b.Name)
 		row := n.reportRow(b.Name, p, b)
 		row.Labels = b.Labels
 		if e := b.Sum.Entry; e != nil {
@@ -256,6 +262,9 @@ func (b *monthsBranch) whyMissing(m client.Missing, refusal error, p totals.Peri
 	default:
 		m = client.Missing{Branch: b.Name, Reason: client.Behind, Detail: "a loss in the month was written off"}
 	}
+	if e := b.Sum.Entry; b.stored && e != nil && e.Flaws&(totals.Revised|totals.Refilled) != 0 {
+		m.Detail += "; its month has changed since headquarters read it"
+	}
 	if b.stored {
 		m.Detail = strings.TrimPrefix(fmt.Sprintf("%s; headquarters has %d%% of its month in full", m.Detail, 100*b.Whole/(p.Until-p.Since)), "; ")
 	}
@@ -296,7 +305,9 @@ func (n *Node) dayRow(c window.Calendar, day *totals.Record, branches []*monthsB
 	for i, b := range branches {
 		members[i] = &monthsBranch{removed: b.removed}
 		if e := day.Of(b.Name); e != nil {
-			members[i].Sum, members[i].stored = totals.SumOf(e, day.Period), true
+			e := *e
+			e.Heed(day.Period, b.revisions)
+			members[i].Sum, members[i].stored = totals.SumOf(&e, day.Period), true
 		}
 	}
 	return n.reportRow(c.DateOf(day.Since).String(), day.Period, members...)

@@ -38,7 +38,7 @@ func (n *Node) changeSettings(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	settings.Unwitnessed = false // an earlier reply may have been edited and sent back
-	settings.Zones = n.zonesAfter(settings.Zone)
+	settings.Zones = n.zonesAfter(r.Context(), settings.Zone)
 	if err := checkSettings(settings); err != nil {
 		return httpapi.Problemf(http.StatusBadRequest, "nothing was stored: %v", err)
 	}
@@ -78,16 +78,6 @@ func readSettings(r *http.Request, before client.Settings) (client.Settings, err
 			`To clear one, give its empty value, as in "personal_seconds": 0, or use the command of this release`)
 	}
 	return merged, nil
-}
-
-// zonesAfter returns the fleet's zones once one has been chosen. While nothing has been counted it holds for the past too, as an import needs.
-func (n *Node) zonesAfter(zone string) client.Zones {
-	for _, mark := range n.ledger.Marks() {
-		if len(mark.Progress) > 0 {
-			return n.ledger.Settings().Changed(zone, n.config.Now().Unix(), n.hourSeconds())
-		}
-	}
-	return client.Zones{Zone: zone}
 }
 
 func checkSettings(settings client.Settings) error {

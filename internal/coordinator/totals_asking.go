@@ -10,13 +10,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // askTotals asks the branches of a question for their totals. With an error, the record and the answer are empty.
@@ -28,33 +31,50 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 	if p.Since < n.oldestKept() {
 		return record, new(client.Traffic), schedule.ErrWindow
 	}
+	// An answer has every revision that was known before it was asked for, or else says that its disk has lost that time.
+	revisions := map[string]uint64{}
+	for _, entry := range n.ledger.Roster().Entries {
+		revisions[entry.Name] = n.revisionsOf(entry.Name).Latest()
+	}
 	found, err := n.lookUp(ctx, q.question)
 	if err != nil {
 		return record, new(client.Traffic), err
 	}
-	traffic, lacksLines := n.trafficOf(q, found, asked), map[string]bool{}
+	traffic, flaws := n.trafficOf(q, found, asked), map[string]totals.Flaws{}
 	for _, m := range traffic.Missing {
-		lacksLines[m.Branch] = m.Gap || m.Full
+		if m.Gap || m.Full {
+			flaws[m.Branch] = totals.Gap
+		}
+		if m.Detail == answer.DetailAwaited {
+			flaws[m.Branch] |= totals.Unfinished
+		}
 	}
 	served := map[string]bool{}
 	for _, p := range partsOf(found.Named, nil) {
 		served[p.branch] = traffic.BytesServed != nil && p.hasBytesServed()
+		if p.counted != nil {
+			revisions[p.branch] = max(revisions[p.branch], p.counted.Revision)
+		}
 	}
+	counters := strings.Join(n.config.Counters, ",")
 	for _, g := range traffic.Groups {
 		s, named := traffic.Snapshots[g.Name]
 		if g.Answered == 0 || !named {
 			continue
 		}
-		e := totals.Entry{Branch: g.Name, Epoch: s.Epoch, SinceSeq: *cmp.Or(s.SinceSeq, new(uint64)), Seq: s.Seq, TakenAtMillis: s.TakenAt.UnixMilli(), BytesServed: served[g.Name]}
+		e := totals.Entry{
+			Branch: g.Name, Epoch: s.Epoch, SinceSeq: *cmp.Or(s.SinceSeq, new(uint64)), Seq: s.Seq, TakenAtMillis: s.TakenAt.UnixMilli(),
+			Revision: revisions[g.Name], Flaws: flaws[g.Name], BytesServed: served[g.Name], Counters: counters,
+		}
 		if p.Kind != totals.Hour {
 			labels, _ := json.Marshal(g.Labels) // strings cannot fail
 			e.Labels = string(labels)
 		}
 		if g.WrittenOff > 0 {
-			e.Flaws = totals.WrittenOff
+			e.Flaws |= totals.WrittenOff
 		}
 		// A loss may leave the stored counts whole, but the lines of a gap were never counted.
-		if lacksLines[g.Name] || g.Missing > g.WrittenOff {
+		if g.Missing > g.WrittenOff {
 			e.Flaws |= totals.Gap
 		}
 		for counter, name := range n.config.Counters {
@@ -64,14 +84,12 @@ func (n *Node) askTotals(ctx context.Context, branches *question, p totals.Perio
 				e.Partly = e.Partly.With(counter)
 			}
 		}
-		// The entry outlives the fleet's list of counters, and has counted none that is added later.
-		for counter := len(n.config.Counters); counter < item.MaxCounters && e.Seq > e.SinceSeq; counter++ {
-			e.Partly = e.Partly.With(counter)
-		}
 		record.Entries = append(record.Entries, e)
 	}
 	return record, traffic, nil
 }
+
+func (n *Node) revisionsOf(branch string) window.Revisions { return n.ledger.Mark(branch).Revisions }
 
 func snapshotOf(e *totals.Entry) *client.Snapshot {
 	return &client.Snapshot{Epoch: e.Epoch, SinceSeq: new(e.SinceSeq), Seq: e.Seq, TakenAt: time.UnixMilli(e.TakenAtMillis).UTC()}
@@ -84,11 +102,11 @@ func (n *Node) askTop(ctx context.Context, q *question, p totals.Period) (*engin
 	}
 	q = new(*q)
 	q.Selection = item.Selection{Counter: q.Selection.Counter, Since: p.Since, Until: p.Until}
-	answer, err := n.top(ctx, q)
+	top, err := n.top(ctx, q)
 	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Status == http.StatusBadRequest {
 		return nil, nil
 	}
-	return answer, err
+	return top, err
 }
 
 // topOf returns what to store of an answer about a record's period.

@@ -3,21 +3,17 @@ package coordinator
 // The keeper fills the stored totals. It asks only while nobody else does, one question at a
 // time, and rests after each for as long as keeps it within its part of the slowest link.
 //
-// All branches are asked about a period once it has ended, and again whenever its age has doubled, which
-// finds late lines. A branch that comes back is asked at once about the periods that it is not settled in.
-// One that has had a replay, or tells of a new gap, is asked about them all.
+// A branch is asked about a period until the store has a final entry: one that was read after the period's
+// end, and that no later revision touches. The keeper looks up all branches whenever a period ends, and one
+// branch when it comes up or tells of a revision.
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
-	"net/http"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -40,72 +36,46 @@ const (
 // TotalsEvery returns the usual Config.TotalsEvery of a fleet with this hour.
 func TotalsEvery(hour time.Duration) time.Duration { return max(hour/120, time.Second) }
 
-// storedTotals is the coordinator's part of package totals.
-type storedTotals struct {
-	totals *totals.Store
-	// saving counts the reports' totals that are being written.
-	saving      sync.WaitGroup
-	savingCount atomic.Int64
-	// totalsFailedAt is the Unix time at which a failure of the store was last logged.
-	totalsFailedAt atomic.Int64
-}
-
-// noteTotals logs a failure of the store, at most once a minute.
-func (n *Node) noteTotals(err error) {
-	if now := time.Now().Unix(); err != nil && now-n.totalsFailedAt.Load() >= 60 {
-		n.totalsFailedAt.Store(now)
-		n.log.Error("cannot use the stored totals; if the file is damaged, restore it or move it away", "error", err)
-	}
-}
-
-// keepSoon stores what a report has read, without making it wait for the disk. The keeper fetches any that this has no time for.
-func (n *Node) keepSoon(r *totals.Record) {
-	if n.savingCount.Add(1) > crowd || len(r.Entries) == 0 {
-		n.savingCount.Add(-1)
-		return
-	}
-	n.saving.Go(func() {
-		defer n.savingCount.Add(-1)
-		_, err := n.totals.Add(r)
-		n.noteTotals(err)
-	})
-}
-
-func (n *Node) serveTotalsBackup(w http.ResponseWriter, _ *http.Request) error {
-	w.Header().Set("Content-Type", "application/octet-stream")
-	return n.totals.Backup(w)
-}
-
 type totalsKeeper struct {
 	*Node
-	// seen has how each branch was at the last look.
-	seen map[string]branchSigns
-	// pending has the branches to ask apart from the rest. True means about every period, and not only their unsettled ones.
-	pending map[string]bool
+	// watched has the branches that were connected at the last look.
+	watched map[string]*watchedBranch
+	// swept is how things stood when all branches were last looked up in the store.
+	swept sweep
 	// idleAt is when the coordinator was last found to be idle, and caughtUpAt when the keeper last had nothing to fetch.
 	idleAt, caughtUpAt time.Time
-	// topsTried has the days and months whose objects need not be asked for, until their totals are fetched again.
-	topsTried map[totals.Period]bool
-	// pulled is by the other coordinator's ID.
-	pulled map[string]*pulled
+	// topsTried has the checksums of the days and months whose objects need not be asked for, until their records change.
+	topsTried map[totals.Period]uint64
 }
 
-// branchSigns change when a branch may have something new to say of its past.
-type branchSigns struct {
-	seen, away, behind, hasCounted bool
-	feeds                          string
-	gaps                           int
+// A watchedBranch says when to look a branch up in the store again. Whether an entry is whole never depends on it.
+type watchedBranch struct {
+	condition branchCondition
+	// owes means that it lacked a final entry when it was last asked, or is yet to be looked up. Passes counts those since it changed.
+	owes   bool
+	passes uint
+}
+
+// A branchCondition changes when a branch may be able to give what it could not before.
+type branchCondition struct {
+	revision uint64
+	state    client.State
+	notFed   bool
+}
+
+// A sweep changes when a period ends, or records are lost.
+type sweep struct {
+	hour, day totals.Period
+	losses    uint64
 }
 
 // keepTotals runs until ctx ends.
 func (n *Node) keepTotals(ctx context.Context) {
-	k := &totalsKeeper{Node: n, pending: map[string]bool{}, caughtUpAt: time.Now(), topsTried: map[totals.Period]bool{}, pulled: map[string]*pulled{}}
+	k := &totalsKeeper{Node: n, caughtUpAt: time.Now(), topsTried: map[totals.Period]uint64{}}
 	for n.config.TotalsEvery > 0 && rest(ctx, n.config.TotalsEvery) == nil {
-		n.noteTotals(k.pullFromOthers(ctx))
 		if k.isBusy() || !k.lookAtBranches() || !k.hasTurn() || k.pass(ctx) != nil {
 			continue
 		}
-		clear(k.pending)
 		if k.fetchTops(ctx) == nil {
 			k.caughtUpAt = time.Now()
 		}
@@ -130,137 +100,119 @@ func rest(ctx context.Context, d time.Duration) error {
 // hasTurn reports whether this is the coordinator that fetches the totals.
 func (k *totalsKeeper) hasTurn() bool { return k.peers == nil || k.peers.HasUpkeep() }
 
-// lookAtBranches notes which have changed, and reports whether any can be asked.
+// lookAtBranches notes which have come up or changed, and reports whether any can be asked.
 func (k *totalsKeeper) lookAtBranches() (anyUp bool) {
-	seen := map[string]branchSigns{}
+	watched := map[string]*watchedBranch{}
 	for _, b := range k.fleet.Branches().Branches {
-		was := k.seen[b.Name]
-		is := branchSigns{seen: true, behind: b.State == client.StateBehind, gaps: b.Gaps, hasCounted: b.Seq > 0}
-		for _, f := range b.Feeds {
-			is.feeds += fmt.Sprintln(f.Name, f.InTrouble())
-		}
 		if b.State == client.StateDown {
-			was.away = true
-			seen[b.Name] = was
 			continue
 		}
-		seen[b.Name] = is
-		if is != was {
-			k.pending[b.Name] = k.pending[b.Name] || was.behind || was.seen && is.gaps != was.gaps
+		w, now := k.watched[b.Name], branchCondition{k.revisionsOf(b.Name).Latest(), b.State, slices.ContainsFunc(b.Feeds, client.Feed.InTrouble)}
+		if w == nil || w.condition != now {
+			w = &watchedBranch{condition: now, owes: true}
 		}
-		anyUp = true
+		watched[b.Name] = w
 	}
-	k.seen = seen
-	return anyUp
+	k.watched = watched
+	return len(watched) > 0
 }
 
-// pass asks about every period that needs it, the newest of each kind first.
+// pass asks the branches that are due about each period of which they lack a final entry, the newest of each kind first.
 func (k *totalsKeeper) pass(ctx context.Context) error {
 	c, now := k.calendar(), k.config.Now().Unix()
+	// The branches' clocks may be a little behind.
+	ended := now - 2*window.SettleSeconds(c.Hour)
+	present := sweep{totals.PeriodOf(c, totals.Hour, ended), totals.PeriodOf(c, totals.Day, ended), k.totals.Losses()}
+	due, owing := map[string]bool{}, map[string]bool{}
+	for name, w := range k.watched {
+		// One that cannot give what it owes is asked ever less often.
+		if present != k.swept || w.owes && w.passes&(w.passes-1) == 0 {
+			due[name] = true
+		}
+	}
 	firstMonth := c.Start(c.DateOf(now).Month().AddMonths(-window.KeptMonths))
-	list, err := k.totals.Heads(firstMonth)
-	if err != nil {
-		k.noteTotals(err)
-		return err
-	}
-	heads := map[totals.Period]totals.RecordHead{}
-	for _, h := range list {
-		heads[h.Period] = h
-	}
-	// Lines may count a minute late, which is a thirtieth of an hour with a minute to spare.
-	ended := now - c.Hour/30
 	for _, kind := range []totals.Kind{totals.Month, totals.Hour, totals.Day} {
-		oldest, pending, fleetHasOlder := max(firstMonth, k.oldestKept()), maps.Clone(k.pending), true
+		oldest, older := max(firstMonth, k.oldestKept()), maps.Clone(due)
 		if kind == totals.Hour {
 			oldest = max(oldest, now-window.KeptHours*c.Hour)
 		}
-		for p := totals.PeriodOf(c, kind, ended); fleetHasOlder || len(pending) > 0; {
-			p = totals.PeriodOf(c, kind, p.Since-1)
-			if p.Since < oldest {
-				break
-			}
-			head := heads[p]
-			head.Period = p
-			isDue := fleetHasOlder && (head.Fetched == 0 || now-head.Fetched >= max(head.Fetched-p.Until, c.Hour))
-			if isDue || len(pending) > 0 {
-				err = k.fetch(ctx, &head, isDue, pending)
-			}
-			if err != nil {
+		p := totals.PeriodOf(c, kind, totals.PeriodOf(c, kind, ended).Since-1)
+		for ; len(older) > 0 && p.Since >= oldest; p = totals.PeriodOf(c, kind, p.Since-1) {
+			if err := k.fetch(ctx, p, due, older, owing); err != nil {
 				return err
 			}
-			fleetHasOlder = fleetHasOlder && !head.Oldest
 		}
 	}
+	for name, w := range k.watched {
+		w.owes, w.passes = owing[name] || w.owes && !due[name], w.passes+1
+	}
+	k.swept = present
 	return nil
 }
 
-// fetch asks all branches about a period, or else those of pending that need it.
-// It takes out of pending those that have nothing older, and renews head.Oldest.
-func (k *totalsKeeper) fetch(ctx context.Context, head *totals.RecordHead, all bool, pending map[string]bool) error {
-	p := head.Period
-	had, err := k.totals.Get(p, pending)
-	if err != nil {
-		return err
-	}
-	q, names := &question{read: k.config.Now()}, []string{}
-	for name, always := range pending {
-		if e := had.Of(name); always || e == nil || e.Flaws != 0 || e.Seq == 0 {
-			names = append(names, name)
-		} else if e.SinceSeq == 0 {
-			delete(pending, name)
+// fetch asks about a period those of the due branches that lack a final entry of it. It takes out
+// of older those that have nothing earlier, and adds to owing those that have not given a final one.
+func (k *totalsKeeper) fetch(ctx context.Context, p totals.Period, due, older, owing map[string]bool) error {
+	lacking := maps.Clone(due)
+	take := func(r *totals.Record) {
+		for i := range r.Entries {
+			if e := &r.Entries[i]; e.IsFinal() {
+				delete(lacking, e.Branch)
+				if e.IsFirst(p, k.revisionsOf(e.Branch)) {
+					delete(older, e.Branch)
+				}
+			}
 		}
 	}
-	if !all && len(names) == 0 {
+	had, err := k.totals.Get(p, due)
+	k.noteTotals(err)
+	take(had)
+	if len(lacking) == 0 {
 		return nil
-	} else if !all {
-		q.Where = map[string][]string{nameLabel: names}
 	}
+	q := &question{read: k.config.Now()}
 	q.Asker = totalsAsker
+	if len(lacking) < len(k.watched) {
+		q.Where = map[string][]string{nameLabel: slices.Sorted(maps.Keys(lacking))}
+	}
 	var news *totals.Record
 	var traffic *client.Traffic
 	err = k.whenIdle(ctx, func(ctx context.Context) (bytes float64, err error) {
 		news, traffic, err = k.askTotals(ctx, q, p)
 		return totalsBytes, err
 	})
-	refused := errors.Is(err, schedule.ErrWindow)
 	switch {
-	case errors.Is(err, answer.ErrWhere): // they have left the roster, or are closed
-		clear(pending)
+	case errors.Is(err, schedule.ErrWindow): // they do not keep it. Each month is asked about, since those are few
+		maps.DeleteFunc(older, func(name string, _ bool) bool { return lacking[name] && p.Kind != totals.Month })
 		return nil
-	case err != nil && !refused:
+	case errors.Is(err, answer.ErrWhere): // they have left the roster, or are closed
+	case err != nil:
 		return err
 	case traffic.Unverified != nil:
 		return errors.New(traffic.Unverified.Reason)
 	}
-	for _, name := range names {
-		if e := news.Of(name); refused || e != nil && e.SinceSeq == 0 && e.Flaws == 0 {
-			delete(pending, name)
-		}
-	}
-	if all {
-		news.Fetched, news.Refused = q.read.Unix(), refused
-	} else if len(news.Entries) == 0 {
-		return nil
-	}
-	delete(k.topsTried, p)
-	merged, err := k.totals.Add(news)
+	err = k.totals.Add(news)
 	k.noteTotals(err)
-	head.Oldest = err == nil && merged.IsOldest()
-	return err
+	if err == nil {
+		k.totals.Judge(news)
+		take(news)
+	}
+	maps.Copy(owing, lacking)
+	return nil
 }
 
 // fetchTops asks for the objects of the days and months that branches keep. Each is followed by a long rest,
 // so it leaves some to the next pass. A fleet with a retention is to forget its keys, so it has none stored.
 func (k *totalsKeeper) fetchTops(ctx context.Context) error {
 	c, now, began := k.calendar(), k.config.Now().Unix(), time.Now()
-	tried := map[totals.Period]bool{}
+	tried := map[totals.Period]uint64{}
 	var wanted []totals.Period
 	for kind, kept := range map[totals.Kind]int{totals.Month: window.KeptMonths, totals.Day: window.KeptDays} {
 		p := totals.PeriodOf(c, kind, now)
 		for i := 0; i < kept && k.config.Retention == 0; i++ {
 			p = totals.PeriodOf(c, kind, p.Since-1)
 			tried[p] = k.topsTried[p]
-			if !tried[p] {
+			if tried[p] != k.totals.Checksum(p) {
 				wanted = append(wanted, p)
 			}
 		}
@@ -272,10 +224,12 @@ func (k *totalsKeeper) fetchTops(ctx context.Context) error {
 	for _, p := range wanted {
 		if time.Since(began) > idleLooks*k.config.TotalsEvery {
 			break
-		} else if err := k.fetchTop(ctx, p); err != nil {
+		}
+		checksum := k.totals.Checksum(p)
+		if err := k.fetchTop(ctx, p); err != nil {
 			return err
 		}
-		tried[p] = true
+		tried[p] = checksum
 	}
 	return nil
 }
@@ -295,7 +249,7 @@ func (k *totalsKeeper) fetchTop(ctx context.Context, p totals.Period) error {
 		if a == nil || a.Unverified != nil {
 			return totalsBytes, err
 		}
-		_, err = k.totals.Add(&totals.Record{Period: p, Top: topOf(a, counter, record)})
+		err = k.totals.Add(&totals.Record{Period: p, Top: topOf(a, counter, record)})
 		k.noteTotals(err)
 		for _, round := range a.Explain.Rounds { // one link may carry twice the average
 			bytes += totalsBytes + 2*float64(round.BytesSent+round.BytesReceived)/float64(max(round.Asked, 1))

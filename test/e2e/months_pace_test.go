@@ -25,7 +25,7 @@ func TestStoredTotalsAreFetchedInAFiftiethOfTheSlowestLink(t *testing.T) {
 	// awaitPeriods waits until so many are stored, and returns how many there are.
 	awaitPeriods := func(least int) (stored int) {
 		c.awaitTotals(func(store *totals.Store) error {
-			heads, err := store.Heads(0)
+			heads, err := store.Heads()
 			stored = len(heads)
 			if err == nil && stored < least {
 				err = fmt.Errorf("%d periods are stored, want %d", stored, least)

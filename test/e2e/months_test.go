@@ -5,9 +5,11 @@ package e2e
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +19,8 @@ import (
 	"github.com/fernway/treetop/internal/branch"
 	"github.com/fernway/treetop/internal/coordinator"
 	"github.com/fernway/treetop/internal/coordinator/totals"
+	"github.com/fernway/treetop/internal/core/item"
+	corewindow "github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/transport/pki"
 )
 
@@ -212,13 +216,16 @@ func (y *yearOfShops) awaitRecord(c node, kind totals.Kind, at time.Time, holds 
 // awaitTotals waits until a copy of a coordinator's stored totals passes a check.
 func (n node) awaitTotals(check func(*totals.Store) error) {
 	n.Helper()
+	dir := n.TempDir()
+	store := totals.New(totals.Config{
+		Dir: dir, Fleet: pki.FleetDigest(n.branchConfig("a1").Identity.Secret()), Counters: item.DefaultCounters(), Hour: 1,
+		Revisions: func(string) corewindow.Revisions { return nil }, Log: slog.New(slog.DiscardHandler),
+	})
 	n.eventually(func() error {
 		_, backup := n.do("GET", "/v1/totals/backup", "")
-		path := n.path("copy")
-		n.check(os.WriteFile(path, []byte(backup), 0o600))
-		store := totals.New(path, pki.FleetDigest(n.branchConfig("a1").Identity.Secret()), n.logger("copy"))
-		defer os.Remove(path)
-		defer store.Close()
+		n.check(os.WriteFile(filepath.Join(dir, totals.FileName), []byte(backup), 0o600))
+		// It is left in place if it is empty.
+		_ = store.Absorb(n.Context(), func() {})
 		return check(store)
 	})
 }

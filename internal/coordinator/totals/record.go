@@ -4,14 +4,11 @@ package totals
 
 import (
 	"cmp"
-	"encoding/binary"
-	"encoding/json"
-	"errors"
 	"slices"
 	"strings"
 
-	"github.com/fernway/treetop/internal/core/coding"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // A Kind is the length of a Period.
@@ -38,6 +35,12 @@ const (
 	Gap Flaws = 1 << iota
 	// WrittenOff means that it had lost counts of the period for good.
 	WrittenOff
+	// Unfinished means that the period had not ended by the branch's own clock, or that a shipper had yet to pass its end.
+	Unfinished
+	// Revised means that the branch has since told of a revision that touches the period.
+	Revised
+	// Refilled is Revised for a revision with AfterLoss.
+	Refilled
 )
 
 // An Entry is what one branch has said of one period: the sums of the batches SinceSeq+1 to Seq of a snapshot.
@@ -48,16 +51,60 @@ type Entry struct {
 	Epoch         string
 	SinceSeq, Seq uint64
 	TakenAtMillis int64
-	Flaws         Flaws
+	// Revision is the number of the last window.Revision that it has. It is 0 in an entry of the first format.
+	Revision uint64
+	Flaws    Flaws
 	// BytesServed means that some of its bytes are those served, since its log did not say what was fetched.
 	BytesServed bool
-	// Partly has the counters that some batch left out. A fleet only ever adds counters, so their places last.
+	// Counters names the places of Partly and Values, with commas between. It is empty in an entry of the first format.
+	Counters string
+	// Partly has the counters that some batch left out.
 	Partly item.CounterSet
 	Values [item.MaxCounters]uint64
 }
 
 // IsSettled reports whether nothing can be missing from the entry. One with no batch before it may be from a disk that has been replaced.
 func (e *Entry) IsSettled() bool { return e.Flaws == 0 && e.SinceSeq > 0 }
+
+// IsFinal reports whether the branch would say the same if it were asked again.
+func (e *Entry) IsFinal() bool { return e.Flaws&(Unfinished|Revised|Refilled) == 0 && e.Revision > 0 }
+
+// IsFirst reports whether the entry shows that the branch's disk had nothing to say of any time before its period.
+func (e *Entry) IsFirst(p Period, all window.Revisions) bool {
+	return e.SinceSeq == 0 && e.Flaws&^WrittenOff == 0 && !all.Touch(0, p.Since)
+}
+
+// Heed gives the entry the flaws of those of its branch's revisions that it lacks.
+func (e *Entry) Heed(p Period, all window.Revisions) {
+	for _, r := range all.After(e.Revision) {
+		switch {
+		case !r.Touched.Touches(p.Since, p.Until):
+		case r.AfterLoss:
+			e.Flaws |= Refilled
+		default:
+			e.Flaws |= Revised
+		}
+	}
+}
+
+// arrange puts the entry's values in the places of other counters. One that it lacks is partly counted.
+func (e *Entry) arrange(counters string) {
+	if e.Counters == counters || e.Counters == "" {
+		return
+	}
+	stored, names := *e, strings.Split(e.Counters, ",")
+	e.Counters, e.Partly, e.Values = counters, 0, [item.MaxCounters]uint64{}
+	for to, name := range strings.Split(counters, ",") {
+		from := slices.Index(names, name)
+		found := from >= 0 && from < item.MaxCounters
+		if found {
+			e.Values[to] = stored.Values[from]
+		}
+		if found && stored.Partly.Has(from) || !found && e.Seq > e.SinceSeq {
+			e.Partly = e.Partly.With(to)
+		}
+	}
+}
 
 // size is for comparing two counts of the same traffic.
 func size(values [item.MaxCounters]uint64) (sum float64) {
@@ -69,11 +116,20 @@ func size(values [item.MaxCounters]uint64) (sum float64) {
 
 // better chooses between two entries of one branch and period. The newer may correct the older, but a loss never takes counts away.
 func better(a, b Entry) Entry {
-	if a.TakenAtMillis > b.TakenAtMillis {
+	age := cmp.Or(cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.TakenAtMillis, b.TakenAtMillis))
+	if age > 0 {
 		a, b = b, a
 	}
-	if had, has := size(a.Values), size(b.Values); b.IsSettled() || has > had || has == had && b.Flaws != WrittenOff {
+	switch had, has := size(a.Values), size(b.Values); {
+	case age == 0 && a.Values == b.Values: // they are copies, of which one may have heeded more revisions
+		b.Flaws, b.Counters = a.Flaws|b.Flaws, max(a.Counters, b.Counters)
 		return b
+	case b.IsSettled() || has > had || has == had && b.Flaws != WrittenOff:
+		return b
+	case a.Flaws == Refilled && b.Flaws == WrittenOff && a.Values == b.Values: // a new disk has been given the same lines again
+		a.Flaws, a.Revision = 0, b.Revision
+	case a.Revision == 0 && b.Revision > 0: // its branch has been asked again, and cannot do better
+		a.Revision = window.FirstRevision
 	}
 	return a
 }
@@ -96,10 +152,6 @@ type Object struct {
 // A Record is all that is kept of one period.
 type Record struct {
 	Period
-	// Fetched is the Unix time at which all branches were last asked, or 0.
-	Fetched int64
-	// Refused means that they no longer kept the period then.
-	Refused bool
 	// Entries are in order of branch.
 	Entries []Entry
 	Top     *Top
@@ -121,16 +173,8 @@ func (r *Record) Traffic(counter int) (sum float64) {
 	return sum
 }
 
-// IsOldest reports whether there is no point in asking about earlier periods.
-func (r *Record) IsOldest() bool {
-	return r.Refused || len(r.Entries) > 0 && !slices.ContainsFunc(r.Entries, func(e Entry) bool { return e.SinceSeq > 0 })
-}
-
 // merge adds what another record of the same period knows. That one's entries may be in any order.
 func (r *Record) merge(other *Record) {
-	if other.Fetched >= r.Fetched {
-		r.Fetched, r.Refused = other.Fetched, other.Refused
-	}
 	if other.Top != nil && (r.Top == nil || other.Top.By != r.Top.By || other.Top.Traffic >= r.Top.Traffic) {
 		r.Top = other.Top
 	}
@@ -144,61 +188,4 @@ func (r *Record) merge(other *Record) {
 	}
 	r.Entries = append(r.Entries, added...)
 	slices.SortFunc(r.Entries, func(a, b Entry) int { return cmp.Compare(a.Branch, b.Branch) })
-}
-
-// servedFlag is Entry.BytesServed, which shares a number with the flaws.
-const servedFlag = 1 << 6
-
-// appendBody writes the top and the entries, as docs/reference/answers.md says.
-func (r *Record) appendBody(b []byte) []byte {
-	top, _ := json.Marshal(r.Top) // strings and finite numbers cannot fail
-	b = coding.AppendBytes(b, top)
-	for _, e := range r.Entries {
-		for _, text := range [...]string{e.Branch, e.Labels, e.Epoch} {
-			b = coding.AppendBytes(b, []byte(text))
-		}
-		values := e.Values[:]
-		for len(values) > 0 && values[len(values)-1] == 0 {
-			values = values[:len(values)-1]
-		}
-		flags := uint64(e.Flaws)
-		if e.BytesServed {
-			flags |= servedFlag
-		}
-		head := []uint64{e.SinceSeq, e.Seq - e.SinceSeq, uint64(e.TakenAtMillis), flags, uint64(e.Partly), uint64(len(values))}
-		for _, n := range append(head, values...) {
-			b = binary.AppendUvarint(b, n)
-		}
-	}
-	return b
-}
-
-var errMalformed = errors.New("it is malformed")
-
-// readBody keeps the entries of the wanted branches, or with nil of all.
-func (r *Record) readBody(body []byte, wanted map[string]bool) error {
-	d := coding.Decoder{Rest: body}
-	if json.Unmarshal(d.Bytes(), &r.Top) != nil {
-		return errMalformed
-	}
-	for len(d.Rest) > 0 {
-		branch, labels, epoch := d.Bytes(), d.Bytes(), d.Bytes()
-		e := Entry{SinceSeq: d.Uvarint(), Seq: d.Uvarint(), TakenAtMillis: int64(d.Uvarint())}
-		flags := d.Uvarint()
-		e.Flaws, e.BytesServed, e.Partly = Flaws(flags&^servedFlag), flags&servedFlag != 0, item.CounterSet(d.Uvarint())
-		for i := range d.Uvarint() {
-			if i >= item.MaxCounters {
-				return errMalformed
-			}
-			e.Values[i] = d.Uvarint()
-		}
-		if _, isWanted := wanted[string(branch)]; isWanted || wanted == nil {
-			e.Branch, e.Labels, e.Epoch, e.Seq = string(branch), string(labels), string(epoch), e.SinceSeq+e.Seq
-			r.Entries = append(r.Entries, e)
-		}
-	}
-	if d.Bad {
-		return errMalformed
-	}
-	return nil
 }

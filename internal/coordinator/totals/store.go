@@ -3,331 +3,325 @@ package totals
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
-	"math"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime/debug"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
+	"syscall"
 
-	"github.com/klauspost/compress/zstd"
-	"github.com/zeebo/xxh3"
-	bolt "go.etcd.io/bbolt"
-
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/sys/durable"
 )
 
-// FileName is that of the store in a coordinator's data folder.
-const FileName = "totals.db"
+// FolderName is that of the store in a coordinator's data folder. It has a folder for each fleet.
+const FolderName = "totals"
 
-const (
-	// A stored record starts with a checksum, its Fetched, and a byte of flags.
-	headBytes               = 8 + 8 + 1
-	refusedFlag, oldestFlag = 1, 2
-	// MaxRecordBytes is far more than a record of the largest roster has.
-	MaxRecordBytes = 64 << 20
-)
+// Config sets up a Store. All of it is required.
+type Config struct {
+	// Dir is the coordinator's data folder, and Fleet the fleet's id.
+	Dir, Fleet string
+	// Counters are the fleet's, and Hour its hour in seconds.
+	Counters []string
+	Hour     int64
+	// Revisions returns those in a branch's mark. It must be safe for concurrent use.
+	Revisions func(branch string) window.Revisions
+	Log       *slog.Logger
+}
 
-// Neither can fail with these options.
-var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
-		return e
-	})
-	decoder = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(daysAtOnce), zstd.WithDecoderMaxMemory(MaxRecordBytes))
-		return d
-	})
-)
-
-// A Store is a bbolt file with a record for each period. It is safe for concurrent use.
-// The file is made by the first write, so a disk that takes none does not stop a coordinator.
+// A Store has a file for each period, with its record and a checksum. A damaged one counts as missing, and so is fetched
+// again. The folder is made by the first write, so a disk that takes none does not stop a coordinator. It is safe for concurrent use.
 type Store struct {
-	path string
-	// bucket names the format and the fleet, so that no other's records are read.
-	bucket []byte
-	log    *slog.Logger
+	config           Config
+	folder, counters string
+	fleet            uint64
 
-	mu     sync.Mutex
-	db     *bolt.DB
-	closed bool
-	// crashed is the file whose opening has crashed. bbolt then keeps its lock, for which each further try would wait.
-	crashed fs.FileInfo
+	// writing is held from the read of a record to its replacement. It comes before mu.
+	writing sync.Mutex
+	mu      sync.Mutex
+	// heads has the header of each file that is not known to be damaged, as of the folder listed. It is nil until it is needed.
+	heads  map[Period]header
+	listed fs.FileInfo
+	// absorbed is the last FileName that Absorb has had to leave in place.
+	absorbed fs.FileInfo
 
-	// damaged has the periods whose records could not be read, until they are written again.
-	damaged sync.Map
-	writes  atomic.Uint64
+	version, losses atomic.Uint64
 }
 
-const bucketPrefix = "treetop-totals-v1 "
-
-// New returns a fleet's store at a path. It must be closed.
-func New(path, fleet string, log *slog.Logger) *Store {
-	return &Store{path: path, bucket: []byte(bucketPrefix + fleet), log: log}
+// New returns a fleet's store.
+func New(config Config) *Store {
+	s := &Store{config: config, folder: filepath.Join(config.Dir, FolderName, config.Fleet), counters: strings.Join(config.Counters, ","), fleet: fleetNumber(config.Fleet)}
+	s.version.Store(rand.Uint64() >> 1)
+	return s
 }
 
-// Close waits for the reads and writes that are under way.
-func (s *Store) Close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.db != nil {
-		_ = s.db.Close() // every write has been synced or reported
-	}
-	s.db, s.closed = nil, true
+const nameFormat = "%c-%d-%d"
+
+func (s *Store) path(p Period) string {
+	return filepath.Join(s.folder, fmt.Sprintf(nameFormat, p.Kind, p.Since, p.Until))
 }
 
-// guarded turns a crash into an error. bbolt trusts its pages, so a damaged one shows as a panic or a fault.
-func guarded(use func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if crash := recover(); crash != nil {
-			err = fmt.Errorf("it is damaged: %v", crash)
-		}
-	}()
-	return use()
-}
-
-var errCrashed = errors.New("it is damaged, and cannot be opened")
-
-// open returns nil if there is no file, and none is to be made.
-func (s *Store) open(create bool) (*bolt.DB, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.closed {
-		return nil, fs.ErrClosed
-	} else if s.db != nil {
-		return s.db, nil
-	}
-	// With a large mapping, a write need not wait for a backup to end.
-	options := &bolt.Options{Timeout: time.Second, InitialMmapSize: 1 << 30}
-	info, err := os.Stat(s.path)
-	if os.SameFile(info, s.crashed) {
-		return nil, errCrashed
-	} else if errors.Is(err, fs.ErrNotExist) {
-		if !create {
-			return nil, nil
-		}
-		if err := makeEmpty(s.path); err != nil {
-			return nil, err
-		}
-	}
-	s.crashed = info
-	db, err := bolt.Open(s.path, 0o600, options)
-	s.crashed = nil
+// Bytes returns a period's record as it is stored, or nil if there is none.
+func (s *Store) Bytes(p Period) ([]byte, error) {
+	data, err := readUpTo(s.path(p), headerBytes+MaxRecordBytes)
 	if err == nil {
-		db.AllocSize, s.db = 1<<20, db
+		_, err = check(key{s.fleet, p}, data)
 	}
-	return s.db, err
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errChecksum) || errors.Is(err, syscall.EIO) {
+		s.lose(p, err)
+		return nil, nil
+	}
+	return data, err
 }
 
-// makeEmpty makes a file under another name first, since bbolt cannot open one whose making was cut short.
-func makeEmpty(path string) error {
-	temp := path + ".tmp"
-	_ = os.Remove(temp) // there seldom is one
-	db, err := bolt.Open(temp, 0o600, nil)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(db.Close(), os.Rename(temp, path)); err != nil {
-		return err
-	}
-	return durable.Sync(filepath.Dir(path))
-}
-
-// transact calls use in a transaction. It does not if that only reads, and nothing has been stored.
-func (s *Store) transact(writes bool, use func(*bolt.Bucket) error) error {
-	err := guarded(func() error {
-		db, err := s.open(writes)
-		if db == nil {
-			return err
-		} else if writes {
-			return db.Update(func(tx *bolt.Tx) error {
-				bucket, err := tx.CreateBucketIfNotExists(s.bucket)
-				if err != nil {
-					return err
-				}
-				bucket.FillPercent = 1 // periods come in order
-				return use(bucket)
-			})
-		}
-		return db.View(func(tx *bolt.Tx) error {
-			if bucket := tx.Bucket(s.bucket); bucket != nil {
-				return use(bucket)
-			}
-			return nil
-		})
-	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", s.path, err)
-	}
-	return nil
-}
-
-func (p Period) key() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{byte(p.Kind)}, uint64(p.Since)), uint64(p.Until))
-}
-
-func checksum(key, rest []byte) uint64 { return xxh3.HashSeed(rest, xxh3.Hash(key)) }
-
-// Encode returns a record as it is stored, and as coordinators send it to each other.
-func (r *Record) Encode() []byte {
-	value := append(binary.LittleEndian.AppendUint64(make([]byte, 8), uint64(r.Fetched)), 0)
-	if r.Refused {
-		value[headBytes-1] |= refusedFlag
-	}
-	if r.IsOldest() {
-		value[headBytes-1] |= oldestFlag
-	}
-	value = encoder().EncodeAll(r.appendBody(nil), value)
-	binary.LittleEndian.PutUint64(value, checksum(r.key(), value[8:]))
-	return value
-}
-
-func isSound(key, value []byte) bool {
-	return len(value) >= headBytes && binary.LittleEndian.Uint64(value) == checksum(key, value[8:])
-}
-
-var errChecksum = errors.New("it fails its checksum")
-
-// Decode reads a period's record, with the entries of the wanted branches, or with nil of all.
-func Decode(p Period, value []byte, wanted map[string]bool) (*Record, error) {
-	if !isSound(p.key(), value) {
-		return nil, errChecksum
-	}
-	body, err := decoder().DecodeAll(value[headBytes:], nil)
+func readUpTo(path string, most int64) ([]byte, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	r := &Record{Period: p, Fetched: int64(binary.LittleEndian.Uint64(value[8:])), Refused: value[headBytes-1]&refusedFlag != 0}
-	return r, r.readBody(body, wanted)
-}
-
-// read takes a damaged record for none, so that it is fetched again from the branches or from another coordinator.
-func (s *Store) read(bucket *bolt.Bucket, p Period, wanted map[string]bool) *Record {
-	if value := bucket.Get(p.key()); value != nil {
-		r, err := Decode(p, value, wanted)
-		if err == nil {
-			return r
-		}
-		if _, known := s.damaged.LoadOrStore(p, true); !known {
-			s.log.Error("a record of stored totals is damaged, and counts as missing", "file", s.path, "since", time.Unix(p.Since, 0).UTC(), "error", err)
-		}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
 	}
-	return &Record{Period: p}
+	data := make([]byte, min(info.Size(), most))
+	_, err = io.ReadFull(file, data)
+	return data, err
 }
 
-// Get returns a period's record, which is empty if there is none. It has the entries of the wanted branches, or with nil of all.
+// lose takes note that a period has no sound file.
+func (s *Store) lose(p Period, why error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, had := s.heads[p]; !had {
+		return
+	}
+	if _, err := os.Stat(s.path(p)); err == nil && errors.Is(why, fs.ErrNotExist) {
+		return // it has just been written
+	}
+	delete(s.heads, p)
+	s.losses.Add(1)
+	s.version.Add(1)
+	s.config.Log.Error("a record of stored totals is damaged, and is missing until a branch or another coordinator gives it again", "file", s.path(p), "error", why)
+}
+
+// read returns a record as it is stored, and its bytes. Both are empty if there is none.
+func (s *Store) read(p Period, wanted map[string]bool) (*Record, []byte, error) {
+	data, err := s.Bytes(p)
+	if data == nil || err != nil {
+		return &Record{Period: p}, nil, err
+	}
+	r, err := decode(key{s.fleet, p}, data, wanted)
+	if err != nil {
+		s.lose(p, err)
+		return &Record{Period: p}, nil, nil
+	}
+	return r, data, nil
+}
+
+// Judge gives a record's entries the flaws that have come to light since they were read. An entry is whole only
+// if its branch's own clock had passed the period's end, and no later revision touches the period.
+func (s *Store) Judge(r *Record) {
+	for i := range r.Entries {
+		e := &r.Entries[i]
+		if e.TakenAtMillis/1000 < r.Until+window.SettleSeconds(s.config.Hour) {
+			e.Flaws |= Unfinished
+		}
+		e.Heed(r.Period, s.config.Revisions(e.Branch))
+	}
+}
+
+// Get returns a period's record, which is empty if there is none, with its values in the places of the fleet's
+// counters. It has only the entries of the wanted branches. With nil it has all, and the top.
 func (s *Store) Get(p Period, wanted map[string]bool) (*Record, error) {
-	r := &Record{Period: p}
-	err := s.transact(false, func(bucket *bolt.Bucket) error {
-		r = s.read(bucket, p, wanted)
-		return nil
-	})
+	r, _, err := s.read(p, wanted)
+	s.Judge(r)
+	for i := range r.Entries {
+		r.Entries[i].arrange(s.counters)
+	}
 	return r, err
 }
 
-// Add merges a record into the stored one, and returns the result once that is synced.
-func (s *Store) Add(news *Record) (merged *Record, _ error) {
-	err := s.transact(true, func(bucket *bolt.Bucket) error {
-		merged = s.read(bucket, news.Period, nil)
-		merged.merge(news)
-		return bucket.Put(news.key(), merged.Encode())
-	})
-	if err == nil {
-		s.damaged.Delete(news.Period)
-		s.writes.Add(1)
+// EntryBytes is about the memory that an Entry takes, with its texts.
+const EntryBytes = 300
+
+// Memory returns about how many bytes a Get of a period needs for so many wanted branches, or with a negative
+// number for all. Kept is those of its result, and passing those that it needs besides while it runs.
+func (s *Store) Memory(p Period, wanted int) (kept, passing int) {
+	h := s.head(p)
+	passing = int(h.BodyBytes + h.PlainBytes)
+	if wanted < 0 {
+		return EntryBytes*int(h.Entries) + int(h.PlainBytes), passing
 	}
-	return merged, err
+	return EntryBytes * min(wanted, int(h.Entries)), passing
 }
 
-// Writes returns how many there have been since New.
-func (s *Store) Writes() uint64 { return s.writes.Load() }
-
-// HasDamage reports whether a record has been found damaged, and not yet been replaced.
-func (s *Store) HasDamage() bool {
-	for range s.damaged.Range {
-		return true
+// Add merges a record into the stored one, and returns once that is synced.
+func (s *Store) Add(news *Record) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	merged, old, err := s.read(news.Period, nil)
+	if err != nil {
+		return err
 	}
-	return false
+	news = &Record{news.Period, slices.Clone(news.Entries), news.Top}
+	s.Judge(merged)
+	s.Judge(news)
+	merged.merge(news)
+	// A branch is counted only if its counters fit the coordinator's, and a folder's never move. So those of a branch name the first format's.
+	if i := slices.IndexFunc(merged.Entries, func(e Entry) bool { return e.Counters != "" }); i >= 0 {
+		for j := range merged.Entries {
+			merged.Entries[j].Counters = cmp.Or(merged.Entries[j].Counters, merged.Entries[i].Counters)
+		}
+	}
+	data := merged.encode(s.fleet)
+	if bytes.Equal(data, old) || len(merged.Entries) == 0 && merged.Top == nil {
+		return nil
+	}
+	if err := s.makeFolder(); err != nil {
+		return err
+	}
+	if err := durable.Replace(s.path(news.Period), data); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heads != nil {
+		s.heads[news.Period], _ = readHeader(data)
+	}
+	s.version.Add(1)
+	return nil
 }
+
+func (s *Store) makeFolder() error {
+	if _, err := os.Stat(s.folder); err == nil {
+		return nil
+	}
+	if err := os.MkdirAll(s.folder, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(durable.Sync(filepath.Dir(s.folder)), durable.Sync(s.config.Dir))
+}
+
+// Heed writes into the records the flaws that some revisions cause, since a mark does not keep those for ever.
+func (s *Store) Heed(byBranch map[string]window.Revisions) error {
+	heads, err := s.Heads()
+	for _, h := range heads {
+		touched := map[string]bool{}
+		for branch, revisions := range byBranch {
+			if revisions.Touch(h.Since, h.Until) {
+				touched[branch] = true
+			}
+		}
+		if len(touched) == 0 {
+			continue
+		}
+		r, _, failure := s.read(h.Period, touched)
+		stored := slices.Clone(r.Entries)
+		s.Judge(r)
+		if !slices.Equal(stored, r.Entries) {
+			failure = s.Add(r)
+		}
+		err = cmp.Or(err, failure)
+	}
+	return err
+}
+
+// Version changes whenever a record does. It starts at a random number.
+func (s *Store) Version() uint64 { return s.version.Load() }
+
+// Losses rises whenever records are found to be damaged or gone.
+func (s *Store) Losses() uint64 { return s.losses.Load() }
 
 // A RecordHead is what can be told of a record without reading its entries.
 type RecordHead struct {
 	Period
 	Checksum uint64
-	Fetched  int64
-	// Oldest means that no branch had an earlier period.
-	Oldest bool
 }
 
-// Heads lists the records of periods that start at since or later, but for those that are known to be damaged.
-func (s *Store) Heads(since int64) (heads []RecordHead, _ error) {
-	err := s.transact(false, func(bucket *bolt.Bucket) error {
-		for _, kind := range []Kind{Month, Day, Hour} {
-			c, last := bucket.Cursor(), Period{kind, math.MaxInt64, 0}.key()
-			for key, value := c.Seek(Period{kind, max(since, 0), 0}.key()); len(key) == len(last) && bytes.Compare(key, last) < 0; key, value = c.Next() {
-				p := Period{kind, int64(binary.BigEndian.Uint64(key[1:])), int64(binary.BigEndian.Uint64(key[9:]))}
-				if _, isDamaged := s.damaged.Load(p); !isDamaged && len(value) >= headBytes {
-					heads = append(heads, RecordHead{p, binary.LittleEndian.Uint64(value), int64(binary.LittleEndian.Uint64(value[8:])), value[headBytes-1]&oldestFlag != 0})
-				}
-			}
-		}
-		return nil
-	})
+// Checksum returns that of a period's record, or 0 if there is none.
+func (s *Store) Checksum(p Period) uint64 { return s.head(p).Checksum }
+
+func (s *Store) head(p Period) header {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.list() // a read of the record reports the failure
+	return s.heads[p]
+}
+
+// Heads lists the records, but for those that are known to be damaged.
+func (s *Store) Heads() (heads []RecordHead, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := s.list()
+	for _, p := range slices.SortedFunc(maps.Keys(s.heads), comparePeriods) {
+		heads = append(heads, RecordHead{p, s.heads[p].Checksum})
+	}
 	return heads, err
 }
 
-// Backup writes a consistent copy of the file, or nothing if nothing has been stored.
-func (s *Store) Backup(w io.Writer) error {
-	return s.transact(false, func(bucket *bolt.Bucket) error {
-		_, err := bucket.Tx().WriteTo(w)
-		return err
-	})
+// comparePeriods puts months first, then days and then hours, and the newest of each first.
+func comparePeriods(a, b Period) int {
+	const kinds = "mdh"
+	return cmp.Or(cmp.Compare(strings.IndexByte(kinds, byte(a.Kind)), strings.IndexByte(kinds, byte(b.Kind))), cmp.Compare(b.Since, a.Since), cmp.Compare(b.Until, a.Until))
 }
 
-// ErrDamagedRecords means that a file can be used, but for some records that count as missing.
-var ErrDamagedRecords = errors.New("some of its records are damaged")
+// list reads the files' headers, unless the folder is the one that it has listed before. The caller holds mu.
+func (s *Store) list() error {
+	folder, err := os.Stat(s.folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if s.heads != nil && (s.listed == nil && folder == nil || os.SameFile(folder, s.listed)) {
+		return nil
+	}
+	files, err := os.ReadDir(s.folder)
+	if err != nil && folder != nil {
+		return err
+	}
+	if s.listed != nil {
+		s.losses.Add(1)
+	}
+	s.heads, s.listed = map[Period]header{}, folder
+	s.version.Add(1)
+	for _, file := range files {
+		var p Period
+		path := filepath.Join(s.folder, file.Name())
+		if _, err := fmt.Sscanf(file.Name(), nameFormat, &p.Kind, &p.Since, &p.Until); err != nil || path != s.path(p) {
+			continue
+		}
+		// A file whose header is damaged is listed all the same, so that the first read of it reports that.
+		start, _ := readUpTo(path, headerBytes)
+		if h, ok := readHeader(start); ok {
+			s.heads[p] = h
+		} else {
+			s.heads[p] = header{}
+		}
+	}
+	return nil
+}
 
-// Verify checks every record of a file that is not in use, and returns the keys of the sound ones.
-func Verify(open func(name string, flag int, perm os.FileMode) (*os.File, error), name string) (map[string]bool, error) {
-	periods := map[string]bool{}
-	return periods, guarded(func() error {
-		file, err := open(name, os.O_RDONLY, 0)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		db, err := bolt.Open(name, 0o600, &bolt.Options{Timeout: time.Second, ReadOnly: true, OpenFile: open})
-		if err != nil {
-			return err
-		}
-		defer db.Close()
-		return db.View(func(tx *bolt.Tx) error {
-			if info, err := file.Stat(); err != nil || info.Size() < tx.Size() {
-				return errors.Join(errors.New("it is cut short"), err)
-			}
-			var damage error
-			err := tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
-				if !bytes.HasPrefix(name, []byte(bucketPrefix)) {
-					return errors.New("it is not a " + FileName)
-				}
-				return bucket.ForEach(func(key, value []byte) error {
-					if isSound(key, value) {
-						periods[string(name)+string(key)] = true
-					} else {
-						damage = ErrDamagedRecords
-					}
-					return nil
-				})
-			})
-			return cmp.Or(err, damage)
-		})
+// AddBytes is Add for what another coordinator's Bytes has returned.
+func (s *Store) AddBytes(p Period, data []byte) (sound bool, _ error) {
+	r, err := decode(key{s.fleet, p}, data, nil)
+	if err != nil {
+		return false, nil
+	}
+	return true, s.Add(r)
+}
+
+// HasCounts reports whether any record has some, or cannot be read.
+func (s *Store) HasCounts() bool {
+	heads, err := s.Heads()
+	return err != nil || slices.ContainsFunc(heads, func(h RecordHead) bool {
+		r, _, err := s.read(h.Period, nil)
+		return err != nil || slices.ContainsFunc(r.Entries, func(e Entry) bool { return size(e.Values) > 0 })
 	})
 }

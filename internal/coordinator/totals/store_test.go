@@ -18,23 +18,39 @@ var (
 	december = PeriodOf(utc, Month, 1797000000)
 )
 
-func openAt(t testing.TB, path string) *Store {
-	s := New(path, "fleet", slog.New(slog.DiscardHandler))
-	t.Cleanup(s.Close)
-	return s
+// newStore returns the store in a folder, of a fleet whose branches all have some revisions.
+func newStore(dir string, revisions ...window.Revision) *Store {
+	return New(Config{
+		Dir: dir, Fleet: "fleet", Counters: []string{"requests", "bytes_saved"}, Hour: 3600,
+		Revisions: func(string) window.Revisions { return revisions }, Log: slog.New(slog.DiscardHandler),
+	})
 }
 
-func add(t testing.TB, s *Store, p Period, entries ...Entry) *Record {
+func must(t testing.TB, err error) {
 	t.Helper()
-	r, err := s.Add(&Record{Period: p, Entries: entries})
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func add(t testing.TB, s *Store, p Period, entries ...Entry) {
+	t.Helper()
+	must(t, s.Add(&Record{Period: p, Entries: entries}))
+}
+
+func get(t testing.TB, s *Store, p Period) *Record {
+	t.Helper()
+	r, err := s.Get(p, nil)
+	must(t, err)
 	return r
 }
 
-func entry(at int64, sinceSeq uint64, flaws Flaws, value uint64) Entry {
-	return Entry{Branch: "a", Epoch: "9f", SinceSeq: sinceSeq, Seq: 9, TakenAtMillis: at, Flaws: flaws, Values: [item.MaxCounters]uint64{0, value}}
+// entry returns one that was read so many days after December, when its branch had that many revisions.
+func entry(days int64, sinceSeq uint64, flaws Flaws, value uint64) Entry {
+	return Entry{
+		Branch: "a", Epoch: "9f", SinceSeq: sinceSeq, Seq: 9, TakenAtMillis: 1000 * (december.Until + 86400*days), Revision: uint64(days),
+		Flaws: flaws, Counters: "requests,bytes_saved", Values: [item.MaxCounters]uint64{0, value},
+	}
 }
 
 func TestANewerEntryCorrectsButALossTakesNothingAway(t *testing.T) {
@@ -53,18 +69,66 @@ func TestANewerEntryCorrectsButALossTakesNothingAway(t *testing.T) {
 	} {
 		want := map[bool]Entry{true: test.newer, false: old}[test.wins]
 		for _, order := range [][]Entry{{old, test.newer}, {test.newer, old}} {
-			s := openAt(t, filepath.Join(t.TempDir(), FileName))
+			s := newStore(t.TempDir())
 			add(t, s, december, order[0])
 			add(t, s, december, order[1])
-			if r, err := s.Get(december, nil); err != nil || len(r.Entries) != 1 || r.Entries[0] != want {
-				t.Errorf("%s: got %+v, %v", name, r, err)
+			if r := get(t, s, december); len(r.Entries) != 1 || r.Entries[0] != want {
+				t.Errorf("%s: got %+v", name, r)
 			}
 		}
 	}
 }
 
+func TestAnEntryIsWholeOnlyIfItFollowsItsPeriodAndEveryRevisionOfThat(t *testing.T) {
+	within, after := window.Period{december.Until - 1, december.Until + 5}, window.Period{december.Until, december.Until + 5}
+	early := entry(1, 5, 0, 100)
+	early.TakenAtMillis = 1000*december.Until + 59_000
+	for name, test := range map[string]struct {
+		entries  []Entry
+		revision window.Revision
+		want     Flaws
+	}{
+		"it has the revision":              {[]Entry{entry(2, 5, 0, 100)}, window.Revision{Number: 2, Touched: within}, 0},
+		"it lacks the revision":            {[]Entry{entry(1, 5, 0, 100)}, window.Revision{Number: 2, Touched: within}, Revised},
+		"the revision is of a later time":  {[]Entry{entry(1, 5, 0, 100)}, window.Revision{Number: 2, Touched: after}, 0},
+		"it was read too soon":             {[]Entry{early}, window.Revision{}, Unfinished},
+		"it has been read again":           {[]Entry{entry(1, 5, 0, 100), entry(2, 5, 0, 110)}, window.Revision{Number: 2, Touched: within}, 0},
+		"a backup lacks the revision too":  {[]Entry{entry(1, 5, 0, 100), entry(2, 5, WrittenOff, 100)}, window.Revision{Number: 2, Touched: within}, Revised},
+		"a new disk has had the same":      {[]Entry{entry(1, 5, 0, 100), entry(2, 0, WrittenOff, 100)}, window.Revision{Number: 2, Touched: within, AfterLoss: true}, 0},
+		"a new disk has had other lines":   {[]Entry{entry(1, 5, 0, 100), entry(2, 0, WrittenOff, 40)}, window.Revision{Number: 2, Touched: within, AfterLoss: true}, Refilled},
+		"a copy has not heeded a revision": {[]Entry{entry(1, 5, Revised, 100), entry(1, 5, 0, 100)}, window.Revision{}, Revised},
+	} {
+		dir := t.TempDir()
+		s := newStore(dir)
+		add(t, s, december, test.entries[0])
+		s = newStore(dir, test.revision)
+		add(t, s, december, test.entries[1:]...)
+		must(t, s.Heed(map[string]window.Revisions{"a": {test.revision}}))
+		// The second store's mark has dropped the revision.
+		for _, s := range []*Store{s, newStore(dir)} {
+			if got := get(t, s, december).Entries[0].Flaws; got != test.want {
+				t.Errorf("%s: it has the flaws %b, want %b", name, got, test.want)
+			}
+		}
+	}
+}
+
+func TestValuesAreReadByTheNamesOfTheirCounters(t *testing.T) {
+	s := newStore(t.TempDir())
+	add(t, s, december, entry(1, 5, 0, 100))
+	s.config.Counters = []string{"requests", "expired", "bytes_saved"}
+	moved := New(s.config)
+	add(t, moved, december, Entry{Branch: "b", Counters: "requests,expired,bytes_saved"})
+	if got := get(t, moved, december).Of("a"); got.Values != [item.MaxCounters]uint64{2: 100} || got.Partly != item.CounterSet(0).With(1) {
+		t.Errorf("with another counter in between it has %+v", got)
+	}
+	if got := get(t, s, december).Of("a"); *got != entry(1, 5, 0, 100) {
+		t.Errorf("once that is put right it has %+v", got)
+	}
+}
+
 func TestAMonthIsAddedUpFromDaysAndHoursAndIsWholeOnlyWithAllOfThem(t *testing.T) {
-	s := openAt(t, filepath.Join(t.TempDir(), FileName))
+	s := newStore(t.TempDir())
 	days := december.Parts(utc)
 	add(t, s, december, entry(9, 0, WrittenOff, 7))
 	for _, day := range days[:30] {
@@ -79,42 +143,61 @@ func TestAMonthIsAddedUpFromDaysAndHoursAndIsWholeOnlyWithAllOfThem(t *testing.T
 	}
 }
 
-func TestDamageIsNeverReadAsCounts(t *testing.T) {
-	path := filepath.Join(t.TempDir(), FileName)
-	s := openAt(t, path)
-	stored := add(t, s, december, entry(1, 5, 0, 100)).Encode()
-	var backup bytes.Buffer
-	if err := s.Backup(&backup); err != nil {
-		t.Fatal(err)
+func TestDamageCostsOneRecordUntilThatIsAddedAgain(t *testing.T) {
+	s, day := newStore(t.TempDir()), december.Parts(utc)[0]
+	add(t, s, december, entry(1, 5, 0, 100))
+	add(t, s, day, entry(1, 5, 0, 7))
+	sound, err := s.Bytes(december)
+	must(t, err)
+	other, err := s.Bytes(day)
+	must(t, err)
+	versions := [][]byte{other, append(bytes.Clone(sound), 0)}
+	for i := range sound {
+		flipped := bytes.Clone(sound)
+		flipped[i] ^= 1 << (i % 8)
+		versions = append(versions, flipped, sound[:i])
 	}
-	for i := range stored {
-		damaged, copyPath := bytes.Clone(backup.Bytes()), fmt.Sprint(path, i)
-		damaged[bytes.LastIndex(damaged, stored)+i] ^= 4
-		if err := os.WriteFile(copyPath, damaged, 0o600); err != nil {
-			t.Fatal(err)
+	for _, damaged := range versions {
+		must(t, os.WriteFile(s.path(december), damaged, 0o600))
+		s = New(s.config)
+		if s.Checksum(day) == 0 || len(get(t, s, december).Entries) > 0 || len(get(t, s, day).Entries) != 1 {
+			t.Fatalf("%x is read as counts, or has cost another record", damaged)
 		}
-		if _, err := Verify(os.OpenFile, copyPath); err == nil {
-			t.Errorf("damage to byte %d passes", i)
+		if heads, err := s.Heads(); len(heads) != 1 || s.Losses() != 1 || err != nil {
+			t.Fatalf("%x would not be fetched again: %v", damaged, err)
 		}
-		s := openAt(t, copyPath)
-		if r, _ := s.Get(december, nil); len(r.Entries) > 0 {
-			t.Errorf("damage to byte %d gives %+v", i, r)
-		}
-		if heads, err := s.Heads(0); len(heads) > 0 || err != nil {
-			t.Errorf("after damage to byte %d the record would not be fetched again: %v", i, err)
-		}
-		s.Close()
+	}
+	add(t, s, december, entry(1, 5, 0, 100))
+	if len(get(t, s, december).Entries) != 1 || s.Checksum(december) == 0 {
+		t.Error("the record was not replaced")
+	}
+}
+
+func TestAFolderThatIsMovedAwayIsMadeAgain(t *testing.T) {
+	s := newStore(t.TempDir())
+	add(t, s, december, entry(1, 5, 0, 100))
+	checksum := s.Checksum(december)
+	must(t, os.Rename(filepath.Join(s.config.Dir, FolderName), filepath.Join(s.config.Dir, "old")))
+	if heads, err := s.Heads(); len(heads) > 0 || s.Losses() != 1 || err != nil {
+		t.Fatalf("it still lists %v (%v)", heads, err)
+	}
+	add(t, s, december, entry(1, 5, 0, 100))
+	if s.Checksum(december) != checksum {
+		t.Error("the record was not written again")
 	}
 }
 
 // BenchmarkAMonthOf2400Branches reports the size of a year, and times a month of 24 branches of which only hours are stored.
 func BenchmarkAMonthOf2400Branches(b *testing.B) {
-	path, random := filepath.Join(b.TempDir(), FileName), rand.New(rand.NewPCG(1, 2))
-	s, epochs, away := openAt(b, path), make([]string, 2400), map[string]bool{}
+	random := rand.New(rand.NewPCG(1, 2))
+	s, epochs, away := newStore(b.TempDir()), make([]string, 2400), map[string]bool{}
 	for i := range epochs {
 		epochs[i] = fmt.Sprintf("%016x", random.Uint64())
 	}
-	filled := map[Kind][]*Record{}
+	revisions := make([]uint64, len(epochs))
+	for i := range revisions {
+		revisions[i] = 1.79e12 + random.Uint64N(1e9)
+	}
 	fill := func(p Period, hours uint64) {
 		r := &Record{Period: p}
 		if p.Kind != Hour {
@@ -125,7 +208,8 @@ func BenchmarkAMonthOf2400Branches(b *testing.B) {
 		}
 		for i, epoch := range epochs {
 			since := random.Uint64N(3e7)
-			e := Entry{Branch: fmt.Sprintf("shop-%04d", i), Epoch: epoch, SinceSeq: since, Seq: since + hours*random.Uint64N(3600), TakenAtMillis: 1000*p.Until + random.Int64N(900)}
+			e := Entry{Branch: fmt.Sprintf("shop-%04d", i), Epoch: epoch, SinceSeq: since, Seq: since + hours*random.Uint64N(3600), TakenAtMillis: 1000*(p.Until+120) + random.Int64N(900)}
+			e.Revision, e.Counters = revisions[i], s.counters
 			for counter, most := range []uint64{1e7, 1e12, 1e6, 1e9, 1e5, 1e4} {
 				e.Values[counter] = hours * random.Uint64N(most)
 			}
@@ -139,14 +223,7 @@ func BenchmarkAMonthOf2400Branches(b *testing.B) {
 				r.Entries = append(r.Entries, e)
 			}
 		}
-		// A period is fetched and written again whenever its age has doubled, which leaves holes in the file.
-		all := append(filled[p.Kind], r)
-		filled[p.Kind] = all[max(0, len(all)-window.KeptHours):]
-		for age := 1; age <= len(all); age *= 2 {
-			if _, err := s.Add(all[len(all)-age]); err != nil {
-				b.Fatal(err)
-			}
-		}
+		must(b, s.Add(r))
 	}
 	for _, day := range december.Parts(utc) {
 		for _, hour := range day.Parts(utc) {
@@ -159,6 +236,7 @@ func BenchmarkAMonthOf2400Branches(b *testing.B) {
 			b.Fatal(len(sums), err)
 		}
 	}
-	info, _ := os.Stat(path)
-	b.ReportMetric(float64(info.Size())*365/31/1e9, "GB/year")
+	var backup bytes.Buffer
+	must(b, s.Backup(&backup))
+	b.ReportMetric(float64(backup.Len())*365/31/1e9, "GB/year")
 }

@@ -89,7 +89,7 @@ func (s *Store) MonthSums(c window.Calendar, month Period, wanted map[string]boo
 			return sums, err
 		}
 		for _, e := range record.Entries {
-			if e.SinceSeq == 0 && !lost(e.Branch, month.Since, later.Since) {
+			if e.IsFirst(later, s.config.Revisions(e.Branch)) && !lost(e.Branch, month.Since, later.Since) {
 				sums[e.Branch] = Sum{Whole: month.Until - month.Since, Began: true}
 			}
 			delete(unknown, e.Branch)
@@ -137,7 +137,8 @@ func (s *Store) sums(c window.Calendar, p Period, wanted map[string]bool, lost L
 	for i, part := range parts {
 		for branch, more := range found[i] {
 			sum := added[branch]
-			if more.Began && more.Whole > 0 && size(sum.Values) == 0 && !lost(branch, p.Since, part.Since) { // so it had nothing before
+			isFirst := more.Began && more.Whole > 0 && size(sum.Values) == 0
+			if isFirst && !lost(branch, p.Since, part.Since) && !s.config.Revisions(branch).Touch(0, part.Since) { // so it had nothing before
 				sum.Whole, sum.Began = part.Since-p.Since, true
 			}
 			for counter, value := range more.Values {
