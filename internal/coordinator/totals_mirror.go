@@ -18,7 +18,7 @@ import (
 )
 
 // Only other coordinators can reach these.
-const totalsHeadsPath, totalsRecordPath = "/v2/totals/heads", "/v2/totals/record"
+const totalsHeadsPath, totalsRecordPath = "/v1/totals/heads", "/v1/totals/record"
 
 // pullTimeout ends a request that another coordinator holds up.
 const pullTimeout = 30 * time.Second
