@@ -24,7 +24,6 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/fleet"
 	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/roster"
-	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/sys/datafolder"
@@ -165,7 +164,7 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
-	n.totals = totals.New(filepath.Join(config.Dir, totals.FileName), n.fleetID(), n.log)
+	n.openTotals()
 	config.Identity.KeepSuccessorIn(filepath.Join(config.Dir, "next-authority"))
 	n.ledger.WatchRotations(config.Identity.MissedRotation)
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
@@ -207,7 +206,8 @@ func Open(config Config) (_ *Node, err error) {
 	n.questions = question.New(question.Config{
 		HTTP: n.http, Ledger: n.ledger, Fleet: n.fleet, Engine: n.engine, Totals: n.totals, Peers: n.peers, Health: n.health,
 		Authority: config.Identity.Authority, CaughtUp: n.caughtUp.Load, Loaded: n.loaded, Restored: n.restored, KeepTotals: n.keepSoon, NoteTotals: n.noteTotals,
-		Counters: config.Counters, Hour: config.Hour, Retention: config.Retention, Plan: config.Plan, Now: config.Now, Uptime: config.Uptime,
+		AwaitTotals: n.awaitStoredTotals,
+		Counters:    config.Counters, Hour: config.Hour, Retention: config.Retention, Plan: config.Plan, Now: config.Now, Uptime: config.Uptime,
 	})
 	n.http.Finish = n.questions.Finish
 	if err := n.loadStanding(); err != nil {
@@ -300,10 +300,7 @@ func (n *Node) close() {
 			_ = store.Close() // every write has been synced or reported
 		}
 	}
-	if n.totals != nil {
-		n.saving.Wait()
-		n.totals.Close()
-	}
+	n.saving.Wait()
 	if n.fleet != nil {
 		n.fleet.Close()
 	}
@@ -342,6 +339,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.config.Identity.LogChanges(ctx, n.log)
+		return nil
+	})
+	group.Go(func() error {
+		n.tendTotals(ctx)
 		return nil
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
@@ -460,6 +461,10 @@ func (n *Node) work(ctx context.Context) error {
 		})
 		group.Go(func() error {
 			n.keepTotals(ctx)
+			return nil
+		})
+		group.Go(func() error {
+			n.mirrorTotals(ctx)
 			return nil
 		})
 		// Views are warmed only now, or they would be planned for the first few branches.

@@ -10,13 +10,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/coordinator/answer"
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // periodTotals is the keeper's question about the totals of one period.
@@ -65,33 +68,50 @@ func (svc *Service) askTotals(ctx context.Context, branches *Request, p totals.P
 	if p.Since < svc.OldestKept() {
 		return record, new(client.Traffic), schedule.ErrWindow
 	}
+	// An answer has every revision that was known before it was asked for, or else says that its disk has lost that time.
+	revisions := map[string]uint64{}
+	for _, entry := range svc.Ledger.Roster().Entries {
+		revisions[entry.Name] = svc.revisionsOf(entry.Name).Latest()
+	}
 	found, err := svc.lookUp(ctx, q)
 	if err != nil {
 		return record, new(client.Traffic), err
 	}
-	traffic, lacksLines := svc.trafficOf(q, found, asked), map[string]bool{}
+	traffic, flaws := svc.trafficOf(q, found, asked), map[string]totals.Flaws{}
 	for _, m := range traffic.Missing {
-		lacksLines[m.Branch] = m.Gap || m.Full
+		if m.Gap || m.Full {
+			flaws[m.Branch] = totals.Gap
+		}
+		if m.Detail == answer.DetailAwaited {
+			flaws[m.Branch] |= totals.Unfinished
+		}
 	}
 	served := map[string]bool{}
 	for _, p := range partsOf(found.Named, nil) {
 		served[p.branch] = traffic.BytesServed != nil && p.hasBytesServed()
+		if p.counted != nil {
+			revisions[p.branch] = max(revisions[p.branch], p.counted.Revision)
+		}
 	}
+	counters := strings.Join(svc.Counters, ",")
 	for _, g := range traffic.Groups {
 		s, named := traffic.Snapshots[g.Name]
 		if g.Answered == 0 || !named {
 			continue
 		}
-		e := totals.Entry{Branch: g.Name, Epoch: s.Epoch, SinceSeq: *cmp.Or(s.SinceSeq, new(uint64)), Seq: s.Seq, TakenAtMillis: s.TakenAt.UnixMilli(), BytesServed: served[g.Name]}
+		e := totals.Entry{
+			Branch: g.Name, Epoch: s.Epoch, SinceSeq: *cmp.Or(s.SinceSeq, new(uint64)), Seq: s.Seq, TakenAtMillis: s.TakenAt.UnixMilli(),
+			Revision: revisions[g.Name], Flaws: flaws[g.Name], BytesServed: served[g.Name], Counters: counters,
+		}
 		if p.Kind != totals.Hour {
 			labels, _ := json.Marshal(g.Labels) // strings cannot fail
 			e.Labels = string(labels)
 		}
 		if g.WrittenOff > 0 {
-			e.Flaws = totals.WrittenOff
+			e.Flaws |= totals.WrittenOff
 		}
 		// A loss may leave the stored counts whole, but the lines of a gap were never counted.
-		if lacksLines[g.Name] || g.Missing > g.WrittenOff {
+		if g.Missing > g.WrittenOff {
 			e.Flaws |= totals.Gap
 		}
 		for counter, name := range svc.Counters {
@@ -101,13 +121,13 @@ func (svc *Service) askTotals(ctx context.Context, branches *Request, p totals.P
 				e.Partly = e.Partly.With(counter)
 			}
 		}
-		// The entry outlives the fleet's list of counters, and has counted none that is added later.
-		for counter := len(svc.Counters); counter < item.MaxCounters && e.Seq > e.SinceSeq; counter++ {
-			e.Partly = e.Partly.With(counter)
-		}
 		record.Entries = append(record.Entries, e)
 	}
 	return record, traffic, nil
+}
+
+func (svc *Service) revisionsOf(branch string) window.Revisions {
+	return svc.Ledger.Mark(branch).Revisions
 }
 
 func snapshotOf(e *totals.Entry) *client.Snapshot {
@@ -121,15 +141,15 @@ func (svc *Service) askTop(ctx context.Context, q *Request, p totals.Period) (*e
 	}
 	q = new(*q)
 	q.Selection = item.Selection{Counter: q.Selection.Counter, Since: p.Since, Until: p.Until}
-	var answer *engine.Answer
+	var top *engine.Answer
 	err := svc.askOnRoster(q, func(q *Request) (err error) {
-		answer, err = svc.top(ctx, q)
+		top, err = svc.top(ctx, q)
 		return err
 	})
 	if isAboutNothing(err) {
 		return nil, nil
 	}
-	return answer, err
+	return top, err
 }
 
 // isAboutNothing reports whether a question was refused since no branch that it names has its window.

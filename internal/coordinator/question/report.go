@@ -101,6 +101,9 @@ func (svc *Service) report(ctx context.Context, q reportQuestion) (*client.Repor
 		live, err = svc.askTop(ctx, q.Request, q.period(q.Month))
 		return err
 	})
+	if err := svc.AwaitTotals(ctx); err != nil {
+		return nil, err
+	}
 	records := svc.readMonth(group, q, q.Month)
 	stored := svc.storedTops(q, records)
 	// The branches are spared the objects if the stored ones are of the same traffic. Mostly the store shows whether they can be.
@@ -160,6 +163,8 @@ type monthsBranch struct {
 	stored, removed bool
 	// inDoubt means that it is removed, and lacks a label by which the report chooses its branches. None of its counts are then added.
 	inDoubt bool
+	// revisions include those that came with its answer, after the days were read.
+	revisions window.Revisions
 }
 
 // monthsTotals returns a report without its objects.
@@ -204,6 +209,7 @@ func (svc *Service) monthsTotals(ctx context.Context, q reportQuestion, month wi
 		reasons[m.Branch] = m
 	}
 	for _, b := range branches {
+		b.revisions = svc.revisionsOf(b.Name)
 		row := svc.reportRow(b.Name, p, b)
 		row.Labels = b.Labels
 		if e := b.Sum.Entry; e != nil {
@@ -268,6 +274,9 @@ func (b *monthsBranch) whyMissing(m client.Missing, refusal error, p totals.Peri
 	default:
 		m = client.Missing{Branch: b.Name, Reason: client.Behind, Detail: "a loss in the month was written off"}
 	}
+	if e := b.Sum.Entry; b.stored && e != nil && e.Flaws&(totals.Revised|totals.Refilled) != 0 {
+		m.Detail += "; its month has changed since headquarters read it"
+	}
 	if b.stored {
 		m.Detail = strings.TrimPrefix(fmt.Sprintf("%s; headquarters has %d%% of its month in full", m.Detail, 100*b.Whole/(p.Until-p.Since)), "; ")
 	}
@@ -312,7 +321,9 @@ func (svc *Service) dayRow(c window.Calendar, day *totals.Record, branches []*mo
 	for i, b := range branches {
 		members[i] = &monthsBranch{removed: b.removed}
 		if e := day.Of(b.Name); e != nil && !b.inDoubt {
-			members[i].Sum, members[i].stored = totals.SumOf(e, day.Period), true
+			e := *e
+			e.Heed(day.Period, b.revisions)
+			members[i].Sum, members[i].stored = totals.SumOf(&e, day.Period), true
 		}
 	}
 	return svc.reportRow(c.DateOf(day.Since).String(), day.Period, members...)

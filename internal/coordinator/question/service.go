@@ -62,6 +62,8 @@ type Config struct {
 	// KeepTotals is given what a report has read of a period that has ended, and NoteTotals any failure of Totals, or nil.
 	KeepTotals func(*totals.Record)
 	NoteTotals func(error)
+	// AwaitTotals returns nil once Totals has all that was stored before the start.
+	AwaitTotals func(context.Context) error
 
 	// The rest are the coordinator's settings and clocks.
 	Counters        []string
