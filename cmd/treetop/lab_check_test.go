@@ -26,7 +26,7 @@ var drawn = map[string]string{
 	"GET /v1/settings": `"/v1/settings")`, "PUT /v1/settings": `MethodPut, "/v1/settings"`, "POST /v1/branches/{name}/accept-loss": `"/accept-loss"`,
 	"POST /v1/updates": `"/v1/updates`, "GET /v1/producers/{name...}": `"/v1/producers/"`, "GET /v1/shippers/{name...}": `"/v1/shippers/`, "GET /v1/backup": `"/v1/backup"`,
 	"GET /v1/imports": `"import"`, "PUT /v1/imports/{name}": `"import"`, "PUT /v1/feeds/{name...}": `"import"`, "DELETE /v1/feeds/{name...}": `"import"`,
-	"GET /beats": `"--listen-coordinators`, "GET /views": `"--listen-coordinators`, "POST /heads": `"--listen-coordinators`, "GET /v1/": `"--listen-coordinators`,
+	"GET /beats": `"--listen-coordinators`, "GET /views": `"--listen-coordinators`, "POST /heads": `"--listen-coordinators`, "GET /v1/": `"--listen-coordinators`, "POST /v1/": `"--listen-coordinators`,
 	"GET /healthz": `"/healthz"`, "GET /readyz": `"/readyz"`, "GET /metrics": `"/metrics"`,
 
 	"setting version": `"version":`, "setting personal_seconds": `"personal_seconds":`,

@@ -145,7 +145,8 @@ func (g *Group) Run(ctx context.Context) {
 	routes.HandleFunc("GET /beats", g.sendBeats)
 	routes.HandleFunc("GET /views", g.sendViews)
 	routes.HandleFunc("POST /heads", g.serveTrade)
-	routes.HandleFunc("/v1/", g.answer)
+	routes.HandleFunc("GET /v1/", g.answer)
+	routes.HandleFunc("POST /v1/", g.answer)
 	server := &http.Server{
 		ReadHeaderTimeout: hangUpAfter, IdleTimeout: 2 * time.Minute, ErrorLog: log.New(io.Discard, "", 0),
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
