@@ -22,6 +22,7 @@ var layers = [][]string{
 	{"cmd/treetop", "cmd/treetop-plot", "internal/lab/testkit/testall", "test/e2e", "test/shipping"},
 	{"internal/lab/cachetest", "internal/lab/targets"},
 	{"internal/lab/bench", "internal/lab/check", "internal/lab/compare", "internal/lab/launch/launchtest"},
+	{"internal/lab/check/shops"},
 	{"internal/lab/sim"},
 	{"internal/lab/launch", "internal/lab/oracle"},
 	{"internal/lab/demo", "internal/lab/emulator", "internal/lab/operators", "internal/lab/rogue", "internal/lab/workload"},
@@ -57,7 +58,7 @@ var bans = []struct {
 	from, banned []string
 }{{
 	why:  "a judge shares no code with what it judges",
-	from: []string{"internal/lab/oracle", "internal/lab/check", "internal/lab/workload"},
+	from: []string{"internal/lab/oracle", "internal/lab/check", "internal/lab/check/shops", "internal/lab/workload"},
 	banned: []string{"internal/coordinator", "internal/branch", "internal/coordinator/engine", "internal/coordinator/fleet", "internal/transport/link",
 		"internal/coordinator/roster", "internal/core/branchmark", "internal/coordinator/fleetstate", "internal/branch/store", "internal/coordinator/schedule", "internal/coordinator/plan", "internal/core/report", "internal/core/proof", "internal/core/wire", "internal/core/item"},
 }, {
