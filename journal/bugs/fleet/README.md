@@ -156,3 +156,6 @@
 | [4001](4001-a-closed-branch-was-seen-only-in-memory.md) | Only one coordinator's memory knew that a closed branch had been heard |
 | [4002](4002-a-rollback-count-went-to-other-coordinators.md) | A coordinator's count of rollbacks went to the others, in its heads |
 | [4252](4252-an-old-command-wiped-settings.md) | A command of an earlier release cleared the settings that it did not know |
+| [4267](4267-close-until-ended-nothing.md) | `close --until` did not end a closure that had begun |
+| [4268](4268-closures-filled-the-roster.md) | Closures that had ended filled the roster |
+| [4269](4269-a-capital-hid-the-closures.md) | A header with capitals opened every shop |

@@ -145,3 +145,4 @@
 | [4256](4256-damage-ended-timed-backups.md) | Damage ended timed backups, or passed unmentioned |
 | [4257](4257-an-expired-tail-passed-for-damage.md) | Keys on disk that had all expired passed for damage |
 | [4258](4258-anothers-backup-passed-for-own.md) | Another branch's backup passed for a branch's own |
+| [4271](4271-verify-passed-over-two-files.md) | `verify` passed over the plans of imports and the feeds' times |
