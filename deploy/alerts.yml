@@ -31,6 +31,14 @@ groups:
           summary: "Standby {{ $labels.instance }} does not get the views of the active coordinator, so a takeover would be slow."
           runbook: docs/guide/runbook.md#a-standby-is-not-in-touch
 
+      - alert: TreetopCoordinatorsApart
+        expr: treetop_coordinators_heard < scalar(count(treetop_coordinators_heard)) - 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Coordinator {{ $labels.instance }} does not hear all the others, so a takeover would be slow."
+          runbook: docs/guide/runbook.md#a-standby-is-not-in-touch
+
       # About 1% of a large fleet is always out.
       - alert: TreetopManyBranchesDown
         expr: sum without (state) (treetop_branches{state="down"}) > 0.05 * sum without (state) (treetop_branches)
@@ -85,11 +93,12 @@ groups:
           branches: '{{ range printf "topk(20, max by (branch) (treetop_branch_warning{code=%q}))" $labels.code | query }}{{ .Labels.branch }} {{ end }}'
           runbook: docs/guide/runbook.md#a-branch-has-a-warning
 
+      # The next two are on means over the standing question's window. With a long `for`, they would fire once the trouble had ended.
       - alert: TreetopLinkFull
         expr: >-
           max by (branch, region) (treetop_traffic_link_share{branch!=""}) > 0.8
           or max by (branch, region) (treetop_traffic_fetching_link_share{branch!=""}) > 0.8
-        for: 10m
+        for: 2m
         labels: {severity: ticket}
         annotations:
           summary: "The cache at {{ $labels.branch }} is fetching {{ $value | humanizePercentage }} of what its link can carry."
@@ -100,10 +109,10 @@ groups:
         expr: >-
           (max by (branch, region) (treetop_traffic_per_second{branch!="", counter="errors_5xx"}) > 0.1)
           > 0.05 * max by (branch, region) (treetop_traffic_per_second{branch!="", counter="requests"})
-        for: 10m
+        for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "The cache at {{ $labels.branch }} gives {{ $value | humanize }} server errors a second."
+          summary: "The cache at {{ $labels.branch }} has lately given {{ $value | humanize }} server errors a second."
           runbook: docs/guide/asking.md#who-and-why
 
       - alert: TreetopHitRatioFell

@@ -151,6 +151,38 @@ tests:
 `)
 }
 
+// A few seconds of errors stay in the mean for the whole window.
+func TestAnAlertOnTrafficComesSoonOrNever(t *testing.T) {
+	t.Parallel()
+	testRules(t, `
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'treetop_traffic_per_second{branch="hull",counter="errors_5xx"}', values: '0x9 2x14 0x20'}
+      - {series: 'treetop_traffic_per_second{branch="hull",counter="requests"}', values: '1x45'}
+      - {series: 'treetop_traffic_link_share{branch="hull"}', values: '0x9 0.9x14 0x20'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 13m, exp_samples: [{labels: '{}', value: 2}]}
+`)
+}
+
+func TestCoordinatorsThatDoNotHearEachOtherRaiseAnAlert(t *testing.T) {
+	t.Parallel()
+	testRules(t, `
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'treetop_coordinators_heard{instance="a"}', values: '1x20 0x20 0x20'}
+      - {series: 'treetop_coordinators_heard{instance="b"}', values: '1x20 0x20 stale'}
+    promql_expr_test:
+      - {expr: 'count(ALERTS)', eval_time: 19m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 39m, exp_samples: [{labels: '{}', value: 2}]}
+      - {expr: 'count(ALERTS)', eval_time: 59m, exp_samples: []}
+`)
+}
+
 // testRules has promtool run a file of tests on the alerts.
 func testRules(t *testing.T, tests string) {
 	launchtest.Need(t, "promtool")

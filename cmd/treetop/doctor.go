@@ -126,6 +126,9 @@ func checkCommand(ctx context.Context, args []string, nginxConf string, getenv f
 
 			Probes: cache.Probes{NginxFormats: nginx.Formats},
 		})
+		if flags.Arg(0) == "" {
+			return findings, nil
+		}
 		log, err := filepath.Abs(flags.Arg(0))
 		if nginxConf != "" || log == "/var/spool/treetop/nginx.spool" || log == "/var/log/nginx/access.log" {
 			findings = append(findings, doctor.Nginx(cmp.Or(nginxConf, nginx.Settings), log)...)

@@ -213,3 +213,12 @@ func TestTheDoctorCountsACoordinatorOnceThatTwoFlagsName(t *testing.T) {
 		examineWithAlias(t, true)
 	}
 }
+
+func TestTheDoctorLooksForNoLogAtAShipperThatReceivesLines(t *testing.T) {
+	t.Parallel()
+	args := []string{"ship", "--data", t.TempDir(), "--server", "http://" + unusedAddress(t), "--receive", "--listen", "127.0.0.1:0"}
+	findings, err := checkCommand(t.Context(), args, "", func(string) string { return "" })
+	if err != nil || len(findings) == 0 || strings.Contains(fmt.Sprint(findings), "there is no file") {
+		t.Errorf("it finds %v, with %v", findings, err)
+	}
+}

@@ -1,15 +1,18 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/ship/accesslog"
 	"github.com/fernway/treetop/internal/ship/oldlogs"
@@ -53,6 +56,7 @@ the lines are parsed once and not twice.
 				return err
 			}
 			defer config.Client.Close()
+			awaitListener(cmd.Context(), config.Client)
 			return runImport(cmd, config)
 		},
 	}
@@ -63,6 +67,15 @@ the lines are parsed once and not twice.
 	server.register(cmd, defaultBranch)
 	flags.Lookup("server").Usage = "the branch's `URL`"
 	return cmd
+}
+
+// awaitListener gives a branch that has just been started, as by 'treetop join', time to listen. The import reports any failure.
+func awaitListener(ctx context.Context, branch *client.Client) {
+	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		if _, err := branch.Imports(ctx); !errors.Is(err, syscall.ECONNREFUSED) {
+			return
+		}
+	}
 }
 
 // registerImportRules adds the flags that say how to read finished logs.

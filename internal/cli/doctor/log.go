@@ -21,7 +21,11 @@ func Shipper(ctx context.Context, config ship.Config) []Finding {
 	if _, err := config.Client.ExpectedBatch(ctx, config.Name); err != nil {
 		reached = c.fail(err.Error(), "Start the branch, or check --server and --token. Nothing is lost while the logs remain.")
 	}
-	return append([]Finding{checkDisk(config.Dir), reached}, checkLog(config)...)
+	findings := []Finding{checkDisk(config.Dir), reached}
+	if config.Log == "" { // its lines come over HTTP
+		return findings
+	}
+	return append(findings, checkLog(config)...)
 }
 
 func checkLog(config ship.Config) (findings []Finding) {
