@@ -54,3 +54,4 @@
 | [2743](2743-the-console-showed-old-state-as-present.md) | The console showed old state as present, and lost its reader's place |
 | [2840](2840-a-link-lost-the-report-of-a-missing-branch.md) | A link lost the last report of a branch that was away |
 | [2841](2841-outputs-that-the-new-notes-missed-or-moved.md) | Outputs that the new notes missed or moved |
+| [4272](4272-an-alert-came-after-its-trouble.md) | An alert came ten minutes after its trouble had ended |

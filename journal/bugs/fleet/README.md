@@ -159,3 +159,4 @@
 | [4267](4267-close-until-ended-nothing.md) | `close --until` did not end a closure that had begun |
 | [4268](4268-closures-filled-the-roster.md) | Closures that had ended filled the roster |
 | [4269](4269-a-capital-hid-the-closures.md) | A header with capitals opened every shop |
+| [4273](4273-no-alert-for-coordinators-apart.md) | No alert fired for coordinators that could not reach each other |

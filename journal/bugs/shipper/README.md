@@ -303,3 +303,5 @@
 | [4264](4264-a-rotation-swapped-an-imports-files.md) | A rotation during an import swapped its files |
 | [4265](4265-an-import-counted-half-a-line.md) | An import counted half a line |
 | [4266](4266-a-gap-was-dated-by-another-site.md) | An import dated a gap by another site's log |
+| [4274](4274-the-doctor-failed-a-receiver.md) | The doctor failed a healthy shipper that receives lines |
+| [4275](4275-an-import-after-join-was-refused.md) | An import straight after `treetop join` was refused |
