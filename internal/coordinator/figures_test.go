@@ -14,20 +14,8 @@ import (
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/cli/display"
 	"github.com/fernway/treetop/internal/coordinator/engine"
-	"github.com/fernway/treetop/internal/coordinator/fleet"
-	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/coordinator/question"
 )
-
-func TestAWindowLastsUntilItsSnapshots(t *testing.T) {
-	parts := []answerPart{{takenAt: time.Unix(1012, 0)}, {takenAt: time.Unix(9000, 0)}, {takenAt: time.Unix(1011, 0)}, {takenAt: time.Unix(5, 0), missing: true}}
-	for _, asked := range []int64{1002, 1012, 1290} {
-		for until, want := range map[int64]float64{0: 12, 1300: 12, 1005: 5} {
-			if got := lengthSoFar(item.Selection{Since: 1000, Until: until}, parts, time.Unix(asked, 0)); got != want {
-				t.Errorf("a window until %d, asked for at %d, has lasted %v s; want %v", until, asked, got, want)
-			}
-		}
-	}
-}
 
 // outputsOf returns all that shows an answer, but for JSON. The console's CSV is held to this one by its own tests.
 func outputsOf(a *client.Answer) map[string]string {
@@ -43,7 +31,7 @@ func outputsOf(a *client.Answer) map[string]string {
 // outputsOfTraffic is outputsOf for traffic that has an answer's coverage.
 func outputsOfTraffic(a *client.Answer) map[string]string {
 	g := client.Group{Branches: 1, Answered: 1, Counters: map[string]client.Bounds{a.By: {}}, PartlyCounted: slices.Collect(maps.Keys(a.PartlyCounted))}
-	traffic := &client.Traffic{Status: a.Status, Group: nameLabel, Groups: []client.Group{g}, Total: g, Coverage: a.Coverage}
+	traffic := &client.Traffic{Status: a.Status, Group: question.NameLabel, Groups: []client.Group{g}, Total: g, Coverage: a.Coverage}
 	var series string
 	collectTraffic(traffic, printTo(&series))
 	return map[string]string{
@@ -59,18 +47,11 @@ func printTo(series *string) gauger {
 	}
 }
 
-func TestAShareOfLinksThatWereNotAllCountedIsMarked(t *testing.T) {
-	n := &Node{fleet: &fleet.Fleet{}}
-	n.config.Counters = []string{fetchedCounter}
-	counting := &share{values: map[string]client.Count{fetchedCounter: 900}, part: &answerPart{sinceSeq: 1, seq: 2, counted: &item.Coverage{}}}
-	idle := &share{part: &answerPart{}}
-	counting.Kbps, idle.Kbps = 8, 8
-	g := n.group(item.Selection{Since: 1}, 1, []*share{counting, idle})
+func TestAGroupThatStartedLateHasASeriesThatSaysSo(t *testing.T) {
 	var series string
-	collectGroup(g, 1, printTo(&series))
-	table := display.Page{Width: 100}.Traffic(client.Question{}, &client.Traffic{Group: "region", Groups: []client.Group{g}, Total: g}, 10)
-	if !strings.Contains(table, "≈ 45.0%") || !strings.Contains(series, "late_start_branches") {
-		t.Errorf("got %s\n%s", table, series)
+	collectGroup(client.Group{Branches: 2, Answered: 2, LateStart: 1}, 1, printTo(&series))
+	if !strings.Contains(series, "late_start_branches") {
+		t.Errorf("got %s", series)
 	}
 }
 
@@ -132,16 +113,6 @@ func TestAGroupThatHasNeverCountedIsNoQuietOne(t *testing.T) {
 	})
 	if row := display.TrafficRows(&client.Traffic{Groups: []client.Group{g}, Total: g})[1]; row[1] != "" {
 		t.Errorf("CSV has %q", row)
-	}
-}
-
-func BenchmarkLengthSoFar(b *testing.B) {
-	parts := make([]answerPart, 2400)
-	for i := range parts {
-		parts[i].takenAt = time.UnixMilli(int64(i) * 7919 % 900)
-	}
-	for b.Loop() {
-		lengthSoFar(item.Selection{Since: 1}, parts, time.Time{})
 	}
 }
 

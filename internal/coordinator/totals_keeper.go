@@ -18,6 +18,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/answer"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/schedule"
 	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/window"
@@ -25,8 +26,6 @@ import (
 
 const (
 	totalsAsker = "stored totals"
-	// storedObjects is how many are kept of each day and month.
-	storedObjects = 100
 	// The keeper may take keeperShare of the slowest link. A question about totals takes about totalsBytes of it, packets and all.
 	keeperShare, totalsBytes = 0.02, 400
 	// The coordinator is idle once idleLooks in a row have found no question. With crowd questions under way, the keeper gives up its own.
@@ -119,7 +118,7 @@ func (k *totalsKeeper) lookAtBranches() (anyUp bool) {
 
 // pass asks the branches that are due about each period of which they lack a final entry, the newest of each kind first.
 func (k *totalsKeeper) pass(ctx context.Context) error {
-	c, now := k.calendar(), k.config.Now().Unix()
+	c, now := k.questions.Calendar(), k.config.Now().Unix()
 	// The branches' clocks may be a little behind.
 	ended := now - 2*window.SettleSeconds(c.Hour)
 	present := sweep{totals.PeriodOf(c, totals.Hour, ended), totals.PeriodOf(c, totals.Day, ended), k.totals.Losses()}
@@ -132,7 +131,7 @@ func (k *totalsKeeper) pass(ctx context.Context) error {
 	}
 	firstMonth := c.Start(c.DateOf(now).Month().AddMonths(-window.KeptMonths))
 	for _, kind := range []totals.Kind{totals.Month, totals.Hour, totals.Day} {
-		oldest, older := max(firstMonth, k.oldestKept()), maps.Clone(due)
+		oldest, older := max(firstMonth, k.questions.OldestKept()), maps.Clone(due)
 		if kind == totals.Hour {
 			oldest = max(oldest, now-window.KeptHours*c.Hour)
 		}
@@ -170,15 +169,14 @@ func (k *totalsKeeper) fetch(ctx context.Context, p totals.Period, due, older, o
 	if len(lacking) == 0 {
 		return nil
 	}
-	q := &question{read: k.config.Now()}
-	q.Asker = totalsAsker
+	var where map[string][]string
 	if len(lacking) < len(k.watched) {
-		q.Where = map[string][]string{nameLabel: slices.Sorted(maps.Keys(lacking))}
+		where = map[string][]string{question.NameLabel: slices.Sorted(maps.Keys(lacking))}
 	}
 	var news *totals.Record
 	var traffic *client.Traffic
 	err = k.whenIdle(ctx, func(ctx context.Context) (bytes float64, err error) {
-		news, traffic, err = k.askTotals(ctx, q, p)
+		news, traffic, err = k.questions.FetchTotals(ctx, totalsAsker, where, p)
 		return totalsBytes, err
 	})
 	switch {
@@ -204,7 +202,7 @@ func (k *totalsKeeper) fetch(ctx context.Context, p totals.Period, due, older, o
 // fetchTops asks for the objects of the days and months that branches keep. Each is followed by a long rest,
 // so it leaves some to the next pass. A fleet with a retention is to forget its keys, so it has none stored.
 func (k *totalsKeeper) fetchTops(ctx context.Context) error {
-	c, now, began := k.calendar(), k.config.Now().Unix(), time.Now()
+	c, now, began := k.questions.Calendar(), k.config.Now().Unix(), time.Now()
 	tried := map[totals.Period]uint64{}
 	var wanted []totals.Period
 	for kind, kept := range map[totals.Kind]int{totals.Month: window.KeptMonths, totals.Day: window.KeptDays} {
@@ -236,20 +234,17 @@ func (k *totalsKeeper) fetchTops(ctx context.Context) error {
 
 // fetchTop asks for a period's objects, if the stored ones are of less traffic than its totals.
 func (k *totalsKeeper) fetchTop(ctx context.Context, p totals.Period) error {
-	counter := max(slices.Index(k.config.Counters, defaultCounter), 0)
+	counter := max(slices.Index(k.config.Counters, question.DefaultCounter), 0)
 	record, err := k.totals.Get(p, nil)
 	if err != nil || record.Traffic(counter) <= cmp.Or(record.Top, new(totals.Top)).Traffic {
 		return err
 	}
-	q := &question{read: k.config.Now()}
-	// It is cold so that it takes no memory from the views that people use.
-	q.Selection.Counter, q.K, q.Asker, q.Cold, q.Explain = counter, storedObjects, totalsAsker, true, true
 	return k.whenIdle(ctx, func(ctx context.Context) (bytes float64, _ error) {
-		a, err := k.askTop(ctx, q, p)
+		a, err := k.questions.FetchTop(ctx, totalsAsker, counter, p)
 		if a == nil || a.Unverified != nil {
 			return totalsBytes, err
 		}
-		err = k.totals.Add(&totals.Record{Period: p, Top: topOf(a, counter, record)})
+		err = k.totals.Add(&totals.Record{Period: p, Top: question.TopOf(a, counter, record)})
 		k.noteTotals(err)
 		for _, round := range a.Explain.Rounds { // one link may carry twice the average
 			bytes += totalsBytes + 2*float64(round.BytesSent+round.BytesReceived)/float64(max(round.Asked, 1))

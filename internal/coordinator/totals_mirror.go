@@ -103,8 +103,7 @@ func (n *Node) pull(ctx context.Context, route mirror.Route, had *pulled) error 
 func getFrom(ctx context.Context, route mirror.Route, path string) []byte {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
-	defer context.AfterFunc(route.Lease, cancel)()
-	reply, err := route.Forward(ctx, path, mirror.Asker{Name: totalsAsker})
+	reply, err := route.Forward(ctx, path, nil)
 	if err != nil {
 		return nil
 	}

@@ -32,6 +32,8 @@ func (n *Node) openTotals() {
 	})
 }
 
+func (n *Node) revisionsOf(branch string) window.Revisions { return n.ledger.Mark(branch).Revisions }
+
 func (n *Node) awaitStoredTotals(ctx context.Context) error {
 	select {
 	case <-n.reportable:
