@@ -55,3 +55,6 @@
 | [2840](2840-a-link-lost-the-report-of-a-missing-branch.md) | A link lost the last report of a branch that was away |
 | [2841](2841-outputs-that-the-new-notes-missed-or-moved.md) | Outputs that the new notes missed or moved |
 | [4272](4272-an-alert-came-after-its-trouble.md) | An alert came ten minutes after its trouble had ended |
+| [4004](4004-a-report-had-a-scope-of-its-own.md) | A report chose its branches by rules of its own |
+| [4010](4010-a-long-where-got-a-bare-431.md) | A long `where` got a bare 431 |
+| [4012](4012-rounds-counted-only-the-last-asking.md) | `rounds` counted only the last asking |

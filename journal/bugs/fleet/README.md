@@ -160,3 +160,6 @@
 | [4268](4268-closures-filled-the-roster.md) | Closures that had ended filled the roster |
 | [4269](4269-a-capital-hid-the-closures.md) | A header with capitals opened every shop |
 | [4273](4273-no-alert-for-coordinators-apart.md) | No alert fired for coordinators that could not reach each other |
+| [4003](4003-an-unverified-answer-was-kept-as-exact.md) | An answer from while etcd was away was later given as exact |
+| [4009](4009-a-standby-kept-or-passed-on-the-wrong-question.md) | A standby passed on a poor CSV report, and kept its first questions |
+| [4011](4011-a-closed-branch-was-heard-and-forgotten.md) | A restore forgot that a closed branch had been heard, and an old release was never heard |

@@ -94,3 +94,6 @@
 | [3601](3601-a-late-branch-lost-its-bounds.md) | A branch that was lost after rounds had overlapped had no bounds |
 | [3442](3442-an-unlisted-branch-sent-32-kb.md) | A branch that a survey had missed sent up to 32 KB for each large question |
 | [3443](3443-a-lender-from-half-way-through-a-load.md) | A lender from half way through a load misled its questions |
+| [4005](4005-reports-and-histories-passed-the-memory.md) | Reports and histories took memory first, and were hung up on |
+| [4006](4006-histories-starved-each-other.md) | Histories were admitted point by point, and starved each other |
+| [4008](4008-each-layer-had-its-own-deadline.md) | Each layer had a deadline of its own, or none |

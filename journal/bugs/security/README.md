@@ -49,3 +49,4 @@
 | [3660](3660-personal-data-beyond-the-setting.md) | Clients and agents were kept beyond the fleet's setting |
 | [4000](4000-hash-sign-passed-the-personal-guard.md) | A # in a question took it past the guard on personal data |
 | [4270](4270-only-1024-revocations-came-back.md) | One branch brought back only 1,024 revocations |
+| [4007](4007-a-parked-reply-put-clients-on-disk.md) | A parked reply put clients' addresses on a coordinator's disk |

@@ -22,3 +22,4 @@
 | [2742](2742-the-window-of-a-link.md) | The window of a link | |
 | [3320](3320-one-line-for-an-incomplete-answer.md) | One line for an incomplete answer | |
 | [3321](3321-closed-branches.md) | Closed branches | |
+| [4020](4020-one-path-for-questions.md) | One path for every question |  |
