@@ -61,6 +61,29 @@ func TestASetUpChangesNoMapOfNginxs(t *testing.T) {
 	s.expectCounted(s.serve("after", 10))
 }
 
+func TestAnUpgradeStopsNginxLoggingSubrequests(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"4b159d91", "e805e1da"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			s := newShop(t, "nginx")
+			s.write("/etc/nginx/conf.d/treetop-spool.conf", read(t, "testdata/nginx-"+release+".conf"))
+			s.write("/etc/nginx/conf.d/a.conf", "proxy_cache_background_update on;")
+			s.writeAccounts()
+			s.must(s.command([]string{s.binary, "spool", "keep", s.spool}).Run())
+			s.start("hq", branch, "nginx", "treetop-spool@nginx", s.shipper)
+			before := s.serve("before", 10)
+			s.must(nginx.StopLoggingSubrequests(t.Context(), cache.Machine(s.machine())))
+			s.reloadNginx() // only to wait for the old workers' end
+			s.expectOwnPages()
+			s.expectCounted(before, s.serve("after", 10))
+		})
+	}
+	if !strings.Contains(read(t, "package/postinst"), "treetop spool upgrade") {
+		t.Error("the package does not take that step")
+	}
+}
+
 func TestAMapThatComesAfterASetUpKeepsItsValue(t *testing.T) {
 	t.Parallel()
 	s := newShop(t, "nginx")
@@ -182,6 +205,33 @@ func TestALogThatOneBlockNamesTwiceIsAGap(t *testing.T) {
 	s.expectGapFor("twice")
 	if found := fmt.Sprint(doctor.Nginx(s.root+nginx.Settings, s.ownLog())); !strings.Contains(found, "z.conf:1") {
 		t.Errorf("the doctor finds %s", found)
+	}
+}
+
+func TestALogThatNginxWritesTwiceIsAGapUntilItsReload(t *testing.T) {
+	t.Parallel()
+	s := following(t, "nginx", "")
+	s.write("/etc/nginx/conf.d/z.conf", "access_log /var/log/nginx/access.log;")
+	s.reloadNginx()
+	var probes cache.Probes
+	var saved string
+	// Each look is that of a shipper which has just been restarted.
+	look := func(since time.Time) error {
+		nginx.New(cache.Machine(s.machine()), "").AddProbes(&probes, "", nil)
+		probes.CarryBuffers(saved)
+		err := probes.ExtraLines(s.ownLog(), since)
+		saved = probes.CarryBuffers(saved)
+		return err
+	}
+	first := look(time.Now())
+	s.write("/etc/nginx/conf.d/z.conf", "")
+	edited := time.Now().Add(-time.Second)
+	if unreloaded := look(time.Now()); first == nil || unreloaded == nil {
+		t.Fatalf("got %v, and %v after the edit", first, unreloaded)
+	}
+	s.reloadNginx()
+	if earlier, later := look(edited), look(time.Now()); earlier == nil || later != nil {
+		t.Errorf("got %v for the lines from before the reload, and %v for later ones", earlier, later)
 	}
 }
 

@@ -3,10 +3,12 @@
 package deploy
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -44,6 +46,24 @@ func TestAPausedLoggerHoldsItsFeedBack(t *testing.T) {
 	})
 	s.signal(logger, syscall.SIGCONT)
 	s.expectCounted(during)
+}
+
+func TestABranchCanDialHeadquartersThroughItsSquid(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, "squid")
+	s.write("/etc/hosts", "127.0.0.1 localhost shop.example\n192.0.2.1 hq.example\n")
+	s.open()
+	// Squid passes all that it allows to the test's origin, as its parent.
+	for target, want := range map[string]int{"hq.example:7070": 200, "localhost:7070": 403, "127.0.0.1:7071": 403, "shop.example:4318": 403} {
+		conn, err := net.Dial("tcp", s.address())
+		s.must(err)
+		fmt.Fprintf(conn, "GET http://%s/ HTTP/1.1\r\nHost: %[1]s\r\n\r\n", target)
+		reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		s.must(errors.Join(err, conn.Close()))
+		if reply.StatusCode != want {
+			t.Errorf("%s gets %s, want %d", target, reply.Status, want)
+		}
+	}
 }
 
 func TestASetUpLeavesSquidsOwnRulesAsTheyWere(t *testing.T) {

@@ -32,7 +32,7 @@ A spool is never rotated, so no line can slip past the shipper, and the cache ne
 		Example: "  sudo treetop spool setup nginx",
 	}
 	cmd.AddCommand(newSpoolSetupCommand(), newSpoolRemoveCommand(), newSpoolKeepCommand(), newSpoolVarnishCommand(), newSpoolTuneCommand())
-	cmd.AddCommand(newAskSquidCommand(), newVarnishStepCommand())
+	cmd.AddCommand(newAskSquidCommand(), newVarnishStepCommand(), newSpoolUpgradeCommand())
 	return cmd
 }
 
@@ -189,5 +189,18 @@ func newSpoolTuneCommand() *cobra.Command {
 		Hidden:  true, // Varnish's unit runs it at each start
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return varnish.Tune(cmd.Context(), cache.Machine{}) },
+	}
+}
+
+func newSpoolUpgradeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "upgrade",
+		Short:   "Take an earlier release's harmful settings out of nginx",
+		Example: "  treetop spool upgrade",
+		Hidden:  true, // the package runs it at each upgrade
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return nginx.StopLoggingSubrequests(cmd.Context(), cache.Machine{})
+		},
 	}
 }

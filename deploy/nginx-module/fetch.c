@@ -167,8 +167,8 @@ has_framing(const ngx_http_upstream_t *u)
  * nginx may hold up to one buffer that it has read and not filtered, and drops that if it hangs up.
  * With no framing it is all body. Otherwise it is left out, like what is still in the socket.
  */
-static off_t
-body_bytes(const treetop_fetch_t *f)
+off_t
+treetop_fetched(const treetop_fetch_t *f)
 {
     const ngx_http_upstream_t *u = f->u;
     off_t received = u->buffering && u->pipe ? u->pipe->read_length : u->state->response_length;
@@ -182,22 +182,4 @@ body_bytes(const treetop_fetch_t *f)
         return f->body;
     }
     return promised >= 0 ? ngx_min(body, promised) : body;
-}
-
-off_t
-treetop_fetched(const treetop_fetch_t *list)
-{
-    off_t bytes = 0;
-
-    for (; list; list = list->next) {
-        bytes += body_bytes(list);
-    }
-    return bytes;
-}
-
-/* The server that gave the newest fetch of a list, or NULL. */
-const ngx_str_t *
-treetop_fetch_peer(const treetop_fetch_t *list)
-{
-    return list ? list->u->state->peer : NULL;
 }

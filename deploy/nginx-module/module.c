@@ -47,10 +47,15 @@ has_client(const ngx_http_request_t *r)
 static ngx_int_t
 header_filter(ngx_http_request_t *r)
 {
-    if (has_client(r)) {
-        treetop_request_reply(r);
+    ngx_int_t rc;
+
+    if (!has_client(r)) {
+        return next_header_filter(r);
     }
-    return next_header_filter(r);
+    treetop_request_reply(r);
+    rc = next_header_filter(r);
+    treetop_request_note_status(r);
+    return rc;
 }
 
 /* After a redirect, this comes before another upstream can take the earlier one's place. */

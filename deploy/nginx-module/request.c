@@ -27,10 +27,12 @@ typedef struct {
     ngx_queue_t link;
     ngx_http_request_t *r;
     treetop_fetch_t *fetches;
+    treetop_try_t *tries;
     reply_t reply;
     reply_t part;   /* that of its latest subrequest */
     off_t cached;   /* the size of the cached bodies that the whole reply is made of */
     off_t reported; /* the fetched bytes that its lines have given so far */
+    ngx_flag_t has_lines;
     ngx_flag_t ended;
 } request_t;
 
@@ -121,20 +123,10 @@ miss_or_own(const ngx_http_request_t *r)
     return has_asked_upstream(r) ? "miss" : "own";
 }
 
-static ngx_msec_t
-fetch_msec(const ngx_http_request_t *r)
+static int
+is_cacheable(const ngx_http_upstream_t *u)
 {
-    ngx_msec_t total = 0;
-    const ngx_http_upstream_state_t *tries = r->upstream_states->elts;
-
-    for (ngx_uint_t i = 0; i < r->upstream_states->nelts; i++) {
-        if (tries[i].response_time != (ngx_msec_t) -1) {
-            total += tries[i].response_time;
-        } else if (r->upstream) {
-            total += ngx_current_msec - r->upstream->start_time;
-        }
-    }
-    return total;
+    return u && u->cacheable && u->buffering;
 }
 
 /* Writes the fields that only a request's last line has. */
@@ -152,8 +144,7 @@ describe_reply(u_char *p, const request_t *t, ngx_uint_t status)
         p = ngx_sprintf(p, " cache=%V", &ngx_http_cache_status[u->cache_status - 1]);
     }
     if (has_asked_upstream(r)) {
-        p = ngx_sprintf(p, " cacheable=%d fetch_ms=%M", u && u->cacheable && u->buffering,
-                        fetch_msec(r));
+        p = ngx_sprintf(p, " cacheable=%d", is_cacheable(u));
     }
     return p;
 }
@@ -169,33 +160,35 @@ quote_start(u_char *p, const char *label, const ngx_str_t *text)
     return quote(p, label, &start);
 }
 
-/* The server that was last tried, by the request itself or else by a subrequest, or NULL. */
-static const ngx_str_t *
-origin_of(const request_t *t)
+/* Writes what is new of a try, other than its bytes, and takes all of it as told. */
+static u_char *
+describe_try(u_char *p, treetop_try_t *try)
 {
-    const ngx_http_upstream_state_t *tries;
+    const ngx_http_upstream_t *u = try->u;
+    ngx_msec_t msec = treetop_try_new_msec(try);
 
-    if (!has_asked_upstream(t->r)) {
-        return treetop_fetch_peer(t->fetches);
+    p = ngx_sprintf(p, " fetch_ms=%M origin_status=%03ui", msec, treetop_try_state(try)->status);
+    if (!try->told) {
+        p = ngx_sprintf(p, " origin_cacheable=%d", is_cacheable(u));
     }
-    tries = t->r->upstream_states->elts;
-    for (ngx_uint_t i = t->r->upstream_states->nelts; i > 0; i--) {
-        if (tries[i - 1].peer) {
-            return tries[i - 1].peer;
-        }
+    if (!try->told && u && u->cache_status) {
+        p = ngx_sprintf(p, " origin_cache=%V", &ngx_http_cache_status[u->cache_status - 1]);
     }
-    return NULL;
+    try->told = 1;
+    try->told_bytes += treetop_try_new_bytes(try);
+    try->told_msec += msec;
+    return p;
 }
 
 /* Writes the fields that every line has for the other key spaces. */
 static u_char *
-describe_parties(u_char *p, const request_t *t)
+describe_parties(u_char *p, const request_t *t, const treetop_try_t *try)
 {
     const ngx_http_request_t *r = t->r;
     const ngx_table_elt_t *agent = r->headers_in.user_agent;
 
     p = quote_start(p, "type=", &t->reply.type);
-    p = quote_start(p, "origin=", origin_of(t));
+    p = quote_start(p, "origin=", try ? treetop_try_state(try)->peer : NULL);
     if (!treetop_writes_personal(t->r)) {
         return p;
     }
@@ -203,10 +196,9 @@ describe_parties(u_char *p, const request_t *t)
     return quote_start(p, "agent=", agent ? &agent->value : NULL);
 }
 
-/* Writes a request's last line if it has ended, and otherwise what it has fetched since its latest.
- */
+/* Writes a line with what is new of a try. Only a request's last line may be without one. */
 static void
-write_line(request_t *t, ngx_uint_t status)
+write_line(request_t *t, treetop_try_t *try, ngx_flag_t is_last, ngx_uint_t status)
 {
     u_char small[6144], *line = small, *p;
     ngx_http_request_t *r = t->r;
@@ -215,13 +207,8 @@ write_line(request_t *t, ngx_uint_t status)
     const ngx_str_t *host = r->headers_in.server.len ? &r->headers_in.server : &server->server_name;
     size_t texts = r->method_name.len + host->len + r->unparsed_uri.len + 4 * PARTY_BYTES;
     size_t size = LINE_ROOM + 4 * texts;
-    ngx_flag_t counted = t->reply.r ? t->reply.counted : treetop_is_counted(r);
-    off_t fetched = treetop_fetched(t->fetches) - t->reported;
+    off_t fetched = try ? treetop_try_new_bytes(try) : 0;
 
-    fetched = ngx_max(fetched, 0);
-    if ((!t->ended && fetched == 0) || (t->reported == 0 && !counted)) {
-        return;
-    }
     if (size > sizeof(small)) {
         line = ngx_alloc(size, ngx_cycle->log);
         if (line == NULL) {
@@ -229,21 +216,64 @@ write_line(request_t *t, ngx_uint_t status)
             return;
         }
     }
-    p = ngx_sprintf(line, "\ttreetop nginx2%s %T.%03M", t->ended ? "" : "part", now->sec,
-                    now->msec);
+    p = ngx_sprintf(line, "\ttreetop nginx2%s %T.%03M", is_last ? "" : "part", now->sec, now->msec);
     p = quote(p, "", &r->method_name);
     p = quote(p, "", host);
     p = quote(p, "", &r->unparsed_uri);
     p = ngx_sprintf(p, " %O", fetched);
-    if (t->ended) {
-        p = describe_reply(p, t, status);
-    } else {
-        p = ngx_sprintf(p, " status=%03ui", t->reply.status);
+    p = is_last ? describe_reply(p, t, status) : ngx_sprintf(p, " status=%03ui", status);
+    if (try) {
+        p = describe_try(p, try);
     }
-    treetop_spool_append(line, describe_parties(p, t));
+    treetop_spool_append(line, describe_parties(p, t, try));
     t->reported += fetched;
+    t->has_lines = 1;
     if (line != small) {
         ngx_free(line);
+    }
+}
+
+/* Gives each try that has news a line. If the request has ended, its last line takes one of them.
+ */
+static void
+write_lines(request_t *t, ngx_uint_t status)
+{
+    treetop_try_t *last = NULL;
+
+    if (!t->has_lines && !(t->reply.r ? t->reply.counted : treetop_is_counted(t->r))) {
+        return;
+    }
+    for (treetop_try_t *try = t->tries; try; try = try->next) {
+        if (!treetop_try_has_news(try, t->ended)) {
+            continue;
+        }
+        if (t->ended && last == NULL) {
+            last = try;
+        } else {
+            write_line(t, try, 0, status);
+        }
+    }
+    if (t->ended) {
+        write_line(t, last, 1, status);
+    }
+}
+
+/* Notes the tries that a request or subrequest has made, and measures the body of the last if asked
+ * to. */
+static void
+note_tries(request_t *t, ngx_http_request_t *r, ngx_flag_t has_body)
+{
+    const treetop_fetch_t *newest = t->fetches;
+    treetop_try_t *try;
+
+    if (treetop_tries_note(r, &t->tries) != NGX_OK
+        || (has_body && treetop_fetch_watch(r, &t->fetches) != NGX_OK)) {
+        treetop_spool_lose(NGX_ENOMEM);
+        return;
+    }
+    try = t->fetches == newest ? NULL : treetop_try_latest(t->tries, r);
+    if (try) {
+        try->fetch = t->fetches;
     }
 }
 
@@ -294,14 +324,15 @@ has_dropped_reply(const ngx_http_upstream_t *u)
            && u->state->header_time != (ngx_msec_t) -1 && !u->header_sent;
 }
 
-/* Counts the part of such a reply's body that came with its headers. */
+/* Notes the tries before a redirect, with the part of such a reply's body that came with its
+ * headers. */
 void
 treetop_request_note_dropped_reply(ngx_http_request_t *r)
 {
-    request_t *t = r->upstream && has_dropped_reply(r->upstream) ? find_or_add(r) : NULL;
+    request_t *t = r->upstream ? find_or_add(r) : NULL;
 
-    if (t && treetop_fetch_watch(r, &t->fetches) != NGX_OK) {
-        treetop_spool_lose(NGX_ENOMEM);
+    if (t) {
+        note_tries(t, r, has_dropped_reply(r->upstream));
     }
 }
 
@@ -316,7 +347,6 @@ treetop_request_reply(ngx_http_request_t *r)
     if (t == NULL) {
         return;
     }
-    treetop_request_note_dropped_reply(r);
     reply = r == r->main ? &t->reply : &t->part;
     if (reply->r == r) { /* a filter has refused the earlier reply, and this is the error page */
         t->cached -= reply->cached;
@@ -337,9 +367,29 @@ treetop_request_reply(ngx_http_request_t *r)
             reply->cached = r->cache->length - (off_t) r->cache->body_start;
             t->cached += reply->cached;
         }
-    } else if (u && is_from_upstream(u) && treetop_fetch_watch(r, &t->fetches) != NGX_OK) {
-        treetop_spool_lose(NGX_ENOMEM);
     }
+    if (r->upstream) {
+        note_tries(t, r, has_dropped_reply(r->upstream) || (u && is_from_upstream(u)));
+    }
+}
+
+/* The filters for ranges, slices and conditions change the status after treetop_request_reply. */
+void
+treetop_request_note_status(ngx_http_request_t *r)
+{
+    request_t *t = r == r->main ? find(r) : NULL;
+
+    if (t && !r->post_action) {
+        t->reply.status = status_of(r);
+    }
+}
+
+static void
+end_request(request_t *t, ngx_uint_t status)
+{
+    t->ended = 1;
+    note_tries(t, t->r, 0);
+    write_lines(t, status);
 }
 
 void
@@ -348,8 +398,7 @@ treetop_request_end(ngx_http_request_t *r)
     request_t *t = find_or_add(r);
 
     if (t && !t->ended) {
-        t->ended = 1;
-        write_line(t, last_status(t));
+        end_request(t, last_status(t));
     }
 }
 
@@ -359,8 +408,8 @@ report_progress(ngx_event_t *ev)
     for (ngx_queue_t *q = ngx_queue_head(&under_way); q != &under_way; q = ngx_queue_next(q)) {
         request_t *t = ngx_queue_data(q, request_t, link);
 
-        if (!t->ended) {
-            write_line(t, 0);
+        if (!t->ended && t->reply.r) { /* until its reply begins, it has no status or type */
+            write_lines(t, t->reply.status);
         }
     }
     ngx_add_timer(ev, PROGRESS_MSEC);
@@ -391,8 +440,7 @@ treetop_requests_cut_off(void)
         request_t *t = ngx_queue_data(q, request_t, link);
 
         if (!t->ended) {
-            t->ended = 1;
-            write_line(t, t->r->connection->sent ? last_status(t) : 0);
+            end_request(t, t->r->connection->sent ? last_status(t) : 0);
         }
     }
 }

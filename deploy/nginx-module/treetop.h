@@ -28,14 +28,39 @@ void treetop_requests_stop(void);
 void treetop_requests_cut_off(void);
 void treetop_request_note_dropped_reply(ngx_http_request_t *r);
 void treetop_request_reply(ngx_http_request_t *r);
+void treetop_request_note_status(ngx_http_request_t *r);
 void treetop_request_end(ngx_http_request_t *r);
 treetop_fetch_t *treetop_request_fetches(ngx_http_request_t *r);
 
 /* fetch.c: measures the bodies that come from upstream. */
 
 ngx_int_t treetop_fetch_watch(ngx_http_request_t *r, treetop_fetch_t **list);
-off_t treetop_fetched(const treetop_fetch_t *list);
-const ngx_str_t *treetop_fetch_peer(const treetop_fetch_t *list);
+off_t treetop_fetched(const treetop_fetch_t *fetch);
+
+/* tries.c: lists the requests that were made to origins. */
+
+typedef struct treetop_try_s treetop_try_t;
+
+/* One request to one server. It lives in the pool that a request shares with its subrequests. */
+struct treetop_try_s {
+    treetop_try_t *next;
+    const ngx_http_request_t *r;
+    const ngx_http_upstream_t *u;
+    ngx_uint_t index;             /* in r->upstream_states, whose elements may move */
+    const treetop_fetch_t *fetch; /* NULL unless nginx has begun to read a body */
+
+    /* What lines have given so far. */
+    ngx_flag_t told;
+    off_t told_bytes;
+    ngx_msec_t told_msec;
+};
+
+ngx_int_t treetop_tries_note(const ngx_http_request_t *r, treetop_try_t **list);
+const ngx_http_upstream_state_t *treetop_try_state(const treetop_try_t *try);
+off_t treetop_try_new_bytes(const treetop_try_t *try);
+ngx_msec_t treetop_try_new_msec(const treetop_try_t *try);
+ngx_flag_t treetop_try_has_news(const treetop_try_t *try, ngx_flag_t is_last_chance);
+treetop_try_t *treetop_try_latest(treetop_try_t *list, const ngx_http_request_t *r);
 
 /* spool.c: appends lines, reports those that are lost, and holds the worker's lock. */
 

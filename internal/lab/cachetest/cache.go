@@ -125,7 +125,12 @@ func (c *Cache) startSquid(site string) {
 		http_access allow all
 		maximum_object_size_in_memory 4 MB
 		minimum_expiry_time 0 seconds
-		` + spool.SquidsSettings(c.Spool, c.Deployed("squid.conf")) + "\n" + site)
+		` + c.SquidsSpool() + site)
+}
+
+// SquidsSpool returns the settings by which Squid writes the spool.
+func (c *Cache) SquidsSpool() string {
+	return spool.SquidsSettings(c.Spool, c.Deployed("squid.conf")) + "\n"
 }
 
 // RunSquid starts Squid with some rules, and does not wait for it.

@@ -72,8 +72,10 @@ type entry struct {
 	queued bool
 	// part means that the line is of work done for a request that has a line of its own.
 	part bool
-	// isFetch means that it is the line that Varnish has for a fetch.
-	isFetch bool
+	// fetch is what a spool's line says of one request to an origin.
+	fetch fetch
+	// explainsMiss means that a part's uncacheable is that of its request, whose own line could not know it.
+	explainsMiss bool
 
 	// expired and uncacheable are the reasons for a miss, and fetchTime is a spool's, in milliseconds.
 	expired, uncacheable answer
@@ -110,8 +112,7 @@ func (p *Parser) count(r *Record) error {
 	// Unless its class is counted, an error that fetched nothing makes no key: a scanner's thousands of paths would each take a row.
 	failed := !e.part && p.countsError(r.Status) && e.asksForObject()
 	onlyError := !served && e.fetched+e.saved == 0 && cmp.Or(e.whyMoreSaved, e.whyMoreFetched) == nil
-	showsOrigin := p.CountsOthers && e.isFetch && e.details[originDetail].given
-	if onlyError && !failed && !showsOrigin {
+	if onlyError && !failed && !p.fetchCounts() {
 		return errNoTraffic
 	}
 	key, err := p.key()
@@ -141,6 +142,11 @@ func (p *Parser) count(r *Record) error {
 		amounts[classOf(r.Status)] = 1
 	} else if !e.status.given && !e.part {
 		doubts[errors4xx], doubts[errors5xx] = errNoStatus, errNoStatus
+	}
+	if e.explainsMiss && e.uncacheable == yes {
+		amounts[uncacheable] = 1
+	} else if e.explainsMiss && e.uncacheable == unsaid {
+		doubts[uncacheable] = errNoCacheable
 	}
 	if served {
 		size, ok := number(e.size.text)

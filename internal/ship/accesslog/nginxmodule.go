@@ -28,6 +28,10 @@ func (p *Parser) readNginxModule(format, line string) error {
 	e := &p.entry
 	e.takeDetails(labelled)
 	e.expired, e.fetchTime = answerOf(labelledText(labelled, "cache").text == "EXPIRED"), some(labelledText(labelled, "fetch_ms").text)
+	if status := labelledText(labelled, "origin_status"); status.given {
+		cacheable, cache := labelledText(labelled, "origin_cacheable"), labelledText(labelled, "origin_cache").text
+		e.fetch = fetch{status, cacheable.given, answerOf(cache == "EXPIRED"), answerOf(cacheable.text == "0")}
+	}
 	if len(fields) > 1 {
 		e.ended = parseTime(fields[1].text)
 	}

@@ -94,56 +94,43 @@ func (p *Parser) others(object string) (o Others) {
 	}
 	status, hasStatus := statusCode(e.status.text)
 	host := object[:strings.IndexByte(object, '/')+1]
-	// under returns the end of a key: the host, or from some status on the path too.
-	under := func(least int) string {
-		if status < least {
+	// under returns the end of a key: the host, and for an error the path too.
+	under := func(isError bool) string {
+		if !isError {
 			return strings.TrimPrefix(host, "/")
 		}
 		path, _, _ := strings.Cut(object, "?")
 		return shortenTo(strings.TrimPrefix(path, "/"), mostPathBytes)
 	}
-	code := strconv.Itoa(1000 + status)[1:]
+	code := func(status int) string { return strconv.Itoa(1000 + status)[1:] + "/" }
 	for of := item.Objects + 1; of < item.Spaces; of++ {
 		if p.CountsPersonal || !of.Personal() {
 			o.keys[of] = unknownKey
 		}
 	}
 	if hasStatus {
-		o.keys[item.Statuses] = code + "/" + under(400)
+		o.keys[item.Statuses] = code(status) + under(status >= 400)
 	}
 	if d := e.details[typeDetail]; d.given {
 		media, _, _ := strings.Cut(d.text, ";")
 		o.keys[item.Types] = strings.ToLower(e.plainText(media, mostWordBytes))
 	}
-	if d := e.details[originDetail]; d.given && isEmpty(d.text) {
+	if e.fetch.status.given {
+		status, hasStatus = statusCode(e.fetch.status.text)
+	}
+	if d := e.details[originDetail]; d.given && isEmpty(d.text) && e.fetched == 0 {
 		o.keys[item.Origins] = noKey
-	} else if d.given && hasStatus {
+	} else if d.given && !isEmpty(d.text) && hasStatus {
 		last := d.text[strings.LastIndexByte(d.text, ' ')+1:] // nginx lists each server that it tried
-		o.keys[item.Origins], o.ofOrigin = e.directory(last)+code+"/"+under(500), p.valuesOfFetch(status)
+		o.keys[item.Origins], o.ofOrigin = e.directory(last)+code(status)+under(status >= 500), p.valuesOfFetch(status)
 	}
 	if d := e.details[clientDetail]; d.given && p.CountsPersonal {
-		o.keys[item.Clients] = e.directory(withoutPort(d.text)) + under(1000)
+		o.keys[item.Clients] = e.directory(withoutPort(d.text)) + under(false)
 	}
 	if d := e.details[agentDetail]; d.given && p.CountsPersonal {
 		o.keys[item.Agents] = e.plainText(d.text, mostAgentBytes)
 	}
 	return o
-}
-
-// valuesOfFetch returns nil unless the line is one of Varnish's fetches. Only that line knows the origin, so it
-// stands there for its request too.
-func (p *Parser) valuesOfFetch(status int) (values []uint64) {
-	if !p.entry.isFetch {
-		return nil
-	}
-	for i, measure := range p.measures {
-		value := p.values[i]
-		if isSuccess(status) && (measure == requests || measure == misses) || 400 <= status && status < 600 && measure == classOf(status) {
-			value = 1
-		}
-		values = append(values, value)
-	}
-	return values
 }
 
 // withoutPort returns an address that may be followed by a port, which is new with each connection.

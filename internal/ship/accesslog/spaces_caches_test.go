@@ -5,6 +5,7 @@ package accesslog
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -38,10 +39,6 @@ func TestRealCachesGiveTheOtherSpaces(t *testing.T) {
 					"client 127.0.0.1/shop.example/":                 "[3 2800000 2 1]",
 					"agent " + agent:                                 "[3 2800000 2 1]",
 				} {
-					// Varnish takes the first request for a private object for an ordinary miss.
-					if name == "varnish" {
-						want = strings.Replace(want, " 1]", " 0]", 1)
-					}
 					if !strings.HasPrefix(fmt.Sprint(got.rows[row]), want) || len(got.partial) > 0 {
 						return fmt.Errorf("%s has %v, want %s; all are %v, and %v partly", row, got.rows[row], want, got.rows, got.partial)
 					}
@@ -115,5 +112,27 @@ func TestRealCachesCountExpiredMissesAndTheTimeOfFetches(t *testing.T) {
 				return nil
 			})
 		})
+	}
+}
+
+// The logger saves what it has read of a page that waits for its part.
+func TestVarnishsLoggerSavesNothingOfAVisitor(t *testing.T) {
+	t.Parallel()
+	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "^/esi/"; }`)
+	go func() { // it ends with Varnish
+		_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/esi/kept/a.endless",
+			"Cookie: secret", "Authorization: secret", "User-Agent: secret", "X-Forwarded-For: secret"))
+	}()
+	var saved []byte
+	cachetest.Eventually(t, func() error {
+		_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/absent/")) // each line has it save
+		saved, _ = os.ReadFile(cache.Spool + ".open")
+		if !strings.Contains(string(saved), " rxreq") {
+			return fmt.Errorf("the logger has saved only %q", saved)
+		}
+		return nil
+	})
+	if strings.Contains(string(saved), "secret") {
+		t.Errorf("the logger has saved %q", saved)
 	}
 }

@@ -41,9 +41,11 @@ func (p *Parser) readSpool(line string) error {
 	case format == "varnish1":
 		return p.readVarnishSpool(line)
 	case format == "squid1":
-		return p.readSquidSpool(line, squid1URLBytes)
+		return p.readSquidSpool(line, squidWidths{url: 7900})
 	case format == "squid2":
-		return p.readSquidSpool(line, squidURLBytes)
+		return p.readSquidSpool(line, squidWidths{squidURLBytes, 96, 64, 256})
+	case format == "squid3":
+		return p.readSquidSpool(line, squidWidths{squidURLBytes, 96, 110, 380})
 	}
 	return errUnfit
 }
@@ -81,7 +83,8 @@ func (p *Parser) readNginxSpool(line string) error {
 	}
 	sent, ok1 := number(size)
 	fetched, ok2 := sum(bodies)
-	fetchedByParts, ok3 := sum(parts)
+	partsUnknown := parts == "?" // an upgrade has turned log_subrequest off
+	fetchedByParts, ok3 := sum(strings.TrimPrefix(parts, "?"))
 	if !ok1 || !ok2 || !ok3 {
 		return errBadNumber
 	}
@@ -100,7 +103,9 @@ func (p *Parser) readNginxSpool(line string) error {
 	if !e.part && (e.outcome == hit || !isEmpty(partHit)) {
 		e.saved = less(sent, fetched+fetchedByParts+unlisted)
 	}
-	if e.saved > 0 && len(parts) >= nginxPartsBytes && !known {
+	if partsUnknown {
+		e.saved, e.whyMoreSaved, e.whyMoreFetched = 0, ErrNoModule, ErrNoModule
+	} else if e.saved > 0 && len(parts) >= nginxPartsBytes && !known {
 		e.saved, e.whyMoreSaved = 0, errManySteps
 	} else if e.saved > 0 && unlogged > 0 {
 		e.saved, e.whyMoreSaved = less(e.saved, unlogged), errLastSlice

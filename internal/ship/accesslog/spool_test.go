@@ -109,7 +109,7 @@ func TestARestartWhoseFetchesAreUnknownIsPartlyCounted(t *testing.T) {
 }
 
 func TestAURLThatASpoolHasCutIsPartlyCounted(t *testing.T) {
-	for line, length := range map[string]int{squidHit: squid1URLBytes, squid2Hit: squidURLBytes, varnishRequest(2, "req 1 rxreq", "-", "hit", 512): varnishURLBytes} {
+	for line, length := range map[string]int{squidHit: 7900, squid2Hit: squidURLBytes, varnishRequest(2, "req 1 rxreq", "-", "hit", 512): varnishURLBytes} {
 		got := countAll(t, Rules{}, strings.Replace(line, "a.png", strings.Repeat("a", length), 1))
 		if got.total()[bytesSaved] != 512 || got.unreadable > 0 || !slices.Equal(got.causes, []error{errCutURL}) {
 			t.Errorf("counted %v, with the causes %v", got.total(), got.causes)

@@ -1,16 +1,17 @@
 package accesslog
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// squid1URLBytes is how much of a URL the format squid1 keeps.
-const squid1URLBytes = 7900
+// squidWidths are the bytes at which a format cuts some fields, after their escaping.
+type squidWidths struct{ url, control, contentType, agent int }
 
 // readSquidSpool reads a line of Squid. Its URL comes last, since Squid escapes nothing in it.
-func (p *Parser) readSquidSpool(line string, urlBytes int) error {
+func (p *Parser) readSquidSpool(line string, widths squidWidths) error {
 	e := &p.entry
 	var w [9]string // by their places alone, since an origin chooses the last
 	labelled, url, whole := strings.Cut(cutWords(line, w[:]), " url=")
@@ -44,15 +45,19 @@ func (p *Parser) readSquidSpool(line string, urlBytes int) error {
 		e.outcome = local
 	}
 	e.noteCacheWord(cache)
-	e.takeSquidsLabels(labelled)
-	if len(e.url) >= urlBytes {
+	e.takeSquidsLabels(labelled, widths)
+	if !isEmpty(e.details[originDetail].text) && e.outcome != tunneled {
+		// An origin that gave no reply has Squid's error.
+		e.fetch = fetch{status: some(cmp.Or(strings.Trim(originStatus, "-"), status)), isFirst: true, expired: e.expired, uncacheable: e.uncacheable}
+	}
+	if len(e.url) >= widths.url {
 		p.noteCutURL()
 	}
 	return nil
 }
 
 // takeSquidsLabels reads the labelled fields, each of which is one word in percent-encoding. It passes over those that it does not know.
-func (e *entry) takeSquidsLabels(text string) {
+func (e *entry) takeSquidsLabels(text string, widths squidWidths) {
 	var control, vary string
 	authorized := false
 	for word := range strings.FieldsSeq(text) {
@@ -61,7 +66,12 @@ func (e *entry) takeSquidsLabels(text string) {
 		case label == "origin" && strings.HasPrefix(value, "-:"):
 			e.details[originDetail] = some("")
 		case d >= 0:
-			e.details[d] = some(percentDecoded(value))
+			// A text that Squid has cut says nothing, unless it still has all that its key needs.
+			text := percentDecoded(value)
+			whole := percentDecoded(value[:max(len(value)-len("%0"), 0)])
+			isCut := label == "type" && len(value) == widths.contentType && len(whole) < mostWordBytes && !strings.Contains(text, ";") ||
+				label == "agent" && len(value) == widths.agent && len(whole) < mostAgentBytes
+			e.details[d] = optional{text, !isCut}
 		case label == "fetch_ms":
 			e.fetchTime = some(value)
 		case label == "cache_control":
@@ -78,6 +88,9 @@ func (e *entry) takeSquidsLabels(text string) {
 		e.uncacheable = answerOf(e.method != "GET" && e.method != "HEAD" || has("no-store") || has("private") || vary == "*" ||
 			authorized && !has("public") && !has("s-maxage") && !has("must-revalidate"))
 		e.expired = max(e.expired, no)
+	}
+	if len(control) == widths.control && !has("no-store") && !has("private") {
+		e.uncacheable = unsaid
 	}
 }
 

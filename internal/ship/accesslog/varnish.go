@@ -134,7 +134,15 @@ func (p *Parser) readVarnishSpool(line string) error {
 		e.part, e.whyMoreFetched, e.whyMoreSaved = true, errCutOff, errCutOff
 		return nil
 	}
-	e.takeVarnishsLabels(p.fields, parent.side == "bereq", handling, began)
+	e.takeVarnishsLabels(p.fields, parent.side == "bereq", handling)
+	if parent.side == "bereq" && parent.reason == "pipe" {
+		return errNoTraffic // its request has the bytes, the time and the backend
+	} else if parent.side == "bereq" {
+		e.takeVarnishsFetch(p.fields, cmp.Or(strings.Trim(originStatus, "-"), status), parent, child, began)
+	} else if handling == "pipe" {
+		e.fetchTime = millisBetween(began, e.ended)
+		e.fetch.status = e.status
+	}
 	code, _ := statusCode(status)
 	if handling == "synth" && child.side == "" {
 		e.outcome = local
@@ -143,8 +151,11 @@ func (p *Parser) readVarnishSpool(line string) error {
 		}
 	}
 	if isEmpty(sentText) && isEmpty(received) && isEmpty(piped) {
-		if child.reason == "retry" || child.reason == "restart" {
-			return errNoTraffic // the next attempt has the accounts
+		// The next attempt has the accounts.
+		if child.reason == "retry" {
+			return nil
+		} else if child.reason == "restart" {
+			return errNoTraffic
 		}
 		return errUnfinished
 	}
@@ -164,22 +175,49 @@ func (p *Parser) readVarnishSpool(line string) error {
 	return nil
 }
 
-// takeVarnishsLabels reads the labelled fields of a line, whose transaction began at a time.
-func (e *entry) takeVarnishsLabels(fields []field, isFetch bool, handling string, began time.Time) {
-	get := func(label string) string { return labelledText(fields, label).text }
+// takeVarnishsLabels reads the labelled fields that any line has.
+func (e *entry) takeVarnishsLabels(fields []field, isFetch bool, handling string) {
 	e.takeDetails(fields)
-	e.isFetch, e.fetchTime = isFetch, some("0")
+	e.fetchTime = some("0")
 	e.noteCacheWord(handling)
-	if labelledText(fields, "hit_miss").given && e.uncacheable != yes {
-		e.uncacheable = answerOf(!isEmpty(get("hit_miss")) || !isEmpty(get("hit_pass")))
+	// The fetch of any other miss shows whether that was uncacheable.
+	if mark := labelledText(fields, "hit_miss"); mark.given && e.uncacheable != yes {
+		e.uncacheable = answerOf(!isEmpty(mark.text) || !isEmpty(labelledText(fields, "hit_pass").text))
 	}
-	if !isFetch {
-		return
+	// An earlier logger gave a fetch its backend as its peer. Varnish adds the client to the end of X-Forwarded-For.
+	if forwarded := labelledText(fields, "forwarded"); forwarded.given && isFetch {
+		e.details[clientDetail].text = forwarded.text[strings.LastIndexAny(forwarded.text, ", ")+1:]
 	}
-	e.fetchTime.text = strconv.FormatInt(max(e.ended.Sub(began).Milliseconds(), 0), 10)
-	// A fetch's peer is its backend. Varnish has added the client to the end of X-Forwarded-For.
-	if forwarded := get("forwarded"); e.details[clientDetail].given {
-		e.details[clientDetail].text = forwarded[strings.LastIndexAny(forwarded, ", ")+1:]
+	if isEmpty(e.details[clientDetail].text) { // the line of a fetch has had to go without its request
+		e.details[clientDetail], e.details[agentDetail] = optional{}, optional{}
+	}
+}
+
+func millisBetween(from, to time.Time) optional {
+	return some(strconv.FormatInt(max(to.Sub(from).Milliseconds(), 0), 10))
+}
+
+// takeVarnishsFetch reads those of a fetch, which began at a time and got a status.
+func (e *entry) takeVarnishsFetch(fields []field, status string, parent, child relation, began time.Time) {
+	get := func(label string) string { return labelledText(fields, label).text }
+	e.fetchTime = millisBetween(began, e.ended)
+	if waited, ok := scaled(get("waited"), 1000); ok && child.reason == "retry" {
+		e.fetchTime = some(strconv.FormatUint(waited, 10)) // it has no time at its end
+	}
+	var asker [3]string
+	cutWords(get("asker"), asker[:])
+	reason, sent, handling := strings.ToLower(asker[0]), asker[1], asker[2]
+	e.uncacheable = answerOf(strings.HasSuffix(get("ttl"), " uncacheable") || parent.reason == "pass" || handling == "pass")
+	e.fetch = fetch{status: some(status), isFirst: true, uncacheable: e.uncacheable}
+	sentCode, _ := statusCode(sent)
+	if sentCode != 0 {
+		e.status = some(sent) // its bytes count under the status that the client got
+	}
+	isLast := child.reason != "retry" && parent.reason != "bgfetch"
+	if code, _ := statusCode(status); handling == "" && e.uncacheable == yes && isLast && parent.reason != "pass" && isSuccess(code) {
+		e.explainsMiss, e.uncacheable = true, unsaid // its request may or may not have counted that
+	} else {
+		e.explainsMiss = isLast && reason != "esi" && handling == "miss" && isSuccess(sentCode)
 	}
 	// One that could not connect names its backend only in the error, as in "backend shop: unhealthy".
 	if origin := &e.details[originDetail]; origin.given && isEmpty(origin.text) {

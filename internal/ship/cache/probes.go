@@ -15,7 +15,7 @@ type Probes struct {
 	LongestDelay func(log string) time.Duration
 	// LastKill returns when a worker of nginx last died that buffered a log, and for how long it could.
 	LastKill func(log string) (time.Time, time.Duration)
-	// CarryBuffers returns what those two must remember. It is given what it returned last.
+	// CarryBuffers returns what those two and ExtraLines must remember. It is given what it returned last.
 	CarryBuffers func(saved string) string
 	// LastDrop returns when Squid last warned that it drops lines of a log.
 	LastDrop func(log string) time.Time

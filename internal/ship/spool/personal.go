@@ -22,13 +22,13 @@ func SquidsSettings(path, packaged string) string {
 	if !wantsPersonal(path) {
 		return packaged
 	}
-	return strings.Replace(packaged, " url=%", " client=%>a agent=%#.256{User-Agent}>h url=%", 1)
+	return strings.Replace(packaged, " url=%", " client=%>a agent=%#.380{User-Agent}>h url=%", 1)
 }
 
 // VarnishsFormat does the same for the format of a line. It returns any other text as it is.
 func VarnishsFormat(path, packaged string) string {
 	if fields, ok := strings.CutSuffix(packaged, " ."); ok && wantsPersonal(path) {
-		return fields + ` client="%h" forwarded="%{X-Forwarded-For}i" agent="%{User-Agent}i" .`
+		return fields + ` client="%{VCL_Log:treetop_client}x" agent="%{VCL_Log:treetop_agent}x" .`
 	}
 	return packaged
 }

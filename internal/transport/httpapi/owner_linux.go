@@ -2,14 +2,60 @@ package httpapi
 
 import (
 	"encoding/binary"
+	"errors"
+	"net"
 	"net/netip"
 	"syscall"
+
+	"github.com/prometheus/procfs"
 )
 
-// socketOwner returns the user who made the TCP socket that is at one address and connected to
-// another. With no second address it looks up a listening socket. It uses sock_diag(7), which takes
-// the same time however many sockets a busy cache has.
-func socketOwner(at, to netip.AddrPort) (uid uint32, _ error) {
+// An ownerLookup returns the user who made the TCP socket that is at one address and connected to
+// another. With no second address it looks up a listening socket.
+type ownerLookup func(at, to netip.AddrPort) (uid uint32, _ error)
+
+// ownerLookups are the ways to ask the kernel, the fastest first. A sandbox may forbid either.
+var ownerLookups = []ownerLookup{ownerByNetlink, ownerByProc}
+
+// chooseOwnerLookup returns the first way that finds a listening socket.
+func chooseOwnerLookup(listening netip.AddrPort) (_ ownerLookup, failures error) {
+	for _, lookUp := range ownerLookups {
+		_, err := lookUp(listening, netip.AddrPort{})
+		if err == nil {
+			return lookUp, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+// ownerByProc searches the list of all sockets. It tries again, since a list that changes while
+// it is read can skip a socket.
+func ownerByProc(at, to netip.AddrPort) (uid uint32, _ error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	is := func(ip net.IP, port uint64, want netip.AddrPort) bool {
+		return port == uint64(want.Port()) && (!want.IsValid() || ip.Equal(want.Addr().AsSlice()))
+	}
+	for range 3 {
+		sockets, err := proc.NetTCP()
+		if err != nil {
+			return 0, err
+		}
+		more, _ := proc.NetTCP6() // a kernel may lack IPv6
+		for _, s := range append(sockets, more...) {
+			if s.Inode != 0 && is(s.LocalAddr, s.LocalPort, at) && is(s.RemAddr, s.RemPort, to) {
+				return uint32(s.UID), nil
+			}
+		}
+	}
+	return 0, errNoOwner
+}
+
+// ownerByNetlink uses sock_diag(7), which takes the same time however many sockets a busy cache has.
+func ownerByNetlink(at, to netip.AddrPort) (uid uint32, _ error) {
 	const (
 		sockDiagByFamily = 20
 		header           = syscall.NLMSG_HDRLEN

@@ -31,9 +31,6 @@ var (
 	errNoOwner = refusef("no program on this machine has the other end of its connection")
 )
 
-// unknownUser stands for a caller's user on a system that does not tell it.
-const unknownUser = ^uint32(0)
-
 // A refusal says why a request may be a stranger's. Any other error of a check means that it could not be made.
 type refusal string
 
@@ -43,9 +40,10 @@ func refusef(format string, args ...any) error { return refusal(fmt.Sprintf(form
 
 // checkDirect refuses a request that a proxy has passed on.
 func (s *Server) checkDirect(r *http.Request, right Right) error {
-	uid, err := unknownUser, proxyMark(r)
-	if c := connOf(r); err == nil && (s.knowsOwners || c.onSocket()) {
-		uid, err = c.checkPeer()
+	var uid uint32
+	err := proxyMark(r)
+	if err == nil {
+		uid, err = connOf(r).checkPeer(s.ownerOf)
 	}
 	if errors.Is(err, errNoOwner) {
 		// Nobody is left to read the refusal. Strangers can cause it, so it is logged only now and then.
@@ -81,16 +79,16 @@ func proxyMark(r *http.Request) error {
 }
 
 // checkPeer returns the user at the other end, or says why that may be a proxy. A connection that has passed is not checked again.
-func (c *conn) checkPeer() (uint32, error) {
+func (c *conn) checkPeer(ownerOf ownerLookup) (uint32, error) {
 	if uid := c.user.Load(); uid != nil {
 		return *uid, nil
 	}
-	uid, err := socketOwner(addrPort(c.RemoteAddr()), addrPort(c.LocalAddr()))
+	uid, err := ownerOf(addrPort(c.RemoteAddr()), addrPort(c.LocalAddr()))
 	if err == nil {
 		err = checkAccount(uid)
 	}
 	if err != nil {
-		return unknownUser, err
+		return 0, err
 	}
 	c.user.Store(&uid)
 	return uid, nil

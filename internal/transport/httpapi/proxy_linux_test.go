@@ -44,6 +44,27 @@ func TestARequestThatShowsAProxyGetsNoRight(t *testing.T) {
 
 // A visitor may hang up as soon as the request is sent, and the kernel then calls the proxy's socket root's.
 func TestOnlyAnOpenSocketHasAnOwner(t *testing.T) {
+	for _, lookUp := range ownerLookups {
+		testOwnerLookup(t, lookUp)
+	}
+}
+
+func TestANodeThatCannotTellItsCallersApartNeedsTokens(t *testing.T) {
+	tier.Alone(t)
+	defer func(all []ownerLookup) { ownerLookups = all }(ownerLookups)
+	forbidden := func(_, _ netip.AddrPort) (uint32, error) { return 0, syscall.EAFNOSUPPORT }
+	ownerLookups = []ownerLookup{forbidden, ownerByProc}
+	if got, _ := call(t, http.DefaultClient, "GET", serve(t, t.Context(), Config{}, nil).URL()+"/rightingest"); got != 200 {
+		t.Errorf("without netlink, a local program gets %d", got)
+	}
+	ownerLookups = []ownerLookup{forbidden}
+	_, err := Listen(Config{Addr: "127.0.0.1:0"}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+	if err == nil || !strings.Contains(err.Error(), "--tokens") {
+		t.Errorf("with no way to tell, Listen gives %v", err)
+	}
+}
+
+func testOwnerLookup(t *testing.T, socketOwner ownerLookup) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer listener.Close()

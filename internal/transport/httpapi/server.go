@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -73,8 +72,8 @@ type Server struct {
 
 	// socket is the administrators' Unix socket, or nil if there are tokens.
 	socket net.Listener
-	// knowsOwners means that the kernel tells who has the other end of a connection.
-	knowsOwners    bool
+	// ownerOf tells who has the other end of a connection, if there are no tokens.
+	ownerOf        ownerLookup
 	warnedOfHangUp atomic.Pointer[time.Time]
 
 	debugPages []debugPage
@@ -125,11 +124,10 @@ func Listen(config Config, log *slog.Logger, registry *prometheus.Registry) (*Se
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
 	if s.tokens == nil {
-		_, err := socketOwner(addrPort(tcp.Addr()), netip.AddrPort{})
-		// A system that cannot tell must still serve its own programs. Where it can, any later failure refuses the request.
-		s.knowsOwners = err == nil
+		s.ownerOf, err = chooseOwnerLookup(addrPort(tcp.Addr()))
 		if err != nil {
-			log.Warn("this system does not tell which user is calling, so a proxy that adds no header passes for a local program: if one runs here, give --tokens", "error", err)
+			_ = tcp.Close()
+			return nil, fmt.Errorf("this system does not tell which user is calling, so a proxy's visitor could pass for a local program: give --tokens, or let this process use AF_NETLINK or read /proc/net: %w", err)
 		}
 		s.socket, err = adminsocket.Listen()
 		if err != nil {

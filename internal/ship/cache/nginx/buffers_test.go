@@ -18,7 +18,7 @@ func TestLogDelayIsThatOfTheLogsOwnBuffer(t *testing.T) {
 		if err := cache.WriteFile(m.Root+"/etc/nginx/nginx.conf", text); err != nil {
 			t.Fatal(err)
 		}
-		if got := (&logBuffers{Machine: m}).Delay("/a.log"); got != want {
+		if got := (&loadedSettings{Machine: m}).Delay("/a.log"); got != want {
 			t.Errorf("%q gives %v, want %v", options, got, want)
 		}
 	}

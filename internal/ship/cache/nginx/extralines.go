@@ -1,6 +1,7 @@
 package nginx
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
 
 	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/sys/uptime"
 )
 
 // ErrSubrequests says that nginx may write a line for a subrequest.
@@ -22,23 +24,46 @@ var ErrDoubled = errors.New("nginx writes requests to this log twice, since two 
 // ExtraLines says why nginx may have written more than one line for a request after some time, or
 // returns nil. The log may be a rotated file. Nothing in such a line tells it from a request's own.
 func ExtraLines(m cache.Machine, log string, since time.Time) error {
+	return (&loadedSettings{Machine: m}).ExtraLines(log, since)
+}
+
+// ExtraLines also goes by the settings that it has seen earlier, while workers may have run with those.
+func (b *loadedSettings) ExtraLines(log string, since time.Time) (cause error) {
 	log, _ = filepath.Abs(log) // whoever opens it reports such a failure
-	past := nginx{Machine: m}.pastSubrequests()
-	if !past.Until.IsZero() && since.After(past.Until) {
-		past.Logs = nil
-	}
-	for _, n := range starts(m) {
+	past := nginx{Machine: b.Machine}.pastSubrequests()
+	before := b.kept
+	b.update(func(n nginxStart, _ crossplane.Directives) (now buffer) {
 		top, _ := parseSettings(n.root + n.settings) // what can be read must do
 		isLog := func(named string) bool {
 			return n.names(named, log) || n.names(named, rotatedSuffix.ReplaceAllString(log, ""))
 		}
-		if slices.ContainsFunc(append(logsWithSubrequests(top), past.Logs...), isLog) {
-			return ErrSubrequests
+		if slices.ContainsFunc(logsWithSubrequests(top), isLog) {
+			cause, now.Extra = ErrSubrequests, ErrSubrequests.Error()
+		} else if slices.ContainsFunc(past.Logs, isLog) && (past.Until.IsZero() || !since.After(past.Until)) {
+			cause = ErrSubrequests
 		} else if doubledIn(top, nil, isLog) != nil {
-			return ErrDoubled
+			cause, now.Extra = cmp.Or(cause, ErrDoubled), ErrDoubled.Error()
+		}
+		return now
+	})
+	for settings, was := range before {
+		if cause == nil && len(was.Workers) > 0 && (len(b.kept[settings].Workers) > 0 || since.Before(lastLoad(settings))) {
+			cause = errors.New(was.Extra)
 		}
 	}
-	return nil
+	return cause
+}
+
+// lastLoad returns when the oldest worker with some settings started, or the present if there is none.
+func lastLoad(settings string) time.Time {
+	first := time.Now()
+	for _, worker := range localWorkers() {
+		const tick = 10 * time.Millisecond
+		if at := time.Now().Add(time.Duration(worker.started)*tick - uptime.Now().Elapsed); worker.settings == settings && at.Before(first) {
+			first = at
+		}
+	}
+	return first
 }
 
 // Doubled returns the places of two access_log lines by which some settings write a request to a log twice, or nil.

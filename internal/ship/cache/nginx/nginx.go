@@ -9,6 +9,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fernway/treetop/internal/ship/cache"
@@ -36,10 +37,13 @@ func (n nginx) Runs() bool { return len(cache.StartedFrom("nginx", n.Root+Settin
 func (n nginx) Workers() []string { return workersOf(n.Root + Settings) }
 
 func (n nginx) AddProbes(p *cache.Probes, _ string, _ *slog.Logger) {
-	buffers := &logBuffers{Machine: n.Machine}
-	p.LogDelay, p.LastKill, p.CarryBuffers = buffers.Delay, buffers.LastKill, buffers.Carry
+	buffers, extras := &loadedSettings{Machine: n.Machine}, &loadedSettings{Machine: n.Machine}
+	p.LogDelay, p.LastKill, p.ExtraLines = buffers.Delay, buffers.LastKill, extras.ExtraLines
 	p.LongestDelay, p.NginxFormats = n.longestDelay, Formats
-	p.ExtraLines = func(log string, since time.Time) error { return ExtraLines(n.Machine, log, since) }
+	p.CarryBuffers = func(saved string) string {
+		ofBuffers, ofExtras, _ := strings.Cut(saved, "\n")
+		return strings.TrimSuffix(buffers.Carry(ofBuffers)+"\n"+extras.Carry(ofExtras), "\n")
+	}
 }
 
 func (n nginx) Reload(ctx context.Context) error {

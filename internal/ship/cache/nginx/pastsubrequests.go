@@ -1,8 +1,10 @@
 package nginx
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	crossplane "github.com/nginxinc/nginx-go-crossplane"
 
 	"github.com/fernway/treetop/internal/ship/cache"
+	"github.com/fernway/treetop/internal/ship/spool"
 )
 
 // Before the module, a set-up turned log_subrequest on, and the site's own logs then got lines that
@@ -39,6 +42,40 @@ func (n nginx) pastSubrequests() (past pastSubrequests) {
 func (n nginx) savePastSubrequests(past pastSubrequests) error {
 	text, err := json.Marshal(past)
 	return errors.Join(err, cache.WriteFile(n.pastSubrequestsFile(), string(text)+"\n"))
+}
+
+// StopLoggingSubrequests takes log_subrequest out of such a set-up's settings, and reloads nginx. While it
+// is on, a subrequest's line fixes the value of each map that it names for the whole request, so
+// nginx can cache one user's page for another. The spool goes on, as partly counted, until the next set-up.
+func StopLoggingSubrequests(ctx context.Context, m cache.Machine) error {
+	const directive = "log_subrequest on;\n"
+	n := nginx{Machine: m}
+	old, _ := os.ReadFile(n.conf()) // most machines have none
+	text := string(old)
+	if !strings.Contains(text, directive) {
+		return nil
+	}
+	top, _ := parseSettings(n.Root + Settings) // what can be read must do
+	if findDirective(top, makesSubrequests) != nil {
+		text = strings.Replace(text, `"$treetop_parts_fetched"`, `"?"`, 1)
+	}
+	// No failure to keep a note may leave the directive in force.
+	notes := n.noteSubrequests(top)
+	if locks, err := spool.OpenNginxLocks(n.Spool("nginx")); err == nil {
+		_, err = locks.NoteUnwatched()
+		notes = errors.Join(notes, err, locks.Close())
+	}
+	if err := cache.WriteFile(n.conf(), strings.Replace(text, directive, "", 1)); err != nil {
+		return err
+	}
+	if err := errors.Join(n.check(ctx), n.Reload(ctx)); err != nil {
+		return fmt.Errorf("reload nginx now, since with Treetop's earlier settings it can give one user's page to another: %w", err)
+	}
+	return errors.Join(notes, n.endSubrequests())
+}
+
+func makesSubrequests(d *crossplane.Directive) bool {
+	return d.Directive != "log_subrequest" && switches{}.in(&crossplane.Directive{Block: crossplane.Directives{d}})[d.Directive]
 }
 
 // noteSubrequests comes before a set-up's earlier settings are replaced or deleted.

@@ -17,10 +17,10 @@ func TestABufferIsFoundFromNginxsPrefix(t *testing.T) {
 		err := errors.Join(cache.WriteFile(prefix+"/conf/nginx.conf", "http { include unreadable.conf; include sites/*; }"),
 			cache.WriteFile(prefix+"/conf/sites/shop", "server { access_log logs/access.log main buffer=64k flush=7s; }"))
 		fakeprocess.Start(t, "nginx", "nginx: master process "+os.Expand(command, func(string) string { return prefix }))
-		if got := new(logBuffers).Delay(prefix + "/logs/access.log"); got != 7*time.Second || err != nil {
+		if got := new(loadedSettings).Delay(prefix + "/logs/access.log"); got != 7*time.Second || err != nil {
 			t.Errorf("%s gives %v (%v)", command, got, err)
 		}
-		if got := new(logBuffers).Delay(t.TempDir() + "/logs/access.log"); got != 0 {
+		if got := new(loadedSettings).Delay(t.TempDir() + "/logs/access.log"); got != 0 {
 			t.Errorf("%s gives %v to another's log", command, got)
 		}
 	}
@@ -31,17 +31,17 @@ func TestAKilledWorkerIsFoundOnlyForALogThatItBuffers(t *testing.T) {
 	const death = " [alert] 7#7: worker process 8 exited on signal 9\n"
 	err := errors.Join(cache.WriteFile(m.Root+"/error.log", "2027/01/09 07:05:00"+death+"2027/01/09 07:06:00 [error] 9#9: GET /2027/01/09 07:06:00"+death),
 		cache.WriteFile(m.Root+Settings, "error_log "+m.Root+"/error.log; http { access_log /a.log main buffer=1k; access_log /b.log; }"))
-	if at, _ := (&logBuffers{Machine: m}).LastKill("/a.log"); err != nil || at.Minute() != 5 {
+	if at, _ := (&loadedSettings{Machine: m}).LastKill("/a.log"); err != nil || at.Minute() != 5 {
 		t.Errorf("the last kill was at %v (%v)", at, err)
 	}
-	if at, _ := (&logBuffers{Machine: m}).LastKill("/b.log"); !at.IsZero() {
+	if at, _ := (&loadedSettings{Machine: m}).LastKill("/b.log"); !at.IsZero() {
 		t.Errorf("a log with no buffer lost lines at %v", at)
 	}
 }
 
 func TestAKilledWorkerIsFoundThoughItsBufferWasEditedOut(t *testing.T) {
 	m := cache.Machine{Root: t.TempDir()}
-	kills, settings := &logBuffers{Machine: m}, "error_log "+m.Root+"/error.log; http { access_log /a.log main"
+	kills, settings := &loadedSettings{Machine: m}, "error_log "+m.Root+"/error.log; http { access_log /a.log main"
 	err := cache.WriteFile(m.Root+Settings, settings+" buffer=1k; }")
 	kills.LastKill("/a.log")
 	err = errors.Join(err, cache.WriteFile(m.Root+Settings, settings+"; }"))
@@ -56,7 +56,7 @@ func TestAKilledWorkerIsFoundThoughItsBufferWasEditedOut(t *testing.T) {
 }
 
 func TestABufferLastsAsLongAsItsWorkers(t *testing.T) {
-	var b logBuffers
+	var b loadedSettings
 	dir := t.TempDir()
 	settings := dir + "/nginx.conf"
 	stop := standInNginx(t, settings)
@@ -67,7 +67,7 @@ func TestABufferLastsAsLongAsItsWorkers(t *testing.T) {
 			t.Errorf("with %q the delay is %v (%v)", options, got, err)
 		}
 		saved := b.Carry("")
-		b = logBuffers{} // the shipper restarts
+		b = loadedSettings{} // the shipper restarts
 		b.Carry(saved)
 	}
 	err = stop()

@@ -29,6 +29,7 @@ var errManagerRefuses = errors.New("give Squid an http_port that intercepts noth
 	"before any line that denies it, with no cachemgr_passwd for 'info'")
 
 var (
+	plainAddress     = regexp.MustCompile(`^([\w.-]+|\[[[:xdigit:]:.]+\]):\d+$`)
 	managersStart    = regexp.MustCompile(`(?m)^Start Time:\t(.+)`)
 	managersUptime   = regexp.MustCompile(`(?m)^\tUP Time:\t(\S+) seconds`)
 	managersRequests = regexp.MustCompile(`(?m)^\tNumber of HTTP requests received:\t(\S+)`)
@@ -66,6 +67,10 @@ type managersAnswer struct {
 // getPage asks the manager for a page. The question's path has no host, so Squid answers it itself at
 // any kind of port, and never passes it on.
 func getPage(ctx context.Context, address, page string) (*http.Response, error) {
+	// Squid's user can write the spool's note, and must not choose the path by way of its address.
+	if !plainAddress.MatchString(address) {
+		return nil, fmt.Errorf("%q is no host and port: %w", address, errManagerRefuses)
+	}
 	// Squid's stock rules let only localhost ask, whichever of the machine's addresses it listens at.
 	from := net.IPv4(127, 0, 0, 1)
 	if strings.HasPrefix(address, "[") {

@@ -119,7 +119,7 @@ func (s squid) closePorts(rule string, lines []squidLine) error {
 			return cache.WriteFile(s.portsConf(), strings.ReplaceAll(rule, "adapted_http_access", list))
 		}
 	}
-	s.Note("Squid does not read %s before your own rules. Deny ports 7070 and 7071 in your first http_access line.", s.portsConf())
+	s.Note("Squid does not read %s before your own rules. Deny ports 7070, 7071 and 4318 of to_localhost in your first http_access line.", s.portsConf())
 	return cache.WriteFile(s.portsConf(), "")
 }
 

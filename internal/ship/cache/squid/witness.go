@@ -39,8 +39,9 @@ type countWitness struct {
 	where spool.SquidAddress
 	// namedNow and last are given to each answer.
 	namedNow, last bool
-	// wary makes it read only such settings as root alone can have chosen.
-	wary bool
+	// wary makes it use only such settings and addresses as root alone can have chosen. given is one of those.
+	wary  bool
+	given string
 	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
 	leakedAt time.Time
 	rest     time.Duration
@@ -81,7 +82,7 @@ func (squid) Witness(ctx context.Context, path string, every time.Duration, logg
 // Ask makes one comparison, and notes for the keeper where Squid answers. address may be "".
 // last says that Squid is about to be stopped. With no spool it does nothing.
 func Ask(ctx context.Context, path, address string, last bool) error {
-	w := countWitness{SquidWitness: spool.SquidWitness{Path: path}, last: last, wary: os.Geteuid() == 0}
+	w := countWitness{SquidWitness: spool.SquidWitness{Path: path}, last: last, wary: os.Geteuid() == 0, given: address}
 	defer w.Close()
 	if err := w.Open(); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -128,6 +129,9 @@ func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 	}
 	// Root may have noted a port from settings that the keeper cannot read. A new spool has no note.
 	noted := w.Where()
+	if w.wary && noted.Address != w.given && !slices.Contains(managerAddresses(w.parse(noted.Settings)), noted.Address) {
+		noted.Address = w.given
+	}
 	w.where = cmp.Or(noted, w.where)
 	if w.where == (spool.SquidAddress{}) && !w.findSettings() {
 		return spool.Comparison{}, errNoSquid

@@ -47,3 +47,23 @@ func TestRootTakesNoSettingsThatSquidsUserCanHaveChosen(t *testing.T) {
 		_, _ = squid.Process.Kill(), squid.Wait() // it ends by that signal
 	}
 }
+
+func TestSquidsUserChoosesNoRequestThroughTheSpoolsNote(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int32
+	victim := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Add(1) }))
+	defer victim.Close()
+	address := victim.Listener.Addr().String()
+	// The keeper must go by the note's port, but only root's requests pass for another user's.
+	for noted, isRoot := range map[string]bool{address: true, address + "/v1/top?tag=": false, "a@" + address: false} {
+		w := countWitness{SquidWitness: spool.SquidWitness{Path: t.TempDir() + "/a.spool"}, wary: isRoot}
+		defer w.Close()
+		_, err := spool.Keep(w.Path, 1<<20)
+		if err := errors.Join(err, w.Open(), w.SetWhere(spool.SquidAddress{Address: noted})); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := w.compare(t.Context()); asked.Swap(0) > 0 {
+			t.Errorf("%s was asked (%v)", noted, err)
+		}
+	}
+}

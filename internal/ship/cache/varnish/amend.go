@@ -46,6 +46,7 @@ func (c *cursor) amend(id uint64, records []byte) []byte {
 	if earlier.Logs != nil {
 		records = d.named(records, earlier.Logs, "")
 	}
+	records = d.withVisitor(records)
 	whole, amended := records, make([]byte, 0, len(records))
 	var begin, start, ttl []byte
 	var hasEnd bool

@@ -23,11 +23,13 @@ type cursor struct {
 	cut cut
 	// stockUntil is the time, in Unix microseconds, until which vsl_reclen may have had its default.
 	stockUntil int64
+	// personal says that the lines are to have clients and agents.
+	personal bool
 	memory
 	// lost says that some which ended after from were overwritten. Whoever reports that clears it.
 	lost   bool
 	buffer []byte
-	// last has the records of the transaction that ended last, as Varnish wrote them.
+	// last has the records of the transaction that ended last, before they were amended.
 	last []byte
 }
 
@@ -93,8 +95,8 @@ func (c *cursor) remember(path string) error {
 	return renameio.WriteFile(path, saved.Bytes(), 0o600)
 }
 
-// recall has a new cursor go on from a saved memory, if there is one that fits.
-func (c *cursor) recall(path string) {
+// recall has a new cursor go on from a saved memory, and reports whether there is one that fits.
+func (c *cursor) recall(path string) bool {
 	text, _ := os.ReadFile(path) // without it, a transaction whose start is gone is reported as lost
 	var saved savedMemory
 	if gob.NewDecoder(bytes.NewReader(text)).Decode(&saved) == nil && saved.Source == c.ring.name && c.place <= saved.Place && saved.Place <= c.from {
@@ -111,7 +113,10 @@ func (c *cursor) recall(path string) {
 		maps.Copy(c.Open, saved.Memory.Open)
 		maps.Copy(c.Begun, saved.Memory.Begun)
 		maps.Copy(c.Attempts, saved.Memory.Attempts)
+		c.forgetUnneeded()
+		return true
 	}
+	return false
 }
 
 func (c *cursor) restart() {
@@ -156,7 +161,7 @@ func (c *cursor) next() (id uint64, records []byte, _ error) {
 		}
 		records, begun := c.Open[id]
 		if begun || begins {
-			records = append(records, batch...)
+			records = c.appendNeeded(records, batch)
 			c.Open[id] = records
 		}
 		if !ends {

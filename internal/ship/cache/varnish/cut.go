@@ -41,7 +41,7 @@ func (c *copier) loadCut() (at cut) {
 func (d dialect) text(records []byte, tag uint32, prefix string) string {
 	for len(records) > 0 {
 		got, size := d.firstRecord(records)
-		if body := records[d.headSize:size]; got == tag && len(body) >= len(prefix) && bytes.EqualFold(body[:len(prefix)], []byte(prefix)) {
+		if body := records[d.headSize:size]; got == tag && hasPrefixFold(body, prefix) {
 			text, _, _ := bytes.Cut(body[len(prefix):], []byte{0})
 			return string(text)
 		}
@@ -113,6 +113,5 @@ func (c *cursor) missAcrossCut(id uint64, records []byte, sent uint64) []byte {
 	}
 	c.Counted[fetch] = true
 	// A pipe's account is the one way for a request's line to have fetched bytes.
-	_, first := d.firstRecord(records)
-	return bytes.Join([][]byte{records[:first], d.record(records, d.tagPiped, fmt.Sprint("0 0 0 ", sent)), records[first:]}, nil)
+	return d.withRecord(records, d.tagPiped, fmt.Sprint("0 0 0 ", sent))
 }

@@ -3,8 +3,10 @@ package varnish
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"os/exec"
+	"slices"
 	"strings"
 )
 
@@ -20,6 +22,9 @@ type dialect struct {
 	tagBegin, tagEnd uint32
 	// These are the tags of the records that amend reads.
 	tagDebug, tagAccounts, tagLink, tagLog, tagTime, tagPiped, tagURL, tagHeader, tagTTL uint32
+	tagStart, tagCall, tagStatus, tagHitMiss, tagHitPass, tagBackend                     uint32
+	// needs has the ways in which a record of each tag may start, if it is to be kept. See needed.go.
+	needs map[uint32][]string
 	// countsQueued says that a request's account has what was queued for the client, and not what was sent.
 	countsQueued bool
 	// debugsSessions says that each session has Debug records, unless those are masked.
@@ -42,7 +47,7 @@ func (d *dialect) learnRelease() {
 }
 
 // learnTags asks varnishlog, since releases renumber their tags. It is given a record with each
-// tag, whose id is that tag too, and shows the one that has the name.
+// tag, whose id is that tag too, and shows those that have the names.
 func (d *dialect) learnTags() error {
 	file := []byte(d.fileStart)
 	for tag := uint32(1); tag < endWord>>24; tag++ {
@@ -51,18 +56,30 @@ func (d *dialect) learnTags() error {
 		binary.NativeEndian.PutUint32(record[4:], tag)
 		file = append(file, record...)
 	}
+	names := slices.Sorted(maps.Keys(neededRecords))
+	shown, err := runTool(toolPatience, file, "varnishlog", "-r", "-", "-g", "raw", "-i", strings.Join(names, ","))
+	if err != nil {
+		return fmt.Errorf("asking varnishlog for its tags: %w", err)
+	}
+	tags := map[string]uint32{}
+	d.needs = map[uint32][]string{}
+	for line := range strings.Lines(string(shown)) {
+		var tag uint32
+		var name string
+		if _, err := fmt.Sscan(line, &tag, &name); err == nil {
+			tags[name], d.needs[tag] = tag, neededRecords[name]
+		}
+	}
+	if len(tags) != len(names) {
+		return fmt.Errorf("varnishlog shows only the tags %v of %v", tags, names)
+	}
 	for name, tag := range map[string]*uint32{
 		"Begin": &d.tagBegin, "End": &d.tagEnd, "Debug": &d.tagDebug, "ReqAcct": &d.tagAccounts,
 		"Link": &d.tagLink, "VCL_Log": &d.tagLog, "Timestamp": &d.tagTime, "PipeAcct": &d.tagPiped,
-		"ReqURL": &d.tagURL, "ReqHeader": &d.tagHeader, "TTL": &d.tagTTL,
+		"ReqURL": &d.tagURL, "ReqHeader": &d.tagHeader, "TTL": &d.tagTTL, "ReqStart": &d.tagStart, "VCL_call": &d.tagCall,
+		"RespStatus": &d.tagStatus, "HitMiss": &d.tagHitMiss, "HitPass": &d.tagHitPass, "BackendOpen": &d.tagBackend,
 	} {
-		shown, err := runTool(toolPatience, file, "varnishlog", "-r", "-", "-g", "raw", "-i", name)
-		if err == nil {
-			_, err = fmt.Sscan(string(shown), tag)
-		}
-		if err != nil {
-			return fmt.Errorf("asking varnishlog for the tag %s: %w", name, err)
-		}
+		*tag = tags[name]
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package varnish
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,12 +9,13 @@ import (
 )
 
 // A fetch has its host and URL as VCL has changed them, and its request has them as they came. To
-// count under one key, a fetch takes its request's. It waits for them only if its request is known
-// to be under way: the cursor has read all since the fetch began, and the request has not ended.
+// count under the same keys, a fetch takes its request's, with its visitor and its outcome. It waits
+// for them only if its request is known to be under way:
+// the cursor has read all since the fetch began, and the request has not ended.
 
 // An asker is the request that a fetch under way is for.
 type asker struct {
-	// ID is 0 once it has ended, and Logs then has its host and URL, as treetop.vcl would log them.
+	// ID is 0 once it has ended, and Logs then has the records that it hands on.
 	ID   uint64
 	Logs []string
 }
@@ -41,9 +43,13 @@ func (c *cursor) withFetches(id uint64, records []byte) (ready [][]byte) {
 	if d.text(records, d.tagLink, "bereq ") == "" && c.Fetched[id] == nil {
 		return [][]byte{records}
 	}
-	by := asker{Logs: d.nameOf(records)}
+	by := asker{Logs: append(d.nameOf(records), askerLog+d.outcomeOf(records))}
 	last := records
 	for _, last = range c.Fetched[id] {
+		// A pipe's bytes are in its request's account, and only its fetch names the backend.
+		if backend := d.text(last, d.tagBackend, ""); backend != "" && d.text(records, d.tagPiped, "") != "" {
+			records = d.withRecord(records, d.tagBackend, backend)
+		}
 		if len(last) > 0 {
 			ready = append(ready, d.named(last, by.Logs, d.text(records, d.tagTime, "Resp: ")))
 		}
@@ -70,10 +76,40 @@ func (d dialect) hostAndURL(records []byte) (host, url string) {
 	return host, url
 }
 
-// nameOf returns them as treetop.vcl would log them.
+// nameOf returns them as treetop.vcl would log them, and any visitor.
 func (d dialect) nameOf(records []byte) []string {
 	host, url := d.hostAndURL(records)
-	return []string{ownLog + "host:" + host, ownLog + "url:" + url}
+	logs := []string{ownLog + "host:" + host, ownLog + "url:" + url}
+	if client := d.text(records, d.tagLog, clientLog); client != "" {
+		logs = append(logs, clientLog+client, agentLog+d.text(records, d.tagLog, agentLog))
+	}
+	return logs
+}
+
+// askerLog starts the record in which a fetch has the outcome of its request.
+const askerLog = ownLog + "asker:"
+
+// outcomeOf returns three words about a request: why it began, the status that it sent, and how
+// the cache handled it, as in "rxreq 206 miss". A dash stands for none.
+func (d dialect) outcomeOf(records []byte) string {
+	var reason string
+	_, _ = fmt.Sscan(d.text(records, d.tagBegin, "req "), new(string), &reason) // a request has both
+	hasSent, status, handling := d.text(records, d.tagAccounts, "") != "", "-", "-"
+	for len(records) > 0 {
+		tag, size := d.firstRecord(records)
+		switch text := d.text(records[:size], tag, ""); {
+		case tag == d.tagStatus && hasSent:
+			status = text
+		case tag == d.tagHitMiss:
+			handling = "hitmiss"
+		case tag == d.tagHitPass:
+			handling = "hitpass"
+		case tag == d.tagCall && (text == "MISS" && handling != "hitmiss" || slices.Contains([]string{"HIT", "PASS", "PIPE", "SYNTH"}, text)):
+			handling = strings.ToLower(text)
+		}
+		records = records[size:]
+	}
+	return cmp.Or(reason, "-") + " " + status + " " + handling
 }
 
 // named returns a transaction's records with any name in place of its own, and with any later end.

@@ -82,6 +82,8 @@ type copier struct {
 	awaited time.Time
 	// disguisesParts says that the parts of ESI pages are wanted, and that varnishncsa has no flag for them.
 	disguisesParts bool
+	// personal says that the lines are to have clients and agents.
+	personal bool
 
 	out    *spool.Logger
 	note   spool.LoggerNote
@@ -104,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	c.Format = slices.Clone(c.Format)
 	for i, arg := range c.Format {
 		c.Format[i] = spool.VarnishsFormat(c.Spool, arg)
+		c.personal = c.personal || c.Format[i] != arg
 	}
 	// Before Varnish 6.4, varnishncsa has no -E.
 	if flags, err := runTool(toolPatience, nil, "varnishncsa", "--optstring"); err == nil && !bytes.ContainsRune(flags, 'E') {
@@ -326,8 +329,12 @@ func (c *copier) attach() error {
 	}
 	if c.ring != nil {
 		c.cursor = newCursor(c.ring, next.Place)
-		c.cursor.cut, c.cursor.holds = c.loadCut(), next.Holds
-		c.cursor.recall(c.memoryFile())
+		c.cursor.cut, c.cursor.holds, c.cursor.personal = c.loadCut(), next.Holds, c.personal
+		if c.cursor.recall(c.memoryFile()) {
+			_ = c.cursor.remember(c.memoryFile()) // it may have had more than is needed now
+		} else {
+			_ = os.Remove(c.memoryFile()) // there may be none
+		}
 	}
 	return nil
 }

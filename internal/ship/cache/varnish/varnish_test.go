@@ -20,7 +20,7 @@ func TestOnlyALoggerThatIsStoppingLeavesRecordsUnread(t *testing.T) {
 	}
 	t.Setenv("PATH", tools+":"+os.Getenv("PATH"))
 	r := &ring{memory: make([]byte, wordsAt), segmentSize: chunkSize / 4}
-	r.dialect = dialect{headSize: 8, tagBegin: 1, tagEnd: 2, tagLink: 3, tagLog: 4, tagTime: 5}
+	r.dialect = dialect{headSize: 8, tagBegin: 1, tagEnd: 2, tagLink: 3, tagLog: 4, tagTime: 5, needs: map[uint32][]string{1: anyText, 2: anyText, 4: anyText}}
 	binary.NativeEndian.PutUint32(r.memory[firstWordsAt+8:], 1<<31) // as a step starts, Varnish is in its first segment
 	head := r.requestHead()
 	batch := slices.Concat(r.record(head, r.tagBegin, "req 1 rxreq"), r.record(head, r.tagLog, strings.Repeat("x", 60_000)), r.record(head, r.tagEnd, ""))
