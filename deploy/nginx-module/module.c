@@ -5,6 +5,7 @@
 typedef struct {
     ngx_open_file_t *spool;
     ngx_open_file_t *lost;
+    ngx_fd_t busy;
     ngx_flag_t personal;
 } main_conf_t;
 
@@ -91,6 +92,7 @@ start_process(ngx_cycle_t *cycle)
         next_header_filter = ngx_http_top_header_filter;
         ngx_http_top_header_filter = header_filter;
         treetop_spool_start(conf->spool, conf->lost, cycle->log);
+        treetop_busy_start(conf->busy, cycle->log);
         treetop_requests_start(cycle->log);
     }
     return NGX_OK;
@@ -169,6 +171,7 @@ set_spool(ngx_conf_t *cf, ngx_command_t *cmd, void *data)
     if (conf->spool == NULL || conf->lost == NULL) {
         return NGX_CONF_ERROR;
     }
+    conf->busy = treetop_busy_open(cf, &conf->spool->name);
     conf->personal = wants_personal(&conf->spool->name);
     return NGX_CONF_OK;
 }

@@ -45,6 +45,7 @@ forget(void *data)
     request_t *t = data;
 
     ngx_queue_remove(&t->link);
+    treetop_busy_set(!ngx_queue_empty(&under_way));
 }
 
 /* An internal redirect clears a module's context, so the pool's cleanups have the record too. */
@@ -80,6 +81,7 @@ find_or_add(ngx_http_request_t *r)
     t = cleanup->data;
     *t = (request_t){.r = r->main};
     ngx_queue_insert_tail(&under_way, &t->link);
+    treetop_busy_set(1);
     ngx_http_set_ctx(r->main, t, ngx_http_treetop_module);
     return t;
 }
@@ -412,6 +414,7 @@ report_progress(ngx_event_t *ev)
             write_lines(t, t->reply.status);
         }
     }
+    treetop_busy_report_killed();
     ngx_add_timer(ev, PROGRESS_MSEC);
 }
 
@@ -430,6 +433,7 @@ treetop_requests_stop(void)
     if (progress.timer_set) {
         ngx_del_timer(&progress);
     }
+    treetop_busy_set(0);
 }
 
 /* A worker that is told to stop runs no log phase for the requests that are under way. */
@@ -443,4 +447,5 @@ treetop_requests_cut_off(void)
             end_request(t, t->r->connection->sent ? last_status(t) : 0);
         }
     }
+    treetop_busy_set(0);
 }

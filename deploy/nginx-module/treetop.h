@@ -62,6 +62,13 @@ ngx_msec_t treetop_try_new_msec(const treetop_try_t *try);
 ngx_flag_t treetop_try_has_news(const treetop_try_t *try, ngx_flag_t is_last_chance);
 treetop_try_t *treetop_try_latest(treetop_try_t *list, const ngx_http_request_t *r);
 
+/* busy.c: reports a worker that was killed with requests under way. */
+
+ngx_fd_t treetop_busy_open(ngx_conf_t *cf, const ngx_str_t *spool);
+void treetop_busy_start(ngx_fd_t file, ngx_log_t *log);
+void treetop_busy_set(ngx_flag_t is_busy);
+void treetop_busy_report_killed(void);
+
 /* spool.c: appends lines, reports those that are lost, and holds the worker's lock. */
 
 /* The room that treetop_spool_append needs after a line, for its checksum and its end. */

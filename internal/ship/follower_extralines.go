@@ -19,13 +19,19 @@ func (r *reader) doubtExtraLines(c *chunk, since time.Time) {
 	if len(c.lines) > 0 && !e.isDue {
 		e.isDue, e.since = true, since
 	}
-	if r.ExtraLines == nil || !e.isDue {
+	// A cause is also watched while no line comes, so that its end is seen before the next line.
+	isWatched := e.cause != nil || e.read.IsZero()
+	if r.ExtraLines == nil || !e.isDue && !isWatched {
 		return
 	}
+	wasDue := e.isDue
 	if time.Since(e.read) >= delayEvery {
+		if !wasDue {
+			e.since = time.Now().Add(-time.Second)
+		}
 		e.cause, e.read, e.isDue = r.ExtraLines(r.follower.path, e.since), time.Now(), false
 	}
-	if e.cause != nil {
+	if e.cause != nil && wasDue {
 		c.gaps, e.isDue = append(c.gaps, gap{e.since, e.cause.Error()}), false
 	}
 }

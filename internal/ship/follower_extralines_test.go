@@ -30,3 +30,15 @@ func TestLinesFromJustAfterAChangeOfSettingsAreAGapToo(t *testing.T) {
 	w.ship.reader.extraLines.read = time.Time{}
 	w.expectGap("twice")
 }
+
+func TestACauseThatEndsWhileNoLineComesIsAskedAboutThen(t *testing.T) {
+	w := newWorld(t)
+	var asked time.Time
+	w.config.ExtraLines = func(_ string, since time.Time) error { asked = since; return nginx.ErrDoubled }
+	w.expectExact()
+	asked, w.ship.reader.extraLines.read = time.Time{}, time.Now().Add(-delayEvery)
+	w.expectExact()
+	if time.Since(asked) > time.Minute {
+		t.Errorf("the settings were read for the lines since %v", asked)
+	}
+}

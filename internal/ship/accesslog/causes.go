@@ -45,7 +45,7 @@ var (
 	errRefusedRange = errors.New("nginx does not log what it had begun to fetch when it answers a miss with 416 or 412")
 	errLastSlice    = errors.New("nginx does not log the slice that it is fetching or sending when a client leaves")
 	errLeftUpdate   = errors.New("nginx does not log a background update that is under way when its client leaves")
-	errCutOff       = errors.New("a stop of Varnish has cut off a download, or come before it had logged a request")
+	errCutOff       = errors.New("a stop or a kill of the cache has cut off a download, or come before it had logged a request")
 	errOnlyQueued   = errors.New("nothing shows how much of a large reply Varnish sent, which takes a spool and vsl_mask=+Debug: run 'treetop spool setup varnish', or give another cache's --format")
 	errManySteps    = errors.New("nothing shows what a request saved after several fetches and restarts at Varnish, or over 250 or so at nginx: run 'treetop spool setup' again")
 	errBadTime      = errors.New("a line's time cannot be read, so it counts on arrival: log it in ISO 8601, or in Unix seconds")

@@ -12,6 +12,8 @@ type fetch struct {
 	// isFirst is false for the later lines of a long fetch, which add only bytes and time.
 	isFirst              bool
 	expired, uncacheable answer
+	// hasOthers means that the request made other attempts, which no line describes.
+	hasOthers bool
 }
 
 // fetchCounts reports whether the line's fetch adds to a counter in some space, even if it got no byte.
@@ -21,7 +23,7 @@ func (p *Parser) fetchCounts() bool {
 	millis, _ := e.fetchMillis()
 	return e.fetch.status.given && (millis > 0 && slices.Contains(p.measures, fetchTime) ||
 		e.explainsMiss && e.uncacheable != no && slices.Contains(p.measures, uncacheable) ||
-		p.CountsOthers && e.details[originDetail].given && e.fetch.isFirst && (isSuccess(status) || p.countsError(status)))
+		p.CountsOthers && e.details[originDetail].given && e.fetch.isFirst && (e.fetch.hasOthers || isSuccess(status) || p.countsError(status)))
 }
 
 // valuesOfFetch returns what the line adds to its origin, which gave a status. It is nil unless the line has a fetch.

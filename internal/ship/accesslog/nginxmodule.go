@@ -30,7 +30,7 @@ func (p *Parser) readNginxModule(format, line string) error {
 	e.expired, e.fetchTime = answerOf(labelledText(labelled, "cache").text == "EXPIRED"), some(labelledText(labelled, "fetch_ms").text)
 	if status := labelledText(labelled, "origin_status"); status.given {
 		cacheable, cache := labelledText(labelled, "origin_cacheable"), labelledText(labelled, "origin_cache").text
-		e.fetch = fetch{status, cacheable.given, answerOf(cache == "EXPIRED"), answerOf(cacheable.text == "0")}
+		e.fetch = fetch{status: status, isFirst: cacheable.given, expired: answerOf(cache == "EXPIRED"), uncacheable: answerOf(cacheable.text == "0")}
 	}
 	if len(fields) > 1 {
 		e.ended = parseTime(fields[1].text)

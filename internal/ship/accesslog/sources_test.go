@@ -27,6 +27,8 @@ type source struct {
 	marked []string
 	// pipes says that it pipes the paths under /piped/.
 	pipes bool
+	// hidesRetries says that it does not log a failed attempt, and so must leave the origins partly counted.
+	hidesRetries bool
 }
 
 var sources = []source{
@@ -53,7 +55,7 @@ var sources = []source{
 			sub vcl_backend_response { if (beresp.status == 502) { return (retry); } }`, origins[0], origins[1]))
 		return c, c.Spool, [2]string{"first", "second"}
 	}},
-	{name: "squid", start: func(t *testing.T, origins [2]string) (*cachetest.Cache, string, [2]string) {
+	{name: "squid", hidesRetries: true, start: func(t *testing.T, origins [2]string) (*cachetest.Cache, string, [2]string) {
 		c := cachetest.New(t, "squid").Personal()
 		rules := "never_direct allow all\nhttp_access allow all\nmaximum_object_size_in_memory 4 MB\n"
 		for i, origin := range origins {
@@ -150,18 +152,22 @@ func TestEachSourceCountsWhatItsClientAndItsOriginsRecorded(t *testing.T) {
 			ledger := cachetest.NewLedger(t)
 			cache, log, origins := s.start(t, ledger.Origins)
 			began := time.Now()
-			for _, order := range orders() {
-				ledger.Send(cache, order)
-			}
-			cachetest.Eventually(t, func() error {
-				var lines string
-				for line := range strings.Lines(string(cache.Log(log))) {
-					if !strings.Contains(line, "/absent/") { // Log asks for those
-						lines += line
+			// The retries come last, so that no mark of theirs can excuse another request.
+			for _, retries := range []bool{false, true} {
+				for _, order := range orders() {
+					if order.FirstStatus != 0 == retries {
+						ledger.Send(cache, order)
 					}
 				}
-				return s.compare(t, lines, s.truth(ledger.Exchanges(), origins), time.Since(began))
-			})
+				if retries && s.hidesRetries {
+					s.marked = append(slices.Clip(s.marked), "origin")
+				}
+				cachetest.Eventually(t, func() error {
+					lines := slices.Collect(strings.Lines(string(cache.Log(log))))
+					lines = slices.DeleteFunc(lines, func(line string) bool { return strings.Contains(line, "/absent/") }) // Log asks for those
+					return s.compare(t, strings.Join(lines, ""), s.truth(ledger.Exchanges(), origins), time.Since(began))
+				})
+			}
 		})
 	}
 }
@@ -170,15 +176,18 @@ func TestEachSourceCountsWhatItsClientAndItsOriginsRecorded(t *testing.T) {
 func (s source) compare(t *testing.T, lines string, truth map[string][measures]uint64, elapsed time.Duration) (wrong error) {
 	for i, counter := range slices.Concat(Measures, item.MissCounters(), item.ErrorCounters()) {
 		got := countOthers(t, Rules{Counters: []string{counter}}, lines)
-		for mark := range mapsUnion(got.partial, got.unknown) {
+		for _, mark := range slices.AppendSeq(slices.Collect(maps.Keys(got.partial)), maps.Keys(got.unknown)) {
 			if !slices.Contains(s.marked, mark) {
 				wrong = errors.Join(wrong, fmt.Errorf("%s: %s is partly counted", counter, mark))
 			}
 		}
 		wrong = errors.Join(wrong, errors.Join(got.unreadable...))
-		for _, row := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Keys(truth)), slices.Collect(maps.Keys(got.rows)))))) {
+		for row := range truth {
+			got.rows[row] = append(got.rows[row], 0)
+		}
+		for _, row := range slices.Sorted(maps.Keys(got.rows)) {
 			space, _, _ := strings.Cut(row, " ")
-			n, least, most := append(got.rows[row], 0)[0], truth[row][i], truth[row][i]
+			n, least, most := got.rows[row][0], truth[row][i], truth[row][i]
 			if _, exists := truth[row]; exists && i == fetchTime {
 				most = uint64(elapsed.Milliseconds())
 			}
@@ -194,10 +203,4 @@ func (s source) compare(t *testing.T, lines string, truth map[string][measures]u
 		return fmt.Errorf("%w\n%s", wrong, lines)
 	}
 	return nil
-}
-
-func mapsUnion(a, b map[string]bool) map[string]bool {
-	all := maps.Clone(a)
-	maps.Copy(all, b)
-	return all
 }

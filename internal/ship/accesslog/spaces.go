@@ -120,7 +120,7 @@ func (p *Parser) others(object string) (o Others) {
 	}
 	if d := e.details[originDetail]; d.given && isEmpty(d.text) && e.fetched == 0 {
 		o.keys[item.Origins] = noKey
-	} else if d.given && !isEmpty(d.text) && hasStatus {
+	} else if d.given && !isEmpty(d.text) && hasStatus && !e.fetch.hasOthers {
 		last := d.text[strings.LastIndexByte(d.text, ' ')+1:] // nginx lists each server that it tried
 		o.keys[item.Origins], o.ofOrigin = e.directory(last)+code(status)+under(status >= 500), p.valuesOfFetch(status)
 	}

@@ -120,14 +120,14 @@ func TestVarnishsLoggerSavesNothingOfAVisitor(t *testing.T) {
 	t.Parallel()
 	cache := cachetest.New(t, "varnish").Start(`sub vcl_backend_response { set beresp.do_esi = bereq.url ~ "^/esi/"; }`)
 	go func() { // it ends with Varnish
-		_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/esi/kept/a.endless",
+		_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/esi/kept/a.endless%3f",
 			"Cookie: secret", "Authorization: secret", "User-Agent: secret", "X-Forwarded-For: secret"))
 	}()
 	var saved []byte
 	cachetest.Eventually(t, func() error {
 		_, _, _ = cache.Send(cache.Request(http.MethodGet, cachetest.Host, "/absent/")) // each line has it save
 		saved, _ = os.ReadFile(cache.Spool + ".open")
-		if !strings.Contains(string(saved), " rxreq") {
+		if !strings.Contains(string(saved), "/esi/kept/") {
 			return fmt.Errorf("the logger has saved only %q", saved)
 		}
 		return nil

@@ -34,6 +34,8 @@ func (p *Parser) readSpool(line string) error {
 		return ErrTorn
 	case strings.HasPrefix(format, "nginx2"):
 		return p.readNginxModule(format, all)
+	case format == "cutoff":
+		return p.readCutOff(all)
 	case format == "nginx1":
 		return p.readNginxSpool(line)
 	case format == "varnish2":
@@ -48,6 +50,15 @@ func (p *Parser) readSpool(line string) error {
 		return p.readSquidSpool(line, squidWidths{squidURLBytes, 96, 110, 380})
 	}
 	return errUnfit
+}
+
+// readCutOff reads the line which says that a cache ended at some time, with requests that it never logged.
+func (p *Parser) readCutOff(line string) error {
+	line, err := cutChecksum(line)
+	e := &p.entry
+	e.ended, e.url = parseTime(strings.TrimPrefix(line, "cutoff ")), "/"
+	e.part, e.whyMoreFetched, e.whyMoreSaved = true, errCutOff, errCutOff
+	return err
 }
 
 // scan stores the fields of a line, and reports whether it has just so many. It skips any

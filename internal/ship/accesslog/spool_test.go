@@ -134,3 +134,23 @@ func TestSlicesThatSendMoreThanTheyFetchedAreDoubted(t *testing.T) {
 		}
 	}
 }
+
+func TestALineOfNginxsThatCannotKnowItsSubrequestsSavesNothing(t *testing.T) {
+	line := "\ttreetop nginx1 1799067602.123 1 " + `"GET" "shop" "/a" 200 700 "HIT" "" "" "?" "" .`
+	if got := countAll(t, Rules{}, line); got.total()[requests] != 1 || got.total()[bytesSaved] != 0 || !slices.Equal(got.causes, []error{ErrNoModule}) {
+		t.Errorf("%s gives %+v", line, got)
+	}
+}
+
+// These are lines of 0.3.0, whose writers gave fewer facts.
+func TestWhatAnEarlierLineDoesNotShowIsMarked(t *testing.T) {
+	rules := Rules{Counters: []string{"requests", "bytes_missed", "uncacheable"}}
+	fetch := strings.Replace(varnishFetch(3, "bereq 2 fetch", 200, 900), " .", ` ttl="VCL 120 10 0 1 uncacheable" origin="shop" .`, 1)
+	if got := countOthers(t, rules, fetch); !got.unknown["uncacheable"] || fmt.Sprint(got.rows["origin shop/200/shop/"]) != "[1 900 1]" {
+		t.Errorf("%s gives %+v", fetch, got)
+	}
+	pipe := "\ttreetop varnish1 id=2 " + `"req 1 rxreq" "bereq 3 pipe" 1799067602.0 - 1799067603.0 - - "GET" "shop" "/a" "-" "-" "-" "-" - - "pipe" - - 900 - origin="-" .`
+	if got := countOthers(t, rules, pipe); !got.partial["origin"] || fmt.Sprint(got.rows[" shop/a"]) != "[0 900 0]" {
+		t.Errorf("%s gives %+v", pipe, got)
+	}
+}

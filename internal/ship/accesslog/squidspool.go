@@ -48,7 +48,8 @@ func (p *Parser) readSquidSpool(line string, widths squidWidths) error {
 	e.takeSquidsLabels(labelled, widths)
 	if !isEmpty(e.details[originDetail].text) && e.outcome != tunneled {
 		// An origin that gave no reply has Squid's error.
-		e.fetch = fetch{status: some(cmp.Or(strings.Trim(originStatus, "-"), status)), isFirst: true, expired: e.expired, uncacheable: e.uncacheable}
+		e.fetch.status, e.fetch.isFirst = some(cmp.Or(strings.Trim(originStatus, "-"), status)), true
+		e.fetch.expired, e.fetch.uncacheable = e.expired, e.uncacheable
 	}
 	if len(e.url) >= widths.url {
 		p.noteCutURL()
@@ -72,6 +73,8 @@ func (e *entry) takeSquidsLabels(text string, widths squidWidths) {
 			isCut := label == "type" && len(value) == widths.contentType && len(whole) < mostWordBytes && !strings.Contains(text, ";") ||
 				label == "agent" && len(value) == widths.agent && len(whole) < mostAgentBytes
 			e.details[d] = optional{text, !isCut}
+		case label == "tries":
+			e.fetch.hasOthers = len(value) > 1
 		case label == "fetch_ms":
 			e.fetchTime = some(value)
 		case label == "cache_control":

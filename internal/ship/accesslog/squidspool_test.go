@@ -31,3 +31,21 @@ func TestAQuestionToSquidsManagerIsNoTraffic(t *testing.T) {
 		}
 	}
 }
+
+func TestATextThatSquidHasCutIsNoKey(t *testing.T) {
+	for _, c := range []struct{ format, field, value, lacks string }{
+		{"squid2", "type", strings.Repeat("a", 63), ""},
+		{"squid2", "type", strings.Repeat("a", 64), "type"},
+		{"squid2", "type", "a;" + strings.Repeat("b", 62), ""},
+		{"squid3", "type", strings.Repeat("a", 64), ""},
+		{"squid3", "type", strings.Repeat("a", 110), ""}, // a key has less
+		{"squid2", "agent", strings.Repeat("%20a", 64), "agent"},
+		{"squid3", "agent", strings.Repeat("%20a", 95), "agent"},
+		{"squid3", "agent", strings.Repeat("a", 380), ""},
+	} {
+		line := strings.NewReplacer("squid2", c.format, "url=", c.field+"="+c.value+" url=").Replace(squid2Hit)
+		if got := countOthers(t, Rules{Counters: Measures}, line); got.partial[c.field] != (c.lacks != "") {
+			t.Errorf("%s gives %v, and lacks %v", line, got.rows, got.partial)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -129,4 +130,32 @@ func (f *file) giveToFoldersOwner() error {
 		return err
 	}
 	return f.fd.Chown(ownerOf(folder), -1)
+}
+
+// giveBackToSquid undoes a chown to root or a chmod, as by a restore, which would crash Squid at its
+// next rotation. A keeper that is not root fails with fs.ErrPermission, and its unit then runs one that is.
+func (f *file) giveBackToSquid() error {
+	squid, err := user.Lookup(squidsUser)
+	if err != nil || !inOwnFolder(f.path) {
+		return nil
+	}
+	info, err := f.fd.Stat()
+	folder, noFolder := os.Lstat(filepath.Dir(f.path))
+	if err != nil || noFolder != nil || info.Sys().(*syscall.Stat_t).Nlink != 1 {
+		return errors.Join(err, noFolder)
+	}
+	owner := ownerOf(folder)
+	if owner == 0 {
+		owner, _ = strconv.Atoi(squid.Uid) // it is a number on Linux
+		owner = cmp.Or(ownerOf(info), owner)
+		err = os.Lchown(filepath.Dir(f.path), owner, -1)
+	}
+	if ownerOf(info) == 0 {
+		err = errors.Join(err, f.fd.Chown(owner, -1))
+	}
+	const readWrite = 0o600
+	if info.Mode().Perm()&readWrite != readWrite {
+		err = errors.Join(err, f.fd.Chmod(info.Mode().Perm()|readWrite))
+	}
+	return err
 }

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/user"
+	"path/filepath"
+	"strconv"
 	"testing"
 )
 
@@ -87,6 +90,26 @@ func TestSquidsSpoolIsInItsFolderWhicheverOfTheTwoIsDeleted(t *testing.T) {
 		err = errors.Join(err, MakeSquidsFolder(path))
 		if err != nil || located != path+".d/squid.spool" || !hasFolder(path) || !hasLink(path) {
 			t.Errorf("without squid.spool%s the file is %s (%v)", deleted, located, err)
+		}
+	}
+}
+
+func TestTheKeeperGivesSquidsSpoolBack(t *testing.T) {
+	squid, err := user.Lookup(squidsUser)
+	if err != nil || os.Geteuid() != 0 {
+		t.Skip("only root can give a file to Squid's user")
+	}
+	path := filepath.Join(t.TempDir(), squidsName)
+	err = MakeSquidsFolder(path)
+	_, first := Keep(path, 1<<20)
+	file := Locate(path)
+	err = errors.Join(err, first, os.Chown(file, 0, 0), os.Chown(filepath.Dir(file), 0, 0), os.Chmod(file, 0o444))
+	if _, second := Keep(path, 1<<20); err != nil || second != nil {
+		t.Fatal(err, second)
+	}
+	for _, name := range []string{file, filepath.Dir(file)} {
+		if info, err := os.Stat(name); err != nil || strconv.Itoa(ownerOf(info)) != squid.Uid || info.Mode()&0o200 == 0 {
+			t.Errorf("Squid cannot write to %s (%v)", name, err)
 		}
 	}
 }

@@ -17,7 +17,7 @@ import (
 const goneEvery = 100 * time.Millisecond
 
 // Pause waits between two looks. It ends early if the spool is deleted, after making an empty one
-// with the same owner and mode if it may.
+// with the same owner and mode if it may. It also does if the owner or the mode changes.
 func (k *Keeper) Pause(ctx context.Context, d time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, d)
 	defer cancel()
@@ -29,7 +29,7 @@ func (k *Keeper) Pause(ctx context.Context, d time.Duration) {
 			_ = makeLike(Locate(k.Path), was) // the next look reports a spool that is missing
 			return
 		}
-		if !uptime.Sleep(ctx, goneEvery) {
+		if was != nil && err == nil && (ownerOf(was) != ownerOf(info) || was.Mode() != info.Mode()) || !uptime.Sleep(ctx, goneEvery) {
 			return
 		}
 	}

@@ -15,6 +15,10 @@ const (
 	diskFloor = 1 << 30
 	// Where a reserve does not hold, a disk with less free room than this may refuse lines.
 	copyRoom = 64 << 20
+	// The cache's writes wait while the kernel drops a spool's pages from memory, so no call has it drop more than this.
+	mostDropped = 16 << 20
+	// longestHole is cut out however much is unread, since a file on ext4 ends at 16 TiB.
+	longestHole = 8 << 40
 )
 
 // steps are the sizes in which a spool is freed.
@@ -47,7 +51,9 @@ func (s *Spool) Free(upTo Position) error {
 		if err := f.free(to); err != nil {
 			return err
 		}
-		if hole := to - f.header.Base - headerSize; hole >= s.steps.collapse && collapses(f.fd) {
+		// Cutting drops all the pages after the hole, so it waits for the reader to catch up.
+		hole := to - f.header.Base - headerSize
+		if (hole >= s.steps.collapse && f.end-to <= mostDropped || hole >= longestHole) && collapses(f.fd) {
 			return f.cutOut(hole)
 		}
 		return nil
@@ -60,12 +66,16 @@ func (f *file) free(to int64) error {
 	if err := f.countBeforeFreeing(to); err != nil {
 		return err
 	}
+	end := f.header.Freed
 	f.header.Freed = to
 	if err := f.save(); err != nil {
 		return err
 	}
-	if err := punch(f.fd, headerSize, to-f.header.Base-headerSize); err != nil {
-		return fmt.Errorf("freeing %s: %w", f.path, err)
+	for end < to {
+		end = min(end+mostDropped, to)
+		if err := punch(f.fd, headerSize, end-f.header.Base-headerSize); err != nil {
+			return fmt.Errorf("freeing %s: %w", f.path, err)
+		}
 	}
 	return nil
 }
@@ -215,7 +225,7 @@ func (k *Keeper) Keep() (dropped int64, _ error) {
 		}
 		return errors.Join(f.forgetEarlier(), f.noteSynced())
 	})
-	return dropped, errors.Join(err, f.fd.Close())
+	return dropped, errors.Join(err, f.giveBackToSquid(), f.fd.Close())
 }
 
 // drop frees up to need bytes of the oldest lines, read or not, and spares the newest.

@@ -2,9 +2,13 @@ package spool
 
 import (
 	"bytes"
+	"fmt"
+	"hash/crc32"
 	"regexp"
 	"strconv"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/fernway/treetop/internal/sys/uptime"
 )
@@ -22,7 +26,8 @@ import (
 //
 // The count starts again with each run of Squid, so a run that ends while nobody asks is a loss too.
 // Squid gives no count while it stops, so its last answer says how many requests are under way, and
-// each of those must have a line once the run has ended. All of this is in the header, where it outlasts
+// each of those must have a line once the run has ended. Other answers say so too, so a run that is
+// killed with such requests gets a line that leaves its counters partly counted. All of this is in the header, where it outlasts
 // the keeper and needs no room on the disk.
 
 const (
@@ -44,7 +49,7 @@ type SquidAnswer struct {
 	NamedFromStart, NamedNow bool
 	// Last says that the run is about to be stopped, and that the next will be asked at its start.
 	Last bool
-	// UnderWay is how many requests had yet to end just before the time Listed. Only a last answer has it.
+	// UnderWay is how many requests had yet to end just before the time Listed, unless that is zero.
 	UnderWay int64
 	Listed   time.Time
 }
@@ -86,7 +91,7 @@ type squidCounter struct {
 	Silent bool  `json:"silent,omitzero"`
 	// Stopped says that the run was asked just before its end.
 	Stopped bool `json:"stopped,omitzero"`
-	// Due is how many requests that were under way then have no line yet. They had begun by DueBy, in
+	// Due is how many requests that were under way at the last listing have no line yet. They had begun by DueBy, in
 	// Unix milliseconds.
 	Due   int64 `json:"due,omitzero"`
 	DueBy int64 `json:"by,omitzero"`
@@ -160,13 +165,25 @@ func (f *file) lossAtEndOfRun(ended time.Duration) (loss Cause, err error) {
 		_, err = f.countLines(f.end, time.Time{})
 		c.At = at
 	}
-	if c.Due > 0 {
+	if c.Due > 0 && c.Stopped {
 		loss = Unlogged
 	} else if c.unaskedUntil(ended) {
 		loss = EndedUnseen
+	} else if c.Due > 0 && f.appendCutOff(time.UnixMilli(c.DueBy)) != nil {
+		loss = Unlogged
 	}
 	c.Due, c.DueBy = 0, 0
 	return loss, err
+}
+
+// cutOffFormat names the line for a time at which the cache ended with requests that it never logged.
+const cutOffFormat = "cutoff"
+
+func (f *file) appendCutOff(at time.Time) error {
+	line := fmt.Appendf(nil, "%s%s %.3f", LineStart, cutOffFormat, float64(at.UnixMilli())/1000)
+	line = fmt.Appendf(line, " %08x .\n", crc32.ChecksumIEEE(line))
+	_, err := unix.Pwritev2(int(f.fd.Fd()), [][]byte{line}, 0, unix.RWF_APPEND|unix.RWF_DSYNC) // the next run may be writing too
+	return err
 }
 
 // confirmDown is false once lines have come while Squid seemed to be down. It then runs out of sight,
@@ -208,8 +225,10 @@ func (f *file) compareCount(a SquidAnswer, asked time.Time, end int64) (loss Cau
 	if err != nil {
 		return "", false, err
 	}
-	if a.UnderWay > 0 {
+	if a.UnderWay > 0 && (a.Last || !c.Stopped) {
 		c.Due, c.DueBy = a.UnderWay, a.Listed.UnixMilli()+1 // a line's times are rounded
+	} else if !a.Listed.IsZero() && !c.Stopped {
+		c.Due, c.DueBy = 0, 0
 	}
 	during, err := f.countLines(f.end, since)
 	if err != nil {
@@ -274,7 +293,7 @@ func (t *lineCount) add(line, last []byte, since time.Time) {
 		*word, rest, _ = bytes.Cut(rest, []byte{' '})
 	}
 	// Squid also logs other caches' queries, and connections that sent no request.
-	if bytes.HasPrefix(result, []byte("UDP_")) || string(method) == "-" && (bytes.HasSuffix(rest, []byte("=error:transaction-end-before-headers .\n")) ||
+	if string(format) == cutOffFormat || bytes.HasPrefix(result, []byte("UDP_")) || string(method) == "-" && (bytes.HasSuffix(rest, []byte("=error:transaction-end-before-headers .\n")) ||
 		bytes.HasSuffix(rest, []byte("=error:accept-client-connection .\n"))) {
 		return
 	}

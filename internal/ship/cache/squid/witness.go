@@ -26,6 +26,9 @@ const askSquidEvery = time.Second
 // package's pace that is every four minutes, or 2 MB a day for each worker.
 const leakySlowdown = 24
 
+// A busy Squid's list of requests is long, so the keeper rests this many times as long as the last one took.
+const restPerListing, longestListingRest = 50, 5 * time.Second
+
 var errLeaky = errors.New("it is Squid 5 with several workers, which leaks memory at each question and so is asked seldom: give it one worker, or upgrade it")
 
 // errNoSquid says that no Squid is known to write the spool, which may well be another cache's.
@@ -45,6 +48,8 @@ type countWitness struct {
 	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
 	leakedAt time.Time
 	rest     time.Duration
+	// nextListing is when Squid may next be asked for its requests under way.
+	nextListing time.Time
 }
 
 // Witness compares a spool with its Squid's count of requests until ctx ends, and vouches for it
@@ -148,8 +153,9 @@ func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 			w.leakedAt = time.Now()
 		}
 		a.NamedNow, a.Last = w.namedNow, w.last
-		if a.Last && a.State == spool.Answered {
+		if began := time.Now(); a.State == spool.Answered && (a.Last || !a.leaks && began.After(w.nextListing)) {
 			a.UnderWay, a.Listed = requestsUnderWay(ctx, w.where.Address), time.Now()
+			w.nextListing = began.Add(min(restPerListing*time.Since(began), longestListingRest))
 		}
 		return a.SquidAnswer
 	})
