@@ -278,3 +278,11 @@ func TestASitesWholeUnitOverrulesOurCommandForVarnish(t *testing.T) {
 		}
 	}
 }
+
+func TestGoingBackSetsTheSpoolUpAgain(t *testing.T) {
+	_, steps, _ := strings.Cut(read(t, "../docs/guide/operating.md"), "## Going back")
+	steps, _, _ = strings.Cut(steps, "\n## ")
+	if strings.Contains(read(t, "../CHANGELOG.md"), "treetop spool remove") && !strings.Contains(steps, "treetop spool setup") {
+		t.Error("the changelog has the spool removed, and the guide does not set it up again")
+	}
+}

@@ -79,7 +79,8 @@ func (b *loadedSettings) update(inFiles func(nginxStart, crossplane.Directives) 
 		}
 		b.findKills(max(now.Delay, was.Delay))
 		now.Killed = b.killed.Unix()
-		if now = now.after(was); now.isSet() {
+		now = now.after(was)
+		if now.isSet() {
 			b.kept[n.root+n.settings] = now
 		}
 	}

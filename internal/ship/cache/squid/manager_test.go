@@ -37,8 +37,11 @@ func TestOnlyASquidThatLeaksIsAskedSeldom(t *testing.T) {
 		questions    int32
 	}{{"5.7", "", 1}, {"5.7", "1.1 shop", 3}, {"6.13", "", 3}} {
 		var questions atomic.Int32
-		manager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			questions.Add(1)
+		manager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			// Only a Squid that does not leak may also be asked for its open requests.
+			if r.URL.Path == managerPath+"info" || c.questions == 1 {
+				questions.Add(1)
+			}
 			w.Header().Set("Via", c.via)
 			fmt.Fprintf(w, "Squid Object Cache: Version %s\nStart Time:\tSun, 10 Jan 2027 05:00:00 GMT\n"+
 				"\tNumber of HTTP requests received:\t-2147483600\n\tUP Time:\t12.345 seconds\n", c.version)
