@@ -98,7 +98,11 @@ func newShop(t *testing.T, cache string) *shop {
 		origin.Close()
 		said, _ := filepath.Glob(root + "/*.out")
 		for _, path := range said {
-			if text := read(t, path); t.Failed() {
+			text := read(t, path)
+			if strings.Contains(text, "exited on signal 11") {
+				t.Error("a worker of nginx has crashed")
+			}
+			if t.Failed() {
 				t.Logf("%s:\n%s", filepath.Base(path), text[max(len(text)-2000, 0):])
 			}
 		}

@@ -114,7 +114,13 @@ func TestWhatKeepsSquidsRequestsOutOfItsSpoolIsAGap(t *testing.T) {
 			func(s *shop) { s.write(spoolsConf, "") },
 			func(s *shop) { s.write(spoolsConf, read(s.T, "caches/squid.conf")) },
 		},
-		"a closed file":   chmod(func(s *shop) string { return s.spool }, 0o400, 0o666),
+		"a closed file": { // the keeper would undo a chmod, or a chown to root
+			func(s *shop) {
+				s.needsTwoUsers()
+				s.must(errors.Join(os.Chown(s.spool, 65534, 65534), os.Chmod(s.spool, 0o600)))
+			},
+			func(s *shop) { s.must(os.Chmod(s.spool, 0o666)) },
+		},
 		"a closed folder": chmod(func(s *shop) string { return s.root + "/var/spool" }, 0o750, 0o755),
 	} {
 		for how, load := range map[string]func(*shop){"reload": (*shop).reloadSquid, "restart": func(s *shop) { s.start("squid") }} {
@@ -261,6 +267,11 @@ func TestSquidsOrdinaryLifeMatchesItsCount(t *testing.T) {
 		visits = append(visits, v)
 	}
 	s.expectVouched(visits...)
+	answer, err := s.hq.Top(t.Context(), client.Question{By: "requests", K: 1})
+	s.must(err)
+	if len(answer.PartlyCounted) > 0 {
+		t.Errorf("%v is partly counted", answer.PartlyCounted)
+	}
 }
 
 // Squid logs a connection that sends nothing, and does not count it.

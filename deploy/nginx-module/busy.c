@@ -113,8 +113,9 @@ treetop_busy_open(ngx_conf_t *cf, const ngx_str_t *spool)
                            "treetop: cannot open \"%s\", so a killed worker goes unnoticed", name);
         return file;
     }
+    /* The log of cf is that of the earlier settings, which a reload frees before this runs. */
     cleanup->handler = ngx_pool_cleanup_file;
     *(ngx_pool_cleanup_file_t *) cleanup->data =
-        (ngx_pool_cleanup_file_t){.fd = file, .name = spool->data, .log = cf->pool->log};
+        (ngx_pool_cleanup_file_t){.fd = file, .name = spool->data, .log = &cf->cycle->new_log};
     return file;
 }

@@ -2,6 +2,7 @@ package spool
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"regexp"
@@ -160,19 +161,27 @@ func (f *file) compare(a SquidAnswer, asked time.Time, end int64) (result Compar
 // lossAtEndOfRun judges a run that had ended by an uptime.
 func (f *file) lossAtEndOfRun(ended time.Duration) (loss Cause, err error) {
 	c := &f.header.Checks.Squid
-	if c.Due > 0 {
+	if c.Stopped || !c.unaskedUntil(ended) {
+		loss, err = f.settleDue(0)
+	} else {
+		loss = EndedUnseen
+	}
+	c.Due, c.DueBy = 0, 0
+	return loss, err
+}
+
+// settleDue looks for the lines of the requests that were under way, of which at most so many still are.
+// Any others were lost in a stop, or cut off by the death of Squid or of one of its workers.
+func (f *file) settleDue(open int64) (loss Cause, err error) {
+	c := &f.header.Checks.Squid
+	if c.Due > open {
 		at := c.At // the next run's lines may be among these
 		_, err = f.countLines(f.end, time.Time{})
 		c.At = at
 	}
-	if c.Due > 0 && c.Stopped {
-		loss = Unlogged
-	} else if c.unaskedUntil(ended) {
-		loss = EndedUnseen
-	} else if c.Due > 0 && f.appendCutOff(time.UnixMilli(c.DueBy)) != nil {
+	if err == nil && c.Due > open && (c.Stopped || f.appendCutOff(time.UnixMilli(c.DueBy)) != nil) {
 		loss = Unlogged
 	}
-	c.Due, c.DueBy = 0, 0
 	return loss, err
 }
 
@@ -225,10 +234,15 @@ func (f *file) compareCount(a SquidAnswer, asked time.Time, end int64) (loss Cau
 	if err != nil {
 		return "", false, err
 	}
+	if !a.Listed.IsZero() && !c.Stopped {
+		unlogged, err := f.settleDue(a.UnderWay)
+		if err != nil {
+			return "", false, err
+		}
+		loss, c.Due, c.DueBy = cmp.Or(loss, unlogged), 0, 0
+	}
 	if a.UnderWay > 0 && (a.Last || !c.Stopped) {
 		c.Due, c.DueBy = a.UnderWay, a.Listed.UnixMilli()+1 // a line's times are rounded
-	} else if !a.Listed.IsZero() && !c.Stopped {
-		c.Due, c.DueBy = 0, 0
 	}
 	during, err := f.countLines(f.end, since)
 	if err != nil {

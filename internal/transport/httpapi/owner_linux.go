@@ -40,10 +40,12 @@ func ownerByProc(at, to netip.AddrPort) (uid uint32, _ error) {
 		return port == uint64(want.Port()) && (!want.IsValid() || ip.Equal(want.Addr().AsSlice()))
 	}
 	for range 3 {
+		//lint:ignore SA1019 it is only for where netlink is forbidden
 		sockets, err := proc.NetTCP()
 		if err != nil {
 			return 0, err
 		}
+		//lint:ignore SA1019 the same
 		more, _ := proc.NetTCP6() // a kernel may lack IPv6
 		for _, s := range append(sockets, more...) {
 			if s.Inode != 0 && is(s.LocalAddr, s.LocalPort, at) && is(s.RemAddr, s.RemPort, to) {

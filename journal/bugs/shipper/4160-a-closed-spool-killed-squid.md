@@ -8,6 +8,6 @@
 
 **Fix.** The keeper looks within 100 ms of a change of the file's owner or mode, and gives the file and its folder back. The packaged keeper may not, so it exits, and its unit runs one look as root.
 
-**Test.** `spool.TestTheKeeperGivesSquidsSpoolBack`.
+**Test.** `spool.TestTheKeeperGivesSquidsSpoolBack`. `deploy.TestWhatKeepsSquidsRequestsOutOfItsSpoolIsAGap` closed the file by a `chmod`, which is now undone, so it gives the file to another user.
 
 **Cost.** A rotation by hand can still fall in the 5 s of that restart. logrotate's unit mends the owner first.

@@ -8,7 +8,7 @@
 
 **Fix.** Both now get a `cutoff` line, which leaves the counters partly counted, as Varnish's kill does. A gap would need a person after each kill.
 
-A worker of nginx that has been busy for 100 ms keeps the time in a locked slot of `SPOOL.busy`, and any later worker reports a time with no lock. That needs no keeper, covers a kill of all nginx, and spares an idle worker. The keeper lists Squid's open requests with each question, and writes the line if a run ends with one unlogged.
+A worker of nginx that has been busy for 100 ms keeps the time in a locked slot of `SPOOL.busy`, and any later worker reports a time with no lock. That needs no keeper, covers a kill of all nginx, and spares an idle worker. The first build closed that file with a log that a reload had freed, and crashed nginx; every test of a shop now fails on a worker's crash. The keeper lists Squid's open requests with each question, and writes the line if one has gone with no line. Looking only at the end of a run missed a Squid that started twice in one second, and would miss one of several workers.
 
 **Test.** `deploy.TestAKillDuringADownloadLeavesTheCountersPartlyCounted`, which also checks that a plain stop leaves no mark.
 

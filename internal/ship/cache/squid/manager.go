@@ -87,22 +87,26 @@ func getPage(ctx context.Context, address, page string) (*http.Response, error) 
 	return transport.RoundTrip(request)
 }
 
-// requestsUnderWay counts those that the manager lists, apart from questions to itself. A page that is
-// refused or cut short gives too few, which can hide a loss but cannot feign one.
-func requestsUnderWay(ctx context.Context, address string) (n int64) {
+// requestsUnderWay counts those that the manager lists, apart from questions to itself, and says
+// when it had done so. That time is zero if the page was refused or cut short.
+func requestsUnderWay(ctx context.Context, address string) (n int64, listed time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, managerPatience)
 	defer cancel()
 	reply, err := getPage(ctx, address, "active_requests")
 	if err != nil {
-		return 0
+		return 0, time.Time{}
 	}
 	defer reply.Body.Close()
-	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
+	lines := bufio.NewScanner(reply.Body)
+	for lines.Scan() {
 		if strings.HasPrefix(lines.Text(), "uri ") && !strings.Contains(lines.Text(), managerPath) {
 			n++
 		}
 	}
-	return n
+	if lines.Err() != nil || reply.StatusCode != http.StatusOK {
+		return 0, time.Time{}
+	}
+	return n, time.Now()
 }
 
 // askManager returns Squid's count of requests.
