@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,7 +39,9 @@ func startStreamsNode(t *testing.T, config Config, streamsHost string) streamsNo
 	config.Addr = fmt.Sprint("127.0.0.1:", addrPort(free.Addr()).Port())
 	free.Close()
 	s, err := Listen(config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-	if err != nil {
+	if errors.Is(err, syscall.EADDRINUSE) { // another program has taken it, or a child that is starting has a copy
+		return startStreamsNode(t, config, streamsHost)
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	n := streamsNode{s, addrPort(s.listener.Addr()).Port(), make(chan heldStream, 1000)}
