@@ -22,8 +22,8 @@ import (
 	"github.com/fernway/treetop/internal/coordinator/desk"
 	"github.com/fernway/treetop/internal/coordinator/engine"
 	"github.com/fernway/treetop/internal/coordinator/fleet"
+	"github.com/fernway/treetop/internal/coordinator/question"
 	"github.com/fernway/treetop/internal/coordinator/roster"
-	"github.com/fernway/treetop/internal/coordinator/totals"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/wire"
 	"github.com/fernway/treetop/internal/sys/datafolder"
@@ -96,9 +96,11 @@ type Node struct {
 	engine        *engine.Engine
 	standing      atomic.Pointer[standingFile]
 	desk          *desk.Desk
-	suspensions   suspensions
+	questions     *question.Service
 	// doubted means that fleet.db was new, a copy or stale at the start, in a fleet that is not new.
 	doubted bool
+	// restored is zero, or when a lone coordinator's fleet.db was put back from a copy.
+	restored time.Time
 	// readingFile is held from reading the roster file until that is noted.
 	readingFile sync.Mutex
 	// tickets numbers the rosters that arrive over HTTP, and lastPut is the highest that was taken, changed or not.
@@ -113,20 +115,14 @@ type Node struct {
 	foundOpen atomic.Bool
 	// loaded is closed once the engine has read its files.
 	loaded chan struct{}
-	// held counts the questions that are waiting for the node to be ready.
-	held atomic.Int64
 	// retaining guards retentionFile.
 	retaining sync.Mutex
-	// enforcing guards enforced, which has the rules as of the last enforce.
-	enforcing sync.Mutex
-	enforced  roster.Rules
 	// accepting lets one saveAccepted run at a time, and accepted is the text that it last wrote.
 	accepting sync.Mutex
 	accepted  string
 	// rollbacks is as in acceptances. It is set before the coordinator has caught up, and never changes after.
 	rollbacks map[string]uint64
 
-	removed removedBranches
 	standby
 	storedTotals
 }
@@ -168,13 +164,10 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openLedger(); err != nil {
 		return nil, err
 	}
-	n.totals = totals.New(filepath.Join(config.Dir, totals.FileName), n.fleetID(), n.log)
+	n.openTotals()
 	config.Identity.KeepSuccessorIn(filepath.Join(config.Dir, "next-authority"))
 	n.ledger.WatchRotations(config.Identity.MissedRotation)
 	if err := config.Identity.KeepStolenIn(filepath.Join(config.Dir, "stolen-authorities")); err != nil {
-		return nil, err
-	}
-	if err := n.loadStanding(); err != nil {
 		return nil, err
 	}
 	n.desk = &desk.Desk{
@@ -210,6 +203,16 @@ func Open(config Config) (_ *Node, err error) {
 	if err := n.openMirror(); err != nil {
 		return nil, err
 	}
+	n.questions = question.New(question.Config{
+		HTTP: n.http, Ledger: n.ledger, Fleet: n.fleet, Engine: n.engine, Totals: n.totals, Peers: n.peers, Health: n.health,
+		Authority: config.Identity.Authority, CaughtUp: n.caughtUp.Load, Loaded: n.loaded, Restored: n.restored, KeepTotals: n.keepSoon, NoteTotals: n.noteTotals,
+		AwaitTotals: n.awaitStoredTotals,
+		Counters:    config.Counters, Hour: config.Hour, Retention: config.Retention, Plan: config.Plan, Now: config.Now, Uptime: config.Uptime,
+	})
+	n.http.Finish = n.questions.Finish
+	if err := n.loadStanding(); err != nil {
+		return nil, err
+	}
 	n.registerMetrics()
 	n.addRoutes()
 	return n, nil
@@ -226,7 +229,7 @@ func (n *Node) openLedger() (err error) {
 	if err != nil {
 		return err
 	}
-	records, err := n.local.Read(context.Background(), roster.DoubtsKey, roster.FleetKey)
+	records, err := n.local.Read(context.Background(), roster.DoubtsKey, roster.FleetKey, roster.RestoredKey)
 	if err != nil {
 		return err
 	}
@@ -243,6 +246,7 @@ func (n *Node) openLedger() (err error) {
 		return err
 	}
 	if len(n.config.Etcd) == 0 {
+		n.restored, _ = time.Parse(time.RFC3339, string(records[roster.RestoredKey])) // most have none
 		n.ledger = roster.NewLedger(n.local, n.log)
 		return nil
 	}
@@ -296,10 +300,7 @@ func (n *Node) close() {
 			_ = store.Close() // every write has been synced or reported
 		}
 	}
-	if n.totals != nil {
-		n.saving.Wait()
-		n.totals.Close()
-	}
+	n.saving.Wait()
 	if n.fleet != nil {
 		n.fleet.Close()
 	}
@@ -338,6 +339,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.config.Identity.LogChanges(ctx, n.log)
+		return nil
+	})
+	group.Go(func() error {
+		n.tendTotals(ctx)
 		return nil
 	})
 	httpapi.WarnOfExpiry(ctx, n.log, "link", n.config.Identity.NotAfter)
@@ -456,6 +461,10 @@ func (n *Node) work(ctx context.Context) error {
 		})
 		group.Go(func() error {
 			n.keepTotals(ctx)
+			return nil
+		})
+		group.Go(func() error {
+			n.mirrorTotals(ctx)
 			return nil
 		})
 		// Views are warmed only now, or they would be planned for the first few branches.

@@ -23,11 +23,37 @@ func TestARepeatedQuestionIsAnsweredWhenItIsDue(t *testing.T) {
 			q := Question{K: 20, Cold: true, Wait: test.wait}
 			left := q.TimeLeft() - time.Second - test.spent
 			q.Due = w.now.Add(left)
-			q.Repeat(test.spent)
+			q.Sequel = true
+			q.Spend(w.now, test.spent)
 			all, asked := w.record(), w.put(q)
 			w.run(2 * time.Minute)
 			if g := all[asked]; g.Answer == nil || g.wait >= left || delay == 0 && !g.exact() {
 				t.Errorf("%+v, with %v left and replies delayed by %v: %v", test, left, delay, g)
+			}
+		}
+	}
+}
+
+// A question is asked anew after a takeover, or is held while a coordinator starts.
+func TestTimeSpentElsewhereDoesNotPutOffAQuestionsEnd(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{0, time.Second, 10 * time.Second, time.Minute} {
+		for spent := time.Second; spent < wait+35*time.Second; spent += 8 * time.Second {
+			for _, delay := range []time.Duration{0, 15 * time.Second, time.Hour} {
+				w := newWorld(Config{NoUpkeep: true})
+				for range 3 {
+					w.add(200*time.Millisecond, 512, "west", 300)
+				}
+				for _, slow := range w.sites[:2] {
+					slow.lagging, slow.delay = true, delay
+				}
+				q := Question{K: 20, Cold: true, Wait: wait, Admitted: true}
+				q.Spend(w.now, spent)
+				all, asked := w.record(), w.put(q)
+				w.run(3 * time.Minute)
+				if g := all[asked]; g.Answer == nil || spent+g.wait >= q.Limit() || delay == 0 && !g.exact() {
+					t.Errorf("with a wait of %v, %v spent, and replies delayed by %v: %v", wait, spent, delay, g)
+				}
 			}
 		}
 	}
