@@ -50,3 +50,7 @@
 | [4000](4000-hash-sign-passed-the-personal-guard.md) | A # in a question took it past the guard on personal data |
 | [4270](4270-only-1024-revocations-came-back.md) | One branch brought back only 1,024 revocations |
 | [4007](4007-a-parked-reply-put-clients-on-disk.md) | A parked reply put clients' addresses on a coordinator's disk |
+| [4150](4150-an-upgrade-left-nginx-leaking-pages.md) | An upgrade left nginx leaking pages |
+| [4151](4151-varnishs-logger-saved-cookies.md) | Varnish's logger saved cookies |
+| [4152](4152-the-packaged-receiver-served-the-caches-user.md) | The packaged receiver served the cache's user |
+| [4153](4153-squids-user-chose-roots-request.md) | Squid's user chose root's request |

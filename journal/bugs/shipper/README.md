@@ -305,3 +305,12 @@
 | [4266](4266-a-gap-was-dated-by-another-site.md) | An import dated a gap by another site's log |
 | [4274](4274-the-doctor-failed-a-receiver.md) | The doctor failed a healthy shipper that receives lines |
 | [4275](4275-an-import-after-join-was-refused.md) | An import straight after `treetop join` was refused |
+| [4154](4154-squids-rule-cut-off-a-shop.md) | Squid's rule cut off a shop |
+| [4155](4155-going-back-stopped-counting.md) | Going back stopped counting |
+| [4156](4156-an-unreloaded-nginx-doubled-counts.md) | An unreloaded nginx doubled counts |
+| [4157](4157-nginxs-lines-had-one-origin.md) | Nginx's lines had one origin, one time and an early status |
+| [4158](4158-varnishs-fetches-lacked-their-requests-facts.md) | Varnish's fetches lacked their requests' facts |
+| [4159](4159-squid-cut-content-types.md) | Squid cut content types, and hid failed attempts |
+| [4160](4160-a-closed-spool-killed-squid.md) | A closed spool killed Squid |
+| [4161](4161-a-long-spool-stalled-nginx.md) | A long spool stalled nginx |
+| [4162](4162-a-killed-cache-left-no-mark.md) | A killed nginx or Squid left no mark |

@@ -42,3 +42,4 @@
 | [3790](3790-stock-logs-of-other-proxies.md) | The stock logs of Caddy, HAProxy, Traffic Server and Envoy | |
 | [3791](3791-records-over-http.md) | A shipper takes records over HTTP | |
 | [3830](3830-a-package-for-each-cache.md) | A package for each cache; why the follower has none; names, and dead code | |
+| [4165](4165-origins-count-their-own-requests.md) | Origins count their own requests |  |
