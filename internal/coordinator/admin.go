@@ -214,11 +214,13 @@ func (n *Node) holder(request client.RevocationRequest) (string, error) {
 }
 
 // readJSON leaves value as it is if the body is empty.
-func readJSON(r *http.Request, value any) error {
-	decoder := json.NewDecoder(io.LimitReader(r.Body, maxAdminBody))
+func readJSON(r *http.Request, value any) error { return readJSONUpTo(r, value, maxAdminBody) }
+
+func readJSONUpTo(r *http.Request, value any, most int64) error {
+	decoder := json.NewDecoder(io.LimitReader(r.Body, most))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(value); err != nil && err != io.EOF {
-		return httpapi.Problemf(http.StatusBadRequest, "the body must be JSON of up to %d bytes: %v", maxAdminBody, err)
+		return httpapi.Problemf(http.StatusBadRequest, "the body must be JSON of up to %d bytes: %v", most, err)
 	}
 	return nil
 }

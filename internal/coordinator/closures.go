@@ -23,7 +23,7 @@ func (n *Node) branches() client.Branches {
 
 func (n *Node) changeClosures(w http.ResponseWriter, r *http.Request) error {
 	var request client.ClosureChange
-	if err := readJSON(r, &request); err != nil {
+	if err := readJSONUpTo(r, &request, roster.MaxBytes); err != nil {
 		return err
 	}
 	change, err := n.ledger.ChangeClosures(r.Context(), request, n.config.Now())

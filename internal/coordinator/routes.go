@@ -46,7 +46,7 @@ func (n *Node) addRoutes() {
 
 	s.Handle("PUT /v1/settings", httpapi.Admin, n.current(n.changeSettings))
 	s.Handle("PUT /v1/roster", httpapi.Admin, httpapi.FewAtOnce(n.changeRoster))
-	s.Handle("POST /v1/closures", httpapi.Admin, n.current(n.changeClosures))
+	s.Handle("POST /v1/closures", httpapi.Admin, n.current(httpapi.FewAtOnce(n.changeClosures)))
 	s.Handle("GET /v1/fleet/backup", httpapi.Admin, n.current(n.serveBackup))
 	s.Handle("GET /v1/totals/backup", httpapi.Admin, httpapi.NoParameters(n.serveTotalsBackup))
 	s.Handle("GET /v1/roster/accept", httpapi.Admin, n.plain(n.acceptRoster))

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -156,5 +157,21 @@ func TestEveryCoordinatorHeedsAClosureAtOnce(t *testing.T) {
 		change := client.ClosureChange{Branches: []string{"shut"}, Closure: client.Closure{Since: since}, Reopen: i%2 == 1}
 		must(both[i/2%2].api.ChangeClosures(t.Context(), change))(t)
 		both[1-i/2%2].want(windowFrom(since), []string{"exact /a=1", "incomplete shut:unreachable"}[i%2])
+	}
+}
+
+func TestAWholeFleetCanBeClosedInOneStep(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	c := r.coordinator(0)
+	r.branch("b1")
+	c.awaitReady()
+	names := []string{"b1"}
+	for i := range 2400 {
+		names = append(names, fmt.Sprint("fernway-shop-", i))
+	}
+	must(c.api.SetRoster(t.Context(), rosterOf(names...), client.RosterEdit{}))(t)
+	change := client.ClosureChange{Branches: names, Closure: client.Closure{Since: time.Now()}}
+	if got := must(c.api.ChangeClosures(t.Context(), change))(t); len(got.Changed) != len(names) {
+		t.Errorf("%d branches were closed", len(got.Changed))
 	}
 }

@@ -50,7 +50,11 @@ func (s *Server) identify(r *http.Request) caller {
 			return caller{name: name, rights: []Right{Ask}}
 		}
 	}
-	token, known := s.tokens.get()[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
+	hash := sha256.Sum256([]byte(strings.TrimSpace(secret)))
+	token, known := s.tokens.get()[hash]
+	if !known && secret != "" {
+		token, known = s.tokens.getNewest()[hash] // it may have been made a moment ago
+	}
 	switch {
 	case !known || !strings.EqualFold(scheme, "Bearer"):
 		return caller{why: "this node needs a valid token, as --token or 'Authorization: Bearer TOKEN'; 'treetop token' makes one"}

@@ -41,3 +41,16 @@ func TestABadLineOrAShortAbsenceCostsNoOtherToken(t *testing.T) {
 		t.Error("a node starts with a file of some other kind")
 	}
 }
+
+func TestATokenWorksAsSoonAsItIsMade(t *testing.T) {
+	config := Config{Addr: "127.0.0.1:0", Tokens: filepath.Join(t.TempDir(), "tokens")}
+	check(t, os.WriteFile(config.Tokens, nil, 0o600))
+	s := serve(t, t.Context(), config, nil)
+	for _, name := range []string{"maria", "till", "script"} {
+		secret, err := AddToken(config.Tokens, Token{Name: name, Rights: []Right{Ask}})
+		check(t, err)
+		if status, _ := call(t, http.DefaultClient, "GET", s.URL()+"/rightask", "Authorization", "Bearer "+secret); status != http.StatusOK {
+			t.Errorf("the new token of %s got %d", name, status)
+		}
+	}
+}

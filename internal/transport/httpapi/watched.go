@@ -32,6 +32,8 @@ type watched[T any] struct {
 	read  time.Time
 	files [][]byte // nil while they cannot be read
 	value T
+	// first is how the first file was just before it was read, or nil.
+	first os.FileInfo
 }
 
 func watch[T any](log *slog.Logger, fallback fallback, parse func([][]byte) (T, error), paths ...string) (*watched[T], error) {
@@ -51,8 +53,20 @@ func (w *watched[T]) get() T {
 	return w.value
 }
 
+// getNewest is get for a caller that has not found what it needs. It looks at the first file now, and reads it only if it has changed.
+func (w *watched[T]) getNewest() T {
+	now, err := os.Stat(w.paths[0])
+	w.mu.Lock()
+	if err == nil && (!os.SameFile(now, w.first) || now.Size() != w.first.Size() || !now.ModTime().Equal(w.first.ModTime())) {
+		w.read = time.Time{}
+	}
+	w.mu.Unlock()
+	return w.get()
+}
+
 func (w *watched[T]) reread() (err error) {
 	w.read = time.Now()
+	w.first, _ = os.Stat(w.paths[0]) // reading it fails too
 	files := make([][]byte, len(w.paths))
 	for i, path := range w.paths {
 		files[i], err = os.ReadFile(path)
