@@ -58,3 +58,4 @@
 | [4004](4004-a-report-had-a-scope-of-its-own.md) | A report chose its branches by rules of its own |
 | [4010](4010-a-long-where-got-a-bare-431.md) | A long `where` got a bare 431 |
 | [4012](4012-rounds-counted-only-the-last-asking.md) | `rounds` counted only the last asking |
+| [4013](4013-close-refused-a-long-list.md) | `close` refused more than about 340 branches |

@@ -54,3 +54,4 @@
 | [4151](4151-varnishs-logger-saved-cookies.md) | Varnish's logger saved cookies |
 | [4152](4152-the-packaged-receiver-served-the-caches-user.md) | The packaged receiver served the cache's user |
 | [4153](4153-squids-user-chose-roots-request.md) | Squid's user chose root's request |
+| [4014](4014-a-new-token-was-refused.md) | A token was refused for up to a second after it was made |
