@@ -420,3 +420,39 @@ func TestAReplyAboutPersonalDataIsNeverParked(t *testing.T) {
 		}
 	}
 }
+
+// No branch tells the second coordinator of the first one's changes, so each reaches it only by the question's own read of the store.
+func TestAQuestionGoesByTheSettingsAndLabelsThatWereJustConfirmed(t *testing.T) {
+	r := newRig(t, 2, "b1")
+	r.useEtcd()
+	first, second := r.coordinator(0), r.coordinator(1)
+	r.branch("b1", r.dialling(0)).send("p", 1, "/a", 1)
+	r.awaitForwarded(first, second, "exact /a=1")
+	for i := range 5 {
+		r.changeSettings(first, func(s *client.Settings) { s.PersonalSeconds = 3600 })
+		second.wantReply("GET", "/v1/top?of=client", "", 200, "")
+		r.changeSettings(first, func(s *client.Settings) { s.PersonalSeconds = 0 })
+		second.wantReply("GET", "/v1/top?of=client", "", 400, "does not count")
+
+		label := fmt.Sprint("label", i)
+		must(first.api.SetRoster(t.Context(), []byte("name,kbps,"+label+"\nb1,100000,x\n"), client.RosterEdit{Remove: true, Overwrite: true}))(t)
+		if i%2 == 0 {
+			second.wantReply("GET", "/v1/traffic?group="+label, "", 200, `"name":"x"`)
+		} else if status, text := second.do("GET", fmt.Sprint("/v1/traffic?group=label", i-1), ""); status == 200 {
+			t.Errorf("a label that has gone still groups branches: %s", text)
+		}
+	}
+}
+
+// No branch is asked about a month from before the retention.
+func TestAReportFromStoredTotalsAloneNeedsTheFleetsStoreToo(t *testing.T) {
+	r := newRig(t, 1, "b1")
+	r.retention = 48 * time.Hour
+	var stalled atomic.Bool
+	c := r.farFromEtcd(0, r.stallableEtcd(&stalled))
+	r.branch("b1")
+	c.awaitTop("", "exact")
+	stalled.Store(true)
+	defer stalled.Store(false)
+	c.wantReply("GET", "/v1/report?month=2020-01", "", 200, `"unverified"`)
+}

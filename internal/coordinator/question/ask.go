@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -73,6 +74,9 @@ func (svc *Service) serve(ctx context.Context, q *Request, may func(httpapi.Righ
 	defer context.AfterFunc(svc.stopped, cancel)()
 	switch reply, err := svc.route(inTime, q); {
 	case err == nil:
+		if err := svc.checkRead(q); err != nil {
+			return nil, err
+		}
 		return reply, nil
 	case ctx.Err() != nil:
 		return nil, err
@@ -85,6 +89,20 @@ func (svc *Service) serve(ctx context.Context, q *Request, may func(httpapi.Righ
 	default:
 		return nil, err
 	}
+}
+
+// checkRead refuses a request that the fleet's settings or labels no longer allow.
+// It was read by what the ledger had before the store was read for it.
+func (svc *Service) checkRead(q *Request) error {
+	if q.Selection.Space.Personal() && svc.Ledger.Settings().PersonalSeconds == 0 {
+		return errPersonalOff
+	}
+	for _, label := range append([]string{q.Label}, q.Sources...) {
+		if label != "" && label != NameLabel && !slices.Contains(svc.Ledger.Roster().Labels, label) {
+			return httpapi.Laterf(http.StatusServiceUnavailable, "the roster's label %q was changed during this question: ask again", label)
+		}
+	}
+	return nil
 }
 
 // route has the active coordinator answer. If that one fails, falls silent or is cut off, the request goes to the next, and at last is answered here.

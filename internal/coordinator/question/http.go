@@ -9,6 +9,7 @@ import (
 
 	"github.com/fernway/treetop/client"
 	"github.com/fernway/treetop/internal/coordinator/engine/replybudget"
+	"github.com/fernway/treetop/internal/coordinator/roster"
 	"github.com/fernway/treetop/internal/sys/safetext"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
@@ -19,8 +20,11 @@ func (svc *Service) Handler(k Kind) httpapi.Handler {
 }
 
 func (svc *Service) serveAsked(w http.ResponseWriter, r *http.Request, k Kind) error {
-	arrived, caughtUp := time.Now(), svc.CaughtUp()
+	arrived, caughtUp, rules := time.Now(), svc.CaughtUp(), svc.Rules()
 	q, err := svc.Parse(k, r.URL.RawQuery, svc.HTTP.Asker(r))
+	if err != nil && caughtUp && svc.hasNewerThan(r.Context(), rules) {
+		q, err = svc.Parse(k, r.URL.RawQuery, q.Asker)
+	}
 	if err != nil {
 		return err
 	} else if !caughtUp { // so it may have been read without the fleet's zone and labels
@@ -29,6 +33,13 @@ func (svc *Service) serveAsked(w http.ResponseWriter, r *http.Request, k Kind) e
 	}
 	may := func(right httpapi.Right) error { return svc.HTTP.Authorize(r, right) }
 	return svc.respond(w, r, q, len(r.RequestURI), may, course{arrived: arrived, relays: !q.asCSV})
+}
+
+// hasNewerThan reports whether the store has a change that some rules lack. Another coordinator may have added a label or set a zone a moment ago.
+func (svc *Service) hasNewerThan(ctx context.Context, rules roster.Rules) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*holdAfter)
+	defer cancel()
+	return svc.Ledger.Refresh(ctx) == nil && svc.Rules() != rules
 }
 
 // respond serves a request whose text has so many bytes, and writes its reply.

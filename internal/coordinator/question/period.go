@@ -59,14 +59,16 @@ func (svc *Service) FetchTop(ctx context.Context, asker string, counter int, p t
 	}
 }
 
-// askTotals asks the branches of a question for their totals. With an error, the record and the answer are empty.
+// askTotals asks the branches of a question for their totals. With an error, the record and the answer have no branch.
 func (svc *Service) askTotals(ctx context.Context, branches *Request, p totals.Period) (*totals.Record, *client.Traffic, error) {
 	q := &Request{Read: branches.Read, Label: NameLabel, Order: NameLabel, course: branches.course}
 	q.Key, q.Where, q.Wait, q.Asker, q.Parts = item.AllKeys, branches.Where, branches.Wait, branches.Asker, branches.Parts
 	q.Selection = item.Selection{Since: p.Since, Until: p.Until}
 	record, asked := &totals.Record{Period: p}, svc.Now()
 	if p.Since < svc.OldestKept() {
-		return record, new(client.Traffic), schedule.ErrWindow
+		// No branch is asked, but the roster that chooses among the stored totals must still be current.
+		doubt, err := svc.Confirm(ctx)
+		return record, &client.Traffic{Unverified: doubt}, cmp.Or(err, schedule.ErrWindow)
 	}
 	// An answer has every revision that was known before it was asked for, or else says that its disk has lost that time.
 	revisions := map[string]uint64{}

@@ -34,6 +34,7 @@ type Record struct {
 	Roofs []item.Roof
 	Older []OlderRoof
 	// Passed has the last head of each of some closed steps, the newest first. An answer names only a snapshot that was really taken.
+	// All came under the head's certificate, since an answer takes each for that sender's word.
 	Passed []proof.Snapshot
 	// ID is that of the last recap, or 0 if some of its edges are not known.
 	ID, Losses uint64
@@ -114,11 +115,11 @@ func (r *Record) Hear(reply *report.Reply, asked *wire.RecapAsk, hour int64) (*R
 	if m == nil && reply.SlowMillis > 0 { // the last recap still holds, but for its step
 		m = &wire.Recap{}
 		if proto.Unmarshal(r.Told, m) != nil || next.take(head, m, reply.SlowMillis, hour) != nil {
-			next.Head = head
+			next.setHead(head)
 		}
 		return next, nil
 	} else if m == nil {
-		next.Head = head
+		next.setHead(head)
 		return next, nil
 	}
 	// A background read is often overtaken. Its recap is then out of date, but what it says of the lineage is not.
@@ -192,7 +193,8 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 	if lost {
 		r.void()
 	}
-	r.Head, r.Step, r.Roofs, r.Losses, r.ID = head, recap.Step, recap.Roofs, recap.Losses, 0
+	r.setHead(head)
+	r.Step, r.Roofs, r.Losses, r.ID = recap.Step, recap.Roofs, recap.Losses, 0
 	r.Doubted = recap.Doubted
 	if !slices.Equal(r.Edges, recap.Edges) {
 		r.Edges = slices.Clip(recap.Edges)
@@ -201,6 +203,13 @@ func (r *Record) take(head proof.Source, m *wire.Recap, slowMillis, hour int64) 
 		r.ID = id
 	}
 	return nil
+}
+
+func (r *Record) setHead(head proof.Source) {
+	if head.Sender != r.Head.Sender {
+		r.Passed = nil
+	}
+	r.Head = head
 }
 
 // confirmed returns those of a recap's doubted edges that the record has already. An earlier request of this coordinator's has

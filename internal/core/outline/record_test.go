@@ -518,3 +518,24 @@ func TestAMalformedRecapIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// The former certificate may have been revoked.
+func TestARecordKeepsNoSnapshotOfAnotherCertificate(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		l := newLife(t, 1)
+		l.fetchAll(4)
+		if len(l.record.Passed) == 0 {
+			t.Fatal("the record has no earlier snapshot")
+		}
+		l.record.Head.Sender++
+		if restarts {
+			l.start(l.batches[l.epoch])
+		}
+		l.count()
+		l.millis++
+		l.exchange(Want{})
+		if len(l.record.Passed) > 0 {
+			t.Errorf("after a restart (%t), it has %+v", restarts, l.record.Passed)
+		}
+	}
+}
