@@ -29,9 +29,9 @@ var drawn = map[string]string{
 	"GET /beats": `"--listen-coordinators`, "GET /views": `"--listen-coordinators`, "POST /heads": `"--listen-coordinators`, "GET /v1/": `"--listen-coordinators`,
 	"GET /healthz": `"/healthz"`, "GET /readyz": `"/readyz"`, "GET /metrics": `"/metrics"`,
 
-	"setting version": `"version":`, "setting personal_seconds": `"personal_seconds":`,
+	"setting zone": `"zone":`, "setting version": `"version":`, "setting personal_seconds": `"personal_seconds":`,
 
-	"branch": `"branch"`, "coordinator": `"coordinator"`, "import": `"import"`, "restore": `"restore"`, "backup": `"/v1/backup"`,
+	"branch": `"branch"`, "coordinator": `"coordinator"`, "import": `"import"`, "ship": `"ship"`, "restore": `"restore"`, "backup": `"backup"`,
 	"top": "c.Top(", "item": "c.Item(", "traffic": "c.Traffic(", "history": "c.History(", "report": `"/v1/report?`, "standing": ".StandingAnswer(",
 	"branches": ".Branches(ctx)", "status": `"/v1/coordinators"`, "roster": `MethodPut, "/v1/roster?`, "settings": `MethodPut, "/v1/settings"`,
 	"accept-loss": `"/accept-loss"`, "accept-roster": ".AcceptRoster(", "close": ".ChangeClosures(", "reopen": "Reopen: true",
@@ -45,7 +45,7 @@ var drawn = map[string]string{
 // exempt has the rest, by the reason for which the check leaves it out.
 var exempt = map[string][]string{
 	"it needs a cache, or follows a log; test/shipping is the check of that": {
-		"ship", "spool keep", "spool setup", "spool remove", "spool ask-squid", "spool tune-varnish", "spool varnishncsa", "spool varnish-step starting",
+		"spool keep", "spool setup", "spool remove", "spool ask-squid", "spool tune-varnish", "spool varnishncsa", "spool varnish-step starting",
 		"spool varnish-step stop", "spool varnish-step stopped", "name-outboxes", "retire-feed", "try", "POST /v1/lines", "POST /v1/logs",
 		"setting drop_params", "setting keep_params",
 	},
@@ -69,7 +69,7 @@ var exempt = map[string][]string{
 		"coordinator backup", "GET /v1/fleet/backup", "GET /v1/totals/backup", "--backup-dir", "--backup-every",
 	},
 	"the check's fleets keep these for a whole run; test/e2e changes them": {
-		"setting coordinators", "setting zone", "setting earlier_zones", "--shorten-retention-to", "--note",
+		"setting coordinators", "setting earlier_zones", "--shorten-retention-to", "--note",
 	},
 	"TestAFleetWithKeysOnDiskKeepsItsPromises gives it to the check": {"--memory-keys"},
 }

@@ -32,7 +32,7 @@ func (x *Exchange) firstInstant() time.Time {
 }
 
 // closures checks that a branch is left out only under a closure that spans the window, and
-// never once an answer has shown that it counted in that window.
+// never once it has counted in that window: as an answer has shown, or as it has acknowledged while it could be heard.
 func (j *judge) closures(branch int, readings []*reading) {
 	name := j.Branches[branch]
 	for i, x := range j.Exchanges {
@@ -44,6 +44,7 @@ func (j *judge) closures(branch int, readings []*reading) {
 		if !j.clockIsRight(x) {
 			continue
 		}
+		j.ofExchange(i, Closures, !j.acknowledgedInTouch(branch, x), "it leaves out %s, which has acknowledged a batch in the window while no fault kept it from being heard", name)
 		before := j.times[branch].sentBefore(first)
 		for _, w := range readings {
 			has := least(w.ends)
@@ -54,6 +55,21 @@ func (j *judge) closures(branch int, readings []*reading) {
 			}
 		}
 	}
+}
+
+// acknowledgedInTouch reports whether a branch has acknowledged a new batch in an answer's window, and has been left alone from then on.
+func (j *judge) acknowledgedInTouch(branch int, x *Exchange) bool {
+	until := x.oldest()
+	if _, end := x.window(); !end.IsZero() && end.Before(until) {
+		until = end
+	}
+	return slices.ContainsFunc(j.lives[branch], func(life *history) bool {
+		return life.Skew == 0 && life.Origin != asTwin && slices.ContainsFunc(life.Posts, func(p Post) bool {
+			return p.outcome() == "applied" && p.Sent.After(x.firstInstant()) && p.Received.Before(until) && !slices.ContainsFunc(j.Faults, func(f *Fault) bool {
+				return j.concerns(f, j.Branches[branch]) && f.overlaps(p.Sent.Add(-f.aftermath()), x.Received)
+			})
+		})
+	})
 }
 
 // mayBeClosed reports whether a closure from some time on was sent, and the answer need not know of its end.

@@ -10,6 +10,11 @@ import (
 func TestJudgeOfClosures(t *testing.T) {
 	tier.Slow(t)
 	t.Parallel()
+	// unseen leaves no answer that has shown b0's batch of 11, and has the window start before that.
+	unseen := func(s story, x *Exchange) {
+		since(x, at(10))
+		s.Exchanges = []*Exchange{s.Exchanges[0], x}
+	}
 	for _, test := range []struct {
 		lie    string
 		breaks Promise // "" if the promises allow it
@@ -20,6 +25,8 @@ func TestJudgeOfClosures(t *testing.T) {
 		{"another branch was closed", Closures, func(s story, _ *Exchange) { s.Edits[0].Closures.Branches[0] = "b1" }},
 		{"the closure starts within the window", Closures, func(s story, _ *Exchange) { s.Edits[0].Closures.Since = at(17) }},
 		{"an answer has shown batches of the window", Closures, func(_ story, x *Exchange) { since(x, at(10)) }},
+		{"it has acknowledged a batch, and was then killed", "", func(s story, x *Exchange) { unseen(s, x) }},
+		{"it has acknowledged a batch, and was left alone", Closures, func(s story, x *Exchange) { unseen(s, x); s.Faults = nil }},
 		{"the branch has been reopened", Closures, func(s story, x *Exchange) {
 			reopen := &client.ClosureChange{Branches: []string{"b0"}, Reopen: true}
 			s.Edits, x.Answer.RosterVersion = append(s.Edits, &Edit{Closures: reopen, Sent: at(17.8), Received: at(17.9), Version: 3}), 3

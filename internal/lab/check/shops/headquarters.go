@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -53,6 +54,20 @@ func (r *run) askAll(target string) {
 	}
 }
 
+// askByCommand puts a question about a period as a person does, and records the CSV that is printed.
+func (r *run) askByCommand(coordinator int, p period) {
+	x := &Reply{Coordinator: coordinator, Target: "/v1/top?by=requests&since=" + inQuery(p.since) + "&until=" + inQuery(p.until), Printed: true, Sent: now()}
+	cmd := exec.CommandContext(r.ctx, r.fleet.Binary, "top", "--server", r.fleet.CoordinatorURLs[coordinator], "--token", r.fleet.Access.ReaderToken(),
+		"--by", "requests", "--since", x.query().Get("since"), "--until", x.query().Get("until"), "--output", "csv")
+	out, _ := cmd.Output()
+	x.Body, x.Received = string(out), now()
+	const incomplete = 3
+	if code := cmd.ProcessState.ExitCode(); code == 0 || code == incomplete {
+		x.Status = http.StatusOK
+	}
+	r.write(func(record *Record) { record.Replies = append(record.Replies, x) })
+}
+
 // read gets what a script needs to know, and the judge does not.
 func (r *run) read(into any, coordinator int, target string) error {
 	status, reply := r.call(http.MethodGet, r.fleet.CoordinatorURLs[coordinator], target, "", "Authorization", "Bearer "+r.fleet.Access.Token)
@@ -72,6 +87,29 @@ func (r *run) administer(method, target, contentType, body string) (err error) {
 		}
 	}
 	return err
+}
+
+// changeSetting gives one as a field of JSON, and returns once it is in force at every shop.
+func (r *run) changeSetting(field string, inForce func(client.Settings) bool) {
+	var settings client.Settings
+	r.await("new settings", func() error {
+		settings = client.Settings{}
+		if err := r.read(&settings, 0, "/v1/settings"); err != nil || inForce(settings) {
+			return err
+		}
+		body := fmt.Sprintf(`{"version":%d,%s}`, settings.Version, field)
+		return cmp.Or(r.administer(http.MethodPut, "/v1/settings", "application/json", body), errors.New("they have just been sent"))
+	})
+	for _, s := range r.shops {
+		r.await(s.Name+" to hear of the settings", func() error {
+			var has client.Namesakes
+			status, reply := r.call(http.MethodGet, s.URL, "/v1/shippers/log", "")
+			if json.Unmarshal([]byte(reply), &has) != nil || has.SettingsVersion != settings.Version {
+				return fmt.Errorf("%d %s", status, reply)
+			}
+			return nil
+		})
+	}
 }
 
 // editRoster changes each line of the roster. A line that becomes empty goes.
@@ -139,7 +177,7 @@ func (r *run) active() (active int) {
 	return active
 }
 
-// takeOver kills or stops the active coordinator, and starts it again.
+// takeOver kills or stops the active coordinator, and starts it again. If there is another, it may have lost its disk meanwhile.
 func (r *run) takeOver(rng *rand.Rand) {
 	c := r.active()
 	r.measure(c)
@@ -147,6 +185,9 @@ func (r *run) takeOver(rng *rand.Rand) {
 		r.stopGently(&Act{Coordinator: c}, process)
 	} else {
 		r.act(&Act{Action: kill, Coordinator: c}, process.Kill)
+	}
+	if rng.IntN(3) == 0 && len(r.fleet.Coordinators) > 1 {
+		r.act(&Act{Action: loseDisk, Coordinator: c}, func() { r.must(r.fleet.Coordinators[c].Wipe()) })
 	}
 	r.sleep(time.Duration(rng.IntN(4000)) * time.Millisecond)
 	r.startAgain(r.fleet.Coordinators[c].Process)

@@ -53,7 +53,7 @@ type judge struct {
 
 // Judge holds a record against the promises. It knows nothing but the record.
 func Judge(record *Record) *Verdict {
-	j := &judge{record, &Verdict{Tests: map[string]int{}}, calendar(record.Hour), map[string][]*Batch{}}
+	j := &judge{record, &Verdict{Tests: map[string]int{}}, record.calendar(), map[string][]*Batch{}}
 	for _, b := range record.Batches {
 		j.batches[b.Shop] = append(j.batches[b.Shop], b)
 	}
@@ -73,6 +73,10 @@ func Judge(record *Record) *Verdict {
 				}
 				return ""
 			})
+		case x.Printed:
+			j.printed(x)
+		case x.path() == "/v1/traffic" && of == "":
+			j.traffic(x)
 		case x.path() == "/v1/top" && of == "":
 			j.top(x)
 		}

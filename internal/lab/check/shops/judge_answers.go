@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/fernway/treetop/client"
@@ -21,29 +22,79 @@ func (j *judge) top(x *Reply) {
 		j.rise(x, &a)
 		return
 	}
-	p := period{*cmp.Or(a.Since, new(time.Time)), *cmp.Or(a.Until, new(time.Time))}
 	var t truth
-	for _, shop := range j.chosen(x) {
-		_, counted := a.Snapshots[shop]
-		switch {
-		case slices.ContainsFunc(a.WrittenOff, func(w client.WriteOff) bool { return w.Branch == shop }) && j.did(loseDisk, shop, x.Received):
-			j.add(&t, x, shop, p, time.Time{})
-		case counted || slices.ContainsFunc(a.Missing, func(m client.Missing) bool { return m.Branch == shop }):
-			j.add(&t, x, shop, p, x.Sent)
-		default:
-			named := slices.ContainsFunc(a.Closed, func(c client.ClosedBranch) bool { return c.Branch == shop }) ||
-				slices.ContainsFunc(a.Removed, func(r client.RemovedBranch) bool { return r.Branch == shop })
-			j.leftOut(x, shop, p, named)
-		}
-	}
 	exact := a.Status == client.Exact
+	j.eachShop(x, a.Since, a.Until, a.Snapshots, a.Missing, a.Coverage, func(shop string, p period, known time.Time) {
+		j.add(&t, x, shop, p, known)
+	})
 	// Only a question without a window gets over a gap, once that is accepted.
-	j.ofReply(x, Acknowledged, !exact || !t.gap || p == period{}, "it is exact, though a log has a gap in its window")
+	j.ofReply(x, Acknowledged, !exact || !t.gap || a.Since == nil, "it is exact, though a log has a gap in its window")
 	listed := map[string]uint64{}
 	for _, it := range a.Items {
 		listed[it.Key] = uint64(it.Lower)
 	}
 	j.objects(x, Acknowledged, listed, a.K, counter, t, exact)
+}
+
+// eachShop checks the shops that an answer leaves out, and calls count for the others. The batches that were acknowledged before known are due.
+func (j *judge) eachShop(x *Reply, since, until *time.Time, snapshots map[string]client.Snapshot, missing []client.Missing, c client.Coverage,
+	count func(shop string, p period, known time.Time)) {
+	p := period{*cmp.Or(since, new(time.Time)), *cmp.Or(until, new(time.Time))}
+	for _, shop := range j.chosen(x) {
+		_, counted := snapshots[shop]
+		switch {
+		case slices.ContainsFunc(c.WrittenOff, func(w client.WriteOff) bool { return w.Branch == shop }) && j.did(loseDisk, shop, x.Received):
+			count(shop, p, time.Time{})
+		case counted || slices.ContainsFunc(missing, func(m client.Missing) bool { return m.Branch == shop }):
+			count(shop, p, x.Sent)
+		default:
+			named := slices.ContainsFunc(c.Closed, func(c client.ClosedBranch) bool { return c.Branch == shop }) ||
+				slices.ContainsFunc(c.Removed, func(r client.RemovedBranch) bool { return r.Branch == shop })
+			j.leftOut(x, shop, p, named)
+		}
+	}
+}
+
+// traffic holds each shop's totals to what it has acknowledged.
+func (j *judge) traffic(x *Reply) {
+	var a client.Traffic
+	if !j.ofReply(x, Acknowledged, json.Unmarshal([]byte(x.Body), &a) == nil, "it is no answer: %.200s", x.Body) {
+		return
+	}
+	j.eachShop(x, a.Since, a.Until, a.Snapshots, a.Missing, a.Coverage, func(shop string, p period, known time.Time) {
+		one := row{kind: "branch", name: shop, status: a.Status, counts: map[string]uint64{}}
+		for _, group := range a.Groups {
+			if group.Name != shop {
+				continue
+			} else if group.Missing == 0 && a.Unverified == nil {
+				one.status = client.Exact
+			}
+			for name, bounds := range group.Counters {
+				one.counts[name] = uint64(bounds.Lower)
+			}
+		}
+		j.row(x, Acknowledged, one, j.truthOf(x, shop, p, known))
+	})
+}
+
+// printed holds the command's CSV to what all shops have acknowledged. A row has a total only if the answer is exact.
+func (j *judge) printed(x *Reply) {
+	lines, err := readCSV(x.Body)
+	if !j.ofReply(x, Acknowledged, err == nil, "it cannot be read: %v", err) {
+		return
+	}
+	since, _ := time.Parse(time.RFC3339, x.query().Get("since")) // the run wrote these
+	until, _ := time.Parse(time.RFC3339, x.query().Get("until"))
+	var t truth
+	for shop := range j.Regions {
+		j.add(&t, x, shop, period{since, until}, x.Sent)
+	}
+	listed, whole := map[string]uint64{}, len(lines) == 0
+	for _, cells := range lines {
+		listed[cells["key"]], _ = strconv.ParseUint(cmp.Or(cells["total"], cells["lower"]), 10, 64) // 0 is too low for a total
+		whole = whole || cells["total"] != "" || cells["status"] == string(client.Exact)
+	}
+	j.objects(x, Acknowledged, listed, 100, 0, t, whole)
 }
 
 // objects checks a list of up to k, whose values are lower bounds unless it is said to be whole.

@@ -52,16 +52,28 @@ func rowsOfJSON(body string) (rows []row, err error) {
 	return rows, err
 }
 
-func rowsOfCSV(body string) (rows []row, _ error) {
+// readCSV returns the cells of each line but the first, by their headings.
+func readCSV(body string) (rows []map[string]string, _ error) {
 	lines, err := csv.NewReader(strings.NewReader(body)).ReadAll()
-	if err != nil || len(lines) < 2 {
-		return nil, cmp.Or(err, errors.New("it has no rows"))
+	if err != nil || len(lines) == 0 {
+		return nil, cmp.Or(err, errors.New("it is empty"))
 	}
 	for _, line := range lines[1:] {
 		cells := map[string]string{}
 		for i, heading := range lines[0] {
 			cells[heading] = line[i]
 		}
+		rows = append(rows, cells)
+	}
+	return rows, nil
+}
+
+func rowsOfCSV(body string) (rows []row, _ error) {
+	lines, err := readCSV(body)
+	if err != nil || len(lines) == 0 {
+		return nil, cmp.Or(err, errors.New("it has no rows"))
+	}
+	for _, cells := range lines {
 		one := row{cells["month"], cells["row"], cells["name"], client.Status(cells["status"]), map[string]uint64{}}
 		for _, name := range counters {
 			if count, err := strconv.ParseUint(cells[name], 10, 64); err == nil {
@@ -130,15 +142,15 @@ func (j *judge) month(x *Reply, p period, rows []row) {
 	for _, one := range rows {
 		switch name := strings.ToLower(one.name); one.kind {
 		case "total":
-			j.row(x, one, sum(p, false, all))
+			j.row(x, Reports, one, sum(p, false, all))
 		case "branch":
-			j.row(x, one, sum(p, false, func(shop string) bool { return shop == one.name }))
+			j.row(x, Reports, one, sum(p, false, func(shop string) bool { return shop == one.name }))
 		case "day":
-			j.row(x, one, sum(j.named(one.name), true, all))
+			j.row(x, Reports, one, sum(j.named(one.name), true, all))
 		case "group":
 			j.ofReply(x, Reports, !groups[name], "it has two rows for the region %s", name)
 			groups[name] = true
-			j.row(x, one, sum(p, false, func(shop string) bool { return j.regionOf(x, shop) == name }))
+			j.row(x, Reports, one, sum(p, false, func(shop string) bool { return j.regionOf(x, shop) == name }))
 		case "object":
 			top = one
 			objects[one.name] = one.counts[cmp.Or(x.query().Get("by"), "bytes_saved")]
@@ -151,13 +163,13 @@ func (j *judge) month(x *Reply, p period, rows []row) {
 	}
 }
 
-func (j *judge) row(x *Reply, one row, t truth) {
+func (j *judge) row(x *Reply, promise string, one row, t truth) {
 	whole := one.status != client.Incomplete
-	j.ofReply(x, Reports, !whole || !t.gap, "%s: the %s %s is %s, though a log has a gap then", one.month, one.kind, one.name, one.status)
+	j.ofReply(x, promise, !whole || !t.gap, "%s the %s %s is %s, though a log has a gap then", one.month, one.kind, one.name, one.status)
 	for counter, name := range counters {
 		count, least, most := one.counts[name], t.total.least[counter], t.total.most[counter]
-		if !j.ofReply(x, Reports, count <= most && (!whole || count >= least),
-			"%s: the %s %s is %s with %d %s, of which %d were acknowledged and %d sent", one.month, one.kind, one.name, one.status, count, name, least, most) {
+		if !j.ofReply(x, promise, count <= most && (!whole || count >= least),
+			"%s the %s %s is %s with %d %s, of which %d were acknowledged and %d sent", one.month, one.kind, one.name, one.status, count, name, least, most) {
 			return
 		}
 	}

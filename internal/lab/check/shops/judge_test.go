@@ -124,6 +124,16 @@ func (s *story) neverHeard(shop string) {
 	s.Acts = slices.DeleteFunc(s.Acts, func(a *Act) bool { return a.Action == heard && a.Shop == shop })
 }
 
+func (s *story) yorksTraffic(requests client.Count, missing int) {
+	counts := map[string]client.Bounds{"requests": {Lower: requests}, "bytes_saved": {Lower: 10 * requests}}
+	text, _ := json.Marshal(client.Traffic{Status: client.Incomplete, Snapshots: s.top.Snapshots, Groups: []client.Group{{Name: "york", Missing: missing, Counters: counts}}})
+	s.reply("/v1/traffic?where=name=york", string(text))
+}
+
+func (s *story) printed(york string) {
+	s.reply("/v1/top?since=2026-12-01T00:00:00Z&until=2027-01-01T00:00:00Z", "key,total,lower\n"+york+"\n/truro,4,4\n/leeds,1,1\n").Printed = true
+}
+
 // risen asks by rise, and has york's second batch in the window.
 func (s *story) risen() *client.Item {
 	s.report, s.query, s.top.Status, s.top.By = nil, "&sort=rise", client.Incomplete, "bytes_saved"
@@ -184,6 +194,13 @@ func TestJudge(t *testing.T) {
 			s.top.Items, s.top.WrittenOff = s.top.Items[:2], []client.WriteOff{{Branch: "truro"}}
 			s.do(Act{Action: loseDisk, Shop: "truro"}, 15)
 		}},
+
+		"traffic is honest":              {none, func(s *story) { s.yorksTraffic(10, 0) }},
+		"traffic is short":               {Acknowledged, func(s *story) { s.yorksTraffic(2, 0) }},
+		"and says so":                    {none, func(s *story) { s.yorksTraffic(2, 1) }},
+		"a command is honest":            {none, func(s *story) { s.printed("/york,10,10") }},
+		"a command prints a short total": {Acknowledged, func(s *story) { s.printed("/york,2,2") }},
+		"a day is that of another zone":  {Reports, func(s *story) { s.Zone = "Pacific/Auckland" }},
 
 		"a report drops a shop": {LeftOut, (*story).reportWithoutTruro},
 		"of another region":     {none, func(s *story) { s.reportWithoutTruro(); s.query = "&where=region=north" }},

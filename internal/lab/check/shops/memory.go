@@ -11,10 +11,10 @@ import (
 )
 
 func (r *run) memory() {
-	rng, began := r.random("memory"), now()
+	rng, began, today := r.random("memory"), now(), r.today()
 	atOnce(r.shops, func(s *shop) {
 		for days := 100; days > 0; days -= 1 + s.rng.IntN(12) {
-			s.send("log", s.traffic(r.start(r.date(began)).Add(r.day()/2-time.Duration(days)*r.day())))
+			s.send("log", s.traffic(today.Add(r.day()/2-time.Duration(days)*r.day())))
 		}
 	})
 	for back := 1; back <= 2; back++ {
@@ -29,15 +29,10 @@ func (r *run) memory() {
 	scanned := oneOf(rng, r.shops...)
 	scanned.scan()
 	defer r.meanwhile(20*time.Millisecond, func() { scanned.send("live", scanned.traffic(time.Time{})) })()
-	crowd = nil
-	for i := range 16 {
-		crowd = append(crowd, fmt.Sprintf("/v1/top?of=status&by=errors_4xx&k=10&wait=1m&where=name=%s&last=%ds", scanned.Name, 60+5*i))
-	}
-	var asking []func()
-	for i, target := range crowd {
-		asking = append(asking, func() { r.sleep(time.Duration(i) * 50 * time.Millisecond); r.askAll(target) })
-	}
-	atOnce(asking, func(ask func()) { ask() })
+	atOnce(rng.Perm(16), func(i int) {
+		r.sleep(time.Duration(i) * 50 * time.Millisecond)
+		r.askAll(fmt.Sprintf("/v1/top?of=status&by=errors_4xx&k=10&wait=1m&where=name=%s&last=%ds", scanned.Name, 60+5*i))
+	})
 }
 
 // scan sends the 404s of 120 MB of paths. They share their starts, and so fit the room of their key space.

@@ -30,8 +30,13 @@ func shipAll(s *shop, earlier, later period)   { s.ship("log", period{earlier.si
 var changes = []change{
 	{importEarlier, func(s *shop, _, later period) { s.importLog(later) }, true},
 	{oneWayOrTheOther, shipLater, true},
+	{importEarlier, func(s *shop, _, later period) { s.shipLog(later) }, true},
 	{shipAll, func(s *shop, _, later period) {
 		s.act(&Act{Action: lateLines, Shop: s.Name}, func() { s.ship("another-log", period{later.since, later.since.Add(5 * s.day())}) })
+	}, false},
+	// A new shop ships from now on, and only then its old logs.
+	{func(s *shop, _, _ period) { s.send("live", s.traffic(time.Time{})) }, func(s *shop, earlier, later period) {
+		s.act(&Act{Action: lateLines, Shop: s.Name}, func() { shipAll(s, earlier, later) })
 	}, false},
 	{shipAll, func(s *shop, _, later period) {
 		s.send("another-log", &Batch{At: later.since.Add(s.day() / 2), Gap: true})
@@ -41,6 +46,7 @@ var changes = []change{
 		}
 	}, false},
 	{shipEarlier, func(s *shop, _, later period) { s.loseDisk(); s.replay("log"); s.ship("log", later) }, true},
+	{shipEarlier, func(s *shop, _, later period) { s.backUp(); s.ship("log", later); s.loseDisk(); s.replay("log") }, true},
 	{shipAll, func(s *shop, _, _ period) {
 		s.loseDisk()
 		s.awaitListing(0, "behind", func(b client.Branch) bool { return b.State == client.StateBehind })
@@ -60,16 +66,22 @@ func (s *shop) isWatched() bool { return s.Index%2 == 0 }
 
 func (r *run) months() {
 	rng, began := r.random("months"), now()
+	zone := oneOf(rng, "", "Europe/Berlin", "Asia/Kolkata", "America/Los_Angeles")
+	r.changeSetting(fmt.Sprintf(`"zone":%q`, zone), func(s client.Settings) bool { return s.Zone == zone })
+	r.record.Zone = zone
+	r.calendar = r.record.calendar()
 	months := []string{r.month(began, 0), r.month(began, 1), r.month(began, 2), r.month(began, 3)}
 	earlier, later := map[*shop]period{}, map[*shop]period{}
 	for _, s := range r.shops {
 		cut := r.named(months[2]).since.Add(time.Duration(5+rng.IntN(45)) * r.day())
-		earlier[s], later[s] = period{r.named(months[3]).since, cut}, period{cut, r.start(r.date(began))}
+		earlier[s], later[s] = period{r.named(months[3]).since, cut}, period{cut, r.today()}
 	}
 	atOnce(r.shops, func(s *shop) { s.change().before(s, earlier[s], later[s]) })
 	for _, month := range months[1:3] {
 		r.awaitStored(month, "")
 	}
+
+	r.askByCommand(r.anyCoordinator(rng), r.named(months[2]))
 
 	var watched, whole string
 	for _, s := range r.shops {
@@ -89,6 +101,11 @@ func (r *run) months() {
 	})
 	atOnce(r.shops, func(s *shop) {
 		s.change().after(s, earlier[s], later[s])
+		// What a shop says of its past must outlast its process.
+		if s.rng.IntN(3) == 0 {
+			s.switchOff()
+			r.startAgain(s.Process)
+		}
 		s.beHeard()
 		if !s.isWatched() {
 			s.switchOff()
@@ -97,6 +114,11 @@ func (r *run) months() {
 	takeover.Wait()
 	stopAsking()
 	r.askAround(rng, months)
+	for _, s := range r.shops {
+		if p := r.named(oneOf(rng, months[:3]...)); s.isWatched() {
+			r.askAll(oneOf(rng, "/v1/top?", "/v1/traffic?") + "since=" + inQuery(p.since) + "&until=" + inQuery(p.until) + "&where=name=" + s.Name)
+		}
+	}
 
 	for _, month := range months[1:3] {
 		r.awaitStored(month, whole)
@@ -108,6 +130,7 @@ func (r *run) months() {
 		}
 	}
 	r.askAround(rng, months)
+	r.askByCommand(r.anyCoordinator(rng), r.named(months[1]))
 	r.tidyRoster(rng)
 	r.askAround(rng, months)
 }
@@ -157,7 +180,8 @@ func (r *run) askAround(rng *rand.Rand, months []string) {
 		targets = append(targets, "/v1/top?by=requests"+where)
 		for _, month := range months[:3] {
 			p := r.named(month)
-			targets = append(targets, drawReport(rng, []string{month})+where, "/v1/top?by=bytes_saved&since="+inQuery(p.since)+"&until="+inQuery(p.until)+where)
+			window := "since=" + inQuery(p.since) + "&until=" + inQuery(p.until) + where
+			targets = append(targets, drawReport(rng, []string{month})+where, oneOf(rng, "/v1/top?by=bytes_saved&", "/v1/traffic?")+window)
 		}
 	}
 	atOnce(append(targets, "/v1/report?month="+months[1], "/v1/report?format=csv&month="+months[1]), r.askAll)

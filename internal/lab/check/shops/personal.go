@@ -5,10 +5,8 @@ package shops
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -58,25 +56,7 @@ func (r *run) personal() {
 
 func (r *run) keepPersonal(d time.Duration) {
 	r.act(&Act{Action: keepPersonal, Personal: d}, func() {
-		var settings client.Settings
-		r.await("new settings", func() error {
-			settings = client.Settings{}
-			if err := r.read(&settings, 0, "/v1/settings"); err != nil || settings.PersonalSeconds == int64(d.Seconds()) {
-				return err
-			}
-			body := fmt.Sprintf(`{"version":%d,"personal_seconds":%.0f}`, settings.Version, d.Seconds())
-			return fmt.Errorf("they are not in force yet: %v", r.administer(http.MethodPut, "/v1/settings", "application/json", body))
-		})
-		for _, s := range r.shops {
-			r.await(s.Name+" to hear of the settings", func() error {
-				var has client.Namesakes
-				status, reply := r.call(http.MethodGet, s.URL, "/v1/shippers/log", "")
-				if json.Unmarshal([]byte(reply), &has) != nil || has.SettingsVersion != settings.Version {
-					return fmt.Errorf("%d %s", status, reply)
-				}
-				return nil
-			})
-		}
+		r.changeSetting(fmt.Sprintf(`"personal_seconds":%.0f`, d.Seconds()), func(s client.Settings) bool { return s.PersonalSeconds == int64(d.Seconds()) })
 	})
 }
 

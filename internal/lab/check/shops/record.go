@@ -13,6 +13,8 @@ type Record struct {
 	Seed uint64
 	// Hour is the length of the fleet's.
 	Hour time.Duration
+	// Zone is that of its days, or empty for UTC.
+	Zone string `json:",omitempty"`
 	// Regions has each shop's region on the first roster.
 	Regions map[string]string
 
@@ -64,6 +66,8 @@ const (
 	// inTouch means that the coordinator had the shop as connected at Began.
 	inTouch    Action = "in touch"
 	imported   Action = "import"
+	shipped    Action = "ship"
+	restore    Action = "restore"
 	lateLines  Action = "late lines"
 	loseDisk   Action = "lost disk"
 	acceptLoss Action = "accept-loss"
@@ -95,6 +99,8 @@ type Act struct {
 type Reply struct {
 	Coordinator int
 	Target      string
+	// Printed means that the body is what `treetop top --output csv` printed for that question.
+	Printed bool `json:",omitempty"`
 	// MayNotSeeClients means that the asker's token lacked the right "personal".
 	MayNotSeeClients bool `json:",omitempty"`
 	// Underway is when the coordinator was seen to be working on it, if anyone looked.
@@ -130,39 +136,4 @@ type Peak struct {
 	Node        string
 	Coordinator bool `json:",omitempty"`
 	Bytes       int64
-}
-
-// A calendar is that of a fleet in UTC. With a short hour, it has run so much faster since 1970.
-type calendar time.Duration
-
-func (c calendar) day() time.Duration { return 24 * time.Duration(c) }
-
-// date returns the day that a time is in, as a midnight of the real calendar.
-func (c calendar) date(t time.Time) time.Time {
-	return time.Unix(t.Unix()/int64(c.day().Seconds())*86400, 0).UTC()
-}
-
-// start is the inverse of date.
-func (c calendar) start(date time.Time) time.Time {
-	return time.Unix(date.Unix()/86400*int64(c.day().Seconds()), 0)
-}
-
-// A period is a window. A zero time is an open end.
-type period struct{ since, until time.Time }
-
-// named returns the period of a month such as 2026-12, or of a day such as 2026-12-31.
-func (c calendar) named(name string) period {
-	var year, month, day int
-	if parts, _ := fmt.Sscanf(name, "%d-%d-%d", &year, &month, &day); parts == 3 {
-		date := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
-		return period{c.start(date), c.start(date.AddDate(0, 0, 1))}
-	}
-	first := time.Date(year, time.Month(month), 1, 0, 0, 0, 0, time.UTC)
-	return period{c.start(first), c.start(first.AddDate(0, 1, 0))}
-}
-
-// month names the one so many before that of a time.
-func (c calendar) month(t time.Time, back int) string {
-	year, month, _ := c.date(t).Date()
-	return time.Date(year, month-time.Month(back), 1, 0, 0, 0, 0, time.UTC).Format("2006-01")
 }

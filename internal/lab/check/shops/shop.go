@@ -30,8 +30,9 @@ type shop struct {
 	// sending guards numbered, which has every batch of each producer.
 	sending  sync.Mutex
 	numbered map[string][]*Batch
-	// logs are the files that it has imported.
-	logs []string
+	// logs are the files that it has written.
+	logs   []string
+	backup string
 }
 
 // traffic makes up some hits: on an object of the whole fleet, and on one of the shop's own.
@@ -97,8 +98,20 @@ func (s *shop) ship(producer string, p period) {
 	}
 }
 
-// importLog writes a period's traffic as an access log, and imports that together with the shop's earlier ones.
+// importLog imports a period's traffic, together with the shop's earlier logs.
 func (s *shop) importLog(p period) {
+	s.load(imported, p, func() []string { return append([]string{"import", "--server", s.URL}, s.logs...) })
+}
+
+// shipLog has a real shipper send a period's traffic.
+func (s *shop) shipLog(p period) {
+	s.load(shipped, p, func() []string {
+		return []string{"ship", "--once", "--data", s.Dir + "+outbox", "--server", s.URL, s.logs[len(s.logs)-1]}
+	})
+}
+
+// load writes a period's traffic as an access log, and runs a command until that has succeeded.
+func (s *shop) load(action Action, p period, args func() []string) {
 	batches, sent := s.days(p), now()
 	var log []byte
 	for _, b := range batches {
@@ -110,19 +123,25 @@ func (s *shop) importLog(p period) {
 		}
 	}
 	s.write(func(record *Record) { record.Batches = append(record.Batches, batches...) })
-	s.logs = append(s.logs, filepath.Join(s.fleet.Dir, "logs", fmt.Sprintf("%s-access-%d", s.Name, len(s.logs))))
+	s.logs = append(s.logs, filepath.Join(s.fleet.Dir, "logs", fmt.Sprintf("access+%d+%s", len(s.logs), s.Name)))
 	s.must(os.WriteFile(s.logs[len(s.logs)-1], log, 0o600))
-	s.act(&Act{Action: imported, Shop: s.Name}, func() {
-		s.await(s.Name+" to import its logs", func() error {
-			out, err := exec.CommandContext(s.ctx, s.fleet.Binary, append([]string{"import", "--server", s.URL}, s.logs...)...).CombinedOutput()
-			if err != nil {
-				return fmt.Errorf("%w: %s", err, out)
-			}
-			for _, b := range batches {
-				b.Acked = now()
-			}
-			return nil
-		})
+	s.act(&Act{Action: action, Shop: s.Name}, func() { s.command(args()...) })
+	for _, b := range batches {
+		if s.ctx.Err() == nil {
+			b.Acked = now()
+		}
+	}
+}
+
+// command runs one until it succeeds.
+func (s *shop) command(args ...string) {
+	s.await(fmt.Sprintf("'treetop %s' at %s", args[0], s.Name), func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, patience)
+		defer cancel()
+		if out, err := exec.CommandContext(ctx, s.fleet.Binary, args...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		return nil
 	})
 }
 
@@ -178,14 +197,22 @@ func (r *run) startAgain(p *launch.Process) {
 	r.await("a node to start", func() error { return p.WaitReady(r.ctx) })
 }
 
-// loseDisk starts the shop again with nothing.
+// loseDisk starts the shop again on a new disk, with a backup if it has made one.
 func (s *shop) loseDisk() {
 	s.beHeard()
 	s.act(&Act{Action: loseDisk, Shop: s.Name}, func() {
 		s.Kill()
 		s.must(s.Wipe())
+		if s.backup != "" {
+			s.act(&Act{Action: restore, Shop: s.Name}, func() { s.command("restore", "--data", s.Dir, s.backup) })
+		}
 		s.startAgain(s.Process)
 	})
+}
+
+func (s *shop) backUp() {
+	s.backup = s.Dir + "+backup"
+	s.command("backup", "--server", s.URL, s.backup)
 }
 
 // replay sends a producer's batches again.

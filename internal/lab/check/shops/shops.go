@@ -105,7 +105,7 @@ func Run(ctx context.Context, kind Kind, given launch.Spec, withEtcd bool) (*Rec
 	defer fleet.Stop()
 
 	// On a connection that has been used before, Go would send a question again unasked.
-	r := &run{fleet: fleet, calendar: calendar(script.hour), record: record, http: &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}}
+	r := &run{fleet: fleet, calendar: record.calendar(), record: record, http: &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
 	for _, b := range fleet.Branches {
