@@ -107,6 +107,10 @@ func (r *run) changeSetting(field string, inForce func(client.Settings) bool) {
 			if json.Unmarshal([]byte(reply), &has) != nil || has.SettingsVersion != settings.Version {
 				return fmt.Errorf("%d %s", status, reply)
 			}
+			// Until they are on its disk, and so in a backup, a crash takes the shop back to the old ones.
+			if _, backup := r.call(http.MethodGet, s.URL, "/v1/backup", ""); settings.Version > 0 && !strings.Contains(backup, fmt.Sprint(settings.Version)) {
+				return errors.New("it has not saved them")
+			}
 			return nil
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/fernway/treetop/client"
 )
 
 // The promises that Judge holds a record against.
@@ -67,12 +69,7 @@ func Judge(record *Record) *Verdict {
 		case x.path() == "/v1/report":
 			j.report(x)
 		case of == "client":
-			j.expired(x.Sent, x.String(), func(client string) string {
-				if strings.Contains(x.Body, client) {
-					return "the answer"
-				}
-				return ""
-			})
+			j.clients(x)
 		case x.Printed:
 			j.printed(x)
 		case x.path() == "/v1/traffic" && of == "":
@@ -82,7 +79,7 @@ func Judge(record *Record) *Verdict {
 		}
 	}
 	for _, search := range record.Searches {
-		j.expired(search.Began, "the files", func(client string) string { return search.Found[client] })
+		j.expired(search.Began, "the files", func(b *Batch) string { return search.Found[b.Client] })
 	}
 	for _, a := range record.Acts {
 		if a.Action == stop {
@@ -165,11 +162,27 @@ func (j *judge) goneBy(b *Batch) (earliest time.Time, found bool) {
 	return earliest, found
 }
 
+// reportsLast is how long a coordinator may keep clients in memory. They bound a shop that does not answer.
+const reportsLast = 65 * time.Minute
+
+func (j *judge) clients(x *Reply) {
+	var answer client.Answer
+	_ = json.Unmarshal([]byte(x.Body), &answer) // whatever else it is, it is searched
+	j.expired(x.Sent, x.String(), func(b *Batch) string {
+		gone, _ := j.goneBy(b)
+		away := slices.ContainsFunc(answer.Missing, func(m client.Missing) bool { return m.Branch == b.Shop && !m.Answered() })
+		if !strings.Contains(x.Body, b.Client) || away && x.Sent.Sub(gone) < reportsLast {
+			return ""
+		}
+		return "the answer"
+	})
+}
+
 // expired checks that a reply or a search, which began at some time, has found no client that had to be gone. place says where it has found one.
-func (j *judge) expired(at time.Time, where string, place func(client string) string) {
+func (j *judge) expired(at time.Time, where string, place func(*Batch) string) {
 	for _, b := range j.Batches {
 		if gone, known := j.goneBy(b); b.Client != "" && known && at.After(gone) {
-			found := place(b.Client)
+			found := place(b)
 			if !j.hold(Expires, found == "", at, where, "%s has a client of %s from %v before, which had to be gone for %v", found, b.Shop, at.Sub(b.At), at.Sub(gone)) {
 				return
 			}

@@ -235,8 +235,17 @@ func TestJudge(t *testing.T) {
 		"and too long":                   {Expires, func(s *story) { s.visited(13); s.inFile() }},
 		"and after the setting has gone": {Expires, func(s *story) { s.visited(5); s.inFile(); s.do(Act{Action: keepPersonal}, -9000) }},
 		"a client is shown too long":     {Expires, func(s *story) { s.visited(13); s.reply("/v1/top?of=client", "visitor") }},
-		"and without the right":          {Rights, func(s *story) { s.visited(1); s.reply("/v1/top?of=client#", "visitor").MayNotSeeClients = true }},
-		"so are their totals":            {Rights, func(s *story) { s.reply("/v1/traffic?of=agent", `{"of":"agent"}`).MayNotSeeClients = true }},
+		"while its shop is away": {none, func(s *story) {
+			s.visited(13)
+			s.reply("/v1/top?of=client", `{"missing":[{"branch":"leeds"}],"items":[{"key":"visitor"}]}`)
+		}},
+		"for hours": {Expires, func(s *story) {
+			s.visited(14)
+			s.Batches[4].Acked = at(-20_000)
+			s.reply("/v1/top?of=client", `{"missing":[{"branch":"leeds"}],"items":[{"key":"visitor"}]}`)
+		}},
+		"and without the right": {Rights, func(s *story) { s.visited(1); s.reply("/v1/top?of=client#", "visitor").MayNotSeeClients = true }},
+		"so are their totals":   {Rights, func(s *story) { s.reply("/v1/traffic?of=agent", `{"of":"agent"}`).MayNotSeeClients = true }},
 
 		"a stop cuts off a question": {StopsGently, func(s *story) {
 			x := s.reply("/v1/top", "EOF")

@@ -28,6 +28,7 @@ func (r *run) memory() {
 
 	scanned := oneOf(rng, r.shops...)
 	scanned.scan()
+	scanned.measure() // so that the record tells the batches from the questions
 	defer r.meanwhile(20*time.Millisecond, func() { scanned.send("live", scanned.traffic(time.Time{})) })()
 	atOnce(rng.Perm(16), func(i int) {
 		r.sleep(time.Duration(i) * 50 * time.Millisecond)
