@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -107,8 +109,8 @@ func (r *run) changeSetting(field string, inForce func(client.Settings) bool) {
 			if json.Unmarshal([]byte(reply), &has) != nil || has.SettingsVersion != settings.Version {
 				return fmt.Errorf("%d %s", status, reply)
 			}
-			// Until they are on its disk, and so in a backup, a crash takes the shop back to the old ones.
-			if _, backup := r.call(http.MethodGet, s.URL, "/v1/backup", ""); settings.Version > 0 && !strings.Contains(backup, fmt.Sprint(settings.Version)) {
+			// Until they are on its disk, a crash takes the shop back to the old ones.
+			if saved, _ := os.ReadFile(filepath.Join(s.Dir, "fleet-settings")); settings.Version > 0 && !strings.Contains(string(saved), fmt.Sprint(settings.Version)) {
 				return errors.New("it has not saved them")
 			}
 			return nil

@@ -68,7 +68,10 @@ func (s *shop) deliver(b *Batch) (seq uint64) {
 	if b.Client != "" {
 		fmt.Fprintf(&body, "client\t%s\t1\t0\t0\n", clientKey(b.Client))
 	}
-	headers := []string{"Content-Type", "text/tab-separated-values", client.NumberingHeader, client.NumberRemembered}
+	headers := []string{"Content-Type", "text/tab-separated-values"}
+	if b.Number == len(s.numbered[b.Producer]) {
+		headers = append(headers, client.NumberingHeader, client.NumberRemembered)
+	}
 	if at := b.At.Unix(); b.Gap {
 		headers = append(headers, client.LinesHeader, fmt.Sprintf(`{"ended":[%d,%[1]d],"gaps":[{"since":%d,"until":%[1]d,"reason":"the check"}]}`, at, at-1))
 	} else if !b.At.IsZero() {
@@ -123,7 +126,7 @@ func (s *shop) load(action Action, p period, args func() []string) {
 		}
 	}
 	s.write(func(record *Record) { record.Batches = append(record.Batches, batches...) })
-	s.logs = append(s.logs, filepath.Join(s.fleet.Dir, "logs", fmt.Sprintf("access+%d+%s", len(s.logs), s.Name)))
+	s.logs = append(s.logs, filepath.Join(s.fleet.Dir, "logs", fmt.Sprintf("%s-part%d-access", s.Name, len(s.logs))))
 	s.must(os.WriteFile(s.logs[len(s.logs)-1], log, 0o600))
 	s.act(&Act{Action: action, Shop: s.Name}, func() { s.command(args()...) })
 	for _, b := range batches {
@@ -204,7 +207,7 @@ func (s *shop) loseDisk() {
 		s.Kill()
 		s.must(s.Wipe())
 		if s.backup != "" {
-			s.act(&Act{Action: restore, Shop: s.Name}, func() { s.command("restore", "--data", s.Dir, s.backup) })
+			s.act(&Act{Action: restore, Shop: s.Name}, func() { s.command("restore", "--no-new-producers", "--data", s.Dir, s.backup) })
 		}
 		s.startAgain(s.Process)
 	})
