@@ -26,6 +26,9 @@ type ImportRun struct {
 	// With 0 they end as in earlier releases, at every step since its last file began.
 	Newest int64 `json:"newest,omitzero"`
 	Zones  Zones `json:"zones,omitzero"`
+	// CountedUntil is the Unix time of the branch's newest counts before the run, or 1 if it had none. Lines that are
+	// out of order count at their own times, as far back as that. With 0 they count where they stand, as in earlier releases.
+	CountedUntil int64 `json:"counted_until,omitzero"`
 }
 
 // A PlannedFile is the part of a file's text, as it is when unpacked, that belongs to an ImportRun.
@@ -42,6 +45,8 @@ type PlannedFile struct {
 	To   int64 `json:"to,string"`
 	// Written is the Unix time at which the file had last been changed.
 	Written int64 `json:"written"`
+	// Follows is the Unix time at which the file before it of the same log starts, or 0 if there is none.
+	Follows int64 `json:"follows,omitzero"`
 }
 
 // Imports is what a branch knows of its imports, even if it has lost their batches.

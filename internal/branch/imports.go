@@ -15,9 +15,12 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/fernway/treetop/client"
+	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/sys/durable"
 	"github.com/fernway/treetop/internal/transport/httpapi"
 )
 
@@ -133,13 +136,35 @@ func shareAFile(a, b client.ImportRun) bool {
 func (n *Node) saveImportPlans(plans map[string][]client.ImportRun) error {
 	paths := n.importsPaths()
 	if len(paths) > 1 {
-		if err := n.note.replaceSummed(paths[1], plans); err != nil {
+		if err := n.note.replaceSummed(durable.Replace, paths[1], plans); err != nil {
 			n.log.Warn("could not save an import's plan beside the note, so back up the data folder after the import", "error", err)
 		}
 	}
-	if err := n.note.replaceSummed(paths[0], plans); err != nil {
+	// The folder's copy gets a checksum that needs no identity too, for Verify.
+	if err := n.note.replaceSummed(replaceSummed, paths[0], plans); err != nil {
 		return httpapi.Laterf(http.StatusServiceUnavailable, "the branch cannot save the import's plan: %v", err)
 	}
 	n.imports.runs = plans
+	return nil
+}
+
+// unfinishedImport returns the name of an import that has begun and not ended, or "".
+func (n *Node) unfinishedImport() string {
+	n.feeds.mu.Lock()
+	defer n.feeds.mu.Unlock()
+	for id := range n.feeds.byID {
+		if strings.HasPrefix(id.name, client.ImportPrefix) && importName.MatchString(id.name) {
+			return id.name
+		}
+	}
+	return ""
+}
+
+// awaitImport refuses a batch of the present, for now, if an import has yet to get there. Its other lines could never be placed after that batch.
+func (n *Node) awaitImport() error {
+	if name := n.unfinishedImport(); name != "" && n.store.LastPlaced() < n.store.Now().Unix()-window.Grace {
+		return httpapi.Laterf(http.StatusServiceUnavailable, "old logs are being imported, and must be counted first; nothing was applied. "+
+			"If the import has stopped, run it again, or give it up with 'treetop retire-feed %s'", name)
+	}
 	return nil
 }
