@@ -156,3 +156,10 @@
 | [4001](4001-a-closed-branch-was-seen-only-in-memory.md) | Only one coordinator's memory knew that a closed branch had been heard |
 | [4002](4002-a-rollback-count-went-to-other-coordinators.md) | A coordinator's count of rollbacks went to the others, in its heads |
 | [4252](4252-an-old-command-wiped-settings.md) | A command of an earlier release cleared the settings that it did not know |
+| [4267](4267-close-until-ended-nothing.md) | `close --until` did not end a closure that had begun |
+| [4268](4268-closures-filled-the-roster.md) | Closures that had ended filled the roster |
+| [4269](4269-a-capital-hid-the-closures.md) | A header with capitals opened every shop |
+| [4273](4273-no-alert-for-coordinators-apart.md) | No alert fired for coordinators that could not reach each other |
+| [4003](4003-an-unverified-answer-was-kept-as-exact.md) | An answer from while etcd was away was later given as exact |
+| [4009](4009-a-standby-kept-or-passed-on-the-wrong-question.md) | A standby passed on a poor CSV report, and kept its first questions |
+| [4011](4011-a-closed-branch-was-heard-and-forgotten.md) | A restore forgot that a closed branch had been heard, and an old release was never heard |
