@@ -112,10 +112,17 @@ func mustSend(t testing.TB, s *Store, producer string, number uint64, lines ...l
 
 // settle waits until no checkpoint, move or merge is due or under way, unless one has failed or waits for a snapshot.
 func settle(s *Store) {
-	for settleCheckpoints(s); isMoving(s); settleCheckpoints(s) {
+	for settleCheckpoints(s); isMoving(s) || isInUpkeep(s); settleCheckpoints(s) {
 		wake(s.mover.mergeDue)
 		time.Sleep(50 * time.Microsecond)
 	}
+}
+
+// isInUpkeep reports whether upkeep has a snapshot, which delays forgetting. On a busy machine a test's clock could run hours ahead of that.
+func isInUpkeep(s *Store) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.undo.pins, func(p *Snapshot) bool { return p.upkeep })
 }
 
 func isMoving(s *Store) bool {
