@@ -1,6 +1,8 @@
 package ship
 
 import (
+	"bytes"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -34,6 +36,7 @@ func TestAnOutboxKeepsClientsOnlyAsLongAsTheFleetDoes(t *testing.T) {
 		wantClients(0)
 		keepFor(48 * time.Hour)
 		for _, key := range []string{"/first", "/second"} {
+			w.clock = time.Now()
 			w.serve(key, 1)
 			w.expectExact()
 			time.Sleep(23 * time.Hour)
@@ -41,6 +44,7 @@ func TestAnOutboxKeepsClientsOnlyAsLongAsTheFleetDoes(t *testing.T) {
 		wantClients(2)
 		time.Sleep(26 * time.Hour)
 		wantClients(0)
+		w.clock = time.Now()
 		w.serve("/third", 1)
 		wantClients(1)
 		keepFor(0)
@@ -48,5 +52,83 @@ func TestAnOutboxKeepsClientsOnlyAsLongAsTheFleetDoes(t *testing.T) {
 		w.kill()
 		w.serve("/last", 1)
 		wantClients(0)
+	})
+}
+
+// storedClients counts the frames of the outbox that have the world's client.
+func (w *world) storedClients() (n int) {
+	segments, err := listSegments(w.config.Dir)
+	w.must(err)
+	for _, s := range segments {
+		data, err := os.ReadFile(s.path(w.config.Dir))
+		w.must(err)
+		for c := newCodec(); len(data) > 0; {
+			b, err := c.unpack(data)
+			w.must(err)
+			if plain, _ := b.MarshalBinary(); bytes.Contains(plain, []byte("10.0.0.17")) {
+				n++
+			}
+			_, length := frameAt(data)
+			data = data[length:]
+		}
+	}
+	return n
+}
+
+func TestClientsLeaveAnOutboxByTheTimeOfTheirLines(t *testing.T) {
+	t.Parallel()
+	for _, stopped := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t)
+			w.fleet.SettingsVersion, w.fleet.PersonalSeconds = 1, 48*3600
+			w.must(w.poll())
+			for _, age := range []time.Duration{20 * 24, 40, 20, 0} {
+				w.clock = time.Now().Add(-age*time.Hour - time.Minute)
+				w.serve("/a", 1)
+				w.expectExact()
+			}
+			for _, step := range []struct {
+				hours time.Duration
+				want  int
+			}{{0, 3}, {7, 3}, {3, 2}, {20, 1}, {20, 0}} {
+				if stopped {
+					w.kill()
+					segments, _ := listSegments(w.config.Dir)
+					for _, s := range segments { // files have the real time, which is far ahead of the test's
+						w.must(os.Chtimes(s.path(w.config.Dir), time.Time{}, w.clock))
+					}
+				}
+				time.Sleep(step.hours * time.Hour)
+				w.must(ExpirePersonal(w.config.Dir))
+				for i := 0; i < 3 && !stopped; i++ {
+					w.must(w.poll())
+				}
+				if got := w.storedClients(); got != step.want {
+					t.Fatalf("stopped: %v: after %d more hours %d batches have the client, want %d", stopped, step.hours, got, step.want)
+				}
+			}
+			w.serve("/b", 1)
+			w.restore(nil)
+			w.expectExact()
+		})
+	}
+}
+
+func TestAnOutboxThatMissedAShorterSettingDeletesWhatThatWouldHave(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.fleet.SettingsVersion, w.fleet.PersonalSeconds = 1, 48*3600
+		w.must(w.poll())
+		w.serve("/a", 1)
+		w.expectExact()
+		had := w.storedClients()
+		w.fleet.SettingsVersion, w.fleet.PersonalSince = 3, time.Now().Unix()
+		for range 4 {
+			w.must(w.poll())
+		}
+		if has := w.storedClients(); had != 1 || has != 0 {
+			t.Errorf("%d batches had the client, and %d still have", had, has)
+		}
 	})
 }

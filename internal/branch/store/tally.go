@@ -45,6 +45,8 @@ type tally struct {
 	mu       sync.Mutex // guards the rest
 	position uint64
 	summary  summary
+	// shared means that some table has the summary's groups, so that they must be copied before they change.
+	shared bool
 	// heads is empty until there has been a scan. The first is the deep one.
 	heads []*tallyHead
 	// listed is how many items the last read of the largest needed.
@@ -151,7 +153,10 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 		return summary{}, ErrGroupOverflow
 	}
 	sum = t.summary
-	sum.groups = slices.Clone(sum.groups)
+	shares := len(later.pages) == 0
+	if !shares {
+		sum.groups = slices.Clone(sum.groups)
+	}
 	err = later.each(p, t, func(slot uint32, from, to uint64) {
 		if group := t.groupOf(slot); group > 0 {
 			sum.groups[group-1] -= to - from
@@ -162,7 +167,7 @@ func (t *tally) summaryAt(p *Snapshot) (sum summary, err error) {
 	if err != nil {
 		return summary{}, err
 	}
-	sum.levels[0] = 0
+	sum.levels[0], t.shared = 0, t.shared || shares
 	return sum, nil
 }
 
@@ -220,6 +225,9 @@ func (t *tally) catchUp(p *Snapshot) error {
 		if !t.scanned() {
 			continue
 		}
+		if t.shared && len(changes.pages) > 0 {
+			t.summary.groups, t.shared = slices.Clone(t.summary.groups), false
+		}
 		if err := changes.each(p, t, t.rise); err != nil {
 			t.heads = nil
 			return err
@@ -260,6 +268,7 @@ type tallies struct {
 	sieves   map[sieveKey]*sieve
 	trees    []*tree // of each kind, at most one is not full
 	prefixes prefixes
+	expected int // the sum of the sieves'
 }
 
 // hold returns the tally for a key, and keeps it until its table or the snapshot closes.
@@ -289,11 +298,7 @@ func (ts *tallies) add(key tallyKey) *tally {
 	t := &tally{tallyKey: key, span: ts.spans[key.spanKey]}
 	switch keys := key.keys; {
 	case keys.filter != item.Filter{}:
-		if ts.sieves[keys] == nil {
-			ts.sieves[keys] = &sieve{sieveKey: keys, matcher: item.Selection{Prefix: keys.prefix, Filter: keys.filter}.Matcher()}
-		}
-		t.sieve = ts.sieves[keys]
-		t.sieve.users++
+		t.sieve = ts.useSieve(keys)
 	case keys.prefix != "":
 		t.filter = ts.prefixes.use(keys.prefix)
 	}
@@ -321,10 +326,7 @@ func (ts *tallies) drop(t *tally) {
 		t.filter.release()
 	}
 	if t.sieve != nil {
-		t.sieve.users--
-		if t.sieve.users == 0 {
-			delete(ts.sieves, t.keys)
-		}
+		ts.releaseSieve(t.sieve)
 	}
 	if t.tree != nil {
 		t.tree.users--

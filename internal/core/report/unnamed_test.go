@@ -7,7 +7,7 @@ import (
 )
 
 func TestOnlyLevelsAreReadAsUnnamed(t *testing.T) {
-	for _, want := range []item.Unnamed{{}, {0, 7}, {item.Levels - 1, 7: item.Unbounded}} {
+	for _, want := range []item.Unnamed{{}, {0, 7}, {item.Levels - 1, 7: byte(item.CountersFull)}} {
 		if got, err := readUnnamed(TellUnnamed(want)); got != want || err != nil {
 			t.Errorf("%v is read as %v (%v)", want, got, err)
 		}

@@ -29,6 +29,7 @@ var errManagerRefuses = errors.New("give Squid an http_port that intercepts noth
 	"before any line that denies it, with no cachemgr_passwd for 'info'")
 
 var (
+	plainAddress     = regexp.MustCompile(`^([\w.-]+|\[[[:xdigit:]:.]+\]):\d+$`)
 	managersStart    = regexp.MustCompile(`(?m)^Start Time:\t(.+)`)
 	managersUptime   = regexp.MustCompile(`(?m)^\tUP Time:\t(\S+) seconds`)
 	managersRequests = regexp.MustCompile(`(?m)^\tNumber of HTTP requests received:\t(\S+)`)
@@ -66,6 +67,10 @@ type managersAnswer struct {
 // getPage asks the manager for a page. The question's path has no host, so Squid answers it itself at
 // any kind of port, and never passes it on.
 func getPage(ctx context.Context, address, page string) (*http.Response, error) {
+	// Squid's user can write the spool's note, and must not choose the path by way of its address.
+	if !plainAddress.MatchString(address) {
+		return nil, fmt.Errorf("%q is no host and port: %w", address, errManagerRefuses)
+	}
 	// Squid's stock rules let only localhost ask, whichever of the machine's addresses it listens at.
 	from := net.IPv4(127, 0, 0, 1)
 	if strings.HasPrefix(address, "[") {
@@ -82,22 +87,26 @@ func getPage(ctx context.Context, address, page string) (*http.Response, error) 
 	return transport.RoundTrip(request)
 }
 
-// requestsUnderWay counts those that the manager lists, apart from questions to itself. A page that is
-// refused or cut short gives too few, which can hide a loss but cannot feign one.
-func requestsUnderWay(ctx context.Context, address string) (n int64) {
+// requestsUnderWay counts those that the manager lists, apart from questions to itself, and says
+// when it had done so. That time is zero if the page was refused or cut short.
+func requestsUnderWay(ctx context.Context, address string) (n int64, listed time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, managerPatience)
 	defer cancel()
 	reply, err := getPage(ctx, address, "active_requests")
 	if err != nil {
-		return 0
+		return 0, time.Time{}
 	}
 	defer reply.Body.Close()
-	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
+	lines := bufio.NewScanner(reply.Body)
+	for lines.Scan() {
 		if strings.HasPrefix(lines.Text(), "uri ") && !strings.Contains(lines.Text(), managerPath) {
 			n++
 		}
 	}
-	return n
+	if lines.Err() != nil || reply.StatusCode != http.StatusOK {
+		return 0, time.Time{}
+	}
+	return n, time.Now()
 }
 
 // askManager returns Squid's count of requests.
