@@ -7,6 +7,9 @@ package shops
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -145,12 +148,30 @@ func (r *run) awaitStored(month, where string) {
 		}
 		for _, day := range report.Days {
 			if day.Missing > 0 {
+				r.retestSlowLinks(active)
 				// Headquarters fetches totals only while nobody asks.
 				r.sleep(time.Second)
 				return fmt.Errorf("%s lacks %d shops", day.Name, day.Missing)
 			}
 		}
 		return nil
+	})
+}
+
+// retestSlowLinks restarts each shop whose test of its link a busy machine has spoilt, without the result.
+// Headquarters keeps to a fiftieth of the slowest link, and would otherwise take minutes.
+func (r *run) retestSlowLinks(coordinator int) {
+	var list client.Branches
+	_ = r.read(&list, coordinator, "/v1/branches") // the caller tries again
+	atOnce(r.shops, func(s *shop) {
+		if s.Running() && slices.ContainsFunc(list.Branches, func(b client.Branch) bool {
+			return b.Name == s.Name && b.State == client.StateUp && b.MeasuredKbps < linkKbps/10
+		}) {
+			s.act(&Act{Action: retest, Shop: s.Name}, s.Kill)
+			s.must(os.RemoveAll(filepath.Join(s.Dir, "traffic")))
+			s.startAgain(s.Process)
+			s.sleep(2 * time.Second)
+		}
 	})
 }
 

@@ -60,6 +60,8 @@ var scripts = map[Kind]script{
 // patience is how long anything may take. It is there to end a run that is stuck, not to judge speed.
 const patience = 2 * time.Minute
 
+const linkKbps = 20_000
+
 var regions = []string{"north", "south"}
 
 // A run is a fleet under test, and the record so far. Once its context has ended, its methods do nothing.
@@ -84,7 +86,7 @@ func Run(ctx context.Context, kind Kind, given launch.Spec, withEtcd bool) (*Rec
 	script := scripts[kind]
 	hour := []string{"--hour", script.hour.String()}
 	spec := launch.Spec{
-		Dir: given.Dir, Binary: given.Binary, Seed: given.Seed, Links: "100000kbps/2ms", Tokens: true, DirectDisks: true,
+		Dir: given.Dir, Binary: given.Binary, Seed: given.Seed, Links: fmt.Sprint(linkKbps, "kbps/2ms"), Tokens: true, DirectDisks: true,
 		BranchArgs: hour, CoordinatorArgs: append(hour, fmt.Sprint("--memory=", coordinatorBytes>>20)),
 	}
 	if script.standby && withEtcd {
