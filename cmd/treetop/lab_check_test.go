@@ -29,7 +29,7 @@ var drawn = map[string]string{
 	"GET /beats": `"--listen-coordinators`, "GET /views": `"--listen-coordinators`, "POST /heads": `"--listen-coordinators`, "GET /v1/": `"--listen-coordinators`, "POST /v1/": `"--listen-coordinators`,
 	"GET /healthz": `"/healthz"`, "GET /readyz": `"/readyz"`, "GET /metrics": `"/metrics"`,
 
-	"setting zone": `"zone":`, "setting version": `"version":`, "setting personal_seconds": `"personal_seconds":`,
+	"setting zone": `"zone":`, "setting personal_since": `"personal_seconds":`, "setting version": `"version":`, "setting personal_seconds": `"personal_seconds":`,
 
 	"branch": `"branch"`, "coordinator": `"coordinator"`, "import": `"import"`, "ship": `"ship"`, "restore": `"restore"`, "backup": `"backup"`,
 	"top": "c.Top(", "item": "c.Item(", "traffic": "c.Traffic(", "history": "c.History(", "report": `"/v1/report?`, "standing": ".StandingAnswer(",
@@ -45,7 +45,7 @@ var drawn = map[string]string{
 // exempt has the rest, by the reason for which the check leaves it out.
 var exempt = map[string][]string{
 	"it needs a cache, or follows a log; test/shipping is the check of that": {
-		"spool keep", "spool setup", "spool remove", "spool ask-squid", "spool tune-varnish", "spool varnishncsa", "spool varnish-step starting",
+		"spool keep", "spool setup", "spool upgrade", "spool remove", "spool ask-squid", "spool tune-varnish", "spool varnishncsa", "spool varnish-step starting",
 		"spool varnish-step stop", "spool varnish-step stopped", "name-outboxes", "retire-feed", "try", "POST /v1/lines", "POST /v1/logs",
 		"setting drop_params", "setting keep_params",
 	},
