@@ -146,3 +146,4 @@
 | [4257](4257-an-expired-tail-passed-for-damage.md) | Keys on disk that had all expired passed for damage |
 | [4258](4258-anothers-backup-passed-for-own.md) | Another branch's backup passed for a branch's own |
 | [4271](4271-verify-passed-over-two-files.md) | `verify` passed over the plans of imports and the feeds' times |
+| [4201](4201-a-test-outran-upkeep.md) | A test's clock outran the store's upkeep |
