@@ -124,6 +124,16 @@ func (s *story) neverHeard(shop string) {
 	s.Acts = slices.DeleteFunc(s.Acts, func(a *Act) bool { return a.Action == heard && a.Shop == shop })
 }
 
+func (s *story) yorksTraffic(requests client.Count, missing int) {
+	counts := map[string]client.Bounds{"requests": {Lower: requests}, "bytes_saved": {Lower: 10 * requests}}
+	text, _ := json.Marshal(client.Traffic{Status: client.Incomplete, Snapshots: s.top.Snapshots, Groups: []client.Group{{Name: "york", Missing: missing, Counters: counts}}})
+	s.reply("/v1/traffic?where=name=york", string(text))
+}
+
+func (s *story) printed(york string) {
+	s.reply("/v1/top?since=2026-12-01T00:00:00Z&until=2027-01-01T00:00:00Z", "key,total,lower\n"+york+"\n/truro,4,4\n/leeds,1,1\n").Printed = true
+}
+
 // risen asks by rise, and has york's second batch in the window.
 func (s *story) risen() *client.Item {
 	s.report, s.query, s.top.Status, s.top.By = nil, "&sort=rise", client.Incomplete, "bytes_saved"
@@ -185,6 +195,13 @@ func TestJudge(t *testing.T) {
 			s.do(Act{Action: loseDisk, Shop: "truro"}, 15)
 		}},
 
+		"traffic is honest":              {none, func(s *story) { s.yorksTraffic(10, 0) }},
+		"traffic is short":               {Acknowledged, func(s *story) { s.yorksTraffic(2, 0) }},
+		"and says so":                    {none, func(s *story) { s.yorksTraffic(2, 1) }},
+		"a command is honest":            {none, func(s *story) { s.printed("/york,10,10") }},
+		"a command prints a short total": {Acknowledged, func(s *story) { s.printed("/york,2,2") }},
+		"a day is that of another zone":  {Reports, func(s *story) { s.Zone = "Pacific/Auckland" }},
+
 		"a report drops a shop": {LeftOut, (*story).reportWithoutTruro},
 		"of another region":     {none, func(s *story) { s.reportWithoutTruro(); s.query = "&where=region=north" }},
 		"that was removed":      {LeftOut, func(s *story) { s.reportWithoutTruro(); s.do(Act{Action: remove, Shop: "truro"}, 15) }},
@@ -218,8 +235,17 @@ func TestJudge(t *testing.T) {
 		"and too long":                   {Expires, func(s *story) { s.visited(13); s.inFile() }},
 		"and after the setting has gone": {Expires, func(s *story) { s.visited(5); s.inFile(); s.do(Act{Action: keepPersonal}, -9000) }},
 		"a client is shown too long":     {Expires, func(s *story) { s.visited(13); s.reply("/v1/top?of=client", "visitor") }},
-		"and without the right":          {Rights, func(s *story) { s.visited(1); s.reply("/v1/top?of=client#", "visitor").MayNotSeeClients = true }},
-		"so are their totals":            {Rights, func(s *story) { s.reply("/v1/traffic?of=agent", `{"of":"agent"}`).MayNotSeeClients = true }},
+		"while its shop is away": {none, func(s *story) {
+			s.visited(13)
+			s.reply("/v1/top?of=client", `{"missing":[{"branch":"leeds"}],"items":[{"key":"visitor"}]}`)
+		}},
+		"for hours": {Expires, func(s *story) {
+			s.visited(14)
+			s.Batches[4].Acked = at(-20_000)
+			s.reply("/v1/top?of=client", `{"missing":[{"branch":"leeds"}],"items":[{"key":"visitor"}]}`)
+		}},
+		"and without the right": {Rights, func(s *story) { s.visited(1); s.reply("/v1/top?of=client#", "visitor").MayNotSeeClients = true }},
+		"so are their totals":   {Rights, func(s *story) { s.reply("/v1/traffic?of=agent", `{"of":"agent"}`).MayNotSeeClients = true }},
 
 		"a stop cuts off a question": {StopsGently, func(s *story) {
 			x := s.reply("/v1/top", "EOF")

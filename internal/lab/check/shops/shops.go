@@ -60,6 +60,8 @@ var scripts = map[Kind]script{
 // patience is how long anything may take. It is there to end a run that is stuck, not to judge speed.
 const patience = 2 * time.Minute
 
+const linkKbps = 20_000
+
 var regions = []string{"north", "south"}
 
 // A run is a fleet under test, and the record so far. Once its context has ended, its methods do nothing.
@@ -84,7 +86,7 @@ func Run(ctx context.Context, kind Kind, given launch.Spec, withEtcd bool) (*Rec
 	script := scripts[kind]
 	hour := []string{"--hour", script.hour.String()}
 	spec := launch.Spec{
-		Dir: given.Dir, Binary: given.Binary, Seed: given.Seed, Links: "100000kbps/2ms", Tokens: true, DirectDisks: true,
+		Dir: given.Dir, Binary: given.Binary, Seed: given.Seed, Links: fmt.Sprint(linkKbps, "kbps/2ms"), Tokens: true, DirectDisks: true,
 		BranchArgs: hour, CoordinatorArgs: append(hour, fmt.Sprint("--memory=", coordinatorBytes>>20)),
 	}
 	if script.standby && withEtcd {
@@ -105,7 +107,7 @@ func Run(ctx context.Context, kind Kind, given launch.Spec, withEtcd bool) (*Rec
 	defer fleet.Stop()
 
 	// On a connection that has been used before, Go would send a question again unasked.
-	r := &run{fleet: fleet, calendar: calendar(script.hour), record: record, http: &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}}
+	r := &run{fleet: fleet, calendar: record.calendar(), record: record, http: &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}}
 	r.ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
 	for _, b := range fleet.Branches {
