@@ -163,3 +163,4 @@
 | [4003](4003-an-unverified-answer-was-kept-as-exact.md) | An answer from while etcd was away was later given as exact |
 | [4009](4009-a-standby-kept-or-passed-on-the-wrong-question.md) | A standby passed on a poor CSV report, and kept its first questions |
 | [4011](4011-a-closed-branch-was-heard-and-forgotten.md) | A restore forgot that a closed branch had been heard, and an old release was never heard |
+| [4016](4016-a-report-on-an-old-month-skipped-the-store.md) | A report on a month from before the retention skipped the fleet's store |

@@ -55,3 +55,5 @@
 | [4152](4152-the-packaged-receiver-served-the-caches-user.md) | The packaged receiver served the cache's user |
 | [4153](4153-squids-user-chose-roots-request.md) | Squid's user chose root's request |
 | [4014](4014-a-new-token-was-refused.md) | A token was refused for up to a second after it was made |
+| [4015](4015-a-question-went-by-settings-from-before-its-read.md) | A question went by settings and labels from before its read of the store |
+| [4017](4017-a-revoked-machines-snapshot-came-back.md) | A revoked machine's snapshot came back with its successor |
