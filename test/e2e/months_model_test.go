@@ -230,6 +230,25 @@ func TestAStoredMonthStaysWholeThroughARestoreAndThroughTheSameImportOnANewDisk(
 	wantStored()
 }
 
+func TestARevisionThatNoCoordinatorHasHeardOutlivesTheDisk(t *testing.T) {
+	l := newShopsLog(t, 1, in2027(3, 5).Add(30*time.Minute))
+	l.line(in2027(1, 31), 1)
+	l.awaitFetched()
+	l.awaitStored(l.hq, totals.Day, in2027(2, 10))
+	_, backup := l.branches["a1"].do("GET", "/v1/backup", "")
+	l.hq.stop()
+	l.line(in2027(2, 10), 10)
+	l.stop("a1")
+	l.restore("a1", backup)
+	l.hq = l.startHQ(0)
+	l.hq.awaitReadyOrWaiting()
+	l.start("a1")
+	l.batch, l.sent = 1, l.sent[:1]
+	l.line(in2027(2, 10), 10)
+	l.switchOff()
+	l.checkMonth(in2027(2, 1))
+}
+
 func TestAZoneHoldsForThePastOnlyIfEveryKnownShopSaysThatItHasCountedNothing(t *testing.T) {
 	for name, before := range map[string]func(*shopsLog){
 		"nothing": func(*shopsLog) {},

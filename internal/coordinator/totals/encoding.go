@@ -1,6 +1,6 @@
 package totals
 
-// A record's bytes are the same in its file, in a backup, and between coordinators. docs/internals/format.md describes them.
+// A record's bytes are the same in its file, in a backup, and between coordinators. docs/reference/answers.md describes them.
 
 import (
 	"bytes"
