@@ -48,12 +48,13 @@ func TestAFileOfTheFirstFormatOpensWhole(t *testing.T) {
 	}
 }
 
+//test:heavy
 func TestDamageToAFileOfTheFirstFormatCostsOnlyTheRecordsThatItHits(t *testing.T) {
 	const periods, pageBytes = 1 + 31 + 24, 4096
 	sound, path, random := readFile(t, firstFormat), filepath.Join(t.TempDir(), "copy"), rand.New(rand.NewPCG(tier.Seed(t), 1))
 	for page := 0; page < len(sound); page += pageBytes {
 		// Page numbers, counts and offsets are at the start of a page.
-		for range 10 {
+		for range tier.Size(2, 10) {
 			damaged, at := bytes.Clone(sound), page+random.IntN(64)
 			damaged[at] ^= 1 << random.IntN(8)
 			b, err := readBackup(t, path, damaged)
