@@ -4,18 +4,15 @@ package store
 // before those of its objects, so it applies whole. The state file has them all as of its checkpoint.
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/fernway/treetop/internal/branch/store/disk"
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/branch/store/spaces"
 	"github.com/fernway/treetop/internal/core/item"
-	"github.com/fernway/treetop/internal/core/report/sorted"
+	"github.com/fernway/treetop/internal/core/window"
 )
 
 // AddOf is Add for a key of any space. The batch must also be told what it names there: see NamesOf.
@@ -61,42 +58,25 @@ func (b *Batch) finishSpaces() (withheld spaces.Set) {
 	}
 	// A batch that stands for no traffic neither names a space nor leaves one out.
 	if b.others != nil && (b.Len() > 0 || b.partial != 0) {
-		b.parts, withheld = b.others.Finish(b.store.personal.Load() != 0)
+		b.parts, withheld = b.others.Finish(b.store.expiredAt(0) != window.AllExpired)
 		b.others = nil
 	}
 	return withheld
-}
-
-// PersonalUnknown stands for the retention of the personal spaces while the fleet's is not known. Nothing is deleted meanwhile.
-const PersonalUnknown = time.Duration(math.MaxInt64)
-
-// KeepPersonal sets for how long the personal spaces keep their counts. With 0 they keep none. It is PersonalUnknown at first.
-func (s *Store) KeepPersonal(retention time.Duration) {
-	if s.personal.Swap(int64(retention)) != int64(retention) {
-		s.queue.signal()
-	}
 }
 
 // tidySpaces runs on the committer, or in recovery. It works without the lock, since nobody else replaces s.spaces.
 func (s *Store) tidySpaces() {
 	s.mu.RLock()
 	l, old := s.manifest, s.spaces
-	now, known := s.now()
+	expiry := s.expiry()
 	s.mu.RUnlock()
-	rules := spaces.Rules{Horizon: l.Horizon, Room: s.opts.limits.spaceBytes, HasEdge: func(first, last uint64) bool {
+	rules := spaces.Rules{Horizon: l.Horizon, Hour: s.hourSeconds(), Room: s.opts.limits.spaceBytes, HasEdge: func(first, last uint64) bool {
 		i := sort.Search(len(l.Baselines), func(i int) bool { return l.Baselines[i].Seq >= first })
 		return i < len(l.Baselines) && l.Baselines[i].Seq <= last
 	}}
-	// A wrong clock may delete these too soon, unlike other counts. Answers then say that they are gone.
-	switch retention := time.Duration(s.personal.Load()); retention {
-	case 0:
-		rules.PersonalHorizon = l.Seq
-	case PersonalUnknown:
-	default:
-		rules.PersonalHorizon = l.LastBefore(now.Add(-retention).Unix(), known)
-	}
-	tidy, deleted := old.Tidy(rules)
-	if deleted { // only a checkpoint takes them off the disk
+	tidy, expired := old.Expire(expiry)
+	tidy, deleted := tidy.Tidy(rules)
+	if expired || deleted { // only a checkpoint takes them off the disk
 		s.committer.changes++
 	}
 	if tidy != old {
@@ -112,7 +92,7 @@ type spaceWindow struct {
 	since, until uint64
 	lost         item.Loss
 	// fault says why nothing bounds what it lacks, or is 0.
-	fault item.Level
+	fault item.Reason
 }
 
 func (p *Snapshot) sumSpace(sel item.Selection) (w spaceWindow, err error) {
@@ -131,7 +111,7 @@ func (p *Snapshot) sumSpace(sel item.Selection) (w spaceWindow, err error) {
 		w.fault = item.NotKept
 	}
 	keys := item.Selection{Space: sel.Space, Prefix: sel.Prefix, Filter: sel.Filter, Depth: sel.Depth}
-	w.Sum = p.spaces.Sum(spaces.Query{Keys: keys, Since: w.since, Until: w.until}, len(p.store.opts.Counters), p.store.opts.Secret, p.paceLong)
+	w.Sum = p.spaces.Sum(spaces.Query{Keys: keys, Since: w.since, Until: w.until}, p.store.opts.Secret, p.paceLong)
 	if w.Straddled {
 		return w, fmt.Errorf("%w: its counts by %s are not cut at that time", ErrWindowNotKept, sel.Space.Name())
 	} else if w.Uncounted && w.fault == 0 {
@@ -140,40 +120,22 @@ func (p *Snapshot) sumSpace(sel item.Selection) (w spaceWindow, err error) {
 	return w, nil
 }
 
-// A spaceTable holds its sum so that the tables of other counters find it again.
-type spaceTable struct {
-	sorted.Table
-	sum *spaces.Sum
-}
-
 func (p *Snapshot) spaceTable(sel item.Selection) (*Table, error) {
 	w, err := p.sumSpace(sel)
 	if err != nil {
 		return nil, err
 	}
-	t := &Table{snapshot: p, sinceSeq: w.since, seq: w.until, lost: w.lost, space: &spaceTable{sum: w.Sum}}
-	if sel.Counter >= len(p.store.opts.Counters) {
-		return t, nil
-	}
-	var fits bool
-	t.space.Table, fits = w.Table(sel.Counter)
+	table, fits := w.Table(sel.Counter)
 	if !fits {
 		return nil, fmt.Errorf("%w: ask for a shorter window", ErrGroupOverflow)
 	}
-	return t, nil
+	return &Table{snapshot: p, sinceSeq: w.since, seq: w.until, lost: w.lost, space: table}, nil
 }
 
 // unnamed returns the bounds that level gives for each counter.
 func (w spaceWindow) unnamed(counters int, level func(counter int) item.Level) (u item.Unnamed) {
 	for counter := range counters {
-		most, fault := level(counter), w.fault
-		if most == item.Unbounded {
-			most, fault = item.Levels-1, cmp.Or(fault, item.Unbounded)
-		}
-		u[counter] = most
-		if fault != 0 {
-			u.Unbound(counter, fault)
-		}
+		u.Set(counter, level(counter), w.fault)
 	}
 	return u
 }
@@ -234,5 +196,6 @@ func (st *state) readSpaces(file *disk.BlockFile) error {
 	if st.spaces == nil {
 		return file.Malformed(1)
 	}
+	st.spaces = st.spaces.Dated(st.Manifest.PlacedFrom, st.Manifest.LastBatch.Unix)
 	return nil
 }

@@ -45,12 +45,11 @@ func (s Selection) Outlasts(earlier Window, now int64) bool {
 // is kept, since it alone can make a window have too much.
 func (u Unnamed) Or(other Unnamed) (either Unnamed) {
 	for counter := range MaxCounters {
-		either[counter] = LevelOf(max(u.Overflow(counter), other.Overflow(counter)))
-		if u[counter] == LinesMisplaced || other[counter] == LinesMisplaced {
-			either.Unbound(counter, LinesMisplaced)
-		} else if why := max(u[counter], other[counter]); why >= Levels {
-			either.Unbound(counter, why)
+		reason := max(u.Reason(counter), other.Reason(counter))
+		if u.Reason(counter) == LinesMisplaced || other.Reason(counter) == LinesMisplaced {
+			reason = LinesMisplaced
 		}
+		either.Set(counter, max(u.Amount(counter), other.Amount(counter)), reason)
 	}
 	return either
 }
