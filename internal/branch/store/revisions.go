@@ -24,7 +24,9 @@ func (g *group) revise(h manifest.BatchHeader) {
 		p.Revisions = append(p.Revisions, window.Revision{Number: max(l.NextRevision(g.now), g.knownRevision.Load()+1), Touched: touched, AfterLoss: afterLoss})
 	}
 	for _, misplaced := range p.Misplaced {
-		add(misplaced, false)
+		if misplaced[0] < ended {
+			add(misplaced, false)
+		}
 	}
 	if start := g.now - p.StartLate; !p.Blank && p.StartLate > 0 && start < ended {
 		lost := func(loss window.Period) bool { return loss.Touches(start, start+1) }
@@ -38,7 +40,8 @@ func (g *group) revise(h manifest.BatchHeader) {
 				news[0] = max(news[0], known.Until.Unix)
 			}
 		}
-		if news[0] <= news[1] && (news[0] < ended || news[0] == gap.Since) {
+		// One from before the first line is a revision in any case, or that line would show that the branch had nothing earlier.
+		if news[0] <= news[1] && (news[0] < ended || news[0] == gap.Since && l.Blank == l.Seq) {
 			add(news, false)
 		}
 	}

@@ -52,23 +52,32 @@ func TestAnEndedHourChangesOnlyUnderALaterRevision(t *testing.T) {
 	}
 }
 
-func TestLinesThatAreSecondsLateAndAGapThatLastsMakeFewRevisions(t *testing.T) {
+func TestWhatTouchesNoEndedHourMakesNoRevision(t *testing.T) {
 	m := newShop(t)
 	for n := range int64(13 * 60) {
 		m.wait(n)
 		m.Add(20)
 		m.ship(endedAt(minutes(n)-10), one("/a", 1))
+		if n%60 == 30 {
+			m.ship(endedAt(minutes(n-20)), one("/a", 1))
+		}
 	}
 	m.restart()
-	if got := m.s.Pin().RevisionsAfter(0); len(got) > 0 {
-		t.Errorf("ordinary lines have made the revisions %v", got)
-	}
 	for n := int64(13 * 60); n < 15*60; n++ {
 		m.wait(n)
 		m.ship(window.Lines{Gaps: []window.Gap{{Since: minutes(13 * 60), Reason: "unreadable"}}})
 	}
-	if got := m.s.Pin().RevisionsAfter(window.FirstRevision); len(got) != 1 {
-		t.Errorf("a gap of two hours has made the revisions %v", got)
+	if got := m.s.Pin().RevisionsAfter(window.FirstRevision); len(got) > 0 {
+		t.Errorf("lines that were a little late, and a gap that was told as it grew, have made the revisions %v", got)
+	}
+}
+
+func TestAGapBeforeTheFirstLineIsARevisionAtOnce(t *testing.T) {
+	m := newShop(t)
+	m.wait(30)
+	m.ship(window.Lines{Gaps: []window.Gap{{Since: minutes(20), Reason: "unreadable"}}})
+	if got := m.s.Pin().RevisionsAfter(window.FirstRevision); !got.Touch(minutes(0), minutes(60)) {
+		t.Errorf("got %v", got)
 	}
 }
 

@@ -14,9 +14,9 @@
 | The same logs imported on a new disk | doubt for good; equal counts end any doubt; **equal counts end only the doubt of a revision made after the loss** | The second was my first design. It is wrong: a backup from before an import has the same counts as the stale entry. |
 | Entries of b2086de3 | all in doubt; **whole, and each fetched once more** | Doubt would lose every month of a lost disk or a removed shop. A branch's old gaps and late lines count as revision 1, which those entries lack. |
 
-**A wrong guess.** The keeper first asked only branches that are `up`. One with a gap is `behind`, so its month stayed in doubt and was never fetched. An older test found that.
+**Wrong guesses.** At first every gap and late line was a revision, also in the hour under way. A log that is often out of order would have filled the list, and joins would have put whole days in doubt. The keeper first asked only branches that are `up`. One with a gap is `behind`, so its month stayed in doubt and was never fetched. An older test found that.
 
-**Cost.** A request has one more field, and a reply one more, each a bit in shorthand. A revision crosses the link once, in about 25 bytes. A log's batch takes one more look at the calendar. Whenever a period ends or a branch connects, the keeper reads up to 460 records, at 1.2 to 1.8 ms each for 2,400 branches. It no longer asks all branches again each time that a period's age doubles.
+**Cost.** A request has one more field, and a reply one more, each a bit in shorthand. A revision crosses the link once, in about 25 bytes. A log's batch takes 62 ns more, whatever its size. Whenever a period ends or a branch connects, the keeper reads up to 460 records, at 1.2 to 1.8 ms each for 2,400 branches. It no longer asks all branches again each time that a period's age doubles.
 
 **What is left.**
 
