@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 	"github.com/fernway/treetop/internal/lab/testkit/tier"
 )
 
@@ -90,5 +91,20 @@ func TestANewBackupInheritsFromOneOfTheFirstFormatAndTheOtherWayRound(t *testing
 		if !restore(t, restored, saved.Bytes()) || len(get(t, restored, december).Entries) != 4 {
 			t.Errorf("got %+v", get(t, restored, december))
 		}
+	}
+}
+
+func TestAnEntryOfTheFirstFormatIsNotWholeIfALaterOneShowsThatItLacksBatches(t *testing.T) {
+	if knownbug.Open(t, 4060, "it passes for whole") {
+		return
+	}
+	s, stale, later := newStore(t.TempDir()), entry(1, 9, 0, 0), entry(40, 500, 0, 7)
+	stale.Revision, later.Revision, later.Seq = 0, 0, 501
+	add(t, s, december, stale)
+	add(t, s, PeriodOf(utc, Month, december.Until), later)
+	sums, err := s.MonthSums(utc, december, map[string]bool{"a": true}, noLoss)
+	must(t, err)
+	if sums["a"].Whole == december.Until-december.Since {
+		t.Error("it passes for whole")
 	}
 }

@@ -20,6 +20,6 @@
 
 **What is left.**
 
-- An entry that b2086de3 left stale after an import stays so until its shop has been connected for one pass of the keeper. That build recorded nothing by which to tell.
+- [Bug 4060](../../bugs/fleet/4060-an-older-build-left-a-stale-total-open.md): an entry that b2086de3 left stale stays so while its shop is off.
 - A revision that no coordinator has heard is lost if both the disk and the note are.
 - A backup of totals that is restored without the store's own files lacks the flaws of revisions which the mark has dropped since. That takes over 32 revisions and 30 days.
