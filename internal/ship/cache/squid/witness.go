@@ -26,6 +26,9 @@ const askSquidEvery = time.Second
 // package's pace that is every four minutes, or 2 MB a day for each worker.
 const leakySlowdown = 24
 
+// A busy Squid's list of requests is long, so the keeper rests this many times as long as the last one took.
+const restPerListing, longestListingRest = 50, 5 * time.Second
+
 var errLeaky = errors.New("it is Squid 5 with several workers, which leaks memory at each question and so is asked seldom: give it one worker, or upgrade it")
 
 // errNoSquid says that no Squid is known to write the spool, which may well be another cache's.
@@ -39,11 +42,14 @@ type countWitness struct {
 	where spool.SquidAddress
 	// namedNow and last are given to each answer.
 	namedNow, last bool
-	// wary makes it read only such settings as root alone can have chosen.
-	wary bool
+	// wary makes it use only such settings and addresses as root alone can have chosen. given is one of those.
+	wary  bool
+	given string
 	// leakedAt is when Squid last gave an answer that leaked. It is then left alone for the time rest.
 	leakedAt time.Time
 	rest     time.Duration
+	// nextListing is when Squid may next be asked for its requests under way.
+	nextListing time.Time
 }
 
 // Witness compares a spool with its Squid's count of requests until ctx ends, and vouches for it
@@ -81,7 +87,7 @@ func (squid) Witness(ctx context.Context, path string, every time.Duration, logg
 // Ask makes one comparison, and notes for the keeper where Squid answers. address may be "".
 // last says that Squid is about to be stopped. With no spool it does nothing.
 func Ask(ctx context.Context, path, address string, last bool) error {
-	w := countWitness{SquidWitness: spool.SquidWitness{Path: path}, last: last, wary: os.Geteuid() == 0}
+	w := countWitness{SquidWitness: spool.SquidWitness{Path: path}, last: last, wary: os.Geteuid() == 0, given: address}
 	defer w.Close()
 	if err := w.Open(); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -128,6 +134,9 @@ func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 	}
 	// Root may have noted a port from settings that the keeper cannot read. A new spool has no note.
 	noted := w.Where()
+	if w.wary && noted.Address != w.given && !slices.Contains(managerAddresses(w.parse(noted.Settings)), noted.Address) {
+		noted.Address = w.given
+	}
 	w.where = cmp.Or(noted, w.where)
 	if w.where == (spool.SquidAddress{}) && !w.findSettings() {
 		return spool.Comparison{}, errNoSquid
@@ -144,8 +153,12 @@ func (w *countWitness) compare(ctx context.Context) (spool.Comparison, error) {
 			w.leakedAt = time.Now()
 		}
 		a.NamedNow, a.Last = w.namedNow, w.last
-		if a.Last && a.State == spool.Answered {
-			a.UnderWay, a.Listed = requestsUnderWay(ctx, w.where.Address), time.Now()
+		if began := time.Now(); a.State == spool.Answered && (a.Last || !a.leaks && began.After(w.nextListing)) {
+			a.UnderWay, a.Listed = requestsUnderWay(ctx, w.where.Address)
+			w.nextListing = began.Add(min(restPerListing*time.Since(began), longestListingRest))
+			if a.Listed.IsZero() {
+				w.nextListing = began.Add(time.Minute) // each refusal may be a line in Squid's cache.log
+			}
 		}
 		return a.SquidAnswer
 	})
