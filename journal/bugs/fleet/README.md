@@ -164,3 +164,12 @@
 | [4009](4009-a-standby-kept-or-passed-on-the-wrong-question.md) | A standby passed on a poor CSV report, and kept its first questions |
 | [4011](4011-a-closed-branch-was-heard-and-forgotten.md) | A restore forgot that a closed branch had been heard, and an old release was never heard |
 | [4016](4016-a-report-on-an-old-month-skipped-the-store.md) | A report on a month from before the retention skipped the fleet's store |
+| [4052](4052-a-stale-month-passed-for-whole.md) | A stored month stayed whole after its shop's past had changed |
+| [4053](4053-an-unfinished-month-was-stored-whole.md) | A fast coordinator stored an unfinished month as whole |
+| [4054](4054-a-flawed-month-emptied-earlier-ones.md) | A flawed first month made the earlier ones empty and whole |
+| [4055](4055-a-hung-peer-stopped-stored-totals.md) | A coordinator that waited for another stored no more totals |
+| [4056](4056-damage-to-totals-stopped-a-coordinator.md) | Damage to the stored totals killed a coordinator, or ended all storing |
+| [4057](4057-a-backup-replaced-the-only-totals.md) | A backup replaced the only copy of a removed shop's totals |
+| [4058](4058-stored-counters-were-mislabelled.md) | Stored totals were read under other counters' names |
+| [4059](4059-a-change-of-zone-moved-the-past.md) | A change of zone moved months that had been counted |
+| [4060](4060-an-older-build-left-a-stale-total-open.md) | A total that b2086de3 left stale passes for whole until its shop answers |

@@ -28,3 +28,5 @@
 | [3480](3480-the-limit-of-a-takeover.md) | The limit of a takeover | |
 | [3812](3812-what-a-report-waited-for.md) | What a report waited for | |
 | [3710](3710-late-beats.md) | Late beats | |
+| [4050](4050-revisions-of-the-past.md) | A branch numbers the changes to its past |  |
+| [4051](4051-a-file-for-each-period.md) | Stored totals are a file for each period |  |
