@@ -30,6 +30,10 @@ type Head struct {
 func (r *Record) SavedHead() Head {
 	h := Head{Source: r.Head, Recap: r.Told, Base: r.savedBase(), Serial: r.Serial, Voids: r.Voids}
 	h.Source.Asked = time.Time{}
+	if c := h.Source.Coverage; c != nil && c.Revision != 0 { // the branch's mark keeps its revisions
+		h.Source.Coverage = new(*c)
+		h.Source.Coverage.Revision = 0
+	}
 	return h
 }
 
