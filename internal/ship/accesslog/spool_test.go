@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -152,5 +153,19 @@ func TestWhatAnEarlierLineDoesNotShowIsMarked(t *testing.T) {
 	pipe := "\ttreetop varnish1 id=2 " + `"req 1 rxreq" "bereq 3 pipe" 1799067602.0 - 1799067603.0 - - "GET" "shop" "/a" "-" "-" "-" "-" - - "pipe" - - 900 - origin="-" .`
 	if got := countOthers(t, rules, pipe); !got.partial["origin"] || fmt.Sprint(got.rows[" shop/a"]) != "[0 900 0]" {
 		t.Errorf("%s gives %+v", pipe, got)
+	}
+}
+
+// The writers of that build made the lines, and its parser the counts.
+func TestTheSpoolsOfAnEarlierBuildGiveTheSameObjects(t *testing.T) {
+	for _, name := range []string{"nginx", "varnish", "squid"} {
+		lines, err := os.ReadFile("testdata/" + name + "-b2086de3.lines")
+		want, noCounts := os.ReadFile("testdata/" + name + "-b2086de3.counts")
+		if err != nil || noCounts != nil {
+			t.Fatal(err, noCounts)
+		}
+		if got := countAll(t, Rules{}, string(lines)); fmt.Sprintln(got.keys, got.unreadable, got.causes) != string(want) {
+			t.Errorf("%s: got %+v, want %s", name, got, want)
+		}
 	}
 }
