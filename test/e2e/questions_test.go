@@ -259,7 +259,7 @@ func TestEveryKindOfQuestionKeepsEveryRule(t *testing.T) {
 			var asking sync.WaitGroup
 			for _, c := range []node{f.active, f.standby} {
 				asking.Go(func() {
-					for c.get(t.Context(), "/v1/history?points=48&wait=10m").status == 429 {
+					for c.get(t.Context(), "/v1/history?points=48&wait=10m").status != 200 && t.Context().Err() == nil {
 						time.Sleep(time.Second)
 					}
 				})
@@ -365,7 +365,14 @@ func TestRoundsCountEveryAskingOfAQuestion(t *testing.T) {
 	}
 	first.awaitTop("", "incomplete far:unreachable")
 	second := r.coordinator(1)
+	second.awaitReady()
 	r.eventually(func() error {
+		// A busy machine can make the second the active one, which it then stays.
+		if must(second.api.Coordinators(t.Context()))(t).Coordinators[0].Role == client.RoleActive {
+			second.stop()
+			second = r.coordinator(1)
+			second.awaitReady()
+		}
 		first.top("")
 		answer := second.top("explain=true")
 		traffic := must(second.api.Traffic(t.Context(), client.TrafficQuestion{}))(t)
@@ -392,12 +399,14 @@ func TestAReplyAboutPersonalDataIsNeverParked(t *testing.T) {
 		}
 		return nil
 	})
-	for crowd, of := range []string{"&of=client", ""} {
-		path, parked := "/v1/top?k=6000&max_age=1h"+of, false
+	var crowds byte
+	isParked := func(of string) (parked bool) {
+		crowds++
+		path := "/v1/top?k=6000&max_age=1h" + of
 		c.wantReply("GET", path+"&wait=1m", "", 200, `"rank":6000`)
 		var conns []net.Conn
-		for i := range 8 {
-			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, byte(1+crowd), byte(1+i))}, Control: func(_, _ string, c syscall.RawConn) error {
+		for i := range 12 {
+			dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, crowds, byte(1+i))}, Control: func(_, _ string, c syscall.RawConn) error {
 				return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4096) })
 			}}
 			conn := must(dialer.Dial("tcp", strings.TrimPrefix(c.url, "http://")))(t)
@@ -412,13 +421,17 @@ func TestAReplyAboutPersonalDataIsNeverParked(t *testing.T) {
 				parked = parked || strings.HasPrefix(name, r.dir) && strings.Contains(name, "/.reply")
 			}
 		}
-		if parked != (of == "") {
-			t.Errorf("%s: a reply was parked: %t", path, parked)
-		}
-		for _, conn := range conns {
-			conn.Close()
-		}
+		return parked
 	}
+	if isParked("&of=client") {
+		t.Error("a reply about clients is on the disk")
+	}
+	r.eventually(func() error {
+		if !isParked("") { // a slow disk is passed over
+			return errors.New("no reply about objects is parked either")
+		}
+		return nil
+	})
 }
 
 // No branch tells the second coordinator of the first one's changes, so each reaches it only by the question's own read of the store.

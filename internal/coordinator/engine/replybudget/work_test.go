@@ -66,6 +66,8 @@ func TestWorkKeepsToItsHalfAndALargeRequestGetsIn(t *testing.T) {
 		}
 		stop()
 		time.Sleep(time.Minute)
+		b.mu.Lock()
+		defer b.mu.Unlock()
 		if b.bytes+b.workBytes+len(b.workByAsker)+len(b.large) != 0 {
 			t.Errorf("%d bytes are still held, by %v", b.bytes, b.byAsker)
 		}
