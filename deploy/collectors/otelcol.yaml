@@ -1,5 +1,7 @@
 # The OpenTelemetry Collector (contrib), for `treetop ship --data DIR --receive --listen 127.0.0.1:4318`.
 # Each record has its file and offset, so a line counts once however often it is sent.
+# Start it with --feature-gates=stanza.synchronousLogEmitter, which its package takes in OTELCOL_OPTIONS.
+# Otherwise a kill loses the lines that it has just read.
 extensions:
   file_storage:
     directory: /var/lib/otelcol-contrib/treetop
@@ -7,16 +9,22 @@ extensions:
     fsync: true
 receivers:
   file_log:
-    include: [/var/log/nginx/access.log]
+    # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
+    include: [/var/log/nginx/access.log, /var/log/nginx/access.log.1]
     start_at: beginning
     storage: file_storage
-    include_file_path: true
+    # A line that is read again after a rotation must come under the same name.
+    include_file_name: false
+    attributes: {log.file.name: access.log, log.file.path: /var/log/nginx/access.log}
     include_file_record_offset: true
+    # By default it replaces bytes that are not UTF-8, and sends a line that is only half written.
+    encoding: utf-8-raw
+    force_flush_period: 1h
     retry_on_failure: {enabled: true, max_elapsed_time: 0}
 exporters:
   otlp_http:
     endpoint: http://127.0.0.1:4318
-    # By default it drops lines after five minutes or when its queue is full, and Treetop would not know.
+    # By default it drops lines after five minutes or when its queue is full.
     retry_on_failure: {initial_interval: 1s, max_interval: 10s, max_elapsed_time: 0}
     sending_queue:
       storage: file_storage

@@ -4,12 +4,21 @@
 sources:
   access_log:
     type: file
-    include: [/var/log/nginx/access.log]
+    # The rotated file has the last lines before a rotation. Give its name here, and have logrotate use delaycompress.
+    include: [/var/log/nginx/access.log, /var/log/nginx/access.log.1]
+    oldest_first: true
+    max_line_bytes: 1048576
     offset_key: treetop_offset
+transforms:
+  named:
+    type: remap
+    inputs: [access_log]
+    # A line that is read again after a rotation must come under the same name.
+    source: .file = "/var/log/nginx/access.log"
 sinks:
   treetop:
     type: http
-    inputs: [access_log]
+    inputs: [named]
     uri: http://127.0.0.1:4318/v1/lines
     encoding: {codec: json, except_fields: [timestamp]}
     framing: {method: newline_delimited}

@@ -422,6 +422,11 @@ func (r *reader) cut(c chunk) {
 	if r.at.LastLine == 0 && len(lines.sealed) > 0 {
 		r.at.Began = min(r.at.Began, lines.sealed[0].Earliest)
 	}
+	for _, b := range lines.sealed {
+		if r.Inbox != nil && b.Earliest > 0 { // a sender's backlog may be older than the first lines that came
+			r.at.Began = min(r.at.Began, b.Earliest)
+		}
+	}
 
 	gaps := lines.newBatch()
 	for _, g := range c.gaps {

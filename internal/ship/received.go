@@ -81,7 +81,7 @@ func (r *reader) receive() (c chunk, err error) {
 	r.dropForgotten(&c)
 	for _, request := range requests {
 		if request.Refusal != nil {
-			c.gaps = append(c.gaps, gap{timeOf(r.at.LastLine), request.Refusal.Error()})
+			c.gaps = append(c.gaps, gap{r.firstReceived(), request.Refusal.Error()})
 		}
 	}
 	r.cut(c)
@@ -114,6 +114,15 @@ func (r *reader) openMemory() error {
 	r.forgetUpTo(r.outbox.current().Latest)
 	r.cut(chunk{gaps: []gap{{timeOf(r.at.LastLine), sumsGap}}})
 	return nil
+}
+
+// firstReceived is where the gap of a body that cannot be read starts. Senders send backlogs, and in any
+// order, so the last line that came says nothing of that body's lines.
+func (r *reader) firstReceived() time.Time {
+	if r.at.LastLine == 0 {
+		return time.Time{}
+	}
+	return timeOf(r.at.Began)
 }
 
 // earliestOf returns the earliest time of some lines, which is zero if one has none.

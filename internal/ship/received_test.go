@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/fernway/treetop/internal/core/window"
 	"github.com/fernway/treetop/internal/ship/receive"
 )
 
@@ -177,6 +179,29 @@ func TestRequestsThatCannotBeReadAreGaps(t *testing.T) {
 		w.expectGap("not valid JSON")
 		w.expectCounted()
 	})
+}
+
+func TestTheGapOfARefusedRequestCoversAnySendersBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := receivingWorld(t)
+		w.post(requestOf(w.lines("/a", 1), 0))
+		cutOff := time.Now().Add(-time.Hour)
+		w.clock = cutOff
+		w.post(requestOf(w.lines("/b", 1), 0))
+		w.clock = time.Now()
+		w.post(requestOf(w.lines("/a", 1), 1))
+		w.post(&receive.Request{Refusal: errors.New("it is too large")})
+		w.expectGapOver("it is too large", cutOff)
+	})
+}
+
+// expectGapOver demands a gap with some reason that covers a time.
+func (w *world) expectGapOver(reason string, at time.Time) {
+	w.t.Helper()
+	w.expectGap(reason)
+	if !slices.ContainsFunc(w.gaps(), func(g window.Gap) bool { return g.Since <= at.Unix() && at.Unix() <= g.Until }) {
+		w.t.Errorf("none of the gaps %v covers %d", w.gaps(), at.Unix())
+	}
 }
 
 func TestReceivedLinesWaitForTheirLayout(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"regexp"
+	"slices"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -53,8 +55,7 @@ func readArray(text []byte, add func(line []byte)) error {
 			return errTooLarge
 		case err != nil:
 		case value.Kind() == '"':
-			line, _ := jsontext.AppendUnquote(nil, value) // what is not UTF-8 becomes U+FFFD
-			add(bytes.TrimRight(line, "\r\n"))
+			add(bytes.TrimRight(unquote(value), "\r\n"))
 		case value.Kind() == '{':
 			value = value.Clone()
 			if bytes.ContainsAny(value, "\r\n") {
@@ -72,4 +73,33 @@ func readArray(text []byte, add func(line []byte)) error {
 		return errArray
 	}
 	return nil
+}
+
+// unquote returns the text of a JSON string.
+func unquote(value []byte) []byte {
+	text, err := jsontext.AppendUnquote(nil, value)
+	if err == nil {
+		return text
+	}
+	return convertUTF8(nil, value[1:len(value)-1], func(run []byte) []byte {
+		text, _ := jsontext.AppendUnquote(nil, slices.Concat([]byte{'"'}, run, []byte{'"'}))
+		return text
+	})
+}
+
+// convertUTF8 appends a text, with each run of UTF-8 converted and the other bytes as they are.
+// The JSON library would replace those with U+FFFD, and so give different URLs one key.
+func convertUTF8(to, text []byte, convert func(run []byte) []byte) []byte {
+	start := 0
+	for i := 0; i < len(text); {
+		r, size := utf8.DecodeRune(text[i:])
+		if r == utf8.RuneError && size == 1 {
+			if i > start {
+				to = append(to, convert(text[start:i])...)
+			}
+			to, start = append(to, text[i]), i+1
+		}
+		i += size
+	}
+	return append(to, convert(text[start:])...)
 }

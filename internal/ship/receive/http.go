@@ -32,7 +32,7 @@ var (
 	errEncoding = errors.New("a request has an unknown Content-Encoding: use gzip, zstd or none")
 	errPacking  = errors.New("a request's compressed body is damaged")
 	errArray    = errors.New("a request starts as a JSON array, but is not an array of records or lines")
-	errNotOTLP  = errors.New("a request to /v1/logs is not OTLP logs in protobuf or JSON, with text in UTF-8: send other records to /v1/lines")
+	errNotOTLP  = errors.New("a request to /v1/logs is not OTLP logs in protobuf, or in JSON with text in UTF-8: send other records to /v1/lines")
 )
 
 // A decoder returns the records of an unpacked body. Those that have a Sum have it with the seed.

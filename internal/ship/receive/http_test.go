@@ -169,6 +169,23 @@ func TestFormsOfABody(t *testing.T) {
 	}
 }
 
+func TestBytesThatAreNotUTF8KeepTheirKey(t *testing.T) {
+	const line = `{"time":"2027-01-08T06:00:00Z","url":"/caf` + "\xe9/\u00e9" + `","status":200,"bytes":70,"cache":"MISS"}`
+	otlp := []byte(line)
+	for _, number := range []protowire.Number{1, 5, 2, 2, 1} { // from the string out to the resource
+		otlp = protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), otlp)
+	}
+	for name, request := range map[string]*Request{
+		"a line":   newRequest(http.Header{}, []byte(line), "", decodeLines),
+		"an array": newRequest(http.Header{}, []byte(`["`+strings.ReplaceAll(line, `"`, `\"`)+`"]`), "", decodeLines),
+		"OTLP":     newRequest(http.Header{"Content-Type": {protobufType}}, otlp, "", decodeOTLP),
+	} {
+		if got := counts(t, request); !strings.HasPrefix(got, "[/caf%E9/%C3%A9[0 70]") {
+			t.Errorf("%s gives %s, %v", name, got, request.Refusal)
+		}
+	}
+}
+
 func TestOnlyTheSameSenderAndKeyGiveTheSameSums(t *testing.T) {
 	tokens := filepath.Join(t.TempDir(), "tokens")
 	secrets := map[string]string{}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/zeebo/xxh3"
@@ -27,7 +28,7 @@ func decodeOTLP(body []byte, mediaType string, seed uint64) (records []Record, e
 	var data logs.LogsData
 	switch mediaType {
 	case protobufType:
-		if partsOf(body, data.ProtoReflect().Descriptor(), deepest) > mostParts {
+		if prepare(body, data.ProtoReflect().Descriptor(), deepest) > mostParts {
 			return nil, errTooLarge
 		}
 		err = proto.UnmarshalOptions{RecursionLimit: deepest}.Unmarshal(body, &data)
@@ -72,8 +73,14 @@ const deepest = 64
 // mostParts bounds the messages of a body. Each can take two bytes there, and hundreds once it is decoded.
 const mostParts = 8 * MostRecords
 
-// partsOf counts the messages in one of protobuf, up to any damage.
-func partsOf(message []byte, kind protoreflect.MessageDescriptor, depth int) int {
+// The numbers of two fields of an AnyValue.
+const stringValue, bytesValue protowire.Number = 1, 7
+
+var anyValue = (*common.AnyValue)(nil).ProtoReflect().Descriptor()
+
+// prepare counts the messages in one of protobuf, up to any damage. It also relabels as bytes each string
+// value that is not UTF-8, which the decoder would refuse. A collector sends one for a URL in Latin-1.
+func prepare(message []byte, kind protoreflect.MessageDescriptor, depth int) int {
 	parts := 1
 	for depth > 0 && parts <= mostParts {
 		number, wireType, tagBytes := protowire.ConsumeTag(message)
@@ -81,9 +88,13 @@ func partsOf(message []byte, kind protoreflect.MessageDescriptor, depth int) int
 		if fieldBytes < 0 {
 			break
 		}
-		if field := kind.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
+		if field := kind.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil {
 			inner, _ := protowire.ConsumeBytes(message[tagBytes:])
-			parts += partsOf(inner, field.Message(), depth-1)
+			if field.Message() != nil {
+				parts += prepare(inner, field.Message(), depth-1)
+			} else if kind == anyValue && number == stringValue && tagBytes == 1 && !utf8.Valid(inner) {
+				message[0] = byte(protowire.EncodeTag(bytesValue, wireType))
+			}
 		}
 		message = message[fieldBytes:]
 	}
@@ -142,6 +153,12 @@ func appendValue(line []byte, value *common.AnyValue) []byte {
 }
 
 func appendText(line []byte, text string) []byte {
-	line, _ = jsontext.AppendQuote(line, text) // what is not UTF-8 becomes U+FFFD
-	return line
+	quoted, err := jsontext.AppendQuote(line, text)
+	if err == nil {
+		return quoted
+	}
+	return append(convertUTF8(append(line, '"'), []byte(text), func(run []byte) []byte {
+		quoted, _ := jsontext.AppendQuote(nil, run)
+		return quoted[1 : len(quoted)-1]
+	}), '"')
 }
