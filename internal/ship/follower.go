@@ -512,6 +512,9 @@ func (f *follower) read() (c chunk, failures error) {
 		} else if len(lines) > 0 {
 			c.lines = slices.Concat(c.lines, []byte{'\n'}, lines) // a closed file need not end in a newline
 		}
+		if len(lines) > 0 {
+			c.sources = append(c.sources, source{p.identity, p.Offset - int64(len(lines)), len(c.lines) - len(lines), len(c.lines)})
+		}
 		for _, rest := range f.cuts {
 			c.cuts = append(c.cuts, len(c.lines)-rest)
 		}

@@ -1,8 +1,6 @@
 package ship
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -34,10 +32,10 @@ func (w *world) declare() {
 func TestUnclearLinesWaitForTheFlagAndThenCount(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*world){
-		"nothing":    func(*world) {},
-		"a kill":     (*world).kill,
-		"a deletion": func(w *world) { w.rotate(".1"); w.expectWait(1); w.expectWait(1); w.remove(".1") },
-		"a rotation": func(w *world) { w.rotate(".1") },
+		"nothing":       func(*world) {},
+		"a kill":        (*world).kill,
+		"a compression": func(w *world) { w.rotate(".1"); w.expectWait(1); w.expectWait(1); w.compress(".1") },
+		"a rotation":    func(w *world) { w.rotate(".1") },
 		"two rotations": func(w *world) {
 			w.rotate(".1")
 			w.serveUnlabelled("/between", 3)
@@ -62,13 +60,11 @@ func TestUnclearLinesWaitForTheFlagAndThenCount(t *testing.T) {
 			meanwhile(w)
 			w.serveUnlabelled("/b", 5)
 			w.expectWait(1)
+			w.expectNotInOutbox("10.0.0.17", "curl")
 			w.declare()
 			w.expectExact()
 			w.kill()
 			w.expectExact()
-			if _, err := os.Stat(filepath.Join(w.config.Dir, heldFile)); err == nil {
-				t.Error("the outbox still has the lines")
-			}
 			if !strings.Contains(w.said.String(), `layout="--log-format: $remote_addr`) {
 				t.Errorf("the layout is not in %s", &w.said)
 			}
@@ -82,7 +78,7 @@ func TestWaitingLinesThatAreDamagedAreAGap(t *testing.T) {
 	w.serveUnlabelled("/a", 5)
 	w.expectWait(0)
 	w.declare()
-	w.must(writeAt(filepath.Join(w.config.Dir, heldFile), []byte("9"), 70))
+	w.must(writeAt(w.config.Log, []byte("9"), 70))
 	w.expectGap("lines that waited")
 }
 
@@ -169,9 +165,7 @@ func TestARunWithOnceGetsPastALongRunOfAVisitors(t *testing.T) {
 	w.serveForwarded("-", 1)
 	w.must(w.once())
 	w.expectCounted()
-	if _, err := os.Stat(filepath.Join(w.config.Dir, heldFile)); err == nil {
-		t.Error("the outbox still has the lines")
-	}
+	w.expectNotInOutbox("10.0.0.17")
 }
 
 func TestLinesThatAreDamagedDuringAWaitAreAGap(t *testing.T) {
@@ -179,7 +173,9 @@ func TestLinesThatAreDamagedDuringAWaitAreAGap(t *testing.T) {
 	w := newWorld(t)
 	w.serveForwarded("evil.example", 1)
 	w.expectError(w.poll(), "--log-format")
-	w.must(writeAt(filepath.Join(w.config.Dir, heldFile), []byte("9"), 0))
+	w.rotate(".1")
+	w.expectError(w.poll(), "--log-format")
+	w.must(writeAt(w.path(".1"), []byte("9"), 0))
 	w.serveForwarded("-", 10)
 	w.expectGap("lines that waited")
 }
@@ -189,9 +185,7 @@ func TestARunWithOnceLeavesNoCopyOfTheLines(t *testing.T) {
 	w := newWorld(t)
 	w.serveUnlabelled("/a", 5)
 	w.expectError(w.once(), accesslog.ErrUnclear.Error())
-	if _, err := os.Stat(filepath.Join(w.config.Dir, heldFile)); err == nil {
-		t.Error("the outbox has the lines")
-	}
+	w.expectNotInOutbox("10.0.0.17")
 }
 
 // serveSigned writes lines in unlabelledFormat, with a token that their key is not to have.
@@ -200,7 +194,7 @@ func (w *world) serveSigned() {
 	w.write(strings.NewReplacer("GET shop.example/a?", "GET /a?token=secret&", " cache=", " shop.example cache=").Replace(lines))
 }
 
-func TestWaitingLinesKeepNoDroppedParameterLongerThanTheLog(t *testing.T) {
+func TestWaitingLinesLeaveNoDroppedParameterInTheOutbox(t *testing.T) {
 	t.Parallel()
 	dropsToken := func(w *world) {
 		w.fleet.SettingsUnheard, w.fleet.SettingsVersion, w.fleet.Params.DropParams = false, 1, []string{"token"}
@@ -231,27 +225,20 @@ func TestWaitingLinesKeepNoDroppedParameterLongerThanTheLog(t *testing.T) {
 			w.rotate(".1")
 			w.expectWait(0)
 			w.expectWait(0)
-			w.remove(".1")
-			w.expectWait(0)
-			if text, err := os.ReadFile(filepath.Join(w.config.Dir, heldFile)); err != nil || strings.Contains(string(text), "secret") {
-				t.Errorf("the log is deleted, but the outbox has the token: %v", err)
-			}
+			w.expectNotInOutbox("secret")
 			w.declare()
 			w.expectExact()
 		})
 	}
 }
 
-func TestWaitingLinesArePartlyCountedIfADroppedParameterIsWantedAfterAll(t *testing.T) {
+func TestWaitingLinesKeepAParameterThatIsWantedAfterAll(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.config.Rules.DropParams = []string{"token"}
-	w.serveSigned()
+	w.serveUnlabelled("/a?token=1", 5)
 	w.expectWait(0)
 	w.declare()
 	w.config.Rules.DropParams = nil
-	w.must(w.poll())
-	if !strings.Contains(w.said.String(), "its key needs one of them") {
-		t.Errorf("counted %v with no mark: %s", w.counted(), &w.said)
-	}
+	w.expectExact()
 }

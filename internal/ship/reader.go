@@ -37,8 +37,10 @@ type chunk struct {
 	// cuts are the places in lines at which a piece of a line ends.
 	cuts []int
 	gaps []gap
-	// isHeld means that the lines are the first of those that the outbox holds (layout.go).
-	isHeld bool
+	// sources say where a followed log has the lines.
+	sources []source
+	// held, if not 0, means that the lines are the first of those that wait, and is how many of their bytes (held.go).
+	held int64
 	// more means that the log may have further lines already.
 	more bool
 	// stalled, if not nil, says why the cache's new lines may not be reaching the shipper.
@@ -70,6 +72,8 @@ type reader struct {
 	waiting    *chunk
 	whyWaiting error
 	layoutWait
+	// heldFiles are the open files of the held lines, by the start of each span.
+	heldFiles map[span]*file
 	receiving
 	total LineCounts
 	// badInARow counts the bad lines since the last good one.
@@ -91,7 +95,8 @@ func newReader(s *shipper) *reader { return &reader{shipper: s, at: s.outbox.cur
 
 func (r *reader) close() {
 	r.Inbox.Close()
-	r.removeSpentHeld()
+	r.releaseSpentHeld()
+	r.closeHeld()
 	if r.follower != nil {
 		r.follower.close()
 	}
@@ -244,7 +249,7 @@ func (r *reader) commit() error {
 	}
 	r.pending = nil
 	r.Inbox.Answer(true)
-	r.removeSpentHeld()
+	r.releaseSpentHeld()
 	if r.spool != nil {
 		return r.spool.Free(r.at.Spool)
 	}
@@ -291,7 +296,6 @@ func (r *reader) open() (err error) {
 		r.parser.NginxFormats = r.NginxFormats(r.follower.Log)
 	}
 	r.parser.Recall(r.at.Memory)
-	r.checkHeld()
 	if r.at != (position{}) || !r.FromEnd || r.follower == nil {
 		return nil
 	}
@@ -385,7 +389,8 @@ func (r *reader) readSpool() (chunk, error) {
 }
 
 // cut makes a chunk's batches pending. Gaps go first, so that no answer has what follows one without it.
-func (r *reader) cut(c chunk) {
+// It reports whether the lines have counted. Otherwise they wait.
+func (r *reader) cut(c chunk) bool {
 	rules := r.Rules
 	if r.follower != nil {
 		rules = r.follower.Rules
@@ -393,16 +398,16 @@ func (r *reader) cut(c chunk) {
 	heard, counters := r.outbox.current(), rules.Counters
 	if !heard.suffice(c.lines, rules, r.parser) {
 		r.waiting, r.whyWaiting = &c, errRulesUnknown
-		return
+		return false
 	}
 	r.waiting = nil
 	hour := time.Duration(heard.HourSeconds) * time.Second
 	r.parser.UseParams(rules.OrParams(heard.Params.DropParams, heard.Params.KeepParams))
-	if !r.at.Held.isEmpty() && !c.isHeld && len(c.lines) > 0 {
+	if !r.at.Held.isEmpty() && c.held == 0 && len(c.lines) > 0 {
 		r.hold(c)
-		return
+		return false
 	}
-	r.parser.Redacted, r.parser.CountsOthers, r.parser.CountsPersonal = c.isHeld, true, heard.PersonalSeconds > 0
+	r.parser.Redacted, r.parser.CountsOthers, r.parser.CountsPersonal = c.held > 0 && r.at.Held.startsInCopy(), true, heard.PersonalSeconds > 0
 	lines := cutter{counters: counters, lastLine: r.at.LastLine, newest: r.newest, newBatch: func() *client.Batch { return client.NewLogBatch(hour, counters...).InZones(heard.Zones) }}
 	if r.at.Unbounded {
 		lines.badSince, lines.badUntil, lines.unbounded = r.at.LastLine, r.at.LastLine, true
@@ -414,7 +419,8 @@ func (r *reader) cut(c chunk) {
 		lines.doubtUpTo(lines.present)
 	}
 	if !r.settleLayout(c) {
-		return
+		r.hold(c)
+		return false
 	}
 	lines.seal()
 	r.at.Doubted = lines.unwatched.doubted
@@ -456,6 +462,7 @@ func (r *reader) cut(c chunk) {
 	if len(c.lines) > 0 {
 		r.at.Memory = r.parser.Memory()
 	}
+	return true
 }
 
 // note counts a chunk's lines, and logs what an operator should know of them.

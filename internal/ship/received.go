@@ -31,6 +31,9 @@ type receiving struct {
 	memory *receive.Memory
 	// backlogUntil is how long the senders are taken to hold older lines, unless a recent one comes.
 	backlogUntil time.Time
+	// turnedAway is when a request last had lines whose layout was unclear, and whyTurnedAway is the parser's advice.
+	turnedAway    time.Time
+	whyTurnedAway error
 }
 
 // checkKind refuses an outbox that has had lines in the other way. It could not tell which of them it has.
@@ -61,16 +64,11 @@ func (r *reader) receive() (c chunk, err error) {
 		return c, errRulesUnknown
 	}
 	requests, more := r.Inbox.Take()
-	before := r.at.Received
-	sorted, err := r.memory.Sort(requests, &r.at.Received)
+	sorted, err := r.memory.Sort(requests, r.at.Received)
 	if err != nil {
 		r.Inbox.Answer(false)
 		return c, r.outbox.unwritten(err)
 	}
-	if after := r.at.Received; before.Requests == 0 && after.Requests > 0 || before.Records == 0 && after.Records > 0 || before.Samples == 0 && after.Samples > 0 {
-		_ = syncData(r.outbox.folder) // a file that a crash loses is a gap
-	}
-	r.repeatedLines.Add(float64(sorted.Repeats))
 	c = chunk{lines: sorted.New, more: more, gaps: r.doubtRepeats(sorted)}
 	if len(sorted.Clashing) > 0 {
 		c.gaps = append(c.gaps, gap{r.earliestOf(sorted.Clashing), clashGap})
@@ -84,7 +82,16 @@ func (r *reader) receive() (c chunk, err error) {
 			c.gaps = append(c.gaps, gap{r.firstReceived(), request.Refusal.Error()})
 		}
 	}
-	r.cut(c)
+	if !r.cut(c) {
+		r.turnAway(sorted)
+		return chunk{more: more}, nil
+	}
+	before := r.at.Received
+	r.memory.Keep(sorted, &r.at.Received)
+	if after := r.at.Received; before.Requests == 0 && after.Requests > 0 || before.Records == 0 && after.Records > 0 || before.Samples == 0 && after.Samples > 0 {
+		_ = syncData(r.outbox.folder) // a file that a crash loses is a gap
+	}
+	r.repeatedLines.Add(float64(sorted.Repeats))
 	if len(c.lines) > 0 {
 		r.backlogUntil = time.Time{}
 		if r.at.LastLine != 0 && time.Now().Unix()-r.at.LastLine > disorder {
@@ -94,7 +101,17 @@ func (r *reader) receive() (c chunk, err error) {
 	if time.Now().Before(r.backlogUntil) {
 		c.stalled = errSendersBehind
 	}
+	if !more && r.at.Held.isEmpty() && time.Since(r.turnedAway) < sendersPause {
+		return c, needsFlag{r.whyTurnedAway} // the lines that have counted since may be another sender's
+	}
 	return c, nil
+}
+
+// turnAway has the senders keep lines whose layout is unclear, and send them again. The outbox must not store their text.
+func (r *reader) turnAway(sorted receive.Sorted) {
+	r.memory.Forget(sorted)
+	r.Inbox.Answer(false)
+	r.turnedAway, r.whyTurnedAway = time.Now(), r.unclear
 }
 
 func (r *reader) openMemory() error {

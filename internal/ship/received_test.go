@@ -213,13 +213,17 @@ func TestReceivedLinesWaitForTheirLayout(t *testing.T) {
 		for _, offset := range []int{0, 0, 1} {
 			reply := w.send(requestOf(line, offset))
 			w.expectError(w.read(), "--fields host=front")
-			w.must(<-reply)
+			w.expectError(<-reply, "send them again")
 		}
-		if held, err := os.ReadFile(filepath.Join(w.config.Dir, heldFile)); err != nil || strings.Contains(string(held), "secret") {
-			t.Errorf("the outbox holds %q, %v", held, err)
-		}
+		w.expectNotInOutbox("secret", "shop.example")
+		reply := w.send(requestOf(w.lines("/other-sender", 1), 0))
+		w.expectError(w.read(), "--fields host=front")
+		w.must(<-reply)
 		w.config.Rules.Fields, w.want["shop.example/a"] = []string{"host=front"}, 2
 		w.restartReceiver()
+		for _, offset := range []int{0, 0, 1} {
+			w.post(requestOf(line, offset))
+		}
 		w.expectExact()
 	})
 }
@@ -232,10 +236,10 @@ func TestADroppedParameterIsInNoSampleAndNoWaitingLine(t *testing.T) {
 		w.post(requestOf(w.lines("/a", 1)+`{"url":"/torn?token=secret`+"\n"+w.lines("/a", 1), 0))
 		reply := w.send(requestOf(strings.Repeat(`{"url":"/a?token\u003dsecret","status":200,"bytes":1,"cache":"HIT","front":"shop.example"}`+"\n", 30), 3))
 		w.expectError(w.read(), "--fields host=front")
-		w.must(<-reply)
-		held, err := os.ReadFile(filepath.Join(w.config.Dir, heldFile))
-		if all := w.said.String() + string(held); err != nil || strings.Contains(all, "secret") || !strings.Contains(all, "/torn") {
-			t.Errorf("the shipper has written %q, %v", all, err)
+		w.expectError(<-reply, "send them again")
+		w.expectNotInOutbox("secret")
+		if all := w.said.String(); strings.Contains(all, "secret") || !strings.Contains(all, "/torn") {
+			t.Errorf("the shipper has written %q", all)
 		}
 	})
 }

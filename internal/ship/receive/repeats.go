@@ -151,17 +151,18 @@ type Sorted struct {
 	Repeats  int
 	// HasForgotten means that New has a record which came long ago, and so probably others.
 	HasForgotten bool
+
+	ofRequests, ofRecords, ofSamples []xxh3.Uint128
 }
 
-// Sort parts the new lines of what Inbox.Take has returned from the others. It stores their sums
-// after a position, which it advances, and which must be committed before the next call. After an error nothing has changed.
-func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
-	var ofRequests, ofRecords, ofSamples []xxh3.Uint128
+// Sort parts the new lines of what Inbox.Take has returned from the others, and writes their sums after a
+// position. Call Keep or Forget next. After an error nothing has changed.
+func (m *Memory) Sort(requests []*Request, at Position) (s Sorted, _ error) {
 	for _, request := range requests {
-		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &ofRequests)
+		isNew := len(request.Records) > 0 && m.requests.isNew(request.Sum, &s.ofRequests)
 		for _, r := range request.Records {
 			hasSum, lines := r.Sum != xxh3.Uint128{}, &s.New
-			if !isNew || hasSum && !m.records.isNew(r.Sum, &ofRecords) {
+			if !isNew || hasSum && !m.records.isNew(r.Sum, &s.ofRecords) {
 				s.Repeats++
 				switch {
 				case !isNew && request.HasKey:
@@ -171,7 +172,7 @@ func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
 				default:
 					lines = &s.Alike
 				}
-			} else if hasSum && r.Sum.Lo%sampleEvery == 0 && len(ofSamples) < int(m.samples.spare) && !m.samples.isNew(r.Sum, &ofSamples) {
+			} else if hasSum && r.Sum.Lo%sampleEvery == 0 && len(s.ofSamples) < int(m.samples.spare) && !m.samples.isNew(r.Sum, &s.ofSamples) {
 				s.HasForgotten = true
 			}
 			if lines == &s.New && hasSum && m.records.halves[r.Sum.Hi] > 1 {
@@ -180,14 +181,23 @@ func (m *Memory) Sort(requests []*Request, at *Position) (s Sorted, _ error) {
 			*lines = append(append(*lines, r.Line...), '\n')
 		}
 	}
-	if err := errors.Join(m.requests.store(at.Requests, ofRequests, m.write), m.records.store(at.Records, ofRecords, m.write),
-		m.samples.store(at.Samples, ofSamples, m.write)); err != nil {
-		m.requests.forget(ofRequests)
-		m.records.forget(ofRecords)
-		m.samples.forget(ofSamples)
+	if err := errors.Join(m.requests.store(at.Requests, s.ofRequests, m.write), m.records.store(at.Records, s.ofRecords, m.write),
+		m.samples.store(at.Samples, s.ofSamples, m.write)); err != nil {
+		m.Forget(s)
 		return Sorted{}, err
 	}
-	at.Requests, at.Records = m.requests.advance(at.Requests, ofRequests), m.records.advance(at.Records, ofRecords)
-	at.Samples = m.samples.advance(at.Samples, ofSamples)
 	return s, nil
+}
+
+// Keep advances a position past the sorted requests. It must be committed before the next Sort.
+func (m *Memory) Keep(s Sorted, at *Position) {
+	at.Requests, at.Records = m.requests.advance(at.Requests, s.ofRequests), m.records.advance(at.Records, s.ofRecords)
+	at.Samples = m.samples.advance(at.Samples, s.ofSamples)
+}
+
+// Forget is for sorted requests that are turned away, so that their retries are new.
+func (m *Memory) Forget(s Sorted) {
+	m.requests.forget(s.ofRequests)
+	m.records.forget(s.ofRecords)
+	m.samples.forget(s.ofSamples)
 }

@@ -34,10 +34,11 @@ func TestTheMemoryHasJustTheLastCommittedSums(t *testing.T) {
 		for n := from; n < to; n++ {
 			r.Records = append(r.Records, Record{Sum: xxh3.Uint128{Hi: 1, Lo: n}})
 		}
-		sorted, err := m.Sort([]*Request{r}, at)
+		sorted, err := m.Sort([]*Request{r}, *at)
 		if err != nil {
 			t.Fatal(err)
 		}
+		m.Keep(sorted, at)
 		return strings.Count(string(sorted.New), "\n")
 	}
 	const step, end = 100_000, 600_000
