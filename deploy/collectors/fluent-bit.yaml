@@ -11,6 +11,9 @@ pipeline:
   inputs:
     - name: tail
       path: /var/log/nginx/access.log
+      # It reads on in a rotated file for so many seconds, but forgets that file when it stops: have it run during a rotation.
+      # Do not name the rotated file above, or it is read twice.
+      rotate_wait: 21600
       read_from_head: true
       db: /var/lib/fluent-bit/treetop.db
       storage.type: filesystem
@@ -26,7 +29,7 @@ pipeline:
       format: json_lines
       json_date_key: false
       compress: gzip
-      # By default it drops lines after one retry, and Treetop would not know.
+      # By default it drops lines after one retry.
       retry_limit: no_limits
       # From another machine, which needs a token of its own:
       # tls: on

@@ -185,7 +185,8 @@ func (r *reader) fileOf(s span) (*file, error) {
 			f, err := openFile(l.path)
 			if err == nil {
 				var has bool
-				if has, err = s.isIn(f); has {
+				has, err = s.isIn(f)
+				if has {
 					if r.heldFiles == nil {
 						r.heldFiles = map[span]*file{}
 					}
