@@ -57,3 +57,4 @@
 | [4014](4014-a-new-token-was-refused.md) | A token was refused for up to a second after it was made |
 | [4015](4015-a-question-went-by-settings-from-before-its-read.md) | A question went by settings and labels from before its read of the store |
 | [4017](4017-a-revoked-machines-snapshot-came-back.md) | A revoked machine's snapshot came back with its successor |
+| [4352](4352-waiting-lines-kept-clients.md) | Waiting lines kept visitors' addresses in the outbox |

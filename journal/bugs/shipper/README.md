@@ -314,3 +314,5 @@
 | [4160](4160-a-closed-spool-killed-squid.md) | A closed spool killed Squid |
 | [4161](4161-a-long-spool-stalled-nginx.md) | A long spool stalled nginx |
 | [4162](4162-a-killed-cache-left-no-mark.md) | A killed nginx or Squid left no mark |
+| [4350](4350-the-collectors-examples-lost-lines.md) | The examples for collectors lost lines |
+| [4351](4351-a-refused-backlogs-gap-was-misplaced.md) | The gap of a refused request was in the wrong place |
