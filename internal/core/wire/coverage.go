@@ -50,7 +50,7 @@ func (c *Coverage) Item(epoch, seq uint64) *item.Coverage {
 	if c == nil {
 		return nil
 	}
-	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince, Revision: min(c.Revision, maxRevision)}
+	coverage := &item.Coverage{Seq: seq, Epoch: epoch, Counters: int(c.Counters), KeptSince: c.KeptSince, Revision: min(max(c.Revision, window.FirstRevision), maxRevision)}
 	if c.FirstBytesServed > 0 {
 		coverage.BytesServed = item.Span{c.FirstBytesServed, seq - min(c.AfterBytesServed, seq)}
 	}

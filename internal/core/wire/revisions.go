@@ -4,7 +4,9 @@ import "github.com/fernway/treetop/internal/core/window"
 
 // SetRevisions gives the coverage the number of a branch's last revision, and those that the coordinator lacks.
 func (c *Coverage) SetRevisions(last uint64, news window.Revisions) {
-	c.Revision = last
+	if last > window.FirstRevision { // the usual number costs no bytes
+		c.Revision = last
+	}
 	for _, r := range news {
 		c.Revisions = append(c.Revisions, &Revision{Number: r.Number, Since: r.Touched[0], Until: r.Touched[1], AfterLoss: r.AfterLoss})
 	}
