@@ -286,7 +286,10 @@ func (ps *pass) steps(file *keyFile, readers keyReaders) func() (more bool, err 
 			rank = next
 		}
 		var refusal error
-		err = ps.write(func() { refusal = readers.learn(ps.store.rows, file.Home) })
+		err = ps.write(func() {
+			refusal = readers.learn(ps.store.rows, file.Home)
+			ps.store.tallies.evictTrees(ps.store.opts.limits.treeBytes) // one may be growing
+		})
 		return rank < end, cmp.Or(err, refusal)
 	}
 }

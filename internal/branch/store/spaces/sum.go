@@ -80,7 +80,7 @@ func (h *History) Sum(q Query, secret item.Secret, pace func()) *Sum {
 const (
 	// pacedRows take about 100 µs.
 	pacedRows = 1 << 10
-	// A sum has a whole key after every wholeEvery bytes of rows, or after as many as that key has.
+	// A sum stores a key whole once wholeEvery bytes of front-coded ones have come since the last, and at least as many as the key has.
 	wholeEvery = 512
 )
 
@@ -100,13 +100,14 @@ func (h *History) addUp(q Query, secret item.Secret, pace func()) *Sum {
 	var w writer
 	var key []byte
 	var total values
+	var wholeEnd int // of the last whole key
 	flush := func() {
 		if len(key) == 0 {
 			return
 		}
 		at := uint32(len(w.rows))
-		if n := len(sum.whole); n == 0 || int(at-sum.whole[n-1]) > max(wholeEvery, len(key)) {
-			sum.whole, w.last = append(sum.whole, at), w.last[:0]
+		if n := len(sum.whole); n == 0 || len(w.rows)-wholeEnd > max(wholeEvery, len(key)) {
+			sum.whole, w.last, wholeEnd = append(sum.whole, at), w.last[:0], len(w.rows)+len(key)
 		}
 		w.addKey(key)
 		sum.items = append(sum.items, summed{secret.ID(key), at, uint32(len(w.rows))})
