@@ -31,6 +31,7 @@ func newShipCommand() *cobra.Command {
 		listen    httpapi.Config
 		outboxMiB int64
 		receives  bool
+		expires   bool
 	)
 	cmd := &cobra.Command{
 		Use:   "ship [LOG]",
@@ -57,6 +58,9 @@ takes a followed log only if one of the two shippers names the other in --apart-
   treetop ship --data outbox --once --pattern '^\S+ (?P<cache>\w+) (?P<bytes>\d+) (?P<url>\S+)' cache.log`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if expires {
+				return ship.ExpirePersonal(config.Dir)
+			}
 			if err := chooseShipInput(&config, args, receives, listen.Addr); err != nil {
 				return err
 			}
@@ -121,6 +125,8 @@ takes a followed log only if one of the two shippers names the other in --apart-
 	// This lets a script load a finished log. It is off because a live log must be followed, and the branch does not notice if such a run never
 	// comes again. Give it for old logs. There is no gain to measure (journal bug-86).
 	flags.BoolVar(&config.Once, "once", false, "stop at the end of the log, and fail if no line could be counted")
+	// The packages' timer gives this. A running shipper does the same by itself (journal 4106).
+	flags.BoolVar(&expires, "expire", false, "only delete the expired clients and agents in the outbox of a stopped shipper")
 	registerReceive(cmd, &receives)
 	// Metrics show the shipper's lag and its bad lines. They are off because each log's shipper needs a port of its own. Turn them on wherever
 	// Prometheus can reach them. The gain was not measured; journal bug-16 has losses that answers do not show.
