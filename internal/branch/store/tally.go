@@ -90,7 +90,7 @@ func (s *summary) addToSum(v uint64) {
 func (t *tally) unlock() {
 	size := 8 * cap(t.summary.groups)
 	for _, h := range t.heads {
-		size += 4 * (cap(h.slots) + cap(h.risen))
+		size += 64 + 4*(cap(h.slots)+cap(h.risen)) // so it is 0 only without a scan
 	}
 	t.headBytes.Store(int64(size))
 	t.mu.Unlock()
