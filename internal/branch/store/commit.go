@@ -449,7 +449,7 @@ func (g *group) addBatch(b *Batch) (Receipt, error) {
 	if source != nil {
 		h.Placement.Source, h.Placement.Gaps = source, append(h.Placement.Gaps, g.dateGaps(stopped, 0)...)
 	}
-	g.withholdExpired(h)
+	g.datePersonal(h, b.lines)
 	g.revise(h)
 	entry := g.encode(h, b)
 	g.noteNaming(b)

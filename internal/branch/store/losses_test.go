@@ -16,6 +16,7 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func shipAs(t *testing.T, s *Store, producer string, number uint64, of window.Lines, lines ...line) {
@@ -131,6 +132,25 @@ func TestARestoreBesideItsNoteSpoilsOnlyWhatItLost(t *testing.T) {
 		wantError(t, s.AcceptLoss(), nil)
 		wantWrittenOff(t, reopen(t, s), at(1), 0, loses)
 	}
+}
+
+func TestABackupFromBeforeTheFirstBatchNeedsOnlyTheReplay(t *testing.T) {
+	if knownbug.Open(t, 4109, "behind is true") {
+		return
+	}
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	var note manifest.Note
+	save := func(n manifest.Note) error { note = n; return nil }
+	wantError(t, s.KeepNote(Finding{}, save), nil)
+	backup := backupOf(t, s)
+	mustSend(t, s, "p", 1, one("/a", 1))
+	opts := testOptions(vfs.NewMem(), c)
+	must(RestoreUnconfirmed(opts.FS, opts.Dir, bytes.NewReader(backup)))
+	s = mustOpen(t, opts)
+	wantError(t, s.KeepNote(Finding{Note: note, Original: true}, save), nil)
+	mustSend(t, s, "p", 1, one("/a", 1))
+	wantBehind(t, s, false)
 }
 
 func TestAnAcceptanceCoversTheBacklogOfALogThatWasNeverHeard(t *testing.T) {

@@ -38,9 +38,19 @@ func (s *Store) expiry() int64 {
 	return s.expiredAt(now / manifest.MicrosPerSecond)
 }
 
-// withholdExpired keeps the personal counts of the group's next batch out of the log, if they are too old already.
-func (g *group) withholdExpired(h manifest.BatchHeader) {
-	if len(h.Spaces) > 0 && g.manifest.OldestLine(h) <= g.expiredAt(g.now) {
+// datePersonal notes the age of the oldest line of the group's next batch, which may be placed up to a minute later than that.
+// It keeps the batch's personal counts out of the log, if they are too old already.
+func (g *group) datePersonal(h manifest.BatchHeader, lines *window.Lines) {
+	if len(h.Spaces) == 0 {
+		return
+	}
+	// If the wall clock is wrong, the log's may be too, and the placement has allowed for that.
+	if lines != nil && !lines.Ended.IsZero() && abs(g.opts.Now().Unix()-g.now) <= g.tolerance() {
+		if oldest := lines.Ended.Join(lines.Strays)[0]; oldest < g.manifest.OldestLine(h) {
+			h.Placement.OldestLate = g.now - oldest
+		}
+	}
+	if g.manifest.OldestLine(h) <= g.expiredAt(g.now) {
 		spaces.WithholdPersonal(h.Spaces)
 	}
 }

@@ -202,6 +202,17 @@ func TestClientsExpireWithNoBatchAndNoCoordinator(t *testing.T) {
 	}
 }
 
+func TestALineThatCountsOnArrivalExpiresByItsOwnTime(t *testing.T) {
+	m := newShop(t)
+	m.s.KeepPersonal(window.Personal{Seconds: hour})
+	m.add(0, 1)
+	sendClient(t, m.s, "log", 1, "198.51.100.77", m.Load()-50)
+	m.Add(hour - 40)
+	if bytes.Contains(allBytes(m.s), []byte("198.51.100.77")) {
+		t.Error("it has a client that is over an hour old")
+	}
+}
+
 func TestAReplayWithoutTimesKeepsItsClientsNoLonger(t *testing.T) {
 	m := newShop(t)
 	m.s.KeepPersonal(window.Personal{Seconds: 5 * hour})

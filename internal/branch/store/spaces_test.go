@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fernway/treetop/internal/core/item"
+	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 // sendStatus sends a batch with one request, which counts as an object and by its status.
@@ -48,6 +49,25 @@ func TestAnOldFolderSaysSinceWhenASpaceHasCounted(t *testing.T) {
 		}
 		p.Close()
 		s = reopen(t, s)
+	}
+}
+
+func TestABatchOfALogWithOtherSpacesIsNoDuplicate(t *testing.T) {
+	if knownbug.Open(t, 4108, "passes for a duplicate") {
+		return
+	}
+	c := newClock()
+	s := mustOpen(t, testOptions(vfs.NewMem(), c))
+	for id, value := range map[string]uint64{"one": 1, "two": 500} {
+		b := s.NewBatch("p", 1)
+		b.NamesOf(item.Statuses, 3, 0)
+		wantError(t, b.Add([]byte("/a"), []uint64{1, 1}), nil)
+		wantError(t, b.AddOf(item.Statuses, []byte("200/"), []uint64{value, 1}), nil)
+		b.OfLog(new(endedAt(c.Load())))
+		b.Identify(id)
+		if receipt, _ := s.Apply(t.Context(), b); receipt.Duplicate {
+			t.Error("a batch with another id and other counts passes for a duplicate")
+		}
 	}
 }
 

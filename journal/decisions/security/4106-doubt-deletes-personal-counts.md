@@ -14,6 +14,8 @@
 | A missed setting | The settings carry `personal_since`, before which nothing may be kept | A count of removals would not cover a shortening |
 | A stopped shipper | A timer runs `treetop ship --expire`, as the shippers' user | Stripping at each stop rewrites up to 4 GiB and misses a kill. The branch may not write there |
 
+The time of a batch's place was taken for that of its lines at first. `treetop lab check` then found addresses that stayed up to a minute too long, since a prompt line counts on arrival. The log now has the difference.
+
 The outbox strips only batches that have expired, an hour late, so that a replay lacks nothing that a branch would keep, and a segment is written at most hourly. The timer was tried under a real systemd, beside a running shipper and a stopped one.
 
 **What is left.** The timer starts with its shipper, so a disabled shipper's outbox is not cleaned after a boot. A clock that goes on from the shutdown hides the time for which the machine was off, until it is corrected. So does a suspension that is followed by setting the wall clock back, with no link between. The planted-address test found that, and does not draw it.

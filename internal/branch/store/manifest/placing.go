@@ -34,6 +34,9 @@ type Placement struct {
 	// Fixed means that the place is from before the time that a pause or a boot can yet put in doubt. It stays when the arrival moves for those.
 	Fixed bool `json:"fixed,omitempty"`
 
+	// OldestLate is how many seconds before its arrival its oldest line ended, if that is before its place.
+	OldestLate int64 `json:"oldest_late,omitempty"`
+
 	Imported []window.ImportedFile `json:"imported,omitempty"`
 	Source   *Source               `json:"source,omitempty"`
 
@@ -91,7 +94,7 @@ func (l *Manifest) OldestLine(h BatchHeader) int64 {
 	} else if p == nil {
 		return h.At
 	}
-	oldest := h.At - p.StartLate
+	oldest := h.At - max(p.StartLate, p.OldestLate)
 	for _, ended := range p.Misplaced {
 		oldest = min(oldest, ended[0])
 	}
