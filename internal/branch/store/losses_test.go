@@ -16,7 +16,6 @@ import (
 	"github.com/fernway/treetop/internal/branch/store/manifest"
 	"github.com/fernway/treetop/internal/core/item"
 	"github.com/fernway/treetop/internal/core/window"
-	"github.com/fernway/treetop/internal/lab/testkit/knownbug"
 )
 
 func shipAs(t *testing.T, s *Store, producer string, number uint64, of window.Lines, lines ...line) {
@@ -135,9 +134,6 @@ func TestARestoreBesideItsNoteSpoilsOnlyWhatItLost(t *testing.T) {
 }
 
 func TestABackupFromBeforeTheFirstBatchNeedsOnlyTheReplay(t *testing.T) {
-	if knownbug.Open(t, 4109, "behind is true") {
-		return
-	}
 	c := newClock()
 	s := mustOpen(t, testOptions(vfs.NewMem(), c))
 	var note manifest.Note

@@ -141,8 +141,10 @@ func (g *group) applyNotes() {
 	newest := anonymous.Newest(l.Producers)
 	maps.DeleteFunc(note.Batches, func(name string, _ uint64) bool { return anonymous.Expired(name, newest) })
 	news := slices.ContainsFunc(note.Tips, func(t lineage.Tip) bool { return !l.Knows(t) })
+	// A folder that has never had a batch is the start of any lineage, as a new disk is.
+	related := l.HasAnyRun(note.Followed) || l.Seq == 0 && len(note.Followed) > 0
 	change := c.process.ChangeFor(&l.State, l, repair.Finding{
-		Note: note.Note, Original: original, Copied: c.copied, Related: l.HasAnyRun(note.Followed), News: news,
+		Note: note.Note, Original: original, Copied: c.copied, Related: related, News: news,
 	})
 	if original {
 		c.followed = note.Followed
