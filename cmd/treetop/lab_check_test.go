@@ -64,8 +64,7 @@ var exempt = map[string][]string{
 	"it changes what a question costs, which 'lab bench' measures; the check draws each plan by its parameter": {
 		"--plan", "--alpha", "--link-share", "--port-kbps", "--port-pps", "--tput-whole-link",
 	},
-	"only coordinators set it, when personal_seconds changes; test/e2e has a branch miss such a change": {"setting personal_since"},
-	"it only rewords an answer, or sets an exit code":                                                   {"prewarm", "GET /metrics/branches", "setting min_coverage"},
+	"it only rewords an answer, or sets an exit code": {"prewarm", "GET /metrics/branches", "setting min_coverage"},
 	"the check copies and restores the folders themselves; test/e2e and cmd/treetop test these backups": {
 		"coordinator backup", "GET /v1/fleet/backup", "GET /v1/totals/backup", "--backup-dir", "--backup-every",
 	},

@@ -41,6 +41,8 @@ type tally struct {
 	mayMove   atomic.Pointer[item.Selection]
 	movedFor  atomic.Int64
 	headBytes atomic.Int64
+	// wasScanned is as of the last unlock.
+	wasScanned atomic.Bool
 
 	mu       sync.Mutex // guards the rest
 	position uint64
@@ -90,9 +92,10 @@ func (s *summary) addToSum(v uint64) {
 func (t *tally) unlock() {
 	size := 8 * cap(t.summary.groups)
 	for _, h := range t.heads {
-		size += 64 + 4*(cap(h.slots)+cap(h.risen)) // so it is 0 only without a scan
+		size += 4 * (cap(h.slots) + cap(h.risen))
 	}
 	t.headBytes.Store(int64(size))
+	t.wasScanned.Store(t.scanned())
 	t.mu.Unlock()
 }
 
