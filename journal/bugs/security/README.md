@@ -58,3 +58,4 @@
 | [4015](4015-a-question-went-by-settings-from-before-its-read.md) | A question went by settings and labels from before its read of the store |
 | [4017](4017-a-revoked-machines-snapshot-came-back.md) | A revoked machine's snapshot came back with its successor |
 | [4352](4352-waiting-lines-kept-clients.md) | Waiting lines kept visitors' addresses in the outbox |
+| [4100](4100-clients-outlived-their-retention.md) | Clients' addresses outlived their retention |

@@ -10,3 +10,4 @@
 | [132](132-signing-in-and-auditing.md) | Signing in without a session store, and what the audit log leaves out. | |
 | [206](206-serving-the-last-release.md) | A test that holds each release to serving the branches of the one before. | |
 | [370](370-a-socket-for-administrators.md) | Administrators of a node without tokens use a Unix socket, and nothing searches /proc. | |
+| [4106](4106-doubt-deletes-personal-counts.md) | Doubt deletes personal counts |  |

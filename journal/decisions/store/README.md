@@ -40,3 +40,4 @@
 | [3731](3731-a-read-that-waited-for-the-disk.md) | A cached read that waited for another file's sync. | |
 | [3813](3813-the-cost-of-the-spaces-and-a-ninth-counter.md) | The cost of the spaces, and a ninth counter | |
 | [3900](3900-a-first-filter.md) | A first filter: rare bytes, and blocks and steps that need no search. | |
+| [4107](4107-reads-wait-for-memory.md) | Reads wait for memory |  |
