@@ -208,7 +208,7 @@ func TestOnlyRPMsRemovalStopsTheServices(t *testing.T) {
 		{"postinst", "1", "daemon-reload\ntry-restart treetop-*.service\n"},
 		{"postinst", "2", "daemon-reload\ntry-restart treetop-*.service\n"},
 		{"prerm", "1", ""},
-		{"prerm", "0", "stop treetop-*.service\n"},
+		{"prerm", "0", "stop treetop-*.timer treetop-*.service\n"},
 	} {
 		script := strings.NewReplacer("/run/systemd/system", "/", "/etc/", root+"/etc/", "/var/", root+"/var/", "\nsystemd-", "\n: ", "/lib/systemd/systemd-", ": ").
 			Replace(read(t, "package/"+c.script))
