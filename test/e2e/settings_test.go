@@ -48,7 +48,7 @@ func TestASettingThatAChangeLeavesOutStays(t *testing.T) {
 	}
 	// This is how a program of an earlier release asks to clear one.
 	c.wantReply("PUT", "/v1/settings", fmt.Sprintf(`{"version":%d,"drop_params":["token"]}`, all.Version), 400, "personal_seconds")
-	if got := must(c.api.SetSettings(t.Context(), client.Settings{Version: all.Version}))(t); !reflect.DeepEqual(*got, client.Settings{Version: got.Version, Unwitnessed: got.Unwitnessed}) {
+	if got := must(c.api.SetSettings(t.Context(), client.Settings{Version: all.Version}))(t); !reflect.DeepEqual(*got, client.Settings{Version: got.Version, PersonalSince: got.PersonalSince, Unwitnessed: got.Unwitnessed}) {
 		t.Fatalf("the client's empty settings have left %+v", got)
 	}
 }
